@@ -20,9 +20,11 @@ use rebundle_model::{Problem, ProblemKind};
 
 pub use commands::commit::read_ahead;
 pub use commands::reservations::newest as newest_seq;
-pub use commands::{censuses, checksums, collect, faults, late_counts, restore, restored};
+pub use commands::{
+    block_hashes, censuses, checksums, collect, faults, late_counts, restore, restored,
+};
 pub use guards::staged::{Lookup, Sighting};
-pub use guards::{columns, erasure, redo};
+pub use guards::{chains, columns, erasure, redo};
 pub use lineage::{coverage, inputs, writers};
 pub use machine::{Catalog, Config};
 pub use messages::{Action, Answer, CheckId, Command, Edit, Event, Note, Peer};

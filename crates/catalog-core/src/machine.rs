@@ -20,8 +20,8 @@ use rebundle_model::{JobId, Problem, Tick, size};
 use crate::commands::commit::CommitTxn;
 use crate::commands::faults::{self, Fate, FaultPlayer};
 use crate::commands::{
-    censuses, checksums, collect, expire, late_counts, repair, reservations, restore, runs, tables,
-    unchanged, uploads,
+    block_hashes, censuses, checksums, collect, expire, late_counts, repair, reservations, restore,
+    runs, tables, unchanged, uploads,
 };
 use crate::guards::staged::{Suspects, ToCheck};
 use crate::state::long_reads::{LongReads, RECORDS_PER_TURN};
@@ -342,6 +342,10 @@ impl Catalog {
                 }
                 Command::RecordCensuses(import, new) => {
                     censuses::record(txn, import, &new);
+                    Ok(Answer::Done)
+                }
+                Command::RecordHashes(new) => {
+                    block_hashes::record(txn, &new)?;
                     Ok(Answer::Done)
                 }
                 Command::Counted(counted) => {

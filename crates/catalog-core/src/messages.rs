@@ -12,6 +12,7 @@ use rebundle_model::state::{Change, Ticket};
 use rebundle_model::table::{SourceFile, TableVersion};
 use rebundle_model::{JobId, Problem, RunId, RunSeq, TableId, TableName, UserName};
 
+use crate::commands::block_hashes::NewHashes;
 use crate::commands::censuses::{NewCensus, Stamps};
 use crate::commands::late_counts::Counted;
 use crate::state::records::{Offer, Sweep};
@@ -44,9 +45,18 @@ pub enum Command {
     /// Asks where to upload local files to, for an import.
     OfferUploads(TableName, Vec<Digest>, Option<u64>),
     /// Takes a sequence number for a submit that is about to be sent, or has just arrived.
-    Reserve { run: RunId, user: UserName, on_arrival: bool, key: Option<String> },
+    Reserve {
+        run: RunId,
+        user: UserName,
+        on_arrival: bool,
+        key: Option<String>,
+    },
     /// Voids this owner's reservations under the ID, or with none everybody's.
-    Withdraw { run: RunId, owner: Option<UserName>, up_to: Option<RunSeq> },
+    Withdraw {
+        run: RunId,
+        owner: Option<UserName>,
+        up_to: Option<RunSeq>,
+    },
     /// The run is about to be resumed, so an undo of it that was sent earlier must be refused.
     Resume(RunId),
     /// Refused if its subject has changed since this [`crate::views::read::revision`].
@@ -57,10 +67,14 @@ pub enum Command {
     WithdrawOffers(Vec<Offer>),
     /// Stores censuses that a version of this import is about to name.
     RecordCensuses(TableId, Vec<NewCensus>),
+    RecordHashes(NewHashes),
     /// Some bundles that were imported without censuses have them now.
     Counted(Counted),
     /// All such bundles of an import have had their turn.
-    EndCount { import: TableId, is_done: bool },
+    EndCount {
+        import: TableId,
+        is_done: bool,
+    },
     /// Files of this version, with the checksums that an earlier release did not record.
     AddChecksums(TableId, TableVersion, Vec<SourceFile>),
     /// Draws the key of all digests, unless there is one.

@@ -24,7 +24,7 @@ use rebundle_node::users::Bearer;
 use rebundle_node::{ApiResult, Caller};
 
 use crate::collector::{Collector, Reach};
-use crate::{Shared, erasure, listings, reservations};
+use crate::{Shared, chains, erasure, listings, reservations};
 
 /// About half a million files.
 const MAX_IMPORT_BYTES: usize = 128 << 20;
@@ -264,11 +264,14 @@ async fn publish(
     bearer: Bearer,
     Path(table): Path<TableName>,
     revision: Revision,
-    Json(Publish { name, allow_shrink }): Json<Publish>,
+    Json(Publish { name, allow_shrink, allow_other_chain }): Json<Publish>,
 ) -> ApiResult<TableSummary> {
     caller.require_write(&table)?;
     caller.require_write(&name)?;
     // A run that changes the table after this look also makes the revision too old.
+    if !allow_other_chain {
+        chains::refuse_to_publish(&shared, &table, &name).await?;
+    }
     let credit = listings::credit(&shared, &caller.name(), &table).await?;
     crate::publish::refuse_if_damaged(&shared, Asker::User(caller.name()), &table, &name).await?;
     if !allow_shrink {

@@ -7,19 +7,21 @@ use std::collections::HashMap;
 
 use rebundle_catalog_core::censuses::{self, CensusId};
 use rebundle_catalog_core::records::Table;
-use rebundle_catalog_core::{Edit, Records, Result, read, restore};
+use rebundle_catalog_core::{Edit, Records, Result, block_hashes, read, restore};
 use rebundle_model::api::drafts::{Draft, DraftRequest};
 use rebundle_model::api::tables::{Import, ImportFlags};
+use rebundle_model::census::Recount;
 use rebundle_model::inspection::{CheckFooters, CheckImport, DraftImport, FindChecksums};
 use rebundle_model::inspection_link::Asker;
 use rebundle_model::{Problem, ProblemKind, TableId, TableName, layout, size};
 use rebundle_node::settings::KeyPair;
 use rebundle_node::{Caller, Settings};
+use rebundle_sources::chains::are_shown_by;
 use rebundle_sources::checksums::Recorded;
 use uuid::Uuid;
 
 use crate::inspector::batches;
-use crate::{Shared, late_counts, listings, stored};
+use crate::{Shared, chains, late_counts, listings, stored};
 
 /// Stores the censuses of the source's next version, and gives the edit that makes it.
 pub async fn check(
@@ -47,15 +49,22 @@ pub async fn check(
     size::check_columns("the files'", &import.columns, size::MAX_TABLE_COLUMN_BYTES)?;
     let keys = keys_of(caller, shared.node.settings())?;
     add_checksums(shared, caller, &mut import, previous.as_ref()).await?;
+    let hashed =
+        previous.as_ref().filter(|it| [it, &&import].iter().any(|it| are_shown_by(&it.columns)));
+    let rehashed =
+        hashed.map(|it| block_hashes::with_other_files([it, &import])).unwrap_or_default();
     let question = CheckImport { import, previous, flags };
     let (import, recount) =
-        shared.inspector.ask_with(keys, Asker::User(caller.name()), question).await?;
+        shared.inspector.ask_with(keys.clone(), Asker::User(caller.name()), question).await?;
+    let recount = Recount { rehashed, ..recount };
 
     let (new_table, coverage) = (TableId(Uuid::new_v4()), import.listing.coverage());
     let (id, census) = (table.as_ref().map_or(new_table, |it| it.id), CensusId(rand::random()));
     let plan =
         move |it: &dyn Records| censuses::plan(it, table.as_ref(), &coverage, recount, census);
     let (changed, stamps) = stored::read(&shared.state, plan).await?;
+    let new = stamps.within(&changed.iter().map(|it| it.bundle).collect());
+    chains::record_hashes(shared, (keys, Asker::User(caller.name())), id, &import, &new).await?;
     shared.inbox.commands(censuses::batches(id, changed)).await?;
     Ok(Edit::Import {
         name: name.clone(),

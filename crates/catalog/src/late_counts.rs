@@ -15,7 +15,7 @@ use rebundle_model::{Problem, TableId, TableName};
 use tokio::time::timeout;
 
 use crate::inspector::batches;
-use crate::{Shared, stored};
+use crate::{Shared, chains, stored};
 
 /// Lets those who wait for one import share its round.
 pub type Rounds = Cache<TableId, ()>;
@@ -120,6 +120,14 @@ async fn round(shared: &Shared, import: TableId) -> Result<()> {
         let count = |pass: Pass| async move {
             let question = CountImport { import: pass.import.clone() };
             let found = shared.inspector.ask(Asker::Upkeep, question).await?;
+            chains::record_hashes(
+                shared,
+                (None, Asker::Upkeep),
+                import,
+                &pass.import,
+                &pass.stamps,
+            )
+            .await?;
             shared.inbox.commands(tokio::task::block_in_place(|| pass.commands(found))).await
         };
         stream::iter(passes).map(Ok).try_for_each_concurrent(PASSES_AT_ONCE, count).await?;

@@ -5,6 +5,7 @@
 
 mod api;
 mod bucket;
+mod chains;
 mod collector;
 mod driver;
 mod erasure;
@@ -101,6 +102,7 @@ pub async fn serve(node: Node) -> anyhow::Result<()> {
         bucket,
         inspector,
         file_checks,
+        compared_hashes: Arc::default(),
         late_counts: late_counts::Rounds::builder().build(),
         metrics,
         warehouse: warehouse.clone(),
@@ -152,6 +154,7 @@ struct Shared {
     inspector: Inspector,
     file_checks: Arc<FileChecks>,
     late_counts: late_counts::Rounds,
+    compared_hashes: Arc<rebundle_catalog_core::chains::Memo>,
     metrics: Metrics,
     warehouse: Warehouse,
     imports: Arc<FairSemaphore>,

@@ -13,7 +13,7 @@ use rebundle_node::{ApiError, Caller};
 use tokio::sync::mpsc;
 use tokio::task::JoinError;
 
-use crate::{Shared, erasure, listings, reservations};
+use crate::{Shared, chains, erasure, listings, reservations};
 
 /// Requests whose records are being read before the core sees them.
 const READ_AHEAD: usize = 4;
@@ -24,6 +24,7 @@ pub fn routes(shared: Shared) -> Router {
         .route(link::INSPECTIONS_PATH, get(accept_for_inspections))
         .route(&format!("{}/{{table}}/{{version}}", link::LISTINGS_PATH), get(listings::pinned))
         .route(&format!("{}/{{table}}", link::SHORTFALLS_PATH), post(erasure::of_submit))
+        .route(&format!("{}/{{table}}", link::CHAINS_PATH), post(chains::of_submit))
         .route(&format!("{}/{{run}}", link::RESUMES_PATH), post(reservations::before_resume))
         .route(link::REPAIRS_PATH, post(crate::verify::plan_repair))
         .with_state(shared)

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::api::runs::Redo;
+use crate::chains::Clearance;
 use crate::digest::{DigestKey, RowDigest};
 use crate::job::{Manifest, Outcome};
 use crate::plan::Meanings;
@@ -124,6 +125,8 @@ pub enum OpenKind {
         left_null: Vec<String>,
         block_column: String,
         evolve_schema: bool,
+        /// None if it may replace the rows of any chain.
+        clearance: Option<Clearance>,
         redo: Option<Redo>,
         /// For a redo, those that its function is also known by.
         other_digests: Vec<String>,

@@ -147,6 +147,8 @@ pub struct Recount {
     pub rows: RowCounts,
     /// In these bundles, `rows` are all the rows. In others, they are those of the new files.
     pub afresh: BundleSet,
+    /// These may have other block hashes, and so get a new census whatever their counts.
+    pub rehashed: BundleSet,
     pub vouching: Vouching,
     /// Nothing that vouched for the version before holds for this one.
     pub replaces: bool,

@@ -10,13 +10,15 @@ use derive_more::From;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::BundleSet;
 use crate::Problem;
 use crate::api::drafts::{Draft, DraftRequest};
 use crate::api::tables::{Import, ImportFlags};
 use crate::census::{BlockCounts, LateCount, Recount};
+use crate::chains::ChainsByBundle;
 use crate::digest::{DigestKey, RowDigest};
 use crate::job::DataFile;
-use crate::schema::Column;
+use crate::schema::{Column, SourceColumn};
 use crate::table::SourceFile;
 
 pub trait Question: Into<Inspection> + Send + 'static {
@@ -41,6 +43,8 @@ pub enum Inspection {
     CountImport(Box<CountImport>),
     #[from]
     FindChecksums(FindChecksums),
+    #[from]
+    ReadChains(ReadChains),
 }
 
 /// Learns the columns, rows and blocks of files that are to be imported in place.
@@ -150,4 +154,17 @@ pub struct DigestRows {
 impl Question for DigestRows {
     /// One for each bundle, in order. None if one of its files cannot be read.
     type Facts = Vec<Option<RowDigest>>;
+}
+
+/// Reads the chains and block hashes that an import's files have in these bundles.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadChains {
+    pub files: Vec<SourceFile>,
+    pub columns: Vec<SourceColumn>,
+    pub block_column: String,
+    pub bundles: BundleSet,
+}
+
+impl Question for ReadChains {
+    type Facts = ChainsByBundle;
 }

@@ -6,6 +6,7 @@ pub mod api;
 pub mod blocks;
 pub mod catalog_link;
 pub mod census;
+pub mod chains;
 pub mod connection;
 pub mod coverage;
 pub mod digest;

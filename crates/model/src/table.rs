@@ -70,6 +70,9 @@ pub struct Origin {
     /// An uploaded file's folder and name, which its key does not show.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub name: Option<String>,
+    /// The chain that one of an uploaded file's folders names, as `chain=base/` does.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub chain: Option<String>,
     /// The CRC-32 of each column chunk, row group by row group, which readers check. Releases before
     /// 0.3.0 recorded none. If an import gives none, a worker reads the file for them.
     #[serde(skip_serializing_if = "Vec::is_empty")]

@@ -4,6 +4,7 @@
 use itertools::Itertools;
 use rebundle_model::api::runs::{BlockBounds, FunctionRun, MAX_RUN_BUNDLES};
 use rebundle_model::census::Shortfall;
+use rebundle_model::chains::Fork;
 use rebundle_model::plan::Function;
 use rebundle_model::{
     BUNDLE_BLOCKS, BlockRange, BlockSet, BundleSet, Coverage, Problem, TableName, list_ranges,
@@ -61,12 +62,13 @@ pub fn wanted(request: &FunctionRun, sources: &[Covered]) -> Result<BundleSet, P
 ///
 /// A bundle is a gap if a source lacks any of its blocks, unless the sources begin or end together
 /// there. It is one even then if the target has those blocks. So is one with any of the catalog's
-/// `shortfalls`.
+/// `shortfalls` or `forks`.
 pub fn choose(
     request: &FunctionRun,
     sources: &[Covered],
     target: &Coverage,
     shortfalls: &[Shortfall],
+    forks: &[Fork],
 ) -> Result<Chosen, Problem> {
     let extent = extent(sources)?;
     let (wanted, beyond) = reach(request, extent)?;
@@ -90,6 +92,7 @@ pub fn choose(
     }
     let lost = past_the_ends.intersection(&target.known);
     causes.push((fewer_blocks_refusal(&request.into, &lost), lost));
+    causes.extend(forks.iter().map(|it| (it.refusal(), it.blocks.clone())));
     causes.extend(
         shortfalls.iter().map(|it| (shortfall_refusal(it, &request.into), it.blocks.clone())),
     );
@@ -100,6 +103,11 @@ pub fn choose(
     let skipped = causes.iter().fold(BlockSet::default(), |all, (_, blocks)| all.union(blocks));
     let bundles = wanted.difference(&skipped.widened()).bundles();
     match causes.into_iter().next() {
+        Some((refusal, blocks))
+            if bundles.is_empty() && forks.iter().any(|it| it.blocks == blocks) =>
+        {
+            Err(refusal.hint(Fork::WAY_ON))
+        }
         Some((refusal, blocks))
             if bundles.is_empty() && shortfalls.iter().any(|it| it.blocks == blocks) =>
         {
@@ -268,7 +276,7 @@ mod tests {
             sign: Sign::NoRows,
             blocks: source.unsure().intersection(&target.known),
         });
-        choose(request, &sources, &target, &shortfalls.collect_vec())
+        choose(request, &sources, &target, &shortfalls.collect_vec(), &[])
     }
 
     /// Over `logs`, which lacks 3000:5000, and `blocks`, which ends earlier.

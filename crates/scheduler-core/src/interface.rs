@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use rebundle_model::api::runs::{FunctionRun, Redo, RunStatus, Submit};
 use rebundle_model::catalog_link::{Reply, Request};
+use rebundle_model::chains::Clearance;
 use rebundle_model::inspection_link::{InspectReply, InspectRequest};
 use rebundle_model::slot_link::Checked;
 use rebundle_model::state::{Change, Record, Ticket};
@@ -170,6 +171,7 @@ pub struct CheckedRun {
     pub bundles: BundleSet,
     /// How many more it would have had, but for gaps.
     pub skipped: u64,
+    pub clearance: Option<Clearance>,
     pub block_column: String,
     /// The target's identity, should this run create it.
     pub new_table: TableId,

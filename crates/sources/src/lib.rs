@@ -5,6 +5,7 @@
 
 mod block_hashes;
 pub mod blocks;
+pub mod chains;
 pub mod checksums;
 pub mod columns;
 mod copies;

@@ -162,7 +162,7 @@ pub async fn check_listing(
     let mut checked: HashMap<_, _> =
         files.iter().map(|it| (place(&it.input.file), &it.input.file)).collect();
     let in_order = listing.files.iter().filter_map(|file| checked.remove(&place(file)).cloned());
-    let recount = Recount { rows, afresh, vouching, replaces: flags.replace };
+    let recount = Recount { rows, afresh, vouching, replaces: flags.replace, ..Recount::default() };
     Ok((Listing::new(&coverage, in_order.collect()), recount))
 }
 

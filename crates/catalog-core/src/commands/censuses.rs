@@ -43,7 +43,7 @@ pub fn plan(
     recount: Recount,
     id: CensusId,
 ) -> Result<(Vec<NewCensus>, Stamps)> {
-    let Recount { mut rows, afresh, vouching, replaces } = recount;
+    let Recount { mut rows, afresh, rehashed, vouching, replaces } = recount;
     let (covered, known) = (coverage.blocks.bundles(), &coverage.known);
     let (mut stamps, mut was_known) = (Stamps::default(), BlockSet::default());
     if let Some(table) = previous {
@@ -54,7 +54,7 @@ pub fn plan(
     let claimed = vouching.whole.union(&vouching.where_rows).bundles();
     let touched = [
         rows.0.keys().copied().collect(),
-        afresh.clone(),
+        afresh.union(&rehashed),
         known.union(&was_known).difference(&known.intersection(&was_known)).bundles(),
         claimed.difference(&stamps.with_trust(Trust::Vouched)),
     ];
@@ -82,7 +82,7 @@ pub fn plan(
             let vouching =
                 vouching.within(&bundle.blocks().into()).union(&carried.unwrap_or_default());
             let census = census(bundle, rows, &vouching, known);
-            if old.as_ref() != Some(&census) {
+            if old.as_ref() != Some(&census) || rehashed.contains(bundle) {
                 changed.push(NewCensus { id, bundle, census });
             }
         }

@@ -40,7 +40,7 @@ pub struct Pass {
     pub import: Import,
     id: TableId,
     version: TableVersion,
-    stamps: Stamps,
+    pub stamps: Stamps,
     is_judged: bool,
 }
 

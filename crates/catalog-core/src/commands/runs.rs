@@ -13,7 +13,7 @@ use rebundle_model::{Problem, RunId, RunSeq, TableId, TableName, size};
 use crate::commands::undo::Plan;
 use crate::commands::{collect, evolution, repair, reservations, unchanged, undo};
 use crate::guards::redo::{self, Newcomer};
-use crate::guards::{columns, overwrites, rereading, revisions, shrink};
+use crate::guards::{chains, columns, overwrites, rereading, revisions, shrink};
 use crate::lineage::writers::{Act, Application, Recipe, Writer};
 use crate::lineage::{coverage, inputs, provenance};
 use crate::state::keys;
@@ -122,6 +122,7 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
             left_null,
             block_column,
             evolve_schema,
+            clearance,
             redo,
             other_digests,
             meanings,
@@ -184,6 +185,9 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
                 &coverage::of_run(txn, &read, &request.bundles)?,
             );
             let behind = provenance::of_run(txn, &read, table.id, &request.bundles)?;
+            if let Some(cleared) = clearance {
+                chains::refuse_if_outdated(txn, cleared, &table, &behind, &request.bundles)?;
+            }
             txn.put(keys::provenance(&request.run), &behind);
             (table, Act::Function(recipe), None, None)
         }

@@ -1,5 +1,6 @@
 //! The refusals that keep a command from losing or doubling rows.
 
+pub mod chains;
 pub mod columns;
 pub mod erasure;
 pub mod overwrites;

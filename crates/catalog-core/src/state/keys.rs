@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use rebundle_model::catalog_link::RequestId;
 use rebundle_model::census::Census;
+use rebundle_model::chains::BundleChains;
 use rebundle_model::digest::DigestKey;
 use rebundle_model::layout::Digest;
 use rebundle_model::table::{SourceFile, TableVersion};
@@ -20,6 +21,7 @@ use crate::lineage::inputs::Marks;
 use crate::lineage::stale::Inherited;
 use crate::lineage::writers::{Application, Writer};
 use crate::state::censuses::{CensusId, Stamps, Uncounted};
+use crate::state::chains::ChainIndex;
 use crate::state::provenance::{Holes, Provenance};
 use crate::state::records::{
     Area, FinishedRun, Held, HeldUploads, Jobs, Offer, Progress, Refusal, Run, Step, Sweep, Table,
@@ -198,6 +200,14 @@ pub fn stamps(table: TableId, version: TableVersion) -> Key<Stamps> {
 /// Outside [`contents`], so that it is not purged.
 pub fn census(import: TableId, id: CensusId, bundle: BundleId) -> Key<Census> {
     key(format!("census/{import}/{:x}/{:020}", id.0, bundle.0))
+}
+
+pub fn block_hashes(import: TableId, id: CensusId, bundle: BundleId) -> Key<BundleChains> {
+    key(format!("hashes/{import}/{:x}/{:020}", id.0, bundle.0))
+}
+
+pub fn chain_index(import: TableId, id: CensusId) -> Key<ChainIndex> {
+    key(format!("chains/{import}/{:x}", id.0))
 }
 
 pub fn uncounted(import: TableId) -> Key<Uncounted> {

@@ -1,6 +1,7 @@
 //! What is stored, and how it is read and changed.
 
 pub mod censuses;
+pub mod chains;
 pub mod keys;
 pub mod long_reads;
 pub mod probes;

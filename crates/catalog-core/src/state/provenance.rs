@@ -51,7 +51,7 @@ impl Provenance {
     }
 
     pub fn imports(&self) -> impl Iterator<Item = (TableId, &TableName, Option<Dataset>, &Stamps)> {
-        self.kept.0.iter().chain(&self.read.0).map(|it| (it.id, &it.name, it.dataset, &it.stamps))
+        self.kept.iter().chain(self.read.iter())
     }
 
     /// All that a bundle's rows were made from.
@@ -105,6 +105,10 @@ impl Reading {
 }
 
 impl Imports {
+    pub fn iter(&self) -> impl Iterator<Item = (TableId, &TableName, Option<Dataset>, &Stamps)> {
+        self.0.iter().map(|it| (it.id, &it.name, it.dataset, &it.stamps))
+    }
+
     pub fn at(&self, bundle: BundleId) -> Vec<Reading> {
         let reading = |it: &StampedImport| {
             Some(Reading {

@@ -2,6 +2,7 @@
 
 use rebundle_model::catalog_link::{Opened, RequestId, RowCount};
 use rebundle_model::census::Census;
+use rebundle_model::chains::BundleChains;
 use rebundle_model::digest::{DigestKey, RowDigest};
 use rebundle_model::job::{DataFile, Manifest, Outcome};
 use rebundle_model::layout::Digest;
@@ -22,6 +23,7 @@ use crate::lineage::inputs::Marks;
 use crate::lineage::stale::Inherited;
 use crate::lineage::writers::{Application, Writer};
 use crate::state::censuses::{Stamps, Uncounted};
+use crate::state::chains::ChainIndex;
 use crate::state::provenance::{Holes, Provenance};
 
 use crate::state::summaries::RangeSummary;
@@ -29,7 +31,9 @@ use crate::state::summaries::RangeSummary;
 stored_records![
     Application,
     BundleSet,
+    BundleChains,
     Census,
+    ChainIndex,
     DigestKey,
     FaultsRecord,
     FinishedRun,

@@ -281,6 +281,7 @@ impl Harness {
             target: id(target),
             bundles: bundles.map(BundleId).collect(),
             kind: OpenKind::Function {
+                clearance: None,
                 sources: sources.iter().map(|source| self.table(source).pin()).collect(),
                 columns: output,
                 block_column: "block_number".into(),

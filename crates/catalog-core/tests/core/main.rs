@@ -1,6 +1,7 @@
 //! The catalog's behaviour, seen through its messages.
 
 mod ancestry;
+mod chains;
 mod collection;
 mod commits;
 mod costs;

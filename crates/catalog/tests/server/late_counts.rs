@@ -10,6 +10,7 @@ use rebundle_model::api::nodes::Role;
 use rebundle_model::api::revisions::Collection;
 use rebundle_model::api::tables::{Import, ImportFlags};
 use rebundle_model::layout::UploadKey;
+use rebundle_model::schema::SourceColumn;
 use rebundle_model::state::Change;
 use rebundle_model::table::SourceFile;
 use rebundle_model::{BundleId, Problem, list_ranges};
@@ -21,13 +22,26 @@ use crate::cluster::{Cluster, id};
 
 /// One file with a row in each of three bundles' blocks, but for a `hole`. All are vouched for.
 async fn import(cluster: &Cluster, key: &str, hole: std::ops::Range<u32>) -> Import {
+    import_columns(cluster, key, hole, &["block_number"]).await
+}
+
+/// Each of these columns holds the block's number.
+async fn import_columns(
+    cluster: &Cluster,
+    key: &str,
+    hole: std::ops::Range<u32>,
+    columns: &[&str],
+) -> Import {
     let blocks = UInt32Array::from_iter_values((0..3000).filter(|block| !hole.contains(block)));
     let end = u64::from(blocks.value(blocks.len() - 1)) + 1;
-    let batch = RecordBatch::try_from_iter([("block_number", Arc::new(blocks) as ArrayRef)]);
+    let batch = RecordBatch::try_from_iter(
+        columns.iter().map(|it| (it, Arc::new(blocks.clone()) as ArrayRef)),
+    );
     let (batch, local) = (batch.unwrap(), tempfile::NamedTempFile::new().unwrap());
     write_parquet(local.path(), &batch);
     let bytes = std::fs::read(local.path()).unwrap();
     let mut import = crate::import_of(&cluster.identity.store.bucket, [key.to_owned()]);
+    import.columns = columns.iter().map(|name| SourceColumn::new(*name, "UInt32")).collect();
     import.listing.covered = (0..3).map(BundleId).collect();
     let file = &mut import.listing.files[0];
     (file.bytes, file.rows, file.blocks.end) = (bytes.len() as u64, batch.num_rows() as u64, end);
@@ -48,7 +62,9 @@ async fn upgraded(cluster: Cluster) -> Cluster {
     let node = Node::start(Role::Catalog, cluster.node.settings().clone()).await.unwrap();
     let state = node.take_over().await.unwrap();
     let keys = state.scan("").await.unwrap().into_iter().map(|(key, _)| key);
-    let unknown_then = keys.filter(|key| key.contains("/stamps") || key.starts_with("census/"));
+    let unknown_then = keys.filter(|key| {
+        ["/stamps", "census/", "chains/", "hashes/"].iter().any(|it| key.contains(it))
+    });
     state.commit(unknown_then.map(|key| Change { key, value: None }).collect()).await.unwrap();
     node.stop();
     cluster.restart().await
@@ -67,6 +83,27 @@ async fn a_hole_that_an_earlier_release_took_for_covered_is_unsure_also_after_a_
     assert_eq!(unsure(&mut cluster).await, "1200:1400");
     cluster.client.restore(&id("logs")).await.unwrap();
     assert_eq!(unsure(&mut cluster).await, "500:2500");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_earlier_releases_import_gets_the_block_hashes_that_a_new_one_has() {
+    let recorded = async |cluster: &Cluster| {
+        cluster.node.stop();
+        let node = Node::start(Role::Catalog, cluster.node.settings().clone()).await.unwrap();
+        let state = node.take_over().await.unwrap();
+        let records = [state.scan("chains/").await.unwrap(), state.scan("hashes/").await.unwrap()];
+        node.stop();
+        Vec::from_iter(records.into_iter().flatten().map(|(_, value)| value))
+    };
+    let (access, _running) = crate::stand_in().await;
+    let cluster = Cluster::start(access).await;
+    import_columns(&cluster, "logs.parquet", 0..0, &["block_number", "block_hash"]).await;
+    let at_the_import = recorded(&cluster).await;
+    assert_eq!(at_the_import.len(), 4);
+
+    let mut cluster = upgraded(cluster).await;
+    assert_eq!(unsure(&mut cluster).await, "none");
+    assert_eq!(recorded(&cluster).await, at_the_import);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -341,21 +341,30 @@ async fn an_analyst_reads_everything_and_changes_only_their_own_tables() {
             .await,
         ),
         refusal(
-            ada.publish(&id("ada.swaps"), &Publish { name: id("swaps"), allow_shrink: false })
-                .await,
+            ada.publish(
+                &id("ada.swaps"),
+                &Publish { name: id("swaps"), allow_shrink: false, allow_other_chain: false },
+            )
+            .await,
         ),
         refusal(
-            ada.publish(&id("swaps"), &Publish { name: id("ada.swaps"), allow_shrink: false })
-                .await,
+            ada.publish(
+                &id("swaps"),
+                &Publish { name: id("ada.swaps"), allow_shrink: false, allow_other_chain: false },
+            )
+            .await,
         ),
         refusal(ada.drop_table(&id("swaps")).await),
         refusal(ada.set_faults(&Faults::STANDARD).await),
         refusal(ada.gc().await),
     ];
     assert_eq!(refusals, [ProblemKind::Forbidden; 7]);
-    ada.publish(&id("ada.swaps"), &Publish { name: id("ada.final"), allow_shrink: false })
-        .await
-        .unwrap();
+    ada.publish(
+        &id("ada.swaps"),
+        &Publish { name: id("ada.final"), allow_shrink: false, allow_other_chain: false },
+    )
+    .await
+    .unwrap();
     ada.drop_table(&id("ada.final")).await.unwrap();
     assert_eq!(ada.tables().await.unwrap().len(), 1);
 }

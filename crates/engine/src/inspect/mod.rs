@@ -9,6 +9,7 @@ use rebundle_model::Problem;
 use rebundle_model::connection::StoreAccess;
 use rebundle_model::inspection::{Inspection, Question};
 use rebundle_model::inspection_link::Encoded;
+use rebundle_sources::chains;
 
 /// The facts that `question` asks for, read with no more rights than `store` has.
 pub async fn inspect(store: StoreAccess, question: Encoded) -> Result<Encoded, Problem> {
@@ -19,6 +20,7 @@ pub async fn inspect(store: StoreAccess, question: Encoded) -> Result<Encoded, P
         Inspection::CountRows(it) => answer(it, |it| counts::rows(&store, it)).await,
         Inspection::FindChecksums(it) => answer(it, |it| counts::checksums(&store, it)).await,
         Inspection::DigestRows(it) => answer(it, |it| digests::of_bundles(&store, it)).await,
+        Inspection::ReadChains(it) => answer(it, |it| chains::read(&store, it)).await,
         Inspection::CheckFiles(it) => answer(it, |it| files::check(&store, it)).await,
         Inspection::CheckFooters(it) => answer(it, |it| import::footers(&store, it)).await,
     }

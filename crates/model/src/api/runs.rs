@@ -65,6 +65,9 @@ pub struct FunctionRun {
     /// Lets the run lose nine tenths of the rows in its range, or more.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub allow_shrink: bool,
+    /// Lets the run replace rows that were made from another chain.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub allow_other_chain: bool,
     /// Writes new files even for bundles whose rows are unchanged.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub rewrite: bool,

@@ -174,6 +174,9 @@ pub struct Publish {
     /// Go ahead though the table lacks bundles of the one that it replaces, or nine tenths of its rows.
     #[serde(default)]
     pub allow_shrink: bool,
+    /// Go ahead though the table that it replaces was made from another chain.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub allow_other_chain: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -18,16 +18,18 @@ use rebundle_model::api::reservations::Withdrawal;
 use rebundle_model::api::tables::Written;
 use rebundle_model::api::undo::{Fate, fates_path};
 use rebundle_model::census::{Reads, Shortfall};
+use rebundle_model::chains::{ChainCheck, ChainQuestion};
 use rebundle_model::connection::Secret;
 use rebundle_model::replay::ReplayPlan;
 use rebundle_model::table::{Listing, TableVersion};
 use rebundle_model::{Coverage, Problem, ProblemKind, RunId, RunSeq, TableId, TableName};
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 use url::Url;
 
 use super::peer::{PROBE_DEADLINE, Peer, bearer, only};
 use crate::Settings;
-use crate::link::{LISTINGS_PATH, REPAIRS_PATH, RESUMES_PATH, SHORTFALLS_PATH};
+use crate::link::{CHAINS_PATH, LISTINGS_PATH, REPAIRS_PATH, RESUMES_PATH, SHORTFALLS_PATH};
 
 const CALL_DEADLINE: Duration = Duration::from_secs(30);
 /// For half a million files, behind other large answers.
@@ -98,9 +100,29 @@ impl Catalogs {
         reads: &Reads,
         token: &Secret,
     ) -> Result<Vec<Shortfall>, Problem> {
-        let (caller, path) = (bearer(token), format!("{SHORTFALLS_PATH}/{table}"));
+        self.ask_about(SHORTFALLS_PATH, table, reads, token).await
+    }
+
+    /// Refused if a run would replace the table's rows with those of another chain.
+    pub async fn check_chains(
+        &self,
+        table: &TableName,
+        question: &ChainQuestion,
+        token: &Secret,
+    ) -> Result<ChainCheck, Problem> {
+        self.ask_about(CHAINS_PATH, table, question, token).await
+    }
+
+    async fn ask_about<T: DeserializeOwned>(
+        &self,
+        route: &str,
+        table: &TableName,
+        question: &impl Serialize,
+        token: &Secret,
+    ) -> Result<T, Problem> {
+        let (caller, path) = (bearer(token), format!("{route}/{table}"));
         let request = self.active(&caller).await?.request(Method::POST, &path, &caller);
-        let answer = send(request.json(reads), LISTING_DEADLINE).await;
+        let answer = send(request.json(question), LISTING_DEADLINE).await;
         answer.map_err(|problem| outdated_if_gone(table, problem))
     }
 

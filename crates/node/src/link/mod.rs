@@ -28,6 +28,8 @@ pub const INSPECTIONS_PATH: &str = "/link/v1/inspections";
 pub const LISTINGS_PATH: &str = "/link/v1/listings";
 /// With a target's name, and the versions of a run's sources as the body: where it could lose rows.
 pub const SHORTFALLS_PATH: &str = "/link/v1/shortfalls";
+/// Likewise, whether its sources are on one fork, and of its target's chain.
+pub const CHAINS_PATH: &str = "/link/v1/chains";
 /// A `POST` to `/{run}` below this tells the catalog that the run is about to be resumed.
 pub const RESUMES_PATH: &str = "/link/v1/resumes";
 pub const REPAIRS_PATH: &str = "/link/v1/repairs";

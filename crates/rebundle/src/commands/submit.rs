@@ -47,6 +47,9 @@ pub struct RunArgs {
     /// Let the run lose nine tenths of the rows in its blocks, or more
     #[arg(long)]
     allow_shrink: bool,
+    /// Let the run replace rows that were made from another chain
+    #[arg(long)]
+    allow_other_chain: bool,
     /// Write new files even for bundles whose rows are unchanged
     #[arg(long)]
     rewrite: bool,
@@ -117,6 +120,9 @@ pub struct RedoArgs {
     /// Let the run lose nine tenths of the rows in its blocks, or more
     #[arg(long)]
     allow_shrink: bool,
+    /// Let the run replace rows that were made from another chain
+    #[arg(long)]
+    allow_other_chain: bool,
     /// Accept SQL that joins, groups or limits across blocks, and apply it to each bundle by itself
     #[arg(long)]
     per_bundle: bool,
@@ -158,6 +164,7 @@ pub async fn run(global: &Global, args: RunArgs) -> anyhow::Result<()> {
         per_bundle: args.per_bundle,
         evolve_schema: args.evolve_schema,
         allow_shrink: args.allow_shrink,
+        allow_other_chain: args.allow_other_chain,
         rewrite: args.rewrite,
         null_if_missing: Vec::new(),
         block_column: args.block_column,
@@ -193,6 +200,7 @@ pub async fn redo(global: &Global, args: RedoArgs) -> anyhow::Result<()> {
         per_bundle: args.per_bundle || earlier.per_bundle,
         evolve_schema: args.evolve_schema,
         allow_shrink: args.allow_shrink,
+        allow_other_chain: args.allow_other_chain,
         // It is how a damaged file is repaired, and the store may not show the damage.
         rewrite: true,
         null_if_missing: args.null_if_missing,

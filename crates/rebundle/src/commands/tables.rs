@@ -25,6 +25,9 @@ pub struct PublishArgs {
     /// Go ahead though it lacks bundles of the table that it replaces, or nine tenths of its rows
     #[arg(long)]
     allow_shrink: bool,
+    /// Go ahead though the table that it replaces was made from another chain
+    #[arg(long)]
+    allow_other_chain: bool,
 }
 
 pub async fn list(global: &Global) -> anyhow::Result<()> {
@@ -48,10 +51,10 @@ pub async fn show(global: &Global, table: &TableName) -> anyhow::Result<()> {
 }
 
 pub async fn publish(global: &Global, args: PublishArgs) -> anyhow::Result<()> {
-    let PublishArgs { new, name, allow_shrink } = args;
+    let PublishArgs { new, name, allow_shrink, allow_other_chain } = args;
     let client = global.client()?;
     let replaced = client.tables().await?.into_iter().find(|table| table.pin.name == name);
-    let publish = Publish { name: name.clone(), allow_shrink };
+    let publish = Publish { name: name.clone(), allow_shrink, allow_other_chain };
     let table = (on_workers(&client, client.publish(&new, &publish)).await)
         .map_err(|error| Exit::asking(error, "rebundle tables"))?;
     if let Some(replaced) = replaced {

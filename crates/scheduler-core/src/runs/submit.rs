@@ -121,6 +121,7 @@ impl Scheduler {
             block_column,
             new_table,
             skipped,
+            clearance,
         } = run;
         if !(1..=MAX_RUN_BUNDLES).contains(&bundles.len()) {
             let count = bundles.len();
@@ -153,6 +154,7 @@ impl Scheduler {
             per_bundle: request.per_bundle,
             rewrite: request.rewrite,
             evolve_schema: request.evolve_schema,
+            clearance,
             new_table,
             redo: request.redo.map(Into::into),
             replay: Vec::new(),
@@ -276,6 +278,7 @@ impl Scheduler {
                     },
                     block_column: function.block_column.clone(),
                     evolve_schema: function.evolve_schema,
+                    clearance: function.clearance.clone(),
                     new_table: function.new_table,
                 },
                 (Purpose::Rollback(undone), _) => OpenKind::Rollback(undone.clone()),

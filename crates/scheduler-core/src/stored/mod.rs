@@ -212,6 +212,7 @@ pub fn function(status: &RunStatus, records: &[Record]) -> Result<Option<Functio
         blocks: ranges.map(|r| BlockBounds { start: Some(r.start), end: Some(r.end) }).collect(),
         skip_gaps: false,
         allow_shrink: false,
+        allow_other_chain: false,
         rewrite: false,
         per_bundle: spec.per_bundle,
         evolve_schema: false,

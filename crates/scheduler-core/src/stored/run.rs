@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use rebundle_model::api::runs::{Counts, ErrorGroup, Redo, RunState, RunStatus, Work};
 use rebundle_model::catalog_link::{Opened, RequestId};
+use rebundle_model::chains::Clearance;
 use rebundle_model::plan::{Function, Splitting};
 use rebundle_model::replay::ReplayStep;
 use rebundle_model::schema::Column;
@@ -167,6 +168,8 @@ pub(crate) struct FunctionSpec {
     #[serde(default)]
     pub rewrite: bool,
     pub evolve_schema: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub clearance: Option<Clearance>,
     pub new_table: TableId,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub redo: Option<RedoRecord>,

@@ -20,6 +20,7 @@ use itertools::Itertools;
 use rebundle_catalog_core::columns;
 use rebundle_model::api::repair::Repair;
 use rebundle_model::api::runs::{DryRun, FunctionRun, RunStatus, Submit};
+use rebundle_model::chains::{ChainCheck, Clearance};
 use rebundle_model::plan::Language;
 use rebundle_model::schema::{Column, Columns};
 use rebundle_model::slot_link::{Check, Checked};
@@ -63,6 +64,7 @@ pub struct Submitter {
 
 /// All that the check of one request found.
 struct Examined {
+    clearance: Option<Clearance>,
     described: Described,
     listings: Vec<Arc<Listing>>,
     chosen: Chosen,
@@ -177,8 +179,15 @@ impl Submitter {
             Submit::Rollback(earlier) => Submitted::Rollback(earlier),
             Submit::Restore { table, to } => Submitted::Restore { table, to },
             Submit::Function(request) => {
-                let Examined { described, chosen, block_column, checked, other_digests, .. } =
-                    self.examine(user, &request, submitted_at, 0).await?;
+                let Examined {
+                    described,
+                    chosen,
+                    clearance,
+                    block_column,
+                    checked,
+                    other_digests,
+                    ..
+                } = self.examine(user, &request, submitted_at, 0).await?;
                 Submitted::Function(Box::new(CheckedRun {
                     digest: digest(&request, &checked),
                     other_digests,
@@ -187,6 +196,7 @@ impl Submitter {
                     described,
                     bundles: chosen.bundles,
                     skipped: chosen.skipped_gaps.len(),
+                    clearance,
                     block_column,
                     new_table: TableId(Uuid::new_v4()),
                 }))
@@ -248,8 +258,10 @@ impl Submitter {
         let relevant = target.filter(|_| bundles::needs_target(&request.blocks, &sources));
         let held = self.targets.coverage(relevant).await?;
         let wanted = bundles::wanted(request, &sources)?;
+        let ChainCheck { forks, clearance } =
+            self.targets.check_chains(request, pins, wanted.clone()).await?;
         let shortfalls = self.targets.shortfalls(target, pins, wanted).await?;
-        let chosen = bundles::choose(request, &sources, &held, &shortfalls)?;
+        let chosen = bundles::choose(request, &sources, &held, &shortfalls, &forks)?;
         limits::check_leases(listings.iter().flat_map(|listing| &listing.files), &chosen.bundles)?;
 
         let earlier_lock = match (&request.redo, request.function.language) {
@@ -269,7 +281,15 @@ impl Submitter {
         };
         tracing::info!(table = %request.into, "trying a function");
         let checked = self.checker.check(user, check, &listings).await?;
-        Ok(Examined { described, listings, chosen, block_column, checked, other_digests })
+        Ok(Examined {
+            clearance,
+            described,
+            listings,
+            chosen,
+            block_column,
+            checked,
+            other_digests,
+        })
     }
 
     /// Before 0.4.0, a Python run had no hash of its function alone.

@@ -1,7 +1,9 @@
 //! Asks the catalog which blocks a run's target has now, and in which it could lose rows.
 
 use rebundle_model::api::repair::Repair;
+use rebundle_model::api::runs::FunctionRun;
 use rebundle_model::census::{Reads, Shortfall};
+use rebundle_model::chains::{ChainCheck, ChainQuestion};
 use rebundle_model::connection::Secret;
 use rebundle_model::replay::ReplayPlan;
 use rebundle_model::table::TablePin;
@@ -42,5 +44,17 @@ impl Targets {
         let Some(target) = target else { return Ok(Vec::new()) };
         let sources = sources.iter().map(|it| (it.id, it.version)).collect();
         self.catalogs.shortfalls(&target.name, &Reads { sources, bundles }, &self.token).await
+    }
+
+    pub async fn check_chains(
+        &self,
+        request: &FunctionRun,
+        sources: &[TablePin],
+        bundles: BundleSet,
+    ) -> Result<ChainCheck, Problem> {
+        let reads =
+            Reads { sources: sources.iter().map(|it| (it.id, it.version)).collect(), bundles };
+        let question = ChainQuestion { reads, allow_other_chain: request.allow_other_chain };
+        self.catalogs.check_chains(&request.into, &question, &self.token).await
     }
 }

@@ -173,7 +173,9 @@ fn in_order(mut files: Vec<SourceFile>) -> Vec<SourceFile> {
         });
         (padded.collect_vec(), name.to_vec(), file.key.clone())
     });
-    for name in files.iter_mut().filter_map(|file| file.origin.name.as_mut()) {
+    for origin in files.iter_mut().map(|file| &mut file.origin) {
+        let Some(name) = &mut origin.name else { continue };
+        origin.chain = columns::chain_in(name).map(Into::into);
         let folder = name.rmatch_indices('/').nth(1).map_or(0, |(slash, _)| slash + 1);
         name.drain(..folder);
     }

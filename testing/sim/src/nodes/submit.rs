@@ -167,6 +167,7 @@ impl Server {
         let wanted = request.bundles.clone().map(BundleId);
         let bundles: BundleSet = wanted.filter(|it| listing.covered.contains(*it)).collect();
         let checked = CheckedRun {
+            clearance: None,
             other_digests: Vec::new(),
             request: as_sent(request),
             digest: request.function.text(),
@@ -231,6 +232,7 @@ fn as_sent(request: &Request) -> FunctionRun {
         skip_gaps: true,
         per_bundle: false,
         allow_shrink: request.function.allows_shrink(),
+        allow_other_chain: false,
         rewrite: request.function.fix.is_some_and(|fix| fix.rewrite),
         evolve_schema: request.function.salt.is_multiple_of(2),
         null_if_missing: Vec::new(),

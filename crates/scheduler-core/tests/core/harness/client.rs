@@ -190,6 +190,7 @@ impl World {
                 end: Some(bundles.end * 1000),
             }],
             skip_gaps: false,
+            allow_other_chain: false,
             per_bundle: false,
             allow_shrink: ask.allow_shrink,
             evolve_schema: false,
@@ -212,6 +213,7 @@ impl World {
             preview: Vec::new(),
         };
         let checked = CheckedRun {
+            clearance: None,
             other_digests: Vec::new(),
             request,
             digest: "digest".into(),

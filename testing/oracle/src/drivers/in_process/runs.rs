@@ -79,7 +79,7 @@ impl Cluster {
             let wanted = bundles::wanted(&request, &sources)?;
             shortfalls = erasure::of_submit(records, &versions, &target, &wanted)?.shortfalls;
         }
-        let chosen = bundles::choose(&request, &sources, &held, &shortfalls)?;
+        let chosen = bundles::choose(&request, &sources, &held, &shortfalls, &[])?;
         let checked = Checked {
             columns: [DEFAULT_BLOCK_COLUMN, "k", "v"]
                 .map(|it| Column::new(it, ColumnType::Long))
@@ -99,6 +99,7 @@ impl Cluster {
             described,
             bundles: chosen.bundles,
             skipped: chosen.skipped_gaps.len(),
+            clearance: None,
             block_column: DEFAULT_BLOCK_COLUMN.into(),
             new_table: self.new_table(),
         })))

@@ -1,0 +1,94 @@
+//! The chains behind a table.
+
+use std::collections::BTreeMap;
+
+use itertools::Itertools;
+use rebundle_model::chains::{ChainName, InputName};
+use rebundle_model::table::TableVersion;
+use rebundle_model::{BlockRange, BundleSet, TableId, TableName};
+
+use crate::state::censuses::{CensusId, Stamps};
+use crate::state::keys;
+use crate::state::provenance::Imports;
+use crate::state::store::Typed;
+use crate::{Records, Result};
+
+/// The rows that one import has of one chain, as some table read them.
+#[derive(Clone)]
+pub struct Input {
+    pub name: InputName,
+    pub import: TableId,
+    pub chain: ChainName,
+    /// Of all the import's bundles that the table read.
+    pub stamps: Stamps,
+    /// Those in which this chain may have rows.
+    pub with_rows: BundleSet,
+    /// Those in which it may have hashes.
+    pub with_hashes: BundleSet,
+    /// Otherwise its hashes are still being read, as after an upgrade.
+    pub is_counted: bool,
+}
+
+impl Input {
+    /// It leaves out the `imports` that show no chain.
+    pub fn all(records: &dyn Records, table: &TableName, imports: &Imports) -> Result<Vec<Self>> {
+        let each = imports.iter().map(|(import, name, _, stamps)| {
+            let name = InputName { import: name.clone(), table: table.clone() };
+            Self::of_import(records, &name, import, stamps)
+        });
+        each.flatten_ok().collect()
+    }
+
+    fn of_import(
+        records: &dyn Records,
+        name: &InputName,
+        import: TableId,
+        stamps: &Stamps,
+    ) -> Result<Vec<Self>> {
+        let mut stamped = BTreeMap::<CensusId, Vec<BlockRange>>::new();
+        stamps.iter().for_each(|(blocks, it)| stamped.entry(it.census).or_default().push(blocks));
+        let indexes = records.find_many(stamped.keys().map(|it| keys::chain_index(import, *it)))?;
+        let mut chains = BTreeMap::<ChainName, [Vec<BlockRange>; 2]>::new();
+        for (bundles, index) in stamped.into_values().map(BundleSet::covering).zip(indexes) {
+            for (chain, span) in index.unwrap_or_default().0 {
+                let own = bundles.intersection(&BundleSet::covering([span.blocks]));
+                let [with_rows, with_hashes] = chains.entry(chain).or_default();
+                with_rows.extend(own.ranges());
+                with_hashes.extend(own.ranges().iter().filter(|_| span.has_hashes));
+            }
+        }
+        let is_counted = records.find(&keys::uncounted(import))?.is_none();
+        let inputs = chains.into_iter().map(|(chain, bundles)| {
+            let [with_rows, with_hashes] = bundles.map(BundleSet::covering);
+            let (name, stamps) = (name.clone(), stamps.clone());
+            Self { name, import, chain, stamps, with_rows, with_hashes, is_counted }
+        });
+        Ok(inputs.collect())
+    }
+
+    /// The bundles that both have read from the same files.
+    pub fn shared_with(&self, other: &Self) -> BundleSet {
+        match self.import == other.import {
+            true => self.stamps.shared_with(&other.stamps),
+            false => BundleSet::default(),
+        }
+    }
+
+    /// With the other bundles of the import's version that `these` were read from, if it is retained.
+    /// A table may have no more of a chain than its forked end.
+    pub fn widened(&self, records: &dyn Records, these: &BundleSet) -> Result<Self> {
+        let table = records.find(&keys::table(self.import))?;
+        for version in table.iter().flat_map(|it| it.oldest.0..=it.version.0).rev() {
+            let whole = Stamps::load(records, self.import, TableVersion(version))?;
+            if whole.shared_with(&self.stamps).intersects(these) {
+                let stamps = whole.iter().chain(self.stamps.iter()).collect();
+                let chains = Self::of_import(records, &self.name, self.import, &stamps)?;
+                return Ok(chains
+                    .into_iter()
+                    .find(|it| it.chain == self.chain)
+                    .expect("it only grew"));
+            }
+        }
+        Ok(self.clone())
+    }
+}

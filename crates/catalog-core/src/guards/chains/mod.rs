@@ -1,0 +1,268 @@
+//! A run mixes no two forks of a chain, and one chain's rows do not replace another's.
+//!
+//! Two inputs are of one chain if they give any block the same hash. They are of two if they share
+//! blocks and agree on none, or if their chain IDs differ. Otherwise nothing is known.
+//!
+//! A submit and a publish compare hashes from a snapshot, beside the catalog's loop. An open only sees
+//! to it that its target has gained no input since.
+
+mod compare;
+mod input;
+
+use std::collections::BTreeSet;
+
+use itertools::Itertools;
+use rebundle_model::census::Reads;
+use rebundle_model::chains::{ChainCheck, ChainQuestion, Clearance, Fork};
+use rebundle_model::table::TableVersion;
+use rebundle_model::{BundleSet, Problem, TableId, TableName, list_ranges};
+
+pub use self::compare::Memo;
+use self::compare::Tally;
+use self::input::Input;
+use crate::lineage::{coverage, provenance};
+use crate::state::keys;
+use crate::state::provenance::{Imports, Provenance};
+use crate::state::records::Table;
+use crate::state::store::Typed;
+use crate::state::summaries::{self, every_bundle};
+use crate::{Records, Result};
+
+/// What two inputs are known to be of.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Kinship {
+    OneChain,
+    /// These differ.
+    TwoChains(&'static str),
+    Unknown,
+}
+
+/// One check, against one snapshot.
+pub struct Check<'a> {
+    records: &'a dyn Records,
+    memo: &'a Memo,
+    /// The imports that it has met whose hashes may have yet to be read.
+    pub uncounted: BTreeSet<TableId>,
+}
+
+impl<'a> Check<'a> {
+    pub fn new(records: &'a dyn Records, memo: &'a Memo) -> Self {
+        Self { records, memo, uncounted: BTreeSet::new() }
+    }
+
+    pub fn submit(
+        &mut self,
+        question: &ChainQuestion,
+        target: Option<&Table>,
+    ) -> Result<ChainCheck> {
+        let ChainQuestion { reads: Reads { sources, bundles }, allow_other_chain } = question;
+        let mut clearance = (!allow_other_chain).then(Clearance::default);
+        let target = target.filter(|_| !allow_other_chain);
+        if sources.len() < 2 && target.is_none() {
+            return Ok(ChainCheck { forks: Vec::new(), clearance });
+        }
+        let sources: Vec<_> = sources.iter().map(|it| self.inputs(*it)).try_collect()?;
+        if let Some(target) = target {
+            let replaced = self.replace(target, &sources.concat(), bundles)?;
+            clearance = Some(replaced.map_err(|cause| {
+                Problem::conflict(cause).hint(
+                    "write each chain `--into` a table of its own, or pass `--allow-other-chain` if \
+                     those rows are meant to be replaced",
+                )
+            })?);
+        }
+        let mut forks = Vec::new();
+        for [one, other] in sources.iter().array_combinations() {
+            // Where both imports name a chain alike, it is none of their others.
+            let named = other.iter().filter(|it| it.chain.is_given());
+            let named = BTreeSet::from_iter(named.map(|it| (it.import, &it.chain)));
+            for (a, b) in one.iter().cartesian_product(other) {
+                if a.chain == b.chain
+                    || !b.chain.is_given()
+                    || !named.contains(&(b.import, &a.chain))
+                {
+                    forks.extend(self.fork([a, b], bundles)?);
+                }
+            }
+        }
+        Ok(ChainCheck { forks, clearance })
+    }
+
+    /// For a table that would take the place of the `old` one.
+    pub fn publish(&mut self, new: &Table, old: &Table) -> Result<()> {
+        let inputs = self.inputs((new.id, new.version))?;
+        self.replace(old, &inputs, &every_bundle())?.map(drop).map_err(|cause| {
+            Problem::conflict(cause).hint(
+                "publish it `--as` another name, or pass `--allow-other-chain` if those rows are \
+                 meant to be replaced",
+            )
+        })
+    }
+
+    fn inputs(&mut self, (id, version): (TableId, TableVersion)) -> Result<Vec<Input>> {
+        let table = coverage::retained(self.records, id, version)?;
+        let behind = provenance::of_run(self.records, &[(id, version)], id, &every_bundle())?;
+        self.load(&table.name, &behind.kept)
+    }
+
+    fn load(&mut self, table: &TableName, imports: &Imports) -> Result<Vec<Input>> {
+        let uncounted = self.records.find_many(imports.iter().map(|it| keys::uncounted(it.0)))?;
+        self.uncounted.extend(uncounted.iter().flatten().map(|it| it.import));
+        Input::all(self.records, table, imports)
+    }
+
+    fn fork(&self, pair @ [a, b]: [&Input; 2], bundles: &BundleSet) -> Result<Option<Fork>> {
+        if a.chain.has_other_id_than(&b.chain) {
+            return Ok(None);
+        }
+        let apart = bundles.difference(&a.shared_with(b));
+        let tally = self.memo.compare(self.records, pair, &apart, |_| false)?;
+        let is_fork = !tally.differing.is_empty()
+            && (tally.shows_one_chain() || self.kinship(pair, &apart)? == Kinship::OneChain);
+        let inputs = pair.map(|it| it.name.clone());
+        Ok(is_fork.then(|| Fork { inputs, blocks: tally.differing.into() }))
+    }
+
+    /// It looks at these `bundles` first, which mostly settle it.
+    fn kinship(&self, pair @ [a, b]: [&Input; 2], bundles: &BundleSet) -> Result<Kinship> {
+        if a.chain.has_other_id_than(&b.chain) {
+            // In a bridge's events, an ID may be that of the chain at the far end.
+            let tally =
+                self.memo.compare(self.records, pair, bundles, |it| !it.differing.is_empty())?;
+            let is_one = tally.shows_one_chain() && tally.differing.is_empty();
+            return Ok(if is_one { Kinship::OneChain } else { Kinship::TwoChains("chain IDs") });
+        }
+        let mut tally = self.memo.compare(self.records, pair, bundles, Tally::shows_one_chain)?;
+        if !tally.shows_one_chain() && pair.iter().all(|it| !it.with_hashes.is_empty()) {
+            let disputed = BundleSet::covering(tally.differing);
+            let these = if disputed.is_empty() { bundles } else { &disputed };
+            let pair = [&a.widened(self.records, these)?, &b.widened(self.records, these)?];
+            tally =
+                self.memo.compare(self.records, pair, &every_bundle(), Tally::shows_one_chain)?;
+        }
+        let have_one_name = a.chain == b.chain && a.chain.is_given();
+        Ok(match tally.differing.is_empty() {
+            _ if tally.shows_one_chain() => Kinship::OneChain,
+            false => Kinship::TwoChains("block hashes"),
+            true if have_one_name => Kinship::OneChain,
+            true => Kinship::Unknown,
+        })
+    }
+
+    /// Each chain that the `target` has in these `bundles` must be among the `new` inputs, unless none
+    /// of those is known to be of another. The inner error says which is not.
+    fn replace(
+        &mut self,
+        target: &Table,
+        new: &[Input],
+        bundles: &BundleSet,
+    ) -> Result<std::result::Result<Clearance, String>> {
+        if new.is_empty() {
+            return Ok(Ok(Clearance::default()));
+        }
+        let (imports, with_rows) = occupants(self.records, target, &every_bundle())?;
+        let (old, bundles) = (self.load(&target.name, &imports)?, bundles.intersection(&with_rows));
+        for old in &old {
+            let (mut lost, mut strangers) = (at_stake(old, new, &bundles), Vec::new());
+            // Its own import is the likeliest to be of its chain, which spares comparing the others.
+            for new in
+                new.iter().sorted_by_key(|it| (it.import != old.import, it.chain != old.chain))
+            {
+                let reach = lost.intersection(&new.stamps.bundles());
+                if !reach.is_empty() {
+                    match self.kinship([old, new], &reach)? {
+                        Kinship::OneChain => lost = lost.difference(&reach),
+                        Kinship::TwoChains(sign) => strangers.push((new, sign, reach)),
+                        Kinship::Unknown => {}
+                    }
+                }
+            }
+            if let Some((new, sign, reach)) = strangers.iter().find(|it| it.2.intersects(&lost)) {
+                let blocks = list_ranges(lost.intersection(reach).ranges());
+                return Ok(Err(format!(
+                    "{} would lose its rows of blocks {blocks} to {}, which is of another chain: \
+                     their {sign} differ",
+                    old.name, new.name
+                )));
+            }
+        }
+        Ok(Ok(clearance(&old, new, &bundles)))
+    }
+}
+
+/// For the open of a run with the imports `behind` it. It reads records of runs, and of no bundle.
+pub(crate) fn refuse_if_outdated(
+    records: &dyn Records,
+    cleared: &Clearance,
+    target: &Table,
+    behind: &Provenance,
+    bundles: &BundleSet,
+) -> Result<()> {
+    let inputs = |imports| Input::all(records, &target.name, imports);
+    let mut new = inputs(&behind.read)?;
+    if new.is_empty() {
+        return Ok(());
+    }
+    new.extend(inputs(&behind.kept)?);
+    let (imports, with_rows) = occupants(records, target, bundles)?;
+    let cleared = BTreeSet::from_iter(&cleared.0);
+    match clearance(&inputs(&imports)?, &new, &with_rows).0.iter().all(|it| cleared.contains(it)) {
+        true => Ok(()),
+        false => Err(Problem::outdated(&target.name)),
+    }
+}
+
+/// Those of `bundles` in which an `old` input has rows that none of the `new` reads again.
+fn at_stake(old: &Input, new: &[Input], bundles: &BundleSet) -> BundleSet {
+    let own = bundles.intersection(&old.with_rows);
+    new.iter().fold(own, |left, new| left.difference(&old.shared_with(new)))
+}
+
+fn clearance(old: &[Input], new: &[Input], bundles: &BundleSet) -> Clearance {
+    let stamps = old.iter().map(|it| it.stamps.within(&at_stake(it, new, bundles))).collect_vec();
+    Clearance(
+        stamps
+            .iter()
+            .flat_map(|it| it.iter())
+            .map(|(_, stamp)| stamp.census.0)
+            .sorted()
+            .dedup()
+            .collect(),
+    )
+}
+
+/// The imports behind the rows that a target has in these `bundles`, or that unfinished runs may yet
+/// give it, and the bundles that may have such rows.
+///
+/// Rows stay of their chain whatever an update has joined to them.
+fn occupants(
+    records: &dyn Records,
+    target: &Table,
+    bundles: &BundleSet,
+) -> Result<(Imports, BundleSet)> {
+    let mut held = summaries::held(records, target.id, bundles)?;
+    let uses = records.all(keys::uses(target.id))?;
+    let runs = records.find_many(uses.iter().map(|it| keys::run(&it.run)))?;
+    let mut makers = Vec::new();
+    for (used, run) in uses.iter().zip(runs) {
+        if let Some(run) = run.filter(|it| it.opened.table == target.id) {
+            let taken = held.iter().filter(|it| it.by.seq >= run.opened.seq).map(|it| it.blocks);
+            let due = run.bundles.intersection(bundles).difference(&BundleSet::covering(taken));
+            makers.push((&used.run, due));
+        }
+    }
+    held.retain(|it| it.rows > 0);
+    makers.extend(summaries::by_maker(&held));
+
+    let mut imports = Imports::default();
+    let behind = records.find_many(makers.iter().map(|(run, _)| keys::provenance(run)))?;
+    for ((_, bundles), behind) in makers.iter().zip(behind) {
+        let Provenance { read, kept } = behind.unwrap_or_default();
+        for (import, name, dataset, stamps) in
+            (if kept == Imports::default() { read } else { kept }).iter()
+        {
+            imports.add(import, name, dataset, stamps.within(bundles));
+        }
+    }
+    Ok((imports, BundleSet::covering(makers.iter().flat_map(|it| it.1.ranges()).copied())))
+}

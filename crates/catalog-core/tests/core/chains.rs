@@ -1,0 +1,238 @@
+//! Forks and second chains, as the recorded block hashes show them.
+
+use std::cell::Cell;
+use std::ops::Range;
+
+use rebundle_catalog_core::censuses::{self, CensusId};
+use rebundle_catalog_core::chains::{Check, Memo};
+use rebundle_catalog_core::{Edit, Records, Result, block_hashes, read};
+use rebundle_model::api::tables::Import;
+use rebundle_model::catalog_link::{Commit, JobAnswer, Open, OpenKind};
+use rebundle_model::census::{Reads, Recount, Vouching};
+use rebundle_model::chains::{BlockHashes, BundleChains, ChainCheck, ChainName, ChainQuestion};
+use rebundle_model::job::{Manifest, Outcome};
+use rebundle_model::schema::SourceColumn;
+use rebundle_model::state::Record;
+use rebundle_model::table::Listing;
+use rebundle_model::{BlockSet, BundleId, BundleSet, Coverage, ProblemKind, list_ranges};
+
+use crate::harness::{DATA_BUCKET, Harness, RETENTION, columns, id};
+
+/// The fingerprint of each block.
+type Chain = fn(u32) -> u32;
+const MAIN: Chain = |block| block + 1;
+const OTHER: Chain = |block| !block;
+/// The whole of its third bundle is on another fork.
+const REORGED: Chain = |block| if block < 2000 { MAIN(block) } else { block + 2 };
+
+fn set(bundles: Range<u64>) -> BundleSet {
+    bundles.map(BundleId).collect()
+}
+
+impl Harness {
+    fn put_chain(&mut self, name: &str, bundles: Range<u64>, chain: Chain) {
+        let (bundles, (request, new_table)) = (set(bundles), self.fresh());
+        let blocks = BlockSet::from(&bundles);
+        let coverage = Coverage::exactly(blocks.clone());
+        let file = serde_json::json!({
+            "bucket": "chain", "key": format!("{name}/{}", request.serial), "bytes": 1, "etag": "etag",
+            "rows": 1, "blocks": blocks.hull(),
+        });
+        let import = Import {
+            columns: vec![SourceColumn::new("block_number", "UInt32")],
+            block_column: "block_number".into(),
+            listing: Listing::new(&coverage, vec![serde_json::from_value(file).unwrap()]),
+        };
+        let previous = read::find_table(&self.state, &id(name)).unwrap();
+        let vouching = Vouching { whole: blocks, ..Vouching::default() };
+        let recount = Recount { vouching, rehashed: bundles.clone(), ..Recount::default() };
+        let census = CensusId(request.serial);
+        let (new, stamps) =
+            censuses::plan(&self.state, previous.as_ref(), &coverage, recount, census).unwrap();
+        let hashes = bundles.iter().map(|bundle| {
+            let all = std::array::from_fn(|at| chain(bundle.first_block() as u32 + at as u32));
+            (bundle, BundleChains([(ChainName::default(), BlockHashes::pack(&all))].into()))
+        });
+        let table = previous.map_or(new_table, |it| it.id);
+        let hashes = block_hashes::batches(table, &stamps, hashes.collect());
+        for batch in censuses::batches(table, new).into_iter().chain(hashes) {
+            self.command(batch).unwrap();
+        }
+        let (import, data_bucket) = (import.into(), DATA_BUCKET.into());
+        self.edit(Edit::Import { name: id(name), import, stamps, new_table, data_bucket }).unwrap();
+    }
+
+    fn question(&self, sources: &[&str], bundles: Range<u64>) -> ChainQuestion {
+        let sources = sources.iter().map(|it| self.table(it)).map(|it| (it.id, it.version));
+        let reads = Reads { sources: sources.collect(), bundles: set(bundles) };
+        ChainQuestion { reads, allow_other_chain: false }
+    }
+
+    fn check_chains(
+        &self,
+        sources: &[&str],
+        into: &str,
+        bundles: Range<u64>,
+    ) -> Result<ChainCheck> {
+        let target = read::find_table(&self.state, &id(into)).unwrap();
+        Check::new(&self.state, &Memo::default())
+            .submit(&self.question(sources, bundles), target.as_ref())
+    }
+
+    fn forks(&self, sources: &[&str], bundles: Range<u64>) -> Vec<String> {
+        let forks = self.check_chains(sources, "new", bundles).unwrap().forks;
+        forks.iter().map(|it| list_ranges(it.blocks.ranges())).collect()
+    }
+
+    #[track_caller]
+    fn cleared(&mut self, sources: &[&str], into: &str, bundles: Range<u64>) -> Open {
+        let checked = self.check_chains(sources, into, bundles.clone()).unwrap();
+        assert_eq!(checked.forks, []);
+        let run = format!("run-{}", self.fresh().0.serial);
+        let mut open = self.submit(&run, into, bundles, columns(), sources);
+        let OpenKind::Function { clearance, .. } = &mut open.kind else { panic!() };
+        *clearance = checked.clearance;
+        open
+    }
+
+    #[track_caller]
+    fn make_from(&mut self, sources: &[&str], into: &str, bundles: Range<u64>) {
+        let open = self.cleared(sources, into, bundles.clone());
+        self.try_open(&open).unwrap();
+        for bundle in bundles {
+            let job = format!("{}.{}.0", open.run, bundle * 1000);
+            let manifest = Manifest::Files(vec![self.upload(&job, 1, 5)]);
+            let answer = self.commit(&Commit { job: id(&job), manifest });
+            assert!(matches!(answer, JobAnswer::Recorded(Outcome::Committed { .. })), "{answer:?}");
+        }
+        self.close(&open.run.to_string());
+    }
+
+    #[track_caller]
+    fn chain_refusal(&self, sources: &[&str], into: &str, bundles: Range<u64>) -> String {
+        self.check_chains(sources, into, bundles).unwrap_err().message
+    }
+}
+
+fn imported() -> Harness {
+    let mut catalog = Harness::new();
+    for (name, chain) in [("main", MAIN), ("reorged", REORGED), ("other", OTHER)] {
+        catalog.put_chain(name, 0..3, chain);
+    }
+    catalog
+}
+
+#[test]
+fn blocks_outside_a_run_and_outside_its_tables_show_that_two_forks_are_of_one_chain() {
+    let mut catalog = imported();
+    assert_eq!(catalog.forks(&["main", "reorged"], 0..2), [""; 0]);
+    assert_eq!(catalog.forks(&["main", "reorged"], 2..3), ["2000:3000"]);
+    catalog.make_from(&["main"], "tip", 2..3);
+    assert_eq!(catalog.forks(&["tip", "reorged"], 2..3), ["2000:3000"]);
+    assert_eq!(catalog.forks(&["tip", "other"], 2..3), [""; 0]);
+    catalog.make_from(&["reorged"], "tip", 2..3);
+}
+
+#[test]
+fn sparse_inputs_are_judged_by_the_few_blocks_that_they_share() {
+    let mut catalog = Harness::new();
+    catalog.put_chain("a", 0..3, |it| if [7, 8, 2500].contains(&it) { MAIN(it) } else { 0 });
+    catalog.put_chain("b", 0..3, |it| if [7, 9, 2500].contains(&it) { REORGED(it) } else { 0 });
+    catalog.put_chain("c", 0..3, |it| if [8, 1500].contains(&it) { OTHER(it) } else { 0 });
+    catalog.put_chain("d", 0..3, |it| if it == 1500 { MAIN(it) } else { 0 });
+    assert_eq!(catalog.forks(&["a", "b", "c", "d"], 0..3), ["2500:2501"]);
+    catalog.make_from(&["a"], "t", 0..3);
+    assert!(catalog.chain_refusal(&["c"], "t", 2..3).contains("blocks 2000:3000 to `c`"));
+    catalog.make_from(&["d"], "t", 0..3);
+}
+
+#[test]
+fn hashes_outlast_their_import_and_the_tables_between() {
+    let mut catalog = imported();
+    catalog.make_from(&["main"], "between", 0..3);
+    catalog.make_from(&["between"], "t", 0..3);
+    for name in ["main", "between"] {
+        catalog.edit(Edit::Drop(id(name))).unwrap();
+    }
+    catalog.wait(RETENTION);
+    catalog.collect();
+    assert_eq!(catalog.forks(&["t", "reorged"], 0..3), ["2000:3000"]);
+    assert_eq!(
+        catalog.chain_refusal(&["other"], "t", 1..3),
+        "`t` (made from `main`) would lose its rows of blocks 1000:3000 to `other`, which is of \
+         another chain: their block hashes differ"
+    );
+}
+
+#[test]
+fn an_import_may_become_another_fork_but_not_another_chain() {
+    let mut catalog = imported();
+    catalog.make_from(&["main"], "t", 0..3);
+    catalog.put_chain("main", 0..3, REORGED);
+    assert_eq!(catalog.check_chains(&["t", "main"], "t", 2..3).unwrap().forks.len(), 1);
+    catalog.make_from(&["main"], "t", 2..3);
+    catalog.put_chain("main", 0..3, OTHER);
+    assert!(catalog.chain_refusal(&["main"], "t", 0..3).contains("another chain"));
+}
+
+#[test]
+fn another_chain_may_fill_other_bundles_or_be_joined_by_an_update() {
+    let mut catalog = imported();
+    catalog.make_from(&["main"], "t", 0..3);
+    catalog.make_from(&["t", "other"], "t", 0..3);
+    assert!(catalog.chain_refusal(&["other"], "t", 0..3).contains("made from `main`"));
+    catalog.make_from(&["main"], "t", 0..3);
+
+    catalog.make_from(&["main"], "mixed", 0..2);
+    catalog.make_from(&["other"], "mixed", 2..3);
+    let ([mixed, t], memo) = (["mixed", "t"].map(|it| catalog.table(it)), Memo::default());
+    let refusal = Check::new(&catalog.state, &memo).publish(&mixed, &t).unwrap_err();
+    assert!(
+        refusal.message.contains("blocks 2000:3000 to `mixed` (made from `other`)"),
+        "{refusal}"
+    );
+}
+
+#[test]
+fn of_two_chains_that_are_checked_at_once_only_the_first_opens() {
+    let mut catalog = imported();
+    let [first, twin, second] =
+        ["main", "main", "other"].map(|it| catalog.cleared(&[it], "t", 0..3));
+    catalog.try_open(&first).unwrap();
+    catalog.try_open(&twin).unwrap();
+    assert_eq!(catalog.try_open(&second).unwrap_err().kind, ProblemKind::Outdated);
+    assert!(catalog.chain_refusal(&["other"], "t", 0..3).contains("another chain"));
+
+    [first, twin].iter().for_each(|open| catalog.close(&open.run.to_string()));
+    catalog.make_from(&["other"], "t", 0..3);
+}
+
+/// Counts the bundles whose hashes are read.
+struct Counting<'a>(&'a dyn Records, Cell<usize>);
+
+impl Records for Counting<'_> {
+    fn get_many(&self, keys: &[String]) -> Result<Vec<Option<Vec<u8>>>> {
+        self.1.update(|sum| sum + keys.iter().filter(|it| it.starts_with("hashes/")).count());
+        self.0.get_many(keys)
+    }
+
+    fn scan(&self, range: Range<String>, limit: usize) -> Result<Vec<Record>> {
+        self.0.scan(range, limit)
+    }
+}
+
+#[test]
+fn only_the_first_join_reads_all_hashes_and_a_rerun_reads_none() {
+    let mut catalog = Harness::new();
+    catalog.put_chain("logs", 0..1000, MAIN);
+    catalog.put_chain("txs", 0..1000, MAIN);
+    let open = catalog.cleared(&["logs"], "t", 0..1000);
+    catalog.try_open(&open).unwrap();
+    let (records, memo) = (Counting(&catalog.state, Cell::default()), Memo::default());
+    let reads = [&["logs"][..], &["txs"], &["logs", "txs"], &["txs", "logs"]].map(|sources| {
+        let question = catalog.question(sources, 0..1000);
+        Check::new(&records, &memo).submit(&question, Some(&catalog.table("t"))).unwrap();
+        records.1.take()
+    });
+    assert_eq!(reads, [0, 500, 1500, 0]);
+}

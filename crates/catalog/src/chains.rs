@@ -1,0 +1,88 @@
+//! Has workers read the block hashes of imports, and applies the core's [`Check`] of them to a submit
+//! or a publish, beside the catalog's loop.
+
+use axum::extract::State;
+use futures::{StreamExt, TryStreamExt, stream};
+use rebundle_catalog_core::censuses::Stamps;
+use rebundle_catalog_core::chains::Check;
+use rebundle_catalog_core::records::{Table, TableKind};
+use rebundle_catalog_core::{Records, Result, block_hashes, read};
+use rebundle_model::api::tables::Import;
+use rebundle_model::chains::{ChainCheck, ChainQuestion};
+use rebundle_model::connection::KeyPair;
+use rebundle_model::inspection_link::Asker;
+use rebundle_model::{TableId, TableName};
+use rebundle_node::http::{Json, Path};
+use rebundle_node::{ApiResult, Caller};
+
+use crate::{Shared, late_counts, stored};
+
+const PAGES_AT_ONCE: usize = 8;
+
+/// For the bundles of `import` that have these `stamps`.
+pub async fn record_hashes(
+    shared: &Shared,
+    (keys, asker): (Option<KeyPair>, Asker),
+    id: TableId,
+    import: &Import,
+    stamps: &Stamps,
+) -> Result<()> {
+    if !rebundle_sources::chains::are_shown_by(&import.columns) {
+        return Ok(());
+    }
+    let record = |bundles| {
+        let question = block_hashes::question(import, bundles);
+        let asked = shared.inspector.ask_with(keys.clone(), asker.clone(), question);
+        async move { shared.inbox.commands(block_hashes::batches(id, stamps, asked.await?)).await }
+    };
+    let pages = stream::iter(block_hashes::pages(import, stamps)).map(Ok);
+    pages.try_for_each_concurrent(PAGES_AT_ONCE, record).await
+}
+
+pub async fn of_submit(
+    State(shared): State<Shared>,
+    caller: Caller,
+    Path(name): Path<TableName>,
+    Json(question): Json<ChainQuestion>,
+) -> ApiResult<ChainCheck> {
+    caller.require_scheduler()?;
+    let checked = once_counted(&shared, move |records, check| {
+        check.submit(&question, target(records, &name)?.as_ref())
+    });
+    Ok(Json(checked.await?))
+}
+
+/// Passes whatever the edit itself will refuse for its names.
+pub async fn refuse_to_publish(shared: &Shared, table: &TableName, name: &TableName) -> Result<()> {
+    let (table, name) = (table.clone(), name.clone());
+    let checked = once_counted(shared, move |records, check| {
+        let both = target(records, &table)?.zip(target(records, &name)?);
+        both.map_or(Ok(()), |(new, old)| check.publish(&new, &old))
+    });
+    checked.await
+}
+
+fn target(records: &dyn Records, name: &TableName) -> Result<Option<Table>> {
+    Ok(read::find_table(records, name)?.filter(|it| matches!(it.kind, TableKind::Target(_))))
+}
+
+async fn once_counted<T: Send + 'static>(
+    shared: &Shared,
+    judge: impl FnOnce(&dyn Records, &mut Check) -> Result<T> + Clone + Send + Sync + 'static,
+) -> Result<T> {
+    let attempt = || {
+        let (judge, memo) = (judge.clone(), shared.compared_hashes.clone());
+        stored::read(&shared.state, move |records| {
+            let mut check = Check::new(records, &memo);
+            Ok((judge(records, &mut check), check.uncounted))
+        })
+    };
+    let (verdict, uncounted) = attempt().await?;
+    if uncounted.is_empty() {
+        return verdict;
+    }
+    for import in uncounted {
+        late_counts::wait_for(shared, import).await?;
+    }
+    attempt().await?.0
+}

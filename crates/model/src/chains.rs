@@ -1,0 +1,166 @@
+//! Which chain, and which fork of it, an import's blocks are of.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::num::NonZeroU64;
+use std::str::FromStr;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+use serde_with::{DeserializeFromStr, SerializeDisplay};
+use utoipa::ToSchema;
+
+use crate::census::Reads;
+use crate::{BUNDLE_BLOCKS, BlockSet, BundleId, Problem, TableName, list_ranges};
+
+/// 32 bits of a block's hash. 0 stands for none.
+pub type Fingerprint = u32;
+/// One for each block of a bundle.
+pub type Fingerprints = [Fingerprint; BUNDLE_BLOCKS as usize];
+
+/// What a column or a folder calls a chain. It is empty if none does.
+#[derive(
+    Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema,
+)]
+pub struct ChainName(pub String);
+
+impl ChainName {
+    pub fn is_given(&self) -> bool {
+        !self.0.is_empty()
+    }
+
+    /// One chain has many names, but only one number. Old transactions have 0 for none.
+    pub fn has_other_id_than(&self, other: &Self) -> bool {
+        let [own, other] = [self, other].map(|it| it.0.parse::<NonZeroU64>().ok());
+        own.zip(other).is_some_and(|(own, other)| own != other)
+    }
+}
+
+/// The fingerprints of one bundle. Each run of blocks that have one begins with its place and its
+/// length, in 16 bits each. So a full bundle takes 4 KB, and a lone block 8 bytes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, SerializeDisplay, DeserializeFromStr, ToSchema)]
+#[schema(value_type = String)]
+pub struct BlockHashes(Box<[u8]>);
+
+impl BlockHashes {
+    pub fn pack(fingerprints: &Fingerprints) -> Self {
+        let (mut words, mut place) = (Vec::new(), 0);
+        for run in fingerprints.split(|it| *it == 0) {
+            if !run.is_empty() {
+                words.push((place << 16 | run.len()) as u32);
+                words.extend(run);
+            }
+            place += run.len() + 1;
+        }
+        Self(words.into_iter().flat_map(u32::to_le_bytes).collect())
+    }
+
+    pub fn unpack(&self) -> Fingerprints {
+        let mut words = self.0.as_chunks().0.iter().map(|it| u32::from_le_bytes(*it));
+        let mut all = [0; _];
+        while let Some(run) = words.next() {
+            let blocks = all.iter_mut().skip((run >> 16) as usize).take((run & 0xffff) as usize);
+            blocks.zip(words.by_ref()).for_each(|(block, word)| *block = word);
+        }
+        all
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
+impl fmt::Display for BlockHashes {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&BASE64_STANDARD.encode(&self.0))
+    }
+}
+
+impl FromStr for BlockHashes {
+    type Err = base64::DecodeError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        Ok(Self(BASE64_STANDARD.decode(text)?.into()))
+    }
+}
+
+/// Each chain that has rows in one bundle of an import, with the hashes that they give its blocks.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct BundleChains(pub BTreeMap<ChainName, BlockHashes>);
+
+pub type ChainsByBundle = BTreeMap<BundleId, BundleChains>;
+
+/// What a submit asks of the catalog.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChainQuestion {
+    pub reads: Reads,
+    pub allow_other_chain: bool,
+}
+
+/// The answer, unless it is that the run would replace another chain's rows.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChainCheck {
+    pub forks: Vec<Fork>,
+    /// None if the run may replace any chain's rows.
+    pub clearance: Option<Clearance>,
+}
+
+/// The censuses behind the rows that a run was found free to replace. If its open finds others, the
+/// target has changed, and the run is checked again.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Clearance(pub Box<[u64]>);
+
+/// An import, and the table through which it is read. That may be the import itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InputName {
+    pub import: TableName,
+    pub table: TableName,
+}
+
+impl fmt::Display for InputName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self { import, table } if import == table => write!(f, "`{import}`"),
+            Self { import, table } => write!(f, "`{table}` (made from `{import}`)"),
+        }
+    }
+}
+
+/// Blocks to which two inputs of one chain give different hashes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fork {
+    pub inputs: [InputName; 2],
+    /// In each bundle, from the first such block to the last.
+    pub blocks: BlockSet,
+}
+
+impl Fork {
+    pub const WAY_ON: &str = "extract those blocks again for the import that is behind, import it \
+        with `--replace`, and make any table between again";
+
+    pub fn refusal(&self) -> Problem {
+        let (inputs, blocks) =
+            (self.inputs.iter().join(" and "), list_ranges(self.blocks.ranges()));
+        Problem::invalid(format!(
+            "the input has a gap: {inputs} are on different forks, as their block hashes differ in \
+             blocks {blocks}"
+        ))
+        .hint(format!("pass `--skip-gaps` to leave those bundles alone, or {}", Self::WAY_ON))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hashes_survive_their_text_in_four_bytes_a_block_or_eight_a_lone_one() {
+        for (every, bytes) in [(1, 4004), (2, 4000), (333, 32), (1000, 8)] {
+            let all = std::array::from_fn(|at| if at % every == 0 { !(at as u32) } else { 0 });
+            let packed: BlockHashes = BlockHashes::pack(&all).to_string().parse().unwrap();
+            assert_eq!((packed.unpack(), packed.0.len()), (all, bytes));
+        }
+        assert!(BlockHashes::pack(&[0; _]).is_empty());
+    }
+}

@@ -1,0 +1,136 @@
+//! Reads which chains an import's rows are of, and the hashes of their blocks.
+
+use std::collections::BTreeMap;
+use std::iter::zip;
+use std::mem::take;
+use std::sync::{Arc, Mutex};
+
+use arrow::array::{AsArray, RecordBatch, new_null_array};
+use arrow::compute::{cast, partition};
+use arrow::datatypes::DataType;
+use arrow::error::ArrowError;
+use itertools::Itertools;
+use rebundle_columnar::Input;
+use rebundle_model::chains::{BlockHashes, ChainName, ChainsByBundle, Fingerprint};
+use rebundle_model::connection::StoreAccess;
+use rebundle_model::inspection::ReadChains;
+use rebundle_model::schema::SourceColumn;
+use rebundle_model::{BUNDLE_BLOCKS, BlockSet, BundleId, BundleSet, Problem};
+
+use crate::block_hashes::fingerprints;
+use crate::columns::{CHAIN, block_hash, chain_in, first_of};
+use crate::steps::scanning;
+use crate::stores::{inputs, unless_unreadable};
+use crate::{blocks, columns};
+
+/// A column with more values than this does not say which chain a row is of.
+const MAX_CHAINS: usize = 200;
+
+/// Whether there is anything to read in files with these columns.
+pub fn are_shown_by(columns: &[SourceColumn]) -> bool {
+    name_and_hash(columns).iter().any(Option::is_some)
+}
+
+fn name_and_hash(columns: &[SourceColumn]) -> [Option<SourceColumn>; 2] {
+    let is_flat = |column: &SourceColumn| {
+        columns::schema(std::slice::from_ref(column))
+            .is_ok_and(|it| !it.field(0).data_type().is_nested())
+    };
+    [first_of(columns, &CHAIN), block_hash(columns)].map(|it| it.filter(is_flat))
+}
+
+/// A file that cannot be read shows nothing. No run can make rows from it either.
+pub async fn read(access: &StoreAccess, question: ReadChains) -> anyhow::Result<ChainsByBundle> {
+    let [name, hash] = name_and_hash(&question.columns);
+    let mut chains = scan(access, &question, [name, hash.clone()]).await?;
+    if chains.len() > MAX_CHAINS {
+        chains = scan(access, &question, [None, hash]).await?;
+    }
+    let mut all = ChainsByBundle::new();
+    for (chain, bundles) in chains {
+        for (bundle, found) in bundles {
+            let mut hashes = [0; _];
+            found.into_iter().flatten().for_each(|(place, hash)| hashes[usize::from(place)] = hash);
+            all.entry(bundle).or_default().0.insert(chain.clone(), BlockHashes::pack(&hashes));
+        }
+    }
+    Ok(all)
+}
+
+/// By each block's place in its bundle. None once a block has had two: the bundle then holds both
+/// forks on purpose, and is on neither.
+type Hashes = BTreeMap<BundleId, Option<BTreeMap<u16, Fingerprint>>>;
+
+async fn scan(
+    access: &StoreAccess,
+    ReadChains { files, columns, block_column, bundles }: &ReadChains,
+    name_and_hash: [Option<SourceColumn>; 2],
+) -> anyhow::Result<BTreeMap<ChainName, Hashes>> {
+    let (mut wanted, within) =
+        (blocks::column(columns, block_column), BlockSet::from(bundles).hull());
+    wanted.extend(name_and_hash.iter().flatten().cloned());
+    let found =
+        Arc::new(Found { name_and_hash, bundles: bundles.clone(), chains: Mutex::default() });
+    let read = |input: Input| {
+        let (access, found) = (access.clone(), found.clone());
+        let (wanted, block_column) = (wanted.clone(), block_column.clone());
+        async move {
+            let folder = input.file.origin.chain.as_deref().or(chain_in(&input.file.key));
+            let add = |batch: &RecordBatch, blocks: &[i64]| {
+                found.add(batch, blocks, folder).map_err(|it| Problem::invalid(it.to_string()))
+            };
+            let scan = || blocks::scan(input.clone(), wanted.clone(), &block_column, within, add);
+            Ok(unless_unreadable(&access, &input, scan).await?)
+        }
+    };
+    scanning(inputs(access, files.clone())?, || (), read).await?;
+    Ok(take(&mut *found.chains.lock().expect("no holder panics")))
+}
+
+struct Found {
+    name_and_hash: [Option<SourceColumn>; 2],
+    bundles: BundleSet,
+    chains: Mutex<BTreeMap<ChainName, Hashes>>,
+}
+
+impl Found {
+    /// Rows that name no chain are of their `folder`'s.
+    fn add(
+        &self,
+        batch: &RecordBatch,
+        blocks: &[i64],
+        folder: Option<&str>,
+    ) -> Result<(), ArrowError> {
+        let [names, hashes] = self.name_and_hash.each_ref().map(|column| match column {
+            Some(column) => batch[&column.name].clone(),
+            None => new_null_array(&DataType::Utf8View, blocks.len()),
+        });
+        let hashes = fingerprints(&hashes)?;
+        for rows in partition(std::slice::from_ref(&names))?.ranges() {
+            let name = cast(&names.slice(rows.start, 1), &DataType::Utf8).ok();
+            let name = name.as_ref().and_then(|it| it.as_string::<i32>().iter().next()?);
+            let name = ChainName(name.or(folder).unwrap_or_default().into());
+            let rows = zip(&blocks[rows.clone()], &hashes[rows]).dedup().collect_vec();
+            let mut chains = self.chains.lock().expect("no holder panics");
+            if chains.len() > MAX_CHAINS {
+                break;
+            }
+            let chain = chains.entry(name).or_default();
+            rows.into_iter().for_each(|(block, hash)| self.note(chain, *block as u64, *hash));
+        }
+        Ok(())
+    }
+
+    fn note(&self, chain: &mut Hashes, block: u64, hash: Option<u64>) {
+        let bundle = BundleId::of_block(block);
+        if !self.bundles.contains(bundle) {
+            return;
+        }
+        let entry = chain.entry(bundle).or_insert(Some(BTreeMap::new()));
+        if let (Some(hashes), Some(hash)) = (&mut *entry, hash.map(|it| (it as Fingerprint).max(1)))
+            && *hashes.entry((block % BUNDLE_BLOCKS) as u16).or_insert(hash) != hash
+        {
+            *entry = None;
+        }
+    }
+}

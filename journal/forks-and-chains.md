@@ -1,0 +1,39 @@
+# Forks and second chains
+
+## The problem
+
+A trial of a daily pipeline lost rows twice, each time with exit 0. After a reorg, logs were imported again and transactions were not, and their join kept 0 of the 53 rows in those blocks. And a run from a second chain, with the first one's `--into`, replaced every row. Counts show neither: both inputs were whole, and their files' names vouched for them.
+
+## What is recorded
+
+Sizes are worked out for 540,000 full bundles, before base64.
+
+| Option | Size | Finding |
+|---|--:|---|
+| Compare the files at each submit | 0 | A table outlives the files that it was made from |
+| One digest a bundle | 4 MB | Logs lack the blocks without logs, so two sound inputs differ |
+| Each bundle's last hash | 4 MB | Sparse inputs seldom share that block, and an extractor that followed the tip leaves orphans in the middle |
+| 16 bits a block | 1.1 GB | One block in 65,536 agrees by chance, so one shared block of two sparse inputs proves little |
+| **32 bits a block** | 2.2 GB | Chosen. Ethereum takes about 90 MB, and a sparse import 8 bytes a block |
+| 64 bits a block | 4.3 GB | It spares three lines of arithmetic |
+
+Even at 32 bits, two chains of 540 million blocks have an equal fingerprint one time in eight. So agreement counts only once chance would give it less than one time in 100,000: one block among up to 42,000, or five among all.
+
+The first plan put the hashes in the census. But an import's counts come back in one message of at most 1,000 MiB, which 200,000 full bundles would fill, and swaps read censuses in the catalog's loop. So hashes have records of their own, under the census's key, and workers read them 4,096 bundles at a time. That costs an import one more read of the block, hash and chain columns. A bundle whose files change gets a new census even if its counts do not, since two forks can have equal counts.
+
+## When they are compared
+
+A swap cannot do it. Within one bundle, a long reorg looks like another chain. A submit sees whole tables, and the retained versions of their imports, from a snapshot beside the loop.
+
+- A rerun from the same imports reads no hash. A move to another export stops after the first 250 bundles or so that agree.
+- The first join of two imports reads all of theirs in its range. The catalog then remembers the result, since records never change. It does so in memory, which needs no format or collection, and pays again after a takeover.
+- Two chains can be submitted into one new table at once, and both pass. So a submit carries the censuses that it was cleared to replace, and an open that finds others has it checked again. Unfinished runs count as occupants.
+
+A register of each bundle's forks, shared by all imports, would make every submit cheap. It was not built: imports would have to take turns at it, and a sparse import fits any fork with which it shares no block.
+
+## Judgments
+
+- cryo's logs have `chain_id` and, by default, no `block_hash`. So unequal IDs also show two chains. Equal ones prove nothing against the hashes, and names prove no difference, since `ethereum` is also `mainnet`.
+- One import may hold several chains. Each is compared by itself, or two sparse imports of both would differ wherever each had a row of another chain.
+- Replacing a union of two chains with one of them is refused, since the other's rows go. A join looks the same, and needs the flag once.
+- `--allow-shrink` does not lift the refusal. Daily jobs pass it for other reasons.
