@@ -1,5 +1,7 @@
 # Holes in what earlier releases imported
 
+[Censuses](censuses.md) replaced this design in 0.6.0. Its code is in commit 3973e37.
+
 Releases before 0.3.0 took a file to hold every row between its lowest block and its highest. 0.3.0 surveyed each source's present version
 once, and kept one set of unsure blocks. That set meant both "replaces no rows" and "has no rows to lose", and went with its version.
 

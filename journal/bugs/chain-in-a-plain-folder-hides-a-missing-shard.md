@@ -14,5 +14,5 @@ transaction counts its own logs, they tell no chains apart. This is a second pas
 **Test:** `a_chain_in_a_plain_folder_does_not_hide_a_missing_shard`, which was an expected failure before, and
 `indexes_that_repeat_within_a_chain_do_not_split_it`.
 
-**Cost:** The indexes of an export in several folders are probed twice. Two chains still hide each other's losses if no column names them and their files are named alike in one folder:
-`known_issue_a_chain_whose_files_are_named_alike_does_not_hide_a_missing_shard`.
+**Cost:** The indexes of an export in several folders are probed twice. Two chains still hide each other's losses if no column names them and their files are named alike in one folder. Then only [the run](../censuses.md) is refused:
+`a_chain_whose_files_are_named_alike_does_not_hide_a_missing_shard`.

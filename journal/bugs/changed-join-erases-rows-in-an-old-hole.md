@@ -1,4 +1,4 @@
-# A changed join can erase rows in a hole that it already had (open)
+# A changed join can erase rows in a hole that it already had
 
 **Found by:** An independent comparison of random runs and publishes with those of 0.4.0, which has the same loss.
 
@@ -8,10 +8,9 @@ in the hole.
 **Cause:** The catalog knows which imports a run reads, and not which of them its rows come from. The same import was unsure before,
 and another is sure, as in any rerun of a join with a sparse source.
 
-**Fix:** None. Refusing another function would stop every edit to such a join. A fix needs a commit to say in which unsure blocks it
-has rows, and the same of the rows that it replaces.
+**Fix:** Where an import is unsure, a commit [compares the rows in each block](../censuses.md) with those that it replaces.
 
-**Test:** `known_issue_another_function_over_the_same_imports_keeps_the_rows_in_their_hole` and
-`known_issue_a_join_that_is_run_again_keeps_the_rows_that_were_patched_into_its_hole`, expected to fail.
+**Test:** `an_outer_join_over_a_hole_is_edited_freely_but_takes_no_rows_away_there` and
+`no_run_erases_the_rows_that_an_update_has_patched_into_a_hole`.
 
-**Cost:** None.
+**Cost:** A worker reads the block column of such a bundle's old and new files, unless their rows are the same.

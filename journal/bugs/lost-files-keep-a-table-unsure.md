@@ -1,4 +1,4 @@
-# A sound table stays unsure if its files are lost (open)
+# A sound table stays unsure if its files are lost
 
 **Found by:** An independent test of the fixes to upgrades.
 
@@ -11,6 +11,6 @@ from other files.
 rows where there was one. [Updates and reruns](sound-older-table-cannot-be-updated.md) go through. For the rest, the refusal says
 to write a new table and publish it.
 
-**Test:** `known_issue_a_sound_table_whose_files_are_gone_replaces_the_rows_of_any_table`, expected to fail.
+**Test:** `an_older_table_with_a_hole_erases_nothing_whatever_is_left_of_its_sources` has the same records, and requires the refusal.
 
 **Cost:** None.

@@ -1,4 +1,4 @@
-# A lost load hid behind another chain (open for uneven loads)
+# A lost load hid behind another chain
 
 **Found by:** An independent test of the fixes to imports.
 
@@ -9,9 +9,9 @@ passed, and a run erased its rows.
 is missing.
 
 **Fix:** With several chains that shows nothing, so a skipped number among even parts is refused, as it is without indexes.
-Among uneven ones it may have been empty, and coverage would have to be kept for each chain.
+Among uneven ones it may have been empty, so only [a run over rows that had it](../censuses.md) is refused.
 
 **Test:** `a_lost_load_of_two_chains_at_near_heights_is_refused`, and
-`known_issue_a_lost_load_among_uneven_ones_of_two_chains_is_refused`, which is expected to fail.
+`a_lost_load_among_uneven_ones_of_two_chains_erases_nothing`.
 
 **Cost:** Sound loads of two chains that skip a number need `--allow-missing-shards` even if they have indexes.

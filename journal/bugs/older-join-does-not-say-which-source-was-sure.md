@@ -1,4 +1,4 @@
-# An older join does not say which of its sources was sure (open)
+# An older join does not say which of its sources was sure
 
 **Found by:** The fix for [a doubt that moves](doubt-moves-to-a-joins-other-source.md).
 
@@ -8,9 +8,8 @@ earlier version expired, and some other source was sure of those blocks. The fir
 **Cause:** Earlier releases did not record each source's unsure blocks, and an import's own go with its version. 0.1.0 recorded no
 version at all.
 
-**Fix:** None. Versions and surveys with the same files are used where they are left. Without them, the records are the same as where
-the sparse source was exported anew, and that rerun is sound.
+**Fix:** An input whose files are gone is [unknown](../censuses.md), and no unsure source replaces it.
 
-**Test:** `known_issue_an_older_join_keeps_its_rows_from_a_moved_doubt_once_its_imports_have_expired`, expected to fail.
+**Test:** `an_unknown_input_gives_way_to_its_own_source_where_that_is_sure_or_to_one_that_vouches`.
 
-**Cost:** None.
+**Cost:** A sparse source that was exported anew needs `import --blocks` once.

@@ -8,13 +8,8 @@ been replaced and has expired, and it held if a table between the two had been p
 
 **Cause:** No record or file shows the hole any more. 0.1.0 did not even record which version a run read.
 
-**Fix:** None, unless a new source has the dropped one's name: the table is then unsure until it is made again. Doubting every such table
-would refuse each rerun from it for good, though nearly all are sound and none can be made again. Its own rows do not tell a hole from a
-stretch that its function filtered out.
+**Fix:** Such a table's input is [unknown](../censuses.md), and vouches for nothing.
 
-A purged table between is traced by the outlines of its runs. Those do not say which version of an import they read, so for 0.2.0 this
-finds only the holes in files that the source has had from the first. `a_hole_is_traced_through_a_table_that_has_been_purged` shows it.
+**Test:** `an_older_table_with_a_hole_erases_nothing_whatever_is_left_of_its_sources`.
 
-**Test:** `known_issue_an_older_table_does_not_vouch_for_a_source_that_was_purged_before_its_survey`, expected to fail.
-
-**Cost:** None.
+**Cost:** A sound one replaces other tables' rows only with `publish --allow-shrink`.

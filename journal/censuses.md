@@ -1,0 +1,53 @@
+# Counting an import's rows
+
+A run replaces whole bundles, so an incomplete input erases rows. 0.5.0 guessed at that from which blocks each source was unsure of, and
+walked the tables' histories to do so (commit 3973e37, 1,176 lines). Each fix added a case, and ten reproductions still lost rows: a
+`LEFT JOIN` that became a `JOIN`, a lost last shard, a hole that turned a total of 1,000 into 800. All had one cause. Nothing recorded how
+much input a bundle was made from.
+
+## The rule
+
+Each bundle of an import now has a census, and each run records which censuses are behind it. A model of one block played a million random
+reruns, with joins, unions, totals and updates:
+
+| Where a block is not vouched for | Losses | Plain work refused |
+|---|--:|--:|
+| It may not be emptied | 22,223 | 30,377 |
+| It may not get fewer rows | 12,715 | 42,543 |
+| No import's count may fall | 1,141 | 0 |
+| Nor may the target's, where an import is new or unsure | 20 | 0 |
+
+The 20 are edited functions whose loss in an already unsure block hides behind a total or other new rows. Exports that were short when first
+read are not counted. Both are [assumptions](../docs/promises.md#assumptions).
+
+## Dropping a source
+
+The first build (commit 39d8640c) counted an import that is no longer read as zero rows. That was wrong. After an update had read prices,
+the table's decoder could not run again. Nor could a join whose patched hole had been mended.
+
+| Beside an import that was read before, and is sure | Losses | Harmless reruns refused |
+|---|--:|--:|
+| No other may go | 20 | 297,391 |
+| Any may go, if the target loses no rows | 209 | 278,964 |
+| The same, unless it had more rows in the block | 19 | 284,087 |
+
+We took the last, with one change that the model lacks. A block without logs can have a price, so counts are compared only between exports of
+the same data: those with the same column names, or of which one has more rows in no block.
+
+## Where the facts are kept
+
+| Choice | Other option | Why not |
+|---|---|---|
+| A version names its censuses by ranges | A census for each version | An append would copy about 2 KB for every bundle |
+| A census has a random ID, and is stored in batches before its version | Store it with the import | 20,000 bundles would be one change of 40 MB in the catalog's loop |
+| A run records its imports once | Each commit carries its counts | Every commit would pay, and most need no check |
+| Each range says how far it is vouched for | Always read the censuses | A rerun on the same or on vouched input now reads none |
+| The output is compared at each swap | Hold the whole run back until all is compared | No sparse join would commit before its last bundle. The price is that a run which fails this way has committed its other bundles |
+
+A census is never deleted, since a table may outlast its import. That includes those of an import which was then refused.
+
+## Older tables
+
+A migration names each old bundle's census for its mark, which runs had recorded, and follows those marks from run to run. Workers then count
+the retained files, newest version first. A census that nobody can count stays absent, which is the explicit unknown. Trusting it would bring
+back the losses of [the earlier design](older-sources.md), so it vouches for nothing.
