@@ -70,15 +70,16 @@ pub fn register(context: &SessionContext, abis: &BTreeMap<String, String>) -> Re
     Ok(())
 }
 
-/// Plans `statement` in a session that has the functions, and gives its words their types. The
-/// plan is not analysed yet.
+/// Plans `statement` in a session that has the functions, has it simplified, and gives its words
+/// their types. The plan is not analysed yet.
 pub async fn plan(
     session: &SessionState,
     mut statement: Statement,
     tables: TableColumns<'_>,
+    simplify: fn(LogicalPlan) -> Result<LogicalPlan>,
 ) -> Result<(LogicalPlan, OutputKinds)> {
     planner::mark(&mut statement);
-    let plan = session.statement_to_plan(statement).await?;
+    let plan = simplify(session.statement_to_plan(statement).await?)?;
     mixed::refuse_mixed_unions(&plan)?;
     typing::resolve(plan, tables)
 }

@@ -21,7 +21,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
 use crate::sample::{Coverage, SAMPLE_ROWS, Sample};
-use crate::sql::{SqlFunction, meaning};
+use crate::sql::SqlFunction;
 use crate::task::{Pace, Stores};
 use crate::{Call, Fault, Function, Input};
 
@@ -33,11 +33,7 @@ pub async fn sql(sql: SqlFunction, check: &Check, stores: &Stores) -> Result<Che
     let mut columns = columns(&sql.output, check)?;
     sql.kinds.mark(&mut columns);
     let lock = sql.lock.clone()?;
-    let oldest_meaning = match check.target {
-        Some(_) => meaning::oldest(&check.function, &meaning::schemas(&check.sources)?),
-        // No earlier release has written a new table.
-        None => rebundle_model::plan::MEANING,
-    };
+    let oldest_meaning = rebundle_model::plan::MEANING;
     let (splitting, mut explain) = (sql.splitting, sql.explain());
     let function: Arc<dyn Function> = Arc::new(sql);
 

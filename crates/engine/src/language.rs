@@ -11,7 +11,7 @@ use rebundle_sql::Select;
 
 use crate::budget::Budget;
 use crate::python::{self, PythonFunction};
-use crate::sql::{EvenPool, Repeats, SqlFunction, meaning};
+use crate::sql::{EvenPool, Repeats, SqlFunction};
 use crate::task::Stores;
 use crate::{Function, check};
 
@@ -77,13 +77,6 @@ impl Languages {
         let RunPlan { function, sources, submitted_at, .. } = plan;
         match function.language {
             Language::Sql => {
-                if plan.meaning != plan::MEANING {
-                    meaning::require_unchanged(
-                        function,
-                        plan.meaning,
-                        &meaning::schemas(sources)?,
-                    )?;
-                }
                 // The check has decided. Only a run with a lock has something left to prove.
                 let per_bundle = plan.lock.is_none();
                 let sql = SqlFunction::plan(

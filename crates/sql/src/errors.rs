@@ -200,3 +200,8 @@ pub fn duplicate(name: &str) -> Problem {
     Problem::invalid(format!("there are two columns named `{name}`"))
         .hint("rename one with AS, or give each table an alias")
 }
+
+/// For a step of planning.
+pub fn refuse<T>(what: impl Display, hint: &str) -> Result<T, DataFusionError> {
+    Err(DataFusionError::External(Box::new(unsupported(what, hint))))
+}

@@ -4,17 +4,19 @@
 //! give wrong rows without a word, a [`Patch`] corrects the plan or refuses the query.
 
 mod allowed;
+mod bind;
 mod errors;
 mod exact;
 mod patch;
 mod select;
 mod size;
 mod spill;
+mod syntax;
 mod visit;
 mod walk;
 
 pub use errors::{duplicate, problem};
-pub use exact::{LISTING, disguise_lookalikes, mark_joins, merging, try_calls, widen_floats};
+pub use exact::{LISTING, try_calls};
 pub use patch::Patch;
 pub use rebundle_abi::OutputKinds;
 pub use select::{Select, Table};

@@ -3,11 +3,12 @@
 use datafusion::execution::SessionState;
 use rebundle_model::Problem;
 
-/// A correction or a refusal. The module of `exact` that holds it says what it puts right.
+/// A correction or a refusal. The module that holds it says what it puts right.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display, strum::EnumIter, strum::EnumString)]
 #[strum(serialize_all = "snake_case")]
 pub enum Patch {
     AnyIntegers,
+    Binder,
     CastNames,
     CheckedOperators,
     DecimalLiterals,
@@ -27,18 +28,14 @@ pub enum Patch {
     NoMerges,
     NullKeys,
     OddCalls,
-    OneKey,
     OneOrder,
     OuterColumns,
     Percentiles,
-    Qualifiers,
     SafeFilters,
     SameNames,
     SecondArguments,
     SecondDraws,
     Shorthands,
-    SortInputs,
-    SortNames,
     SpelledComparisons,
     SubquerySorts,
     Survey,

@@ -24,8 +24,9 @@ use rebundle_model::{Problem, TableName, UnixMillis};
 
 use crate::errors::{FILES_HINT, only_select, problem};
 use crate::patch::{Patch, Patches};
+use crate::syntax::Types;
 use crate::visit::visit_expressions_mut;
-use crate::{allowed, exact, size};
+use crate::{allowed, bind, exact, size};
 
 const CATALOG: &str = "rebundle";
 
@@ -141,6 +142,7 @@ impl Select {
         tables: &BTreeMap<TableName, Table>,
     ) -> Result<(LogicalPlan, OutputKinds), Problem> {
         let mut columns = rebundle_abi::TableColumns::new();
+        let mut schemas = bind::Schemas::new();
         let catalog = Arc::new(MemoryCatalogProvider::new());
         for (written, name) in &self.tables {
             let table = tables.get(name).ok_or_else(|| {
@@ -150,6 +152,7 @@ impl Select {
             })?;
             register(&catalog, written, &table.rows).map_err(problem)?;
             columns.insert(written, &table.columns);
+            schemas.insert(written.clone(), table.rows.schema());
         }
         let catalogs = Arc::new(MemoryCatalogProviderList::new());
         catalogs.register_catalog(CATALOG.into(), catalog);
@@ -158,11 +161,17 @@ impl Select {
 
         allowed::check_calls(&self.query, &session)?;
         let mut query = self.query.clone();
-        if self.patches.has(Patch::OneKey) {
-            exact::mark_joins(&mut query);
+        let is_bound = self.patches.has(Patch::Binder);
+        if is_bound {
+            query = bind::bind(&query, &schemas, Types(&session)).map_err(problem)?;
         }
-        let (plan, kinds) =
-            rebundle_abi::plan(&session, statement_of(&query), columns).await.map_err(problem)?;
+        if self.patches.has(Patch::CastNames) {
+            exact::name_casts(&mut query, Types(&session));
+        }
+        let simplify = if is_bound { bind::simplify_sorts } else { Ok };
+        let (plan, kinds) = rebundle_abi::plan(&session, statement_of(&query), columns, simplify)
+            .await
+            .map_err(problem)?;
         // No allowed syntax writes, but this does not depend on that list.
         SQLOptions::new()
             .with_allow_ddl(false)
@@ -170,7 +179,7 @@ impl Select {
             .with_allow_statements(false)
             .verify_plan(&plan)
             .map_err(|_| only_select("the SQL writes a table"))?;
-        Ok((exact::plan(plan, &self.query, &self.patches)?, kinds))
+        Ok((exact::plan(plan, &self.patches)?, kinds))
     }
 }
 

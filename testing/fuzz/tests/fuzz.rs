@@ -38,6 +38,12 @@ fn the_first_rows_of_groups_and_windows_are_duckdbs() {
     assert!(right && report.contains("0 wrong of 300 queries"), "{report}");
 }
 
+#[test]
+fn keys_of_using_are_bound_as_in_duckdb() {
+    let (right, report) = fuzz("--seed 80000 --queries 400 --per-seed 100 --by-commands 0");
+    assert!(right && report.contains("0 wrong of 400 queries"), "{report}");
+}
+
 /// `query` names a seed and a number that `scripts/fuzz --without PATCH` has printed. A change to the
 /// generator may call for new ones.
 fn is_found_only_without(patch: &str, query: &str) {
@@ -59,7 +65,7 @@ fn ties_to_the_wrong_table_are_found_without_their_patch() {
 
 #[test]
 fn sorts_by_the_wrong_output_are_found_without_their_patch() {
-    is_found_only_without("sort_names", "--seed 1040 --only 27");
+    is_found_only_without("binder", "--seed 1040 --only 27");
 }
 
 #[test]

@@ -79,7 +79,7 @@ pub async fn frame(session: &SessionContext, sql: &str) -> Result<DataFrame, Dat
         let _ = visit_expressions_mut(query, rebundle_abi::keep_wide_numbers);
     }
     let state = session.state();
-    let (plan, _) = rebundle_abi::plan(&state, statement, Default::default()).await?;
+    let (plan, _) = rebundle_abi::plan(&state, statement, Default::default(), Ok).await?;
     Ok(DataFrame::new(state, plan))
 }
 

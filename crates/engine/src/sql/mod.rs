@@ -5,13 +5,11 @@
 //! A plan that only filters, projects and unites is lowered by [`routed`] to [`direct`] calls on
 //! dense columns. Any other runs on [`operators`].
 
-mod changes;
 mod class;
 mod cross_bundle;
 mod direct;
 mod function;
 mod growth;
-pub mod meaning;
 mod operators;
 mod pipeline;
 mod prune;

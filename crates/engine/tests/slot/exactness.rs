@@ -464,10 +464,6 @@ fn what_would_give_other_rows_than_it_asks_for_is_refused() {
         (format!("{blocks} EXCEPT ALL {blocks} WHERE n = 1"), "EXCEPT ALL"),
         (format!("{blocks} UNION ALL {blocks} INTERSECT ALL {blocks}"), "INTERSECT ALL"),
         (
-            "SELECT * FROM logs LEFT JOIN (VALUES (1)) a(n) USING (n) WHERE a.n = 1".into(),
-            "`*` over",
-        ),
-        (
             "SELECT * FROM (logs NATURAL LEFT JOIN (VALUES (1)) a(n)) WHERE a.n = 1".into(),
             "`*` over",
         ),

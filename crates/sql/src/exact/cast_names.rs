@@ -8,16 +8,17 @@ use std::collections::{HashMap, HashSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::ControlFlow;
 
-use datafusion::functions_aggregate::all_default_aggregate_functions;
 use datafusion::sql::sqlparser::ast::helpers::attached_token::AttachedToken;
 use datafusion::sql::sqlparser::ast::{BinaryOperator, CaseWhen, CastKind, Expr, Statement, Value};
 
-use super::unnest_names::{is_subquery, is_unnest};
+use super::unnest_names::is_unnest;
+use crate::syntax::{Types, is_subquery, outline, spans_rows};
 use crate::visit::{visit_expressions, visit_expressions_mut};
 
 const GO_ON: ControlFlow<()> = ControlFlow::Continue(());
 
-pub fn name_casts(query: &mut Statement) {
+pub fn name_casts(query: &mut Statement, types: Types) {
+    let name_part = |expr: &mut Expr| name_part(expr, types);
     let mut meanings: HashMap<String, HashSet<String>> = HashMap::new();
     let _ = visit_expressions(query, |expr| {
         if is_known_by_text(expr) {
@@ -48,43 +49,12 @@ fn is_known_by_text(expr: &Expr) -> bool {
     spans_rows(expr) || is_unnest(expr)
 }
 
-/// Whether it is a call of an aggregate or a window function.
-pub fn spans_rows(expr: &Expr) -> bool {
-    let Expr::Function(call) = expr else { return false };
-    let name = call.name.to_string().to_lowercase();
-    call.over.is_some()
-        || (all_default_aggregate_functions().iter())
-            .any(|it| it.name() == name || it.aliases().contains(&name))
-}
-
-/// A call's text, less what two spellings of it may differ in.
-pub fn outline(call: &Expr, with_casts: bool) -> String {
-    let mut call = call.clone();
-    let _ = visit_expressions_mut(&mut call, |expr| {
-        drop_qualifiers(expr);
-        match expr {
-            Expr::Nested(inner) => *expr = (**inner).clone(),
-            Expr::Cast { expr: inner, .. } if !with_casts => *expr = (**inner).clone(),
-            _ if is_subquery(expr) && !with_casts => *expr = Expr::value(Value::Null),
-            _ => {}
-        }
-        GO_ON
-    });
-    call.to_string().to_lowercase().replace('"', "")
-}
-
-pub fn drop_qualifiers(expr: &mut Expr) {
-    if let Expr::CompoundIdentifier(parts) = expr {
-        *expr = Expr::Identifier(parts.remove(parts.len() - 1));
-    }
-}
-
-fn name_part(expr: &mut Expr) -> ControlFlow<()> {
+fn name_part(expr: &mut Expr, types: Types) -> ControlFlow<()> {
     let label = match &*expr {
         Expr::Cast { kind: CastKind::TryCast | CastKind::SafeCast, data_type, .. } => {
-            format!("TRY {data_type}")
+            format!("TRY {}", types.name(data_type))
         }
-        Expr::Cast { data_type, .. } => data_type.to_string(),
+        Expr::Cast { data_type, .. } => types.name(data_type),
         Expr::Nested(inner) if !is_closed(inner) => "()".into(),
         _ if is_subquery(expr) => {
             format!("{:x}", BuildHasherDefault::<DefaultHasher>::new().hash_one(expr.to_string()))
@@ -103,7 +73,7 @@ fn is_closed(expr: &Expr) -> bool {
 }
 
 /// Keeps its value, and gives it a text with `label` in it until the optimiser has run.
-pub fn disguise(expr: &mut Expr, label: String) {
+fn disguise(expr: &mut Expr, label: String) {
     let text = |text| Box::new(Expr::value(Value::SingleQuotedString(text)));
     let condition =
         Expr::BinaryOp { left: text(label), op: BinaryOperator::NotEq, right: text(String::new()) };

@@ -12,18 +12,17 @@ use datafusion::common::{JoinType, exec_err};
 use datafusion::error::Result;
 use datafusion::functions_aggregate::expr_fn::{array_agg, first_value};
 use datafusion::functions_nested::expr_fn::array_element;
-use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction_owned};
 use datafusion::logical_expr::{
     ColumnarValue, Expr, FetchType, Filter, Join, LogicalPlan, LogicalPlanBuilder, Projection,
-    ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, SkipType, Subquery, Volatility, ident,
-    lit,
+    ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, SkipType, Volatility, ident, lit,
 };
 use datafusion::sql::sqlparser::ast::{self, Ident, SelectItem, SetExpr};
 
 use super::refuse;
-use super::sort_names::{column_name, has_cast};
+use crate::syntax::{column_name, has_cast};
+use crate::walk::subquery;
 
 /// `(SELECT x::INT ... WHERE x = ...)` would name its value as the column that ties it is named.
 pub fn name_value(expr: &mut ast::Expr) -> ControlFlow<()> {
@@ -57,16 +56,6 @@ pub fn restate(plan: LogicalPlan) -> Result<LogicalPlan> {
         })
     })
     .data()
-}
-
-fn subquery(expr: &Expr) -> Option<&Subquery> {
-    match expr {
-        Expr::ScalarSubquery(subquery)
-        | Expr::Exists(Exists { subquery, .. })
-        | Expr::InSubquery(InSubquery { subquery, .. })
-        | Expr::SetComparison(SetComparison { subquery, .. }) => Some(subquery),
-        _ => None,
-    }
 }
 
 /// Whether it is a subquery that only a join can compute.

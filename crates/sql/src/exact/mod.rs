@@ -4,7 +4,6 @@
 //! or on its first [`plan`]. Each has a [`Patch`], and a test that DataFusion still needs it.
 
 mod arguments;
-mod bare_keys;
 mod calls;
 mod cast_names;
 mod casts;
@@ -21,24 +20,18 @@ mod float_digits;
 mod frames;
 mod grouping;
 mod implied_keys;
-mod inputs;
 mod integers;
 mod limits;
 mod lookups;
 mod merges;
 mod null_keys;
 mod order;
-mod outer_sorts;
 mod overflow;
 mod percentiles;
 mod products;
-mod qualifiers;
 mod ranges;
 mod rule;
 mod shorthands;
-mod sort_inputs;
-mod sort_lookalikes;
-mod sort_names;
 mod subqueries;
 mod survey;
 mod ties;
@@ -49,13 +42,11 @@ mod try_casts;
 mod twins;
 mod unnest_names;
 mod unordered;
-mod using;
 mod wrapped;
 
-use std::fmt::Display;
 use std::sync::Arc;
 
-use datafusion::error::{DataFusionError, Result};
+use datafusion::error::Result;
 use datafusion::execution::{FunctionRegistry, SessionState, SessionStateBuilder};
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::logical_expr::expr_rewriter::FunctionRewrite;
@@ -71,6 +62,7 @@ use rebundle_model::Problem;
 
 use self::arguments::SecondArguments;
 use self::calls::OddCalls;
+pub use self::cast_names::name_casts;
 use self::casts::RefuseUnclearCasts;
 use self::coercion::{MarkWrittenCasts, RefuseLossyCoercion};
 use self::comparisons::spell_out;
@@ -93,8 +85,6 @@ use self::overflow::{CheckedOperators, WideSums};
 use self::percentiles::ExactPercentile;
 use self::products::DecimalProducts;
 use self::ranges::WideRanges;
-pub use self::shorthands::widen_floats;
-pub use self::sort_lookalikes::disguise_lookalikes;
 use self::subqueries::{
     drop_unused_sorts, name_lists, refuse_lossy_recursion, refuse_second_draws,
 };
@@ -105,8 +95,7 @@ use self::trials::TryAccumulators;
 pub use self::trials::try_calls;
 use self::try_casts::KeepTryCasts;
 use self::unordered::UnorderedJoins;
-pub use self::using::{mark_joins, merging};
-use crate::errors::{problem, unsupported};
+use crate::errors::{problem, refuse};
 use crate::patch::{Patch, Patches};
 use crate::visit::visit_expressions_mut;
 
@@ -118,14 +107,6 @@ pub fn text(query: &mut ast::Statement, patches: &Patches) -> Result<(), Problem
     if patches.has(Patch::Shorthands) {
         shorthands::write_out(query)?;
     }
-    // The fields that it finds are quoted next.
-    if patches.has(Patch::Qualifiers) {
-        qualifiers::keep_apart(query)?;
-    }
-    // Before any expression is disguised.
-    if patches.has(Patch::SortInputs) {
-        outer_sorts::settle(query)?;
-    }
     if patches.has(Patch::FieldNames) {
         let _ = visit_expressions_mut(query, quote_field_names);
     }
@@ -134,13 +115,6 @@ pub fn text(query: &mut ast::Statement, patches: &Patches) -> Result<(), Problem
     }
     if patches.has(Patch::Lookups) {
         let _ = visit_expressions_mut(query, lookups::name_value);
-    }
-    if patches.has(Patch::CastNames) {
-        cast_names::name_casts(query);
-    }
-    if patches.has(Patch::SortNames) {
-        disguise_lookalikes(query);
-        sort_names::disguise_shadowed(query);
     }
     if patches.has(Patch::UnnestNames) {
         unnest_names::defer_shadowing(query);
@@ -154,9 +128,6 @@ pub fn text(query: &mut ast::Statement, patches: &Patches) -> Result<(), Problem
     if patches.has(Patch::Survey) {
         survey::survey(query)?;
     }
-    if patches.has(Patch::SortInputs) {
-        sort_inputs::mark_inputs(query);
-    }
     Ok(())
 }
 
@@ -167,7 +138,6 @@ pub fn rules(context: &SessionContext, patches: &Patches) -> Result<SessionState
     if patches.has(Patch::Percentiles) {
         context.register_udaf(ExactPercentile::default().into());
     }
-    context.register_relation_planner(Arc::new(using::OneKey))?;
     let state = context.state();
     let mut rules = state.optimizers().to_vec();
     let place = |rules: &[Arc<dyn OptimizerRule + Send + Sync>], name| {
@@ -213,7 +183,6 @@ pub fn rules(context: &SessionContext, patches: &Patches) -> Result<SessionState
     ]);
     analyzer.insert(coercion, Arc::new(ApplyFunctionRewrites::new(before)));
     let mut state = state.build();
-    state.register_expr_planner(Arc::new(inputs::Inputs))?;
     for planner in patches.keep::<Arc<dyn ExprPlanner>>([
         (Patch::AnyIntegers, Arc::new(AnyIntegers) as _),
         (Patch::WholeQuotients, Arc::new(WholeQuotients) as _),
@@ -270,13 +239,9 @@ fn after_coercion(patches: &Patches) -> Vec<Analyzer> {
 }
 
 /// Takes a plan that has not been analysed.
-pub fn plan(
-    plan: LogicalPlan,
-    query: &ast::Statement,
-    patches: &Patches,
-) -> Result<LogicalPlan, Problem> {
+pub fn plan(plan: LogicalPlan, patches: &Patches) -> Result<LogicalPlan, Problem> {
     if patches.has(Patch::OuterColumns) {
-        check_outer_columns(&plan, query).map_err(problem)?;
+        check_outer_columns(&plan).map_err(problem)?;
     }
     if patches.has(Patch::LossyCoercion) {
         coercion::check_unions(&plan).map_err(problem)?;
@@ -296,8 +261,4 @@ pub fn plan(
         (Patch::ListNames, name_lists as _),
     ]);
     rewrites.into_iter().try_fold(plan, |plan, rewrite| rewrite(plan)).map_err(problem)
-}
-
-fn refuse<T>(what: impl Display, hint: &str) -> Result<T> {
-    Err(DataFusionError::External(Box::new(unsupported(what, hint))))
 }

@@ -3,18 +3,18 @@
 use std::mem;
 use std::ops::ControlFlow;
 
-use datafusion::sql::planner::IdentNormalizer;
 use datafusion::sql::sqlparser::ast::helpers::attached_token::AttachedToken;
 use datafusion::sql::sqlparser::ast::{
     ArrayElemTypeDef, CaseWhen, DataType, Distinct, ExactNumberInfo, ExcludeSelectItem, Expr,
     FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments, GroupByExpr, Ident,
     JoinOperator, NullTreatment, ObjectNamePart, ReplaceSelectElement, Select, SelectFlavor,
-    SelectItem, SelectItemQualifiedWildcardKind, Statement, TypedString, Value, VisitorMut,
-    WildcardAdditionalOptions,
+    SelectItem, SelectItemQualifiedWildcardKind, Statement, TableFactor, TableWithJoins,
+    TypedString, Value, VisitorMut, WildcardAdditionalOptions,
 };
 use rebundle_model::Problem;
 
 use crate::errors::unsupported;
+use crate::syntax::normal;
 use crate::visit::change;
 
 pub fn write_out(query: &mut Statement) -> Result<(), Problem> {
@@ -32,17 +32,15 @@ impl VisitorMut for Shorthands {
             select.flavor = SelectFlavor::Standard;
             select.projection = vec![SelectItem::Wildcard(WildcardAdditionalOptions::default())];
         }
-        for join in select.from.iter_mut().flat_map(|from| &mut from.joins) {
-            match &join.join_operator {
-                JoinOperator::Semi(on) => join.join_operator = JoinOperator::LeftSemi(on.clone()),
-                JoinOperator::Anti(on) => join.join_operator = JoinOperator::LeftAnti(on.clone()),
-                _ => {}
-            }
-        }
+        select.from.iter_mut().for_each(name_sides);
         select.projection.iter_mut().for_each(star);
         if let Some(Distinct::On(keys)) = &mut select.distinct {
             unbracket(keys);
-            keys.iter_mut().try_for_each(|key| by_position(key, &select.projection))?;
+            for key in keys.iter_mut().filter(|it| matches!(it, Expr::Value(_))) {
+                by_position(key, &select.projection)?;
+                // A bare name would mean an output.
+                *key = Expr::Nested(Box::new(key.clone()));
+            }
         }
         if let GroupByExpr::Expressions(keys, _) = &mut select.group_by {
             unbracket(keys);
@@ -53,6 +51,13 @@ impl VisitorMut for Shorthands {
                     keys.try_for_each(|key| by_position(key, &select.projection))?;
                 }
             }
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_table_factor(&mut self, table: &mut TableFactor) -> ControlFlow<Problem> {
+        if let TableFactor::NestedJoin { table_with_joins, .. } = table {
+            name_sides(table_with_joins);
         }
         ControlFlow::Continue(())
     }
@@ -71,6 +76,17 @@ impl VisitorMut for Shorthands {
             call.null_treatment.get_or_insert(NullTreatment::IgnoreNulls);
         }
         ControlFlow::Continue(())
+    }
+}
+
+/// A `SEMI` or `ANTI` join keeps the left side.
+fn name_sides(tables: &mut TableWithJoins) {
+    for join in &mut tables.joins {
+        match &join.join_operator {
+            JoinOperator::Semi(on) => join.join_operator = JoinOperator::LeftSemi(on.clone()),
+            JoinOperator::Anti(on) => join.join_operator = JoinOperator::LeftAnti(on.clone()),
+            _ => {}
+        }
     }
 }
 
@@ -188,33 +204,25 @@ fn star(item: &mut SelectItem) {
     }
 }
 
-pub fn fold_case(name: &mut Ident) {
-    name.value = IdentNormalizer::default().normalize(name.clone());
+fn fold_case(name: &mut Ident) {
+    name.value = normal(name);
 }
 
-/// A `FLOAT(53)` would have 24 bits, whatever it asks for. Gives whether this names a type with one.
-pub fn widen_floats(expr: &mut Expr) -> bool {
-    match expr {
-        Expr::Cast { data_type, .. } | Expr::TypedString(TypedString { data_type, .. }) => {
-            widen(data_type)
-        }
-        _ => false,
+/// A `FLOAT(53)` would have 24 bits, whatever it asks for.
+fn widen_floats(expr: &mut Expr) {
+    if let Expr::Cast { data_type, .. } | Expr::TypedString(TypedString { data_type, .. }) = expr {
+        widen(data_type);
     }
 }
 
-fn widen(ty: &mut DataType) -> bool {
+fn widen(ty: &mut DataType) {
     use ArrayElemTypeDef::{AngleBracket, Qualified, SquareBracket};
     match ty {
-        DataType::Float(ExactNumberInfo::Precision(25..)) => {
-            *ty = DataType::DoublePrecision;
-            true
-        }
+        DataType::Float(ExactNumberInfo::Precision(25..)) => *ty = DataType::DoublePrecision,
         DataType::Array(AngleBracket(item) | SquareBracket(item, _) | Qualified(item, _)) => {
             widen(item)
         }
-        DataType::Struct(fields, _) => {
-            fields.iter_mut().fold(false, |any, field| widen(&mut field.field_type) | any)
-        }
-        _ => false,
+        DataType::Struct(fields, _) => fields.iter_mut().for_each(|it| widen(&mut it.field_type)),
+        _ => {}
     }
 }

@@ -5,23 +5,19 @@
 //! subquery's tables as the outer row's column.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, ExprSchema, SchemaError, schema_err};
+use datafusion::common::{Column, ExprSchema};
 use datafusion::error::Result;
 use datafusion::logical_expr::utils::{
     conjunction, find_out_reference_exprs, merge_schema, split_conjunction,
 };
 use datafusion::logical_expr::{Expr, Filter, LogicalPlan, Projection};
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig};
-use datafusion::sql::planner::IdentNormalizer;
-use datafusion::sql::sqlparser::ast::{self, Visitor};
 
 use super::refuse;
 use super::rule::Rule;
-use crate::visit::read;
 
 const TIE: &str = "__tie";
 
@@ -125,20 +121,10 @@ fn copy_tied(
     Ok(Transformed::yes(LogicalPlan::Projection(narrowed)))
 }
 
-/// Takes a plan that has not been analysed, and the text that it was made from.
-pub fn check_outer_columns(plan: &LogicalPlan, text: &ast::Statement) -> Result<()> {
-    let mut bare = BareNames::default();
-    let _ = read(text, &mut bare);
+/// Takes a plan that has not been analysed.
+pub fn check_outer_columns(plan: &LogicalPlan) -> Result<()> {
     plan.apply_with_subqueries(|node| {
         let input = merge_schema(&node.inputs());
-        for column in outer_columns(node) {
-            if bare.names.contains(&column.name)
-                && input.fields_with_unqualified_name(&column.name).len() > 1
-            {
-                let field = Box::new(Column::from_name(column.name));
-                return schema_err!(SchemaError::AmbiguousReference { field });
-            }
-        }
         if let LogicalPlan::Join(join) = node {
             check_lateral_types(&join.left, &join.right)?;
         }
@@ -191,36 +177,4 @@ fn outer_columns(node: &LogicalPlan) -> impl Iterator<Item = Column> {
         Expr::OuterReferenceColumn(_, column) => Some(column),
         _ => None,
     })
-}
-
-/// The names that are written without a table, in an inner `SELECT` over several tables.
-#[derive(Default)]
-struct BareNames {
-    names: BTreeSet<String>,
-    /// For each `SELECT` around this place, whether it has several tables.
-    joins: Vec<bool>,
-}
-
-impl Visitor for BareNames {
-    type Break = ();
-
-    fn pre_visit_select(&mut self, select: &ast::Select) -> ControlFlow<()> {
-        let is_join = |from: &ast::TableWithJoins| {
-            !from.joins.is_empty() || matches!(from.relation, ast::TableFactor::NestedJoin { .. })
-        };
-        self.joins.push(select.from.len() > 1 || select.from.iter().any(is_join));
-        ControlFlow::Continue(())
-    }
-
-    fn post_visit_select(&mut self, _: &ast::Select) -> ControlFlow<()> {
-        self.joins.pop();
-        ControlFlow::Continue(())
-    }
-
-    fn pre_visit_expr(&mut self, expr: &ast::Expr) -> ControlFlow<()> {
-        if let (ast::Expr::Identifier(name), [_, .., true]) = (expr, &self.joins[..]) {
-            self.names.insert(IdentNormalizer::default().normalize(name.clone()));
-        }
-        ControlFlow::Continue(())
-    }
 }

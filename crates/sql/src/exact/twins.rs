@@ -3,15 +3,13 @@
 //! DataFusion computes equal subqueries once, and compares two scans by name, not by what they read.
 //! All calls of one table function have the same name.
 
-use std::mem;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    Ident, SetExpr, Statement, TableAlias, TableFactor, VisitorMut,
+    Ident, SelectItem, Statement, TableAlias, TableFactor, VisitorMut,
 };
-use datafusion::sql::sqlparser::dialect::GenericDialect;
-use datafusion::sql::sqlparser::parser::Parser;
 
+use crate::syntax::select_from;
 use crate::visit::change;
 
 /// Makes `range(3) t` into `(SELECT * FROM range(3) AS "range(3)") t`.
@@ -32,11 +30,8 @@ impl VisitorMut for Series {
         *alias_of(call).expect("it is a call") =
             Some(TableAlias { explicit: true, name, columns: Vec::new(), at: None });
         if written.is_some() {
-            let parser = Parser::new(&GenericDialect).try_with_sql("SELECT * FROM t");
-            let mut subquery = parser.and_then(|mut it| it.parse_query()).expect("it is valid");
-            if let SetExpr::Select(select) = &mut *subquery.body {
-                mem::swap(&mut select.from[0].relation, call);
-            }
+            let subquery =
+                select_from(vec![SelectItem::Wildcard(Default::default())], call.clone());
             *call = TableFactor::Derived { lateral: false, subquery, alias: written, sample: None };
         }
         ControlFlow::Continue(())

@@ -12,7 +12,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 
 use super::cast_names::only_when;
-use super::sort_names::{column_name, has_cast};
+use crate::syntax::{column_name, has_cast, is_subquery};
 use crate::visit::{change, visit_expressions};
 
 pub fn defer_shadowing(query: &mut Statement) {
@@ -68,10 +68,6 @@ fn defer(items: &mut [SelectItem], unnest: &Expr) {
 
 pub fn is_unnest(expr: &Expr) -> bool {
     matches!(expr, Expr::Function(call) if call.name.to_string().to_lowercase().starts_with("unnest"))
-}
-
-pub fn is_subquery(expr: &Expr) -> bool {
-    matches!(expr, Expr::Subquery(_) | Expr::Exists { .. } | Expr::InSubquery { .. })
 }
 
 fn has(expr: &Expr, test: fn(&Expr) -> bool) -> bool {

@@ -67,12 +67,16 @@ async fn an_implied_cast_that_would_change_a_value_is_refused() {
             &format!("SELECT fee FROM {ROW} UNION ALL SELECT 0.5"),
             "0.500000000000000 1.500000000000000",
         ),
-        (
-            &format!("SELECT 1 FROM {ROW} JOIN (SELECT price AS zero FROM {ROW}) u USING (zero)"),
-            REFUSED,
-        ),
     ])
     .await;
+}
+
+#[tokio::test]
+async fn the_keys_of_using_are_compared_as_by_an_equals_sign() {
+    let count = |key| {
+        format!("SELECT count(*) FROM {ROW} JOIN (SELECT {key} AS zero FROM {ROW}) u USING (zero)")
+    };
+    expect(&[(&count("price"), "0"), (&count("price * 0"), "1")]).await;
 }
 
 #[tokio::test]

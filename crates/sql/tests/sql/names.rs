@@ -56,6 +56,7 @@ async fn only_a_bare_sort_key_prefers_an_output() {
             "300",
         ),
         ("SELECT -gas AS gas FROM blocks ORDER BY -gas LIMIT 1", "-300"),
+        ("SELECT -gas AS gas FROM blocks b ORDER BY b.gas + 0 LIMIT 1", "-100"),
         ("SELECT b.gas AS gas FROM blocks b ORDER BY -gas LIMIT 1", "300"),
         ("SELECT -gas AS gas FROM blocks ORDER BY (gas) LIMIT 1", "-300"),
         ("SELECT -gas AS other FROM blocks ORDER BY other + 0 LIMIT 1", "-300"),
@@ -102,7 +103,7 @@ async fn a_sort_key_after_a_union_or_brackets_is_not_applied_twice() {
         (format!("({negated} LIMIT 3)"), "-gas", "-300"),
         (format!("({negated} LIMIT 3)"), "gas DESC", "-100"),
         (format!("({negated} LIMIT 3)"), "gas + 0", REFUSED),
-        (format!("(WITH a AS (SELECT 1) {negated})"), "gas + 0", REFUSED),
+        (format!("(WITH a AS (SELECT 1) {negated})"), "gas + 0", AMBIGUOUS),
         (format!("SELECT * FROM ({negated} LIMIT 3)"), "-gas", "-100"),
         ("(SELECT gas FROM blocks LIMIT 3)".into(), "-gas", "300"),
     ] {
@@ -179,8 +180,51 @@ async fn a_sort_key_is_not_taken_for_an_output_that_differs_in_a_cast_or_in_brac
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_a_distinct_output_is_sorted_by_another_spelling_of_its_type() {
-    let sql = "SELECT DISTINCT sum(gas)::INT FROM blocks ORDER BY sum(gas)::INTEGER";
-    assert_eq!(answer(sql).await, "600", "known issue: they are taken for two expressions");
+async fn a_sort_key_may_spell_an_outputs_type_in_another_way() {
+    expect(&[
+        ("SELECT DISTINCT sum(gas)::INT FROM blocks ORDER BY sum(gas)::INTEGER", "600"),
+        ("SELECT DISTINCT sum(gas::INT), sum(gas) AS s FROM blocks ORDER BY -sum(gas::INTEGER)", "600|600"),
+        ("SELECT -gas::INT AS gas FROM blocks UNION ALL SELECT 0 ORDER BY -CAST(gas AS INTEGER) LIMIT 1", "-300"),
+        ("SELECT DISTINCT sum(gas)::INT FROM blocks ORDER BY sum(gas)::TEXT", "error: after SELECT DISTINCT"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_sort_key_changes_neither_the_groups_nor_the_outputs() {
+    expect(&[
+        ("SELECT tx, count(*) FROM txs GROUP BY ALL ORDER BY sender", "error: "),
+        ("SELECT tx AS t, count(*) FROM txs GROUP BY ALL ORDER BY -tx LIMIT 1", "1|1"),
+        ("SELECT DISTINCT tx FROM txs ORDER BY sender", "error: after SELECT DISTINCT"),
+        ("SELECT tx FROM txs ORDER BY sender, 2", REFUSED),
+        ("SELECT DISTINCT tx, unnest([1, 2]) AS n FROM txs ORDER BY -tx - n LIMIT 1", "1|2"),
+        ("SELECT -gas AS g FROM blocks ORDER BY g + block_number LIMIT 1", "-300"),
+        ("SELECT 0 UNION ALL (SELECT gas FROM blocks ORDER BY -block_number LIMIT 1)", "0 300"),
+        ("SELECT gas FROM blocks ORDER BY -block_number LIMIT 2 |> WHERE gas < 300", "200"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_name_means_the_same_whether_or_not_its_subquery_has_an_alias() {
+    for alias in ["", "s"] {
+        let from = format!("FROM (SELECT gas + 0 AS gas FROM blocks) {alias}");
+        let inner = format!("SELECT count(*) FROM (SELECT gas FROM blocks) {alias}");
+        expect(&[
+            (&format!("SELECT -gas AS gas {from} GROUP BY gas HAVING gas > 200"), "-300"),
+            (&format!("SELECT -gas AS gas {from} GROUP BY 1 HAVING -gas < -200"), "-300"),
+            (&format!("SELECT sum(gas) AS gas {from} HAVING sum(gas) > 0"), "600"),
+            (&format!("SELECT -gas AS gas {from} QUALIFY rank() OVER (ORDER BY gas) = 1"), "-100"),
+            (&format!("SELECT DISTINCT ON (1) gas AS g, 0 AS gas {from}"), "100|0 200|0 300|0"),
+            (&format!("SELECT ({inner} WHERE gas = blocks.gas) FROM blocks"), "1 1 1"),
+        ])
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn a_name_that_two_inner_tables_have_is_not_an_outer_tables() {
+    let sql =
+        "SELECT gas FROM blocks WHERE EXISTS (SELECT 1 FROM events, calls WHERE block_number = 7)";
+    expect(&[(sql, "error: more than one column")]).await;
 }

@@ -3,7 +3,7 @@
 use rebundle_sql::Patch;
 use strum::IntoEnumIterator;
 
-use crate::harness::{agrees, answer};
+use crate::harness::{agrees, answer, expect};
 
 /// A query, its answer with the patch, and its answer without. A new patch needs one to compile.
 fn witness(patch: Patch) -> (&'static str, &'static str, &'static str) {
@@ -61,7 +61,7 @@ fn witness(patch: Patch) -> (&'static str, &'static str, &'static str) {
             "true",
             "false",
         ),
-        Patch::OneKey => (
+        Patch::Binder => (
             "SELECT * FROM (SELECT 1 AS k, 2 AS x) z JOIN (SELECT 1 AS k, 3 AS y) a USING (k)",
             "1|2|3",
             "2|1|3",
@@ -113,17 +113,9 @@ fn witness(patch: Patch) -> (&'static str, &'static str, &'static str) {
         }
         Patch::OneOrder => ("SELECT INTERVAL '1000 hours' > INTERVAL '1 day'", "true", "false"),
         Patch::OuterColumns => (
-            "SELECT gas FROM blocks WHERE EXISTS (SELECT 1 FROM events, calls WHERE block_number = 7)",
-            "error: more than one column",
-            "100",
-        ),
-        Patch::Qualifiers => {
-            ("SELECT other.blocks.gas FROM blocks", "error: there is no column", "100 200 300")
-        }
-        Patch::SortInputs => (
-            "SELECT -gas AS gas FROM blocks ORDER BY gas + 0 LIMIT 1",
-            "error: more than one column",
-            "-300",
+            "SELECT gas FROM blocks b WHERE EXISTS (SELECT 1 FROM txs WHERE EXISTS (SELECT 1 FROM events e WHERE e.block_number = b.block_number))",
+            REFUSED,
+            "error: there is no column",
         ),
         Patch::SafeFilters => {
             ("SELECT max(gas) FROM blocks HAVING (SELECT count(*) FROM txs) > 9", "", "null")
@@ -137,11 +129,6 @@ fn witness(patch: Patch) -> (&'static str, &'static str, &'static str) {
             ("WITH r AS (SELECT random() AS x) SELECT a.x = b.x FROM r a, r b", REFUSED, "false")
         }
         Patch::Shorthands => ("SELECT DISTINCT ON (1) block_number FROM events", "7 8", "7"),
-        Patch::SortNames => (
-            "SELECT -max(gas) AS gas, gas::DOUBLE AS d FROM blocks GROUP BY 2 ORDER BY gas LIMIT 1",
-            "-300|300.0",
-            "-100|100.0",
-        ),
         Patch::SpelledComparisons => ("SELECT (1, NULL::INT) = (1, NULL::INT)", "null", "true"),
         Patch::SubquerySorts => (
             "SELECT array_agg(gas) FROM (SELECT gas FROM blocks ORDER BY gas DESC)",
@@ -204,4 +191,23 @@ async fn each_patch_changes_an_answer() {
         }
     }
     assert!(stale.is_empty(), "{}", stale.join("\n"));
+}
+
+#[tokio::test]
+async fn the_binder_is_needed_for_qualifiers_and_sorts_too() {
+    for (sql, bound, stock) in [
+        ("SELECT other.blocks.gas FROM blocks", "error: there is no column", "100 200 300"),
+        (
+            "SELECT -gas AS gas FROM blocks ORDER BY gas + 0 LIMIT 1",
+            "error: more than one column",
+            "-300",
+        ),
+        (
+            "SELECT -max(gas) AS gas, gas::DOUBLE AS d FROM blocks GROUP BY 2 ORDER BY gas LIMIT 1",
+            "-300|300.0",
+            "-100|100.0",
+        ),
+    ] {
+        expect(&[(sql, bound), (&format!("-- without: binder\n{sql}"), stock)]).await;
+    }
 }

@@ -1,6 +1,6 @@
 //! A key of `USING` or `NATURAL` is one column.
 
-use crate::harness::{answer, expect};
+use crate::harness::expect;
 
 const A: &str = "(SELECT 2 AS x, 1 AS k)";
 const B: &str = "(SELECT 1 AS k, 3 AS y)";
@@ -47,10 +47,7 @@ async fn the_right_sides_key_can_still_be_named() {
         (&format!("SELECT gas {from} ORDER BY e.block_number NULLS FIRST LIMIT 1"), "300"),
         (&format!("SELECT e.* {from} WHERE pool = 12"), "8|0|3|12"),
         (&format!("SELECT * {from} WHERE e.block_number IS NULL"), "9|300|null|null|null"),
-        (
-            &format!("SELECT * FROM {A} z JOIN {B} a USING (k) WHERE a.k = 1"),
-            "error: not supported: `*`",
-        ),
+        (&format!("SELECT * FROM {A} z JOIN {B} a USING (k) WHERE a.k = 1"), "2|1|3"),
     ])
     .await;
 }
@@ -133,9 +130,38 @@ async fn a_bare_key_is_clear_though_the_right_sides_is_named() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_a_bare_key_in_a_sort_key_outside_brackets_is_the_left_sides() {
-    let from = "FROM (VALUES (1), (2)) a(k) LEFT JOIN (VALUES (1)) b(k) USING (k)";
-    let first = answer(&format!("(SELECT b.k {from}) ORDER BY -k LIMIT 1")).await;
-    assert_eq!(first, "null", "known issue: `k` is taken for the output");
+async fn a_bare_key_in_a_sort_key_is_the_left_sides_whatever_the_brackets() {
+    let (a, b, c) = ("(VALUES (1), (2)) a(k)", "(VALUES (1)) b(k)", "(VALUES (1)) c(k)");
+    for from in [
+        format!("{a} LEFT JOIN {b} USING (k)"),
+        format!("({a} LEFT JOIN {b} USING (k))"),
+        format!("{a} LEFT JOIN ({c} JOIN {b} USING (k)) USING (k)"),
+        format!("{a} NATURAL LEFT JOIN ({b} SEMI JOIN {c} USING (k))"),
+        format!("({a} LEFT JOIN {c} USING (k)) j LEFT JOIN {b} USING (k)"),
+    ] {
+        for (select, first) in [
+            (format!("(SELECT b.k FROM {from})"), "null"),
+            (format!("SELECT b.k AS k FROM {from}"), "null"),
+            (format!("((WITH w AS (SELECT 1) SELECT b.* FROM {from}))"), "null"),
+            (format!("(SELECT b.k FROM {from} LIMIT 9)"), "error: not supported"),
+            (format!("SELECT b.k + 0 AS k FROM {from}"), "error: more than one column"),
+        ] {
+            expect(&[(&format!("{select} ORDER BY -k LIMIT 1"), first)]).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_star_over_merged_keys_takes_its_options() {
+    let from = format!("FROM {A} JOIN {B} USING (k)");
+    expect(&[
+        (&format!("SELECT * EXCLUDE (k) REPLACE (y + k AS y) {from}"), "2|4"),
+        (&format!("SELECT * EXCEPT (y) REPLACE (-k AS k) {from}"), "2|-1"),
+        (&format!("SELECT * EXCLUDE (z) {from}"), "error: there is no column `z`"),
+        (&format!("SELECT * FROM {A} JOIN {B} USING (x)"), "error: there is no column `x`"),
+        ("SELECT * FROM range(3) NATURAL JOIN range(2, 5)", "2"),
+        ("SELECT * FROM (VALUES (1), (2)) NATURAL JOIN (VALUES (2))", "2"),
+        ("SELECT * FROM (SELECT count(*)) NATURAL JOIN (SELECT count(*))", "error: not supported"),
+    ])
+    .await;
 }
