@@ -16,7 +16,7 @@ FIRST_KEY_SEED = 80_000
 ALIASES = ["a", "b", "c", "d"]
 OTHER_ALIASES = ["a", "b", "p", "q", "r", "s"]
 JOINS = ["LEFT JOIN", "LEFT JOIN", "LEFT JOIN", "JOIN"]
-FORMS = ["{}", "-{}", "coalesce({}, 3)", "{} % 3"]
+FORMS = ["{}", "-{}", "coalesce({}, 3)", "{} % 3", "{}::INT", "-CAST({} AS INTEGER)"]
 
 
 @dataclass(frozen=True)
@@ -111,8 +111,8 @@ class MergedKeys:
             rest = sql("{} WHERE {} IS DISTINCT FROM 1", rest, tested).or_just(rest)
         keys = [self.key(tables) for _ in range(4)]
         if is_grouped := self.chance(0.35):
-            keys = keys[:2]
-            by = self.rng.choice(["{}, {}", "{}, {}", "ROLLUP ({}, {})"])
+            by = self.rng.choice(["{}, {}", "{}, {}", "ROLLUP ({})"])
+            keys = keys[: by.count("{}")]
             rest = sql(f"{{}} GROUP BY {by}", rest, *keys)
             keys.append(sql("sum({})", self.key(tables)))
             if self.chance(0.5):
@@ -125,6 +125,7 @@ class MergedKeys:
         if self.chance(0.2):
             forms = [" QUALIFY rank() OVER (ORDER BY {}) <= 2"]
             forms += [" WINDOW w AS (PARTITION BY {}) QUALIFY count(*) OVER w = 1"]
+            forms += [" QUALIFY count(*) OVER () > 0 AND {} IS DISTINCT FROM 2"]
             rest = sql("{}{}", rest, sql(self.rng.choice(forms), value()).optional())
         first = [keys[0], sql("{} AS k", keys[0]), sql("{} AS k", value()), sql("{} AS m", value())]
         items, width = [self.rng.choice(first), sql("{} AS n", value())], 2
@@ -133,6 +134,8 @@ class MergedKeys:
         elif not is_grouped and self.chance(0.1):
             items[1] = sql("{} AS n", self.subquery(tables))
         sort = [value(), *(sql(str(at + 1)) for at in range(width))]
+        if self.chance(0.2):
+            sort[0] = sql("{} - {}", sort[0], self.rng.choice([sql("n"), value()]))
         start = self.rng.choice(["SELECT"] * 8 + ["SELECT DISTINCT", "SELECT DISTINCT ON ({2})"])
         select = sql(f"{start} {{0}} {{1}}", listed(items), rest, sort[0])
         forms = ["{}", "{}", "({})", "(({}))", "(WITH w AS (SELECT 1) {})"]
