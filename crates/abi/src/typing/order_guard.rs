@@ -117,7 +117,7 @@ impl OrderGuard {
             if len != first {
                 return exec_err!(
                     "the order of `{shown}` is unclear: values of {first} and of {len} bytes sort \
-                     one way as bytes and another as numbers; {ADVICE}"
+                     one way as bytes and another as numbers\nhint: {ADVICE}"
                 );
             }
             let bit = top_bit(value);
@@ -127,7 +127,7 @@ impl OrderGuard {
             {
                 return exec_err!(
                     "the order of `{shown}` is unclear: its table does not say whether values with \
-                     the top bit are negative; {ADVICE}"
+                     the top bit are negative\nhint: {ADVICE}"
                 );
             }
         }

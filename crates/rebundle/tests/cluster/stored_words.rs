@@ -3,7 +3,7 @@
 use rebundle_testkit::{Cluster, Output};
 use serde_json::Value;
 
-const UNCLEAR: &str = "its table does not say whether 0xffff";
+const UNCLEAR: &str = "its table does not say whether values with the top bit are negative";
 /// `w` is -5 to 4, and `u` is near 2^256 wherever `w` is negative.
 const WORDS: &str = "
     SELECT block_number, w, to_uint256(unhex(hex(w))) AS u, to_int256(0) AS zero, [w] AS l,
@@ -61,6 +61,7 @@ fn numbers_keep_their_types_from_table_to_table() {
         assert_eq!(answer(&cluster, sql), expected, "{sql}");
     }
     assert_eq!(answer(&cluster, "SELECT block_number AS x FROM a ORDER BY u DESC LIMIT 1"), "400");
+    assert_eq!(answer(&cluster, "SELECT hex(max(id)) = max(hex(id)) AS x FROM a"), "true");
 
     let totals = "SELECT min(block_number) AS block_number, min(w) AS low, sum(w) AS net FROM b";
     run(&cluster, totals, "--into c").exits(0);
@@ -99,8 +100,8 @@ fn words_of_no_known_type_are_not_ordered_by_guess() {
     let lowest = "SELECT min(block_number) AS block_number, min(w) AS low FROM a";
     run(&cluster, lowest, "--into b").exits(1).says(UNCLEAR).says("to_int256(x)");
 
-    // Hashes have the top bit too, and words that are not negative have one order.
-    assert_eq!(answer(&cluster, "SELECT hex(max(id)) = max(hex(id)) AS x FROM a"), "true");
+    // Nothing says that these are hashes any more. Words that are not negative have one order.
+    query(&cluster, "SELECT max(id) FROM a").says(UNCLEAR);
     assert_eq!(answer(&cluster, "SELECT max(hex(id)) > '0x8' AS x FROM a"), "true");
     let positive = "SELECT int256_to_text(max(w)) AS x FROM a WHERE block_number >= 500";
     assert_eq!(answer(&cluster, positive), "4");
