@@ -4,7 +4,7 @@ use object_store::ObjectStoreExt;
 use object_store::multipart::MultipartStore;
 use object_store::path::Path;
 use rebundle_model::layout;
-use rebundle_testkit::{Condition, USERS, eventually, numbers};
+use rebundle_testkit::{Condition, eventually, numbers};
 use serde_json::Value;
 
 use super::cut_off::{keys, link, store};
@@ -49,7 +49,7 @@ fn a_file_that_is_denied_but_listed_fails_no_rollback_and_no_publish() {
 fn verify_names_a_file_that_cannot_be_read_but_blames_no_file_for_an_outage() {
     let cluster = start();
     cluster.ok("run f.sql --into t --id r");
-    let proxy = &link(&cluster, USERS).proxy;
+    let proxy = &link(&cluster, "worker-1").proxy;
     proxy.set(Condition::Refuses(("GET", "/r.1000.0/"), FAILS));
     let verified: Value = cluster.run("verify t --json").exits(1).json();
     let [damage] = &verified["damaged"].as_array().unwrap()[..] else { panic!("{verified}") };
