@@ -29,6 +29,8 @@ A swap cannot do it. Within one bundle, a long reorg looks like another chain. A
 - The first join of two imports reads all of theirs in its range. The catalog then remembers the result, since records never change. It does so in memory, which needs no format or collection, and pays again after a takeover.
 - Two chains can be submitted into one new table at once, and both pass. So a submit carries the censuses that it was cleared to replace, and an open that finds others has it checked again. Unfinished runs count as occupants.
 
+With two sparse imports of 20,000 bundles, an unoptimised build on a busy machine refused their join in 5.5 s the first time, and 0.1 s the second. At that rate 540,000 bundles would outlast the 90 s for which a scheduler waits. The comparison goes on regardless, and a later submit should find it done. That size was not run.
+
 A register of each bundle's forks, shared by all imports, would make every submit cheap. It was not built: imports would have to take turns at it, and a sparse import fits any fork with which it shares no block.
 
 ## Judgments
