@@ -1,7 +1,7 @@
 //! Keeps a table with a lost or damaged file from being published.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use rebundle_catalog_core::{Result, Sighting, read};
+use rebundle_catalog_core::{Result, Sighting, read, refuse_if_written};
 use rebundle_model::api::tables::{TableContent, TableFiles};
 use rebundle_model::inspection::{CheckFiles, Condition};
 use rebundle_model::inspection_link::Asker;
@@ -21,6 +21,15 @@ pub async fn refuse_if_damaged(
     table: &TableName,
     name: &TableName,
 ) -> Result<()> {
+    // Such a refusal does not wait for a worker.
+    let names = [table.clone(), name.clone()];
+    let at_rest = shared.read(move |records| {
+        let both = read::find_table(records, &names[0])?.zip(read::find_table(records, &names[1])?);
+        both.iter()
+            .flat_map(|(new, old)| [new, old])
+            .try_for_each(|it| refuse_if_written(records, it))
+    });
+    at_rest.await?;
     let (subject, name) = (table.clone(), name.clone());
     let found = shared.read(move |records| {
         Ok((read::files(records, &subject)?, read::find_table(records, &name)?.is_some()))

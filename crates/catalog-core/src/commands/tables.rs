@@ -11,7 +11,6 @@ use rebundle_model::{
     BlockSet, BundleSet, Problem, RunId, TableId, TableName, UserName, list_ranges,
 };
 
-use crate::Result;
 use crate::commands::uploads::{self, Listed};
 use crate::commands::{late_counts, reservations, runs};
 use crate::guards::{publishing, revisions};
@@ -23,6 +22,7 @@ use crate::state::store::Typed;
 use crate::state::txn::Txn;
 use crate::state::{keys, summaries};
 use crate::views::read;
+use crate::{Records, Result};
 
 const FILES_PER_RECORD: usize = 500;
 /// In a refusal to drop or publish.
@@ -210,7 +210,7 @@ pub fn drop(txn: &mut Txn, name: &TableName, seen: u64) -> Result<Table> {
     Ok(table)
 }
 
-pub fn refuse_if_written(txn: &Txn, table: &Table) -> Result<()> {
+pub fn refuse_if_written(txn: &dyn Records, table: &Table) -> Result<()> {
     let writers = unfinished_users(txn, table.id, |run| run.opened.table == table.id)?;
     refuse_if_any(&writers, ["has", "have"], &format!("not finished writing `{}`", table.name))
 }
@@ -244,7 +244,7 @@ fn refuse_if_any(runs: &[(RunId, UserName)], [one, many]: [&str; 2], what: &str)
 /// One that has settled every bundle cannot, though its close may still be on its way. Nor can one
 /// whose remaining bundles newer runs hold. Either keeps what it has pinned until it is closed.
 fn unfinished_users(
-    txn: &Txn,
+    txn: &dyn Records,
     table: TableId,
     counts: impl Fn(&Run) -> bool,
 ) -> Result<Vec<(RunId, UserName)>> {
@@ -263,7 +263,7 @@ fn unfinished_users(
     Ok(found)
 }
 
-fn could_swap(txn: &Txn, run: &Run) -> Result<bool> {
+fn could_swap(txn: &dyn Records, run: &Run) -> Result<bool> {
     let held = summaries::held(txn, run.opened.table, &run.bundles)?;
     let taken = held.iter().filter(|it| it.by.seq >= run.opened.seq).map(|it| it.blocks);
     Ok(BundleSet::covering(taken) != run.bundles)

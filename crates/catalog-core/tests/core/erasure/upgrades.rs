@@ -199,3 +199,56 @@ fn lost_files_replace_neither_a_patch_nor_other_lost_files_until_they_are_back()
     assert_eq!(late_counts::imports(&catalog.state).unwrap(), []);
     catalog.accepts(COPY, &["sound"], "second");
 }
+
+#[test]
+fn older_reruns_and_joins_of_two_holes_are_made_again() {
+    let mut catalog = staged();
+    catalog.accepts(COPY, &["holey", "rare"], "both");
+    catalog.load("first", logs());
+    let first = catalog.begin(COPY, &["first"], "t");
+    catalog.finish(&first);
+    let mut same = catalog.begin(COPY, &["logs"], "t");
+    for (commit, first) in same.iter_mut().zip(&first) {
+        commit.manifest = Manifest::Unchanged(first.manifest.digest().unwrap());
+    }
+    catalog.finish(&same);
+    catalog.accepts(COPY, &["t"], "derived");
+    catalog.drop_for_good("first");
+    let mut catalog = catalog.counted_after(2);
+    catalog.accepts(COPY, &["holey", "rare"], "both");
+    catalog.accepts(COPY, &["derived"], "sound");
+}
+
+#[test]
+fn a_run_without_marks_erases_nothing_and_can_be_made_again() {
+    let mut catalog = staged();
+    let [stopped, _] = catalog.begin(COPY, &["logs"], "staging");
+    catalog.close(&stopped.job.run.to_string());
+    catalog.accepts(COPY, &["staging"], "late");
+    let table = catalog.table("late").id.to_string();
+    let mut records = catalog.state.records.iter_mut();
+    let (_, record) = records.find(|it| it.0.contains("writer/") && it.0.contains(&table)).unwrap();
+    let mut writer: serde_json::Value = serde_json::from_slice(record).unwrap();
+    writer["act"]["function"]["inputs"][0]["marks"] = serde_json::json!([]);
+    *record = serde_json::to_vec(&writer).unwrap();
+    let mut catalog = catalog.counted_after(2);
+    assert_eq!(catalog.unpublishable("late", "sound"), "0:2000");
+    catalog.stops(COPY, &["staging"], "late", "1200:1400");
+    catalog.load("holey", logs());
+    catalog.accepts(COPY, &["holey"], "staging");
+    catalog.accepts(COPY, &["staging"], "late");
+}
+
+#[test]
+fn what_an_earlier_release_doubted_is_counted_again() {
+    let mut catalog = staged();
+    let holey = catalog.table("holey");
+    let keys = [format!("in/{}/doubts", holey.id), format!("survey/{}", holey.id)];
+    let keys = keys.map(|it| format!("{it}/{:020}", holey.version.0));
+    let doubts = serde_json::to_vec(&BlockSet::from(ALL)).unwrap();
+    catalog.state.records.extend(keys.clone().map(|key| (key, doubts.clone())));
+    catalog.migrate("surveys");
+    let mut catalog = catalog.counted_after(5);
+    catalog.stops(COPY, &["second"], "sound", "1200:1400");
+    assert!(!keys.iter().any(|key| catalog.state.records.contains_key(key)));
+}

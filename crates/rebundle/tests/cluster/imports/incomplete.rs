@@ -198,3 +198,26 @@ fn plain_work_on_uncounted_shards_needs_no_option() {
     cluster.ok("publish next --as t");
     assert_eq!(cluster.numbers("t").len(), 2000);
 }
+
+#[test]
+fn a_publish_over_a_table_that_is_being_written_is_refused_without_a_worker() {
+    let cluster = decoded();
+    cluster.with_workers_paused(|| {
+        cluster.ok("run f.sql --into totals --detach");
+        cluster.run("publish t --as totals").exits(2).says("not finished writing `totals`");
+    });
+}
+
+#[test]
+fn a_sparse_join_of_format_5_runs_again_and_keeps_its_rows_from_an_inner_join() {
+    let cluster = crate::upgrades::left_in_format(5);
+    cluster.ok("faults --clear");
+    let inner = "select block_number, n from numbers join labels using (block_number)";
+    let before = cluster.numbers("joined");
+    cluster.write("inner.sql", inner);
+    cluster.run("run inner.sql --into joined --allow-shrink").exits(1).says("source `labels`");
+    assert!(cluster.numbers("joined") == before, "rows were erased");
+    runs(&cluster, &inner.replace("join", "left join"), "joined");
+    runs(&cluster, &format!("{COPY} joined"), "draft");
+    runs(&cluster, &format!("{COPY} draft where block_number % 2 = 0"), "draft");
+}
