@@ -1,4 +1,4 @@
-# A copy of 0.1.0 does not know the name that it read (open)
+# A copy of 0.1.0 does not know the name that it read
 
 **Found by:** An independent test of the fixes to tables' history.
 
@@ -6,8 +6,6 @@
 
 **Cause:** The catalog of 0.1.0 recorded only the IDs of a run's sources, and no changes of names. `presuming::input` gives a source its present name.
 
-**Fix:** None was tried. The scheduler's record of the run has the names.
+**Fix:** The migration takes each run's sources from [the scheduler's record](../stored-format.md#facts-in-place-of-old-records).
 
-**Test:** `known_issue_a_copy_that_format_1_made_of_an_earlier_table_is_not_published`.
-
-**Cost:** None.
+**Test:** `a_copy_that_format_1_made_of_an_earlier_table_is_not_published`.

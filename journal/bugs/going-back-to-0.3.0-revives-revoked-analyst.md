@@ -6,8 +6,6 @@
 
 **Cause:** 0.4.0 keeps its notes in another folder than 0.3.0.
 
-**Fix:** A node that has a folder of 0.3.0 adds every revocation that it knows to the notes there, also those of 0.4.0.
+**Fix:** Going back is [no longer supported](../stored-format.md#going-back).
 
-**Test:** `going_back::format_3_finds_later_revocations_in_its_own_notes`.
-
-**Cost:** One more small file is written at a revocation.
+**Test:** `old_backups.rs` opens such backups in this release.

@@ -12,6 +12,6 @@ longer read `tokens.json`, which 0.2.0 went on changing.
 earlier `up` has halted, the catalog that upgrades it takes the tokens from `tokens.json` again.
 
 **Test:** `revocation::up_starts_on_a_backup_from_before_its_tokens_were_replaced`, and
-`going_back::a_register_that_was_begun_before_the_upgrade_hides_no_change_by_format_2`.
+`old_backups::a_register_that_was_begun_before_the_upgrade_hides_no_change_by_format_2`.
 
 **Cost:** A start that replaces a token takes about two seconds longer.

@@ -11,7 +11,7 @@ and held a backup only to censuses with a higher one.
 **Fix:** A census is known by its tokens too. Each token is held to every census that would have had it: by the serial at
 which the analyst was added, or else by the backup's.
 
-**Test:** `going_back::what_format_2_revoked_before_any_upgrade_stays_revoked_whatever_the_serials`.
+**Test:** `old_backups::what_format_2_revoked_before_any_upgrade_stays_revoked_whatever_the_serials`.
 
 **Cost:** If a cluster went back to 0.2.0 and later returns to a backup of the history that it had left, a token that only
 that history had may end though nobody revoked it. Add the analyst again, or use `token new`.

@@ -6,12 +6,6 @@
 
 **Cause:** The check of hashes is part of a digest, and those releases did not set it. A redo was compared with other runs by only one of its two digests.
 
-**Fix:** It is compared by its own and by its origin's.
+**Fix:** SQL with a lock also has a hash without it, and runs match on any hash.
 
-**What is left:** A plain run of that SQL has no origin, so the blocks that keep its old meaning get no mark. The scheduler would have to name both
-digests of every SQL run, and the catalog keep them. That was not tried.
-
-**Test:** `a_redo_knows_its_function_by_its_own_digest_and_by_its_origins`, which failed without the fix, and
-`known_issue_sql_that_has_another_digest_now_marks_the_blocks_with_its_old_meaning`.
-
-**Cost:** None.
+**Test:** `sql_that_has_a_lock_now_marks_the_blocks_with_its_old_meaning`.

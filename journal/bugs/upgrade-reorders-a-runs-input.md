@@ -6,7 +6,5 @@
   the real 0.2.0, 171,858 of 1,500,000 rows were lost.
 - **Cause:** Such files had been ordered by key, and are now ordered as they were written. The spans that the run had
   recorded were positions in the old order.
-- **Fix:** A run of an earlier release keeps the old order, and shares no scan with a newer run.
-- **Test:** `a_run_of_an_older_release_keeps_its_order_of_files_and_shares_no_scan_in_another`. The trial now gives
-  exact rows.
-- **Cost:** Those runs read their input apart from newer ones.
+- **Fix:** Such a run [drops its partial results](../meaning-changes.md).
+- **Test:** `a_run_whose_rows_are_the_same_goes_on_without_its_partial_results`.

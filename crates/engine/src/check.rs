@@ -33,7 +33,6 @@ pub async fn sql(sql: SqlFunction, check: &Check, stores: &Stores) -> Result<Che
     let mut columns = columns(&sql.output, check)?;
     sql.kinds.mark(&mut columns);
     let lock = sql.lock.clone()?;
-    let oldest_meaning = rebundle_model::plan::MEANING;
     let (splitting, mut explain) = (sql.splitting, sql.explain());
     let function: Arc<dyn Function> = Arc::new(sql);
 
@@ -52,7 +51,7 @@ pub async fn sql(sql: SqlFunction, check: &Check, stores: &Stores) -> Result<Che
     }
     explain.extend(coverage.describe().map(|note| format!("\n{note}")));
     let read_share = share.ok().and_then(Result::ok).unwrap_or(1.0);
-    Ok(Checked { columns, splitting, lock, oldest_meaning, explain, read_share, preview })
+    Ok(Checked { columns, splitting, lock, explain, read_share, preview })
 }
 
 /// The columns that a function with this output would write.

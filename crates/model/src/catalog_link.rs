@@ -11,8 +11,7 @@ use utoipa::ToSchema;
 use crate::api::runs::Redo;
 use crate::chains::Clearance;
 use crate::digest::{DigestKey, RowDigest};
-use crate::job::{Manifest, Outcome};
-use crate::plan::Meanings;
+use crate::job::{DataFile, Manifest, Outcome};
 use crate::schema::Column;
 use crate::table::TablePin;
 use crate::{
@@ -77,6 +76,16 @@ pub enum Call {
         run: RunId,
         from: BundleId,
     },
+    /// What the run itself has committed, from that bundle on.
+    Committed {
+        run: RunId,
+        from: BundleId,
+    },
+    /// Records that the run's function gives those same rows under this later meaning.
+    TakeMeaning {
+        run: RunId,
+        meaning: u32,
+    },
     /// Marks the run's remaining jobs abandoned.
     Close(RunId),
     /// Closes every run that was submitted `before` this, and is not one of the `kept` submits.
@@ -130,7 +139,8 @@ pub enum OpenKind {
         redo: Option<Redo>,
         /// For a redo, those that its function is also known by.
         other_digests: Vec<String>,
-        meanings: Meanings,
+        /// As in [`Language::meaning`](crate::plan::Language::meaning).
+        meaning: u32,
         /// The target's identity, if this run creates it.
         new_table: TableId,
     },
@@ -186,6 +196,8 @@ pub enum CallAnswer {
     /// The run is released, unless this count shrinks.
     Counted(RowCount),
     Digests(DigestPage),
+    Committed(CommittedPage),
+    MeaningTaken,
     Closed,
 }
 
@@ -216,6 +228,21 @@ pub struct DigestPage {
 pub struct HeldRows {
     pub digest: RowDigest,
     pub bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommittedPage {
+    /// For a run whose [`Opened`] has none.
+    pub key: Option<DigestKey>,
+    pub bundles: Vec<(BundleId, CommittedRows)>,
+    /// Where the next page starts.
+    pub next: Option<BundleId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommittedRows {
+    pub digest: Option<RowDigest>,
+    pub files: Vec<DataFile>,
 }
 
 /// Both ends store it.

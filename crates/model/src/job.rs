@@ -89,7 +89,7 @@ impl Manifest {
 pub const APPLIED_BY_A_TWIN: &str = "has applied the same function here since this run read the \
                                      rows, so they have its change once; close this run";
 
-/// How the cause of a failure starts if the run's SQL may mean something else since an upgrade.
+/// How the cause of a failure starts if the run's function no longer gives the rows that it committed.
 pub const OF_AN_EARLIER_RELEASE: &str = "an earlier release accepted this run";
 
 /// The catalog's final word on a job.

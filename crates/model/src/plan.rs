@@ -18,24 +18,13 @@ pub enum Language {
     Python,
 }
 
-/// Rises with each release in which the same SQL can give other rows. It was 0 before 0.3.0, and 1 in it.
-pub const MEANING: u32 = 3;
-
-/// The values of [`MEANING`] under which a run's function is known to give the same rows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Meanings {
-    pub oldest: u32,
-    /// That of the release which accepted the run.
-    pub own: u32,
-}
-
-impl Meanings {
-    pub fn since(oldest: u32) -> Self {
-        Self { oldest, own: MEANING }
-    }
-
-    pub fn overlap(self, other: Self) -> bool {
-        self.oldest.max(other.oldest) <= self.own.min(other.own)
+impl Language {
+    /// Rises, past every value so far, with each release in which the same function can give other rows.
+    pub const fn meaning(self) -> u32 {
+        match self {
+            Self::Sql => 4,
+            Self::Python => 1,
+        }
     }
 }
 
@@ -87,8 +76,6 @@ impl Splitting {
 pub struct RunPlan {
     pub run: RunId,
     pub function: Function,
-    /// The [`MEANING`] of the release that accepted the run.
-    pub meaning: u32,
     /// What the check fixed for a Python function: its dependencies and the columns that it reads.
     pub lock: Option<String>,
     pub splitting: Splitting,

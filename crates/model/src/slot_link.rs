@@ -143,8 +143,6 @@ pub struct Checked {
     pub columns: Vec<Column>,
     pub splitting: Splitting,
     pub lock: Option<String>,
-    /// As in [`crate::plan::Meanings`].
-    pub oldest_meaning: u32,
     /// The plan, as text for a person.
     pub explain: String,
     /// The share of the sample's bytes that is in the columns that the function reads.

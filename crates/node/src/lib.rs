@@ -33,7 +33,7 @@ pub use link::Link;
 pub use mirror::Mirror;
 pub use node::Node;
 pub use settings::{NodeArgs, Settings};
-pub use state::{Ended, Snapshot, State};
+pub use state::{Ended, Snapshot, State, StateReader};
 pub use tls::authority;
 pub use turns::Turns;
 pub use users::Caller;

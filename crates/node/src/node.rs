@@ -188,8 +188,7 @@ impl Node {
         anchor.claim(&mut state).await.map_err(Ended::into_error)?;
         self.0.witness.answer_for(self.0.role, state.clone()).await.map_err(Ended::into_error)?;
         let settings = self.settings();
-        // The data bucket keeps its format, so that a backup of the state is a way back.
-        // And an older catalog would go on changing the tokens where this release no longer looks.
+        // An older catalog would go on changing the tokens where this release no longer looks.
         if self.0.role == Role::Catalog {
             let state_bucket = Bucket::new(&self.0.state_store, settings.state_access());
             if !state_bucket.has_reached_format(REGISTER_SINCE).await? {

@@ -49,6 +49,8 @@ pub(crate) struct Working {
     pub recording: bool,
     /// Its rows were digested, and differ from the table's.
     pub must_write: bool,
+    /// It is committed, and is only being [computed again](crate::runs::Recheck).
+    pub settled_as: Option<Verdict>,
     pub leases: Vec<Lease>,
 }
 
@@ -163,7 +165,15 @@ impl Job {
     }
 
     pub fn verdict(&self) -> Option<&Verdict> {
-        if let Stage::Settled(verdict) = &self.stage { Some(verdict) } else { None }
+        match &self.stage {
+            Stage::Working(working) => working.settled_as.as_ref(),
+            Stage::Sealed(_) => None,
+            Stage::Settled(verdict) => Some(verdict),
+        }
+    }
+
+    pub fn is_rechecked(&self) -> bool {
+        self.working().is_some_and(|working| working.settled_as.is_some())
     }
 
     /// The state of a job that was just read from the store, where nothing is leased and a sealed

@@ -45,7 +45,7 @@ impl CheckedRepair {
             replay.iter().flat_map(|it| &it.sources).flat_map(|it| &it.readable.versions);
         let sources = versions.map(|it| &it.pin).unique_by(|it| (it.id, it.version));
         let function = FunctionSpec {
-            meaning: rebundle_model::plan::MEANING,
+            meaning: last.function.language.meaning(),
             splitting: Splitting::Never,
             sources: sources.cloned().collect(),
             rewrite: true,

@@ -12,7 +12,7 @@ use rebundle_model::{BlockRange, BundleId, BundleSet, JobId, RunId, TableId, Tic
 
 use crate::job::{Job, Stage, Verdict, Working};
 use crate::meter::Meter;
-use crate::runs::{Comparison, HeldBack};
+use crate::runs::{Comparison, HeldBack, Recheck};
 use crate::stored::{self, FunctionSpec, Header, Purpose, Spec};
 use crate::work::{Inputs, Seat, TrackRecord};
 use crate::{CallId, LinkId};
@@ -51,6 +51,8 @@ pub(crate) struct Run {
     /// Known once it has `inputs`.
     pub held_back: HeldBack,
     pub comparison: Comparison,
+    /// While it is set, only committed jobs are computed.
+    pub recheck: Option<Recheck>,
     /// For an undo that has started, the bundles that it has yet to come to.
     pub to_restore: Option<BundleSet>,
     /// Jobs by their stage, which is ahead of what `counts` shows.
@@ -77,10 +79,11 @@ pub(crate) struct Run {
 }
 
 impl Run {
-    pub fn new(header: Header, spec: Spec, jobs: BTreeMap<BundleId, Job>, now: Tick) -> Self {
+    pub fn new(header: Header, spec: Spec, mut jobs: BTreeMap<BundleId, Job>, now: Tick) -> Self {
         let total = spec.bundles.len();
         let mut run = Self {
             phase: if header.opened.is_some() { Phase::Accepted } else { Phase::Recording },
+            recheck: Recheck::if_due(&spec, &mut jobs),
             header,
             spec,
             submitter: None,
@@ -172,7 +175,6 @@ impl Run {
             Arc::new(RunPlan {
                 run: self.header.run.clone(),
                 function: spec.function.clone(),
-                meaning: spec.meaning,
                 lock: spec.lock.clone(),
                 splitting: spec.splitting,
                 sources: spec.sources.clone(),
@@ -192,6 +194,10 @@ impl Run {
     }
 
     pub fn is_unsealed(&self, bundle: BundleId) -> bool {
+        self.jobs.get(&bundle).is_none_or(|job| job.working().is_some() && !job.is_rechecked())
+    }
+
+    pub fn has_work_in(&self, bundle: BundleId) -> bool {
         self.jobs.get(&bundle).is_none_or(|job| job.working().is_some())
     }
 
@@ -199,10 +205,21 @@ impl Run {
         self.spec.bundles.iter().filter(|bundle| self.is_unsealed(*bundle)).collect()
     }
 
+    /// Whether a bundle that has work left may be leased now.
+    pub fn wants(&self, bundle: BundleId) -> bool {
+        match &self.recheck {
+            Some(_) => self.jobs.get(&bundle).is_some_and(Job::is_rechecked),
+            None => self.record.probes.as_ref().is_none_or(|probes| probes.contains(&bundle)),
+        }
+    }
+
     /// The job that a worker speaks of, if the run still needs work on it.
     pub fn needs(&mut self, id: &JobId) -> Option<&mut Working> {
         if !self.is_working() || self.function().is_none() || !self.spec.bundles.contains(id.bundle)
         {
+            return None;
+        }
+        if self.recheck.is_some() && !self.wants(id.bundle) {
             return None;
         }
         let job = self.job_mut(id.bundle);

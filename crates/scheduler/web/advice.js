@@ -67,7 +67,7 @@ function afterFailure(run, known) {
 const isOutdated = (run) => run.errors.some(({ failure }) => failure.cause.startsWith("an earlier release accepted this run"));
 
 function afterUpgrade(run, remains) {
-  const cause = p("Its SQL may give other rows since the upgrade, so all of its blocks have to be made again.");
+  const cause = p("Its function may give other rows since the upgrade, so all of its blocks have to be made again.");
   if (remains.is_update && run.counts.committed > 0) {
     return [cause, p("Roll it back first. This page then gives the next command."), onRun("rollback", run)];
   }

@@ -133,7 +133,6 @@ impl Slot {
         };
         (1..).zip(&mut checked.columns).for_each(|(id, column)| column.id = id);
         let plan = Arc::new(RunPlan {
-            meaning: rebundle_model::plan::MEANING,
             run: Uuid::new_v4().to_string().parse()?,
             function,
             lock: checked.lock,

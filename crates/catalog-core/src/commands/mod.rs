@@ -9,6 +9,7 @@ pub mod evolution;
 pub mod expire;
 pub mod faults;
 pub mod late_counts;
+pub mod recheck;
 pub mod repair;
 pub mod reservations;
 pub mod restore;

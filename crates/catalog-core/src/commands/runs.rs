@@ -11,7 +11,7 @@ use rebundle_model::table::{TablePin, TableVersion};
 use rebundle_model::{Problem, RunId, RunSeq, TableId, TableName, size};
 
 use crate::commands::undo::Plan;
-use crate::commands::{collect, evolution, repair, reservations, unchanged, undo};
+use crate::commands::{collect, evolution, recheck, repair, reservations, unchanged, undo};
 use crate::guards::redo::{self, Newcomer};
 use crate::guards::{chains, columns, overwrites, rereading, revisions, shrink};
 use crate::lineage::writers::{Act, Application, Recipe, Writer};
@@ -32,6 +32,12 @@ pub fn call(txn: &mut Txn, call: &Call, config: Config) -> Result<Result<CallAns
         Call::Open(request) => open(txn, request, config).map(CallAnswer::Opened),
         Call::Release { run, made } => shrink::release(txn, run, made).map(CallAnswer::Counted),
         Call::Digests { run, from } => unchanged::page(txn, run, *from).map(CallAnswer::Digests),
+        Call::Committed { run, from } => {
+            recheck::committed(txn, run, *from, config.fresh_key).map(CallAnswer::Committed)
+        }
+        Call::TakeMeaning { run, meaning } => {
+            recheck::take_meaning(txn, run, *meaning).map(|()| CallAnswer::MeaningTaken)
+        }
         Call::Close(run) => close(txn, run).map(|()| CallAnswer::Closed),
         Call::CloseOthers { before, kept } => {
             close_others(txn, *before, kept).map(|()| CallAnswer::Closed)
@@ -125,7 +131,7 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
             clearance,
             redo,
             other_digests,
-            meanings,
+            meaning,
             new_table,
         } => {
             let (mut inputs, redo) = (Vec::new(), redo.as_ref());
@@ -149,10 +155,8 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
                 inputs,
                 redo_of,
                 redo_from: redo.filter(|_| redo_of.is_none()).map(|it| it.run.clone()),
-                tells_origin: true,
                 is_repair: false,
-                meanings: Some(*meanings),
-                is_traced: true,
+                meaning: *meaning,
             };
             let table = match existing {
                 Some(mut table) => {
@@ -217,7 +221,6 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
     revisions::raise(txn, keys::name_revision(&table.name))?;
     txn.put(keys::table(table.id), &table);
     let run = record(txn, request, &opened, &pins, rolls_back);
-    txn.put(keys::outline(table.id, seq), &Writer::outline(&request.run, &run));
     for (key, application) in Application::of(&run) {
         txn.put(key, &application);
     }

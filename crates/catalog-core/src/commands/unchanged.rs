@@ -107,11 +107,11 @@ pub fn committed_by(id: JobId, job: Job) -> Content {
 
 /// Those of `bundles` in which a function run is known to have made just the rows of its only source.
 pub fn copied(records: &dyn Records, writer: &Writer, bundles: &BundleSet) -> Result<BundleSet> {
-    let (inputs, run) = (inputs::inputs(records, writer)?, read::run(records, &writer.run)?);
-    let ([input], [_]) = (&inputs[..], &run.sources[..]) else { return Ok(BundleSet::default()) };
+    let (inputs, run) = (writer.inputs(), read::run(records, &writer.run)?);
+    let ([input], [_]) = (inputs, &run.sources[..]) else { return Ok(BundleSet::default()) };
     let (marks, mut read) = (input.marks.map(), BTreeMap::new());
     for mark in marks.iter().map(|(_, mark)| RunSeq(*mark)).collect::<BTreeSet<_>>() {
-        if let Some(maker) = records.find(&keys::outline(input.id, mark))? {
+        if let Some(maker) = records.find(&keys::writer(input.id, mark))? {
             read.extend(digests(records, &maker.run, &inputs::with_mark(&marks, mark, bundles))?);
         }
     }

@@ -8,7 +8,7 @@ use crate::commands::restore;
 use crate::lineage::ancestry::Ancestry;
 use crate::lineage::history::History;
 use crate::lineage::inputs::{self, MarkMap};
-use crate::lineage::presuming;
+use crate::lineage::makers;
 use crate::state::keys;
 use crate::state::records::{Table, TableKind};
 use crate::state::store::Typed;
@@ -24,7 +24,7 @@ fn made_from_earlier(
 ) -> Result<BundleSet> {
     let own_turn = restore::last_borne(records, new.id, &old.name, &BTreeSet::new())?;
     let writers = records.all(keys::writers_after(old.id, RunSeq(0)))?;
-    let behind_old = Ancestry::of_runs(records, &writers)?;
+    let behind_old = Ancestry::of_runs(&writers);
     let mut found = Vec::new();
     for (id, names, bundles) in ancestry.tables().filter(|it| ![new.id, old.id].contains(&it.0)) {
         let turn = restore::last_borne(records, id, &old.name, names)?;
@@ -84,12 +84,12 @@ fn staged_in(
     bundles: &BundleSet,
 ) -> Result<BundleSet> {
     let TableKind::Target(new) = &new.kind else { panic!("a source was published") };
-    let (history, now) = (History::recall(records, between)?, inputs::marks(records, old)?);
+    let (history, now) = (History::load(records, between)?, inputs::marks(records, old)?);
+    let newest = records.require(&keys::run(&new.newest_run))?;
     let mut staged = bundles.intersection(&ancestry.made_from(old.id));
     for (run, its) in ancestry.runs_of(between, &staged.clone()) {
         let marks = inputs::marked(&its, run);
-        let bases =
-            history.bases_of(presuming::makers(records, &new.newest_run, &history, &marks)?);
+        let bases = history.bases_of(makers::of_marks(records, &newest, &history, &marks)?);
         let lowest = bases.iter().map(|(it, basis)| (it.start..it.end, basis[basis.len() - 1].0));
         let lowest = history.bases_of(lowest.collect::<MarkMap>());
         let from_old = Ancestry::behind(records, &history, &lowest)?.made_from(old.id);

@@ -49,7 +49,7 @@ pub(crate) fn input(
     let then = input_of(records, origin, name)?;
     let now = inputs::input(records, pin, &request.bundles, &request.target)?;
     let hashes = hashes(&origin.digest).chain(other_digests.iter().map(String::as_str)).collect();
-    let change = Change { records, redo, origin, name, then: then.as_ref(), hashes };
+    let change = Change { records, origin, name, then: then.as_ref(), hashes };
     // An update's own change is found in the basis.
     if (pin.id == origin.opened.table && !origin.builds_on_target())
         || change.is_in(&now, &request.bundles)?

@@ -3,14 +3,14 @@
 use std::collections::BTreeSet;
 use std::slice;
 
-use rebundle_model::api::runs::Redo;
 use rebundle_model::{BundleSet, RunSeq, TableName};
 
 use crate::commands::unchanged;
 use crate::lineage::ancestry::{self, Ancestry, Runs, unite};
 use crate::lineage::history::History;
-use crate::lineage::inputs::{self, Input};
-use crate::lineage::writers::{Writer, hashes};
+use crate::lineage::inputs::Input;
+use crate::lineage::makers;
+use crate::lineage::writers::hashes;
 use crate::state::keys;
 use crate::state::records::Run;
 use crate::state::store::Typed;
@@ -19,7 +19,6 @@ use crate::{Records, Result};
 /// What a redo's origin did to the rows of one source.
 pub(crate) struct Change<'a> {
     pub records: &'a dyn Records,
-    pub redo: &'a Redo,
     pub origin: &'a Run,
     pub name: &'a TableName,
     /// What the origin read under that name.
@@ -35,10 +34,12 @@ impl Change<'_> {
         let (records, opened) = (self.records, &self.origin.opened);
         let same = self.then.map(|it| it.shared_with(now, bundles)).unwrap_or_default();
         let bundles = &bundles.difference(&same);
-        let ancestry = now.ancestry.as_ref().filter(|it| it.tables().next().is_some());
-        let Some(ancestry) = ancestry.filter(|_| !bundles.is_empty()) else { return Ok(false) };
-        let own = History::recall(records, opened.table)?;
-        let earlier = Ancestry::of_runs(records, slice::from_ref(own.get(opened.seq)))?;
+        let ancestry = &now.ancestry;
+        if ancestry.is_empty() || bundles.is_empty() {
+            return Ok(false);
+        }
+        let own = History::load(records, opened.table)?;
+        let earlier = Ancestry::of_runs(slice::from_ref(own.get(opened.seq)));
         let mut tables = BTreeSet::new();
         for hash in &self.hashes {
             tables.extend(records.all(keys::applications(hash))?.iter().map(|it| it.table));
@@ -52,13 +53,13 @@ impl Change<'_> {
                 continue;
             }
             let is_own = table == opened.table;
-            let history = &if is_own { own.clone() } else { History::recall(records, table)? };
+            let history = &if is_own { own.clone() } else { History::load(records, table)? };
             let is_origin = |run| is_own && history.have_one_origin(run, opened.seq);
             let is_alike =
                 |run| hashes(&history.recipe(run).digest).any(|it| self.hashes.contains(it));
             then.extend(is_own.then(|| (opened.seq, self.origin.bundles.clone())));
-            let now = ancestry::runs_behind(records, history, now)?;
-            let then = ancestry::runs_behind(records, history, then)?;
+            let now = ancestry::runs_behind(history, now);
+            let then = ancestry::runs_behind(history, then);
             for (run, new) in beyond(history, &now, &then) {
                 if is_own && !is_origin(run) && self.is_earlier_text(history, run, &new)? {
                     return Ok(true);
@@ -102,8 +103,8 @@ impl Change<'_> {
             return Ok(false);
         }
         let is_read =
-            |it: &Input| it.name == *self.name || self.then.is_some_and(|then| then.id == it.id);
-        let Some(read) = inputs::inputs(self.records, writer)?.into_iter().find(is_read) else {
+            |it: &&Input| it.name == *self.name || self.then.is_some_and(|then| then.id == it.id);
+        let Some(read) = writer.inputs().iter().find(is_read) else {
             return Ok(false);
         };
         let bundles = self.changed_by(history, run, bundles)?;
@@ -113,13 +114,16 @@ impl Change<'_> {
             return Ok(false);
         }
         let both = writer.bundles.intersection(&origin.bundles);
-        if self.then.is_some_and(|then| !then.shared_with(&read, &both).is_empty()) {
+        if self.then.is_some_and(|then| !then.shared_with(read, &both).is_empty()) {
             return Ok(true);
         }
         // A change that the source had before the origin was tried is an earlier step.
-        let wider = Writer { bundles: bundles.clone(), ..Writer::outline(&self.redo.run, origin) };
-        let had = Ancestry::of_runs(self.records, &[wider])?.runs_of(history.table, &bundles);
-        let had = ancestry::runs_behind(self.records, history, had)?;
+        let mut had = Vec::new();
+        for input in history.get(origin.opened.seq).inputs() {
+            let ancestry = makers::ancestry_elsewhere(self.records, origin, input, &bundles)?;
+            had.extend(ancestry.runs_of(history.table, &bundles));
+        }
+        let had = ancestry::runs_behind(history, had);
         Ok(!beyond(history, &[(run, bundles)].into(), &had).is_empty())
     }
 }

@@ -3,18 +3,16 @@
 //! A run records the ancestry of the rows that it reads, at its open. So it holds whatever becomes of
 //! the tables between: they may be written again, rolled back, renamed or purged.
 
-use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use rangemap::RangeMap;
-use rebundle_model::{BlockRange, BundleSet, RunId, RunSeq, TableId, TableName};
+use rebundle_model::{BlockRange, BundleSet, RunSeq, TableId, TableName};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::lineage::history::{Bases, History, overlap};
-use crate::lineage::inputs::{self, Input, MarkMap};
-use crate::lineage::presuming;
+use crate::lineage::inputs::{Input, MarkMap};
 use crate::lineage::writers::Writer;
 use crate::state::keys;
 use crate::state::records::{Table, TableKind};
@@ -37,7 +35,6 @@ struct Ancestor {
     #[schema(value_type = Vec<(BlockRange, Vec<u64>)>)]
     readings: Vec<(BlockRange, Reading)>,
     /// For other tables of the ancestry, where some path to this one does not lead through them.
-    /// Format 3 recorded none.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     #[schema(value_type = BTreeMap<String, BundleSet>)]
     beside: Beside,
@@ -131,18 +128,20 @@ impl Ancestry {
     }
 
     /// Of all that some runs have read.
-    pub(crate) fn of_runs(records: &dyn Records, writers: &[Writer]) -> Result<Self> {
-        let (mut walk, mut draft) = (Walk::new(records), Draft::default());
+    pub(crate) fn of_runs(writers: &[Writer]) -> Self {
+        let mut draft = Draft::default();
         for writer in writers {
-            for input in inputs::inputs(records, writer)? {
-                draft.add(&walk.ancestry(&Read::of(writer, input))?, &writer.bundles);
-            }
+            writer.inputs().iter().for_each(|input| draft.add(&input.ancestry, &writer.bundles));
         }
-        Ok(draft.finish())
+        draft.finish()
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 
     /// Of rows that were made from each of `parts`, in its bundles.
-    fn joined(records: &dyn Records, parts: &[(Self, BundleSet)]) -> Result<Self> {
+    pub(crate) fn joined(records: &dyn Records, parts: &[(Self, BundleSet)]) -> Result<Self> {
         let mut draft = Draft::default();
         parts.iter().for_each(|(part, bundles)| draft.add(part, bundles));
         let mut all = draft.finish();
@@ -164,12 +163,14 @@ impl Ancestry {
         Ok(all)
     }
 
-    /// Of the rows with these `bases`.
+    /// Of the rows with these `bases`. An update's own table is followed through the basis.
     pub(crate) fn behind(records: &dyn Records, history: &History, bases: &Bases) -> Result<Self> {
-        let mut walk = Walk::new(records);
-        let parts = reads(records, history, bases)?.into_iter();
-        let parts = parts.map(|(read, bundles)| Ok((walk.ancestry(&read)?, bundles)));
-        Self::joined(records, &parts.collect::<Result<Vec<_>>>()?)
+        let mut parts = Vec::new();
+        for (run, bundles) in bases.by_run() {
+            let others = history.get(run).inputs().iter().filter(|it| it.id != history.table);
+            parts.extend(others.map(|input| (input.ancestry.clone(), bundles.clone())));
+        }
+        Self::joined(records, &parts)
     }
 
     /// With the table itself whose rows, as `input` read them, have this ancestry.
@@ -181,7 +182,7 @@ impl Ancestry {
     }
 
     /// With the tables and paths that only `traced` has.
-    fn amended(&self, traced: Self, bundles: &BundleSet) -> Self {
+    pub(crate) fn amended(&self, traced: Self, bundles: &BundleSet) -> Self {
         let mut draft = Draft::default();
         draft.add(self, bundles);
         for ancestor in traced.0 {
@@ -248,133 +249,17 @@ impl Ancestry {
 pub(crate) type Runs = BTreeMap<RunSeq, BundleSet>;
 
 /// These runs of a table, and its others whose rows they read, directly or through other tables.
-pub(crate) fn runs_behind(
-    records: &dyn Records,
-    history: &History,
-    mut pending: Vec<(RunSeq, BundleSet)>,
-) -> Result<Runs> {
-    let (mut found, mut walk) = (Runs::new(), Walk::new(records));
+pub(crate) fn runs_behind(history: &History, mut pending: Vec<(RunSeq, BundleSet)>) -> Runs {
+    let mut found = Runs::new();
     while let Some((run, bundles)) = pending.pop() {
         let known = found.entry(run).or_default();
         let bundles = bundles.difference(known);
         *known = known.union(&bundles);
         let Some(writer) = history.find(run).filter(|_| !bundles.is_empty()) else { continue };
         pending.extend(history.read_by(run, &bundles));
-        for input in
-            inputs::inputs(records, writer)?.into_iter().filter(|it| it.id != history.table)
-        {
-            let ancestry = walk.ancestry(&Read::of(writer, input))?;
-            pending.extend(ancestry.runs_of(history.table, &bundles));
+        for input in writer.inputs().iter().filter(|it| it.id != history.table) {
+            pending.extend(input.ancestry.runs_of(history.table, &bundles));
         }
     }
-    Ok(found)
-}
-
-/// One input of one run.
-#[derive(Clone)]
-struct Read {
-    run: RunId,
-    bundles: BundleSet,
-    input: Input,
-    has_paths: bool,
-    is_traced: bool,
-}
-
-impl Read {
-    fn of(writer: &Writer, input: Input) -> Self {
-        let is_traced = writer.recipe().is_some_and(|it| it.is_traced);
-        let (run, bundles) = (writer.run.clone(), writer.bundles.clone());
-        Self { run, bundles, input, has_paths: has_paths(writer), is_traced }
-    }
-
-    fn key(&self) -> (RunId, TableId) {
-        (self.run.clone(), self.input.id)
-    }
-}
-
-/// Format 4 began to record both paths and meanings.
-fn has_paths(writer: &Writer) -> bool {
-    writer.recipe().is_some_and(|it| it.meanings.is_some())
-}
-
-/// What the runs in `bases` read of other tables, each with the bundles that have its rows. An
-/// update's own table is followed through the basis.
-fn reads(
-    records: &dyn Records,
-    history: &History,
-    bases: &Bases,
-) -> Result<Vec<(Read, BundleSet)>> {
-    let mut found = Vec::new();
-    for (run, bundles) in bases.by_run() {
-        let writer = history.get(run);
-        let others =
-            inputs::inputs(records, writer)?.into_iter().filter(|it| it.id != history.table);
-        found.extend(others.map(|input| (Read::of(writer, input), bundles.clone())));
-    }
-    Ok(found)
-}
-
-/// Formats 1 and 2 recorded no ancestry, format 3 no paths, and format 4 took over what they lacked.
-/// For their runs it follows from the marks that they read.
-struct Walk<'a> {
-    records: &'a dyn Records,
-    tables: BTreeMap<TableId, History>,
-    seen: BTreeMap<(RunId, TableId), Ancestry>,
-}
-
-impl<'a> Walk<'a> {
-    fn new(records: &'a dyn Records) -> Self {
-        Self { records, tables: BTreeMap::new(), seen: BTreeMap::new() }
-    }
-
-    /// It does not recurse, as a cycle through a staging table goes back as far as its runs do.
-    fn ancestry(&mut self, wanted: &Read) -> Result<Ancestry> {
-        let mut pending = vec![(wanted.clone(), None::<Vec<(Read, BundleSet)>>)];
-        while let Some((read, parts)) = pending.pop() {
-            if let Some(parts) = parts {
-                let parts = parts.into_iter().map(|(it, bundles)| (self.known(&it), bundles));
-                let behind = Ancestry::joined(self.records, &parts.collect::<Vec<_>>())?;
-                let mut traced = behind.and(&read.input, &read.bundles);
-                if let Some(recorded) = &read.input.ancestry {
-                    traced = recorded.amended(traced, &read.bundles);
-                }
-                self.seen.insert(read.key(), traced);
-            } else if !self.seen.contains_key(&read.key()) && self.may_lack_some(&read)? {
-                self.seen.insert(read.key(), read.input.ancestry.clone().unwrap_or_default());
-                let Some(parts) = self.reads_behind(&read)? else { continue };
-                let first: Vec<_> = parts.iter().map(|(it, _)| (it.clone(), None)).collect();
-                pending.push((read, Some(parts)));
-                pending.extend(first);
-            }
-        }
-        Ok(self.known(wanted))
-    }
-
-    fn may_lack_some(&self, read: &Read) -> Result<bool> {
-        let Some(recorded) = &read.input.ancestry else { return Ok(true) };
-        for ancestor in recorded.0.iter().filter(|_| !read.is_traced) {
-            let first = || self.records.first(keys::writers_after(ancestor.id, RunSeq(0)), 1);
-            if !read.has_paths || !first()?.iter().all(has_paths) {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
-    fn known(&self, read: &Read) -> Ancestry {
-        self.seen.get(&read.key()).or(read.input.ancestry.as_ref()).expect("it was traced").clone()
-    }
-
-    /// None for an import.
-    fn reads_behind(&mut self, read: &Read) -> Result<Option<Vec<(Read, BundleSet)>>> {
-        let history = match self.tables.entry(read.input.id) {
-            Entry::Occupied(known) => known.into_mut(),
-            Entry::Vacant(place) => place.insert(History::recall(self.records, read.input.id)?),
-        };
-        if history.is_empty() {
-            return Ok(None);
-        }
-        let makers = presuming::makers(self.records, &read.run, history, &read.input.marks.map())?;
-        reads(self.records, history, &history.bases_of(makers)).map(Some)
-    }
+    found
 }

@@ -14,13 +14,11 @@ use rebundle_model::table::TableVersion;
 use rebundle_model::{BlockRange, BundleId, BundleSet, RunId, RunSeq, TableId};
 
 use crate::lineage::inputs::MarkMap;
-use crate::lineage::presuming;
-use crate::lineage::writers::{Act, Recipe, Writer, is_one_function, presume_origins};
+use crate::lineage::writers::{Act, Recipe, Writer, is_one_function};
 use crate::state::keys;
 use crate::state::records::Table;
 use crate::state::store::Typed;
 use crate::state::summaries::{self, Extent};
-use crate::views::read;
 use crate::{Records, Result};
 
 #[derive(Clone)]
@@ -45,27 +43,10 @@ pub struct History {
 pub(crate) struct Bases(RangeMap<u64, Vec<RunSeq>>);
 
 impl History {
+    /// Also of a purged table. It is empty for an import.
     pub fn load(records: &dyn Records, table: TableId) -> Result<Self> {
         let writers = records.all(keys::writers_after(table, RunSeq(0)))?;
-        let mut writers = writers.into_iter().map(|it| (it.seq, it)).collect();
-        presume_origins(&mut writers);
-        Self::of(records, table, writers)
-    }
-
-    /// Also of a purged table, from the outlines of its runs. It is empty for an import.
-    pub(crate) fn recall(records: &dyn Records, table: TableId) -> Result<Self> {
-        if read::whole_table(records, table)?.is_some() {
-            return Self::load(records, table);
-        }
-        let outlines = records.all(keys::outlines(table))?;
-        Self::of(records, table, outlines.into_iter().map(|it| (it.seq, it)).collect())
-    }
-
-    fn of(
-        records: &dyn Records,
-        table: TableId,
-        writers: BTreeMap<RunSeq, Writer>,
-    ) -> Result<Self> {
+        let writers: BTreeMap<_, _> = writers.into_iter().map(|it| (it.seq, it)).collect();
         let undos = || writers.values().filter(|it| it.recipe().is_none());
         let progress = records.find_many(undos().map(|it| keys::progress(&it.run)))?;
         let idle = undos().zip(progress).filter(|(_, its)| its.is_none_or(|it| it.settled == 0));
@@ -75,18 +56,10 @@ impl History {
         let begun =
             updates().zip(progress).filter_map(|(it, its)| Some((it.seq, its?.first_swap?)));
         let begun = Arc::new(begun.collect());
-        let mut beneath = BTreeMap::new();
-        for writer in writers.values() {
-            let Some(recipe) = writer.recipe().filter(|it| it.is_update) else { continue };
-            let marks = match recipe.inputs.iter().find(|input| input.id == table) {
-                Some(own_rows) => own_rows.marks.map(),
-                None => {
-                    let standing = standing_before(&writers, &idle, writer.seq);
-                    presuming::newest(records, standing, &writer.bundles, |_, its| Ok(its))?
-                }
-            };
-            beneath.insert(writer.seq, marks);
-        }
+        let own_rows = |it: &Writer| {
+            Some((it.seq, it.inputs().iter().find(|input| input.id == table)?.marks.map()))
+        };
+        let beneath: BTreeMap<_, _> = updates().filter_map(own_rows).collect();
         let undoers = undoers(writers.values(), &idle);
         let mut functions: Vec<_> =
             writers.values().rev().filter(|it| it.recipe().is_some()).map(|it| it.seq).collect();
@@ -99,7 +72,13 @@ impl History {
 
     /// The function runs that stood when `run`, into any table, was opened. Newest first.
     pub(crate) fn standing_before(&self, run: RunSeq) -> impl Iterator<Item = &Writer> {
-        standing_before(&self.writers, &self.idle, run)
+        let undone = undoers(self.writers.range(..run).map(|(_, writer)| writer), &self.idle);
+        self.functions_before(run).filter(move |it| !undone.contains_key(&it.seq))
+    }
+
+    /// Undone ones too. Newest first.
+    pub(crate) fn functions_before(&self, run: RunSeq) -> impl Iterator<Item = &Writer> {
+        self.writers.range(..run).rev().map(|(_, writer)| writer).filter(|it| it.recipe().is_some())
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -138,7 +117,6 @@ impl History {
         &self.writers[&run]
     }
 
-    /// None while the table is being purged.
     pub fn find(&self, run: RunSeq) -> Option<&Writer> {
         self.writers.get(&run)
     }
@@ -205,7 +183,6 @@ impl History {
 
     /// How new a function run's rows are. A repair's are as old as those that it made again.
     pub(crate) fn age(&self, run: RunSeq) -> RunSeq {
-        // A purge may have taken the origin's record.
         let origin = |it: &RunSeq| self.find(*it)?.recipe().filter(|it| it.is_repair)?.redo_of;
         std::iter::successors(Some(run), origin).last().unwrap_or(run)
     }
@@ -356,14 +333,4 @@ fn undoers<'a>(
         }
     }
     undoers
-}
-
-fn standing_before<'a>(
-    writers: &'a BTreeMap<RunSeq, Writer>,
-    idle: &BTreeSet<RunSeq>,
-    run: RunSeq,
-) -> impl Iterator<Item = &'a Writer> + use<'a> {
-    let older = writers.range(..run).map(|(_, writer)| writer);
-    let undone = undoers(older.clone(), idle);
-    older.rev().filter(move |it| it.recipe().is_some() && !undone.contains_key(&it.seq))
 }

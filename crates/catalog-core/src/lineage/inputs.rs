@@ -24,9 +24,8 @@ use utoipa::ToSchema;
 
 use crate::lineage::ancestry::Ancestry;
 use crate::lineage::history::{History, overlap};
+use crate::lineage::mixtures;
 use crate::lineage::mixtures::Leftover;
-use crate::lineage::writers::Writer;
-use crate::lineage::{mixtures, presuming};
 use crate::state::keys;
 use crate::state::records::{Table, TableKind};
 use crate::state::store::Typed;
@@ -41,12 +40,11 @@ pub struct Input {
     pub name: TableName,
     pub id: TableId,
     pub version: TableVersion,
-    /// Over the run's own blocks.
+    /// Over the run's own blocks. Where it is unknown what was read, there is none.
     pub marks: Marks,
-    /// The targets behind the rows that it read, and this one unless it is the run's own. None under
-    /// format 2.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub ancestry: Option<Ancestry>,
+    /// The targets behind the rows that it read, and this one unless it is the run's own.
+    #[serde(default, skip_serializing_if = "Ancestry::is_empty")]
+    pub ancestry: Ancestry,
 }
 
 /// In block order. A bundle that the table lacks has no mark.
@@ -108,7 +106,7 @@ impl Input {
     }
 }
 
-fn within(marks: &MarkMap, bundles: &BundleSet) -> MarkMap {
+pub(crate) fn within(marks: &MarkMap, bundles: &BundleSet) -> MarkMap {
     let mut clipped = MarkMap::new();
     for &BlockRange { start, end } in bundles.ranges() {
         for (blocks, mark) in marks.overlapping(start..end) {
@@ -150,7 +148,7 @@ pub(crate) fn marks(records: &dyn Records, table: &Table) -> Result<MarkMap> {
     Ok(History::load(records, table.id)?.marks(&held, Extent::changed_by))
 }
 
-/// A source's first version has no record of its marks, nor has one of format 1.
+/// A version with no record of its marks, such as the first, marks all its bundles itself.
 pub(crate) fn import_marks(
     records: &dyn Records,
     id: TableId,
@@ -224,7 +222,7 @@ pub(crate) fn input(
         id: pin.id,
         version: pin.version,
         marks: Marks::of(&within(&marks, bundles)),
-        ancestry: Some(ancestry),
+        ancestry,
     };
     if matches!(source.kind, TableKind::Imported(_)) {
         return Ok(input(import_marks(records, pin.id, pin.version)?, Ancestry::default()));
@@ -250,15 +248,5 @@ pub(crate) fn input(
         return Ok(input(history.marks(&held, Extent::maker), ancestry));
     }
     let input = input(history.marks(&held, Extent::changed_by), Ancestry::default());
-    Ok(Input { ancestry: Some(ancestry.and(&input, bundles)), ..input })
-}
-
-/// What a function run read. Of a run of format 1, this gives only the other targets.
-pub(crate) fn inputs(records: &dyn Records, writer: &Writer) -> Result<Vec<Input>> {
-    if !writer.is_of_format_1() {
-        return Ok(writer.recipe().map(|it| it.inputs.clone()).unwrap_or_default());
-    }
-    let run = read::run(records, &writer.run)?;
-    let others = run.sources.iter().filter(|it| **it != run.opened.table);
-    others.filter_map(|id| presuming::input(records, writer, *id).transpose()).collect()
+    Ok(Input { ancestry: ancestry.and(&input, bundles), ..input })
 }

@@ -9,7 +9,7 @@ use rebundle_model::{BundleSet, Problem, RunSeq, TableName, list_ranges};
 use crate::commands::{runs, undo};
 use crate::lineage::ancestry::Runs;
 use crate::lineage::history::{Bases, History};
-use crate::lineage::writers::is_one_build;
+use crate::lineage::writers::{hashes, is_one_build};
 use crate::state::records::Table;
 use crate::state::summaries;
 use crate::{Records, Result};
@@ -79,10 +79,8 @@ pub(crate) fn leftovers(
         }
         // Nor has one that would have made the rows beneath it in the same way, from the same tables.
         let is_alike = |older: &RunSeq| {
-            // A function may mean something else than it did to an earlier release.
-            // Format 3 also changed how Python's values are converted.
-            let (own, its) = (history.recipe(writer.seq), history.recipe(*older));
-            let is_one_meaning = own.shares_meaning(its) && own.tells_origin == its.tells_origin;
+            let is_one_meaning =
+                history.recipe(writer.seq).meaning == history.recipe(*older).meaning;
             let (older, _) = &loaded[&history.get(*older).run];
             is_one_meaning
                 && !run.builds_on_target()
@@ -128,20 +126,20 @@ pub(crate) fn refuse_while_half_repaired(
     Ok(())
 }
 
-/// The runs whose SQL a later release has also run in this table, though it may mean something else
-/// there. They hold up nothing, or no new blocks could be added to such a table.
+/// The runs whose function has also been run in this table under a later meaning. They hold up
+/// nothing, or no new blocks could be added to such a table.
 pub(crate) fn older_meanings(history: &History, bases: &Bases) -> Runs {
-    let (mut runs, mut newest) = (bases.by_run(), BTreeMap::new());
-    // A redo has its origin's function, though this release may give that another digest.
-    let digests =
-        |run: &RunSeq| [*run, history.first_origin(*run)].map(|it| &history.recipe(it).digest);
-    for run in runs.keys().filter(|it| history.recipe(**it).meanings.is_some()) {
-        newest.extend(digests(run).map(|digest| (digest, history.recipe(*run))));
-    }
-    runs.retain(|run, _| {
-        let mut others = digests(run).into_iter().filter_map(|digest| newest.get(digest));
-        others.any(|it| !it.shares_meaning(history.recipe(*run)))
-    });
+    // A redo has its origin's function, though they may share no hash.
+    let known_by = |run: RunSeq| {
+        let both = [run, history.first_origin(run)].into_iter();
+        both.flat_map(|it| hashes(&history.recipe(it).digest))
+    };
+    let meaning = |run: RunSeq| history.recipe(run).meaning;
+    let mut runs = bases.by_run();
+    let in_order = runs.keys().sorted_by_key(|it| meaning(**it));
+    let latest: BTreeMap<_, _> =
+        in_order.flat_map(|&run| known_by(run).map(move |hash| (hash, meaning(run)))).collect();
+    runs.retain(|&run, _| known_by(run).any(|hash| latest[hash] > meaning(run)));
     runs
 }
 

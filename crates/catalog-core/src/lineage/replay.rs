@@ -22,7 +22,7 @@ pub(crate) fn steps(
     let mut steps = Vec::new();
     for (seq, bundles) in bases.by_run() {
         let (writer, mut sources) = (history.get(seq), Vec::new());
-        for then in &inputs::inputs(records, writer)? {
+        for then in writer.inputs() {
             sources.push((then.id, readable(records, history.table, then, &bundles)?));
         }
         let columns = records.require(&keys::run(&writer.run))?.opened.columns;

@@ -57,7 +57,7 @@ fn direct(history: &History, bases: &Bases) -> Vec<Dependence> {
     let mut all = Vec::new();
     for (run, bundles) in bases.by_run() {
         let others = history.recipe(run).inputs.iter().filter(|it| it.id != history.table);
-        let others = others.map(|it| Input { ancestry: None, ..it.clone() });
+        let others = others.map(|it| Input { ancestry: Ancestry::default(), ..it.clone() });
         all.extend(others.map(|input| Dependence { bundles: bundles.clone(), input }));
     }
     all
@@ -202,7 +202,7 @@ pub(crate) fn stale(
     }
     for (run, bundles) in mixtures::older_meanings(history, bases) {
         let run = &history.get(run).run;
-        let doubt = "the same SQL may give other rows in this one";
+        let doubt = "the same function may give other rows in this one";
         let reason = format!("an earlier release accepted run `{run}`, and {doubt}");
         note(reason, &bundles.difference(&half_rewritten));
     }

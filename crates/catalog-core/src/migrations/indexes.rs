@@ -3,18 +3,10 @@
 use super::{Next, Visit};
 use crate::Result;
 use crate::commands::restore::{EditKind, LoggedEdit};
-use crate::lineage::writers::{Application, Writer};
+use crate::lineage::writers::Application;
 use crate::state::keys;
 use crate::state::records::{Progress, Retired, Run, Table};
 use crate::state::txn::Txn;
-
-/// Format 1 had only the runs' own records.
-pub fn writer(txn: &mut Txn, visit: &Visit) -> Result<Next> {
-    let run: Run = visit.record(txn)?;
-    let outline = Writer::outline(&visit.id(txn)?, &run);
-    txn.put(keys::writer(run.opened.table, run.opened.seq), &outline);
-    Ok(Next::Record)
-}
 
 /// Format 1 logged no edits. A table that it retired comes back as a dropped one does.
 pub fn edit(txn: &mut Txn, visit: &Visit) -> Result<Next> {
@@ -39,13 +31,5 @@ pub fn open_run(txn: &mut Txn, visit: &Visit) -> Result<Next> {
     if !progress.closed {
         txn.put(keys::open_run(&id), &id);
     }
-    Ok(Next::Record)
-}
-
-/// Until format 5, a purge left nothing by which to find a table's runs.
-pub fn outline(txn: &mut Txn, visit: &Visit) -> Result<Next> {
-    let run: Run = visit.record(txn)?;
-    let outline = Writer::outline(&visit.id(txn)?, &run);
-    txn.put(keys::outline(run.opened.table, run.opened.seq), &outline);
     Ok(Next::Record)
 }

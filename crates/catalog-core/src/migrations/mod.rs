@@ -5,27 +5,34 @@
 
 mod censuses;
 mod indexes;
+mod lineage;
 mod provenance;
 mod runner;
 mod summaries;
+mod writers;
 
 pub use runner::Migration;
 use runner::{Next, Visit};
 
+/// Under this prefix, a step can get the scheduler's records.
+pub const SCHEDULERS: &str = "scheduler/";
+
 /// In order: each is done before the next begins. Add new ones at the end.
 pub const MIGRATIONS: &[Migration] = &[
     // Format 2.
-    Migration::new("writers", "run/", indexes::writer),
     Migration::new("edits", "table/", indexes::edit),
     // Format 4.
     Migration::new("functions", "run/", indexes::applications),
     Migration::new("open-runs", "progress/", indexes::open_run),
-    // Format 5.
-    Migration::new("outlines", "run/", indexes::outline),
     // Format 6.
     Migration::new("summaries", "table/", summaries::summarise),
     Migration::new("stamps", "table/", censuses::stamps),
     Migration::new("surveys", "survey/", censuses::forget_survey),
+    Migration::new("lasting-writers", "run/", writers::keep_for_good),
+    Migration::new("origins", writers::WITHOUT_ORIGINS, writers::origins),
+    Migration::new("lineage", writers::IN_ORDER, lineage::complete),
+    // What the steps above noted for each other.
+    Migration::new("upgrade-notes", "upgrade/", runner::delete),
     // It needs the summaries, and each writer's inputs.
     Migration::new("provenance", "run/", provenance::of_run),
 ];

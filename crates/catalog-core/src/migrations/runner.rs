@@ -83,8 +83,7 @@ impl Migration {
         now: UnixMillis,
     ) -> Result<Option<Vec<Change>>> {
         let key = format!("migration/{}", self.name);
-        let stored = get(records, &key)?.map(|it| decode(records, &key, &it));
-        let (from, part) = match stored.transpose()? {
+        let (from, part) = match find(records, &key)? {
             None => (self.prefix.to_owned(), 0),
             Some(Progress::Reached(from)) => (from, 0),
             Some(Progress::Within(from, part)) => (from, part),
@@ -121,11 +120,25 @@ impl Migration {
     }
 }
 
+pub(super) fn delete(txn: &mut Txn, visit: &Visit) -> Result<Next> {
+    txn.write(Change::delete(visit.key.to_owned()));
+    Ok(Next::Record)
+}
+
 fn get(records: &dyn Records, key: &str) -> Result<Option<Vec<u8>>> {
     Ok(records.get_many(&[key.to_owned()])?.pop().flatten())
 }
 
-fn decode<T: DeserializeOwned>(records: &dyn Records, key: &str, value: &[u8]) -> Result<T> {
+/// A record that has no [`Key`](crate::state::keys::Key), or not of this type.
+pub(super) fn find<T: DeserializeOwned>(records: &dyn Records, key: &str) -> Result<Option<T>> {
+    get(records, key)?.map(|value| decode(records, key, &value)).transpose()
+}
+
+pub(super) fn decode<T: DeserializeOwned>(
+    records: &dyn Records,
+    key: &str,
+    value: &[u8],
+) -> Result<T> {
     serde_json::from_slice(value)
         .map_err(|error| records.damaged(format!("record `{key}`: {error}")))
 }

@@ -230,21 +230,13 @@ pub fn import_marks(table: TableId, version: TableVersion) -> Key<Marks> {
     key(format!("in/{table}/marks/{:020}", version.0))
 }
 
+/// Outside [`contents`], so that it is not purged.
 pub fn writer(table: TableId, run: RunSeq) -> Key<Writer> {
-    key(format!("in/{table}/writer/{:020}", run.0))
+    key(format!("writer/{table}/{:020}", run.0))
 }
 
 pub fn writers_after(table: TableId, run: RunSeq) -> Keys<Writer> {
     between(writer(table, RunSeq(run.0.saturating_add(1))), writer(table, RunSeq(u64::MAX)))
-}
-
-/// Outside [`contents`], so that it is not purged.
-pub fn outline(table: TableId, run: RunSeq) -> Key<Writer> {
-    key(format!("outline/{table}/{:020}", run.0))
-}
-
-pub fn outlines(table: TableId) -> Keys<Writer> {
-    under(&format!("outline/{table}"))
 }
 
 pub fn application(digest: &str, run: RunSeq) -> Key<Application> {

@@ -81,6 +81,11 @@ impl<'a> Txn<'a> {
         self.put(keys::step(table.id, table.version), &step);
     }
 
+    /// For a migration's own records, which have no [`Key`].
+    pub fn write(&mut self, Change { key, value }: Change) {
+        self.writes.insert(key, value);
+    }
+
     pub fn bytes_written(&self) -> usize {
         self.writes.iter().map(|(key, value)| key.len() + value.as_ref().map_or(0, Vec::len)).sum()
     }

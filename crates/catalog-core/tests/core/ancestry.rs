@@ -146,7 +146,7 @@ fn a_copy_of_an_earlier_table_is_known_beside_a_fix_that_was_made_from_it() {
         },
         |it| {
             it.join(["join", "join"], &["stage", "swaps"], "next");
-            it.as_in_format_3();
+            it.as_in_format(3);
         },
     ];
     for join in joins {

@@ -18,7 +18,7 @@ use rebundle_model::catalog_link::{
 };
 use rebundle_model::census::BlockCounts;
 use rebundle_model::job::{DataFile, Manifest, Outcome};
-use rebundle_model::plan::Meanings;
+use rebundle_model::plan::Language;
 use rebundle_model::schema::{Column, ColumnType, SourceColumn};
 use rebundle_model::state::{Change, Record, Ticket};
 use rebundle_model::table::{Listing, SourceFile};
@@ -97,8 +97,6 @@ pub struct Harness {
     /// While set, long reads gather in `long_reads`. Otherwise a call waits for its own.
     pub hold_long_reads: bool,
     pub long_reads: Vec<LongRead>,
-    /// Of the functions that are submitted.
-    pub oldest_meaning: u32,
     /// Of the functions that are redone.
     pub other_digests: Vec<String>,
     pub replies: Vec<ReplyBody>,
@@ -127,7 +125,6 @@ impl Harness {
             hold_checks: false,
             hold_long_reads: false,
             long_reads: Vec::new(),
-            oldest_meaning: 0,
             other_digests: Vec::new(),
             replies: Vec::new(),
             answers: Vec::new(),
@@ -289,7 +286,7 @@ impl Harness {
                 left_null: Vec::new(),
                 redo: None,
                 other_digests: self.other_digests.clone(),
-                meanings: Meanings::since(self.oldest_meaning),
+                meaning: Language::Sql.meaning(),
                 new_table,
             },
         }

@@ -2,11 +2,9 @@
 
 use std::ops::Range;
 
-use rebundle_catalog_core::migrations::MIGRATIONS;
 use rebundle_catalog_core::{Edit, read};
 use rebundle_model::api::tables::Import;
 use rebundle_model::catalog_link::Open;
-use serde_json::Value;
 
 use crate::harness::{DATA_BUCKET, Harness, RETENTION, columns, committed, id};
 use crate::lineage::NONE;
@@ -26,83 +24,6 @@ impl Harness {
         self.open_over(run, from, "swaps", 0..3).unwrap();
         assert_eq!([0, 1].map(|it| self.land(run, it)), [committed(7), committed(7)]);
         self.close(run);
-    }
-
-    /// Forgets that ancestries are whole, and makes the runs' outlines as an upgrade does.
-    pub fn as_in_format_4(&mut self) {
-        for (_, record) in self.state.records.iter_mut().filter(|it| it.0.contains("/writer/")) {
-            let mut writer: Value = serde_json::from_slice(record).unwrap();
-            if let Some(Value::Object(recipe)) = writer.pointer_mut("/act/function") {
-                recipe.remove("is_traced");
-            }
-            *record = serde_json::to_vec(&writer).unwrap();
-        }
-        self.make_anew("outlines", "outline/");
-    }
-
-    /// Has a migration make the records under `prefix` anew.
-    pub fn make_anew(&mut self, name: &str, prefix: &str) {
-        self.state.records.retain(|key, _| !key.starts_with(prefix));
-        self.migrate(name);
-    }
-
-    /// Runs one migration from its start.
-    pub fn migrate(&mut self, name: &str) {
-        let migration = MIGRATIONS.iter().find(|it| it.name == name).unwrap();
-        let records = &mut self.state.records;
-        records.remove(&format!("migration/{name}"));
-        while let Some(batch) = migration.next_batch(records, Default::default()).unwrap() {
-            for change in batch {
-                match change.value {
-                    Some(value) => records.insert(change.key, value),
-                    None => records.remove(&change.key),
-                };
-            }
-        }
-        self.restart();
-    }
-
-    /// Also forgets by which paths tables were read and what functions meant.
-    pub fn as_in_format_3(&mut self) {
-        self.as_in_format_4();
-        let records = &mut self.state.records;
-        for (_, record) in records.iter_mut().filter(|it| it.0.contains("/writer/")) {
-            let mut writer: Value = serde_json::from_slice(record).unwrap();
-            writer["act"]["function"].as_object_mut().unwrap().remove("meanings");
-            let inputs = writer["act"]["function"]["inputs"].as_array_mut().unwrap();
-            for ancestor in inputs.iter_mut().flat_map(|it| it["ancestry"].as_array_mut().unwrap())
-            {
-                ancestor.as_object_mut().unwrap().remove("beside");
-            }
-            *record = serde_json::to_vec(&writer).unwrap();
-        }
-        self.make_anew("functions", "function/");
-    }
-
-    /// Forgets what format 2 did not record: the origins of redos, and what published copies inherit.
-    pub fn as_in_format_2(&mut self) {
-        self.state.records.retain(|_, value| {
-            let mut record: Value = serde_json::from_slice(value).unwrap();
-            if let Some(Value::Object(recipe)) = record.pointer_mut("/act/function") {
-                recipe.retain(|field, _| ["digest", "is_update", "inputs"].contains(&&field[..]));
-                for input in recipe["inputs"].as_array_mut().unwrap() {
-                    input.as_object_mut().unwrap().remove("ancestry");
-                }
-                *value = serde_json::to_vec(&record).unwrap();
-            }
-            record.get("marks").and(record.get("inputs")).is_none()
-        });
-        self.restart();
-    }
-
-    /// Also forgets what runs read.
-    pub fn as_in_format_1(&mut self) {
-        self.as_in_format_2();
-        for (_, record) in self.state.records.iter_mut().filter(|it| it.0.contains("/writer/")) {
-            let mut writer: Value = serde_json::from_slice(record).unwrap();
-            writer["act"]["function"]["inputs"] = serde_json::json!([]);
-            *record = serde_json::to_vec(&writer).unwrap();
-        }
     }
 
     pub fn import_again(&mut self, change: impl FnOnce(&mut Import)) {
@@ -271,13 +192,13 @@ fn stale_after_copies(copied: impl Fn(&mut Harness), purged: impl Fn(&mut Harnes
 
 #[test]
 fn a_copy_that_format_2_published_keeps_its_sources_when_its_original_is_purged() {
-    let stale = stale_after_copies(Harness::as_in_format_2, |_| ());
+    let stale = stale_after_copies(|it| it.as_in_format(2), |_| ());
     assert_eq!(stale, ["1000:2000 the source `logs` has changed"]);
 }
 
 #[test]
 fn a_copy_whose_original_was_purged_under_format_2_is_marked_stale() {
-    let stale = stale_after_copies(|_| (), Harness::as_in_format_2);
+    let stale = stale_after_copies(|_| (), |it| it.as_in_format(2));
     let reason = "the source `swaps` was an earlier table, whose own sources are unknown";
     assert_eq!(stale, [format!("0:3000 {reason}")]);
 }
@@ -341,7 +262,7 @@ fn an_update_that_another_has_crossed_leaves_a_mark_until_it_is_run_again() {
 #[test]
 fn a_stopped_rerun_mixes_rows_that_an_earlier_release_made() {
     let mut catalog = decoded();
-    catalog.as_in_format_2();
+    catalog.as_in_format(2);
     assert!(catalog.open_like("fix", "bug", "logs", 0..3));
     assert_eq!([0, 1].map(|it| catalog.land("fix", it)), [committed(7), committed(7)]);
     assert_eq!(catalog.stale("swaps"), LEFT_BY_FIX);
@@ -352,7 +273,7 @@ fn a_copy_that_format_2_made_is_not_published_over_a_fix_that_it_lacks() {
     let mut catalog = decoded();
     catalog.derive("change", "swaps", "stage", 0..3);
     catalog.derive("copy", "stage", "next", 0..3);
-    catalog.as_in_format_2();
+    catalog.as_in_format(2);
     catalog.derive("fix", "logs", "swaps", 1..2);
     let problem = catalog.publish("next", "swaps").unwrap_err();
     assert!(problem.message.starts_with("`swaps` has changed in blocks 1000:2000"), "{problem}");

@@ -1,28 +1,49 @@
-//! A table does not mix two meanings of one SQL text unnoticed.
+//! A table does not mix two meanings of one function unnoticed.
 
-use rebundle_model::plan::MEANING;
+use rebundle_model::catalog_link::{Call, CallAnswer, Open};
+use rebundle_model::plan::Language;
 
-use crate::harness::{Harness, committed};
+use crate::harness::{Harness, columns, committed, id};
 use crate::lineage::NONE;
 use crate::marks::decoded;
 use crate::redo::of;
 
-type Forget = fn(&mut Harness);
+fn mark(blocks: &str, run: &str) -> String {
+    format!(
+        "{blocks} an earlier release accepted run `{run}`, and the same function may give other rows \
+         in this one"
+    )
+}
 
-/// Each earlier format, with its meaning.
-const RELEASES: [(Forget, u32); 3] =
-    [(Harness::as_in_format_1, 0), (Harness::as_in_format_2, 0), (Harness::as_in_format_3, 1)];
-
-fn upgraded(mut catalog: Harness, oldest_meaning: u32) -> Harness {
-    catalog.as_in_format_3();
-    catalog.oldest_meaning = oldest_meaning;
+fn upgraded(mut catalog: Harness, format: u32) -> Harness {
+    catalog.as_in_format(format);
     catalog
 }
 
 #[test]
-fn a_stopped_rerun_over_rows_of_format_3_is_marked_only_if_its_sql_has_a_new_meaning() {
-    for (oldest_meaning, marks) in [(0, 0), (1, 0), (MEANING, 1)] {
-        let mut catalog = upgraded(decoded(), oldest_meaning);
+fn a_redo_of_some_blocks_under_a_new_meaning_marks_the_others_until_they_are_redone() {
+    for format in 1..=5 {
+        let mut catalog = upgraded(decoded(), format);
+        assert_eq!(catalog.stale("swaps"), NONE);
+        catalog.redo("part", of("bug"), "logs", 0..1).unwrap();
+        assert_eq!(catalog.stale("swaps"), [mark("1000:3000", "bug")]);
+        catalog.redo("rest", of("bug"), "logs", 1..3).unwrap();
+        assert_eq!(catalog.stale("swaps"), NONE);
+    }
+}
+
+#[test]
+fn an_update_that_a_redo_finishes_under_a_new_meaning_is_marked() {
+    let mut catalog = decoded();
+    catalog.stop("add", "swaps");
+    let mut catalog = upgraded(catalog, 3);
+    catalog.redo("rest", of("add"), "swaps", 2..3).unwrap();
+    assert_eq!(catalog.stale("swaps"), [mark("0:2000", "add")]);
+}
+
+#[test]
+fn a_stopped_rerun_of_the_same_function_is_marked_only_under_a_new_meaning() {
+    for (mut catalog, marks) in [(decoded(), 0), (upgraded(decoded(), 3), 1)] {
         assert!(catalog.open_like("fix", "bug", "logs", 0..3));
         assert_eq!(catalog.land("fix", 0), committed(7));
         assert_eq!(catalog.stale("swaps").len(), marks);
@@ -31,22 +52,21 @@ fn a_stopped_rerun_over_rows_of_format_3_is_marked_only_if_its_sql_has_a_new_mea
 
 #[test]
 fn a_run_of_sql_with_a_new_meaning_marks_the_blocks_that_keep_the_old_one() {
-    for (forget, meaning) in RELEASES {
+    for format in 1..=5 {
         for (is_changed, bundle) in [(true, 0), (true, 3), (false, 0), (false, 3)] {
             let mut catalog = Harness::new();
             catalog.import("logs", &[0, 1, 2, 3]).unwrap();
             catalog.derive("bug", "logs", "swaps", 0..3);
             catalog.derive("other", "logs", "swaps", 2..3);
-            forget(&mut catalog);
-            catalog.oldest_meaning = meaning + u32::from(is_changed);
+            catalog.as_in_format(format);
+            if !is_changed {
+                let passed = Call::TakeMeaning { run: id("bug"), meaning: Language::Sql.meaning() };
+                assert_eq!(catalog.call(passed), Ok(CallAnswer::MeaningTaken));
+            }
             assert!(catalog.open_like("part", "bug", "logs", bundle..bundle + 1));
             assert_eq!(catalog.land("part", bundle), committed(7));
             catalog.close("part");
-            let blocks = if bundle == 0 { "1000:2000" } else { "0:2000" };
-            let mark = format!(
-                "{blocks} an earlier release accepted run `bug`, and the same SQL may give other \
-                 rows in this one"
-            );
+            let mark = mark(if bundle == 0 { "1000:2000" } else { "0:2000" }, "bug");
             assert_eq!(catalog.stale("swaps"), Vec::from_iter(is_changed.then_some(mark)));
             catalog.derive("reader", "swaps", "volume", 0..3);
             catalog.redo("rest", of("part"), "logs", 0..2).unwrap();
@@ -56,19 +76,21 @@ fn a_run_of_sql_with_a_new_meaning_marks_the_blocks_that_keep_the_old_one() {
 }
 
 #[test]
-fn the_redo_that_a_refusal_names_marks_the_rows_that_other_runs_made_with_its_sql() {
+fn a_redo_marks_the_rows_that_other_runs_made_with_its_sql() {
     let mut catalog = decoded();
     catalog.redo("again", of("bug"), "logs", 2..3).unwrap();
-    let mut catalog = upgraded(catalog, MEANING);
+    let mut catalog = upgraded(catalog, 3);
     catalog.redo("anew", of("again"), "logs", 2..3).unwrap();
-    assert!(catalog.stale("swaps")[0].starts_with("0:2000 an earlier release accepted run `bug`"));
+    assert_eq!(catalog.stale("swaps"), [mark("0:2000", "bug")]);
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_sql_that_has_another_digest_now_marks_the_blocks_with_its_old_meaning() {
-    let mut catalog = upgraded(decoded(), MEANING);
-    assert!(catalog.open_like("part", "bug with a check of hashes", "logs", 0..1));
+fn sql_that_has_a_lock_now_marks_the_blocks_with_its_old_meaning() {
+    let mut catalog = upgraded(decoded(), 2);
+    let open = catalog.submit("part", "swaps", 0..1, columns(), &["logs"]);
+    catalog
+        .try_open(&Open { digest: "with a check of hashes+digest of bug".into(), ..open })
+        .unwrap();
     assert_eq!(catalog.land("part", 0), committed(7));
-    assert_ne!(catalog.stale("swaps"), NONE, "known issue: only digests are compared");
+    assert_eq!(catalog.stale("swaps"), [mark("1000:3000", "bug")]);
 }

@@ -319,7 +319,7 @@ fn a_run_is_not_rolled_back_from_under_a_redo_of_format_2() {
     catalog.redo("one", of("bad"), "logs", 1..2).unwrap();
     catalog.redo("two", of("bad"), "logs", 1..3).unwrap();
     catalog.derive("fix", "logs", "swaps", 1..2);
-    catalog.as_in_format_2();
+    catalog.as_in_format(2);
     let problem = catalog.open_rollback("undo", "bad").unwrap_err();
     assert!(problem.message.contains("blocks 2000:3000: run `two` has made"), "{problem}");
     catalog.roll_back("two");
@@ -477,7 +477,7 @@ fn an_update_is_not_rolled_back_from_under_its_repair_by_an_earlier_release() {
     catalog.derive("add", "swaps", "swaps", 0..3);
     catalog.redo("first", of("bug"), "logs", 1..2).unwrap();
     catalog.redo("second", of("add"), "swaps", 1..2).unwrap();
-    catalog.as_in_format_1();
+    catalog.as_in_format(1);
     let problem = catalog.open_rollback("undo", "add").unwrap_err();
     assert!(problem.message.contains("run `second` has made the rows to undo again"), "{problem}");
 }
@@ -517,7 +517,7 @@ fn a_second_update_under_format_2_is_no_redo() {
     catalog.derive("add", "swaps", "swaps", 0..3);
     catalog.redo("again", of("bug"), "logs", 0..2).unwrap();
     catalog.redo("second", of("add"), "swaps", 0..2).unwrap();
-    catalog.as_in_format_2();
+    catalog.as_in_format(2);
     catalog.roll_back("add");
     assert_eq!(catalog.stale("swaps"), NONE);
 }

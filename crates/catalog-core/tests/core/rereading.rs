@@ -135,7 +135,7 @@ fn a_redo_does_not_read_the_change_that_its_function_made_in_another_table() {
         catalog.publish("next", "swaps").unwrap();
         catalog.purge();
         catalog.refuses_to_redo("change", ["swaps", "stage"]);
-        catalog.as_in_format_3();
+        catalog.as_in_format(3);
         catalog.refuses_to_redo("change", ["swaps", "stage"]);
     }
 }

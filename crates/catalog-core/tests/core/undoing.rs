@@ -152,7 +152,7 @@ fn an_update_of_format_1_rests_on_the_run_that_had_got_there() {
     catalog.write("good", "swaps", 0..2, 1);
     catalog.write("bad", "swaps", 0..1, 2);
     catalog.derive("update", "swaps", "swaps", 0..2);
-    catalog.as_in_format_1();
+    catalog.as_in_format(1);
     for (run, blocks) in [("bad", "blocks 0:1000:"), ("good", "blocks 1000:2000:")] {
         let problem = catalog.open_rollback("undo", run).unwrap_err();
         assert!(problem.message.contains(blocks), "{problem}");

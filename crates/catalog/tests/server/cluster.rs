@@ -15,7 +15,6 @@ use rebundle_model::catalog_link::{
 use rebundle_model::connection::StoreAccess;
 use rebundle_model::inspection_link::{InspectJob, InspectReply, InspectRequest};
 use rebundle_model::job::{DataFile, Manifest};
-use rebundle_model::plan::Meanings;
 use rebundle_model::schema::{Column, ColumnType};
 use rebundle_model::{BundleId, Epoch, JobId, Problem, TableId, layout};
 use rebundle_node::init::{self, NewCluster};
@@ -146,7 +145,7 @@ impl Cluster {
                 left_null: Vec::new(),
                 redo: None,
                 other_digests: Vec::new(),
-                meanings: Meanings::since(0),
+                meaning: 0,
                 new_table: TableId(Uuid::new_v4()),
             },
         };

@@ -127,7 +127,6 @@ pub async fn check(host: &Host, check: &Check, stores: &Stores) -> Result<Checke
         columns,
         splitting,
         lock: Some(toml::to_string(&lock).expect("a lock is only text")),
-        oldest_meaning: 0,
         explain: explain.join("\n"),
         read_share: share.ok().and_then(Result::ok).unwrap_or(1.0),
     })

@@ -10,7 +10,7 @@ use std::time::Instant;
 use rebundle_model::Problem;
 use rebundle_model::Span;
 use rebundle_model::job::DataFile;
-use rebundle_model::plan::{MEANING, RunPlan};
+use rebundle_model::plan::RunPlan;
 use rebundle_model::replay::{ReplayStep, StepInput};
 use rebundle_model::table::{SourceFile, TablePin};
 use rebundle_model::worker_link::{Ending, Report, SpanResult, Task};
@@ -147,7 +147,6 @@ impl<L: AsyncFn(&Arc<RunPlan>) -> Result<Loaded, Problem>> Replay<'_, L> {
         RunPlan {
             run: step.run.clone(),
             function: step.function.clone(),
-            meaning: MEANING,
             lock: step.lock.clone(),
             splitting: step.splitting,
             sources,

@@ -28,7 +28,6 @@ impl Function for Scripted {
 
 fn consumer(at: usize, script: fn() -> Batches) -> (usize, Arc<Loaded>) {
     let plan = Arc::new(RunPlan {
-        meaning: rebundle_model::plan::MEANING,
         run: format!("run-{at}").parse().unwrap(),
         function: plan::Function { language: Language::Sql, text: "".into(), abis: [].into() },
         lock: None,

@@ -75,19 +75,3 @@ fn a_store_that_refuses_reads_or_writes_fails_the_attempt_with_the_cause() {
         }
     }
 }
-
-#[test]
-fn a_run_of_an_earlier_release_goes_on_only_if_its_sql_means_the_same() {
-    let world = World::new();
-    let logs = world.table("logs", &[logs(&Shape::default())], 500);
-    let mut slot = world.slot();
-    let [plain, changed] = ["kind", "substr(kind, -2)"].map(|value| {
-        let mut run =
-            slot.submit(&format!("SELECT block_number, {value} AS v FROM logs"), &[&logs]);
-        run.plan.meaning = 0;
-        run
-    });
-    slot.complete(&plain, plain.all());
-    let refusal = failure(slot.attempt(&changed, changed.all()));
-    assert!(refusal.cause.contains("an earlier release accepted this run"), "{refusal:?}");
-}

@@ -283,7 +283,6 @@ impl Slot {
     fn run_of(function: Function, mut checked: Checked, used: Vec<Table>) -> Run {
         (1..).zip(&mut checked.columns).for_each(|(id, column)| column.id = id);
         let plan = RunPlan {
-            meaning: rebundle_model::plan::MEANING,
             run: Uuid::new_v4().to_string().parse().unwrap(),
             function,
             lock: checked.lock,

@@ -67,7 +67,7 @@ impl Home {
         let create = async {
             let doubts = Arc::default();
             let db = self.builder(&doubts).build().await?;
-            db.put(VERSION_KEY, Stamp::of(FORMAT_VERSION, StateVersion(0))).await?;
+            db.put(VERSION_KEY, Stamp::of(StateVersion(0))).await?;
             db.flush().await?;
             doubts.settle(&db).await?;
             db.close().await
@@ -164,13 +164,13 @@ impl Home {
             // The last writer may have been killed in the middle of a write to its log.
             doubts::leave_the_log(&db).await?;
             doubts.settle(&db).await?;
-            Ok((format, version))
+            Ok(version)
         };
         let inherited = tokio::select! {
             ended = term.over() => Err(Setback::Ended(ended)),
             version = last_write => version,
         };
-        let (format, inherited) = match inherited {
+        let inherited = match inherited {
             Ok(found) => found,
             Err(setback) => {
                 writer::close(&db).await;
@@ -179,7 +179,7 @@ impl Home {
         };
 
         let (queue, batches) = mpsc::unbounded_channel();
-        let progress = Arc::new(Progress::new(format, inherited));
+        let progress = Arc::new(Progress::new(inherited));
         let audit = Audit::begin(self.store.clone(), self.db_path(), db.clone()).await;
         tokio::spawn(audit.keep(self.role, term.clone(), progress.version.subscribe(), inherited));
         tokio::spawn(writer::run(
@@ -230,6 +230,11 @@ impl Home {
         let builder = Db::builder(self.db_path(), objects).with_settings(settings());
         cache::add_to(builder, self.role)
     }
+}
+
+/// Where `role` has its database, in the cluster of the one at `other`.
+pub(super) fn db_beside(other: &Path, role: Role) -> Path {
+    Path::from_iter(other.parts().take(2)).join(role.to_string()).join("db")
 }
 
 pub(super) fn missing(role: Role) -> Halt {

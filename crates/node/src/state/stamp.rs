@@ -1,5 +1,6 @@
 //! The format and the version of a role's state.
 
+use rebundle_model::FORMAT_VERSION;
 use rebundle_model::state::StateVersion;
 use serde::{Deserialize, Serialize};
 
@@ -17,10 +18,8 @@ pub(super) enum Stamp {
 }
 
 impl Stamp {
-    pub fn of(format: u32, version: StateVersion) -> Vec<u8> {
-        let stamp =
-            if format == 1 { Self::Format1(version) } else { Self::Later { format, version } };
-        crate::checks::json(&stamp).into()
+    pub fn of(version: StateVersion) -> Vec<u8> {
+        crate::checks::json(&Self::Later { format: FORMAT_VERSION, version }).into()
     }
 }
 
@@ -29,9 +28,7 @@ mod tests {
     use std::sync::Arc;
 
     use object_store::memory::InMemory;
-    use rebundle_model::FORMAT_VERSION;
     use rebundle_model::api::nodes::Role;
-    use rebundle_model::state::Change;
     use uuid::Uuid;
 
     use super::*;
@@ -52,31 +49,29 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn the_format_is_raised_by_the_first_change_and_not_by_a_node_that_only_halts() {
+    async fn the_format_is_raised_by_the_first_write() {
         for old in 1..FORMAT_VERSION {
             let home = Home::new(Arc::new(InMemory::new()), Uuid::nil(), Role::Catalog);
             home.create().await.unwrap();
             let state = home.take_over("a").await.unwrap();
-            state.db.put(VERSION_KEY, Stamp::of(old, state.version())).await.unwrap();
+            let version = state.version();
+            let stamp = if old == 1 {
+                Stamp::Format1(version)
+            } else {
+                Stamp::Later { format: old, version }
+            };
+            state.db.put(VERSION_KEY, json(&stamp)).await.unwrap();
             state.db.flush().await.unwrap();
             drop(state);
             let state = home.take_over("b").await.unwrap();
-            let change = Change::put("key".into(), &1);
-            for (changes, format) in
-                [(vec![], old), (vec![change], FORMAT_VERSION), (vec![], FORMAT_VERSION)]
-            {
-                state.commit(changes).await.unwrap();
-                let stamp = state.db.get(VERSION_KEY).await.unwrap().unwrap();
-                assert_eq!(stamp, Stamp::of(format, state.version()));
-            }
+            state.confirm().await.unwrap();
+            let stamp = state.db.get(VERSION_KEY).await.unwrap().unwrap();
+            assert_eq!(stamp, Stamp::of(state.version()));
         }
     }
 
     #[test]
     fn the_first_release_cannot_read_a_stamp() {
-        assert!(
-            serde_json::from_slice::<StateVersion>(&Stamp::of(FORMAT_VERSION, StateVersion(7)))
-                .is_err()
-        );
+        assert!(serde_json::from_slice::<StateVersion>(&Stamp::of(StateVersion(7))).is_err());
     }
 }

@@ -6,7 +6,6 @@ use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
-use rebundle_model::FORMAT_VERSION;
 use rebundle_model::state::{Change, StateVersion, Ticket};
 use slatedb::config::{CloseOptions, FlushOptions, FlushType};
 use slatedb::{Db, WriteBatch};
@@ -37,18 +36,16 @@ pub(super) struct Progress {
     /// Once set, changes are marked in the data bucket before they count as durable.
     pub marks: OnceLock<Arc<Marks>>,
     pub knocks: watch::Sender<()>,
-    inherited_format: u32,
 }
 
 impl Progress {
-    pub fn new(inherited_format: u32, version: StateVersion) -> Self {
+    pub fn new(version: StateVersion) -> Self {
         Self {
             ticket: watch::Sender::default(),
             version: watch::Sender::new(version),
             write_seconds: Histogram::new(exponential_buckets(0.001, 2.0, 14)),
             marks: OnceLock::new(),
             knocks: watch::Sender::default(),
-            inherited_format,
         }
     }
 }
@@ -98,7 +95,6 @@ async fn write_groups(
     waiting: &mut Vec<oneshot::Sender<()>>,
     flush_due: &Notify,
 ) -> Result<(), slatedb::Error> {
-    let mut format = progress.inherited_format;
     while let Some(first) = queue.recv().await {
         let started = Instant::now();
         let version = StateVersion(progress.version.borrow().0 + 1);
@@ -119,11 +115,7 @@ async fn write_groups(
             next = if bytes < GROUP_BYTES { queue.try_recv().ok() } else { None };
         }
 
-        // A node that halts on a backup has changed nothing, and leaves it to the release that made it.
-        if bytes > 0 {
-            format = FORMAT_VERSION;
-        }
-        group.put(VERSION_KEY, Stamp::of(format, version));
+        group.put(VERSION_KEY, Stamp::of(version));
         let marks = progress.marks.get().filter(|_| bytes > 0);
         if let Some(Change { key, value: Some(count) }) = marks.map(|marks| marks.count()) {
             group.put(stored_key(&key), count);

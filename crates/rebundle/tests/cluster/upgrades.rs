@@ -171,6 +171,32 @@ fn updates_publishes_drops_and_kept_files_since_format_2_are_undone() {
 }
 
 #[test]
+fn a_failed_run_of_each_format_goes_on_once_its_committed_bundles_come_out_the_same() {
+    for cluster in each_format() {
+        cluster.ok("faults --clear");
+        cluster.ok("resume broken-2");
+        // Only a run that has passed its check gets as far as its own bug.
+        cluster.run("wait broken-2").exits(1).says("zero");
+        let failed = cluster.status("broken-2");
+        assert!(!failed.errors[0].failure.cause.contains("earlier release"), "{failed:?}");
+        assert_eq!((failed.counts.committed, swaps(&cluster, "broken")), (3, 7));
+    }
+}
+
+#[test]
+fn tables_of_each_format_know_which_version_of_their_source_they_read() {
+    for cluster in each_format() {
+        let stale = || cluster.json::<Value>("table retained")["stale"].to_string();
+        assert!(!stale().contains("numbers"), "{}", stale());
+        cluster.ok("faults --clear");
+        cluster.ok("redo retained-2 --blocks 0:1000");
+        let written = cluster.json::<Value>("table retained")["written"].take();
+        assert_eq!(written[0]["inputs"][0]["table"], "numbers", "{written}");
+        assert_eq!(written[1]["inputs"], written[0]["inputs"]);
+    }
+}
+
+#[test]
 fn a_run_since_format_2_is_still_guarded_against_shrinking() {
     for cluster in (2..FORMAT_VERSION).map(left_in_format) {
         cluster.ok("faults --clear");

@@ -1,4 +1,4 @@
-//! Describes, opens, releases, closes and pages of digests. Each is sent again until it is answered.
+//! Describes, opens, releases, closes, rechecks and pages of digests. Each is sent again until it is answered.
 //!
 //! A table's opens go one at a time, in recorded order, so that each finds the table as the one
 //! before left it. A run that has reserved no sequence number takes its place by that order.
@@ -48,6 +48,7 @@ pub(crate) struct Control {
     opens: BTreeMap<TableName, BTreeMap<RequestId, RunId>>,
     releases: BTreeSet<RunId>,
     closes: BTreeSet<RunId>,
+    rechecks: BTreeSet<RunId>,
     /// The catalog has yet to hear which runs this scheduler keeps.
     pub(super) closes_others: bool,
     digests: BTreeMap<RunId, BundleId>,
@@ -83,6 +84,7 @@ enum Subject {
     Open(RunId, RequestId),
     Release(RunId, Offer),
     Digests(RunId, BundleId),
+    Recheck(RunId, Call),
     Close(RunId),
     CloseOthers,
 }
@@ -134,6 +136,14 @@ impl Control {
         self.digests.insert(run, from);
     }
 
+    pub fn recheck(&mut self, run: RunId) {
+        self.rechecks.insert(run);
+    }
+
+    pub fn forget_recheck(&mut self, run: &RunId) {
+        self.rechecks.remove(run);
+    }
+
     pub fn close(&mut self, run: RunId) {
         self.has_new_calls |= self.closes.insert(run);
     }
@@ -147,6 +157,7 @@ impl Control {
         let only_closes = self.describes.is_empty()
             && self.opens.is_empty()
             && self.releases.is_empty()
+            && self.rechecks.is_empty()
             && self.digests.is_empty();
         if self.awaited.is_some() || (only_closes && self.closes.is_empty() && !self.closes_others)
         {
@@ -197,12 +208,16 @@ impl Scheduler {
         let pages = pages.map(|(run, from)| {
             (Subject::Digests(run.clone(), from), Call::Digests { run: run.clone(), from })
         });
+        let rechecks = control.rechecks.iter().filter_map(|run| {
+            let call = self.runs[run].recheck_call()?;
+            Some((Subject::Recheck(run.clone(), call.clone()), call))
+        });
         let share = (MAX_CALLS_PER_REQUEST - MAX_PAGES_PER_REQUEST) / 4;
         let mut bytes = 0;
         let (subjects, calls): (Vec<_>, _) =
             (others.into_iter().chain(closes.take(share)).chain(opens.take(share)))
                 .chain(describes.take(share).chain(releases.take(MAX_RELEASES_PER_REQUEST)))
-                .chain(pages.take(MAX_PAGES_PER_REQUEST))
+                .chain(pages.chain(rechecks).take(MAX_PAGES_PER_REQUEST))
                 .take_while_inclusive(|(_, call)| {
                     bytes += size::bytes(call);
                     bytes < CONTROL_BYTES
@@ -292,6 +307,11 @@ impl Scheduler {
                     }
                     self.stop_awaiting_digests(&run);
                 }
+                (
+                    Subject::Recheck(run, call),
+                    answer @ (Ok(CallAnswer::Committed(_) | CallAnswer::MeaningTaken)
+                    | Err(Problem { kind: ProblemKind::NotFound, .. })),
+                ) => self.on_recheck_answer(&run, &call, answer.ok()),
                 // A state that was restored may have lost the run. Its commits will say so.
                 (
                     Subject::Release(run, offer),

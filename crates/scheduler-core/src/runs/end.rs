@@ -77,12 +77,14 @@ impl Scheduler {
 
     pub(crate) fn end_if_finished(&mut self, id: &RunId) {
         self.ask_for_release(id);
+        self.begin_recheck(id);
         let run = &self.runs[id];
         let has_work = run.is_working() && run.unsealed() > 0;
         if run.phase != Phase::Accepted || run.sealed > 0 || has_work {
             return;
         }
         self.leave_scan(id);
+        self.abandon_recheck(id);
         self.calls.hold(id);
         let run = self.runs.get_mut(id).expect("it was just there");
         let summary = summarise(run, self.now.wall);

@@ -4,12 +4,14 @@ mod admission;
 mod calls;
 mod end;
 mod logs;
+mod recheck;
 mod shrink;
 mod start;
 mod submit;
 mod unchanged;
 
 pub(crate) use calls::Calls;
+pub(crate) use recheck::Recheck;
 pub(crate) use shrink::{HeldBack, Offer};
 pub(crate) use submit::RecentWrites;
 pub(crate) use unchanged::Comparison;

@@ -52,6 +52,7 @@ impl Scheduler {
             self.on_result(worker, result);
         }
         self.join_scan(id);
+        self.begin_recheck(id);
     }
 
     /// An undo's jobs need no worker. They are sealed as the catalog settles them, so that neither

@@ -7,7 +7,6 @@ use std::collections::{BTreeMap, VecDeque};
 
 use rebundle_model::api::runs::MAX_RUN_BUNDLES;
 use rebundle_model::catalog_link::{Open, OpenKind, Opened, RequestId, Undoing};
-use rebundle_model::plan::{MEANING, Meanings};
 use rebundle_model::schema::Columns;
 use rebundle_model::state::Change;
 use rebundle_model::table::TablePin;
@@ -141,9 +140,8 @@ impl Scheduler {
         let columns: Vec<_> = checked.columns.iter().chain(&left_null).collect();
         size::check_columns("the target's", &columns, size::MAX_TABLE_COLUMN_BYTES)?;
         let function = FunctionSpec {
+            meaning: request.function.language.meaning(),
             function: request.function,
-            meaning: MEANING,
-            oldest_meaning: Some(checked.oldest_meaning),
             lock: checked.lock,
             other_digests,
             splitting: checked.splitting,
@@ -272,10 +270,7 @@ impl Scheduler {
                     left_null: function.left_null.iter().map(|it| it.name.clone()).collect(),
                     redo: function.redo.clone().map(Into::into),
                     other_digests: function.other_digests.clone(),
-                    meanings: Meanings {
-                        oldest: function.oldest_meaning.unwrap_or(function.meaning),
-                        own: function.meaning,
-                    },
+                    meaning: function.meaning.min(function.function.language.meaning()),
                     block_column: function.block_column.clone(),
                     evolve_schema: function.evolve_schema,
                     clearance: function.clearance.clone(),

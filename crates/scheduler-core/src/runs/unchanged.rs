@@ -101,6 +101,9 @@ impl Run {
     }
 
     pub fn only_digests(&self, job: &JobId, config: &Config) -> bool {
+        if self.recheck.is_some() {
+            return true;
+        }
         let is_likely = match config.comparing {
             Comparing::Learn => self.comparison.pays_to_digest_first(),
             Comparing::DigestFirst => true,

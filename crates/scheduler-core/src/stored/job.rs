@@ -78,23 +78,27 @@ impl From<&Job> for JobRecord {
             files: files.clone(),
             digest: *digest,
         };
-        let stage = match &job.stage {
-            Stage::Working(working) => StageRecord::Working {
+        let stage = match (&job.stage, job.verdict()) {
+            (Stage::Working(working), None) => StageRecord::Working {
                 accepted: working.accepted.iter().map(result).collect(),
                 failures: working.failures,
                 last_failure: working.last_failure.as_ref().map(FailureRecord::from),
                 alone: working.alone,
             },
-            Stage::Sealed(sealed) => StageRecord::Sealed { manifest: sealed.manifest.clone() },
-            Stage::Settled(verdict) => StageRecord::Settled(match verdict {
-                &Verdict::Committed { rows, unchanged } => {
-                    VerdictRecord::Committed { rows, unchanged }
-                }
-                Verdict::Superseded => VerdictRecord::Superseded,
-                Verdict::GaveUp(why) => VerdictRecord::GaveUp(why.as_ref().into()),
-                Verdict::Unswapped(why) => VerdictRecord::Unrestored(why.as_ref().into()),
-                Verdict::Refused(why) => VerdictRecord::Refused(why.as_ref().into()),
-            }),
+            (Stage::Sealed(sealed), None) => {
+                StageRecord::Sealed { manifest: sealed.manifest.clone() }
+            }
+            (Stage::Settled(verdict), _) | (_, Some(verdict)) => {
+                StageRecord::Settled(match verdict {
+                    &Verdict::Committed { rows, unchanged } => {
+                        VerdictRecord::Committed { rows, unchanged }
+                    }
+                    Verdict::Superseded => VerdictRecord::Superseded,
+                    Verdict::GaveUp(why) => VerdictRecord::GaveUp(why.as_ref().into()),
+                    Verdict::Unswapped(why) => VerdictRecord::Unrestored(why.as_ref().into()),
+                    Verdict::Refused(why) => VerdictRecord::Refused(why.as_ref().into()),
+                })
+            }
         };
         let &Job { generation, attempts, commits_sent, asks_sent, was_unresolved, .. } = job;
         Self { generation, attempts, commits_sent, asks_sent, was_unresolved, stage }

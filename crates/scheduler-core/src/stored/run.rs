@@ -131,7 +131,7 @@ pub(crate) struct ErrorGroupRecord {
     bundles: BundleSet,
 }
 
-/// The large part of a run, which never changes.
+/// The large part of a run, of which only its meaning can change.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub(crate) struct Spec {
     pub bundles: BundleSet,
@@ -149,11 +149,9 @@ pub(crate) enum Purpose {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub(crate) struct FunctionSpec {
     pub function: Function,
+    /// The [meaning](rebundle_model::plan::Language::meaning) that its results were made under.
     #[serde(default)]
     pub meaning: u32,
-    /// The oldest that gives the same rows, if the check was asked.
-    #[serde(default)]
-    pub oldest_meaning: Option<u32>,
     pub lock: Option<String>,
     pub splitting: Splitting,
     pub sources: Vec<TablePin>,

@@ -116,6 +116,8 @@ impl Scheduler {
             job.last_failure = Some(failure);
             self.out.write(run.save_job(id.bundle));
             self.refresh(&id.run, id.bundle);
+        } else if run.recheck.is_some() {
+            self.on_recompute_failed(&id.run, id.bundle, failure);
         } else {
             self.give_up(&id.run, id.bundle, failure);
             self.review_probes(&id.run);

@@ -107,8 +107,12 @@ impl Scheduler {
 
     pub(crate) fn on_inspection_link_closed(&mut self) {
         self.inspections.had_workers = None;
-        self.inspections.jobs.clear();
-        self.inspections.waiting.clear();
+        for id in Vec::from_iter(self.inspections.jobs.keys().copied()) {
+            if !self.runs.values().any(|run| run.awaits_inspection(&id)) {
+                self.inspections.dequeue(id);
+                self.inspections.jobs.remove(&id);
+            }
+        }
         self.revoke_unwanted_inspections();
     }
 
@@ -142,7 +146,10 @@ impl Scheduler {
             self.inspections.enqueue(id);
         } else {
             self.inspections.jobs.remove(&id);
-            self.out.act(Action::Inspected(InspectReply::Facts(id, facts)));
+            match self.runs.values().find(|run| run.awaits_inspection(&id)) {
+                Some(run) => self.on_committed_read(&run.id().clone(), id, facts),
+                None => self.out.act(Action::Inspected(InspectReply::Facts(id, facts))),
+            }
         }
     }
 

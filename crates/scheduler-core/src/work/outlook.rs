@@ -52,7 +52,7 @@ pub(crate) struct TrackRecord {
     pub(super) failures: u32,
     pub(super) fitness: Fitness,
     /// The only bundles that it may try, until one succeeds.
-    pub(super) probes: Option<BTreeSet<BundleId>>,
+    pub probes: Option<BTreeSet<BundleId>>,
     strikes: f64,
     pub(super) alone: bool,
 }

@@ -111,7 +111,10 @@ impl Scheduler {
         }
         self.learn_cost(&id, span, cost_ms, reported_all == Some(false));
         self.note_success(&id);
-        if is_tiled && self.compare(&id) {
+        if is_tiled && self.runs[&id.run].recheck.is_some() {
+            self.on_recomputed(&id.run, id.bundle);
+            self.end_if_finished(&id.run);
+        } else if is_tiled && self.compare(&id) {
             self.seal_or_hold_back(&id.run, id.bundle);
         } else {
             if is_tiled && self.runs[&id.run].seat.is_some() && self.active.len() > 1 {

@@ -133,9 +133,8 @@ impl Scans {
 
     fn update(&mut self, run: &Run, bundle: BundleId, heat: &Heat) {
         let (Some(seat), Some(inputs)) = (run.seat, &run.inputs) else { return };
-        let is_wanted = run.record.probes.as_ref().is_none_or(|probes| probes.contains(&bundle));
         let need = match run.jobs.get(&bundle).map(Job::working) {
-            _ if !is_wanted => Need::Nothing,
+            _ if !run.wants(bundle) => Need::Nothing,
             None => Need::Shared,
             Some(Some(job))
                 if !job.regrouping
@@ -196,7 +195,7 @@ impl Scheduler {
         let (seat, inputs) = run.seat.zip(run.inputs.clone()).expect("it has joined a scan");
         let is_first = filing.weights.is_empty();
         for bundle in filing.rest.take_first(FILED_AT_ONCE).iter() {
-            if run.is_unsealed(bundle) {
+            if run.has_work_in(bundle) {
                 self.scans.update(run, bundle, &self.heat);
                 let weight = inputs.weight(bundle);
                 run.record.weight_left = run.record.weight_left.saturating_add(weight);
@@ -227,7 +226,7 @@ impl Scheduler {
     }
 
     /// For when the run's terms, or the bundles that it wants, have changed.
-    pub(super) fn change_scan(&mut self, id: &RunId) {
+    pub(crate) fn change_scan(&mut self, id: &RunId) {
         self.leave_scan(id);
         self.join_scan(id);
     }
@@ -268,7 +267,7 @@ impl Scheduler {
     /// Must follow every change to a job's leases, results or stage.
     pub(crate) fn refresh(&mut self, id: &RunId, bundle: BundleId) {
         let run = self.runs.get_mut(id).expect("only an unfinished run's jobs change");
-        if let Some(job) = run.job_mut(bundle).working() {
+        if let Some(job) = run.job_mut(bundle).working().filter(|it| it.settled_as.is_none()) {
             let idle = job.leases.is_empty();
             run.show(bundle, if idle { BundleState::Pending } else { BundleState::Running });
         }

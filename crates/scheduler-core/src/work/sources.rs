@@ -36,9 +36,6 @@ pub(crate) struct Inputs {
     versions: Vec<Version>,
     pub splitting: Splitting,
     sources: Vec<Arc<Source>>,
-    /// Releases before 0.3.0 took files that begin in one block in the order of their keys. Their
-    /// runs keep it, or the spans that they have recorded would stand for other rows.
-    is_by_key: bool,
 }
 
 impl Sources {
@@ -52,8 +49,7 @@ impl Sources {
             });
         }
         let sources = versions.iter().map(|key| self.0[key].clone()).collect::<Option<_>>()?;
-        let is_by_key = function.meaning == 0;
-        Some(Inputs { versions, splitting: function.splitting, sources, is_by_key })
+        Some(Inputs { versions, splitting: function.splitting, sources })
     }
 
     pub fn arrived(&mut self, table: TableId, version: TableVersion, listing: Arc<Listing>) {
@@ -98,14 +94,7 @@ impl Inputs {
 
     /// In the order that defines positions.
     pub fn files(&self, bundle: BundleId) -> Vec<Vec<SourceFile>> {
-        let in_order = |source: &Arc<Source>| {
-            let mut files = source.files(bundle).cloned().collect_vec();
-            if self.is_by_key {
-                files.sort_by(|a, b| (a.blocks.start, &a.key).cmp(&(b.blocks.start, &b.key)));
-            }
-            files
-        };
-        self.sources.iter().map(in_order).collect()
+        self.sources.iter().map(|source| source.files(bundle).cloned().collect()).collect()
     }
 
     /// Whether both read the very same files for this bundle, whatever else their versions hold.
@@ -113,7 +102,7 @@ impl Inputs {
         let same = |(ours, theirs): (&Arc<Source>, &Arc<Source>)| {
             Arc::ptr_eq(ours, theirs) || ours.files(bundle).eq(theirs.files(bundle))
         };
-        (self.sources.len(), self.is_by_key) == (other.sources.len(), other.is_by_key)
+        self.sources.len() == other.sources.len()
             && self.sources.iter().zip(&other.sources).all(same)
     }
 

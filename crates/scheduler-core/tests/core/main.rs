@@ -11,6 +11,7 @@ mod large_tables;
 mod leases;
 mod messages;
 mod pacing;
+mod rechecks;
 mod restores;
 #[cfg(feature = "sabotage")]
 mod sabotage;

@@ -1,9 +1,6 @@
-use std::collections::BTreeSet;
-
 use rebundle_model::api::nodes::Faults;
 use rebundle_model::api::runs::RunState;
 use rebundle_model::plan::Splitting;
-use rebundle_model::table::SourceFile;
 use rebundle_model::worker_link::Ending;
 use rebundle_scheduler_core::{Config, Rare};
 
@@ -160,33 +157,5 @@ fn runs_over_different_versions_share_the_bundles_whose_files_are_the_same() {
             let imports_seen: u64 = job.run.as_str()["run-".len()..].parse().unwrap();
             assert_eq!(task.inputs[0][0].etag != "etag", task.bundle.0 < imports_seen, "{job}");
         }
-    }
-}
-
-#[test]
-fn a_run_of_an_older_release_keeps_its_order_of_files_and_shares_no_scan_in_another() {
-    let mut world = World::new(Config::default(), 0, 0, vec![1000]);
-    let first = world.listing().files.remove(0);
-    world.more_files.push(SourceFile { key: "a.parquet".into(), rows: 0, ..first });
-    world.submit(Ask::new("old"));
-    world.pass(100);
-    let meaning = format!(r#""meaning":{},"#, rebundle_model::plan::MEANING);
-    for record in world.store.values_mut() {
-        *record = String::from_utf8_lossy(record).replace(&meaning, "").into_bytes();
-    }
-    world.take_over(0);
-    world.submit(Ask::new("new"));
-    world.pass(100);
-    world.add_worker(1);
-    ["old", "new"].into_iter().for_each(|run| _ = world.finish(run));
-
-    for (run, order) in
-        [("old", ["a.parquet", "logs/0.parquet"]), ("new", ["logs/0.parquet", "a.parquet"])]
-    {
-        let tasks = world.leases.iter().map(|(_, task)| task);
-        let tasks = tasks.filter(|task| task.jobs.iter().any(|job| job.run.to_string() == run));
-        let orders: BTreeSet<Vec<_>> =
-            tasks.map(|task| task.inputs[0].iter().map(|file| &*file.key).collect()).collect();
-        assert_eq!(orders, [order.to_vec()].into(), "{run}");
     }
 }

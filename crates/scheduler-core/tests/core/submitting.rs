@@ -83,6 +83,8 @@ fn opens_on_one_table_keep_their_recorded_order_across_a_takeover() {
                 Call::Describe { .. }
                 | Call::Release { .. }
                 | Call::Digests { .. }
+                | Call::Committed { .. }
+                | Call::TakeMeaning { .. }
                 | Call::Close(_)
                 | Call::CloseOthers { .. } => None,
             });

@@ -346,12 +346,12 @@ fn target_columns(target: &TablePin) -> Result<Vec<Column>, Problem> {
     }
 }
 
-/// A Python function's lock changes with its source's columns, so it also has a hash without that.
+/// A function's lock changes with its sources and the release, so it also has a hash without that.
 fn digest(request: &FunctionRun, checked: &Checked) -> String {
-    let locked = hash(request, checked.lock.as_deref());
-    match request.function.language {
-        Language::Sql => locked,
-        Language::Python => format!("{locked}+{}", hash(request, None)),
+    let alone = hash(request, None);
+    match checked.lock.as_deref() {
+        Some(lock) => format!("{}+{alone}", hash(request, Some(lock))),
+        None => alone,
     }
 }
 

@@ -176,7 +176,6 @@ impl Server {
                 columns: request.function.columns(),
                 splitting: request.function.splitting,
                 lock: None,
-                oldest_meaning: 0,
                 explain: String::new(),
                 read_share: 1.0,
                 preview: Vec::new(),

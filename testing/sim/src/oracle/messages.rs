@@ -70,7 +70,11 @@ impl Oracle {
                 commits.iter().try_for_each(|commit| self.committing(commit, durable))
             }
             RequestBody::Control(calls) => calls.iter().try_for_each(|call| match call {
-                Call::Describe { .. } | Call::Release { .. } | Call::Digests { .. } => Ok(()),
+                Call::Describe { .. }
+                | Call::Release { .. }
+                | Call::Digests { .. }
+                | Call::Committed { .. }
+                | Call::TakeMeaning { .. } => Ok(()),
                 Call::Open(open) => {
                     let is_first = !self.opens.contains_key(&open.submit);
                     let first = self.opens.entry(open.submit).or_insert_with(|| (**open).clone());

@@ -207,7 +207,6 @@ impl World {
             ],
             splitting: ask.splitting,
             lock: None,
-            oldest_meaning: 0,
             explain: String::new(),
             read_share: 1.0,
             preview: Vec::new(),

@@ -13,7 +13,9 @@ use std::sync::Arc;
 use rebundle_catalog_core::{self as catalog, Catalog, Peer, Sighting};
 use rebundle_model::api::nodes::Faults;
 use rebundle_model::catalog_link::{Commit, Request, RequestBody};
+use rebundle_model::digest::DigestKey;
 use rebundle_model::job::Manifest;
+use rebundle_model::layout::Digest;
 use rebundle_model::state::{Change, Record, Ticket};
 use rebundle_model::table::SourceFile;
 use rebundle_model::time::Now;
@@ -95,7 +97,9 @@ pub struct World {
 impl World {
     /// A cluster with these workers, and a source `logs` with these rows in its bundles.
     pub fn new(config: Config, workers: usize, slots: usize, rows: Vec<u64>) -> Self {
-        let catalog_config = catalog::Config { testing: true, ..catalog::Config::default() };
+        let fresh_key = Some(DigestKey(Digest(1)));
+        let catalog_config =
+            catalog::Config { testing: true, fresh_key, ..catalog::Config::default() };
         let mut world = Self {
             now: 0,
             scheduler: Scheduler::recover(config.clone(), Epoch(1), Now::default(), vec![])

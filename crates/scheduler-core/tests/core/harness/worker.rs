@@ -3,6 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use rebundle_model::digest::RowDigest;
+use rebundle_model::inspection::Inspection;
+use rebundle_model::inspection_link::{Encoded, Inspected};
 use rebundle_model::job::DataFile;
 use rebundle_model::plan::{RunPlan, Splitting};
 use rebundle_model::worker_link::{
@@ -32,6 +35,8 @@ pub struct Functions {
     pub fate: Box<Fate>,
     /// Whether a job copies its rows, or gives none.
     pub gives_rows: Box<dyn Fn(&JobId) -> bool>,
+    /// What each row adds to a digest, if results have any. A stored row adds 1.
+    pub row_digest: Option<u128>,
 }
 
 type Fate = dyn Fn(&JobId, bool) -> Option<Ending>;
@@ -44,12 +49,17 @@ impl Default for Functions {
             lead_in_ms: Box::new(|_| 0),
             fate: Box::new(|_, _| None),
             gives_rows: Box::new(|_| true),
+            row_digest: None,
         }
     }
 }
 
 pub fn failure(cause: &str) -> Option<Ending> {
     Some(Ending::Failed(Failure { cause: cause.into(), detail: None }))
+}
+
+fn digest(rows: u64, each: u128) -> RowDigest {
+    RowDigest::of_unordered(rows, layout::Digest(u128::from(rows) * each))
 }
 
 struct Held {
@@ -128,7 +138,15 @@ impl Worker {
     pub fn receive(&mut self, message: ToWorker) {
         match message {
             ToWorker::Welcome { .. } | ToWorker::Pace(_) | ToWorker::Forget(_) => {}
-            ToWorker::Inspect(..) | ToWorker::StopInspecting(_) => unreachable!("none is asked"),
+            ToWorker::Inspect(task, job) => {
+                let Ok(Inspection::DigestRows(asked)) = job.question.decode() else {
+                    unreachable!()
+                };
+                let rows = asked.bundles.iter().map(|files| files.iter().map(|it| it.rows).sum());
+                let facts = Encoded::new(&Vec::from_iter(rows.map(|rows| digest(rows, 1))));
+                self.outbox.push(ToScheduler::Inspected(task, Inspected::Answered(Ok(facts))));
+            }
+            ToWorker::StopInspecting(_) => {}
             ToWorker::Plan(plan) => drop(self.plans.insert(plan.run.clone(), plan)),
             ToWorker::Lease(task) => {
                 let splitting = self.plans[&task.jobs[0].run].splitting;
@@ -263,14 +281,13 @@ impl Worker {
                 etag: "etag".into(),
                 blocks: held.task.bundle.blocks(),
             };
+            let writes =
+                (functions.gives_rows)(&attempt.job) && !held.task.only_digests(&attempt.job);
             let result = SpanResult {
-                digest: None,
+                digest: functions.row_digest.map(|each| digest(rows, each)),
                 attempt: attempt.clone(),
                 span,
-                files: (rows > 0 && (functions.gives_rows)(&attempt.job))
-                    .then_some(file)
-                    .into_iter()
-                    .collect(),
+                files: (rows > 0 && writes).then_some(file).into_iter().collect(),
                 cost_ms: (now - held.checkpoint) / sharers,
                 bytes_read: rows * ROW_BYTES / sharers,
             };

@@ -99,7 +99,6 @@ impl Rig {
             let function =
                 Function { language: Language::Sql, text: String::new(), abis: BTreeMap::new() };
             rig.hear(ToWorker::Plan(Arc::new(RunPlan {
-                meaning: rebundle_model::plan::MEANING,
                 run: run.parse().unwrap(),
                 function,
                 lock: None,

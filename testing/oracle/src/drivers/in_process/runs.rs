@@ -86,7 +86,6 @@ impl Cluster {
                 .into(),
             splitting: Splitting::Never,
             lock: None,
-            oldest_meaning: 0,
             explain: String::new(),
             read_share: 1.0,
             preview: Vec::new(),

@@ -1,8 +1,8 @@
 //! What rows were made from is also known for the runs of earlier releases, which recorded less.
 
-use rebundle_catalog_core::read;
 use rebundle_model::catalog_link::{Commit, Open};
 use rebundle_model::job::Manifest;
+use serde_json::Value;
 
 use crate::ancestry::staged;
 use crate::harness::{Harness, columns, committed, id};
@@ -10,20 +10,20 @@ use crate::marks::decoded;
 use crate::redo::of;
 
 #[test]
-fn what_runs_of_format_1_read_is_presumed_from_their_order() {
+fn what_runs_of_format_1_read_is_known_from_their_pins() {
     let mut catalog = staged();
     catalog.publish("next", "swaps").unwrap();
-    catalog.as_in_format_1();
+    catalog.as_in_format(1);
     catalog.refuses_to_redo("change", ["swaps", "stage"]);
     catalog.repair_reads("change", "stage", 0, "bug");
 
     let mut catalog = staged();
-    catalog.as_in_format_1();
+    catalog.as_in_format(1);
     catalog.derive("fix", "logs", "swaps", 1..2);
     catalog.refuses_to_publish("next", "`swaps` has changed in blocks 1000:2000");
 }
 
-const EARLIER_FORMATS: [fn(&mut Harness); 2] = [Harness::as_in_format_1, Harness::as_in_format_2];
+const EARLIER_FORMATS: [fn(&mut Harness); 2] = [|it| it.as_in_format(1), |it| it.as_in_format(2)];
 
 #[test]
 fn a_copy_of_an_earlier_release_lacks_a_fix_though_the_table_between_is_written_again() {
@@ -64,7 +64,7 @@ fn a_copy_through_a_purged_table_has_what_reruns_left_unchanged() {
     catalog.make(["third-out", "out"], ["swaps", "stage"], 2);
     catalog.derive("copy", "stage", "next", 0..3);
     catalog.discard("stage");
-    catalog.as_in_format_2();
+    catalog.as_in_format(2);
     catalog.publish("next", "swaps").unwrap();
 }
 
@@ -83,12 +83,15 @@ fn a_change_that_an_earlier_release_wrote_back_is_known_though_the_table_between
 fn what_format_4_could_not_trace_is_traced_again() {
     let mut catalog = staged();
     catalog.discard("stage");
-    catalog.as_in_format_2();
-    let outlines: Vec<_> =
-        catalog.state.records.extract_if(.., |key, _| key.starts_with("outline/")).collect();
     catalog.derive("onward", "next", "last", 0..3);
-    catalog.state.records.extend(outlines);
-    catalog.as_in_format_4();
+    // Format 4 found nothing behind a purged table.
+    let (lost, last) = (catalog.table("swaps").id, format!("writer/{}/", catalog.table("last").id));
+    let (_, record) = catalog.state.records.range_mut(last..).next().unwrap();
+    let mut writer: Value = serde_json::from_slice(record).unwrap();
+    let ancestry = writer.pointer_mut("/act/function/inputs/0/ancestry").unwrap();
+    ancestry.as_array_mut().unwrap().retain(|it| it["id"] != lost.to_string());
+    *record = writer.to_string().into();
+    catalog.as_in_formats(|run| if run == "onward" { 4 } else { 2 });
     catalog.derive("fix", "logs", "swaps", 1..2);
     catalog.refuses_to_publish("last", "`swaps` has changed in blocks 1000:2000");
 }
@@ -112,7 +115,7 @@ fn a_copy_of_format_1_does_not_bring_back_a_run_that_was_rolled_back_since() {
     let mut catalog = decoded();
     catalog.derive("bad", "logs", "swaps", 1..2);
     catalog.derive("copy", "swaps", "next", 0..3);
-    catalog.as_in_format_1();
+    catalog.as_in_format(1);
     catalog.roll_back("bad");
     catalog.refuses_to_publish("next", "`swaps` has changed in blocks 1000:2000");
     catalog.roll_back("undo-bad");
@@ -133,27 +136,24 @@ fn a_copy_that_format_3_made_of_a_join_of_both_tables_is_known() {
         if is_purged {
             ["joined", "stage"].into_iter().for_each(|it| catalog.discard(it));
         }
-        catalog.as_in_format_3();
-        assert_eq!(catalog.publish("next", "swaps").is_ok(), is_sound);
+        catalog.as_in_format(3);
+        // With both purged, no record shows which rows of `stage` the join read.
+        assert_eq!(catalog.publish("next", "swaps").is_ok(), is_sound && !is_purged);
     }
 }
 
 #[test]
 fn a_copy_of_format_1_lacks_a_fix_that_was_resumed() {
     let mut catalog = decoded();
-    catalog.open_over("fix", "logs", "swaps", 0..3).unwrap();
+    catalog.derive("first-fix", "logs", "swaps", 0..1);
+    catalog.open_over("fix", "logs", "swaps", 1..3).unwrap();
     catalog.derive("copy", "swaps", "next", 0..3);
-    // A scheduler numbers its submits and its tasks in one series. The first task came before the copy.
-    let copy = read::run(&catalog.state, &id("copy")).unwrap().submit.serial as u32;
-    for (job, task) in [("fix.0.0", copy - 1), ("fix.1000.0", copy + 1)] {
-        let manifest = Manifest::Files(vec![catalog.upload(job, task, 7)]);
-        assert_eq!(catalog.commit(&Commit { job: id(job), manifest }), committed(7));
-    }
+    assert_eq!(catalog.land("fix", 1), committed(7));
     let emptied = Commit { job: id("fix.2000.0"), manifest: Manifest::Files(Vec::new()) };
     assert_eq!(catalog.commit(&emptied), committed(0));
     catalog.close("fix");
     catalog.purge();
-    catalog.as_in_format_1();
+    catalog.as_in_format(1);
     catalog.refuses_to_publish("next", "`swaps` has changed in blocks 1000:3000");
 }
 
@@ -192,26 +192,46 @@ fn a_python_run_of_format_3_is_known_again_under_another_lock() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_copy_of_format_1_lacks_a_resumed_fix_that_wrote_no_file() {
+fn a_copy_of_format_1_lacks_a_resumed_fix_that_wrote_no_file() {
     let mut catalog = decoded();
     catalog.open_over("fix", "logs", "swaps", 2..3).unwrap();
     catalog.derive("copy", "swaps", "next", 0..3);
     let emptied = Commit { job: id("fix.2000.0"), manifest: Manifest::Files(Vec::new()) };
     assert_eq!(catalog.commit(&emptied), committed(0));
     catalog.close("fix");
-    catalog.as_in_format_1();
-    assert!(catalog.publish("next", "swaps").is_err(), "known issue: the fix counts as read");
+    catalog.as_in_format(1);
+    catalog.refuses_to_publish("next", "`swaps` has changed in blocks 2000:3000");
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_copy_that_format_1_made_of_an_earlier_table_is_not_published() {
+fn a_copy_that_format_1_made_of_an_earlier_table_is_not_published() {
     let mut catalog = decoded();
     catalog.derive("copy", "swaps", "next", 0..3);
     catalog.discard("swaps");
     catalog.derive("fix", "logs", "swaps", 0..3);
     catalog.state.records.retain(|key, _| !key.starts_with("edit/"));
-    catalog.as_in_format_1();
-    assert!(catalog.publish("next", "swaps").is_err(), "known issue: no name was recorded");
+    catalog.as_in_format(1);
+    catalog.refuses_to_publish("next", "was made from an earlier `swaps`");
+}
+
+#[test]
+fn a_copy_of_format_1_is_published_if_its_original_has_not_changed() {
+    let mut catalog = decoded();
+    catalog.derive("fix", "logs", "swaps", 1..2);
+    catalog.derive("copy", "swaps", "next", 0..3);
+    catalog.purge();
+    catalog.as_in_format(1);
+    assert!(!catalog.state.records.keys().any(|key| key.starts_with("upgrade/")));
+    catalog.publish("next", "swaps").unwrap();
+}
+
+#[test]
+fn a_copy_of_format_1_is_not_published_if_no_record_shows_what_it_read() {
+    let mut catalog = decoded();
+    catalog.derive("copy", "swaps", "next", 0..3);
+    catalog.state.records.insert("scheduler/run/copy/spec".into(), br#"{"purpose":{}}"#.into());
+    catalog.as_in_format(1);
+    catalog.refuses_to_publish("next", "`swaps` has changed in blocks 0:3000");
+    catalog.derive("again", "swaps", "next", 0..3);
+    catalog.publish("next", "swaps").unwrap();
 }
