@@ -220,8 +220,13 @@ fn succession<'a, 'r>(
         });
         match found {
             Some((heir, had)) => {
-                had.into_iter().for_each(|at| spare[heir][at].rows = None);
-                formers[heir].extend(states);
+                // Two paths may have found it in two states.
+                for state in
+                    now.iter().positions(|it| it.reading.import == now[heir].reading.import)
+                {
+                    had.iter().for_each(|at| spare[state][*at].rows = None);
+                    formers[state].extend(&states);
+                }
             }
             None => gone.extend(states),
         }

@@ -188,3 +188,12 @@ fn a_source_may_be_dropped_or_exchanged_unless_it_made_up_for_the_one_that_stays
         catalog.stops(TOTAL, &["short"], &format!("with_{other}"), "1200:1208");
     }
 }
+
+#[test]
+fn an_equal_export_succeeds_another_in_every_state_that_is_read() {
+    let mut catalog = joined();
+    catalog.load("again", rare());
+    catalog.accepts(COPY, &["again"], "between");
+    catalog.load("again", rare().with_manifest());
+    catalog.accepts(COPY, &["logs", "between", "again"], "joined");
+}
