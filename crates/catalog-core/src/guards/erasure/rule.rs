@@ -45,6 +45,12 @@ struct Input<'a> {
 }
 
 impl Input<'_> {
+    /// Whether their columns differ, and in how many blocks their counts do.
+    fn distance(&self, other: &Input) -> (bool, usize) {
+        let unequal = zip(&self.blocks, &other.blocks).filter(|(own, its)| own.rows != its.rows);
+        (self.reading.dataset != other.reading.dataset, unequal.count())
+    }
+
     fn is_counted(&self) -> bool {
         self.blocks.iter().all(|it| it.rows.is_some())
     }
@@ -202,7 +208,10 @@ fn succession<'a, 'r>(
     let is_read = |was: &Input| now.iter().any(|it| it.reading.import == was.reading.import);
     let others = before.iter().filter(|it| !is_read(it)).unique_by(|it| it.reading.import);
     for states in others.map(earlier) {
-        let mut pairs = states.iter().cartesian_product(0..now.len());
+        let mut pairs = states
+            .iter()
+            .cartesian_product(0..now.len())
+            .sorted_by_cached_key(|(was, heir)| now[*heir].distance(was));
         let found = pairs.find_map(|(was, heir)| {
             let had = (0..BLOCKS).filter(|at| was.blocks[*at].may_have_rows()).collect_vec();
             let has = &spare[heir];

@@ -197,3 +197,13 @@ fn an_equal_export_succeeds_another_in_every_state_that_is_read() {
     catalog.load("again", rare().with_manifest());
     catalog.accepts(COPY, &["logs", "between", "again"], "joined");
 }
+
+#[test]
+fn both_sources_of_a_join_may_move_to_equal_exports() {
+    let mut catalog = joined();
+    catalog.load("blocks", export(1));
+    catalog.accepts(UNION, &["rare", "blocks"], "t");
+    catalog.load("blocks2", export(1));
+    catalog.load("rare2", rare());
+    catalog.accepts(UNION, &["blocks2", "rare2"], "t");
+}

@@ -9,6 +9,7 @@ use super::*;
 impl Harness {
     /// As if all so far had been stored in this `format`. Nothing has been counted yet.
     fn upgrade_from(&mut self, format: u8) {
+        self.as_in_format(format.into());
         let records = &mut self.state.records;
         let is_new =
             |key: &str| ["census/", "provenance/", "/stamps/"].iter().any(|it| key.contains(it));
@@ -96,7 +97,7 @@ fn an_older_table_with_a_hole_erases_nothing_whatever_is_left_of_its_sources() {
     type Loss = fn(&mut Harness);
     let losses: [(Loss, _); 6] = [
         (|_| (), "1200:1400"),
-        (|it| it.drop_for_good("staging"), "0:2000"),
+        (|it| it.drop_for_good("staging"), "1200:1400"),
         (|it| it.load("holey", logs()), "1200:1400"),
         (|it| it.lose_files_of("holey"), "1000:2000"),
         (
