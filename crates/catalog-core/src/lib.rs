@@ -20,7 +20,7 @@ use rebundle_model::{Problem, ProblemKind};
 
 pub use commands::commit::read_ahead;
 pub use commands::reservations::newest as newest_seq;
-pub use commands::tables::refuse_if_written;
+pub use commands::tables::{PagedImport, refuse_if_written};
 pub use commands::{
     block_hashes, censuses, checksums, collect, faults, late_counts, restore, restored,
 };

@@ -301,7 +301,7 @@ impl Catalog {
                     tables::import(
                         txn,
                         name.clone(),
-                        *import,
+                        &import,
                         &stamps,
                         new_table,
                         &data_bucket,

@@ -2,7 +2,7 @@
 
 use rebundle_model::api::nodes::Faults;
 use rebundle_model::api::reservations::Withdrawal;
-use rebundle_model::api::tables::{Import, TableSummary};
+use rebundle_model::api::tables::TableSummary;
 use rebundle_model::api::undo::Restored;
 use rebundle_model::catalog_link::{Reply, Request};
 use rebundle_model::digest::{DigestKey, RowDigest};
@@ -16,7 +16,7 @@ use crate::commands::block_hashes::NewHashes;
 use crate::commands::censuses::{NewCensus, Stamps};
 use crate::commands::late_counts::Counted;
 use crate::state::records::{Offer, Sweep};
-use crate::{LongRead, LongReadResult, Lookup, Rare, Result, Sighting};
+use crate::{LongRead, LongReadResult, Lookup, PagedImport, Rare, Result, Sighting};
 
 /// Where a reply or an answer goes. The driver chooses the numbers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -90,7 +90,7 @@ pub enum Command {
 pub enum Edit {
     Import {
         name: TableName,
-        import: Box<Import>,
+        import: Box<PagedImport>,
         /// From [`crate::censuses::plan`].
         stamps: Stamps,
         /// The table's identity, if this import creates it.

@@ -7,7 +7,7 @@ use std::collections::HashMap;
 
 use rebundle_catalog_core::censuses::{self, CensusId};
 use rebundle_catalog_core::records::Table;
-use rebundle_catalog_core::{Edit, Records, Result, block_hashes, read, restore};
+use rebundle_catalog_core::{Edit, PagedImport, Records, Result, block_hashes, read, restore};
 use rebundle_model::api::drafts::{Draft, DraftRequest};
 use rebundle_model::api::tables::{Import, ImportFlags};
 use rebundle_model::census::Recount;
@@ -66,9 +66,10 @@ pub async fn check(
     let new = stamps.within(&changed.iter().map(|it| it.bundle).collect());
     chains::record_hashes(shared, (keys, Asker::User(caller.name())), id, &import, &new).await?;
     shared.inbox.commands(censuses::batches(id, changed)).await?;
+    let import = Box::new(tokio::task::block_in_place(|| PagedImport::new(import))?);
     Ok(Edit::Import {
         name: name.clone(),
-        import: Box::new(import),
+        import,
         stamps,
         new_table,
         data_bucket: shared.bucket.name.clone(),

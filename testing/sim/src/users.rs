@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use rebundle_catalog_core::{Command, Edit, read, restore};
+use rebundle_catalog_core::{Command, Edit, PagedImport, read, restore};
 use rebundle_model::api::tables::Import;
 use rebundle_model::schema::SourceColumn;
 use rebundle_model::table::{Listing, SourceFile};
@@ -92,7 +92,9 @@ impl Env<'_> {
             }
             Deed::Import { edition } => Edit::Import {
                 name: name(SOURCE),
-                import: source(self.scenario, edition).into(),
+                import: PagedImport::new(source(self.scenario, edition))
+                    .expect("it is sound")
+                    .into(),
                 stamps: Default::default(),
                 new_table: TableId(self.dice.uuid()),
                 data_bucket: "data".into(),

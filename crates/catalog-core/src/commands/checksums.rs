@@ -2,10 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rebundle_model::TableId;
 use rebundle_model::table::{SourceFile, TableVersion};
+use rebundle_model::{BundleSet, TableId};
 
+use crate::commands::uploads;
 use crate::state::keys;
+use crate::state::listings::Tree;
 use crate::state::records::TableKind;
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
@@ -30,20 +32,19 @@ pub(crate) fn add(
     version: TableVersion,
     files: &[SourceFile],
 ) -> Result<()> {
-    if !txn.find(&keys::table(id))?.is_some_and(|it| it.retains(version)) {
+    let Some(table) = txn.find(&keys::table(id))?.filter(|it| it.retains(version)) else {
         return Ok(());
-    }
-    let read: BTreeMap<_, _> = files.iter().map(|it| ((&it.bucket, &it.key), it)).collect();
-    for (number, mut page) in txn.all(keys::imported_pages(id, version))?.into_iter().enumerate() {
-        let mut has_changed = false;
-        for file in page.iter_mut().filter(|file| file.origin.chunk_crcs.is_empty()) {
-            let Some(&read) = read.get(&(&file.bucket, &file.key)) else { continue };
-            let (footer_crc, chunk_crcs) = (read.footer_crc, read.origin.chunk_crcs.clone());
-            (file.footer_crc, file.origin.chunk_crcs, has_changed) = (footer_crc, chunk_crcs, true);
+    };
+    let read: BTreeMap<_, _> =
+        files.iter().map(|it| ((it.bucket.clone(), it.key.clone()), it)).collect();
+    let add = |file: &mut SourceFile| {
+        let read = read.get(&(file.bucket.clone(), file.key.clone()));
+        if let Some(read) = read.filter(|_| file.origin.chunk_crcs.is_empty()) {
+            (file.footer_crc, file.origin.chunk_crcs) =
+                (read.footer_crc, read.origin.chunk_crcs.clone());
         }
-        if has_changed {
-            txn.put(keys::imported_page(id, version, number), &page);
-        }
-    }
-    Ok(())
+    };
+    let bundles = BundleSet::covering(files.iter().map(|it| it.blocks));
+    let files = Tree::of_version(txn, id, version)?.amended(txn, id, &bundles, &add)?;
+    uploads::list(txn, &table, version, &files)
 }

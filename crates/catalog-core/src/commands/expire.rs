@@ -18,6 +18,7 @@ use crate::{Answer, Rare, Result};
 
 /// Keeps one transaction short, since commits wait behind it.
 const RECORDS_AT_ONCE: usize = 1000;
+const PAGES_AT_ONCE: usize = 32;
 
 pub fn expire(txn: &mut Txn, id: TableId, retention: Duration) -> Result<Answer> {
     let Some(mut table) = txn.find(&keys::table(id))? else {
@@ -81,10 +82,7 @@ fn forget(txn: &mut Txn, table: &Table, step: &Step) -> Result<()> {
         txn.delete(keys::import_marks(table.id, before));
         txn.delete(keys::imported_holes(table.id, before));
         txn.delete(keys::stamps(table.id, before));
-        txn.delete_first(keys::imported_pages(table.id, before), usize::MAX)?;
-        if let Some(held) = txn.find(&keys::held_uploads(table.id, before))? {
-            uploads::release_version(txn, table, held)?;
-        }
+        uploads::release_version(txn, table, before)?;
     }
     if let StepKind::Repair { files_of, .. } = &step.kind {
         repair::release_files(txn, table, files_of)?;
@@ -113,13 +111,15 @@ fn purge(txn: &mut Txn, mut table: Table) -> Result<Answer> {
     let versions = end.0 - table.oldest.0;
     table.oldest = end;
     let cursor = txn.find(&keys::purge_cursor(table.id))?;
-    // Uploads are released first, so with a cursor there are none to scan for.
-    let held =
-        if cursor.is_none() { txn.first(keys::all_held_uploads(table.id), 1)?.pop() } else { None };
-    let more = match held {
-        Some(held) => uploads::release_version(txn, &table, held).map(|()| true)?,
-        None => delete_contents(txn, table.id, cursor)?,
+    // Pages go first, with their uploads, so with a cursor there are none to scan for.
+    let pages = if cursor.is_none() {
+        txn.first(keys::page_uses(table.id), PAGES_AT_ONCE)?
+    } else {
+        Vec::new()
     };
+    let more = !pages.is_empty() || delete_contents(txn, table.id, cursor)?;
+    let held = pages.into_iter().flat_map(|page| page.delete(txn, table.id)).collect();
+    uploads::release_all(txn, &table.name, held)?;
     if more {
         txn.put(keys::table(table.id), &table);
     } else {

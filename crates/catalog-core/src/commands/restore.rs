@@ -5,7 +5,6 @@
 use std::collections::BTreeSet;
 
 use rebundle_model::api::revisions::Collection;
-use rebundle_model::api::tables::Import;
 use rebundle_model::api::undo::{Restored, TableEdit};
 use rebundle_model::schema::SourceColumn;
 use rebundle_model::table::{SourceFile, TableVersion};
@@ -15,14 +14,15 @@ use utoipa::ToSchema;
 
 use crate::commands::{reservations, tables};
 use crate::guards::revisions;
-use crate::lineage::inputs;
+use crate::lineage::{coverage, inputs};
 use crate::state::censuses::Stamps;
 use crate::state::keys;
+use crate::state::listings::Tree;
 use crate::state::records::{Retired, Table, TableKind};
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
 use crate::views::read;
-use crate::{Records, Result};
+use crate::{PagedImport, Records, Result};
 
 /// How many of a name's edits can be undone in a row.
 const EDITS_KEPT: usize = 100;
@@ -198,8 +198,10 @@ pub(crate) fn restore(
             if !table.retains(before) {
                 return Err(expired(name));
             }
-            let listing = read::imported(txn, table.id, before)?;
-            let (import, seen) = (Import { columns, block_column, listing }, read::revision(txn)?);
+            let (coverage, seen) =
+                (coverage::of_import(txn, table.id, before)?, read::revision(txn)?);
+            let (files, uploads) = (Tree::of_version(txn, table.id, before)?, BTreeSet::new());
+            let import = &PagedImport { columns, block_column, coverage, files, uploads };
             let stamps = &Stamps::load(txn, table.id, before)?;
             let table =
                 tables::import(txn, name.clone(), import, stamps, table.id, data_bucket, seen)?;

@@ -6,16 +6,19 @@ use itertools::Itertools;
 use rebundle_model::api::revisions::Collection;
 use rebundle_model::api::tables::Import;
 use rebundle_model::catalog_link::RowCount;
+use rebundle_model::layout::{Digest, UploadKey};
+use rebundle_model::schema::SourceColumn;
 use rebundle_model::table::{Listing, TableVersion};
 use rebundle_model::{
-    BlockSet, BundleSet, Problem, RunId, TableId, TableName, UserName, list_ranges,
+    BlockSet, BundleSet, Coverage, Problem, RunId, TableId, TableName, UserName, list_ranges,
 };
 
-use crate::commands::uploads::{self, Listed};
+use crate::commands::uploads;
 use crate::commands::{late_counts, reservations, runs};
 use crate::guards::{publishing, revisions};
 use crate::lineage::{coverage, mixtures, stale};
 use crate::state::censuses::{Stamps, Trust};
+use crate::state::listings::{PageRef, Tree};
 use crate::state::provenance::Holes;
 use crate::state::records::{Retired, Run, StepKind, Table, TableKind, Totals};
 use crate::state::store::Typed;
@@ -24,36 +27,60 @@ use crate::state::{keys, summaries};
 use crate::views::read;
 use crate::{Records, Result};
 
-const FILES_PER_RECORD: usize = 500;
 /// In a refusal to drop or publish.
 const RUNS_NAMED: usize = 10;
+
+/// An import whose files have been cut into pages. That takes time for each, so it is done beside the loop.
+#[derive(Clone, Debug, PartialEq)]
+pub struct PagedImport {
+    pub(crate) columns: Vec<SourceColumn>,
+    pub(crate) block_column: String,
+    pub(crate) coverage: Coverage,
+    pub(crate) files: Tree,
+    /// Those that it may have been offered places for.
+    pub(crate) uploads: BTreeSet<Digest>,
+}
+
+impl PagedImport {
+    pub fn new(Import { columns, block_column, listing }: Import) -> Result<Self> {
+        if !columns.iter().any(|column| column.name == block_column) {
+            return Err(Problem::invalid(format!(
+                "the files have no block column `{block_column}`"
+            ))
+            .hint("name it with `--block-column`"));
+        }
+        let (coverage, files) = (listing.coverage(), listing.files);
+        let mut seen = BTreeSet::new();
+        if let Some(twice) = files.iter().find(|file| !seen.insert((&file.bucket, &file.key))) {
+            return Err(Problem::invalid(format!("the import lists {} twice", twice.key))
+                .hint("its rows would be doubled; list each file once"));
+        }
+        let uploads =
+            files.iter().filter_map(|it| Some(UploadKey::parse(&it.key)?.digest)).collect();
+        let files = Tree::new(Listing::new(&coverage, files).files);
+        Ok(Self { columns, block_column, coverage, files, uploads })
+    }
+}
 
 /// The listing is kept in the records, not in an object that could be damaged or overwritten.
 pub fn import(
     txn: &mut Txn,
     name: TableName,
-    import: Import,
+    import: &PagedImport,
     stamps: &Stamps,
     new_table: TableId,
     data_bucket: &str,
     seen: u64,
 ) -> Result<Table> {
-    let Import { columns, block_column, listing } = import;
-    if !columns.iter().any(|column| column.name == block_column) {
-        return Err(Problem::invalid(format!("the files have no block column `{block_column}`"))
-            .hint("name it with `--block-column`"));
-    }
-    let listing = normalised(listing)?;
-    let kind = TableKind::Imported(columns);
-    let totals = Totals {
-        bundles: listing.covered.len(),
-        files: listing.files.len() as u64,
-        rows: listing.files.iter().fold(0, |sum, file| file.rows.saturating_add(sum)),
-        bytes: listing.files.iter().fold(0, |sum, file| file.bytes.saturating_add(sum)),
-    };
+    let (kind, block_column) =
+        (TableKind::Imported(import.columns.clone()), import.block_column.clone());
+    let (covered, PageRef { files, rows, bytes, .. }) =
+        (import.coverage.blocks.bundles(), import.files.root);
+    let totals = Totals { bundles: covered.len(), files, rows, bytes };
     let is_current = revisions::claim(txn, &[keys::name_revision(&name)], seen)?;
     let old = read::find_table(txn, &name)?;
-    let uploads = match &old {
+    let mut offers = txn.all(keys::offers_for(&name))?;
+    match &old {
         Some(Table { kind: TableKind::Target(_), .. }) => {
             return Err(Problem::conflict(format!("`{name}` is a target, which runs write"))
                 .hint("import under another name"));
@@ -61,21 +88,26 @@ pub fn import(
         // Whatever its revision, so that the second try of an import succeeds too.
         Some(old)
             if (&old.kind, &old.block_column, old.totals) == (&kind, &block_column, totals)
-                && read::imported(txn, old.id, old.version)? == listing
+                && Tree::of_version(txn, old.id, old.version)?.root == import.files.root
+                && coverage::of_import(txn, old.id, old.version)? == import.coverage
                 && is_stamped_alike(
                     &Stamps::load(txn, old.id, old.version)?,
                     stamps,
                     is_current,
                 ) =>
         {
-            uploads::withdraw_listed(txn, &name, &listing.files)?;
+            // Another import may be under way, and keeps its other offers.
+            offers.retain(|offer| import.uploads.contains(&offer.digest));
+            uploads::withdraw(txn, &offers)?;
             return Ok(old.clone());
         }
         _ if !is_current => {
             return Err(Collection::Tables.changed_meanwhile(format_args!("`{name}`")));
         }
-        _ => Listed::check(txn, &listing.files, data_bucket)?,
-    };
+        _ => {}
+    }
+    let added = import.files.new_files(txn, old.as_ref().map_or(new_table, |it| it.id))?;
+    uploads::check(txn, &added, data_bucket)?;
     let table = match old {
         Some(old) => {
             let mut table = Table { kind, block_column, totals, ..old };
@@ -98,14 +130,13 @@ pub fn import(
             }
         }
     };
-    txn.put(keys::imported_bundles(table.id, table.version), &listing.covered);
-    let holes = Holes { missing: listing.missing, unsure: listing.unsure };
+    txn.put(keys::imported_bundles(table.id, table.version), &covered);
+    let holes = Holes { missing: import.coverage.missing(), unsure: import.coverage.unsure() };
     txn.put(keys::imported_holes(table.id, table.version), &holes);
     late_counts::store_stamps(txn, &table, stamps)?;
-    for (page, files) in listing.files.chunks(FILES_PER_RECORD).enumerate() {
-        txn.put(keys::imported_page(table.id, table.version, page), &files.to_vec());
-    }
-    uploads.hold(txn, &table)?;
+    uploads::list(txn, &table, table.version, &import.files)?;
+    // Any other import that is under way will be refused, since the source has moved on.
+    uploads::withdraw(txn, &offers)?;
     txn.put(keys::table(table.id), &table);
     Ok(table)
 }
@@ -113,16 +144,6 @@ pub fn import(
 /// A second try that was planned before the first took effect has censuses of its own.
 fn is_stamped_alike(old: &Stamps, new: &Stamps, is_current: bool) -> bool {
     old == new || !is_current && old.with_trust(Trust::Vouched) == new.with_trust(Trust::Vouched)
-}
-
-fn normalised(listing: Listing) -> Result<Listing> {
-    let (coverage, files) = (listing.coverage(), listing.files);
-    let mut seen = BTreeSet::new();
-    if let Some(twice) = files.iter().find(|file| !seen.insert((&file.bucket, &file.key))) {
-        return Err(Problem::invalid(format!("the import lists {} twice", twice.key))
-            .hint("its rows would be doubled; list each file once"));
-    }
-    Ok(Listing::new(&coverage, files))
 }
 
 /// Gives a target another name, in one step with retiring the table that had it.

@@ -1,6 +1,6 @@
 //! Decides when a local file that `import` uploaded is no longer needed.
 //!
-//! A file is held by each retained version that lists it, and by the offer of a place to upload it
+//! A file is held by each page of a listing that has it, and by the offer of a place to upload it
 //! to. Its record goes with the last of these, and its key is never given out again: the same
 //! content gets a new serial. So a delete, however late, cannot hit a file that an import has since
 //! registered, and an import of a file without a record is refused.
@@ -10,12 +10,13 @@ use std::time::Duration;
 
 use rebundle_model::api::revisions::Collection;
 use rebundle_model::layout::{Digest, UploadKey};
-use rebundle_model::table::SourceFile;
+use rebundle_model::table::{SourceFile, TableVersion};
 use rebundle_model::{Problem, TableName, UnixMillis};
 
 use crate::commands::collect;
 use crate::state::keys;
-use crate::state::records::{Area, HeldUploads, Offer, Table, Upload};
+use crate::state::listings::{self, PageRef, Tree};
+use crate::state::records::{Area, Offer, Table, Upload};
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
 use crate::{Records, Result};
@@ -86,55 +87,66 @@ pub fn withdraw(txn: &mut Txn, offers: &[Offer]) -> Result<()> {
     Ok(())
 }
 
-/// The uploaded files among an import's, all of which still have their records.
-pub struct Listed(Vec<(UploadKey, Upload)>);
-
-impl Listed {
-    pub fn check(txn: &Txn, files: &[SourceFile], data_bucket: &str) -> Result<Self> {
-        let files = files.iter().filter(|file| file.bucket == data_bucket);
-        let places: Vec<_> = files.filter_map(|file| UploadKey::parse(&file.key)).collect();
-        let uploads = txn.find_many(places.iter().map(|it| keys::upload(&it.table, it.digest)))?;
-        let checked = places.into_iter().zip(uploads).map(|(place, upload)| match upload {
-            Some(upload) if upload.serial == place.serial => Ok((place, upload)),
-            _ => Err(Problem::conflict(format!("{place} has been given up for collection"))
-                .hint("import the local files again, which uploads what is missing")),
-        });
-        checked.collect::<Result<_>>().map(Self)
+/// Refuses an import that lists an upload which has lost its record.
+pub fn check(txn: &mut Txn, files: &[&SourceFile], data_bucket: &str) -> Result<()> {
+    let files = files.iter().filter(|file| file.bucket == data_bucket);
+    let places: Vec<_> = files.filter_map(|file| UploadKey::parse(&file.key)).collect();
+    txn.preload(places.iter().map(|it| keys::upload(&it.table, it.digest)))?;
+    for place in places {
+        if find(txn, &place)?.is_none() {
+            return Err(Problem::conflict(format!("{place} has been given up for collection"))
+                .hint("import the local files again, which uploads what is missing"));
+        }
     }
+    Ok(())
+}
 
-    /// Makes the table's new version hold the files.
-    pub fn hold(self, txn: &mut Txn, table: &Table) -> Result<()> {
-        let mut digests = Vec::new();
-        for (place, upload) in self.0 {
+fn find(txn: &Txn, place: &UploadKey) -> Result<Option<Upload>> {
+    Ok(txn.find(&keys::upload(&place.table, place.digest))?.filter(|it| it.serial == place.serial))
+}
+
+/// Gives a version of a source these files, in place of any that it had, and holds their uploads.
+pub(crate) fn list(
+    txn: &mut Txn,
+    table: &Table,
+    version: TableVersion,
+    files: &Tree,
+) -> Result<()> {
+    let old = txn.find(&keys::listing(table.id, version))?;
+    files.store(txn, table.id, version, |txn, page| hold(txn, &table.name, page))?;
+    old.map_or(Ok(()), |root| release_listing(txn, table, root))
+}
+
+fn hold(txn: &mut Txn, table: &TableName, files: &[SourceFile]) -> Result<Vec<Digest>> {
+    let places: Vec<_> = files.iter().filter_map(|file| UploadKey::parse(&file.key)).collect();
+    txn.preload(places.iter().map(|it| keys::upload(&it.table, it.digest)))?;
+    let mut own = Vec::new();
+    for place in places {
+        if let Some(upload) = find(txn, &place)? {
             let upload = Upload { references: upload.references + 1, ..upload };
             txn.put(keys::upload(&place.table, place.digest), &upload);
             // Another source's upload is being imported in place, so that hold is never released.
-            digests.extend((place.table == table.name).then_some(place.digest));
+            own.extend((place.table == *table).then_some(place.digest));
         }
-        if !digests.is_empty() {
-            let version = table.version;
-            txn.put(keys::held_uploads(table.id, version), &HeldUploads { version, digests });
-        }
-        // Any other import that is under way will be refused, since the source has moved on.
-        let offers = txn.all(keys::offers_for(&table.name))?;
-        withdraw(txn, &offers)
     }
-}
-
-/// For an import that changed nothing. Another may be under way, and keeps its other offers.
-pub fn withdraw_listed(txn: &mut Txn, table: &TableName, files: &[SourceFile]) -> Result<()> {
-    let places = files.iter().filter_map(|file| UploadKey::parse(&file.key));
-    let listed: BTreeSet<_> = places.map(|place| place.digest).collect();
-    let mut offers = txn.all(keys::offers_for(table))?;
-    offers.retain(|offer| listed.contains(&offer.digest));
-    withdraw(txn, &offers)
+    Ok(own)
 }
 
 /// Lets go of what an expired version held.
-pub fn release_version(txn: &mut Txn, table: &Table, held: HeldUploads) -> Result<()> {
-    txn.delete(keys::held_uploads(table.id, held.version));
-    txn.preload(held.digests.iter().map(|digest| keys::upload(&table.name, *digest)))?;
-    held.digests.into_iter().try_for_each(|digest| release(txn, &table.name, digest))
+pub fn release_version(txn: &mut Txn, table: &Table, version: TableVersion) -> Result<()> {
+    let root = txn.require(&keys::listing(table.id, version))?;
+    txn.delete(keys::listing(table.id, version));
+    release_listing(txn, table, root)
+}
+
+fn release_listing(txn: &mut Txn, table: &Table, root: PageRef) -> Result<()> {
+    let digests = listings::release(txn, table.id, root)?;
+    release_all(txn, &table.name, digests)
+}
+
+pub fn release_all(txn: &mut Txn, table: &TableName, digests: Vec<Digest>) -> Result<()> {
+    txn.preload(digests.iter().map(|digest| keys::upload(table, *digest)))?;
+    digests.into_iter().try_for_each(|digest| release(txn, table, digest))
 }
 
 fn release(txn: &mut Txn, table: &TableName, digest: Digest) -> Result<()> {

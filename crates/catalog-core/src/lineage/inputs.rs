@@ -26,11 +26,11 @@ use crate::lineage::ancestry::Ancestry;
 use crate::lineage::history::{History, overlap};
 use crate::lineage::mixtures;
 use crate::lineage::mixtures::Leftover;
-use crate::state::keys;
 use crate::state::records::{Table, TableKind};
 use crate::state::store::Typed;
 use crate::state::summaries::{self, Extent};
 use crate::state::txn::Txn;
+use crate::state::{keys, listings};
 use crate::views::read;
 use crate::{Records, Result};
 
@@ -184,16 +184,16 @@ fn reads_alike(old: &Table, new: &Table) -> bool {
 
 /// Marks the bundles whose rows differ between a source's `old` version and its `new` one.
 pub(crate) fn mark_import(txn: &mut Txn, old: &Table, new: &Table) -> Result<()> {
-    let (before, after) =
-        (read::imported(txn, old.id, old.version)?, read::imported(txn, new.id, new.version)?);
+    let covered = txn.require(&keys::imported_bundles(new.id, new.version))?;
     let identify = |files: Vec<SourceFile>| -> BTreeSet<_> {
         files.into_iter().map(|file| (file.blocks, file.bucket, file.key, file.etag)).collect()
     };
     let mut marks: MarkMap =
-        after.covered.ranges().iter().map(|it| (it.start..it.end, new.version.0)).collect();
+        covered.ranges().iter().map(|it| (it.start..it.end, new.version.0)).collect();
     if reads_alike(old, new) {
-        let mut kept = within(&import_marks(txn, old.id, old.version)?, &after.covered);
-        let (before, after) = (identify(before.files), identify(after.files));
+        let mut kept = within(&import_marks(txn, old.id, old.version)?, &covered);
+        let [before, after] =
+            listings::unshared(txn, new.id, [old.version, new.version])?.map(identify);
         let changed = BundleSet::covering(before.symmetric_difference(&after).map(|file| file.0));
         changed.ranges().iter().for_each(|it| kept.remove(it.start..it.end));
         marks.extend(kept);

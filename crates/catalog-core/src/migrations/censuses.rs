@@ -8,11 +8,11 @@ use super::{Next, Visit};
 use crate::Result;
 use crate::lineage::inputs::{self, MarkMap};
 use crate::state::censuses::{CensusId, Stamp, Stamps, Trust, Uncounted};
-use crate::state::keys;
 use crate::state::provenance::Holes;
 use crate::state::records::{Table, TableKind};
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
+use crate::state::{keys, listings};
 
 /// One version at a time.
 pub fn stamps(txn: &mut Txn, visit: &Visit) -> Result<Next> {
@@ -55,16 +55,9 @@ pub(super) fn of_marks(marks: &MarkMap) -> Stamps {
 
 /// It recorded only bundles, and the blocks between its files may be those of one that was missing.
 fn from_format_1(txn: &mut Txn, import: TableId, version: TableVersion) -> Result<()> {
-    let mut spans = Vec::new();
-    for (number, mut page) in
-        txn.all(keys::imported_pages(import, version))?.into_iter().enumerate()
-    {
-        spans.extend(page.iter().map(|file| file.blocks));
-        page.iter_mut().for_each(|file| file.origin.is_unchecked = true);
-        txn.put(keys::imported_page(import, version, number), &page);
-    }
+    let spans = listings::files(txn, import, version)?.iter().map(|file| file.blocks).collect();
     let covered = BlockSet::from(&txn.require(&keys::imported_bundles(import, version))?);
-    let holes = Holes { unsure: covered.difference(&spans.into()), ..Holes::default() };
+    let holes = Holes { unsure: covered.difference(&spans), ..Holes::default() };
     txn.put(keys::imported_holes(import, version), &holes);
     Ok(())
 }

@@ -6,6 +6,7 @@
 mod censuses;
 mod indexes;
 mod lineage;
+mod listings;
 mod provenance;
 mod runner;
 mod summaries;
@@ -26,6 +27,7 @@ pub const MIGRATIONS: &[Migration] = &[
     Migration::new("open-runs", "progress/", indexes::open_run),
     // Format 6.
     Migration::new("summaries", "table/", summaries::summarise),
+    Migration::new("listings", "table/", listings::share_pages),
     Migration::new("stamps", "table/", censuses::stamps),
     Migration::new("surveys", "survey/", censuses::forget_survey),
     Migration::new("lasting-writers", "run/", writers::keep_for_good),

@@ -9,7 +9,7 @@ use rebundle_model::census::Census;
 use rebundle_model::chains::BundleChains;
 use rebundle_model::digest::DigestKey;
 use rebundle_model::layout::Digest;
-use rebundle_model::table::{SourceFile, TableVersion};
+use rebundle_model::table::TableVersion;
 use rebundle_model::{
     BundleId, BundleSet, RunId, RunSeq, TableId, TableName, UnixMillis, UserName,
 };
@@ -22,10 +22,10 @@ use crate::lineage::stale::Inherited;
 use crate::lineage::writers::{Application, Writer};
 use crate::state::censuses::{CensusId, Stamps, Uncounted};
 use crate::state::chains::ChainIndex;
+use crate::state::listings::{Page, PageRef, PageUse};
 use crate::state::provenance::{Holes, Provenance};
 use crate::state::records::{
-    Area, FinishedRun, Held, HeldUploads, Jobs, Offer, Progress, Refusal, Run, Step, Sweep, Table,
-    Upload, Use,
+    Area, FinishedRun, Held, Jobs, Offer, Progress, Refusal, Run, Step, Sweep, Table, Upload, Use,
 };
 use crate::state::summaries::RangeSummary;
 
@@ -218,12 +218,21 @@ pub fn all_uncounted() -> Keys<Uncounted> {
     under("uncounted")
 }
 
-pub fn imported_page(table: TableId, version: TableVersion, page: usize) -> Key<Vec<SourceFile>> {
-    key(format!("in/{table}/files/{:020}/{page:010}", version.0))
+/// The root of a source's version.
+pub fn listing(table: TableId, version: TableVersion) -> Key<PageRef> {
+    key(format!("in/{table}/listing/{:020}", version.0))
 }
 
-pub fn imported_pages(table: TableId, version: TableVersion) -> Keys<Vec<SourceFile>> {
-    under(&format!("in/{table}/files/{:020}", version.0))
+pub fn page(table: TableId, page: Digest) -> Key<Page> {
+    key(format!("in/{table}/page/{page}"))
+}
+
+pub fn page_use(table: TableId, page: Digest) -> Key<PageUse> {
+    key(format!("in/{table}/page-use/{page}"))
+}
+
+pub fn page_uses(table: TableId) -> Keys<PageUse> {
+    under(&format!("in/{table}/page-use"))
 }
 
 pub fn import_marks(table: TableId, version: TableVersion) -> Key<Marks> {
@@ -253,14 +262,6 @@ pub fn inherited(table: TableId, from: TableId) -> Key<Inherited> {
 
 pub fn all_inherited(table: TableId) -> Keys<Inherited> {
     under(&format!("in/{table}/inherited"))
-}
-
-pub fn held_uploads(table: TableId, version: TableVersion) -> Key<HeldUploads> {
-    key(format!("in/{table}/uploads/{:020}", version.0))
-}
-
-pub fn all_held_uploads(table: TableId) -> Keys<HeldUploads> {
-    under(&format!("in/{table}/uploads"))
 }
 
 pub fn table_use(table: TableId, run: &RunId) -> Key<Use> {

@@ -3,6 +3,7 @@
 pub mod censuses;
 pub mod chains;
 pub mod keys;
+pub mod listings;
 pub mod long_reads;
 pub mod probes;
 pub mod provenance;

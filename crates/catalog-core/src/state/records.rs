@@ -7,7 +7,7 @@ use rebundle_model::digest::{DigestKey, RowDigest};
 use rebundle_model::job::{DataFile, Manifest, Outcome};
 use rebundle_model::layout::Digest;
 use rebundle_model::schema::{Column, Columns, SourceColumn};
-use rebundle_model::table::{SourceFile, TablePin, TableVersion};
+use rebundle_model::table::{TablePin, TableVersion};
 use rebundle_model::{
     BundleId, BundleSet, JobId, Problem, ProblemKind, RunId, RunSeq, TableId, TableName,
     UnixMillis, UserName, layout, stored_records,
@@ -24,6 +24,7 @@ use crate::lineage::stale::Inherited;
 use crate::lineage::writers::{Application, Writer};
 use crate::state::censuses::{Stamps, Uncounted};
 use crate::state::chains::ChainIndex;
+use crate::state::listings::{Page, PageRef, PageUse};
 use crate::state::provenance::{Holes, Provenance};
 
 use crate::state::summaries::RangeSummary;
@@ -38,13 +39,15 @@ stored_records![
     FaultsRecord,
     FinishedRun,
     Held,
-    HeldUploads,
     Holes,
     Inherited,
     Jobs,
     LoggedEdit,
     Marks,
     Offer,
+    Page,
+    PageRef,
+    PageUse,
     Progress,
     Provenance,
     RangeSummary,
@@ -65,7 +68,6 @@ stored_records![
     Upload,
     Use,
     Vec<Reservation>,
-    Vec<SourceFile>,
     Writer,
     u64,
 ];
@@ -425,7 +427,7 @@ impl Run {
 pub struct Upload {
     /// Part of its key.
     pub serial: u64,
-    /// One for its [`Offer`], and one for each version that holds it. At zero the record goes.
+    /// One for its [`Offer`], and one for each page that lists it. At zero the record goes.
     pub references: u64,
 }
 
@@ -435,13 +437,6 @@ pub struct Offer {
     pub table: TableName,
     pub digest: Digest,
     pub at: UnixMillis,
-}
-
-/// The uploads that a version of a source lets go of when it expires.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct HeldUploads {
-    pub version: TableVersion,
-    pub digests: Vec<Digest>,
 }
 
 /// A part of the data bucket that may hold garbage.

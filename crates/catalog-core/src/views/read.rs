@@ -21,11 +21,11 @@ use crate::lineage::history::{Bases, History};
 use crate::lineage::inputs::Input;
 use crate::lineage::stale;
 use crate::lineage::writers::Writer;
-use crate::state::keys;
 use crate::state::records::{FinishedRun, Held, Run, Standing, StepKind, Table, TableKind, Totals};
 use crate::state::store::Typed;
 use crate::state::summaries::{self, Extent};
 pub(crate) use crate::state::versions::expired;
+use crate::state::{keys, listings};
 use crate::{Records, Result};
 
 pub const EVERY_BUNDLE: Range<BundleId> = BundleId(0)..BundleId(u64::MAX);
@@ -143,11 +143,7 @@ pub(crate) fn imported(
     version: TableVersion,
 ) -> Result<Listing> {
     let coverage = coverage::of_import(records, id, version)?;
-    let mut files = records.all(keys::imported_pages(id, version))?.concat();
-
-    // Release 0.3.0 gave an upload that it found damaged a checksum that no copy of it has.
-    let unchecked = files.iter_mut().filter(|file| file.is_unchecked_upload());
-    unchecked.for_each(|file| file.footer_crc = None);
+    let files = listings::files(records, id, version)?;
     Ok(Listing { files, ..Listing::new(&coverage, Vec::new()) })
 }
 

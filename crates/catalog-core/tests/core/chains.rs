@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use rebundle_catalog_core::censuses::{self, CensusId};
 use rebundle_catalog_core::chains::{Check, Memo};
-use rebundle_catalog_core::{Edit, Records, Result, block_hashes, read};
+use rebundle_catalog_core::{Edit, PagedImport, Records, Result, block_hashes, read};
 use rebundle_model::api::tables::Import;
 use rebundle_model::catalog_link::{Commit, JobAnswer, Open, OpenKind};
 use rebundle_model::census::{Reads, Recount, Vouching};
@@ -58,7 +58,7 @@ impl Harness {
         for batch in censuses::batches(table, new).into_iter().chain(hashes) {
             self.command(batch).unwrap();
         }
-        let (import, data_bucket) = (import.into(), DATA_BUCKET.into());
+        let (import, data_bucket) = (PagedImport::new(import).unwrap().into(), DATA_BUCKET.into());
         self.edit(Edit::Import { name: id(name), import, stamps, new_table, data_bucket }).unwrap();
     }
 

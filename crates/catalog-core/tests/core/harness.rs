@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use rebundle_catalog_core::records::{Offer, Table};
 use rebundle_catalog_core::{
-    Action, Answer, Catalog, CheckId, Command, Config, Edit, Event, LongRead, Lookup, Peer,
-    Records, Result, Sighting, collect, read,
+    Action, Answer, Catalog, CheckId, Command, Config, Edit, Event, LongRead, Lookup, PagedImport,
+    Peer, Records, Result, Sighting, collect, read,
 };
 use rebundle_model::api::tables::{Import, TableContent};
 use rebundle_model::catalog_link::{
@@ -364,7 +364,7 @@ impl Harness {
         let (_, new_table) = self.fresh();
         self.edit(Edit::Import {
             name: id(name),
-            import: Box::new(import),
+            import: PagedImport::new(import)?.into(),
             stamps: Default::default(),
             new_table,
             data_bucket: DATA_BUCKET.into(),

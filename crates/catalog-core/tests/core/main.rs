@@ -12,6 +12,7 @@ mod formats;
 mod harness;
 mod histories;
 mod lineage;
+mod listings;
 mod marks;
 mod meanings;
 mod old_lineage;

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use rebundle_catalog_core::{Edit, read};
+use rebundle_catalog_core::{Edit, PagedImport, read};
 use rebundle_model::api::tables::Import;
 use rebundle_model::catalog_link::Open;
 
@@ -32,7 +32,7 @@ impl Harness {
         let (new_table, data_bucket) = (self.table("logs").id, DATA_BUCKET.into());
         self.edit(Edit::Import {
             name: id("logs"),
-            import: Box::new(import),
+            import: PagedImport::new(import).unwrap().into(),
             stamps: Default::default(),
             new_table,
             data_bucket,

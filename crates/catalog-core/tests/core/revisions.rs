@@ -1,6 +1,6 @@
 //! Edits that arrive after something else has happened to their tables.
 
-use rebundle_catalog_core::{Command, Edit, read};
+use rebundle_catalog_core::{Command, Edit, PagedImport, read};
 use rebundle_model::api::tables::Import;
 use rebundle_model::schema::SourceColumn;
 use rebundle_model::table::Listing;
@@ -22,7 +22,7 @@ fn import_of_nothing(name: &str) -> Edit {
     let new_table = TableId(Uuid::from_u128(u128::MAX));
     Edit::Import {
         name: id(name),
-        import: Box::new(import),
+        import: PagedImport::new(import).unwrap().into(),
         stamps: Default::default(),
         new_table,
         data_bucket: DATA_BUCKET.into(),

@@ -15,7 +15,7 @@ use rebundle_model::{BundleId, ProblemKind};
 use crate::harness::{DATA_BUCKET, Harness, RETENTION, columns, id};
 
 /// The first half of an import. Each number stands for the content of one file.
-fn upload(catalog: &mut Harness, table: &str, contents: &[u64]) -> Vec<SourceFile> {
+pub fn upload(catalog: &mut Harness, table: &str, contents: &[u64]) -> Vec<SourceFile> {
     let digests = contents.iter().map(|content| Digest((*content).into())).collect();
     let Ok(Answer::Uploads(places)) =
         catalog.command(Command::OfferUploads(id(table), digests, None))
@@ -230,7 +230,9 @@ fn what_format_1_imported_is_not_trusted() {
     let mut files = upload(&mut catalog, "logs", &[0, 1]);
     files[0].blocks.end = 250;
     catalog.import_files("logs", files).unwrap();
+    catalog.unshare_listings("logs");
     catalog.state.records.retain(|key, _| !key.contains("/holes/"));
+    catalog.migrate("listings");
     catalog.migrate("stamps");
     // Even if a count finds no hole inside its files.
     catalog.state.records.retain(|key, _| !key.starts_with("uncounted/"));

@@ -9,7 +9,7 @@ mod upgrades;
 use std::ops::Range;
 
 use rebundle_catalog_core::censuses::{self, CensusId};
-use rebundle_catalog_core::{Edit, erasure, read};
+use rebundle_catalog_core::{Edit, PagedImport, erasure, read};
 use rebundle_model::api::tables::Import;
 use rebundle_model::catalog_link::{Commit, JobAnswer};
 use rebundle_model::census::{BlockCounts, Recount, RowCounts, Vouching};
@@ -132,7 +132,7 @@ impl Harness {
         }
         self.edit(Edit::Import {
             name: id(name),
-            import: Box::new(import),
+            import: PagedImport::new(import).unwrap().into(),
             stamps,
             new_table,
             data_bucket: DATA_BUCKET.into(),

@@ -96,7 +96,7 @@ impl World {
         let new_table = TableId(Uuid::from_u128(u128::MAX));
         let edit = catalog::Edit::Import {
             name: id("logs"),
-            import: Box::new(import),
+            import: catalog::PagedImport::new(import).unwrap().into(),
             stamps: Default::default(),
             new_table,
             data_bucket: "data".into(),

@@ -59,8 +59,7 @@ impl Cluster {
         let (now, records, fresh_key) =
             (Now::default(), Records::new(), Some(DigestKey(Digest(1))));
         let config = catalog::Config {
-            // This driver tries no call twice.
-            records_per_turn: Some(u64::MAX),
+            records_per_turn: None,
             retention: RETENTION,
             fresh_key,
             sabotaged,
@@ -172,7 +171,9 @@ impl Cluster {
         use catalog::{Action, Event};
         for action in self.catalog.step(self.now, &self.records, event) {
             match action {
-                Action::LongRead(read) => unreachable!("{read:?} was put off"),
+                Action::LongRead(read) => {
+                    self.tell_catalog(Event::LongReadEnded(read.run(Ok(&self.records))))
+                }
                 Action::Persist(ticket, changes) => {
                     store(&mut self.records, changes);
                     self.tell_catalog(Event::Durable(ticket));

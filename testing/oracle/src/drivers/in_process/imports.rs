@@ -5,7 +5,7 @@ use std::path::Path;
 
 use object_store::ObjectStoreExt;
 use rebundle_catalog_core::censuses::{self, CensusId};
-use rebundle_catalog_core::{Answer, Command, Edit, read};
+use rebundle_catalog_core::{Answer, Command, Edit, PagedImport, read};
 use rebundle_model::api::tables::{Import, ImportFlags, TableSummary};
 use rebundle_model::layout::{Digest, UploadKey};
 use rebundle_model::table::SourceFile;
@@ -153,7 +153,8 @@ impl Destination for Importer<'_> {
         for batch in censuses::batches(known.map_or(new_table, |it| it.id), new) {
             cluster.command(batch)?;
         }
-        let (name, import) = (table.clone(), Box::new(Import { listing, ..import }));
+        let (name, import) =
+            (table.clone(), Box::new(PagedImport::new(Import { listing, ..import })?));
         let edit =
             Edit::Import { name, import, stamps, new_table, data_bucket: DATA_BUCKET.into() };
         cluster.command(Command::Edit(edit, revision))?;
