@@ -107,6 +107,11 @@ pub fn committed_by(id: JobId, job: Job) -> Content {
 
 /// Those of `bundles` in which a function run is known to have made just the rows of its only source.
 pub fn copied(records: &dyn Records, writer: &Writer, bundles: &BundleSet) -> Result<BundleSet> {
+    let (subject, owned) = (("copied", &writer.run, bundles), (writer.clone(), bundles.clone()));
+    long_read(records, 2 * bundles.len(), subject, move |it| compare(it, &owned.0, &owned.1))
+}
+
+fn compare(records: &dyn Records, writer: &Writer, bundles: &BundleSet) -> Result<BundleSet> {
     let (inputs, run) = (writer.inputs(), read::run(records, &writer.run)?);
     let ([input], [_]) = (inputs, &run.sources[..]) else { return Ok(BundleSet::default()) };
     let (marks, mut read) = (input.marks.map(), BTreeMap::new());

@@ -283,12 +283,14 @@ impl Newcomer<'_> {
             if progress.first_swap.is_none() || progress.settled == run.bundles.len() {
                 continue;
             }
-            let (seq, written) = (run.opened.seq, undo::reach(self.records, id, run, progress)?);
-            let finishes = |it: &Writer| {
-                it.seq > seq
-                    && it.bundles.intersects(&run.bundles)
-                    && !it.bundles.intersects(&written)
+            let seq = run.opened.seq;
+            let follows = |it: &Writer| it.seq > seq && it.bundles.intersects(&run.bundles);
+            // One that is still at work has no follower, and each commit would outdate its reach.
+            let written = match history.updates().any(follows) {
+                true => undo::reach(self.records, id, run, progress)?,
+                false => Default::default(),
             };
+            let finishes = |it: &Writer| follows(it) && !it.bundles.intersects(&written);
             let parts = history.updates().filter(|it| it.seq == seq || finishes(it)).collect_vec();
             if parts.iter().any(is_own) {
                 found

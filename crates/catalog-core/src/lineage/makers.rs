@@ -9,6 +9,7 @@ use crate::lineage::history::{History, overlap};
 use crate::lineage::inputs::{self, Input, MarkMap, Marks};
 use crate::lineage::writers::Writer;
 use crate::state::keys;
+use crate::state::long_reads::long_read;
 use crate::state::records::{Job, Run};
 use crate::state::store::Typed;
 use crate::{Records, Result};
@@ -20,9 +21,14 @@ pub(crate) fn ancestry_elsewhere(
     input: &Input,
     bundles: &BundleSet,
 ) -> Result<Ancestry> {
-    let history = History::load(records, input.id)?;
-    let marks = Marks::of(&Found::by(records, reader, &history, bundles, &MarkMap::new())?.marks);
-    ancestry(records, reader, &history, &Input { marks, ..input.clone() }, bundles)
+    let subject = ("ancestry", reader.opened.seq, input.id, bundles);
+    let (reader, input, bundles) = (reader.clone(), input.clone(), bundles.clone());
+    long_read(records, bundles.len(), subject, move |records| {
+        let history = History::load(records, input.id)?;
+        let found = Found::by(records, &reader, &history, &bundles, &MarkMap::new())?;
+        let input = Input { marks: Marks::of(&found.marks), ..input.clone() };
+        ancestry(records, &reader, &history, &input, &bundles)
+    })
 }
 
 /// The [`Input::ancestry`] that follows from an input's marks. `history` is its table's.

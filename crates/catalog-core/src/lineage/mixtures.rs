@@ -104,6 +104,9 @@ pub(crate) fn refuse_while_half_repaired(
     bases: &Bases,
     is_that_redo: impl Fn(&Leftover) -> bool,
 ) -> Result<()> {
+    if !bases.by_run().keys().any(|run| history.recipe(*run).is_repair) {
+        return Ok(());
+    }
     let leftovers = leftovers(records, history, bases, table.version)?;
     for leftover in leftovers.iter().rev().filter(|it| it.is_of_an_update(history)) {
         let id = &history.get(history.age(leftover.run)).run;

@@ -148,3 +148,15 @@ fn a_check_of_an_undo_that_a_later_run_has_outdated_is_made_again() {
     let refusal = catalog.try_open(&undo).unwrap_err();
     assert!(refusal.message.contains("run `update` made its rows here"), "{refusal}");
 }
+
+#[test]
+fn an_update_waits_for_no_reading_of_one_that_is_still_committing_other_blocks() {
+    let mut catalog = Harness::new();
+    catalog.fill("first", "swaps", 0..2200);
+    catalog.hold_long_reads = true;
+    for (run, bundles) in [("most", 0..2100), ("rest", 2100..2200)] {
+        let open = catalog.submit(run, "swaps", bundles.clone(), columns(), &["swaps"]);
+        catalog.try_open(&Open { digest: "one function".into(), ..open }).unwrap();
+        catalog.commit_each(run, &[bundles.start], Some(5));
+    }
+}
