@@ -83,5 +83,4 @@ It reads no records. What grows with a run is work in memory.
 - While a run is half done its commits lie all over the table, so a question about all of it reads a leaf for each 64 bundles.
 - History grows with a table's runs.
 - A first import, or one that replaces every file, stores all its pages in one turn.
-- Two rare checks read a job for each bundle in the loop: a publish of a table that was staged in an earlier bearer of the name, and a
-  redo beyond its origin's blocks, over rows that a rerun kept.
+- A publish of a table that was staged in an earlier bearer of the name can read a job for each bundle, if a run there stopped or kept its rows.
