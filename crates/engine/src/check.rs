@@ -13,7 +13,7 @@ use futures::future::try_join_all;
 use rebundle_columnar::{Footer, to_text};
 use rebundle_model::plan::Splitting;
 use rebundle_model::schema::Column;
-use rebundle_model::slot_link::{Check, Checked, SAMPLE_TIME};
+use rebundle_model::slot_link::{Check, Checked};
 use rebundle_model::table::SourceFile;
 use rebundle_model::{Problem, ProblemKind};
 use regex::{Captures, Regex};
@@ -36,7 +36,7 @@ pub async fn sql(sql: SqlFunction, check: &Check, stores: &Stores) -> Result<Che
     let (splitting, mut explain) = (sql.splitting, sql.explain());
     let function: Arc<dyn Function> = Arc::new(sql);
 
-    let deadline = Instant::now() + SAMPLE_TIME;
+    let deadline = Instant::now() + check.sample_time;
     let (mut preview, mut coverage) = (Vec::new(), Coverage::default());
     let tried = try_out(&function, splitting, check, stores, &mut preview, &mut coverage);
     let (share, outcome) = tokio::join!(

@@ -85,8 +85,7 @@ pub enum FromSlot {
 
 pub const INSPECTION_PULSE: Duration = Duration::from_secs(1);
 
-/// How long a check waits for its sample. A function that is slower may still be computing after
-/// the answer, so the parent ends a slot whose check took this long.
+/// The default of [`Check::sample_time`].
 pub const SAMPLE_TIME: Duration = Duration::from_secs(3);
 
 /// Plans a function and tries it on a small sample. Writes nothing.
@@ -107,6 +106,9 @@ pub struct Check {
     pub earlier_lock: Option<String>,
     /// The output rows to return.
     pub preview_rows: usize,
+    /// How long to wait for the sample. A function that is slower may still be computing after the
+    /// answer, so the parent ends a slot whose check took this long.
+    pub sample_time: Duration,
 }
 
 /// Refuses SQL in which a hash would tie rows of two bundles. It reads whole tables.

@@ -48,8 +48,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         KeptSignOuts::load(&node, &state).await.map_err(|error| state.explain(error))?;
     let (core, core_stopped) = Core::start(scheduler, state.clone(), listings.clone())?;
     let runs = Runs::new(core.clone(), state.clone());
-    let submitter =
-        Submitter::new(core.clone(), runs.clone(), listings, targets, Checker::new(launcher));
+    let checker = Checker::new(launcher, node.settings().scheduler.sample_time);
+    let submitter = Submitter::new(core.clone(), runs.clone(), listings, targets, checker);
     tokio::spawn(metrics::keep_current(node.clone(), core.clone()));
     let app = Arc::new(App {
         core: core.clone(),

@@ -108,6 +108,7 @@ impl Slot {
         };
         let sources: Vec<_> = used.iter().map(|table| table.pin.clone()).collect();
         let mut check = Check {
+            sample_time: rebundle_model::slot_link::SAMPLE_TIME,
             function: function.clone(),
             sources: sources.clone(),
             target: None,

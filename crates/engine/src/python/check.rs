@@ -12,7 +12,7 @@ use arrow::datatypes::SchemaRef;
 use itertools::Itertools;
 use rebundle_model::Problem;
 use rebundle_model::plan::Splitting;
-use rebundle_model::slot_link::{Check, Checked, SAMPLE_TIME};
+use rebundle_model::slot_link::{Check, Checked};
 use rebundle_python::{Entry, Host};
 use tokio::time::timeout;
 
@@ -88,7 +88,7 @@ pub async fn check(host: &Host, check: &Check, stores: &Stores) -> Result<Checke
     let known = declared.as_ref().or(check.target.as_ref()).map(Vec::as_slice);
     let trials =
         Trials::new(Arc::clone(&function), check, stores, known, description.rows == Some(1));
-    let share = timeout(SAMPLE_TIME, read_share(check, function.reads(), stores));
+    let share = timeout(check.sample_time, read_share(check, function.reads(), stores));
     let (share, found) = tokio::join!(share, trials.run());
     let mut found = found?;
     let splitting = if lock.is_stateless { Splitting::Blocks } else { Splitting::Never };

@@ -14,7 +14,7 @@ use futures::TryStreamExt;
 use itertools::Itertools;
 use rebundle_columnar::{conform, target_schema};
 use rebundle_model::schema::Column;
-use rebundle_model::slot_link::{Check, SAMPLE_TIME};
+use rebundle_model::slot_link::Check;
 use rebundle_model::{Problem, ProblemKind};
 use rebundle_python::Entry;
 use tokio::time::{Instant, timeout_at};
@@ -27,8 +27,8 @@ use crate::task::Stores;
 use crate::task::census::{block_numbers, cut};
 use crate::{Fault, Function, Printer};
 
-/// No trial starts after [`SAMPLE_TIME`], and one that is under way gets this long in all.
-const TRIAL_TIME: Duration = Duration::from_secs(10);
+/// No trial starts after [`Check::sample_time`], and one that is under way gets this much longer.
+const OVERTIME: Duration = Duration::from_secs(7);
 /// The time for either, while the output's columns are unknown or a difference is being confirmed.
 pub const PATIENCE: Duration = Duration::from_secs(60);
 /// For reading on, when the first rows of the sampled bundles gave too little.
@@ -210,11 +210,15 @@ impl<'a> Trials<'a> {
 
     fn deadline(&self, usual: Duration) -> Instant {
         self.started
-            + if self.knows_columns() && !self.found.only_raised { usual } else { PATIENCE }
+            + if self.knows_columns() && !self.found.only_raised {
+                usual
+            } else {
+                usual.max(PATIENCE)
+            }
     }
 
     fn is_late(&self) -> bool {
-        Instant::now() >= self.deadline(SAMPLE_TIME)
+        Instant::now() >= self.deadline(self.check.sample_time)
     }
 
     async fn try_bundle(&mut self, sample: &Sample) -> Result<(), Stop> {
@@ -227,7 +231,7 @@ impl<'a> Trials<'a> {
                 break;
             }
             let shown = self.found.preview.split_off(earlier_rows);
-            let until = (self.found.rows_seen > 0).then(|| self.deadline(SAMPLE_TIME));
+            let until = (self.found.rows_seen > 0).then(|| self.deadline(self.check.sample_time));
             outcome = self
                 .calls(|| vec![Argument::Bundle(sample.inputs(blocks))], until, true)
                 .await
@@ -247,7 +251,8 @@ impl<'a> Trials<'a> {
     }
 
     async fn try_batches(&mut self, sample: &mut Sample) -> Result<(), Stop> {
-        let held = timeout_at(self.deadline(TRIAL_TIME), sample.next_held()).await;
+        let held =
+            timeout_at(self.deadline(self.check.sample_time + OVERTIME), sample.next_held()).await;
         let held = held.map_err(|_| Stop::Slow)??;
         // A slow store must not use up the function's time.
         if !std::mem::replace(&mut self.has_input, true) {
@@ -277,7 +282,7 @@ impl<'a> Trials<'a> {
     async fn search(&mut self, mut samples: VecDeque<Sample>) -> Result<(), Stop> {
         let mut until = Instant::now() + SEARCH_TIME;
         if self.check.preview_rows > 0 && self.found.preview.is_empty() {
-            until = until.max(self.deadline(SAMPLE_TIME));
+            until = until.max(self.deadline(self.check.sample_time));
         }
         while self.rows_compared < ENOUGH_TO_COMPARE
             && self.found.trouble.is_none()
@@ -379,7 +384,10 @@ impl<'a> Trials<'a> {
     ) -> Result<(), Stop> {
         let mut output = Arc::clone(&self.function).output(argument, Arc::clone(&self.print));
         loop {
-            let next = timeout_at(until.unwrap_or(self.deadline(TRIAL_TIME)), output.try_next());
+            let next = timeout_at(
+                until.unwrap_or(self.deadline(self.check.sample_time + OVERTIME)),
+                output.try_next(),
+            );
             let Some(batch) = next.await.map_err(|_| Stop::Slow)?? else { return Ok(()) };
             if is_pulse(&batch) {
                 continue;

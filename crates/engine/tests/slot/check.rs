@@ -112,7 +112,8 @@ fn a_sample_that_is_empty_fails_or_never_ends_refuses_nothing() {
     assert!(check("SELECT block_number FROM logs WHERE n > 99").preview.is_empty());
     let failing = check("SELECT block_number, CAST(kind AS INT) AS k FROM logs");
     assert!(failing.explain.contains("The sample failed"), "{}", failing.explain);
-    let endless = check(ENDLESS);
+    slot.sample_time = rebundle_model::slot_link::SAMPLE_TIME;
+    let endless = slot.check(ENDLESS, &[&logs], None, 5).unwrap().0;
     assert!(endless.explain.contains("cut short"), "{}", endless.explain);
 }
 

@@ -146,7 +146,14 @@ impl World {
                 let _ = sender.send(serde_json::from_str(&line.unwrap()).unwrap());
             }
         });
-        Slot { input: Box::new(input), messages, thread: None, per_bundle: true, serial: 0 }
+        Slot {
+            input: Box::new(input),
+            messages,
+            thread: None,
+            per_bundle: true,
+            sample_time: PATIENCE / 2,
+            serial: 0,
+        }
     }
 
     /// Every row of the results as text, in the order of their spans and files.
@@ -183,6 +190,8 @@ pub struct Slot {
     pub thread: Option<JoinHandle<()>>,
     /// What its checks say. Most tests are of one bundle by itself.
     pub per_bundle: bool,
+    /// By default so long that only its rows end a sample.
+    pub sample_time: Duration,
     serial: u64,
 }
 
@@ -255,6 +264,7 @@ impl Slot {
             samples: vec![(BUNDLE, used.iter().map(|table| table.files.clone()).collect())],
             earlier_lock: None,
             preview_rows,
+            sample_time: self.sample_time,
         };
         self.send(ToSlot::Check(Box::new(check.clone())));
         let FromSlot::Checked(checked) = self.next() else { panic!("the slot gave no check") };

@@ -59,7 +59,9 @@ fn a_function_that_is_too_slow_for_a_whole_bundle_is_said_to_have_seen_less() {
     rows = len(logs.read_all())
     time.sleep(100 if rows > 50_000 else 0)
     return pa.table({'block_number': [1000], 'n': [rows]})";
-    let checked = world.slot().check_function(python(code), &tables(&world)[..1], None, 5).unwrap();
+    let mut slot = world.slot();
+    slot.sample_time = rebundle_model::slot_link::SAMPLE_TIME;
+    let checked = slot.check_function(python(code), &tables(&world)[..1], None, 5).unwrap();
     assert_eq!(checked.preview.len(), 1);
     assert!(checked.explain.contains("the run's values may differ"), "{}", checked.explain);
 }

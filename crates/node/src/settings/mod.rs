@@ -15,6 +15,7 @@ use bytesize::ByteSize;
 pub use rebundle_model::connection::KeyPair;
 use rebundle_model::connection::{Secret, StoreAccess};
 use rebundle_model::digest::Comparing;
+use rebundle_model::slot_link::SAMPLE_TIME;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
@@ -130,6 +131,9 @@ pub struct Scheduler {
     pub run_expiry: Duration,
     #[serde(with = "humantime_serde")]
     pub task_timeout: Duration,
+    /// How long the check at a submit waits for its sample, whose rows are bounded too.
+    #[serde(with = "humantime_serde")]
+    pub sample_time: Duration,
     /// Whether runs over the same source read it together.
     pub share_scans: bool,
     /// How a rerun finds the bundles that it leaves unchanged.
@@ -145,6 +149,7 @@ impl Default for Scheduler {
             max_runs_per_user: 128,
             run_expiry: Duration::from_hours(7 * 24),
             task_timeout: Duration::from_hours(2),
+            sample_time: SAMPLE_TIME,
             share_scans: true,
             comparing: Comparing::default(),
         }

@@ -48,6 +48,7 @@ impl Settings {
             ("scheduler.max_active", scheduler.max_active == 0),
             ("scheduler.max_runs_per_user", scheduler.max_runs_per_user == 0),
             ("scheduler.task_timeout", scheduler.task_timeout.is_zero()),
+            ("scheduler.sample_time", scheduler.sample_time.is_zero()),
             ("catalog.gc_interval", catalog.gc_interval.is_zero()),
         ] {
             require(!zero, key, "be more than zero", "leave it out to get the default")?;

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use rebundle_model::plan::{Function, Language};
-use rebundle_model::slot_link::{Check, Checked, FromSlot, Hashes, SAMPLE_TIME, ToSlot};
+use rebundle_model::slot_link::{Check, Checked, FromSlot, Hashes, ToSlot};
 use rebundle_model::table::Listing;
 use rebundle_model::{Problem, TableName, UserName};
 use rebundle_node::{FairPermit, FairSemaphore};
@@ -29,6 +29,7 @@ const SHORTER_CHECK: &str = "add the block column to the keys of each join, grou
 
 pub struct Checker {
     launcher: Launcher,
+    pub sample_time: Duration,
     /// Started children with nothing to do. There are never more than could be busy at once.
     warm: Mutex<Vec<Slot>>,
     /// Python's checks may wait minutes for dependencies, and SQL's should not wait behind them.
@@ -61,10 +62,17 @@ impl Places {
 }
 
 impl Checker {
-    pub fn new(launcher: Launcher) -> Self {
+    pub fn new(launcher: Launcher, sample_time: Duration) -> Self {
         // If it cannot start now, the first check says why.
         let warm = Mutex::new(launcher.start().into_iter().collect());
-        Self { launcher, warm, sql: Places::new(), python: Places::new(), hashes: Places::new() }
+        Self {
+            launcher,
+            sample_time,
+            warm,
+            sql: Places::new(),
+            python: Places::new(),
+            hashes: Places::new(),
+        }
     }
 
     pub async fn sources(
@@ -139,7 +147,7 @@ impl Checker {
         slot.control().send(question);
         let answer = timeout(deadline, slot.next()).await.ok();
         // An abandoned sample must not meet the next function. Python's process ends with its check.
-        if matches!(answer, Some(Ok(_))) && asked.elapsed() < SAMPLE_TIME {
+        if matches!(answer, Some(Ok(_))) && asked.elapsed() < self.sample_time {
             self.warm.lock().push(slot);
         }
         Ok(answer)

@@ -278,6 +278,7 @@ impl Submitter {
             samples: sample::pick(&chosen.bundles, &listings),
             earlier_lock,
             preview_rows,
+            sample_time: self.checker.sample_time,
         };
         tracing::info!(table = %request.into, "trying a function");
         let checked = self.checker.check(user, check, &listings).await?;
