@@ -255,7 +255,7 @@ pub struct Opened {
     pub rows_before: Option<u64>,
     /// The run's columns, in the target's order and with its field IDs.
     pub columns: Vec<Column>,
-    /// Format 1 has none, so its runs make no digests.
+    /// A run that has none gets it with its first [`CommittedPage`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub digest_key: Option<DigestKey>,
     /// For a rollback or a restore.

@@ -8,7 +8,7 @@ use rebundle_model::api::nodes::Role;
 use rebundle_model::api::runs::{RunState, RunStatus};
 use rebundle_model::connection::Connection;
 use rebundle_node::register::Register;
-use rebundle_testkit::{Cluster, Shell, numbers};
+use rebundle_testkit::{Cluster, Shell, numbers, python};
 use serde_json::Value;
 
 use crate::swaps;
@@ -118,7 +118,7 @@ fn runs_of_each_format_roll_back() {
 
 #[test]
 fn an_analyst_of_each_format_keeps_their_token_rights_and_history() {
-    for (cluster, runs) in each_format().zip([11, 20, 20, 20]) {
+    for (cluster, runs) in each_format().zip([11, 20, 20, 20, 31]) {
         cluster.ok("faults --clear");
         // Another test's cluster may have taken the ports that the file names.
         let old = std::fs::read(cluster.path("ann.json")).unwrap();
@@ -138,7 +138,6 @@ fn an_upgrade_raises_the_format_so_that_an_older_release_refuses() {
         cluster.active(Role::Catalog);
         let settings = rebundle_node::Settings::read(&cluster.path("cluster/nodes/catalog-1.toml"));
         let settings = settings.unwrap();
-        // The data bucket keeps its format, so that a backup of the state is a way back.
         for (bucket, is_raised) in [(&settings.store, false), (settings.state_access(), true)] {
             let store = rebundle_s3::connect(bucket).unwrap();
             let read = async { store.get(&"identity.json".into()).await?.bytes().await };
@@ -193,6 +192,47 @@ fn tables_of_each_format_know_which_version_of_their_source_they_read() {
         let written = cluster.json::<Value>("table retained")["written"].take();
         assert_eq!(written[0]["inputs"][0]["table"], "numbers", "{written}");
         assert_eq!(written[1]["inputs"], written[0]["inputs"]);
+    }
+}
+
+#[test]
+fn a_half_done_run_of_format_5_stops_if_its_sql_has_a_new_meaning() {
+    let cluster = left_in_format(5);
+    cluster.ok("faults --clear");
+    // It orders untyped words that have both values of the top bit.
+    cluster.ok("resume ranked");
+    cluster.run("wait ranked").exits(1).says("its function now fails").says("rebundle redo ranked");
+    assert_eq!((cluster.status("ranked").counts.committed, swaps(&cluster, "ranked")), (3, 3));
+}
+
+#[test]
+fn half_done_runs_of_format_5_go_on_in_either_language() {
+    let cluster = Cluster::start_in(unpacked(5), &format!("--python {}", python()));
+    cluster.ok("faults --clear");
+    cluster.ok("resume python");
+    for (run, factor) in [("half", 3), ("python", 5)] {
+        cluster.ok(&format!("wait {run}"));
+        assert_eq!((cluster.numbers(run), swaps(&cluster, run)), (times(factor), 4));
+    }
+}
+
+#[test]
+fn joins_repairs_and_copies_of_format_5_are_rerun_undone_and_published() {
+    let cluster = left_in_format(5);
+    cluster.ok("faults --clear");
+    cluster.ok("gc");
+    let joined = |n: i64| n + [0, 100, 0, 0, 200, 0, 0, 0, 300, 0][n as usize % 10];
+    cluster.ok("run join.sql --into joined");
+    assert_eq!(cluster.numbers("joined"), numbers(0..4, joined));
+    cluster.ok("publish draft --as joined");
+    assert_eq!(cluster.numbers("joined"), numbers(0..4, |n| joined(n) + 1));
+
+    cluster.run("redo copy").exits(2).says("twice");
+    for (table, undo) in [("repaired", "rollback repaired-2"), ("original", "restore original")] {
+        assert_eq!(cluster.numbers(table), numbers(0..4, |n| n * 2 + 1));
+        cluster.ok(&format!("verify {table}"));
+        cluster.ok(undo);
+        assert_eq!(cluster.numbers(table), times(2));
     }
 }
 

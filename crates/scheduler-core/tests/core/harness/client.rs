@@ -82,7 +82,7 @@ impl World {
         };
         Listing {
             covered: (0..self.rows.len() as u64).map(BundleId).collect(),
-            files: (0..).zip(&self.rows).map(file).chain(self.more_files.clone()).collect(),
+            files: (0..).zip(&self.rows).map(file).collect(),
             ..Listing::default()
         }
     }

@@ -17,7 +17,6 @@ use rebundle_model::digest::DigestKey;
 use rebundle_model::job::Manifest;
 use rebundle_model::layout::Digest;
 use rebundle_model::state::{Change, Record, Ticket};
-use rebundle_model::table::SourceFile;
 use rebundle_model::time::Now;
 use rebundle_model::worker_link::{Task, ToWorker};
 use rebundle_model::{Epoch, Problem, Tick, UnixMillis, WorkerId, size};
@@ -75,8 +74,6 @@ pub struct World {
     pub is_missing: Box<dyn Fn(&str) -> bool>,
     pub lookups_fail: bool,
     pub listing_is_gone: bool,
-    /// Listed after the others, as if `logs` had them.
-    pub more_files: Vec<SourceFile>,
     pub leases: Vec<(u64, Task)>,
     pub alarms: Vec<String>,
     /// Wraps each step of the scheduler, so that a benchmark can time it.
@@ -119,7 +116,6 @@ impl World {
             is_missing: Box::new(|_| false),
             lookups_fail: false,
             listing_is_gone: false,
-            more_files: Vec::new(),
             leases: Vec::new(),
             alarms: Vec::new(),
             around_step: Box::new(|step| step()),
