@@ -10,7 +10,7 @@ use super::losses::{self, Loss};
 use super::{Broken, Bundles, Judge, Verdict, ensure, plain, refuse, rows_of, shrinks};
 use crate::Scene;
 use crate::drivers::{End, Outcome};
-use crate::script::chain::BUNDLES;
+use crate::script::chain::{BUNDLES, blocks_of};
 use crate::script::function::{Function, Shape};
 use crate::script::{Name, RunNo, RunOptions};
 
@@ -182,7 +182,17 @@ impl Judge<'_> {
         let is_sound =
             |it: &usize| self.is_settled(*it) && !self.tables[*it].is_damaged.contains(&true);
         let within = |all: &Bundles| wanted.iter().map(|it| all[*it].clone()).collect_vec();
-        let is_ready = self.is_settled(table)
+        // A bundle that was written in part is a gap once its table goes on beyond it.
+        let has_gap = |source: &usize| {
+            let held = &self.tables[*source].bundles;
+            wanted.iter().any(|&bundle| {
+                let mut reads = held[bundle].iter().flat_map(|it| &it.reads);
+                self.tables[*source].version.is_none()
+                    && reads.any(|it| it.tip < blocks_of(0..bundle + 1).end)
+                    && held[bundle + 1..].iter().any(Option::is_some)
+            })
+        };
+        let is_ready = self.is_settled(table) && !plan.sources.iter().any(has_gap)
             && plan.sources.iter().all(is_sound)
             && (options.allow_shrink || !shrinks(&within(held), &within(&plan.outputs)));
         let kind =

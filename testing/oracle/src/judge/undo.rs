@@ -88,7 +88,10 @@ impl Judge<'_> {
     }
 
     fn stands(&self, run: RunNo) -> bool {
-        let undoes = |it: &Run| matches!(&it.work, Work::Undo(undone) if undone.contains(&run));
+        let undoes = |it: &Run| {
+            matches!(&it.work, Work::Undo(undone) if undone.contains(&run))
+                && (it.is_settled || !it.committed.is_empty())
+        };
         !self.runs.iter().any(|(undo, it)| undoes(it) && self.stands(*undo))
     }
 
