@@ -34,9 +34,6 @@ pub struct History {
 }
 
 pub fn play(product: &Product, mut script: Script) -> History {
-    if matches!(product, Product::InProcess(_)) {
-        script.steps.retain(|step| !matches!(step, Step::Repair { .. }));
-    }
     let (mut judge, mut outcomes, mut begun) = (Judge::new(&script.chain), Vec::new(), 0);
     let verdict = catch_unwind(AssertUnwindSafe(|| {
         let mut driver = product.start(&script.chain);

@@ -15,6 +15,9 @@ struct Args {
     /// Play on clusters of this `rebundle` [default: on the state machines, in this process]
     #[arg(long, global = true)]
     binary: Option<PathBuf>,
+    /// Play in this process too, and require the same outcomes
+    #[arg(long, global = true, requires = "binary")]
+    compare: bool,
     #[command(subcommand)]
     command: Command,
 }
@@ -33,19 +36,29 @@ enum Command {
     },
     /// Print one seed's commands: if it breaks a promise, only those that it takes
     Replay {
-        seed: u64,
+        /// A number, or the name of a history in `script/named.rs`
+        #[arg(value_name = "SEED", value_parser = script)]
+        script: Script,
         /// Leave out no command
         #[arg(long)]
         whole: bool,
     },
 }
 
+fn script(text: &str) -> Result<Script, &'static str> {
+    let named = Script::named().into_iter().find(|(name, _)| *name == text).map(|it| it.1);
+    named
+        .or(text.parse().ok().map(Script::new))
+        .ok_or("it is neither a number nor a history's name")
+}
+
 fn main() -> Result<ExitCode, Box<dyn std::error::Error>> {
-    let (Args { binary, command }, mut out) = (Args::parse(), io::stdout().lock());
-    let product = binary
-        .map(std::fs::canonicalize)
-        .transpose()?
-        .map_or(Product::InProcess(Default::default()), Product::Binary);
+    let (Args { binary, compare, command }, mut out) = (Args::parse(), io::stdout().lock());
+    let product = match binary.map(std::fs::canonicalize).transpose()? {
+        Some(binary) if compare => Product::Compared(binary),
+        Some(binary) => Product::Binary(binary),
+        None => Product::InProcess(Default::default()),
+    };
     let has_held = match command {
         Command::Run { first, seeds, threads } => {
             let pool = rayon::ThreadPoolBuilder::new().num_threads(threads.unwrap_or(0)).build()?;
@@ -65,8 +78,8 @@ fn main() -> Result<ExitCode, Box<dyn std::error::Error>> {
             }
             violations.is_empty()
         }
-        Command::Replay { seed, whole } => {
-            let history = play(&product, Script::new(seed));
+        Command::Replay { script, whole } => {
+            let history = play(&product, script);
             let history = if whole { history } else { history.shrunk(&product) };
             write!(out, "{history}")?;
             history.violation.is_none()

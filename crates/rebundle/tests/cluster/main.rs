@@ -28,6 +28,7 @@ mod odd_columns;
 mod on_minio;
 mod per_bundle;
 mod permissions;
+mod oracle;
 mod python;
 mod python_cuts;
 mod python_failures;

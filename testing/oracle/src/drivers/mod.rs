@@ -1,6 +1,7 @@
 //! The ways to play a script on the product. A driver decides nothing and judges nothing.
 
 mod command_line;
+mod compared;
 mod files;
 mod in_process;
 
@@ -11,6 +12,7 @@ use std::rc::Rc;
 use rebundle_catalog_core::Sabotaged;
 
 use self::command_line::CommandLine;
+use self::compared::Compared;
 use self::in_process::InProcess;
 use crate::script::chain::{BUNDLE_BLOCKS, BUNDLES, Chain, Row};
 use crate::script::{Name, Step};
@@ -25,12 +27,15 @@ pub enum Product {
     Binary(PathBuf),
     /// The imports, catalog and scheduler of this build, in one thread.
     InProcess(Sabotaged),
+    /// Both, which must agree on every outcome and row. The binary is of this build.
+    Compared(PathBuf),
 }
 
 impl Product {
     pub(crate) fn start<'a>(&self, chain: &'a Chain) -> Box<dyn Driver + 'a> {
         match self {
             Self::Binary(binary) => Box::new(CommandLine::start(binary, chain)),
+            Self::Compared(binary) => Box::new(Compared::start(binary, chain)),
             Self::InProcess(sabotaged) => Box::new(InProcess::start(*sabotaged, chain)),
         }
     }

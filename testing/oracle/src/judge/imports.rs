@@ -27,14 +27,17 @@ impl Judge<'_> {
             && export.tally() != Tally::Uncounted
             && !import.allow_missing_shards
             && lost.is_some_and(|file| !file.rows.is_empty());
-        let has_fewer_rows = *mode != Mode::Replace
-            && previous.as_ref().is_some_and(|it| !version.compares(it, 0..BLOCKS, |a, b| a >= b));
+        let falls_short_of = |previous: &Version| match chain.is_keyed(version.dataset) {
+            true => previous.rows.iter().any(|row| version.rows.binary_search(row).is_err()),
+            false => !version.compares(previous, 0..BLOCKS, |now, before| now >= before),
+        };
+        let has_fewer_rows = *mode != Mode::Replace && previous.as_deref().is_some_and(falls_short_of);
         if outcome.end != End::Done {
             let names_its_blocks = import.declares_blocks || export.layout == Layout::Ranges;
             let fits = previous.is_none_or(|previous| match mode {
                 Mode::Append => previous.tip <= export.blocks.start,
                 Mode::Plain => {
-                    names_its_blocks && previous.tip.next_multiple_of(1000) <= version.tip
+                    previous.tip <= version.tip && (names_its_blocks || !previous.names_blocks())
                 }
                 Mode::Replace => true,
             });
@@ -46,7 +49,7 @@ impl Judge<'_> {
         }
         ensure!(doubled.is_none(), RowsDoubled, "{name} has {doubled:?}");
         ensure!(!lacks_a_counted_part, ImportLostRows, "a part that is counted is missing");
-        ensure!(!has_fewer_rows, ImportLostRows, "the last version had more rows in some block");
+        ensure!(!has_fewer_rows, ImportLostRows, "the last version had a row that it lacks");
 
         let table = known.unwrap_or_else(|| self.create(*name));
         if outcome.is_new_version {

@@ -1,7 +1,5 @@
 //! A repair changes files, and neither rows nor history. So the judge only notes what is damaged.
 
-use std::rc::Rc;
-
 use super::content::Content;
 use super::{Judge, Verdict, ensure, refuse};
 use crate::Scene;
@@ -25,9 +23,13 @@ impl Judge<'_> {
             let Some(content) = content.filter(|_| self.tables[table].is_damaged[bundle]) else {
                 continue;
             };
-            let is_held = |table: usize, read: &Rc<Content>| {
-                let held = self.tables[table].bundles[bundle].as_ref();
-                self.successor(table) == Some(table) && held.is_some_and(|it| Rc::ptr_eq(it, read))
+            let is_held = |source: usize, read: &Content| {
+                let now =
+                    self.successor(source).filter(|it| *it != table).map(|it| &self.tables[it]);
+                let held = now
+                    .filter(|it| !it.is_damaged[bundle])
+                    .and_then(|it| it.bundles[bundle].as_ref());
+                held.is_some_and(|it| it.rows == read.rows)
             };
             let others = || content.ancestors.iter().filter(|(source, _)| *source != table);
             let replaced = || others().filter(|(source, read)| !is_held(*source, read));

@@ -192,7 +192,8 @@ impl Judge<'_> {
                     && held[bundle + 1..].iter().any(Option::is_some)
             })
         };
-        let is_ready = self.is_settled(table) && !plan.sources.iter().any(has_gap)
+        let is_ready = self.is_settled(table)
+            && !plan.sources.iter().any(has_gap)
             && plan.sources.iter().all(is_sound)
             && (options.allow_shrink || !shrinks(&within(held), &within(&plan.outputs)));
         let kind =

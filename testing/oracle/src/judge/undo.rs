@@ -33,9 +33,8 @@ impl Judge<'_> {
             return refuse(outcome);
         };
         let later = self.runs_of(table).map(|(run, _)| run).filter(|run| *run > to).collect_vec();
-        let has_written = |run| {
-            self.runs[run].plan().is_some() && self.runs[run].committed == self.runs[run].bundles
-        };
+        let has_written =
+            |run| self.runs[run].plan().is_some() && !self.runs[run].committed.is_empty();
         let may_be_plain = !later.is_empty() && later.iter().chain([&to]).all(has_written);
         self.scenes.count_if(outcome.end == End::Done, Scene::RestoredToARun);
         self.undo(id, table, later, may_be_plain, outcome)
@@ -54,7 +53,9 @@ impl Judge<'_> {
             && self.successor(table) == Some(table)
             && !it.has_expired
             && !it.was_damaged;
-        let is_plain = may_be_plain && is_intact && self.is_settled(table);
+        // A run that was superseded may never have made the rows that are due.
+        let is_whole = |(_, run): (_, &Run)| run.is_settled && run.committed == run.bundles;
+        let is_plain = may_be_plain && is_intact && self.runs_of(table).all(is_whole);
         ensure!(!is_plain || outcome.end == End::Done, PlainUndoRefused, "{}", outcome.said);
         if outcome.end == End::Refused {
             return Ok(());

@@ -85,9 +85,13 @@ impl Chain {
         &self.0[dataset as usize].1
     }
 
+    pub fn is_keyed(&self, dataset: Dataset) -> bool {
+ self.0[dataset as usize].0.is_keyed
+}
+
     /// What an import of this dataset, or with none a target, calls [`Row::index`].
     pub fn index_column(&self, dataset: Option<Dataset>) -> &'static str {
-        if dataset.is_some_and(|it| self.0[it as usize].0.is_keyed) { "log_index" } else { "k" }
+        if dataset.is_some_and(|it| self.is_keyed(it)) { "log_index" } else { "k" }
     }
 }
 

@@ -19,12 +19,15 @@ const TARGETS: [Name; 3] = [Name::T, Name::S, Name::U];
 type Move = fn(&mut Generator) -> Option<()>;
 
 /// Each with its weight. A seed leaves some out, so that the others meet more often.
-const MOVES: [(Move, u32); 13] = [
+const MOVES: [(Move, u32); 16] = [
     (Generator::new_run, 5),
     (Generator::edit, 4),
     (Generator::update, 4),
     (Generator::import_again, 5),
     (Generator::move_to_other_name, 4),
+    (Generator::move_to_staging_table, 2),
+    (Generator::tighten_join, 1),
+    (Generator::overtake, 2),
     (Generator::grow, 3),
     (Generator::redo, 2),
     (Generator::undo, 3),
@@ -85,7 +88,8 @@ impl Script {
         let mut moves = MOVES.to_vec();
         moves.retain(|_| it.chance(0.7));
         moves.push((Generator::new_run, 1));
-        let length = it.rng.random_range(8..24);
+        let longest = it.pick(&[16, 24, 24, 40]);
+        let length = it.rng.random_range(8..longest);
         while it.steps.len() < length {
             let (play, _) = moves.choose_weighted(&mut it.rng, |it| it.1).expect("there is one");
             play(&mut it);
@@ -183,10 +187,50 @@ impl Generator {
         self.rerun_readers(&[table])
     }
 
+    /// A table's first fill is never refused, so a short export can get this far.
+    fn move_to_staging_table(&mut self) -> Option<()> {
+        let (table, recipe) = self.any(self.recipes.clone())?;
+        let staging = Some(other_name(table)).filter(|it| !recipe.sources.contains(it))?;
+        let function = self.with_other_import(recipe)?;
+        if self.recipes.contains_key(&staging) {
+            self.push(Step::Drop(staging));
+        }
+        self.run(function, staging);
+        let function = self.function(vec![staging], table);
+        self.run(function, table)
+    }
+
+    /// The input stays as it was, so only the output can show what a hole costs.
+    fn tighten_join(&mut self) -> Option<()> {
+        let (table, shape) = (self.pick(&TARGETS), self.pick(&[Shape::LeftJoin, Shape::Union]));
+        let loose = Function { shape, sources: vec![Name::Logs, Name::Txs], plus: 0 };
+        let loose = self.with_other_import(loose)?;
+        self.run(loose.clone(), table);
+        self.run(Function { shape: Shape::Join, ..loose }, table)
+    }
+
+    /// Two runs are accepted before either has written, so no check at a submit sees the other's rows.
+    fn overtake(&mut self) -> Option<()> {
+        let table = self.pick(&TARGETS);
+        let first = self.function(Vec::new(), table);
+        let second = match self.chance(0.7) {
+            true => self.with_other_import(first.clone())?,
+            false => self.function(vec![table], table),
+        };
+        let usual = std::mem::replace(&mut self.stopped, 1.0);
+        self.run(first, table);
+        self.run(second, table);
+        self.stopped = usual;
+        let mut both = self.cancelled.split_off(self.cancelled.len() - 2);
+        both.rotate_left(self.pick(&[0, 0, 1]));
+        both.into_iter().try_for_each(|run| self.push(Step::Resume(run)))
+    }
+
     fn with_other_import(&mut self, mut function: Function) -> Option<Function> {
         let places = function.sources.iter().positions(|name| name.dataset().is_some());
         let place = self.any(places)?;
-        let name = other_name(function.sources[place]);
+        let name = Some(other_name(function.sources[place]))
+            .filter(|it| !function.sources.contains(it))?;
         if self.imports.contains_key(&name) {
             self.push(Step::Drop(name));
         }
@@ -328,6 +372,14 @@ impl Generator {
     /// Now and then the damage is left for later steps to come upon.
     fn repair(&mut self) -> Option<()> {
         let (_, table) = self.recent_run()?;
+        if self.chance(0.3) {
+            let (name, is_spoilt) =
+                (self.any(self.imports.keys().copied().collect_vec())?, self.chance(0.7));
+            self.import(name, Mode::Replace, is_spoilt);
+        }
+        if self.chance(0.2) {
+            self.expire();
+        }
         for _ in 0..self.pick(&[1, 1, 2]) {
             let bundle = self.rng.random_range(0..self.tip) * BUNDLES as u32 / BLOCKS;
             self.push(Step::Lose { table, bundle: bundle as usize });

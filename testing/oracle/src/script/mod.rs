@@ -5,6 +5,7 @@ pub mod chain;
 pub mod export;
 pub mod function;
 mod generate;
+mod named;
 
 use std::fmt;
 use std::ops::Range;

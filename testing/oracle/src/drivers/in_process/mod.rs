@@ -5,6 +5,7 @@
 mod bucket;
 mod cluster;
 mod imports;
+mod repairs;
 mod runs;
 mod tables;
 mod worker;
@@ -72,7 +73,9 @@ impl<'a> InProcess<'a> {
             Step::Lose { table, bundle } => {
                 cluster.lose(&parsed(table), BundleId(*bundle as u64)).map(done)
             }
-            Step::Repair { .. } => Err(Problem::invalid("only a cluster plays repairs")),
+            Step::Repair { id, table, cancel_after } => {
+                cluster.repair(&id.to_string(), &parsed(table), *cancel_after)
+            }
             Step::Expire => cluster.expire().map(done),
         }
     }
@@ -82,6 +85,7 @@ impl Driver for InProcess<'_> {
     fn perform(&mut self, step: &Step) -> Outcome {
         let answer = self.answer(step);
         self.cluster.pause();
+        self.cluster.collect().unwrap();
         answer.unwrap_or_else(|problem| {
             assert_ne!(problem.kind, ProblemKind::Unavailable, "{problem}");
             Outcome::refused(problem)

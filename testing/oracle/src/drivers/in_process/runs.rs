@@ -150,7 +150,7 @@ impl Cluster {
         )
     }
 
-    fn status(&self, run: &RunId) -> Result<RunStatus, Problem> {
+    pub fn status(&self, run: &RunId) -> Result<RunStatus, Problem> {
         let closed = || {
             let (_, record) = self.look_up(&Lookup::Key(stored::closed_key(run))).pop()?;
             Some(stored::status(&record).unwrap())

@@ -5,8 +5,10 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use rebundle_model::digest::RowDigest;
+use rebundle_model::job::DataFile;
 use rebundle_model::layout::{self, Digest};
 use rebundle_model::plan::{self, RunPlan};
+use rebundle_model::replay::{ReplayStep, StepInput};
 use rebundle_model::table::{SourceFile, TablePin};
 use rebundle_model::worker_link::{
     Ending, Failure, Hello, Report, SpanResult, Task, ToScheduler, ToWorker,
@@ -15,7 +17,7 @@ use rebundle_model::{AttemptId, BundleId, RunId, WorkerId};
 use uuid::Uuid;
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::bucket::Bucket;
+use super::bucket::{Bucket, DATA_BUCKET};
 use super::parsed;
 use crate::script::chain::Row;
 use crate::script::function::Function;
@@ -62,17 +64,49 @@ impl Worker {
         self.tasks_left = self.tasks_left.map(|left| left - 1);
         let plan = &self.plans[&attempt.job.run];
         let inputs = plan.sources.iter().cloned().zip(task.inputs.clone()).collect_vec();
-        let Some(rows) = self.apply(bucket, &plan.function, &inputs, task.bundle) else {
+        let folder = layout::attempt(plan.target, &attempt);
+        let rows = match &plan.replay[..] {
+            [] => self.apply(bucket, &plan.function, &inputs, task.bundle),
+            steps => self.replay((bucket, &folder), steps, &inputs, task.bundle),
+        };
+        let Some(rows) = rows else {
             let ending = Ending::Failed(Failure { cause: "a file is gone".into(), detail: None });
             return vec![ToScheduler::Report(Report::Ended { attempt, ending })];
         };
         let digest = task.digests.as_ref().map(|_| rows.iter().map(digest).sum());
-        let key = format!("{}/0.parquet", layout::attempt(plan.target, &attempt));
+        let key = format!("{folder}/0.parquet");
         let rows = if task.only_digests(&attempt.job) { Vec::new() } else { rows };
         let (files, span) = (Vec::from_iter(bucket.write(key, rows)), task.span);
         let ended = Report::Ended { attempt: attempt.clone(), ending: Ending::Finished };
         let result = SpanResult { attempt, span, files, digest, cost_ms: 1, bytes_read: 0 };
         [Report::Result(result), ended].map(ToScheduler::Report).into()
+    }
+
+    /// The last step's rows: from what is retained, or else from those of the steps before it.
+    fn replay(
+        &self,
+        (bucket, folder): (&mut Bucket, &str),
+        steps: &[ReplayStep],
+        listed: &[(TablePin, Vec<SourceFile>)],
+        bundle: BundleId,
+    ) -> Option<Vec<Row>> {
+        let last = steps.iter().rposition(|step| step.bundles.contains(bundle))?;
+        let input = |StepInput { pin, files }: StepInput| {
+            let written = files.map(|it| it.iter().map(|it| it.as_source(DATA_BUCKET)).collect());
+            let listed = listed.iter().find(|(it, _)| (it.id, it.version) == (pin.id, pin.version));
+            (pin.clone(), written.unwrap_or_else(|| listed.expect("it is pinned").1.clone()))
+        };
+        let run = |bucket: &Bucket, previous: Option<&[DataFile]>| {
+            steps[last].readings(bundle, previous).into_iter().find_map(|reading| {
+                let inputs = reading.into_iter().map(input).collect_vec();
+                self.apply(bucket, &steps[last].function, &inputs, bundle)
+            })
+        };
+        run(bucket, None).or_else(|| {
+            let rows = self.replay((bucket, folder), &steps[..last], listed, bundle)?;
+            let file = bucket.write(format!("{folder}/{last}.parquet"), rows);
+            run(bucket, Some(file.as_slice()))
+        })
     }
 
     /// Nothing if a file is gone.

@@ -1,0 +1,115 @@
+//! Short histories that once broke a promise. Unlike a seed's, they outlast changes to the generator.
+
+use super::chain::{BLOCKS, Chain, Dataset, Density};
+use super::export::{Export, Flaw, Layout, Tally};
+use super::function::{Function, Shape};
+use super::{Import, Mode, Name, RunNo, RunOptions, Script, Step};
+
+const DENSE: Density = Density { max_step: 2, max_rows: 3, is_keyed: false };
+const SHARDS: Layout = Layout::Shards(Tally::Uncounted);
+const SORTED: Layout = Layout::Sorted(Tally::Uncounted);
+
+impl Script {
+    pub fn named() -> Vec<(&'static str, Self)> {
+        use Flaw::{Hole, LostFile, Overlap};
+        use Name::{Logs, Logs2, S, T, Txs, Txs2, U};
+        use Shape::{BundleTotal, Copy, Join, LeftJoin};
+        let logs = || Self::empty().import(Logs, SHARDS, None);
+        let copied = || logs().run(Copy, &[Logs], T);
+        let short = || copied().import(Logs2, SHARDS, Some(LostFile(0)));
+        let publish = Step::Publish { table: S, name: T, allow_shrink: false };
+        vec![
+            ("three_shards_of_four_under_another_name", short().run(Copy, &[Logs2], T)),
+            ("three_shards_of_four_are_published", short().run(Copy, &[Logs2], S).then(publish)),
+            (
+                "a_hole_lowers_a_total",
+                (logs().run(BundleTotal, &[Logs], T))
+                    .import(Logs2, SORTED, Some(Hole(1200..1400)))
+                    .run(BundleTotal, &[Logs2], T),
+            ),
+            (
+                "a_left_join_becomes_a_join_over_a_hole",
+                (logs().import(Txs, SORTED, Some(Hole(1200..1400))))
+                    .run(LeftJoin, &[Logs, Txs], T)
+                    .run(Join, &[Logs, Txs], T),
+            ),
+            (
+                "a_second_file_repeats_a_few_blocks",
+                Self::empty().import(Logs, SORTED, Some(Overlap(87..95))),
+            ),
+            (
+                "a_repair_follows_a_new_version_of_its_source",
+                copied().import(Logs, Layout::Ranges, Some(Hole(1200..1400))).repair(T, 1),
+            ),
+            (
+                "a_part_gives_way_to_another_of_its_size",
+                Self::of_one_block([(3, Some(LostFile(0))), (3, Some(LostFile(2)))]),
+            ),
+            ("parts_of_one_size_are_cut_anew", Self::of_one_block([(3, None), (2, None)])),
+            (
+                "two_versions_take_the_place_of_an_equal_export",
+                (logs().import(Txs, Layout::Days, None).run(Copy, &[Txs], S))
+                    .import(Txs2, Layout::Days, None)
+                    .run(Join, &[Logs, Txs2], T)
+                    .import(Txs, Layout::Days, None)
+                    .run(Copy, &[Txs], U)
+                    .run(LeftJoin, &[S, Logs], S)
+                    .run(Join, &[S, U], T),
+            ),
+        ]
+    }
+
+    /// Versions of a source that has three logs, each with its number of files.
+    fn of_one_block(versions: [(u32, Option<Flaw>); 2]) -> Self {
+        let chain = Chain::new(0, [Density { is_keyed: true, ..DENSE }; 2]);
+        let third = chain.rows(Dataset::Logs).iter().find(|row| row.index == 2);
+        let block = third.expect("some block has three logs").block;
+        let import = |(files, flaw)| {
+            Step::Import(Import {
+                name: Name::Logs,
+                export: Export { blocks: block..block + 1, layout: SORTED, files, load: 0, flaw },
+                mode: Mode::Plain,
+                declares_blocks: true,
+                allow_missing_shards: true,
+            })
+        };
+        Self { chain, steps: versions.map(import).into() }
+    }
+
+    fn empty() -> Self {
+        Self { chain: Chain::new(0, [DENSE, Density { max_step: 5, ..DENSE }]), steps: Vec::new() }
+    }
+
+    fn then(mut self, step: Step) -> Self {
+        self.steps.push(step);
+        self
+    }
+
+    fn next_id(&self) -> RunNo {
+        RunNo(self.steps.len())
+    }
+
+    fn import(self, name: Name, layout: Layout, flaw: Option<Flaw>) -> Self {
+        let is_known =
+            self.steps.iter().any(|it| matches!(it, Step::Import(it) if it.name == name));
+        let mode = if is_known { Mode::Replace } else { Mode::Plain };
+        let export = Export { blocks: 0..BLOCKS, layout, files: 4, load: 0, flaw };
+        self.then(Step::Import(Import {
+            name,
+            export,
+            mode,
+            declares_blocks: false,
+            allow_missing_shards: false,
+        }))
+    }
+
+    fn run(self, shape: Shape, sources: &[Name], into: Name) -> Self {
+        let (id, function) = (self.next_id(), Function { shape, sources: sources.into(), plus: 1 });
+        self.then(Step::Run { id, function, into, options: RunOptions::default() })
+    }
+
+    fn repair(self, table: Name, bundle: usize) -> Self {
+        let id = self.next_id();
+        self.then(Step::Lose { table, bundle }).then(Step::Repair { id, table, cancel_after: None })
+    }
+}

@@ -1,0 +1,58 @@
+use std::ops::Range;
+
+use itertools::Itertools;
+use rayon::prelude::*;
+use rebundle_catalog_core::{Sabotage, Sabotaged};
+use rebundle_oracle::{Broken, Product, Scene, Script, Survey, play, survey};
+use strum::IntoEnumIterator;
+
+const SEEDS: Range<u64> = 0..600;
+const SOUND: &Product = &Product::InProcess(Sabotaged(None));
+
+#[test]
+fn no_row_is_lost_or_doubled_and_no_plain_work_refused_in_any_scene() {
+    let Survey { violations, scenes } = survey(SOUND, SEEDS);
+    if let Some((seed, _)) = violations.first() {
+        panic!("seed {seed}:\n{}", play(SOUND, Script::new(*seed)).shrunk(SOUND));
+    }
+    assert_eq!(Scene::iter().filter(|it| scenes.of(*it) == 0).collect_vec(), []);
+}
+
+#[test]
+fn histories_that_once_broke_a_promise_keep_it() {
+    for (name, script) in Script::named() {
+        let history = play(SOUND, script);
+        assert!(history.violation.is_none(), "{name}:\n{history}");
+    }
+}
+
+#[test]
+fn a_seed_has_one_history() {
+    for seed in 0..10 {
+        let [first, second] = [(); 2].map(|()| play(SOUND, Script::new(seed)).to_string());
+        assert_eq!(first, second);
+    }
+}
+
+#[track_caller]
+fn assert_caught(bug: Sabotage, broken: Broken) {
+    let product = &Product::InProcess(Sabotaged(Some(bug)));
+    let verdict = |seed| play(product, Script::new(seed)).violation;
+    let is_caught = SEEDS.par_bridge().filter_map(verdict).any(|it| it.broken == broken);
+    assert!(is_caught, "no seed notices {bug}");
+}
+
+#[test]
+fn a_swap_that_ignores_its_input_is_caught() {
+    assert_caught(Sabotage::NoInputRule, Broken::RunLostRows);
+}
+
+#[test]
+fn a_swap_that_ignores_its_output_is_caught() {
+    assert_caught(Sabotage::NoOutputRule, Broken::RunLostRows);
+}
+
+#[test]
+fn an_update_that_drops_a_change_is_caught() {
+    assert_caught(Sabotage::UpdateOverChangedRows, Broken::ChangeDropped);
+}
