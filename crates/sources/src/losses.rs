@@ -24,9 +24,17 @@ use crate::{File, Version, blocks};
 const HINT: &str = "add files to the source with `--append`, or pass `--replace` if this version \
                     is meant to have less; nothing was imported";
 
-/// A local file has no key yet, so this is how it is told to be one of the previous version's.
+/// What copies of one file have in common, whichever release imported them.
 pub fn likeness(file: &SourceFile) -> (BlockRange, u64, u64) {
     (file.blocks, file.rows, file.bytes)
+}
+
+/// Of two files with one [`likeness`]. A local file has no key yet, so this is how it is told to be
+/// one of the previous version's.
+pub(crate) fn have_same_checksums(a: &SourceFile, b: &SourceFile) -> bool {
+    let (ours, theirs) = (&a.origin.chunk_crcs, &b.origin.chunk_crcs);
+    a.footer_crc.zip(b.footer_crc).is_none_or(|(a, b)| a == b)
+        && (ours.is_empty() || theirs.is_empty() || ours == theirs)
 }
 
 pub(crate) async fn refuse(
@@ -36,8 +44,11 @@ pub(crate) async fn refuse(
 ) -> anyhow::Result<()> {
     let with_rows = previous.listing.files.iter().filter(|file| file.rows > 0);
     let mut gone = with_rows.into_group_map_by(|file| likeness(file));
-    let (kept, added): (Vec<&File>, Vec<&File>) = (next.files.iter())
-        .partition(|file| gone.get_mut(&likeness(&file.input.file)).and_then(Vec::pop).is_some());
+    let (kept, added): (Vec<&File>, Vec<&File>) = next.files.iter().partition(|it| {
+        let file = &it.input.file;
+        let alike = gone.get_mut(&likeness(file));
+        alike.and_then(|alike| alike.extract_if(.., |old| have_same_checksums(old, file)).next()).is_some()
+    });
     let kept: BlockSet = kept.iter().map(|file| file.input.file.blocks).collect();
 
     let (before, after) = (previous.listing.coverage(), &next.coverage.blocks);

@@ -13,6 +13,7 @@ use rebundle_model::{BlockSet, Problem};
 use super::stretch::Stretch;
 use super::tallies::{NO_KEY, Row};
 use super::{Comparison, Earlier};
+use crate::losses::have_same_checksums;
 use crate::passes::Entries;
 use crate::shards::exports;
 use crate::{File, likeness};
@@ -30,7 +31,7 @@ impl Comparison<'_> {
         let before = earlier.files.iter().into_group_map_by(|file| likeness(file));
         let is_earlier = |file: &&File| {
             let file = &file.input.file;
-            let is_it = |it: &&SourceFile| it.footer_crc.or(file.footer_crc) == file.footer_crc;
+            let is_it = |it: &&SourceFile| have_same_checksums(it, file);
             before.get(&likeness(file)).is_some_and(|alike| alike.iter().any(is_it))
         };
         let is_earlier = self.files.iter().map(is_earlier).collect_vec();
