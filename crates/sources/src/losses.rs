@@ -47,7 +47,9 @@ pub(crate) async fn refuse(
     let (kept, added): (Vec<&File>, Vec<&File>) = next.files.iter().partition(|it| {
         let file = &it.input.file;
         let alike = gone.get_mut(&likeness(file));
-        alike.and_then(|alike| alike.extract_if(.., |old| have_same_checksums(old, file)).next()).is_some()
+        alike
+            .and_then(|alike| alike.extract_if(.., |old| have_same_checksums(old, file)).next())
+            .is_some()
     });
     let kept: BlockSet = kept.iter().map(|file| file.input.file.blocks).collect();
 

@@ -31,7 +31,8 @@ impl Judge<'_> {
             true => previous.rows.iter().any(|row| version.rows.binary_search(row).is_err()),
             false => !version.compares(previous, 0..BLOCKS, |now, before| now >= before),
         };
-        let has_fewer_rows = *mode != Mode::Replace && previous.as_deref().is_some_and(falls_short_of);
+        let has_fewer_rows =
+            *mode != Mode::Replace && previous.as_deref().is_some_and(falls_short_of);
         if outcome.end != End::Done {
             let names_its_blocks = import.declares_blocks || export.layout == Layout::Ranges;
             let fits = previous.is_none_or(|previous| match mode {

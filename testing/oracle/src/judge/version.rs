@@ -140,7 +140,9 @@ impl Version {
 
     /// Whether it was said to cover blocks, whatever its rows show.
     pub fn names_blocks(&self) -> bool {
-        self.blocks.iter().any(|it| it.rows == 0 && (it.is_vouched || it.was_vouched || it.is_named))
+        self.blocks
+            .iter()
+            .any(|it| it.rows == 0 && (it.is_vouched || it.was_vouched || it.is_named))
     }
 
     pub fn block(&self, block: u32) -> Block {

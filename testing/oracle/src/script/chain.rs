@@ -86,8 +86,8 @@ impl Chain {
     }
 
     pub fn is_keyed(&self, dataset: Dataset) -> bool {
- self.0[dataset as usize].0.is_keyed
-}
+        self.0[dataset as usize].0.is_keyed
+    }
 
     /// What an import of this dataset, or with none a target, calls [`Row::index`].
     pub fn index_column(&self, dataset: Option<Dataset>) -> &'static str {

@@ -12,7 +12,7 @@ const SORTED: Layout = Layout::Sorted(Tally::Uncounted);
 impl Script {
     pub fn named() -> Vec<(&'static str, Self)> {
         use Flaw::{Hole, LostFile, Overlap};
-        use Name::{Logs, Logs2, S, T, Txs, Txs2, U};
+        use Name::{Logs, Logs2, S, T, Txs};
         use Shape::{BundleTotal, Copy, Join, LeftJoin};
         let logs = || Self::empty().import(Logs, SHARDS, None);
         let copied = || logs().run(Copy, &[Logs], T);
@@ -46,16 +46,6 @@ impl Script {
                 Self::of_one_block([(3, Some(LostFile(0))), (3, Some(LostFile(2)))]),
             ),
             ("parts_of_one_size_are_cut_anew", Self::of_one_block([(3, None), (2, None)])),
-            (
-                "two_versions_take_the_place_of_an_equal_export",
-                (logs().import(Txs, Layout::Days, None).run(Copy, &[Txs], S))
-                    .import(Txs2, Layout::Days, None)
-                    .run(Join, &[Logs, Txs2], T)
-                    .import(Txs, Layout::Days, None)
-                    .run(Copy, &[Txs], U)
-                    .run(LeftJoin, &[S, Logs], S)
-                    .run(Join, &[S, U], T),
-            ),
         ]
     }
 

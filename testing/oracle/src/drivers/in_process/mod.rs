@@ -44,7 +44,11 @@ impl<'a> InProcess<'a> {
             Step::Import(import) => {
                 let scratch = Shell::with_binary("").in_memory(FOLDER_BYTES);
                 let path = scratch.path("export");
-                cluster.import(import, &files::write(self.chain, import, &path), &path)
+                let folder = files::write(self.chain, import, &path);
+                cluster.import(import, &folder, &path).map_err(|it| Problem {
+                    message: it.message.replace(path.to_str().unwrap(), "export"),
+                    ..it
+                })
             }
             Step::Run { id, function, into, options } => {
                 let work = cluster.run((function, function.sql(self.chain)), into, options)?;
