@@ -12,7 +12,7 @@ another digit stay decimal, since `uint256_to_text` gives those. They fail if a 
 `1e05` fails, since programs that pad an exponent give it a sign. Any other short run of digits,
 such as `12`, is decimal, as in every cast.
 
-**What is left:** Such a word in a batch without others. `known_issue_bare_hex_of_decimal_digits_alone_is_read_as_decimal` shows it.
+**What is left:** Such a word in a batch without others. It now fails unless [its column is decimal](../column-kinds.md).
 Failing on all of them would fail columns of decimal amounts, which do reach 10^63. Failing unless the batch has shorter decimal
 numbers was tried, and [undone](first-row-of-64-digits-fails.md).
 

@@ -16,6 +16,6 @@ run's first batch is one row, and a filter can leave any row alone.
 | Fail on all 64 decimal digits | Fails ordinary columns of amounts and token IDs |
 | **Read them as decimal, unless bare hex stands beside them** | Chosen |
 
-**Test:** `a_decimal_number_of_64_digits_needs_no_shorter_one_in_its_batch`. It replaces a test that required the opposite.
+**Test:** `digits_are_decimal_while_their_whole_column_shows_it`, since [a column's kind](../column-kinds.md) has replaced this rule.
 
 **Cost:** A word of bare hex with only decimal digits and no leading zero is read as decimal, if its batch has no other hex word.

@@ -13,14 +13,14 @@ A negative word below -2^208 may look like a hash. It fails too once the same or
 a hash or a topic, where the two rightly mix.
 
 **What is left:** Such words among others that all look random. The same bytes as hashes must sort the other way, so no check of
-values can tell. `known_issue_untyped_words_that_all_look_like_hashes_sort_as_bytes` shows it.
+values can tell. Such an order [now fails](../column-kinds.md), at the price named next.
 
 No fix is possible while `ORDER BY pool_id` runs as it is. A file with the words `1c1c...` and `9c9c...` is the same file, byte for
 byte, whether its writer meant hashes, unsigned numbers or signed ones. The first two must sort one way and the third the other, so
 any rule that is right for the third fails or missorts every column of hashes under a name that we do not know. Bytes' order is also
 what SQL defines for a binary column. Only the author can say otherwise, with `to_int256`.
 
-**Test:** `no_name_lets_untyped_numbers_be_ordered_as_bytes` and `a_small_number_shows_that_an_untyped_word_may_be_negative`. Each failed on the code before the fix.
+**Test:** `no_name_but_a_hashs_lets_untyped_numbers_be_ordered_as_bytes` and `untyped_words_are_ordered_only_while_their_top_bits_agree`.
 
 **Cost:** `ORDER BY data` fails on an unlimited approval, and needs `hex(data)` or `to_uint256(data)`. `<` on untyped
 words skips no row groups, so the test of skipping compares with 33 bytes.

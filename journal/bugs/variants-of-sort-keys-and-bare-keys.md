@@ -17,10 +17,9 @@ no decimal, or a cast to another type.
 A further test found that this took `l.n` for a lookalike of `k.n`, and refused a plain `GROUP BY` of both. The qualifier now
 stays in the text that is compared.
 
-**What is left:** The bare key in a sort expression still means the right side's output if the `SELECT` is in brackets, or the
-output is `b.k AS k` of a nested join: `known_issue_a_bare_key_in_a_sort_key_outside_brackets_is_the_left_sides`. After `DISTINCT`,
-a cast aggregate is refused as a sort key if its type is spelt in another way, which 0.4.0 answered:
-`known_issue_a_distinct_output_is_sorted_by_another_spelling_of_its_type`. No fix was tried for either.
+**What was left:** The bare key in a sort expression still meant the right side's output if the `SELECT` was in brackets, or the
+output was `b.k AS k` of a nested join. After `DISTINCT`, a cast aggregate was refused as a sort key if its type was spelt in another
+way. [One binder](../binder.md) replaced these fixes, and ended both.
 
 **Test:** New cases in the tests of [those](bare-key-is-taken-for-the-right-sides.md)
 [fixes](sort-key-is-taken-for-a-cast-output.md), and in `a_run_of_0_4_0_stops_only_at_a_form_that_has_changed`.
