@@ -22,7 +22,7 @@ pub use commands::commit::read_ahead;
 pub use commands::reservations::newest as newest_seq;
 pub use commands::tables::{PagedImport, refuse_if_written};
 pub use commands::{
-    block_hashes, censuses, checksums, collect, faults, late_counts, restore, restored,
+    block_hashes, censuses, checksums, collect, faults, kinds, late_counts, restore, restored,
 };
 pub use guards::staged::{Lookup, Sighting};
 pub use guards::{chains, columns, erasure, redo};

@@ -20,8 +20,8 @@ use rebundle_model::{JobId, Problem, Tick, size};
 use crate::commands::commit::CommitTxn;
 use crate::commands::faults::{self, Fate, FaultPlayer};
 use crate::commands::{
-    block_hashes, censuses, checksums, collect, expire, late_counts, repair, reservations, restore,
-    runs, tables, unchanged, uploads,
+    block_hashes, censuses, checksums, collect, expire, kinds, late_counts, repair, reservations,
+    restore, runs, tables, unchanged, uploads,
 };
 use crate::guards::staged::{Suspects, ToCheck};
 use crate::state::long_reads::{LongReads, RECORDS_PER_TURN};
@@ -360,6 +360,9 @@ impl Catalog {
                 Command::DigestKey => unchanged::key(txn, config.fresh_key).map(Answer::DigestKey),
                 Command::AddDigests(digests) => {
                     repair::add_digests(txn, digests).map(|()| Answer::Done)
+                }
+                Command::AddKinds(table, version, found) => {
+                    kinds::add(txn, table, version, &found).map(|()| Answer::Done)
                 }
                 Command::Swept(sweeps) => collect::swept(txn, sweeps).map(|()| Answer::Done),
             };

@@ -8,6 +8,7 @@ use rebundle_model::catalog_link::{Reply, Request};
 use rebundle_model::digest::{DigestKey, RowDigest};
 use rebundle_model::job::Outcome;
 use rebundle_model::layout::{Digest, UploadKey};
+use rebundle_model::schema::Digits;
 use rebundle_model::state::{Change, Ticket};
 use rebundle_model::table::{SourceFile, TableVersion};
 use rebundle_model::{JobId, Problem, RunId, RunSeq, TableId, TableName, UserName};
@@ -81,6 +82,8 @@ pub enum Command {
     DigestKey,
     /// The digests of the rows in the files that these jobs staged.
     AddDigests(Vec<(JobId, RowDigest)>),
+    /// What all files of this version show of its text columns.
+    AddKinds(TableId, TableVersion, Digits),
     /// The collector has been through these areas.
     Swept(Vec<Sweep>),
 }

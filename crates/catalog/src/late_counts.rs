@@ -15,7 +15,7 @@ use rebundle_model::{Problem, TableId, TableName};
 use tokio::time::timeout;
 
 use crate::inspector::batches;
-use crate::{Shared, chains, stored};
+use crate::{Shared, chains, kinds, stored};
 
 /// Lets those who wait for one import share its round.
 pub type Rounds = Cache<TableId, ()>;
@@ -48,7 +48,7 @@ async fn go_through_all(shared: &Shared) -> Result<()> {
     for (id, version) in stored::read(&shared.state, checksums::versions_in_use).await? {
         outcome = outcome.and(add_checksums(shared, id, version).await);
     }
-    outcome?;
+    outcome.and(kinds::of_every_table(shared).await)?;
     match stored::read(&shared.state, late_counts::imports).await?.len() {
         0 => Ok(()),
         _ => Err(Problem::unavailable("some files are missing or damaged")),

@@ -12,6 +12,7 @@ mod erasure;
 mod file_checks;
 mod import;
 mod inspector;
+mod kinds;
 mod late_counts;
 mod link;
 mod listings;

@@ -18,7 +18,7 @@ use crate::census::{BlockCounts, LateCount, Recount};
 use crate::chains::ChainsByBundle;
 use crate::digest::{DigestKey, RowDigest};
 use crate::job::DataFile;
-use crate::schema::{Column, SourceColumn};
+use crate::schema::{Column, Digits, SourceColumn};
 use crate::table::SourceFile;
 
 pub trait Question: Into<Inspection> + Send + 'static {
@@ -45,6 +45,8 @@ pub enum Inspection {
     FindChecksums(FindChecksums),
     #[from]
     ReadChains(ReadChains),
+    #[from]
+    ReadDigits(ReadDigits),
 }
 
 /// Learns the columns, rows and blocks of files that are to be imported in place.
@@ -167,4 +169,16 @@ pub struct ReadChains {
 
 impl Question for ReadChains {
     type Facts = ChainsByBundle;
+}
+
+/// Reads text columns for whether their digits are decimal.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadDigits {
+    pub files: Vec<SourceFile>,
+    /// What the table's files before these have shown.
+    pub known: Digits,
+}
+
+impl Question for ReadDigits {
+    type Facts = Digits;
 }

@@ -1,5 +1,6 @@
 //! The columns of targets, in Iceberg's types, and of imported sources, in Arrow's.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
@@ -84,6 +85,18 @@ pub enum ColumnKind {
     DecimalText,
 }
 
+/// The text columns in which only decimal numbers have been found, each with whether one of those
+/// is shorter than a word in hex.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Digits(pub BTreeMap<String, bool>);
+
+impl Digits {
+    /// Once all of a table's files have been read.
+    pub fn is_decimal(&self, column: &str) -> bool {
+        self.0.get(column) == Some(&true)
+    }
+}
+
 /// The type of a source's column whose files have little-endian integers. Functions get them as
 /// big-endian bytes, like the chain's own words.
 pub const LITTLE_ENDIAN: &str = "LittleEndian";
@@ -107,6 +120,11 @@ pub struct SourceColumn {
 impl SourceColumn {
     pub fn new(name: impl Into<String>, ty: impl Into<String>) -> Self {
         Self { name: name.into(), ty: ty.into(), raw_bytes: false, kind: None }
+    }
+
+    /// Whether a file gives the same values as either. Their kinds depend on other files too.
+    pub fn reads_like(&self, other: &Self) -> bool {
+        (&self.name, &self.ty, self.raw_bytes) == (&other.name, &other.ty, other.raw_bytes)
     }
 }
 

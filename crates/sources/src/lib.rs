@@ -10,6 +10,7 @@ pub mod checksums;
 pub mod columns;
 mod copies;
 mod coverage;
+pub mod digits;
 pub mod draft;
 mod listed;
 mod losses;

@@ -93,7 +93,7 @@ pub fn problem(error: DataFusionError) -> Problem {
             let hint = match (rest.trim(), help) {
                 ("", Some(help)) => help,
                 ("", None) => MANUAL_HINT,
-                (rest, _) => rest,
+                (rest, _) => rest.trim_start_matches("hint: "),
             };
             match root {
                 DataFusionError::NotImplemented(_) => unsupported(cause, hint),

@@ -8,7 +8,7 @@ from random import Random
 
 from forms import INT
 from scope import Column, Relation
-from tree import NOTHING, Sql, listed, sql
+from tree import Sql, listed, sql
 
 # Lower seeds keep the queries that tests name by their numbers.
 FIRST_KEY_SEED = 80_000

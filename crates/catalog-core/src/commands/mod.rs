@@ -8,6 +8,7 @@ pub mod commit;
 pub mod evolution;
 pub mod expire;
 pub mod faults;
+pub mod kinds;
 pub mod late_counts;
 pub mod recheck;
 pub mod repair;

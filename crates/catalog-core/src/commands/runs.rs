@@ -298,6 +298,7 @@ fn create_target(
         version,
         changed_at: txn.now,
         oldest: version,
+        has_kinds: true,
         totals: Totals::default(),
         retired: None,
     }

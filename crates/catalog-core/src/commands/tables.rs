@@ -110,7 +110,7 @@ pub fn import(
     uploads::check(txn, &added, data_bucket)?;
     let table = match old {
         Some(old) => {
-            let mut table = Table { kind, block_column, totals, ..old };
+            let mut table = Table { kind, has_kinds: true, block_column, totals, ..old };
             txn.advance(&mut table, StepKind::Import);
             table
         }
@@ -125,6 +125,7 @@ pub fn import(
                 version,
                 changed_at: txn.now,
                 oldest: version,
+                has_kinds: true,
                 totals,
                 retired: None,
             }

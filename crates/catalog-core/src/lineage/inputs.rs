@@ -174,10 +174,9 @@ fn reads_alike(old: &Table, new: &Table) -> bool {
             .is_some_and(|bits| bits.parse::<u8>().is_ok())
     };
     let is_kept = |column: &SourceColumn| {
-        after
-            .iter()
-            .filter(|it| it.name == column.name)
-            .any(|it| it == column || column.ty == "Null" || (is_integer(it) && is_integer(column)))
+        after.iter().filter(|it| it.name == column.name).any(|it| {
+            it.reads_like(column) || column.ty == "Null" || (is_integer(it) && is_integer(column))
+        })
     };
     old.block_column == new.block_column && before.iter().all(is_kept)
 }

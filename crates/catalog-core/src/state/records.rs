@@ -77,6 +77,9 @@ pub struct Table {
     pub id: TableId,
     pub name: TableName,
     pub kind: TableKind,
+    /// False while its files have yet to be read for the kinds of its text columns.
+    #[serde(default)]
+    pub has_kinds: bool,
     pub block_column: String,
     pub version: TableVersion,
     pub changed_at: UnixMillis,

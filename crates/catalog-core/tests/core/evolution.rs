@@ -1,10 +1,11 @@
 use std::ops::Range;
 
+use rebundle_catalog_core::{Command, kinds};
 use rebundle_model::catalog_link::{Commit, OpenKind, Opened};
 use rebundle_model::digest::RowDigest;
 use rebundle_model::job::Manifest;
 use rebundle_model::layout::Digest;
-use rebundle_model::schema::{Column, ColumnKind, ColumnType, Columns};
+use rebundle_model::schema::{Column, ColumnKind, ColumnType, Columns, Digits};
 
 use crate::harness::{Harness, column, columns, committed, id};
 use crate::opens::evolving;
@@ -157,4 +158,31 @@ fn an_undo_takes_columns_back_though_a_newer_run_has_replaced_all_their_rows() {
     assert_eq!(["wide", "narrow"].map(|run| catalog.land(run, 0)), [committed(7), committed(7)]);
     catalog.roll_back("wide");
     assert_eq!(catalog.more(), []);
+}
+
+#[test]
+fn an_older_table_takes_only_the_kinds_that_its_present_rows_showed() {
+    let mut catalog = Harness::new();
+    let texts = ["price", "wide", "name"].map(|name| column(name, ColumnType::String));
+    catalog.write_with("first", 0..1, &texts);
+    assert_eq!(kinds::lacking(&catalog.state).unwrap(), []);
+    for record in catalog.state.records.values_mut() {
+        *record = String::from_utf8_lossy(record).replace(r#","has_kinds":true"#, "").into_bytes();
+    }
+    catalog.restart();
+    let read = |catalog: &Harness| {
+        let [table] = &kinds::lacking(&catalog.state).unwrap()[..] else {
+            panic!("one lacks them")
+        };
+        let found = Digits([("price".into(), true), ("wide".into(), false)].into());
+        Command::AddKinds(table.id, table.version, found)
+    };
+    let kinds_of = |catalog: &Harness| Vec::from_iter(catalog.more().iter().map(|it| it.kind));
+    let outdated = read(&catalog);
+    catalog.write_with("second", 1..2, &texts);
+    catalog.command(outdated).unwrap();
+    assert_eq!(kinds_of(&catalog), [None; 3]);
+    catalog.command(read(&catalog)).unwrap();
+    assert_eq!(kinds_of(&catalog), [Some(ColumnKind::DecimalText), None, None]);
+    assert_eq!(kinds::lacking(&catalog.state).unwrap(), []);
 }

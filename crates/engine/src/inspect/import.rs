@@ -20,7 +20,9 @@ pub async fn check(
     let CheckImport { import, previous, flags } = question;
     let (listing, recount) =
         rebundle_sources::check_listing(store, &import, previous.as_ref(), flags).await?;
-    Ok((Import { listing, ..import }, recount))
+    let mut import = Import { listing, ..import };
+    rebundle_sources::digits::mark(store, &mut import, previous.as_ref()).await?;
+    Ok((import, recount))
 }
 
 pub async fn footers(store: &StoreAccess, question: CheckFooters) -> anyhow::Result<Vec<Problem>> {

@@ -9,7 +9,7 @@ use rebundle_model::Problem;
 use rebundle_model::connection::StoreAccess;
 use rebundle_model::inspection::{Inspection, Question};
 use rebundle_model::inspection_link::Encoded;
-use rebundle_sources::chains;
+use rebundle_sources::{chains, digits};
 
 /// The facts that `question` asks for, read with no more rights than `store` has.
 pub async fn inspect(store: StoreAccess, question: Encoded) -> Result<Encoded, Problem> {
@@ -18,6 +18,9 @@ pub async fn inspect(store: StoreAccess, question: Encoded) -> Result<Encoded, P
         Inspection::CheckImport(it) => answer(*it, |it| import::check(&store, it)).await,
         Inspection::CountImport(it) => answer(*it, |it| counts::import(&store, it)).await,
         Inspection::CountRows(it) => answer(it, |it| counts::rows(&store, it)).await,
+        Inspection::ReadDigits(it) => {
+            answer(it, |it| digits::read(&store, it.files, it.known)).await
+        }
         Inspection::FindChecksums(it) => answer(it, |it| counts::checksums(&store, it)).await,
         Inspection::DigestRows(it) => answer(it, |it| digests::of_bundles(&store, it)).await,
         Inspection::ReadChains(it) => answer(it, |it| chains::read(&store, it)).await,

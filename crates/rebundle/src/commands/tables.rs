@@ -3,7 +3,7 @@
 use rebundle_client::Client;
 use rebundle_model::api::tables::{IcebergLocation, Publish, TableDetail, TableSummary, Written};
 use rebundle_model::api::undo::{Restored, Stale};
-use rebundle_model::schema::{Column, Columns};
+use rebundle_model::schema::{ColumnKind, Columns};
 use rebundle_model::{TableName, layout, list_ranges};
 
 use super::waiting::on_workers;
@@ -120,16 +120,16 @@ fn describe(detail: &TableDetail) -> String {
         ("partial", list_ranges(detail.partial.ranges())),
         ("gaps", list_ranges(&detail.gaps)),
     ]);
+    let row = |name: &String, ty: String, kind: Option<ColumnKind>| match kind {
+        Some(kind) => [name.clone(), format!("{ty} ({kind})")],
+        None => [name.clone(), ty],
+    };
     let columns: Vec<_> = match &table.pin.columns {
         Columns::Imported(columns) => {
-            columns.iter().map(|column| [column.name.clone(), column.ty.clone()]).collect()
+            columns.iter().map(|it| row(&it.name, it.ty.clone(), it.kind)).collect()
         }
         Columns::Target(columns) => {
-            let row = |column: &Column| match column.kind {
-                Some(kind) => [column.name.clone(), format!("{} ({kind})", column.ty)],
-                None => [column.name.clone(), column.ty.to_string()],
-            };
-            columns.iter().map(row).collect()
+            columns.iter().map(|it| row(&it.name, it.ty.to_string(), it.kind)).collect()
         }
     };
     let mut sections = vec![facts, output::table(["COLUMN", "TYPE"], columns)];

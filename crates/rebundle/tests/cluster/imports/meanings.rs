@@ -160,3 +160,30 @@ fn text_joins_hex_text_in_any_order_but_never_turns_bytes_into_text() {
     }
     assert_eq!(values(&cluster, "uint256_to_text(x)", "words"), json!(["5", "5"]));
 }
+
+#[test]
+fn digits_are_decimal_while_their_whole_column_shows_it() {
+    let cluster = with_files();
+    let first = |table: &str| {
+        cluster.run(&format!(
+            "query 'select to_int256(x)::text as x from {table} where block_number = 0' --json"
+        ))
+    };
+    let is_read = |table| {
+        assert_eq!(first(table).exits(0).json::<Value>(), json!([{"x": format!("{:0<64}", 8)}]))
+    };
+    let is_unclear = |table| _ = first(table).exits(2).says("a decimal or a hex number");
+    cluster.ok("import t wide");
+    is_unclear("t");
+    for folder in ["amounts", "wider"] {
+        cluster.ok(&format!("import t {folder} --append"));
+        is_read("t");
+    }
+    cluster.write("copy.sql", "select * from t where block_number = 0");
+    cluster.ok("run copy.sql --into copy");
+    is_read("copy");
+    cluster.ok("import t hex --append");
+    is_unclear("t");
+    cluster.ok("restore t");
+    is_read("t");
+}
