@@ -58,7 +58,7 @@ impl Harness {
             change(&mut record);
             *stored = serde_json::to_vec(&record).unwrap();
         };
-        let writer = format!("in/{}/writer/{:020}", opened.table, opened.seq.0);
+        let writer = format!("writer/{}/{:020}", opened.table, opened.seq.0);
         edit(writer, &|it| it["act"]["function"]["is_repair"] = true.into());
         edit(format!("progress/{run}"), &|it| it["repairs"] = version.0.into());
     }
