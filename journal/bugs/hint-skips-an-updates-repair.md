@@ -9,6 +9,6 @@ second one's repair. That gave 7 for 56, with no mark.
 
 **Fix:** The hint is chosen from all of them.
 
-**Test:** `the_refused_redo_of_a_half_repaired_bundles_first_update_names_that_updates_repair`.
+**Test:** `the_updates_of_a_bundle_that_was_left_half_repaired_are_redone_only_in_their_order`.
 
 **Cost:** None. Repairs that are typed in another order than `verify` prints are still accepted.

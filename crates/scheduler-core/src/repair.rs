@@ -116,25 +116,29 @@ fn show_as(pin: &mut TablePin, read: &TablePin) {
 /// then begin.
 fn feasible(mut steps: Vec<ReplayStep>) -> Result<Vec<ReplayStep>, Problem> {
     let planned = steps.iter().map(|it| (it.run.clone(), it.bundles.clone())).collect_vec();
+    let refuse = |stuck: BundleSet, what: &str| {
+        if stuck.is_empty() {
+            return Ok(());
+        }
+        let runs = planned.iter().filter(|it| it.1.intersects(&stuck)).map(|it| &it.0);
+        let blocks = list_ranges(stuck.ranges());
+        let message = format!("blocks {blocks} cannot be repaired: {what} is no longer retained");
+        Err(Problem::conflict(message).hint(way_on(runs, &stuck.as_options())))
+    };
     let (mut can_begin, mut cut_off) = (BundleSet::default(), BundleSet::default());
     for ReplayStep { run, bundles, sources, .. } in steps.iter_mut().rev() {
         for StepSource { pin, readable, .. } in sources.iter().filter(|it| !it.is_own) {
             let gone = bundles.difference(&readable.bundles());
-            let stuck = gone.difference(&can_begin);
-            if !stuck.is_empty() {
-                let runs = planned.iter().filter(|it| it.1.intersects(&stuck)).map(|it| &it.0);
-                let (blocks, name) = (list_ranges(stuck.ranges()), &pin.name);
-                return Err(Problem::conflict(format!(
-                    "blocks {blocks} cannot be repaired: the `{name}` that run `{run}` read is no \
-                     longer retained"
-                ))
-                .hint(way_on(runs, &stuck.as_options())));
-            }
+            let what = format!("the `{}` that run `{run}` read", pin.name);
+            refuse(gone.difference(&can_begin), &what)?;
             cut_off = cut_off.union(&gone);
         }
         *bundles = bundles.difference(&cut_off);
         let own = sources.iter().find(|it| it.is_own).map(|it| it.readable.bundles());
         can_begin = can_begin.union(&own.map_or(bundles.clone(), |it| it.intersection(bundles)));
+    }
+    for (run, bundles) in &planned {
+        refuse(bundles.difference(&can_begin), &format!("what run `{run}` updated"))?;
     }
     steps.retain(|step| !step.bundles.is_empty());
     Ok(steps)

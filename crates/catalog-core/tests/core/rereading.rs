@@ -352,15 +352,18 @@ fn patched(functions: [&str; 2]) -> Harness {
 }
 
 #[test]
-fn the_refused_redo_of_a_half_repaired_bundles_first_update_names_that_updates_repair() {
+fn the_updates_of_a_bundle_that_was_left_half_repaired_are_redone_only_in_their_order() {
     let mut catalog = patched(["apply", "other"]);
     catalog.redo("first", old_repair("bug"), "logs", 1..2).unwrap();
-    let mut again = catalog.submit("again", "swaps", 1..2, columns(), &["swaps", "patch"]);
-    let OpenKind::Function { redo, .. } = &mut again.kind else { panic!() };
-    *redo = Some(of("monday"));
-    let refusal = catalog.try_open(&Open { digest: "digest of apply".into(), ..again });
-    let hint = refusal.unwrap_err().hint.unwrap();
+    let mut open_redo = |run, function| {
+        let mut again = catalog.submit("again", "swaps", 1..2, columns(), &["swaps", "patch"]);
+        let OpenKind::Function { redo, .. } = &mut again.kind else { panic!() };
+        *redo = Some(of(run));
+        catalog.try_open(&Open { digest: format!("digest of {function}"), ..again })
+    };
+    let hint = open_redo("tuesday", "other").unwrap_err().hint.unwrap();
     assert!(hint.contains("`rebundle redo monday "), "{hint}");
+    open_redo("monday", "apply").unwrap();
 }
 
 #[test]

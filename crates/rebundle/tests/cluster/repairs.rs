@@ -288,6 +288,17 @@ fn rows_of_each_format_are_repaired_once_they_have_been_verified() {
 }
 
 #[test]
+fn rows_that_an_earlier_release_repaired_or_published_are_repaired() {
+    let cluster = left_in_format(5);
+    cluster.ok("faults --clear");
+    for table in ["repaired", "original"] {
+        lose(&cluster, table, 0);
+        cluster.ok(&printed(&cluster, table));
+        assert_eq!(cluster.numbers(table), numbers(0..4, |n| n * 2 + 1));
+    }
+}
+
+#[test]
 fn rows_that_were_lost_without_a_digest_are_left_alone() {
     let cluster = left_in_format(1);
     cluster.ok("faults --clear");

@@ -117,7 +117,7 @@ impl Server {
                     let FunctionRun { from: sources, into: target, redo, .. } = as_sent(request);
                     self.call(
                         env,
-                        Command::Describe { sources, target, redo: redo.map(Into::into) },
+                        Command::Describe { sources, target, redo },
                         Call::Describe(attempt),
                     );
                 }

@@ -61,7 +61,7 @@ impl Cluster {
     fn check(&mut self, request: FunctionRun) -> Result<Submitted, Problem> {
         let function = &self.worker.functions[&request.function.text];
         let sources = function.sources.iter().map(parsed).collect();
-        let redo = request.redo.clone().map(Into::into);
+        let redo = request.redo.clone();
         let answer =
             self.call(Command::Describe { sources, target: request.into.clone(), redo })?;
         let Answer::Described(described) = answer else { panic!("no tables in {answer:?}") };
