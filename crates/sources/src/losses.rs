@@ -86,7 +86,7 @@ pub(crate) async fn refuse(
     let mut ledger = Ledger::new(&unreadable);
     let is_in_both = |index: &SourceColumn| {
         let has_it = |schema: &SchemaRef| schema.column_with_name(&index.name).is_some();
-        previous.columns.contains(index)
+        previous.columns.iter().any(|it| it.reads_like(index))
             && added.iter().all(|it| it.schema.as_ref().is_some_and(has_it))
     };
     let index = first_of(next.columns, &LOG_INDEX).filter(is_in_both);
