@@ -56,3 +56,8 @@ fn a_swap_that_ignores_its_output_is_caught() {
 fn an_update_that_drops_a_change_is_caught() {
     assert_caught(Sabotage::UpdateOverChangedRows, Broken::ChangeDropped);
 }
+
+#[test]
+fn a_repair_that_makes_other_rows_is_caught() {
+    assert_caught(Sabotage::RepairWithAnyRows, Broken::RepairChangedRows);
+}

@@ -268,7 +268,14 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
         if let Some(of) = &run.repairs {
             let history = &self.histories[&run.opened.table];
             return Ok(
-                match repair::rule(self.txn, history, of, (job, manifest), held.as_ref())? {
+                match repair::rule(
+                    self.txn,
+                    self.sabotaged,
+                    history,
+                    of,
+                    (job, manifest),
+                    held.as_ref(),
+                )? {
                     Ok(offered) => Ruling::Swap { held, content: Some(offered), comparison: None },
                     Err(outcome) => Ruling::Refuse(outcome),
                 },

@@ -18,10 +18,11 @@ use crate::guards::staged;
 use crate::lineage::history::History;
 use crate::lineage::inputs;
 use crate::state::keys;
+use crate::state::probes::Sabotage;
 use crate::state::records::{Area, Content, Held, Jobs, Replacement, Run, StepKind, Table};
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
-use crate::{Config, Records, Result};
+use crate::{Config, Records, Result, Sabotaged};
 
 /// The run whose rows are to be repaired, and its table, which must be called `name`.
 pub(crate) fn subject(records: &dyn Records, id: &RunId, name: &TableName) -> Result<(Run, Table)> {
@@ -98,6 +99,7 @@ pub(crate) fn way_on(history: &History, run: RunSeq, bundle: BundleId, blocks: &
 /// The files that a job of a repair `of` some run offers, or what it comes to without a swap.
 pub(crate) fn rule(
     records: &dyn Records,
+    sabotaged: Sabotaged,
     history: &History,
     of: &RunId,
     (job, manifest): (&JobId, &Manifest),
@@ -111,7 +113,10 @@ pub(crate) fn rule(
         return Ok(Err(Outcome::Failed { reason }));
     };
     let cause = match rows(records, of, job.bundle)? {
-        Rows::Retained(known, _) if known.iter().any(|it| it.has_same_rows(*digest)) => {
+        Rows::Retained(known, _)
+            if known.iter().any(|it| it.has_same_rows(*digest))
+                || sabotaged.by(Sabotage::RepairWithAnyRows) =>
+        {
             let (staged_by, files, digest) = (job.clone(), files.clone(), Some(*digest));
             return Ok(Ok(Content { staged_by, files, kept_by: None, digest, same_since: None }));
         }

@@ -48,6 +48,7 @@ pub enum Sabotage {
     KeepAnyRows,
     NoInputRule,
     NoOutputRule,
+    RepairWithAnyRows,
 }
 
 /// The bug that one instance plays. Without the `sabotage` feature there is never one.

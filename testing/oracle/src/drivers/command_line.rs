@@ -153,17 +153,17 @@ impl<'a> CommandLine<'a> {
 impl Driver for CommandLine<'_> {
     fn perform(&mut self, step: &Step) -> Outcome {
         self.steps += 1;
-        // Without digits, which an import could take for the number of a shard.
-        let folder = format!("export-{}", "i".repeat(self.steps));
-        let file = "function.sql";
-        let path = if matches!(step, Step::Import(_)) { &folder } else { file };
+        let path = &match step {
+            Step::Import(it) => format!("{}/{}", "i".repeat(self.steps), files::folder_name(it)),
+            _ => "function.sql".into(),
+        };
         let (line, is_cancelled) =
             (step.command(path).unwrap_or_default(), step.cancels().is_some());
         let run = |cluster: &Cluster| refusal(&cluster.run(&line), &[0]);
         match step {
-            Step::Import(import) => self.import(import, &folder, &line),
+            Step::Import(import) => self.import(import, path, &line),
             Step::Run { id, function, .. } => {
-                self.cluster.write(file, function.sql(self.chain));
+                self.cluster.write(path, function.sql(self.chain));
                 self.submit(&line, &id.to_string(), is_cancelled)
             }
             Step::Redo { id, .. } | Step::Rollback { id, .. } | Step::RestoreTo { id, .. } => {

@@ -11,6 +11,11 @@ use crate::script::Import;
 use crate::script::chain::{Chain, Row};
 use crate::script::export::{File, Folder};
 
+/// An import records it. It has no digits, which could be taken for the number of a shard.
+pub fn folder_name(import: &Import) -> &'static str {
+    if import.export.load == 0 { "export" } else { "extract" }
+}
+
 pub fn write(chain: &Chain, import: &Import, path: &Path) -> Folder {
     let folder = import.folder(chain);
     for File { name, rows, load, .. } in &folder.files {

@@ -12,7 +12,7 @@ const SORTED: Layout = Layout::Sorted(Tally::Uncounted);
 impl Script {
     pub fn named() -> Vec<(&'static str, Self)> {
         use Flaw::{Hole, LostFile, Overlap};
-        use Name::{Logs, Logs2, S, T, Txs};
+        use Name::{Logs, Logs2, S, T, Txs, Txs2, U};
         use Shape::{BundleTotal, Copy, Join, LeftJoin};
         let logs = || Self::empty().import(Logs, SHARDS, None);
         let copied = || logs().run(Copy, &[Logs], T);
@@ -46,6 +46,29 @@ impl Script {
                 Self::of_one_block([(3, Some(LostFile(0))), (3, Some(LostFile(2)))]),
             ),
             ("parts_of_one_size_are_cut_anew", Self::of_one_block([(3, None), (2, None)])),
+            (
+                "two_versions_take_the_place_of_an_equal_export",
+                (logs().import(Txs, Layout::Days, None).run(LeftJoin, &[Txs, Logs], S))
+                    .import(Txs2, Layout::Days, None)
+                    .run(Join, &[Logs, Txs2], T)
+                    .import(Txs, Layout::Days, None)
+                    .run(Copy, &[Txs], U)
+                    .run(Join, &[S, U], T),
+            ),
+            (
+                "both_sources_are_renamed_and_one_has_a_row_in_every_block",
+                Self::of([9, 1].map(|max_step| Density {
+                    max_step,
+                    max_rows: 1,
+                    is_keyed: max_step > 1,
+                }))
+                .import(Logs, SORTED, None)
+                .import(Txs, SORTED, None)
+                .run(Join, &[Logs, Txs], T)
+                .import(Txs2, SORTED, None)
+                .import(Logs2, SORTED, None)
+                .run(Join, &[Logs2, Txs2], T),
+            ),
         ]
     }
 
@@ -67,7 +90,11 @@ impl Script {
     }
 
     fn empty() -> Self {
-        Self { chain: Chain::new(0, [DENSE, Density { max_step: 5, ..DENSE }]), steps: Vec::new() }
+        Self::of([DENSE, Density { max_step: 5, ..DENSE }])
+    }
+
+    fn of(densities: [Density; 2]) -> Self {
+        Self { chain: Chain::new(0, densities), steps: Vec::new() }
     }
 
     fn then(mut self, step: Step) -> Self {

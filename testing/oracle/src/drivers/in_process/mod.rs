@@ -43,7 +43,7 @@ impl<'a> InProcess<'a> {
         match step {
             Step::Import(import) => {
                 let scratch = Shell::with_binary("").in_memory(FOLDER_BYTES);
-                let path = scratch.path("export");
+                let path = scratch.path(files::folder_name(import));
                 let folder = files::write(self.chain, import, &path);
                 cluster.import(import, &folder, &path).map_err(|it| Problem {
                     message: it.message.replace(path.to_str().unwrap(), "export"),
