@@ -19,22 +19,25 @@ mod views;
 use rebundle_model::{Problem, ProblemKind};
 
 pub use commands::commit::read_ahead;
+pub use commands::config::Config;
+pub use commands::requests::{Answer, Command, Edit};
 pub use commands::reservations::newest as newest_seq;
 pub use commands::tables::{PagedImport, refuse_if_written};
 pub use commands::{
-    block_hashes, censuses, checksums, collect, faults, kinds, late_counts, restore, restored,
+    backup_eras, block_hashes, censuses, checksums, collect, faults, kinds, late_counts, restore,
 };
 pub use guards::staged::{Lookup, Sighting};
 pub use guards::{chains, columns, erasure, redo};
-pub use lineage::{coverage, inputs, writers};
-pub use machine::{Catalog, Config};
-pub use messages::{Action, Answer, CheckId, Command, Edit, Event, Note, Peer};
+pub use lineage::{coverage, inputs};
+pub use machine::Catalog;
+pub use messages::{Action, CheckId, Event, Peer};
 pub use state::long_reads::{LongRead, LongReadResult, RECORDS_PER_TURN};
+pub use state::notes::{Note, Rare};
 #[cfg(feature = "sabotage")]
-pub use state::probes::Sabotage;
-pub use state::probes::{Rare, Sabotaged};
+pub use state::sabotage::Sabotage;
+pub use state::sabotage::Sabotaged;
 pub use state::store::Records;
-pub use state::{records, summaries};
+pub use state::{records, summaries, writers};
 pub use views::{fates, read, repairs};
 
 /// A refusal, or with [`ProblemKind::Unavailable`] a failure to read the records.

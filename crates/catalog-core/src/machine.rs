@@ -5,29 +5,29 @@
 //! The second decides everything afresh, since anything may have happened in between.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
 use rebundle_model::api::nodes::Faults;
 use rebundle_model::catalog_link::{
     CONTROL_BYTES, Call, Commit, FILES_PER_REQUEST, JobAnswer, MAX_CALLS_PER_REQUEST, Reply,
     ReplyBody, Request, RequestBody, RequestId,
 };
-use rebundle_model::digest::DigestKey;
 use rebundle_model::state::{Change, Ticket};
 use rebundle_model::time::{Now, millis};
 use rebundle_model::{JobId, Problem, Tick, size};
 
 use crate::commands::commit::CommitTxn;
-use crate::commands::faults::{self, Fate, FaultPlayer};
+use crate::commands::config::Config;
+use crate::commands::faults::{Fate, FaultPlayer};
 use crate::commands::{
-    block_hashes, censuses, checksums, collect, expire, kinds, late_counts, repair, reservations,
-    restore, runs, tables, unchanged, uploads,
+    block_hashes, censuses, checksums, collect, expire, faults, kinds, late_counts, repair,
+    reservations, restore, runs, tables, unchanged, uploads,
 };
 use crate::guards::staged::{Suspects, ToCheck};
+use crate::state::load;
 use crate::state::long_reads::{LongReads, RECORDS_PER_TURN};
-use crate::state::probes::Sabotage;
+use crate::state::records::Table;
+use crate::state::sabotage::Sabotage;
 use crate::state::txn::{Batch, Txn};
-use crate::views::read;
 use crate::{
     Action, Answer, CheckId, Command, Edit, Event, Note, Peer, Rare, Records, Result, Sabotaged,
     Sighting,
@@ -35,19 +35,6 @@ use crate::{
 
 /// With this many requests delayed, being checked or not yet durable, more are refused.
 const MAX_REQUESTS_IN_FLIGHT: usize = 1024;
-
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Config {
-    /// How long a replaced version or a retired table stays readable.
-    pub retention: Duration,
-    /// Whether the catalog plays faults on demand.
-    pub testing: bool,
-    /// Drawn at random. It becomes the cluster's key if that has none yet.
-    pub fresh_key: Option<DigestKey>,
-    /// In place of [`RECORDS_PER_TURN`], so that a test needs no large table for a long read.
-    pub records_per_turn: Option<u64>,
-    pub sabotaged: Sabotaged,
-}
 
 /// One term of the catalog.
 pub struct Catalog {
@@ -95,7 +82,7 @@ struct Moment<'a> {
 impl Catalog {
     /// Starts a term. Only the faults are read, whatever the history.
     pub fn recover(config: Config, records: &dyn Records) -> Result<Self> {
-        let faults = if config.testing { read::faults(records)? } else { Faults::NONE };
+        let faults = if config.testing { load::faults(records)? } else { Faults::NONE };
         Ok(Self {
             config,
             faults: FaultPlayer::new(faults),
@@ -288,7 +275,7 @@ impl Catalog {
     fn obey(&mut self, at: Moment, peer: Peer, command: Command) {
         let config = self.config;
         let mut new_faults = None;
-        let changed = |table| Answer::Table(read::summary(&table));
+        let changed = |table: Table| Answer::Table(table.summary());
         let outcome = self.transact(at, |txn| {
             let answer = match command {
                 Command::OfferUploads(table, digests, seen) => {

@@ -124,7 +124,7 @@ async fn change(
 #[utoipa::path(get, path = "/api/v1/tables",
     responses((status = OK, body = [TableSummary]), (status = "default", body = Problem)))]
 async fn tables(State(shared): State<Shared>, caller: Caller) -> ApiResult<Vec<TableSummary>> {
-    answer(&shared, &caller, |it| Ok(read::tables(it)?.iter().map(read::summary).collect())).await
+    answer(&shared, &caller, |it| Ok(read::tables(it)?.iter().map(Table::summary).collect())).await
 }
 
 /// Show a table's columns and gaps, and which run wrote each range

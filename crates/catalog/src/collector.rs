@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectMeta;
 use object_store::multipart::MultipartStore;
 use object_store::path::Path;
-use rebundle_catalog_core::{Answer, Command, Result, Sabotaged, collect, restored};
+use rebundle_catalog_core::{Answer, Command, Result, Sabotaged, backup_eras, collect};
 use rebundle_model::api::tables::Collected;
 use rebundle_model::{UnixMillis, layout};
 use rebundle_node::Settings;
@@ -80,7 +80,7 @@ impl Collector {
         self.shared.warehouse.tidy().await?;
         let now = rebundle_node::now().wall;
         let sweeps = self.shared.read(move |records| collect::due_sweeps(records, now)).await?;
-        let restored_at = self.shared.read(restored::pending).await?;
+        let restored_at = self.shared.read(backup_eras::pending).await?;
         let forgotten = match restored_at {
             None => Forgotten::None,
             Some(at) if now < at + self.retention => Forgotten::Kept,
@@ -104,7 +104,7 @@ impl Collector {
         self.abort_marked(begun, forgotten, collected).await?;
         collected.unfinished_uploads += self.abort_uploads(None, forgotten).await?;
         if matches!(forgotten, Forgotten::Due(_)) {
-            self.shared.state.commit(vec![restored::note(None)]).await?;
+            self.shared.state.commit(vec![backup_eras::note(None)]).await?;
         }
         Ok(())
     }
@@ -217,14 +217,14 @@ impl Collector {
         }
         if let Forgotten::Due(at) = forgotten {
             // Only the holder of the cluster's newest state can make a change.
-            self.shared.state.commit(vec![restored::note(Some(at))]).await?;
+            self.shared.state.commit(vec![backup_eras::note(Some(at))]).await?;
         }
         stored::read(&self.shared.state, move |records| {
             let keys: Vec<String> = found.iter().map(key).collect();
             let keys: Vec<&str> = keys.iter().map(String::as_str).collect();
             let mut verdicts = collect::garbage(records, Sabotaged::default(), &keys)?;
             if let Forgotten::Due(_) = forgotten {
-                (verdicts.iter_mut().zip(restored::forgotten(records, &keys)?))
+                (verdicts.iter_mut().zip(backup_eras::forgotten(records, &keys)?))
                     .for_each(|(goes, is_forgotten)| *goes |= is_forgotten);
             }
             Ok(found

@@ -31,7 +31,7 @@ mod verify;
 
 use std::sync::Arc;
 
-use rebundle_catalog_core::{Answer, Command, Records, Result, restored};
+use rebundle_catalog_core::{Answer, Command, Records, Result, backup_eras};
 use rebundle_iceberg::Warehouse;
 use rebundle_model::api::nodes::Role;
 use rebundle_model::{Problem, ProblemKind};
@@ -136,7 +136,8 @@ pub async fn serve(node: Node) -> anyhow::Result<()> {
 async fn begin_era(shared: &Shared) -> Result<()> {
     let state = &shared.state;
     let (restores, now) = (state.restores(), rebundle_node::now().wall);
-    let changes = stored::read(state, move |records| restored::begin_era(records, restores, now));
+    let changes =
+        stored::read(state, move |records| backup_eras::begin_era(records, restores, now));
     let changes = changes.await?;
     if changes.is_empty() {
         return Ok(());

@@ -12,7 +12,7 @@ use rebundle_model::table::{SourceFile, TablePin};
 use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BundleId, Problem, list_ranges};
 
 use crate::batches::{unpin, visible_bytes};
-use crate::task::{Source, Stores, census};
+use crate::task::{Source, Stores, by_block};
 use crate::{Fault, Input};
 
 /// About what the first range of a bundle has of its largest source.
@@ -118,7 +118,7 @@ impl Sample {
             }
             if rows > 0 {
                 let rows = concat_batches(&source.options.schema, &batches)?;
-                let rows = census::sorted(rows, &pin.block_column)?;
+                let rows = by_block::sorted(rows, &pin.block_column)?;
                 return Ok(Some(Held { blocks, rows, is_whole }));
             }
         }

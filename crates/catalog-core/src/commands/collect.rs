@@ -13,18 +13,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use rebundle_model::layout::{self, Place};
+use rebundle_model::layout::Place;
 use rebundle_model::table::TableVersion;
-use rebundle_model::{TableId, TableName, UnixMillis};
+use rebundle_model::{TableId, TableName, UnixMillis, layout};
 
-pub use crate::commands::uploads::{OFFER_LIFE, lapsed_offers};
-use crate::commands::{runs, uploads};
-use crate::state::keys;
-use crate::state::probes::Sabotage;
+use crate::commands::uploads;
 use crate::state::records::{Area, Standing, Sweep};
+use crate::state::sabotage::Sabotage;
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
+use crate::state::{keys, load};
 use crate::{Records, Result, Sabotaged};
+
+pub use crate::commands::uploads::{OFFER_LIFE, lapsed_offers};
 
 /// A paused worker may upload long after its job ended, so an area is looked at again after this
 /// time, then after twice that, and so on.
@@ -90,7 +91,7 @@ pub fn garbage(
         Place::Listing(_) | Place::Other => None,
     });
     let jobs: BTreeSet<_> = jobs.collect();
-    let runs = runs::load_many(records, jobs.iter().map(|job| &job.run))?;
+    let runs = load::runs(records, jobs.iter().map(|job| &job.run))?;
     let recorded = records.find_many(jobs.iter().map(|job| keys::jobs(&job.run, job.bundle)))?;
     let recorded: BTreeMap<_, _> = jobs.into_iter().zip(recorded).collect();
 

@@ -13,16 +13,17 @@ use rebundle_model::{BundleId, JobId, RunId, TableId, UnixMillis};
 use crate::commands::evolution::Makers;
 use crate::commands::{repair, runs, unchanged, undo};
 use crate::guards::erasure::{Comparison, Objection, Swaps};
-use crate::guards::staged::{self, Checked, ToCheck, Verdict};
+use crate::guards::staged;
+use crate::guards::staged::{Checked, ToCheck, Verdict};
 use crate::lineage::history::History;
-use crate::state::keys;
-use crate::state::probes::Sabotage;
 use crate::state::records::{
     Content, Guard, Held, Job, Jobs, Progress, Run, Standing, StepKind, Table, TableKind, files_of,
 };
+use crate::state::sabotage::Sabotage;
 use crate::state::store::Typed;
-use crate::state::summaries::{self, Extent};
+use crate::state::summaries::Extent;
 use crate::state::txn::Txn;
+use crate::state::{keys, load, summaries};
 use crate::{Note, Rare, Records, Result, Sabotaged};
 
 /// What a commit comes to, before its files are looked at.
@@ -61,7 +62,7 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
         asks: &[JobId],
     ) -> Result<Self> {
         let jobs = || commits.iter().map(|commit| &commit.job).chain(asks);
-        let runs = runs::load_many(txn, jobs().map(|job| &job.run))?;
+        let runs = load::runs(txn, jobs().map(|job| &job.run))?;
         let tables = txn.find_many(runs.values().map(|(run, _)| keys::table(run.opened.table)))?;
         let tables = tables.into_iter().flatten().map(|table| (table.id, table)).collect();
         let bundles = commits.iter().filter_map(|Commit { job, .. }| {
@@ -108,7 +109,7 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
             let held = self.txn.find(&keys::partition(run.opened.table, job.bundle))?;
             newer.extend(held.filter(|held| held.seq > run.opened.seq).map(|held| held.job.run));
         }
-        for (run, _) in runs::load_many(self.txn, newer.iter())?.values() {
+        for (run, _) in load::runs(self.txn, newer.iter())?.values() {
             let writer = self.txn.find(&keys::writer(run.opened.table, run.opened.seq))?;
             let is_repair = writer.is_some_and(|it| it.recipe().is_some_and(|it| it.is_repair));
             entangled.extend((run.builds_on_target() || is_repair).then_some(run.opened.table));

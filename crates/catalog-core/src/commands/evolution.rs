@@ -12,12 +12,11 @@ use rebundle_model::schema::{Column, ColumnKind, ColumnType};
 use rebundle_model::table::TableVersion;
 use rebundle_model::{BundleSet, Problem, RunId, list_ranges};
 
-use crate::commands::runs;
 use crate::guards::columns;
 use crate::state::records::{Content, Run, Schema, StepKind, Table, TableKind, Target};
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
-use crate::state::{keys, summaries};
+use crate::state::{keys, load, summaries};
 use crate::{Records, Result};
 
 /// The columns that a run writes, in the target's order and then any new ones, with its own 256-bit
@@ -43,7 +42,7 @@ pub(crate) fn fit(
         columns::check(&[target.columns(), &added].concat(), block_column)?;
         // Runs that add the same column share it, at once or after an undo has taken it back.
         let uses = records.all(keys::uses(table.id))?;
-        let unclosed = runs::load_many(records, uses.iter().map(|it| &it.run))?;
+        let unclosed = load::runs(records, uses.iter().map(|it| &it.run))?;
         let writers =
             unclosed.values().map(|(run, _)| &run.opened).filter(|it| it.table == table.id);
         let earlier = target.schemas.iter().flat_map(|it| &it.columns);
@@ -81,7 +80,7 @@ pub(crate) fn refuse_to_erase(
     // An empty bundle has no values to lose.
     let mut held = summaries::held(records, table.id, bundles)?;
     held.retain(|it| it.rows > 0 && Some(it.maker()) != origin);
-    let makers = runs::load_many(records, held.iter().map(|it| it.maker()))?;
+    let makers = load::runs(records, held.iter().map(|it| it.maker()))?;
     for column in left_null {
         let has_it = |maker| columns::named(&makers[maker].0.opened.columns, column).is_some();
         let erased =
@@ -178,7 +177,7 @@ pub(crate) fn settle(txn: &mut Txn, table: &mut Table, run: &Run) -> Result<()> 
         return Ok(());
     }
     let held = summaries::current(txn, table)?;
-    let makers = runs::load_many(txn, held.iter().map(|it| it.maker()))?;
+    let makers = load::runs(txn, held.iter().map(|it| it.maker()))?;
     let target = target_of(table);
     let used = makers.values().flat_map(|(maker, _)| &maker.opened.columns);
     let used: Vec<_> = used.chain(&target.schemas[0].columns).map(|it| it.id).collect();

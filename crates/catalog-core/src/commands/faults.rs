@@ -11,9 +11,9 @@ use rebundle_model::api::revisions::Collection;
 use rebundle_model::{Problem, Tick};
 
 use crate::guards::revisions;
-use crate::state::keys;
+use crate::state::records::FaultsRecord;
 use crate::state::txn::Txn;
-use crate::views::read;
+use crate::state::{keys, load};
 use crate::{Rare, Result};
 
 /// A limit lets this much unused time be spent at once.
@@ -138,15 +138,11 @@ impl Turns {
     }
 }
 
-/// Only a catalog that was started for testing stores these, so they follow the API's type.
-#[derive(serde::Serialize, serde::Deserialize, utoipa::ToSchema)]
-pub struct FaultsRecord(pub Faults);
-
 /// Returns false for a copy of the request that set these very faults.
 pub(crate) fn set(txn: &mut Txn, faults: Faults, testing: bool, seen: u64) -> Result<bool> {
     check(&faults, testing)?;
     let is_current = revisions::claim(txn, &[keys::faults_revision()], seen)?;
-    if !is_current && read::faults(txn)? != faults {
+    if !is_current && load::faults(txn)? != faults {
         return Err(Collection::Faults.changed_meanwhile("the faults"));
     }
     txn.put(keys::faults(), &FaultsRecord(faults));

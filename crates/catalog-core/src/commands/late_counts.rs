@@ -8,14 +8,16 @@ use rebundle_model::census::LateCount;
 use rebundle_model::table::{Listing, SourceFile, TableVersion};
 use rebundle_model::{BlockSet, BundleSet, TableId};
 
-use crate::commands::censuses::{self, NewCensus, Stamps, Trust};
+use crate::commands::censuses;
+use crate::commands::censuses::{NewCensus, Stamps, Trust};
 use crate::lineage::coverage;
-pub use crate::state::censuses::Uncounted;
 use crate::state::keys;
 use crate::state::records::{Table, TableKind};
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
 use crate::{Command, Records, Result};
+
+pub use crate::state::censuses::Uncounted;
 
 /// A catalog that is restarted has at most about this many files of a sorted import read again.
 const FILES_PER_PASS: usize = 1000;
@@ -83,7 +85,7 @@ pub fn plan(
         return Ok((taken, Vec::new()));
     }
     let (coverage, mut passes) = (coverage::recorded(records, id, version)?, Vec::new());
-    let mut files = crate::views::read::imported(records, id, version)?.files;
+    let mut files = coverage::import_listing(records, id, version)?.files;
     while !left.is_empty() {
         files.retain(|it| left.overlaps(it.blocks));
         let bundles = match files.get(..FILES_PER_PASS) {

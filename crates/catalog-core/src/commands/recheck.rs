@@ -6,12 +6,12 @@ use rebundle_model::job::Outcome;
 use rebundle_model::{BundleId, JobId, RunId};
 
 use crate::Result;
-use crate::commands::{runs, unchanged};
-use crate::lineage::writers::Act;
-use crate::state::keys;
+use crate::commands::unchanged;
 use crate::state::records::Jobs;
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
+use crate::state::writers::Act;
+use crate::state::{keys, load};
 
 const BUNDLES_PER_PAGE: usize = 1000;
 
@@ -35,7 +35,7 @@ pub fn committed(
 }
 
 pub fn take_meaning(txn: &mut Txn, id: &RunId, meaning: u32) -> Result<()> {
-    let (run, _) = runs::load(txn, id)?;
+    let (run, _) = load::run_and_progress(txn, id)?;
     let key = keys::writer(run.opened.table, run.opened.seq);
     if let Some(mut writer) = txn.find(&key)?
         && let Act::Function(recipe) = &mut writer.act

@@ -16,17 +16,16 @@ use rebundle_model::{BundleId, BundleSet, JobId, Problem, RunId, RunSeq, TableNa
 use crate::commands::{collect, reservations, runs, unchanged};
 use crate::guards::staged;
 use crate::lineage::history::History;
-use crate::lineage::inputs;
-use crate::state::keys;
-use crate::state::probes::Sabotage;
 use crate::state::records::{Area, Content, Held, Jobs, Replacement, Run, StepKind, Table};
+use crate::state::sabotage::Sabotage;
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
+use crate::state::{keys, load, marks};
 use crate::{Config, Records, Result, Sabotaged};
 
 /// The run whose rows are to be repaired, and its table, which must be called `name`.
 pub(crate) fn subject(records: &dyn Records, id: &RunId, name: &TableName) -> Result<(Run, Table)> {
-    let (run, _) = runs::load(records, id)?;
+    let (run, _) = load::run_and_progress(records, id)?;
     let again = format!("nothing was started; `rebundle verify {name}` says what to repair");
     if run.rolls_back.is_some() || run.repairs.is_some() {
         return Err(Problem::invalid(format!("run `{id}` made no rows of its own")).hint(again));
@@ -91,7 +90,7 @@ const OTHER_ROWS: &str = "the functions now give other rows, as when what they r
 
 /// For rows that cannot be repaired. `blocks` are a command's options.
 pub(crate) fn way_on(history: &History, run: RunSeq, bundle: BundleId, blocks: &str) -> String {
-    let bases = history.bases_of(inputs::marked(&BundleSet::from_iter([bundle]), run));
+    let bases = history.bases_of(marks::marked(&BundleSet::from_iter([bundle]), run));
     let runs = bases.of(bundle).iter().rev().map(|it| &history.get(*it).run);
     rebundle_model::api::repair::way_on(runs, blocks)
 }

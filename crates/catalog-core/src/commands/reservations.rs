@@ -9,52 +9,22 @@
 
 use rebundle_model::api::reservations::Withdrawal;
 use rebundle_model::catalog_link::{Open, OpenKind, Undoing};
-use rebundle_model::{
-    BundleSet, Problem, ProblemKind, RunId, RunSeq, TableId, TableName, UserName,
-};
-use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use rebundle_model::{Problem, ProblemKind, RunId, RunSeq, TableId, TableName, UserName};
 
-use crate::commands::runs;
 use crate::guards::overwrites;
-use crate::lineage::writers::{Act, Writer};
-use crate::state::keys;
 use crate::state::keys::Key;
-use crate::state::probes::Sabotage;
-use crate::state::records::Table;
+use crate::state::records::{Reservation, Reserved, Table, UnorderedRun};
+use crate::state::sabotage::Sabotage;
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
+use crate::state::writers::{Act, Writer};
+use crate::state::{keys, load};
 use crate::{Rare, Records, Result, Sabotaged};
 
 /// One user's, for one run ID. One more takes the place of the oldest.
 const MAX_RESERVATIONS: usize = 64;
 /// A reservation lapses when its user has made this many more, so refused submits leave no more.
 const RESERVATIONS_PER_USER: u64 = 10_000;
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Reservation {
-    seq: RunSeq,
-    user: UserName,
-    on_arrival: bool,
-    withdrawn: bool,
-    /// Of the request that made it.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    key: Option<String>,
-}
-
-/// Where to find a reservation when it lapses, if it is still there.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Reserved {
-    run: RunId,
-    seq: RunSeq,
-}
-
-/// A run whose number was reserved on its submit's arrival.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct UnorderedRun {
-    run: RunId,
-    bundles: BundleSet,
-}
 
 /// The place in the order that an open may take.
 pub struct Place {
@@ -150,7 +120,7 @@ pub fn fence(txn: &mut Txn, name: &TableName) -> Result<()> {
 /// Keeps every undo that is already on its way off a run, which is about to be resumed.
 pub fn fence_undos(txn: &mut Txn, run: &RunId) -> Result<()> {
     // Only a scheduler whose state has gone back takes such a run for resumable.
-    if let Some((opened, progress)) = runs::load_many(txn, [run].into_iter())?.remove(run)
+    if let Some((opened, progress)) = load::runs(txn, [run].into_iter())?.remove(run)
         && progress.closed
         && progress.settled < opened.bundles.len()
     {
@@ -222,7 +192,8 @@ pub fn check(
         return Ok(place);
     };
 
-    let undone = request.rolls_back().map(|undone| runs::load(txn, undone)).transpose()?;
+    let undone =
+        request.rolls_back().map(|undone| load::run_and_progress(txn, undone)).transpose()?;
     let undone = undone.map(|(run, _)| run.opened.seq);
     let mut unordered = txn.all(keys::unordered_runs_after(target.id, seq))?.into_iter();
     if undone.is_some_and(|undone| seq < undone) {

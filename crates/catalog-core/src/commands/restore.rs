@@ -6,44 +6,22 @@ use std::collections::BTreeSet;
 
 use rebundle_model::api::revisions::Collection;
 use rebundle_model::api::undo::{Restored, TableEdit};
-use rebundle_model::schema::SourceColumn;
 use rebundle_model::table::{SourceFile, TableVersion};
-use rebundle_model::{Problem, TableId, TableName, UnixMillis};
-use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use rebundle_model::{Problem, TableId, TableName};
 
 use crate::commands::{reservations, tables};
 use crate::guards::revisions;
 use crate::lineage::{coverage, inputs};
 use crate::state::censuses::Stamps;
-use crate::state::keys;
 use crate::state::listings::Tree;
-use crate::state::records::{Retired, Table, TableKind};
+use crate::state::records::{EditKind, LoggedEdit, Retired, Table, TableKind};
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
-use crate::views::read;
+use crate::state::{keys, load};
 use crate::{PagedImport, Records, Result};
 
 /// How many of a name's edits can be undone in a row.
 const EDITS_KEPT: usize = 100;
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct LoggedEdit {
-    /// Zero for those of format 1, which only their time orders.
-    pub revision: u64,
-    pub at: UnixMillis,
-    pub table: TableId,
-    pub kind: EditKind,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum EditKind {
-    Dropped,
-    Published { from: TableName, replaced: Option<TableId> },
-    FirstImport,
-    Imported { before: TableVersion, columns: Vec<SourceColumn>, block_column: String },
-}
 
 /// Carries out `edit`, which may change what `name` stands for, and logs how to undo that.
 /// `from` is the name of a table that it publishes.
@@ -53,7 +31,7 @@ pub(crate) fn logging(
     from: Option<&TableName>,
     edit: impl FnOnce(&mut Txn) -> Result<Table>,
 ) -> Result<Table> {
-    let old = read::find_table(txn, name)?;
+    let old = load::find_table(txn, name)?;
     let table = edit(txn)?;
     let kind = match (old, from) {
         (old, Some(from)) => {
@@ -68,7 +46,7 @@ pub(crate) fn logging(
             EditKind::Imported { before: old.version, columns, block_column: old.block_column }
         }
     };
-    let edit = LoggedEdit { revision: read::revision(txn)?, at: txn.now, table: table.id, kind };
+    let edit = LoggedEdit { revision: load::revision(txn)?, at: txn.now, table: table.id, kind };
     txn.put(keys::edit(name, &edit), &edit);
     let excess = txn.all(keys::edits(name))?.len().saturating_sub(EDITS_KEPT);
     if excess > 0 {
@@ -88,45 +66,13 @@ fn log(records: &dyn Records, name: &TableName) -> Result<(Vec<LoggedEdit>, Vec<
     Ok((log, moot))
 }
 
-/// The revision at which a table last took or lost `name`, if a log shows that it had it. A move
-/// aside is logged under the name that it took, which may be one of `others`.
-pub(crate) fn last_borne(
-    records: &dyn Records,
-    table: TableId,
-    name: &TableName,
-    others: &BTreeSet<TableName>,
-) -> Result<Option<u64>> {
-    let present = read::table_with_id(records, table)?.map(|it| it.name);
-    let mut names: BTreeSet<_> = others.iter().chain(&present).chain([name]).cloned().collect();
-    let (mut revisions, mut pending) = (Vec::new(), Vec::from_iter(names.clone()));
-    while let Some(ref logged) = pending.pop() {
-        let shows_it = |edit: &LoggedEdit| match &edit.kind {
-            EditKind::Published { from, .. } if edit.table == table => {
-                from == name || logged == name
-            }
-            EditKind::Published { replaced, .. } => *replaced == Some(table) && logged == name,
-            _ => edit.table == table && logged == name,
-        };
-        let edits = records.all(keys::edits(logged))?;
-        for edit in edits.iter().filter(|it| it.table == table) {
-            if let EditKind::Published { from, .. } = &edit.kind
-                && names.insert(from.clone())
-            {
-                pending.push(from.clone());
-            }
-        }
-        revisions.extend(edits.into_iter().filter(shows_it).map(|it| it.revision));
-    }
-    Ok(revisions.into_iter().max())
-}
-
 /// The name whose restore would now give `table` the name `wanted` back.
 pub(crate) fn way_back(
     records: &dyn Records,
     table: TableId,
     wanted: &TableName,
 ) -> Result<Option<TableName>> {
-    let Some(Table { name, .. }) = read::table_with_id(records, table)? else { return Ok(None) };
+    let Some(Table { name, .. }) = load::table_with_id(records, table)? else { return Ok(None) };
     let undoes_it = log(records, &name)?.0.pop().is_some_and(|last| match last.kind {
         EditKind::Dropped => last.table == table && name == *wanted,
         EditKind::Published { from, .. } if last.table == table => from == *wanted,
@@ -162,7 +108,7 @@ pub(crate) fn restore(
     };
     let (mut log, moot) = log(txn, name)?;
     let last = log.pop().ok_or_else(nothing)?;
-    let current = read::find_table(txn, name)?;
+    let current = load::find_table(txn, name)?;
     let is_same = current.as_ref().is_some_and(|table| table.id == last.table);
     if current.is_some() && !is_same {
         return Err(Problem::conflict(format!("another table has the name `{name}` now")).hint(
@@ -199,7 +145,7 @@ pub(crate) fn restore(
                 return Err(expired(name));
             }
             let (coverage, seen) =
-                (coverage::of_import(txn, table.id, before)?, read::revision(txn)?);
+                (coverage::of_import(txn, table.id, before)?, load::revision(txn)?);
             let (files, uploads) = (Tree::of_version(txn, table.id, before)?, BTreeSet::new());
             let import = &PagedImport { columns, block_column, coverage, files, uploads };
             let stamps = &Stamps::load(txn, table.id, before)?;
@@ -212,7 +158,7 @@ pub(crate) fn restore(
     };
     [name].into_iter().chain(other).try_for_each(|name| reservations::fence(txn, name))?;
     moot.iter().chain([&last]).for_each(|edit| txn.delete(keys::edit(name, edit)));
-    Ok(Restored { undid, unpublished, table: read::summary(&table) })
+    Ok(Restored { undid, unpublished, table: table.summary() })
 }
 
 /// The files that would take the place of a source's current ones, if its last import were undone.
@@ -228,20 +174,23 @@ pub fn earlier_files(records: &dyn Records, name: &TableName) -> Result<Vec<Sour
         Some(table @ Table { kind: TableKind::Imported(_), .. })
             if table.retains(version.unwrap_or(table.version)) =>
         {
-            Result::Ok(read::imported(records, table.id, version.unwrap_or(table.version))?.files)
+            Result::Ok(
+                coverage::import_listing(records, table.id, version.unwrap_or(table.version))?
+                    .files,
+            )
         }
         Some(_) | None => Ok(Vec::new()),
     };
-    let now = files(read::find_table(records, name)?, None)?;
+    let now = files(load::find_table(records, name)?, None)?;
     let now: BTreeSet<_> = now.iter().map(|file| (&file.bucket, &file.key, &file.etag)).collect();
-    let mut earlier = files(read::table_with_id(records, id)?, version)?;
+    let mut earlier = files(load::table_with_id(records, id)?, version)?;
     earlier.retain(|file| !now.contains(&(&file.bucket, &file.key, &file.etag)));
     Ok(earlier)
 }
 
 /// A table that has lost its name, and none of its files yet.
 fn retained(txn: &Txn, id: TableId, name: &TableName) -> Result<Table> {
-    read::whole_table(txn, id)?.ok_or_else(|| expired(name))
+    load::whole_table(txn, id)?.ok_or_else(|| expired(name))
 }
 
 fn expired(name: &TableName) -> Problem {
@@ -250,7 +199,7 @@ fn expired(name: &TableName) -> Problem {
 }
 
 fn unpublish(txn: &mut Txn, table: Table, from: &TableName) -> Result<Table> {
-    if read::find_table(txn, from)?.is_some() {
+    if load::find_table(txn, from)?.is_some() {
         let message = format!("`{}` cannot get its name `{from}` back: it is taken", table.name);
         return Err(Problem::conflict(message)
             .hint(format!("drop `{from}` or publish it under another name, and restore again")));

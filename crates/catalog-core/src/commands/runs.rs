@@ -12,18 +12,17 @@ use rebundle_model::{Problem, RunId, RunSeq, TableId, TableName, size};
 
 use crate::commands::undo::Plan;
 use crate::commands::{collect, evolution, recheck, repair, reservations, unchanged, undo};
-use crate::guards::redo::{self, Newcomer};
-use crate::guards::{chains, columns, overwrites, rereading, revisions, shrink};
-use crate::lineage::writers::{Act, Application, Recipe, Writer};
+use crate::guards::redo::Newcomer;
+use crate::guards::{chains, columns, overwrites, redo, redo_sources, revisions, shrink};
 use crate::lineage::{coverage, inputs, provenance};
-use crate::state::keys;
 use crate::state::records::{
     Area, FinishedRun, Guard, Progress, Run, Schema, Table, TableKind, Target, Totals, Use,
 };
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
-use crate::views::read;
-use crate::{Config, Note, Rare, Records, Result};
+use crate::state::writers::{Act, Application, Recipe, Writer};
+use crate::state::{keys, load};
+use crate::{Config, Note, Rare, Result};
 
 /// The outer error is a failed read, which answers nothing.
 pub fn call(txn: &mut Txn, call: &Call, config: Config) -> Result<Result<CallAnswer>> {
@@ -45,22 +44,6 @@ pub fn call(txn: &mut Txn, call: &Call, config: Config) -> Result<Result<CallAns
     })
 }
 
-/// Leaves out the runs that were never opened.
-pub fn load_many<'r>(
-    records: &dyn Records,
-    ids: impl Iterator<Item = &'r RunId>,
-) -> Result<BTreeMap<RunId, (Run, Progress)>> {
-    let ids: BTreeSet<&RunId> = ids.collect();
-    let runs = records.find_many(ids.iter().map(|id| keys::run(id)))?;
-    let progress = records.find_many(ids.iter().map(|id| keys::progress(id)))?;
-    let loaded = itertools::izip!(ids, runs, progress);
-    Ok(loaded.filter_map(|(id, run, progress)| Some((id.clone(), (run?, progress?)))).collect())
-}
-
-pub fn load(records: &dyn Records, id: &RunId) -> Result<(Run, Progress)> {
-    load_many(records, [id].into_iter())?.remove(id).ok_or_else(|| Problem::unknown_run(id))
-}
-
 fn describe(
     txn: &Txn,
     sources: &[TableName],
@@ -68,14 +51,14 @@ fn describe(
     redo: Option<&Redo>,
 ) -> Result<CallAnswer> {
     let sources = sources.iter().map(|name| match redo {
-        Some(redo) => rereading::source(txn, redo, name),
-        None => Ok(read::table(txn, name)?.pin()),
+        Some(redo) => redo_sources::source(txn, redo, name),
+        None => Ok(load::table(txn, name)?.pin()),
     });
     let sources: Vec<_> = sources.collect::<Result<_>>()?;
     size::check_columns("the sources'", &sources, size::MAX_SOURCE_COLUMN_BYTES)?;
     Ok(CallAnswer::Described {
         sources,
-        target: read::find_table(txn, target)?.map(|table| table.pin()),
+        target: load::find_table(txn, target)?.map(|table| table.pin()),
     })
 }
 
@@ -116,7 +99,7 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
     if request.bundles.is_empty() {
         return Err(Problem::invalid("the run has no bundles").hint("widen `--blocks`"));
     }
-    let existing = read::find_table(txn, &request.target)?;
+    let existing = load::find_table(txn, &request.target)?;
     let undoing = plan.as_ref().map(|plan| &plan.undoing);
     let place = reservations::check(txn, request, existing.as_ref(), undoing, config.sabotaged)?;
     // The oldest version of each table that the run needs.
@@ -139,7 +122,7 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
             for source in sources {
                 check_pin(txn, source, false)?;
                 inputs.push(match redo {
-                    Some(redo) => rereading::input(txn, redo, other_digests, source, request)?,
+                    Some(redo) => redo_sources::input(txn, redo, other_digests, source, request)?,
                     None => inputs::input(txn, source, &request.bundles, &request.target)?,
                 });
                 pins.insert(source.id, source.version);
@@ -305,7 +288,7 @@ fn create_target(
 }
 
 fn close(txn: &mut Txn, id: &RunId) -> Result<()> {
-    let (run, mut progress) = load(txn, id)?;
+    let (run, mut progress) = load::run_and_progress(txn, id)?;
     if progress.closed {
         return Ok(());
     }
@@ -326,7 +309,7 @@ fn close(txn: &mut Txn, id: &RunId) -> Result<()> {
 }
 
 fn close_others(txn: &mut Txn, before: RequestId, kept: &BTreeSet<RequestId>) -> Result<()> {
-    let open = load_many(txn, txn.all(keys::open_runs())?.iter())?;
+    let open = load::runs(txn, txn.all(keys::open_runs())?.iter())?;
     let is_other = |run: &Run| run.submit < before && !kept.contains(&run.submit);
     open.iter().filter(|(_, (run, _))| is_other(run)).try_for_each(|(id, _)| close(txn, id))
 }

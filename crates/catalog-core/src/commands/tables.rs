@@ -13,18 +13,16 @@ use rebundle_model::{
     BlockSet, BundleSet, Coverage, Problem, RunId, TableId, TableName, UserName, list_ranges,
 };
 
-use crate::commands::uploads;
-use crate::commands::{late_counts, reservations, runs};
+use crate::commands::{late_counts, reservations, uploads};
 use crate::guards::{publishing, revisions};
-use crate::lineage::{coverage, mixtures, stale};
+use crate::lineage::{coverage, half_rewritten, stale};
 use crate::state::censuses::{Stamps, Trust};
 use crate::state::listings::{PageRef, Tree};
 use crate::state::provenance::Holes;
 use crate::state::records::{Retired, Run, StepKind, Table, TableKind, Totals};
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
-use crate::state::{keys, summaries};
-use crate::views::read;
+use crate::state::{keys, load, summaries};
 use crate::{Records, Result};
 
 /// In a refusal to drop or publish.
@@ -78,7 +76,7 @@ pub fn import(
         (import.coverage.blocks.bundles(), import.files.root);
     let totals = Totals { bundles: covered.len(), files, rows, bytes };
     let is_current = revisions::claim(txn, &[keys::name_revision(&name)], seen)?;
-    let old = read::find_table(txn, &name)?;
+    let old = load::find_table(txn, &name)?;
     let mut offers = txn.all(keys::offers_for(&name))?;
     match &old {
         Some(Table { kind: TableKind::Target(_), .. }) => {
@@ -165,7 +163,7 @@ pub fn publish(
         Problem::invalid(format!("`{name}` is an imported source"))
             .hint("only a table that runs wrote can be published or replaced")
     };
-    let mut table = read::table(txn, from)?;
+    let mut table = load::table(txn, from)?;
     let TableKind::Target(target) = &table.kind else { return Err(is_source(from)) };
     if *from == name {
         return Err(Problem::invalid(format!("`{from}` cannot be published as itself"))
@@ -173,9 +171,9 @@ pub fn publish(
     }
     refuse_if_written(txn, &table)?;
     if !allow_shrink {
-        mixtures::refuse_to_publish(txn, &table)?;
+        half_rewritten::refuse_to_publish(txn, &table)?;
     }
-    if let Some(mut replaced) = read::find_table(txn, &name)? {
+    if let Some(mut replaced) = load::find_table(txn, &name)? {
         if matches!(replaced.kind, TableKind::Imported(_)) {
             return Err(is_source(&name));
         }
@@ -223,7 +221,7 @@ pub fn drop(txn: &mut Txn, name: &TableName, seen: u64) -> Result<Table> {
     if !revisions::claim(txn, &[keys::name_revision(name)], seen)? {
         return Err(Collection::Tables.changed_meanwhile(format_args!("`{name}`")));
     }
-    let mut table = read::table(txn, name)?;
+    let mut table = load::table(txn, name)?;
     refuse_if_needed(txn, &table)?;
     table.retired = Some(Retired { at: txn.now, successor: None });
     reservations::fence(txn, name)?;
@@ -272,7 +270,7 @@ fn unfinished_users(
 ) -> Result<Vec<(RunId, UserName)>> {
     let uses = txn.all(keys::uses(table))?;
     let mut found = Vec::new();
-    for (id, (run, progress)) in runs::load_many(txn, uses.iter().map(|using| &using.run))? {
+    for (id, (run, progress)) in load::runs(txn, uses.iter().map(|using| &using.run))? {
         if found.len() <= RUNS_NAMED
             && run.repairs.is_none()
             && counts(&run)

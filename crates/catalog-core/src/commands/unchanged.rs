@@ -4,25 +4,20 @@
 //! what the bundle holds at that moment, so it needs no pin and no lock: if other rows got there
 //! first, or a file is bad, the job fails and its next generation uploads.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use rebundle_model::catalog_link::{DigestPage, HeldRows};
-use rebundle_model::digest::{DigestKey, RowDigest};
-use rebundle_model::job::{Manifest, Outcome};
-use rebundle_model::{BlockRange, BundleId, BundleSet, JobId, RunId, RunSeq};
+use rebundle_model::digest::DigestKey;
+use rebundle_model::job::Manifest;
+use rebundle_model::{BlockRange, BundleId, BundleSet, JobId, RunId};
 
-use crate::commands::runs;
 use crate::guards::overwrites::BUNDLES_PER_SCAN;
-use crate::lineage::writers::Writer;
-use crate::lineage::{coverage, inputs};
-use crate::state::keys;
+use crate::lineage::coverage;
 use crate::state::long_reads::long_read;
-use crate::state::probes::Sabotage;
-use crate::state::records::{Content, Job, Jobs};
+use crate::state::records::{Content, Job};
+use crate::state::sabotage::Sabotage;
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
-use crate::views::read;
-use crate::{Records, Result, Sabotaged};
+use crate::state::{keys, load};
+use crate::{Result, Sabotaged};
 
 pub const GONE: &str = "the bundle no longer has the rows that this job would have kept";
 
@@ -36,7 +31,7 @@ pub fn key(txn: &mut Txn, fresh: Option<DigestKey>) -> Result<Option<DigestKey>>
 }
 
 pub fn page(txn: &Txn, id: &RunId, from: BundleId) -> Result<DigestPage> {
-    let (run, _) = runs::load(txn, id)?;
+    let (run, _) = load::run_and_progress(txn, id)?;
     let table = txn.find(&keys::table(run.opened.table))?;
     let Some(table) = table.filter(|table| table.totals.bundles > 0) else {
         return Ok(DigestPage::default());
@@ -103,41 +98,4 @@ pub fn committed_by(id: JobId, job: Job) -> Content {
         None => (id, manifest.files().to_vec(), None),
     };
     Content { staged_by, files, kept_by, digest: manifest.digest(), same_since }
-}
-
-/// Those of `bundles` in which a function run is known to have made just the rows of its only source.
-pub fn copied(records: &dyn Records, writer: &Writer, bundles: &BundleSet) -> Result<BundleSet> {
-    let (subject, owned) = (("copied", &writer.run, bundles), (writer.clone(), bundles.clone()));
-    long_read(records, 2 * bundles.len(), subject, move |it| compare(it, &owned.0, &owned.1))
-}
-
-fn compare(records: &dyn Records, writer: &Writer, bundles: &BundleSet) -> Result<BundleSet> {
-    let (inputs, run) = (writer.inputs(), read::run(records, &writer.run)?);
-    let ([input], [_]) = (inputs, &run.sources[..]) else { return Ok(BundleSet::default()) };
-    let (marks, mut read) = (input.marks.map(), BTreeMap::new());
-    for mark in marks.iter().map(|(_, mark)| RunSeq(*mark)).collect::<BTreeSet<_>>() {
-        if let Some(maker) = records.find(&keys::writer(input.id, mark))? {
-            read.extend(digests(records, &maker.run, &inputs::with_mark(&marks, mark, bundles))?);
-        }
-    }
-    let made = digests(records, &writer.run, &read.keys().copied().collect())?;
-    let is_same = |(bundle, its): &(_, Vec<RowDigest>)| {
-        itertools::iproduct!(its, &read[bundle]).any(|(made, read)| made.has_same_rows(*read))
-    };
-    Ok(made.into_iter().filter(is_same).map(|it| it.0).collect())
-}
-
-/// Each that is known of what a run has committed in `bundles`.
-fn digests(
-    records: &dyn Records,
-    run: &RunId,
-    bundles: &BundleSet,
-) -> Result<Vec<(BundleId, Vec<RowDigest>)>> {
-    let digests = |jobs: Jobs| {
-        let is_empty =
-            jobs.generations.iter().any(|it| it.outcome == Outcome::Committed { rows: 0 });
-        (jobs.bundle, jobs.digests().chain(is_empty.then_some(RowDigest::EMPTY)).collect())
-    };
-    let jobs = records.find_many(bundles.iter().map(|it| keys::jobs(run, it)))?;
-    Ok(jobs.into_iter().flatten().map(digests).collect())
 }

@@ -16,17 +16,17 @@ use rebundle_model::{
 };
 
 use crate::commands::evolution::Makers;
-use crate::commands::{restore, runs, unchanged};
+use crate::commands::{restore, unchanged};
 use crate::guards::overwrites::BUNDLES_PER_SCAN;
 use crate::lineage::history::History;
-use crate::lineage::writers::{Act, Writer};
-use crate::state::keys;
+use crate::lineage::reach;
 use crate::state::long_reads::long_read;
 use crate::state::records::{Content, Held, Jobs, Progress, Run, Table};
 use crate::state::store::Typed;
 use crate::state::summaries::Extent;
 use crate::state::txn::Txn;
-use crate::views::read;
+use crate::state::writers::{Act, Writer};
+use crate::state::{keys, load};
 use crate::{Records, Result};
 
 /// Of a bundle's standing runs, the newest few are all that an undo mostly has to look at.
@@ -164,7 +164,7 @@ pub(crate) fn preload<'h>(
 pub(crate) fn plan_rollback(records: &dyn Records, id: &RunId, name: &TableName) -> Result<Plan> {
     let cannot = format!("run `{id}` cannot be rolled back");
     let refuse = |why: &str| Problem::conflict(format!("{cannot}: {why}"));
-    let (run, progress) = runs::load(records, id)?;
+    let (run, progress) = load::run_and_progress(records, id)?;
     if let Some(of) = &run.repairs {
         return Err(refuse("it is a repair, and changed no rows")
             .hint(format!("`rebundle rollback {of}` undoes the run that made them")));
@@ -173,7 +173,7 @@ pub(crate) fn plan_rollback(records: &dyn Records, id: &RunId, name: &TableName)
         let why = format!("`{name}` has since been dropped or published");
         return Err(refuse(&why).hint(way_back(records, &run, name)?));
     };
-    let bundles = reach(records, id, &run, &progress)?;
+    let bundles = reach::of(records, id, &run, &progress)?;
     if bundles.is_empty() {
         return Err(
             refuse("it has committed nothing").hint("if it is still going, `rebundle cancel` it")
@@ -202,7 +202,7 @@ pub(crate) fn plan_restore(
 ) -> Result<Plan> {
     let cannot = format!("`{name}` cannot be put back as run `{to}` left it");
     let refuse = |why: &str| Problem::conflict(format!("{cannot}: {why}"));
-    let (run, _) = runs::load(records, to)?;
+    let (run, _) = load::run_and_progress(records, to)?;
     if let Some(of) = &run.repairs {
         return Err(refuse("it is a repair, and changed no rows")
             .hint(format!("name the run whose rows you want, such as `{of}`")));
@@ -214,7 +214,7 @@ pub(crate) fn plan_restore(
     let mut later = records.all(keys::writers_after(table.id, seq))?;
     let (history, mut ranges) = (History::load(records, table.id)?, Vec::new());
     later.retain(|writer| writer.seq < own && history.age(writer.seq) > seq);
-    let later = runs::load_many(records, later.iter().map(|writer| &writer.run))?;
+    let later = load::runs(records, later.iter().map(|writer| &writer.run))?;
     for (id, (run, progress)) in &later {
         let is_moot = history.undoer(run.opened.seq).is_some() || progress.settled == 0;
         // A repair is undone only with its origin, whose owner decides.
@@ -229,7 +229,7 @@ pub(crate) fn plan_restore(
             let why = format!("the versions that run `{id}` replaced have expired");
             return Err(refuse(&why).hint(RERUN));
         }
-        ranges.extend_from_slice(reach(records, id, run, progress)?.ranges());
+        ranges.extend_from_slice(reach::of(records, id, run, progress)?.ranges());
     }
     if ranges.is_empty() {
         return Err(refuse("no later run has changed it").hint("there is nothing to undo"));
@@ -256,34 +256,11 @@ fn way_back(records: &dyn Records, run: &Run, name: &TableName) -> Result<String
 
 /// The run's target, if it has this name. The caller's right to write was checked against that.
 fn table_of(records: &dyn Records, run: &Run, name: &TableName) -> Result<Option<Table>> {
-    Ok(read::find_table(records, name)?.filter(|table| table.id == run.opened.table))
+    Ok(load::find_table(records, name)?.filter(|table| table.id == run.opened.table))
 }
 
 fn has_expired(table: &Table, progress: &Progress) -> bool {
     progress.first_swap.is_some_and(|first| !table.retains(TableVersion(first.0 - 1)))
-}
-
-/// The bundles in which undoing a run may matter. Where it was superseded, it may be what keeps
-/// another rollback from going further back.
-pub(crate) fn reach(
-    records: &dyn Records,
-    id: &RunId,
-    run: &Run,
-    progress: &Progress,
-) -> Result<BundleSet> {
-    if run.rolls_back.is_some() || progress.settled == run.bundles.len() {
-        return Ok(run.bundles.clone());
-    }
-    let (subject, id) = (("reach", id, progress.settled), id.clone());
-    long_read(records, run.bundles.len(), subject, move |records| {
-        let jobs = records.all(keys::jobs_of(&id))?;
-        Ok(jobs.iter().filter(|jobs| is_settled(jobs)).map(|jobs| jobs.bundle).collect())
-    })
-}
-
-fn is_settled(jobs: &Jobs) -> bool {
-    let last = jobs.generations.last().map(|job| &job.outcome);
-    matches!(last, Some(Outcome::Committed { .. } | Outcome::Superseded { .. }))
 }
 
 /// What a bundle should hold, or why it cannot be given that.
@@ -296,7 +273,7 @@ pub(crate) fn due(
     // An update that has been passed, and the run whose rows it read.
     let mut update: Option<(&RunId, Option<RunSeq>)> = None;
     for (Writer { run, seq, .. }, recipe) in history.standing_in(bundle) {
-        let Some(jobs) = records.find(&keys::jobs(run, bundle))?.filter(is_settled) else {
+        let Some(jobs) = records.find(&keys::jobs(run, bundle))?.filter(Jobs::is_settled) else {
             continue;
         };
         // A repair has stood in for it, or has made the rows beneath it anew for a later update.
@@ -374,7 +351,7 @@ pub(crate) fn outcome_under(
     }
     for (writer, _) in history.standing_in(bundle).filter(|(it, _)| it.seq > own) {
         let jobs = || records.find(&keys::jobs(&writer.run, bundle));
-        if replaces(writer.seq) && jobs()?.is_some_and(|jobs| is_settled(&jobs)) {
+        if replaces(writer.seq) && jobs()?.is_some_and(|jobs| jobs.is_settled()) {
             return Ok(Outcome::Superseded { by });
         }
     }

@@ -2,12 +2,12 @@
 
 pub mod chains;
 pub mod columns;
+pub mod double_apply;
 pub mod erasure;
 pub mod overwrites;
 pub mod publishing;
 pub mod redo;
-pub mod rereading;
+pub mod redo_sources;
 pub mod revisions;
 pub mod shrink;
 pub mod staged;
-pub mod twice;

@@ -3,11 +3,10 @@
 use rebundle_model::{BundleSet, RunId, RunSeq};
 
 use crate::Result;
-use crate::commands::runs;
 use crate::state::records::Table;
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
-use crate::state::{keys, summaries};
+use crate::state::{keys, load, summaries};
 
 /// The most partitions that are in memory at once.
 pub const BUNDLES_PER_SCAN: u64 = 8192;
@@ -27,7 +26,7 @@ pub fn rival(
     undone: Option<RunSeq>,
 ) -> Result<Option<RunId>> {
     let uses = txn.all(keys::uses(table.id))?;
-    let unclosed = runs::load_many(txn, uses.iter().map(|using| &using.run))?;
+    let unclosed = load::runs(txn, uses.iter().map(|using| &using.run))?;
     let writer = unclosed.into_iter().find(|(_, (run, progress))| {
         run.opened.table == table.id
             && run.repairs.is_none()

@@ -4,14 +4,13 @@ use std::collections::BTreeSet;
 
 use rebundle_model::{BundleSet, Problem, RunSeq, TableId, list_ranges};
 
-use crate::commands::restore;
-use crate::lineage::ancestry::Ancestry;
 use crate::lineage::history::History;
-use crate::lineage::inputs::{self, MarkMap};
-use crate::lineage::makers;
-use crate::state::keys;
+use crate::lineage::{ancestry, inputs, makers, names};
+use crate::state::ancestry::Ancestry;
+use crate::state::marks::MarkMap;
 use crate::state::records::{Table, TableKind};
 use crate::state::store::Typed;
+use crate::state::{keys, marks};
 use crate::{Records, Result};
 
 /// The bundles of `new` that were made from a table which had `old`'s name before it, other than by
@@ -22,12 +21,12 @@ fn made_from_earlier(
     new: &Table,
     old: &Table,
 ) -> Result<BundleSet> {
-    let own_turn = restore::last_borne(records, new.id, &old.name, &BTreeSet::new())?;
+    let own_turn = names::last_borne(records, new.id, &old.name, &BTreeSet::new())?;
     let writers = records.all(keys::writers_after(old.id, RunSeq(0)))?;
     let behind_old = Ancestry::of_runs(&writers);
     let mut found = Vec::new();
     for (id, names, bundles) in ancestry.tables().filter(|it| ![new.id, old.id].contains(&it.0)) {
-        let turn = restore::last_borne(records, id, &old.name, names)?;
+        let turn = names::last_borne(records, id, &old.name, names)?;
         if turn.or(names.contains(&old.name).then_some(0)) > own_turn {
             let by_way_of_old =
                 ancestry.by_way_of(old.id, id).intersection(&behind_old.made_from(id));
@@ -47,7 +46,7 @@ pub(crate) fn refuse_to_lose_a_change(
     new: &Table,
     old: &Table,
 ) -> Result<()> {
-    let ancestry = Ancestry::of(records, new)?;
+    let ancestry = ancestry::of(records, new)?;
     let from_earlier = made_from_earlier(records, &ancestry, new, old)?;
     if !from_earlier.is_empty() {
         let blocks = list_ranges(from_earlier.ranges());
@@ -88,12 +87,12 @@ fn staged_in(
     let newest = records.require(&keys::run(&new.newest_run))?;
     let mut staged = bundles.intersection(&ancestry.made_from(old.id));
     for (run, its) in ancestry.runs_of(between, &staged.clone()) {
-        let marks = inputs::marked(&its, run);
+        let marks = marks::marked(&its, run);
         let bases = history.bases_of(makers::of_marks(records, &newest, &history, &marks)?);
         let lowest = bases.iter().map(|(it, basis)| (it.start..it.end, basis[basis.len() - 1].0));
         let lowest = history.bases_of(lowest.collect::<MarkMap>());
-        let from_old = Ancestry::behind(records, &history, &lowest)?.made_from(old.id);
-        let all = Ancestry::behind(records, &history, &bases)?;
+        let from_old = ancestry::behind(records, &history, &lowest)?.made_from(old.id);
+        let all = ancestry::behind(records, &history, &bases)?;
         let own = all.made_from(between).difference(&all.by_way_of(old.id, between));
         let unnoticed = all.changed(old.id, &now).difference(&ancestry.changed(old.id, &now));
         staged = staged.difference(&its.difference(&from_old).union(&own).union(&unnoticed));

@@ -9,15 +9,14 @@ use rebundle_model::api::runs::Redo;
 use rebundle_model::catalog_link::Open;
 use rebundle_model::{Problem, RunId, RunSeq, TableName, list_ranges};
 
-use crate::commands::{runs, undo};
+use crate::lineage::half_rewritten::Leftover;
 use crate::lineage::history::{Bases, History};
-use crate::lineage::inputs::Input;
-use crate::lineage::mixtures::{self, Leftover};
-use crate::lineage::writers::{Recipe, Writer, hashes, is_one_build, is_one_function};
-use crate::state::keys;
+use crate::lineage::{half_rewritten, reach};
+use crate::state::marks::Input;
 use crate::state::records::{Run, Table};
 use crate::state::store::Typed;
-use crate::views::read;
+use crate::state::writers::{Recipe, Writer, hashes, is_one_build, is_one_function};
+use crate::state::{keys, load};
 use crate::{Records, Result};
 
 pub(crate) const ANOTHER_RUN: &str =
@@ -25,7 +24,7 @@ pub(crate) const ANOTHER_RUN: &str =
 
 /// The name that a run's target has now.
 pub fn target(records: &dyn Records, id: &RunId) -> Result<TableName> {
-    let table = read::table_with_id(records, read::run(records, id)?.opened.table)?;
+    let table = load::table_with_id(records, load::run(records, id)?.opened.table)?;
     table.filter(|it| it.retired.is_none()).map(|it| it.name).ok_or_else(|| {
         Problem::conflict(format!("the table that run `{id}` wrote has been dropped or replaced"))
             .hint("name the table to write with `--into`")
@@ -41,13 +40,13 @@ pub(crate) fn digests(
     others: &[String],
 ) -> Result<Vec<String>> {
     let Some(redo) = redo else { return Ok(Vec::new()) };
-    let origin = read::run(records, &redo.run)?.digest;
+    let origin = load::run(records, &redo.run)?.digest;
     let own = hashes(&origin).chain(hashes(&request.digest)).map(String::from);
     Ok(own.chain(others.iter().cloned()).collect())
 }
 
 pub(crate) fn redone(records: &dyn Records, Redo { run: id, .. }: &Redo) -> Result<Run> {
-    let run = read::run(records, id)?;
+    let run = load::run(records, id)?;
     if run.rolls_back.is_some() || run.repairs.is_some() {
         return Err(
             Problem::invalid(format!("run `{id}` has no function to redo")).hint(ANOTHER_RUN)
@@ -90,7 +89,7 @@ fn refuse_to_copy_twice(
     origin: &Run,
     redo: &Open,
 ) -> Result<()> {
-    let table = read::table_with_id(records, origin.opened.table)?;
+    let table = load::table_with_id(records, origin.opened.table)?;
     let Some(table) = table.filter(|it| origin.builds_on_target() && it.retired.is_none()) else {
         return Ok(());
     };
@@ -130,7 +129,7 @@ impl Newcomer<'_> {
         let bases = &history.bases_at(records, table, table.version, &request.bundles)?;
         if let Some(redo) = self.redo {
             // Runs of all tables are in one order.
-            let origin = read::run(records, &redo.run)?.opened.seq;
+            let origin = load::run(records, &redo.run)?.opened.seq;
             // An update keeps the rows of other runs, and fails where it crosses one.
             if !recipe.is_update {
                 self.spare_unfinished(history, bases, origin)?;
@@ -155,7 +154,7 @@ impl Newcomer<'_> {
             let (origin, seq) = match (redo.redo_of, &redo.redo_from) {
                 _ if shared.is_empty() => continue,
                 (Some(seq), _) => (records.require(&keys::writer(table.id, seq))?.run, seq),
-                (None, Some(id)) => (id.clone(), read::run(records, id)?.opened.seq),
+                (None, Some(id)) => (id.clone(), load::run(records, id)?.opened.seq),
                 (None, None) => continue,
             };
             let history = History::load(records, table.id)?;
@@ -191,7 +190,7 @@ impl Newcomer<'_> {
             if left.is_empty() {
                 continue;
             }
-            let (_, progress) = runs::load(self.records, run)?;
+            let (_, progress) = load::run_and_progress(self.records, run)?;
             let redo = format!("`rebundle redo {run} {}`", left.as_options());
             let hint = match (progress.closed, progress.first_swap) {
                 (true, None) => continue,
@@ -233,7 +232,7 @@ impl Newcomer<'_> {
         // A repair that is done may stand in for an update that is not.
         let subject = |run| history.age(run);
         let subjects = updates.keys().map(|it| &history.get(subject(*it)).run);
-        let loaded = runs::load_many(records, subjects)?;
+        let loaded = load::runs(records, subjects)?;
         let parts = self.parts_of_stopped_updates(history)?;
         for (seq, bundles) in updates.iter().rev() {
             let seq = &subject(*seq);
@@ -278,7 +277,7 @@ impl Newcomer<'_> {
         if !history.updates().any(|it| is_own(&it)) {
             return Ok(found);
         }
-        let loaded = runs::load_many(self.records, history.updates().map(|it| &it.run))?;
+        let loaded = load::runs(self.records, history.updates().map(|it| &it.run))?;
         for (id, (run, progress)) in &loaded {
             if progress.first_swap.is_none() || progress.settled == run.bundles.len() {
                 continue;
@@ -287,7 +286,7 @@ impl Newcomer<'_> {
             let follows = |it: &Writer| it.seq > seq && it.bundles.intersects(&run.bundles);
             // One that is still at work has no follower, and each commit would outdate its reach.
             let written = match history.updates().any(follows) {
-                true => undo::reach(self.records, id, run, progress)?,
+                true => reach::of(self.records, id, run, progress)?,
                 false => Default::default(),
             };
             let finishes = |it: &Writer| follows(it) && !it.bundles.intersects(&written);
@@ -315,14 +314,14 @@ impl Newcomer<'_> {
             self.is_alike(history, it.run, is_one_function)
                 && self.request.bundles.difference(&it.bundles).is_empty()
         };
-        mixtures::refuse_while_half_repaired(records, history, table, bases, is_its_rest)
+        half_rewritten::refuse_while_half_repaired(records, history, table, bases, is_its_rest)
     }
 
     /// A mended function has another digest, so nothing may build on a part of an update.
     fn refuse_while_unfinished(&self, history: &History, update: &Run) -> Result<()> {
         let Self { records, table, .. } = *self;
         let bases = history.bases_at(records, table, table.version, &update.bundles)?;
-        let leftovers = mixtures::leftovers(records, history, &bases, table.version)?;
+        let leftovers = half_rewritten::leftovers(records, history, &bases, table.version)?;
         let own = leftovers.iter().find(|it| it.run == update.opened.seq);
         own.map_or(Ok(()), |it| Err(it.refusal(history, &table.name)))
     }

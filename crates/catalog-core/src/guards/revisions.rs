@@ -5,15 +5,17 @@
 //! outlives the table, so it tells apart every table that has had the name, and every time that none
 //! had. Commits do not count.
 
+use rebundle_model::api::revisions::ERA;
+
 use crate::Result;
-use crate::state::keys::{self, Key};
+use crate::state::keys::Key;
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
-use crate::views::read;
+use crate::state::{keys, load};
 
 /// Makes every edit of `subject` that is already on its way too late.
 pub fn raise(txn: &mut Txn, subject: Key<u64>) -> Result<()> {
-    let revision = read::revision(txn)? + 1;
+    let revision = load::revision(txn)? + 1;
     txn.put(keys::last_revision(), &revision);
     txn.put(subject, &revision);
     Ok(())
@@ -23,12 +25,15 @@ pub fn raise(txn: &mut Txn, subject: Key<u64>) -> Result<()> {
 /// that goes on to be refused or to change nothing: its answer must settle an earlier try too.
 pub fn claim(txn: &mut Txn, subjects: &[Key<u64>], seen: u64) -> Result<bool> {
     let changed = txn.find_many(subjects.iter().cloned())?.into_iter().flatten().max();
-    let now = read::revision(txn)?;
-    let is_current = (changed.unwrap_or_default().max(crate::commands::restored::era_of(now))
-        ..=now)
-        .contains(&seen);
+    let now = load::revision(txn)?;
+    let is_current = (changed.unwrap_or_default().max(era_of(now))..=now).contains(&seen);
     if is_current {
         subjects.iter().try_for_each(|subject| raise(txn, subject.clone()))?;
     }
     Ok(is_current)
+}
+
+/// The lowest revision of the era that `revision` is in.
+fn era_of(revision: u64) -> u64 {
+    revision / ERA * ERA
 }

@@ -7,16 +7,15 @@ use rebundle_model::catalog_link::RowCount;
 use rebundle_model::{BundleId, BundleSet, RunId};
 
 use crate::Result;
-use crate::commands::runs;
 use crate::state::records::{Content, Guard, Held};
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
-use crate::state::{keys, summaries};
+use crate::state::{keys, load, summaries};
 
 /// Bundles that newer runs hold count on neither side, since this run's rows never land there. Nor do
 /// those that have changed since an update read them.
 pub fn release(txn: &mut Txn, id: &RunId, made: &[(BundleId, u64)]) -> Result<RowCount> {
-    let (run, mut progress) = runs::load(txn, id)?;
+    let (run, mut progress) = load::run_and_progress(txn, id)?;
     let Some(table) = txn.find(&keys::table(run.opened.table))? else {
         return Ok(RowCount::default());
     };

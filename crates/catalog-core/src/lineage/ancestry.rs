@@ -1,248 +1,33 @@
-//! The targets that some rows were made from, through any number of other tables.
-//!
-//! A run records the ancestry of the rows that it reads, at its open. So it holds whatever becomes of
-//! the tables between: they may be written again, rolled back, renamed or purged.
+//! Follows a table's history to the [`Ancestry`] of its rows, and to the runs behind them.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
+use std::collections::BTreeMap;
 
-use rangemap::RangeMap;
-use rebundle_model::{BlockRange, BundleSet, RunSeq, TableId, TableName};
-use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use rebundle_model::{BundleSet, RunSeq};
 
-use crate::lineage::history::{Bases, History, overlap};
-use crate::lineage::inputs::{Input, MarkMap};
-use crate::lineage::writers::Writer;
-use crate::state::keys;
+use crate::lineage::history::{Bases, History};
+use crate::state::ancestry::Ancestry;
 use crate::state::records::{Table, TableKind};
-use crate::state::store::Typed;
 use crate::state::summaries;
 use crate::{Records, Result};
 
-/// The mark of a bundle that the table lacked.
-const ABSENT: u64 = 0;
-
-/// In the order of the tables' IDs.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Ancestry(Vec<Ancestor>);
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-struct Ancestor {
-    id: TableId,
-    /// Those under which it was read.
-    names: BTreeSet<TableName>,
-    #[schema(value_type = Vec<(BlockRange, Vec<u64>)>)]
-    readings: Vec<(BlockRange, Reading)>,
-    /// For other tables of the ancestry, where some path to this one does not lead through them.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    #[schema(value_type = BTreeMap<String, BundleSet>)]
-    beside: Beside,
+/// Of a table's present rows.
+pub(crate) fn of(records: &dyn Records, table: &Table) -> Result<Ancestry> {
+    if matches!(table.kind, TableKind::Imported(_)) {
+        return Ok(Ancestry::default());
+    }
+    let history = History::load(records, table.id)?;
+    let held = summaries::current(records, table)?;
+    behind(records, &history, &history.bases(&held))
 }
 
-type Beside = BTreeMap<TableId, BundleSet>;
-
-/// The marks of the rows that were read. Two paths may have found a bundle in two states.
-type Reading = BTreeSet<u64>;
-type Readings = RangeMap<u64, Reading>;
-
-/// An ancestry that is being put together.
-#[derive(Default)]
-struct Draft(BTreeMap<TableId, (BTreeSet<TableName>, Readings, Beside)>);
-
-impl Draft {
-    fn add(&mut self, ancestry: &Ancestry, bundles: &BundleSet) {
-        for ancestor in &ancestry.0 {
-            let (names, known, beside) = self.0.entry(ancestor.id).or_default();
-            names.extend(ancestor.names.iter().cloned());
-            for (blocks, new) in ancestor.within(bundles) {
-                let both =
-                    |(part, old): (&Range<u64>, &Reading)| (overlap(part, &blocks), old | new);
-                let both: Vec<_> = known.overlapping(&blocks).map(both).collect();
-                known.insert(blocks, new.clone());
-                known.extend(both);
-            }
-            for (&other, its) in &ancestor.beside {
-                unite(beside, other, &its.intersection(bundles));
-            }
-        }
+/// Of the rows with these `bases`. An update's own table is followed through the basis.
+pub(crate) fn behind(records: &dyn Records, history: &History, bases: &Bases) -> Result<Ancestry> {
+    let mut parts = Vec::new();
+    for (run, bundles) in bases.by_run() {
+        let others = history.get(run).inputs().iter().filter(|it| it.id != history.table);
+        parts.extend(others.map(|input| (input.ancestry.clone(), bundles.clone())));
     }
-
-    /// The rows that were read take the place of any earlier ones of that table behind them. Every
-    /// path leads through them.
-    fn add_itself(&mut self, input: &Input, bundles: &BundleSet) {
-        self.0.values_mut().for_each(|(.., beside)| _ = beside.remove(&input.id));
-        let others = self.0.keys().filter(|it| **it != input.id);
-        let others = others.map(|&other| (other, bundles.clone())).collect();
-        let (names, known, beside) = self.0.entry(input.id).or_default();
-        *beside = others;
-        names.insert(input.name.clone());
-        let marks = input.marks.map();
-        for blocks in bundles.ranges().iter().map(|it| it.start..it.end) {
-            known.insert(blocks.clone(), [ABSENT].into());
-            for (part, &mark) in marks.overlapping(&blocks) {
-                known.insert(overlap(part, &blocks), [mark].into());
-            }
-        }
-    }
-
-    fn finish(self) -> Ancestry {
-        let ancestors = self.0.into_iter().map(|(id, (names, readings, beside))| {
-            let range = |(Range { start, end }, it)| (BlockRange { start, end }, it);
-            Ancestor { id, names, readings: readings.into_iter().map(range).collect(), beside }
-        });
-        Ancestry(ancestors.filter(|it| !it.readings.is_empty()).collect())
-    }
-}
-
-pub(crate) fn unite<K: Ord>(sets: &mut BTreeMap<K, BundleSet>, key: K, bundles: &BundleSet) {
-    if !bundles.is_empty() {
-        let known = sets.entry(key).or_default();
-        *known = known.union(bundles);
-    }
-}
-
-impl Ancestor {
-    fn bundles(&self) -> BundleSet {
-        BundleSet::covering(self.readings.iter().map(|it| it.0))
-    }
-
-    fn within(&self, bundles: &BundleSet) -> impl Iterator<Item = (Range<u64>, &Reading)> {
-        bundles.ranges().iter().flat_map(|it| {
-            let first = self.readings.partition_point(|(blocks, _)| blocks.end <= it.start);
-            let parts = self.readings[first..].iter().take_while(|(part, _)| part.start < it.end);
-            parts.map(|(part, its)| (part.start.max(it.start)..part.end.min(it.end), its))
-        })
-    }
-}
-
-impl Ancestry {
-    /// Of a table's present rows.
-    pub(crate) fn of(records: &dyn Records, table: &Table) -> Result<Self> {
-        if matches!(table.kind, TableKind::Imported(_)) {
-            return Ok(Self::default());
-        }
-        let history = History::load(records, table.id)?;
-        let held = summaries::current(records, table)?;
-        Self::behind(records, &history, &history.bases(&held))
-    }
-
-    /// Of all that some runs have read.
-    pub(crate) fn of_runs(writers: &[Writer]) -> Self {
-        let mut draft = Draft::default();
-        for writer in writers {
-            writer.inputs().iter().for_each(|input| draft.add(&input.ancestry, &writer.bundles));
-        }
-        draft.finish()
-    }
-
-    pub(crate) fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
-    /// Of rows that were made from each of `parts`, in its bundles.
-    pub(crate) fn joined(records: &dyn Records, parts: &[(Self, BundleSet)]) -> Result<Self> {
-        let mut draft = Draft::default();
-        parts.iter().for_each(|(part, bundles)| draft.add(part, bundles));
-        let mut all = draft.finish();
-        // No table is published over one that has lost its name, so paths past those are forgotten.
-        // Each publish leaves one, and a record of every pair would soon outgrow all else.
-        let kept = records.find_many(all.0.iter().map(|it| keys::table(it.id)))?;
-        let kept = kept.iter().flatten().filter(|it| it.retired.is_none());
-        let kept: Beside = kept.map(|it| (it.id, all.made_from(it.id))).collect();
-        for (part, bundles) in parts {
-            for (&other, its) in &kept {
-                let without = its.intersection(bundles).difference(&part.made_from(other));
-                for ancestor in all.0.iter_mut().filter(|_| !without.is_empty()) {
-                    let past = part.made_from(ancestor.id).intersection(&without);
-                    unite(&mut ancestor.beside, other, &past);
-                }
-            }
-        }
-        all.0.iter_mut().for_each(|it| it.beside.retain(|other, _| kept.contains_key(other)));
-        Ok(all)
-    }
-
-    /// Of the rows with these `bases`. An update's own table is followed through the basis.
-    pub(crate) fn behind(records: &dyn Records, history: &History, bases: &Bases) -> Result<Self> {
-        let mut parts = Vec::new();
-        for (run, bundles) in bases.by_run() {
-            let others = history.get(run).inputs().iter().filter(|it| it.id != history.table);
-            parts.extend(others.map(|input| (input.ancestry.clone(), bundles.clone())));
-        }
-        Self::joined(records, &parts)
-    }
-
-    /// With the table itself whose rows, as `input` read them, have this ancestry.
-    pub(crate) fn and(&self, input: &Input, bundles: &BundleSet) -> Self {
-        let mut draft = Draft::default();
-        draft.add(self, bundles);
-        draft.add_itself(input, bundles);
-        draft.finish()
-    }
-
-    /// With the tables and paths that only `traced` has.
-    pub(crate) fn amended(&self, traced: Self, bundles: &BundleSet) -> Self {
-        let mut draft = Draft::default();
-        draft.add(self, bundles);
-        for ancestor in traced.0 {
-            let (.., beside) = draft.0.entry(ancestor.id).or_default();
-            ancestor.beside.iter().for_each(|(&other, its)| unite(beside, other, its));
-            let lacking = bundles.difference(&self.made_from(ancestor.id));
-            draft.add(&Self(vec![ancestor]), &lacking);
-        }
-        draft.finish()
-    }
-
-    /// Each table, with the names that it was read under and the bundles that were made from it.
-    pub(crate) fn tables(
-        &self,
-    ) -> impl Iterator<Item = (TableId, &BTreeSet<TableName>, BundleSet)> {
-        self.0.iter().map(|it| (it.id, &it.names, it.bundles()))
-    }
-
-    pub(crate) fn made_from(&self, table: TableId) -> BundleSet {
-        BundleSet::covering(self.readings(table).map(|(blocks, _)| *blocks))
-    }
-
-    /// The bundles that were made from `between`, and from `table` by no path that leads past it.
-    pub(crate) fn by_way_of(&self, between: TableId, table: TableId) -> BundleSet {
-        let beside = self.find(table).and_then(|it| it.beside.get(&between));
-        self.made_from(between).difference(beside.unwrap_or(&BundleSet::default()))
-    }
-
-    /// The runs of a table whose rows were read, and where.
-    pub(crate) fn runs_of(&self, table: TableId, bundles: &BundleSet) -> Vec<(RunSeq, BundleSet)> {
-        let mut found = BTreeMap::<_, Vec<_>>::new();
-        let readings = self.find(table).into_iter().flat_map(|it| it.within(bundles));
-        for (Range { start, end }, marks) in readings {
-            for &mark in marks.iter().filter(|it| **it != ABSENT) {
-                found.entry(RunSeq(mark)).or_default().push(BlockRange { start, end });
-            }
-        }
-        found.into_iter().map(|(run, ranges)| (run, BundleSet::covering(ranges))).collect()
-    }
-
-    /// The bundles that were made from other rows of a table than those which it has `now`.
-    pub(crate) fn changed(&self, table: TableId, now: &MarkMap) -> BundleSet {
-        let mut changed = Vec::new();
-        for (blocks, reading) in self.readings(table) {
-            let blocks = blocks.start..blocks.end;
-            let present = now.overlapping(&blocks).map(|(part, it)| (overlap(part, &blocks), *it));
-            let parts = present.chain(now.gaps(&blocks).map(|part| (part, ABSENT)));
-            let parts = parts.filter(|(_, mark)| reading.iter().any(|it| it != mark));
-            changed.extend(parts.map(|(Range { start, end }, _)| BlockRange { start, end }));
-        }
-        BundleSet::covering(changed)
-    }
-
-    fn readings(&self, table: TableId) -> impl Iterator<Item = &(BlockRange, Reading)> {
-        self.find(table).into_iter().flat_map(|it| &it.readings)
-    }
-
-    fn find(&self, table: TableId) -> Option<&Ancestor> {
-        self.0.binary_search_by_key(&table, |it| it.id).ok().map(|place| &self.0[place])
-    }
+    Ancestry::joined(records, &parts)
 }
 
 /// Runs, each with some bundles.

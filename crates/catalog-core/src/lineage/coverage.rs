@@ -4,14 +4,14 @@
 //! partial, but any can have blocks that its sources were unsure of. One record for the run says
 //! which. A bundle finds it by the job that made its rows, which a rollback keeps.
 
-use rebundle_model::table::TableVersion;
+use rebundle_model::table::{Listing, TableVersion};
 use rebundle_model::{BlockSet, BundleSet, Coverage, JobId, TableId};
 
 use crate::state::censuses::{Stamps, Trust};
 use crate::state::provenance::Holes;
 use crate::state::records::{Table, TableKind};
 use crate::state::store::Typed;
-use crate::state::{keys, summaries, versions};
+use crate::state::{keys, listings, summaries, versions};
 use crate::{Records, Result};
 
 pub(crate) fn ends(bundles: &BundleSet) -> BundleSet {
@@ -101,4 +101,14 @@ pub(crate) fn same_blocks(records: &dyn Records, jobs: [&JobId; 2]) -> Result<bo
         Holes::of_run(records, &job.run).map(|it| it.within(&job.bundle.blocks().into()))
     });
     Ok(a? == b?)
+}
+
+pub(crate) fn import_listing(
+    records: &dyn Records,
+    id: TableId,
+    version: TableVersion,
+) -> Result<Listing> {
+    let coverage = of_import(records, id, version)?;
+    let files = listings::files(records, id, version)?;
+    Ok(Listing { files, ..Listing::new(&coverage, Vec::new()) })
 }

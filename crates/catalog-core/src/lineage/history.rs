@@ -13,12 +13,12 @@ use rangemap::RangeMap;
 use rebundle_model::table::TableVersion;
 use rebundle_model::{BlockRange, BundleId, BundleSet, RunId, RunSeq, TableId};
 
-use crate::lineage::inputs::MarkMap;
-use crate::lineage::writers::{Act, Recipe, Writer, is_one_function};
-use crate::state::keys;
+use crate::state::marks::{MarkMap, overlap};
 use crate::state::records::Table;
 use crate::state::store::Typed;
-use crate::state::summaries::{self, Extent};
+use crate::state::summaries::Extent;
+use crate::state::writers::{Act, Recipe, Writer, is_one_function};
+use crate::state::{keys, summaries};
 use crate::{Records, Result};
 
 #[derive(Clone)]
@@ -299,10 +299,6 @@ impl Bases {
         }
         ranges.into_iter().map(|(run, ranges)| (run, BundleSet::covering(ranges))).collect()
     }
-}
-
-pub(crate) fn overlap(a: &Range<u64>, b: &Range<u64>) -> Range<u64> {
-    a.start.max(b.start)..a.end.min(b.end)
 }
 
 /// A run stands unless a standing undo covers it. A rollback covers its subject, and a restore all

@@ -3,15 +3,15 @@
 use itertools::Itertools;
 use rebundle_model::{BundleId, BundleSet, RunId};
 
-use crate::commands::{runs, undo};
-use crate::lineage::ancestry::Ancestry;
-use crate::lineage::history::{History, overlap};
-use crate::lineage::inputs::{self, Input, MarkMap, Marks};
-use crate::lineage::writers::Writer;
-use crate::state::keys;
+use crate::lineage::history::History;
+use crate::lineage::{ancestry, reach};
+use crate::state::ancestry::Ancestry;
 use crate::state::long_reads::long_read;
+use crate::state::marks::{Input, MarkMap, Marks, overlap};
 use crate::state::records::{Job, Run};
 use crate::state::store::Typed;
+use crate::state::writers::Writer;
+use crate::state::{keys, load, marks};
 use crate::{Records, Result};
 
 /// The ancestry that `reader` would have found in other `bundles` of an input.
@@ -39,7 +39,7 @@ pub(crate) fn ancestry(
     input: &Input,
     bundles: &BundleSet,
 ) -> Result<Ancestry> {
-    let behind = |makers| Ancestry::behind(records, history, &history.bases_of(makers));
+    let behind = |makers| ancestry::behind(records, history, &history.bases_of(makers));
     if history.is_empty() {
         Ok(Ancestry::default())
     } else if input.id == reader.opened.table {
@@ -57,7 +57,7 @@ pub(crate) fn of_marks(
     history: &History,
     marks: &MarkMap,
 ) -> Result<MarkMap> {
-    let found = Found::by(records, reader, history, &inputs::bundles_of(marks), marks)?;
+    let found = Found::by(records, reader, history, &marks::bundles_of(marks), marks)?;
     let mut makers = marks.clone();
     for (blocks, mark) in marks.iter() {
         for (same, _) in found.marks.overlapping(blocks).filter(|(_, its)| *its == mark) {
@@ -78,9 +78,9 @@ pub(crate) fn newest<'a>(
     let (mut marks, mut left) = (MarkMap::new(), bundles.clone());
     for writer in standing {
         if left.intersects(&writer.bundles) {
-            let (run, progress) = runs::load(records, &writer.run)?;
-            let its = undo::reach(records, &writer.run, &run, &progress)?.intersection(&left);
-            marks.extend(inputs::marked(&its, writer.seq));
+            let (run, progress) = load::run_and_progress(records, &writer.run)?;
+            let its = reach::of(records, &writer.run, &run, &progress)?.intersection(&left);
+            marks.extend(marks::marked(&its, writer.seq));
             left = left.difference(&its);
         }
     }
@@ -120,13 +120,13 @@ impl Found {
         let standing = || history.standing_before(reader.opened.seq);
         let (makers, mut kept) = (newest(records, standing(), bundles)?, Vec::new());
         for writer in standing() {
-            let made = inputs::with_mark(&makers, writer.seq, &writer.bundles);
-            let unknown = made.difference(&inputs::with_mark(known, writer.seq, &made));
+            let made = marks::with_mark(&makers, writer.seq, &writer.bundles);
+            let unknown = made.difference(&marks::with_mark(known, writer.seq, &made));
             let jobs = last_jobs(records, &writer.run, &unknown)?.into_iter();
             kept.extend(jobs.filter_map(|(bundle, job)| Some((bundle, job.same_since?))));
         }
         let (mut marks, places) = (makers.clone(), history.places());
-        marks.extend(inputs::joined(kept.iter().sorted().map(|(it, run)| (*it, places[run].0))));
+        marks.extend(marks::joined(kept.iter().sorted().map(|(it, run)| (*it, places[run].0))));
         Ok(Self { makers, marks })
     }
 }

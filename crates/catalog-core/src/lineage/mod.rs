@@ -1,12 +1,14 @@
 //! What each bundle was made from, and what has changed since.
 
 pub mod ancestry;
+pub mod copies;
 pub mod coverage;
+pub mod half_rewritten;
 pub mod history;
 pub mod inputs;
 pub mod makers;
-pub mod mixtures;
+pub mod names;
 pub mod provenance;
+pub mod reach;
 pub mod replay;
 pub mod stale;
-pub mod writers;

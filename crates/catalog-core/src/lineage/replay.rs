@@ -7,7 +7,8 @@ use rebundle_model::table::{TablePin, TableVersion};
 use rebundle_model::{BundleSet, TableId};
 
 use crate::lineage::history::{Bases, History};
-use crate::lineage::inputs::{self, Input, Marks};
+use crate::lineage::inputs;
+use crate::state::marks::{Input, Marks};
 use crate::state::records::{Table, TableKind};
 use crate::state::store::Typed;
 use crate::state::{keys, versions};

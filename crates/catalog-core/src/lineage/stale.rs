@@ -7,50 +7,18 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
 use rebundle_model::api::undo::Stale;
-use rebundle_model::{BlockRange, BundleId, BundleSet, RunSeq, TableId, TableName};
-use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use rebundle_model::{BlockRange, BundleSet, RunSeq, TableId, TableName};
 
-use crate::lineage::ancestry::Ancestry;
 use crate::lineage::history::{Bases, History};
-use crate::lineage::inputs::{self, Input, MarkMap, Marks};
-use crate::lineage::mixtures;
-use crate::lineage::writers::Writer;
-use crate::state::keys;
-use crate::state::records::{Table, TableKind};
+use crate::lineage::{ancestry, half_rewritten, inputs};
+use crate::state::ancestry::Ancestry;
+use crate::state::marks::{Input, MarkMap, Marks};
+use crate::state::records::{Dependence, Inherited, Table, TableKind};
 use crate::state::store::Typed;
-use crate::state::summaries;
 use crate::state::txn::Txn;
-use crate::views::read;
+use crate::state::writers::Writer;
+use crate::state::{keys, load, summaries};
 use crate::{Records, Result};
-
-/// Some bundles, and one of the tables that they were made from.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Dependence {
-    bundles: BundleSet,
-    input: Input,
-}
-
-/// What a published table keeps of one that it was made from, and whose name it took.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Inherited {
-    table: TableId,
-    /// As they were in the end.
-    marks: Marks,
-    inputs: Vec<Dependence>,
-    /// This is not that table, but one through which it was made from it, and still its source.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    is_between: bool,
-}
-
-impl Dependence {
-    /// Those of its bundles whose input no longer has the marks that were read.
-    fn changed(&self, now: &MarkMap) -> BundleSet {
-        let differs =
-            |it: &BundleId| now.get(&it.first_block()).copied() != self.input.mark_of(*it);
-        self.bundles.iter().filter(differs).collect()
-    }
-}
 
 /// Other tables only: an update's own is followed through the basis.
 fn direct(history: &History, bases: &Bases) -> Vec<Dependence> {
@@ -95,7 +63,7 @@ fn bequest(records: &dyn Records, table: &Table) -> Result<Inherited> {
         let Some(now) = now else { continue };
         let remade = match made_from_it.entry(now.id) {
             Entry::Occupied(known) => known.into_mut(),
-            Entry::Vacant(place) => place.insert(Ancestry::of(records, &now)?.made_from(table.id)),
+            Entry::Vacant(place) => place.insert(ancestry::of(records, &now)?.made_from(table.id)),
         };
         if !remade.is_empty() {
             let remade = remade.intersection(&sources.changed(dependence, &now)?);
@@ -132,7 +100,7 @@ fn legacy(
         return Ok(known.clone());
     }
     seen.insert(input.id, None);
-    let Some(table) = read::whole_table(records, input.id)? else { return Ok(None) };
+    let Some(table) = load::whole_table(records, input.id)? else { return Ok(None) };
     let mut found = None;
     if input.name == heir.name || table.name == heir.name {
         let successor = successor(records, &table)?.filter(|_| table.name == heir.name);
@@ -164,14 +132,14 @@ fn legacy(
 /// The table that was published over this one.
 fn successor(records: &dyn Records, table: &Table) -> Result<Option<TableId>> {
     let run = table.retired.as_ref().and_then(|it| it.successor.as_ref());
-    run.map(|run| Ok(read::run(records, run)?.opened.table)).transpose()
+    run.map(|run| Ok(load::run(records, run)?.opened.table)).transpose()
 }
 
 /// For a table that is about to be purged. Format 2 kept nothing of it at a publish.
 pub(crate) fn bequeath(txn: &mut Txn, old: &Table) -> Result<()> {
     let heir = match successor(txn, old)? {
-        Some(id) => read::table_with_id(txn, id)?,
-        None => read::find_table(txn, &old.name)?,
+        Some(id) => load::table_with_id(txn, id)?,
+        None => load::find_table(txn, &old.name)?,
     };
     if let Some(heir) = heir.filter(|it| it.retains(it.version))
         && txn.find(&keys::inherited(heir.id, old.id))?.is_none()
@@ -196,11 +164,11 @@ pub(crate) fn stale(
         by_reason.entry(reason).or_default().extend(bundles.ranges());
     };
     let mut half_rewritten = BundleSet::default();
-    for leftover in mixtures::leftovers(records, history, bases, table.version)? {
+    for leftover in half_rewritten::leftovers(records, history, bases, table.version)? {
         note(leftover.reason(history), &leftover.bundles);
         half_rewritten = half_rewritten.union(&leftover.bundles);
     }
-    for (run, bundles) in mixtures::older_meanings(history, bases) {
+    for (run, bundles) in half_rewritten::older_meanings(history, bases) {
         let run = &history.get(run).run;
         let doubt = "the same function may give other rows in this one";
         let reason = format!("an earlier release accepted run `{run}`, and {doubt}");
@@ -219,7 +187,7 @@ pub(crate) fn stale(
             let is_known = inherited.iter().any(|it| it.table == input.id);
             // Format 2 kept nothing at a publish, and `bequeath` waits for the purge.
             if !is_known && now.as_ref().is_some_and(|it| it.id == table.id) {
-                let old = read::whole_table(records, input.id)?;
+                let old = load::whole_table(records, input.id)?;
                 if old.is_none() {
                     note(reason("was an earlier table, whose own sources are unknown"), bundles);
                 }
@@ -232,7 +200,7 @@ pub(crate) fn stale(
                     Dependence { bundles: bundles.difference(&changed), input: input.clone() };
                 pending.extend(through(&same, old));
                 if !old.is_between {
-                    let changed = match read::whole_table(records, input.id)?
+                    let changed = match load::whole_table(records, input.id)?
                         .filter(|it| it.retired.is_none())
                     {
                         Some(alive) => sources.changed(&dependence, &alive)?,
@@ -247,7 +215,7 @@ pub(crate) fn stale(
             None => note(reason("has been dropped"), bundles),
             Some(now) if now.id == table.id => {
                 if let Some(old) =
-                    read::whole_table(records, input.id)?.filter(|it| it.id != table.id)
+                    load::whole_table(records, input.id)?.filter(|it| it.id != table.id)
                 {
                     note(reason("has changed"), &sources.changed(&dependence, &old)?);
                 }

@@ -6,8 +6,9 @@ use rebundle_model::{BlockRange, BlockSet, TableId};
 
 use super::{Next, Visit};
 use crate::Result;
-use crate::lineage::inputs::{self, MarkMap};
+use crate::lineage::inputs;
 use crate::state::censuses::{CensusId, Stamp, Stamps, Trust, Uncounted};
+use crate::state::marks::MarkMap;
 use crate::state::provenance::Holes;
 use crate::state::records::{Table, TableKind};
 use crate::state::store::Typed;

@@ -2,11 +2,10 @@
 
 use super::{Next, Visit};
 use crate::Result;
-use crate::commands::restore::{EditKind, LoggedEdit};
-use crate::lineage::writers::Application;
 use crate::state::keys;
-use crate::state::records::{Progress, Retired, Run, Table};
+use crate::state::records::{EditKind, LoggedEdit, Progress, Retired, Run, Table};
 use crate::state::txn::Txn;
+use crate::state::writers::Application;
 
 /// Format 1 logged no edits. A table that it retired comes back as a dropped one does.
 pub fn edit(txn: &mut Txn, visit: &Visit) -> Result<Next> {

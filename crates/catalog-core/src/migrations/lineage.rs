@@ -10,17 +10,16 @@ use serde::Deserialize;
 
 use super::writers::Lack;
 use super::{Next, SCHEDULERS, Visit, runner};
-use crate::lineage::ancestry::Ancestry;
 use crate::lineage::history::History;
-use crate::lineage::inputs::{self, Input, MarkMap, Marks};
-use crate::lineage::makers;
-use crate::lineage::writers::Act;
-use crate::state::keys;
+use crate::lineage::{inputs, makers};
+use crate::state::ancestry::Ancestry;
+use crate::state::marks::{Input, MarkMap, Marks};
 use crate::state::records::{Run, TableKind};
 use crate::state::store::Typed;
-use crate::state::summaries::{self, Extent};
+use crate::state::summaries::Extent;
 use crate::state::txn::Txn;
-use crate::views::read;
+use crate::state::writers::Act;
+use crate::state::{keys, load, marks, summaries};
 use crate::{Records, Result};
 
 #[derive(Deserialize)]
@@ -86,7 +85,7 @@ fn may_lack_some(records: &dyn Records, lack: Lack, recorded: &Ancestry) -> Resu
 /// A scheduler's state that was restored may have no `pin`.
 fn input(records: &dyn Records, run: &Run, id: TableId, pin: Option<&Pin>) -> Result<Input> {
     let history = History::load(records, id)?;
-    let name = match (pin, read::table_with_id(records, id)?) {
+    let name = match (pin, load::table_with_id(records, id)?) {
         (Some(pin), _) => pin.name.clone(),
         (None, Some(table)) => table.name,
         (None, None) => format!("purged_{}", id.0.simple()).parse()?,
@@ -107,7 +106,7 @@ fn input(records: &dyn Records, run: &Run, id: TableId, pin: Option<&Pin>) -> Re
     for earlier in history.functions_before(run.opened.seq) {
         let bundles = earlier.bundles.intersection(&unknown);
         if !bundles.is_empty() {
-            let marks = Marks::of(&inputs::marked(&bundles, earlier.seq));
+            let marks = Marks::of(&marks::marked(&bundles, earlier.seq));
             parts.push(ancestry(&Input { marks, ..input.clone() }, bundles)?);
         }
     }
@@ -122,12 +121,12 @@ fn marks(
     history: &History,
     version: TableVersion,
 ) -> Result<Option<(MarkMap, BundleSet)>> {
-    let Some(table) = read::whole_table(records, history.table)? else { return Ok(None) };
+    let Some(table) = load::whole_table(records, history.table)? else { return Ok(None) };
     let by = if table.id == run.opened.table { Extent::maker } else { Extent::changed_by };
     match table.kind {
         TableKind::Imported(_) if table.retains(version) => {
             let marks = inputs::import_marks(records, table.id, version)?;
-            Ok(Some((inputs::within(&marks, &run.bundles), BundleSet::default())))
+            Ok(Some((marks::within(&marks, &run.bundles), BundleSet::default())))
         }
         TableKind::Target(_) if table.retains(version) => {
             let held = summaries::at(records, &table, version, &run.bundles)?;

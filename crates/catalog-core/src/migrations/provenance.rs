@@ -10,14 +10,14 @@ use super::censuses::of_marks;
 use super::{Next, Visit};
 use crate::Result;
 use crate::lineage::coverage;
-use crate::lineage::inputs::{self, Input};
-use crate::lineage::writers::Writer;
 use crate::state::censuses::Stamps;
+use crate::state::marks::Input;
 use crate::state::provenance::{Dataset, Holes, Imports, Provenance};
 use crate::state::records::{Run, TableKind};
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
-use crate::state::{keys, summaries};
+use crate::state::writers::Writer;
+use crate::state::{keys, marks, summaries};
 
 const RUNS_PER_STEP: usize = 1000;
 
@@ -90,14 +90,14 @@ fn trace(
 fn of_import(input: &Input, bundles: &BundleSet) -> Stamps {
     match input.marks.map() {
         marks if marks.is_empty() && input.version != TableVersion::default() => {
-            of_marks(&inputs::marked(bundles, RunSeq(input.version.0)))
+            of_marks(&marks::marked(bundles, RunSeq(input.version.0)))
         }
         marks => of_marks(&marks),
     }
 }
 
 fn unknown(run: &Run, bundles: &BundleSet) -> Stamps {
-    of_marks(&inputs::marked(bundles, RunSeq(u64::MAX - run.opened.seq.0)))
+    of_marks(&marks::marked(bundles, RunSeq(u64::MAX - run.opened.seq.0)))
 }
 
 fn inherit_as_unknown(imports: &mut Imports, behind: &Provenance, unknown: &Stamps) {
@@ -144,7 +144,7 @@ fn makers(
         present.retain(|held| earlier().any(|it| it.run == *held.maker()));
     }
     for writer in functions() {
-        let marked = inputs::with_mark(&marks, writer.seq, &reader.bundles);
+        let marked = marks::with_mark(&marks, writer.seq, &reader.bundles);
         if !marked.is_empty() {
             // A rerun may have made the same rows from other imports.
             let same =

@@ -11,12 +11,11 @@ use serde::{Deserialize, Serialize};
 
 use super::{Next, Visit, runner};
 use crate::Result;
-use crate::lineage::writers::{Act, Recipe, Writer};
-use crate::state::keys;
 use crate::state::records::Run;
 use crate::state::store::{Records, Typed};
 use crate::state::txn::Txn;
-use crate::views::read;
+use crate::state::writers::{Act, Recipe, Writer};
+use crate::state::{keys, load};
 
 /// Every run's ID, in the order of their submits: each comes after all whose rows it read.
 pub const IN_ORDER: &str = "upgrade/run/";
@@ -112,7 +111,7 @@ pub fn keep_for_good(txn: &mut Txn, visit: &Visit) -> Result<Next> {
         recipe.meaning = old.meaning(recipe);
         if let Some(lack) = old.lack(recipe) {
             txn.write(Change::put(Lack::key(&id), &lack));
-            let is_whole = read::whole_table(txn, table)?.is_some();
+            let is_whole = load::whole_table(txn, table)?.is_some();
             if is_whole && lack <= Lack::Paths {
                 txn.write(Change::put(Lack::key_of_table(table), &lack));
             }

@@ -14,20 +14,17 @@ use rebundle_model::{
     BundleId, BundleSet, RunId, RunSeq, TableId, TableName, UnixMillis, UserName,
 };
 
-use crate::commands::faults::FaultsRecord;
-use crate::commands::reservations::{Reservation, Reserved, UnorderedRun};
-use crate::commands::restore::LoggedEdit;
-use crate::lineage::inputs::Marks;
-use crate::lineage::stale::Inherited;
-use crate::lineage::writers::{Application, Writer};
 use crate::state::censuses::{CensusId, Stamps, Uncounted};
 use crate::state::chains::ChainIndex;
 use crate::state::listings::{Page, PageRef, PageUse};
+use crate::state::marks::Marks;
 use crate::state::provenance::{Holes, Provenance};
 use crate::state::records::{
-    Area, FinishedRun, Held, Jobs, Offer, Progress, Refusal, Run, Step, Sweep, Table, Upload, Use,
+    Area, FaultsRecord, FinishedRun, Held, Inherited, Jobs, LoggedEdit, Offer, Progress, Refusal,
+    Reservation, Reserved, Run, Step, Sweep, Table, UnorderedRun, Upload, Use,
 };
 use crate::state::summaries::RangeSummary;
+use crate::state::writers::{Application, Writer};
 
 pub struct Key<T>(String, PhantomData<T>);
 

@@ -1,14 +1,19 @@
 //! What is stored, and how it is read and changed.
 
+pub mod ancestry;
 pub mod censuses;
 pub mod chains;
 pub mod keys;
 pub mod listings;
+pub mod load;
 pub mod long_reads;
-pub mod probes;
+pub mod marks;
+pub mod notes;
 pub mod provenance;
 pub mod records;
+pub mod sabotage;
 pub mod store;
 pub mod summaries;
 pub mod txn;
 pub mod versions;
+pub mod writers;

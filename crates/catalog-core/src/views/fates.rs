@@ -6,21 +6,21 @@ use std::collections::btree_map::Entry;
 use rebundle_model::api::undo::{Fate, Remains, Undone};
 use rebundle_model::{BundleSet, RunId, RunSeq};
 
-use crate::commands::{runs, undo};
 use crate::guards::columns;
 use crate::lineage::history::History;
+use crate::lineage::reach;
+use crate::state::load;
 use crate::state::records::{Table, TableKind};
-use crate::views::read;
 use crate::{Records, Result};
 
 /// Leaves out the runs that were never opened.
 pub fn fates(records: &dyn Records, ids: &[RunId]) -> Result<BTreeMap<RunId, Fate>> {
     let (mut tables, mut fates) = (BTreeMap::new(), BTreeMap::new());
-    for (id, (run, progress)) in runs::load_many(records, ids.iter())? {
+    for (id, (run, progress)) in load::runs(records, ids.iter())? {
         let known = match tables.entry(run.opened.table) {
             Entry::Occupied(known) => known.into_mut(),
             Entry::Vacant(place) => {
-                let table = read::table_with_id(records, run.opened.table)?;
+                let table = load::table_with_id(records, run.opened.table)?;
                 let history = table.as_ref().map(|it| History::load(records, it.id)).transpose()?;
                 place.insert(table.zip(history))
             }
@@ -50,8 +50,8 @@ fn fate(table: Option<&(Table, History)>, run: RunSeq, settled: u64) -> Fate {
 
 /// None if its table has been dropped or replaced.
 pub fn remains(records: &dyn Records, id: &RunId) -> Result<Option<Remains>> {
-    let (run, progress) = runs::load(records, id)?;
-    let table = read::table_with_id(records, run.opened.table)?;
+    let (run, progress) = load::run_and_progress(records, id)?;
+    let table = load::table_with_id(records, run.opened.table)?;
     let Some(table) = table.filter(|it| it.retired.is_none()) else { return Ok(None) };
     let TableKind::Target(target) = &table.kind else { panic!("a run wrote to a source") };
     if run.repairs.is_some() {
@@ -61,7 +61,7 @@ pub fn remains(records: &dyn Records, id: &RunId) -> Result<Option<Remains>> {
             is_repair: true,
             adds_columns: false,
             has_its_sources: true,
-            left: run.bundles.difference(&undo::reach(records, id, &run, &progress)?),
+            left: run.bundles.difference(&reach::of(records, id, &run, &progress)?),
             own: run.bundles,
             table: table.name,
         }));
@@ -71,7 +71,7 @@ pub fn remains(records: &dyn Records, id: &RunId) -> Result<Option<Remains>> {
     let newer = history.standing().take_while(|(it, _)| history.age(it.seq) > history.age(seq));
     // A repair goes beneath the updates that came before it.
     let newer = newer.filter(|(it, _)| it.seq > seq && it.bundles.intersects(&run.bundles));
-    let newer = runs::load_many(records, newer.map(|(it, _)| &it.run))?;
+    let newer = load::runs(records, newer.map(|(it, _)| &it.run))?;
     // One that has stopped part way has its own remains, which say how to finish it.
     let takers = newer.values().filter(|(_, its)| !its.closed || its.first_swap.is_some());
     let taken = BundleSet::covering(takers.flat_map(|(it, _)| it.bundles.ranges()).copied());
@@ -80,10 +80,10 @@ pub fn remains(records: &dyn Records, id: &RunId) -> Result<Option<Remains>> {
     let recipe = history.get(seq).recipe();
     let mut has_its_sources = true;
     for input in recipe.iter().flat_map(|it| &it.inputs) {
-        let named = read::find_table(records, &input.name)?;
+        let named = load::find_table(records, &input.name)?;
         has_its_sources &= named.is_some_and(|it| it.id == input.id);
     }
-    let mut left = own.difference(&undo::reach(records, id, &run, &progress)?);
+    let mut left = own.difference(&reach::of(records, id, &run, &progress)?);
     if recipe.is_some_and(|it| it.is_update) {
         let bases = history.bases_at(records, &table, table.version, &left)?;
         left = left.difference(&history.twinned(seq, &bases, &left));

@@ -7,74 +7,29 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use rangemap::RangeMap;
-use rebundle_model::api::nodes::Faults;
 use rebundle_model::api::tables::{
-    JobState, JobStatus, Partition, TableContent, TableDetail, TableFiles, TableSummary, Written,
+    JobState, JobStatus, Partition, TableContent, TableDetail, TableFiles, Written,
 };
 use rebundle_model::job::{Manifest, Outcome};
 use rebundle_model::table::{Listing, TableVersion};
 use rebundle_model::{BlockRange, BundleId, BundleSet, JobId, Problem, RunId, TableId, TableName};
 
-use crate::commands::runs;
-use crate::lineage::coverage;
 use crate::lineage::history::{Bases, History};
-use crate::lineage::inputs::Input;
-use crate::lineage::stale;
-use crate::lineage::writers::Writer;
-use crate::state::records::{FinishedRun, Held, Run, Standing, StepKind, Table, TableKind, Totals};
+use crate::lineage::{coverage, stale};
+use crate::state::marks::Input;
+use crate::state::records::{FinishedRun, Held, Run, Standing, StepKind, Table, TableKind};
 use crate::state::store::Typed;
-use crate::state::summaries::{self, Extent};
-pub(crate) use crate::state::versions::expired;
-use crate::state::{keys, listings};
+use crate::state::summaries::Extent;
+use crate::state::versions::expired;
+use crate::state::writers::Writer;
+use crate::state::{keys, load, summaries};
 use crate::{Records, Result};
 
+pub use crate::state::load::{
+    every_table, faults, find_table, revision, run, table, table_with_id, tables,
+};
+
 pub const EVERY_BUNDLE: Range<BundleId> = BundleId(0)..BundleId(u64::MAX);
-
-/// What a [`crate::Command::Edit`] that is decided on now should name.
-pub fn revision(records: &dyn Records) -> Result<u64> {
-    Ok(records.find(&keys::last_revision())?.unwrap_or_default())
-}
-
-/// The tables that have a name, in its order.
-pub fn tables(records: &dyn Records) -> Result<Vec<Table>> {
-    let mut tables = every_table(records)?;
-    tables.retain(|table| table.retired.is_none());
-    tables.sort_by(|a, b| a.name.cmp(&b.name));
-    Ok(tables)
-}
-
-/// With those that were dropped or replaced, and are still retained.
-pub fn every_table(records: &dyn Records) -> Result<Vec<Table>> {
-    records.all(keys::tables())
-}
-
-pub fn table_with_id(records: &dyn Records, id: TableId) -> Result<Option<Table>> {
-    records.find(&keys::table(id))
-}
-
-/// None once its purge has begun.
-pub(crate) fn whole_table(records: &dyn Records, id: TableId) -> Result<Option<Table>> {
-    Ok(table_with_id(records, id)?.filter(|it| it.retains(it.version)))
-}
-
-pub fn find_table(records: &dyn Records, name: &TableName) -> Result<Option<Table>> {
-    records.find(&keys::name(name))?.map(|id| records.require(&keys::table(id))).transpose()
-}
-
-pub fn table(records: &dyn Records, name: &TableName) -> Result<Table> {
-    if let Some(table) = find_table(records, name)? {
-        return Ok(table);
-    }
-    let known = tables(records)?.into_iter().map(|table| table.name.to_string());
-    Err(Problem::not_found(format!("there is no table `{name}`"))
-        .hint("`rebundle tables` lists them, `import` adds a source, and `restore` undoes a drop")
-        .suggest(&name.to_string(), known))
-}
-
-pub fn summary(table: &Table) -> TableSummary {
-    let Totals { bundles, files, rows, bytes } = table.totals;
-    TableSummary { pin: table.pin(), bundles, files, rows, bytes }
-}
 
 pub fn detail(records: &dyn Records, name: &TableName) -> Result<TableDetail> {
     let table = table(records, name)?;
@@ -93,7 +48,7 @@ pub fn detail(records: &dyn Records, name: &TableName) -> Result<TableDetail> {
     let (partial, blocks) = (coverage.partial(), coverage.blocks);
     let (covered, gaps) = (blocks.bundles(), blocks.gaps().ranges().to_vec());
     Ok(TableDetail {
-        summary: summary(&table),
+        summary: table.summary(),
         covered,
         blocks,
         partial,
@@ -108,7 +63,7 @@ pub fn files(records: &dyn Records, name: &TableName) -> Result<TableFiles> {
     let table = table(records, name)?;
     let content = match table.kind {
         TableKind::Imported(_) => {
-            TableContent::Imported(imported(records, table.id, table.version)?)
+            TableContent::Imported(coverage::import_listing(records, table.id, table.version)?)
         }
         TableKind::Target(_) => {
             let held = partitions(records, &table, table.version, EVERY_BUNDLE)?.into_iter();
@@ -129,22 +84,12 @@ pub fn listing(
 ) -> Result<Listing> {
     let table = coverage::retained(records, id, version)?;
     if matches!(table.kind, TableKind::Imported(_)) {
-        return imported(records, id, version);
+        return coverage::import_listing(records, id, version);
     }
     let held = partitions(records, &table, version, EVERY_BUNDLE)?;
     let coverage = coverage::at(records, &table, version, &summaries::every_bundle())?;
     let files = held.into_iter().filter_map(|held| held.content).flat_map(|content| content.files);
     Ok(Listing::new(&coverage, files.map(|file| file.as_source(data_bucket)).collect()))
-}
-
-pub(crate) fn imported(
-    records: &dyn Records,
-    id: TableId,
-    version: TableVersion,
-) -> Result<Listing> {
-    let coverage = coverage::of_import(records, id, version)?;
-    let files = listings::files(records, id, version)?;
-    Ok(Listing { files, ..Listing::new(&coverage, Vec::new()) })
 }
 
 /// The bundles that a target had at `version`, in block order. Each has content.
@@ -196,12 +141,8 @@ pub fn finished_runs(records: &dyn Records, table: &Table) -> Result<Vec<Finishe
     records.all(keys::finished_runs(table.id, table.oldest..TableVersion(u64::MAX)))
 }
 
-pub fn run(records: &dyn Records, id: &RunId) -> Result<Run> {
-    Ok(runs::load(records, id)?.0)
-}
-
 pub fn job(records: &dyn Records, job: &JobId) -> Result<JobStatus> {
-    let (run, progress) = runs::load(records, &job.run)?;
+    let (run, progress) = load::run_and_progress(records, &job.run)?;
     let jobs = records.find(&keys::jobs(&job.run, job.bundle))?;
     let status =
         |state| JobStatus { job: job.clone(), state, rows: 0, files: vec![], reason: None };
@@ -261,7 +202,7 @@ fn written(
     bases: &Bases,
     held: &[Extent],
 ) -> Result<Vec<Written>> {
-    let runs = runs::load_many(records, held.iter().map(Extent::maker))?;
+    let runs = load::runs(records, held.iter().map(Extent::maker))?;
     let mut ranges = RangeMap::new();
     for extent in held {
         let (blocks, runs) =
@@ -301,9 +242,5 @@ pub fn makers(
     }
     let held = summaries::at(records, table, version, &own.bundles)?;
     let makers = held.iter().filter(|it| it.by.holder == *id).map(Extent::maker);
-    Ok(runs::load_many(records, makers)?.into_iter().map(|(id, (run, _))| (id, run)).collect())
-}
-
-pub fn faults(records: &dyn Records) -> Result<Faults> {
-    Ok(records.find(&keys::faults())?.map(|stored| stored.0).unwrap_or_default())
+    Ok(load::runs(records, makers)?.into_iter().map(|(id, (run, _))| (id, run)).collect())
 }

@@ -8,12 +8,13 @@ use rebundle_model::replay::ReplayPlan;
 use rebundle_model::schema::Column;
 use rebundle_model::{BundleSet, Problem, list_ranges};
 
-use crate::commands::repair::{self, NO_DIGEST, Rows};
+use crate::commands::repair;
+use crate::commands::repair::{NO_DIGEST, Rows};
 use crate::lineage::history::History;
-use crate::lineage::{inputs, replay};
+use crate::lineage::replay;
 use crate::state::records::Content;
 use crate::state::store::Typed;
-use crate::state::{keys, summaries};
+use crate::state::{keys, marks, summaries};
 use crate::{Records, Result};
 
 /// Refused if none of its bundles could be repaired.
@@ -33,7 +34,7 @@ pub fn plan(records: &dyn Records, request: &Repair) -> Result<ReplayPlan> {
         match repair::rows(records, id, bundle)? {
             Rows::Retained(digests, _) if digests.is_empty() => undigested.push(bundle),
             Rows::Retained(..) => {
-                let bases = history.bases_of(inputs::marked(&bundles, seq));
+                let bases = history.bases_of(marks::marked(&bundles, seq));
                 let steps = replay::steps(records, &history, &bases)?;
                 return Ok(ReplayPlan { table: table.id, bundles: bundles.clone(), steps });
             }

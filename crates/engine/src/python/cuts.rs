@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use super::digest::{Aspect, Digest};
 use super::trials::{PATIENCE, Stop, Trials};
 use crate::Function;
-use crate::task::census::cut;
+use crate::task::by_block::cut;
 
 /// Chance alone repeats a difference this often in fewer than one check in a thousand.
 const CONFIRMATIONS: usize = 5;

@@ -24,7 +24,7 @@ use super::{Argument, PythonFunction, is_pulse};
 use crate::check::cells;
 use crate::sample::{Coverage, Held, Sample};
 use crate::task::Stores;
-use crate::task::census::{block_numbers, cut};
+use crate::task::by_block::{block_numbers, cut};
 use crate::{Fault, Function, Printer};
 
 /// No trial starts after [`Check::sample_time`], and one that is under way gets this much longer.

@@ -16,7 +16,7 @@ use rebundle_columnar::Scan;
 use rebundle_model::BlockRange;
 use rebundle_model::plan::Splitting;
 
-use super::census::{Census, block_numbers, cut, divide, leading, only, sorted};
+use super::by_block::{Histogram, block_numbers, cut, divide, leading, only, sorted};
 use super::shared_scan::{Load, OUTPUT_BYTES, SharedScan};
 use super::shelves::{Scans, Shelves};
 use super::source::{Reader, Source};
@@ -90,9 +90,9 @@ async fn open(
 ) -> Result<(Shelves, Vec<BlockRange>), Fault> {
     let (lease, runner) = (shared_scan.lease, shared_scan.runner);
     let bundle = lease.task.bundle.blocks();
-    let sections = |census: &Census| {
-        let rows = census.rows(bundle).div_ceil(MIN_SECTIONS).max(MIN_SECTION_ROWS);
-        divide(bundle, rows.min(batching.rows), |block| census.rows_in(block))
+    let sections = |histogram: &Histogram| {
+        let rows = histogram.rows(bundle).div_ceil(MIN_SECTIONS).max(MIN_SECTION_ROWS);
+        divide(bundle, rows.min(batching.rows), |block| histogram.rows_in(block))
     };
     let shelve = |scans, blocks| {
         Shelves::open(source, scans, blocks, lease, &runner.scratch, runner.budget.spool())
@@ -100,15 +100,15 @@ async fn open(
     match first {
         First::Bundle(scans) => {
             let shelves = shelve(scans, bundle).await?;
-            let sections = sections(shelves.census());
+            let sections = sections(shelves.histogram());
             Ok((shelves, sections))
         }
         First::Count(scan) => {
-            let (mut census, mut reader) = (Census::new(bundle), Reader::new(scan, lease));
+            let (mut histogram, mut reader) = (Histogram::new(bundle), Reader::new(scan, lease));
             while let Some(read) = reader.next().await? {
-                census.add(&block_numbers(&read.batch, &source.block_column)?)?;
+                histogram.add(&block_numbers(&read.batch, &source.block_column)?)?;
             }
-            let (mut own, span) = (sections(&census), lease.unclaimed());
+            let (mut own, span) = (sections(&histogram), lease.unclaimed());
             own.retain(|it| (span.start..span.end).contains(&(it.start - bundle.start)));
             let start = own.first().map_or(bundle.start, |first| first.start);
             let blocks = BlockRange { start, end: own.last().map_or(start, |last| last.end) };
@@ -180,9 +180,9 @@ impl Feeder<'_, '_> {
             drop((batches, input));
             let (all, mut fed) = (sorted(all.map_err(Fault::from)?, column)?, 0);
             while fed < all.num_rows() {
-                let census = self.shelves.census();
-                let call = leading(rest, most_rows, |block| census.rows_in(block));
-                let rows = census.rows(call);
+                let histogram = self.shelves.histogram();
+                let call = leading(rest, most_rows, |block| histogram.rows_in(block));
+                let rows = histogram.rows(call);
                 let most = if self.by_block { 1 } else { usize::MAX };
                 let inputs = [Input::of(cut(&all.slice(fed, rows as usize), column, most)?)];
                 self.shared_scan.feed(&inputs, Load::Fixed).await?;

@@ -5,7 +5,7 @@
 
 mod batches;
 mod blocks;
-pub mod census;
+pub mod by_block;
 mod consumer;
 mod lease;
 mod pace;

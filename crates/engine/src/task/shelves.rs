@@ -14,7 +14,7 @@ use rebundle_columnar::Scan;
 use rebundle_model::{BlockRange, Span};
 
 use super::LeasedTask;
-use super::census::{Census, block_numbers, inconsistent, only};
+use super::by_block::{Histogram, block_numbers, inconsistent, only};
 use super::source::{Reader, Source};
 use super::spool::Spool;
 use crate::{Fault, Input};
@@ -26,7 +26,7 @@ const MAX_SHELVES: u64 = 128;
 const MIN_SHELF_ROWS: u64 = 16_384;
 
 pub struct Shelves {
-    census: Census,
+    histogram: Histogram,
     column: String,
     scratch: PathBuf,
     memory: usize,
@@ -84,13 +84,13 @@ impl Shelves {
         memory: usize,
     ) -> Result<Self, Fault> {
         let column = source.block_column.clone();
-        let mut census = Census::new(lease.task.bundle.blocks());
+        let mut histogram = Histogram::new(lease.task.bundle.blocks());
         let mut everything = is_small(source).then(|| Spool::new(scratch, memory));
         let mut positions: Option<Span> = None;
         let (mut reader, mut before) = (Reader::new(first, lease), 0);
         while let Some(read) = reader.next().await? {
             if read.batch.num_rows() > 0 {
-                census.add(&block_numbers(&read.batch, &column)?)?;
+                histogram.add(&block_numbers(&read.batch, &column)?)?;
                 positions.get_or_insert(Span { start: before, end: 0 }).end = read.position;
             }
             before = read.position;
@@ -103,24 +103,24 @@ impl Shelves {
         let narrowed = || source.scan(blocks, |options| options.span = positions);
         let again = || Reader::new(second.unwrap_or_else(narrowed), lease);
         let rows = match everything {
-            Some(spool) => Rows::Dealt(vec![Shelf::new(census.blocks, spool)?]),
+            Some(spool) => Rows::Dealt(vec![Shelf::new(histogram.blocks, spool)?]),
             None if positions.is_none() => Rows::Dealt(Vec::new()),
-            None if census.sorted => {
+            None if histogram.sorted => {
                 let between = positions.map_or(0, Span::len);
-                let dense = between <= 2 * census.rows(census.blocks);
+                let dense = between <= 2 * histogram.rows(histogram.blocks);
                 Rows::Sorted { reader: Box::new(again()), ahead: None, dense }
             }
-            None => Rows::Dealt(deal(again(), &census, &column, scratch, memory).await?),
+            None => Rows::Dealt(deal(again(), &histogram, &column, scratch, memory).await?),
         };
-        Ok(Self { census, column, scratch: scratch.to_owned(), memory, rows })
+        Ok(Self { histogram, column, scratch: scratch.to_owned(), memory, rows })
     }
 
-    pub fn census(&self) -> &Census {
-        &self.census
+    pub fn histogram(&self) -> &Histogram {
+        &self.histogram
     }
 
     pub fn rows_in(&self, block: u64) -> u64 {
-        self.census.rows_in(block)
+        self.histogram.rows_in(block)
     }
 
     /// The rows of `blocks`, which follow those last taken, and about their size in bytes.
@@ -128,7 +128,7 @@ impl Shelves {
         match &mut self.rows {
             Rows::Sorted { reader, ahead, dense } => {
                 let mut spool = Spool::new(&self.scratch, self.memory);
-                let mut wanted = self.census.rows(blocks) as usize;
+                let mut wanted = self.histogram.rows(blocks) as usize;
                 while wanted > 0 {
                     let batch = match ahead.take() {
                         Some(batch) => batch,
@@ -147,9 +147,9 @@ impl Shelves {
             Rows::Dealt(shelves) => {
                 shelves.retain(|shelf| shelf.blocks.end > blocks.start);
                 let touched = || shelves.iter().filter(|shelf| shelf.blocks.overlaps(blocks));
-                let all_rows: u64 = touched().map(|shelf| self.census.rows(shelf.blocks)).sum();
+                let all_rows: u64 = touched().map(|shelf| self.histogram.rows(shelf.blocks)).sum();
                 let all_bytes: usize = touched().map(|shelf| shelf.bytes).sum();
-                let bytes = all_bytes as u64 * self.census.rows(blocks) / all_rows.max(1);
+                let bytes = all_bytes as u64 * self.histogram.rows(blocks) / all_rows.max(1);
                 let inputs: Vec<Input> = touched().map(|shelf| shelf.input.clone()).collect();
                 let all = Input::new(move || {
                     stream::iter(inputs.clone()).flat_map(|input| input.open()).boxed()
@@ -168,10 +168,10 @@ impl Shelf {
 }
 
 /// Ranges of blocks with about equal rows, and for each block the range that it is in.
-fn divide(census: &Census) -> (Vec<BlockRange>, Vec<usize>) {
-    let share = census.rows(census.blocks).div_ceil(MAX_SHELVES).max(MIN_SHELF_ROWS);
+fn divide(histogram: &Histogram) -> (Vec<BlockRange>, Vec<usize>) {
+    let share = histogram.rows(histogram.blocks).div_ceil(MAX_SHELVES).max(MIN_SHELF_ROWS);
     let (mut ranges, mut range_of, mut rows) = (Vec::<BlockRange>::new(), Vec::new(), 0);
-    for block in census.blocks.start..census.blocks.end {
+    for block in histogram.blocks.start..histogram.blocks.end {
         match ranges.last_mut().filter(|_| rows < share) {
             Some(open) => open.end = block + 1,
             None => {
@@ -179,7 +179,7 @@ fn divide(census: &Census) -> (Vec<BlockRange>, Vec<usize>) {
                 rows = 0;
             }
         }
-        rows += census.rows_in(block);
+        rows += histogram.rows_in(block);
         range_of.push(ranges.len() - 1);
     }
     (ranges, range_of)
@@ -187,19 +187,19 @@ fn divide(census: &Census) -> (Vec<BlockRange>, Vec<usize>) {
 
 async fn deal(
     mut reader: Reader,
-    census: &Census,
+    histogram: &Histogram,
     column: &str,
     scratch: &Path,
     memory: usize,
 ) -> Result<Vec<Shelf>, Fault> {
-    let (ranges, range_of) = divide(census);
+    let (ranges, range_of) = divide(histogram);
     // Half, since many small batches take more than their bytes.
     let spool = |_| Spool::new(scratch, memory / ranges.len() / 2);
     let mut spools: Vec<Spool> = ranges.iter().map(spool).collect();
     while let Some(read) = reader.next().await? {
         let mut hands = vec![Vec::new(); ranges.len()];
         for (row, block) in (0..).zip(block_numbers(&read.batch, column)?.values()) {
-            hands[range_of[(block - census.blocks.start) as usize]].push(row);
+            hands[range_of[(block - histogram.blocks.start) as usize]].push(row);
         }
         for (spool, rows) in spools.iter_mut().zip(hands).filter(|(_, rows)| !rows.is_empty()) {
             spool.push(take_record_batch(&read.batch, &UInt32Array::from(rows))?)?;

@@ -18,7 +18,7 @@ use slatedb::admin::Admin;
 use slatedb::{Db, Error, ErrorKind};
 use tokio::time::sleep;
 
-use super::doubts::Doubts;
+use super::unacknowledged::Unacknowledged;
 use super::{Ended, Term, objects, read};
 use crate::Halt;
 
@@ -46,7 +46,7 @@ pub(super) struct Guard {
     pub db_path: Path,
     pub db: Arc<Db>,
     pub term: Term,
-    pub doubts: Arc<Doubts>,
+    pub unacknowledged: Arc<Unacknowledged>,
 }
 
 impl Guard {
@@ -61,7 +61,7 @@ impl Guard {
                 let error = match read().await {
                     Err(error) if error.kind() == ErrorKind::Data => error,
                     outcome => {
-                        self.doubts.settled().await;
+                        self.unacknowledged.settled().await;
                         return outcome;
                     }
                 };

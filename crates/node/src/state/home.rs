@@ -22,12 +22,12 @@ use super::audit::Audit;
 use super::checksum::Corrupt;
 use super::clock::Clock;
 use super::damage::{self, DAMAGE_PAUSE, Guard, TRIES_BEFORE_DAMAGED};
-use super::doubts::{self, Doubts};
 use super::lease::{LeaderLease, Sighting};
 use super::log::Log;
 use super::objects::Objects;
 use super::read::Reader;
 use super::stamp::Stamp;
+use super::unacknowledged::{self, Unacknowledged};
 use super::writer::{self, Progress};
 use super::{Ended, State, Term, VERSION_KEY, cache};
 use crate::Halt;
@@ -65,11 +65,11 @@ impl Home {
     /// Writes an empty state. Only `init` does, so a missing state is never taken for a new one.
     pub async fn create(&self) -> object_store::Result<()> {
         let create = async {
-            let doubts = Arc::default();
-            let db = self.builder(&doubts).build().await?;
+            let unacknowledged = Arc::default();
+            let db = self.builder(&unacknowledged).build().await?;
             db.put(VERSION_KEY, Stamp::of(StateVersion(0))).await?;
             db.flush().await?;
-            doubts.settle(&db).await?;
+            unacknowledged.settle(&db).await?;
             db.close().await
         };
         create.await.map_err(|error| object_store::Error::Generic {
@@ -118,11 +118,12 @@ impl Home {
             return Err(Setback::Ended(Ended::Deposed("it did not get the lease".into())));
         };
         // A takeover that is abandoned at any point must stop renewing.
-        let doubts = Arc::<Doubts>::default();
-        let keeper = AbortOnDropHandle::new(tokio::spawn(held.keep(term.clone(), doubts.clone())));
+        let unacknowledged = Arc::<Unacknowledged>::default();
+        let keeper =
+            AbortOnDropHandle::new(tokio::spawn(held.keep(term.clone(), unacknowledged.clone())));
         let excludes = Bucket::of_state(&*self.store).still_excludes().await;
         excludes.map_err(|halt| Setback::Ended(Ended::Halted(halt)))?;
-        let state = self.open(epoch, &term, doubts).await?;
+        let state = self.open(epoch, &term, unacknowledged).await?;
         keeper.detach();
         Ok(state)
     }
@@ -138,13 +139,13 @@ impl Home {
         &self,
         last_epoch: u64,
         term: &Term,
-        doubts: Arc<Doubts>,
+        unacknowledged: Arc<Unacknowledged>,
     ) -> Result<State, Setback> {
         // Compaction starts as the state opens, so the clock must be set for it by then.
         let (clock, admin) = (Arc::new(Clock::default()), self.admin());
         let log = Log { store: self.store.clone(), db_path: self.db_path() };
         tokio::try_join!(clock.pass_files(&admin), log.check_and_mend(&admin))?;
-        let db = self.builder(&doubts).with_system_clock(clock.clone());
+        let db = self.builder(&unacknowledged).with_system_clock(clock.clone());
         let db = Arc::new(db.with_expected_epoch(last_epoch).build().await?);
         let last_write = async {
             // Only now is the old writer fenced, and its last stamps known.
@@ -162,8 +163,8 @@ impl Home {
                 return halt(newer_format(&format!("the {}'s state", self.role), format));
             }
             // The last writer may have been killed in the middle of a write to its log.
-            doubts::leave_the_log(&db).await?;
-            doubts.settle(&db).await?;
+            unacknowledged::leave_the_log(&db).await?;
+            unacknowledged.settle(&db).await?;
             Ok(version)
         };
         let inherited = tokio::select! {
@@ -186,7 +187,7 @@ impl Home {
             db.clone(),
             term.clone(),
             progress.clone(),
-            doubts.clone(),
+            unacknowledged.clone(),
             log,
             batches,
         ));
@@ -196,7 +197,7 @@ impl Home {
             db_path: self.db_path(),
             db: db.clone(),
             term: term.clone(),
-            doubts,
+            unacknowledged,
         });
         tokio::spawn(guard.clone().patrol(admin));
         tokio::spawn(cache::evict_replaced_tables(db.clone(), term.clone()));
@@ -225,8 +226,8 @@ impl Home {
         self.folder.clone().join("db")
     }
 
-    fn builder(&self, doubts: &Arc<Doubts>) -> DbBuilder<Path> {
-        let objects = Objects::new(self.store.clone(), doubts.clone());
+    fn builder(&self, unacknowledged: &Arc<Unacknowledged>) -> DbBuilder<Path> {
+        let objects = Objects::new(self.store.clone(), unacknowledged.clone());
         let builder = Db::builder(self.db_path(), objects).with_settings(settings());
         cache::add_to(builder, self.role)
     }

@@ -19,8 +19,8 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 use uuid::Uuid;
 
-use super::doubts::Doubts;
 use super::probe::Probe;
+use super::unacknowledged::Unacknowledged;
 use super::{Ended, Term, home};
 use crate::Halt;
 use crate::checks::json;
@@ -291,18 +291,18 @@ pub(super) struct Held {
 
 impl Held {
     /// Renews for as long as the term lasts, and ends it if another process claims the lease.
-    pub async fn keep(mut self, term: Term, doubts: Arc<Doubts>) {
+    pub async fn keep(mut self, term: Term, unacknowledged: Arc<Unacknowledged>) {
         tokio::select! {
             _ = term.over() => {}
-            reason = self.renew_until_lost(&doubts) => term.end(reason),
+            reason = self.renew_until_lost(&unacknowledged) => term.end(reason),
         }
     }
 
-    async fn renew_until_lost(&mut self, doubts: &Doubts) -> Ended {
+    async fn renew_until_lost(&mut self, unacknowledged: &Unacknowledged) -> Ended {
         let mut patience = FIRST_RENEWAL_TIMEOUT;
         sleep(RENEW_EVERY).await;
         loop {
-            match timeout(patience, self.renew(doubts)).await {
+            match timeout(patience, self.renew(unacknowledged)).await {
                 Ok(Err(ended)) => return ended,
                 Ok(Ok(())) => {
                     patience = FIRST_RENEWAL_TIMEOUT;
@@ -314,8 +314,8 @@ impl Held {
         }
     }
 
-    async fn renew(&mut self, doubts: &Doubts) -> Result<(), Ended> {
-        let last_stored = doubts.last_stored.lock().clone();
+    async fn renew(&mut self, unacknowledged: &Unacknowledged) -> Result<(), Ended> {
+        let last_stored = unacknowledged.last_stored.lock().clone();
         let newest = last_stored.as_ref();
         if let Some(seen) = self.lease.replace(&self.seen, &self.holder, newest).await {
             self.seen = seen;
@@ -356,6 +356,6 @@ mod tests {
         let vacancy = lease.wait_for_vacancy("here").await.unwrap();
         let mut held = lease.claim(vacancy, Uuid::nil(), "here").await.unwrap();
         lease.create().await.unwrap();
-        assert!(held.renew(&Doubts::default()).await.is_ok());
+        assert!(held.renew(&Unacknowledged::default()).await.is_ok());
     }
 }

@@ -12,7 +12,6 @@ mod cache;
 mod checksum;
 mod clock;
 mod damage;
-mod doubts;
 mod home;
 mod lease;
 mod log;
@@ -23,6 +22,7 @@ mod reader;
 mod remembered;
 mod stamp;
 mod term;
+mod unacknowledged;
 mod writer;
 
 use std::ops::Range;

@@ -9,7 +9,7 @@
 //! | A table | A spare, which reads fall back on |
 //! | A manifest | The next number, since each holds everything |
 //! | A fence | The next number, which SlateDB takes by itself |
-//! | Another log object | A table: see [`Doubts`] |
+//! | Another log object | A table: see [`Unacknowledged`] |
 //!
 //! A boundary, the one thing that SlateDB changes in place, is kept in a [`Register`].
 
@@ -32,7 +32,7 @@ use tokio::time::sleep;
 use uuid::Uuid;
 
 use super::checksum::{self, is_manifest};
-use super::doubts::Doubts;
+use super::unacknowledged::Unacknowledged;
 use crate::register::Register;
 
 /// Between the copies of a manifest, and the tries of a table that SlateDB does not retry.
@@ -42,7 +42,7 @@ const PAUSE: Duration = Duration::from_millis(100);
 #[display("{store}")]
 pub(super) struct Objects {
     store: Arc<dyn ObjectStore>,
-    doubts: Arc<Doubts>,
+    unacknowledged: Arc<Unacknowledged>,
 }
 
 enum Kind {
@@ -88,8 +88,8 @@ pub(super) async fn table_sizes(
 }
 
 impl Objects {
-    pub fn new(store: Arc<dyn ObjectStore>, doubts: Arc<Doubts>) -> Arc<Self> {
-        Arc::new(Self { store, doubts })
+    pub fn new(store: Arc<dyn ObjectStore>, unacknowledged: Arc<Unacknowledged>) -> Arc<Self> {
+        Arc::new(Self { store, unacknowledged })
     }
 
     async fn put_table(&self, path: &Path, body: PutPayload) -> Result<PutResult> {
@@ -154,7 +154,7 @@ impl Objects {
             Creation::Stored(stored) => Ok(self.note(path, stored)),
             Creation::Unsure if !is_fence => {
                 tracing::warn!(%path, "the store did not acknowledge a write; flushing the state");
-                self.doubts.raise(number);
+                self.unacknowledged.raise(number);
                 Ok(unversioned())
             }
             Creation::Taken | Creation::Unsure => Err(taken(path)),
@@ -162,7 +162,7 @@ impl Objects {
     }
 
     fn note(&self, path: &Path, stored: PutResult) -> PutResult {
-        *self.doubts.last_stored.lock() = Some(path.clone());
+        *self.unacknowledged.last_stored.lock() = Some(path.clone());
         stored
     }
 

@@ -12,9 +12,9 @@ use slatedb::{Db, WriteBatch};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 
 use super::anchor::Marks;
-use super::doubts::Doubts;
 use super::log::Log;
 use super::stamp::Stamp;
+use super::unacknowledged::Unacknowledged;
 use super::{Ended, Term, VERSION_KEY, stored_key, term_key};
 
 /// A group takes no further batch once it is this large.
@@ -55,7 +55,7 @@ pub(super) async fn run(
     db: Arc<Db>,
     term: Term,
     progress: Arc<Progress>,
-    doubts: Arc<Doubts>,
+    unacknowledged: Arc<Unacknowledged>,
     log: Log,
     mut queue: mpsc::UnboundedReceiver<Batch>,
 ) {
@@ -65,7 +65,7 @@ pub(super) async fn run(
     let mut waiting = Vec::new();
     let work = async {
         tokio::select! {
-            outcome = write_groups(&db, &term, &progress, (&doubts, &log), &mut queue, &mut waiting, &flush_due) => outcome,
+            outcome = write_groups(&db, &term, &progress, (&unacknowledged, &log), &mut queue, &mut waiting, &flush_due) => outcome,
             outcome = flush_when_due(&db, &flush_due) => outcome,
             // A database that closed by itself, as when fenced, says why on the next call.
             () = async { drop(status.wait_for(|it| it.close_reason.is_some()).await) } => {
@@ -90,7 +90,7 @@ async fn write_groups(
     db: &Db,
     term: &Term,
     progress: &Progress,
-    (doubts, log): (&Doubts, &Log),
+    (unacknowledged, log): (&Unacknowledged, &Log),
     queue: &mut mpsc::UnboundedReceiver<Batch>,
     waiting: &mut Vec<oneshot::Sender<()>>,
     flush_due: &Notify,
@@ -123,7 +123,7 @@ async fn write_groups(
         let written = db.write(group).await?;
         db.flush().await?;
         written.await_durable().await?;
-        doubts.settle(db).await?;
+        unacknowledged.settle(db).await?;
         log.is_still_ours(db).await?;
         if let Some(marks) = marks {
             marks.make(term).await;

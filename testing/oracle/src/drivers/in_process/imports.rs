@@ -158,6 +158,6 @@ impl Destination for Importer<'_> {
         let edit =
             Edit::Import { name, import, stamps, new_table, data_bucket: DATA_BUCKET.into() };
         cluster.command(Command::Edit(edit, revision))?;
-        Ok(read::summary(&read::table(&cluster.records, table)?))
+        Ok(read::table(&cluster.records, table)?.summary())
     }
 }

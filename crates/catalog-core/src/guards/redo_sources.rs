@@ -5,21 +5,21 @@ use rebundle_model::catalog_link::Open;
 use rebundle_model::table::TablePin;
 use rebundle_model::{Problem, TableName};
 
+use crate::guards::double_apply::Change;
 use crate::guards::redo::{ANOTHER_RUN, redone};
-use crate::guards::twice::Change;
-use crate::lineage::inputs::{self, Input};
-use crate::lineage::writers::hashes;
-use crate::state::keys;
+use crate::lineage::inputs;
+use crate::state::marks::Input;
 use crate::state::records::Run;
 use crate::state::store::Typed;
-use crate::views::read;
+use crate::state::writers::hashes;
+use crate::state::{keys, load};
 use crate::{Records, Result};
 
 /// The table that a redo's function means by a `name`, pinned under that name.
 pub(crate) fn source(records: &dyn Records, redo: &Redo, name: &TableName) -> Result<TablePin> {
     let table = match input_of(records, &redone(records, redo)?, name)? {
         Some(then) => {
-            let read = read::whole_table(records, then.id)?.filter(|it| it.retired.is_none());
+            let read = load::whole_table(records, then.id)?.filter(|it| it.retired.is_none());
             match (read, then.table_now(records)?) {
                 (Some(read), Some(now)) if read.id != now.id => {
                     return Err(Problem::conflict(format!(
@@ -33,7 +33,7 @@ pub(crate) fn source(records: &dyn Records, redo: &Redo, name: &TableName) -> Re
         }
         None => None,
     };
-    let table = table.map_or_else(|| read::table(records, name), Ok)?;
+    let table = table.map_or_else(|| load::table(records, name), Ok)?;
     Ok(TablePin { name: name.clone(), ..table.pin() })
 }
 

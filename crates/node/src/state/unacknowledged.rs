@@ -13,7 +13,7 @@ use tokio::sync::watch;
 use super::VERSION_KEY;
 
 #[derive(Debug, Default)]
-pub(super) struct Doubts {
+pub(super) struct Unacknowledged {
     /// These two are numbers of log objects.
     raised: watch::Sender<u64>,
     settled: watch::Sender<u64>,
@@ -21,7 +21,7 @@ pub(super) struct Doubts {
     pub last_stored: Mutex<Option<Path>>,
 }
 
-impl Doubts {
+impl Unacknowledged {
     pub fn raise(&self, log_object: u64) {
         self.raised.send_modify(|raised| *raised = log_object.max(*raised));
     }
@@ -39,7 +39,7 @@ impl Doubts {
         Ok(())
     }
 
-    /// Waits for the doubts that there are now.
+    /// Waits for those that there are now.
     pub async fn settled(&self) {
         let raised = *self.raised.borrow();
         if *self.settled.borrow() < raised {

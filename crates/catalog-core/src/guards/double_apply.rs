@@ -5,15 +5,15 @@ use std::slice;
 
 use rebundle_model::{BundleSet, RunSeq, TableName};
 
-use crate::commands::unchanged;
-use crate::lineage::ancestry::{self, Ancestry, Runs, unite};
+use crate::lineage::ancestry::Runs;
 use crate::lineage::history::History;
-use crate::lineage::inputs::Input;
-use crate::lineage::makers;
-use crate::lineage::writers::hashes;
+use crate::lineage::{ancestry, copies, makers};
+use crate::state::ancestry::{Ancestry, unite};
 use crate::state::keys;
+use crate::state::marks::Input;
 use crate::state::records::Run;
 use crate::state::store::Typed;
+use crate::state::writers::hashes;
 use crate::{Records, Result};
 
 /// What a redo's origin did to the rows of one source.
@@ -92,7 +92,7 @@ impl Change<'_> {
 
     /// Those of `bundles` in which a run did more than copy its source.
     fn changed_by(&self, history: &History, run: RunSeq, bundles: &BundleSet) -> Result<BundleSet> {
-        Ok(bundles.difference(&unchanged::copied(self.records, history.get(run), bundles)?))
+        Ok(bundles.difference(&copies::copied(self.records, history.get(run), bundles)?))
     }
 
     /// Whether the origin may be a rerun, with another text, of an earlier run from that name into

@@ -4,8 +4,9 @@ use rebundle_model::{BundleSet, RunId, RunSeq, TableId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::lineage::inputs::Input;
-use crate::state::keys::{self, Key};
+use crate::state::keys;
+use crate::state::keys::Key;
+use crate::state::marks::Input;
 use crate::state::records::Run;
 
 /// One run in its target's history. It outlasts the table, and only its meaning can change.

@@ -6,12 +6,12 @@ use itertools::Itertools;
 use rebundle_model::table::TableVersion;
 use rebundle_model::{BundleSet, Problem, RunSeq, TableName, list_ranges};
 
-use crate::commands::{runs, undo};
 use crate::lineage::ancestry::Runs;
 use crate::lineage::history::{Bases, History};
-use crate::lineage::writers::{hashes, is_one_build};
+use crate::lineage::reach;
 use crate::state::records::Table;
-use crate::state::summaries;
+use crate::state::writers::{hashes, is_one_build};
+use crate::state::{load, summaries};
 use crate::{Records, Result};
 
 pub(crate) struct Leftover {
@@ -70,7 +70,7 @@ pub(crate) fn leftovers(
     let older =
         bases.by_run().into_iter().filter(|(_, its)| missed.iter().any(|it| it.1.intersects(its)));
     let involved = older.map(|(run, _)| history.get(run)).chain(missed.iter().map(|it| it.0));
-    let loaded = runs::load_many(records, involved.map(|it| &it.run))?;
+    let loaded = load::runs(records, involved.map(|it| &it.run))?;
     for (writer, bundles) in missed {
         let (run, progress) = &loaded[&writer.run];
         // A run that has committed nothing has mixed nothing.
@@ -110,8 +110,8 @@ pub(crate) fn refuse_while_half_repaired(
     let leftovers = leftovers(records, history, bases, table.version)?;
     for leftover in leftovers.iter().rev().filter(|it| it.is_of_an_update(history)) {
         let id = &history.get(history.age(leftover.run)).run;
-        let (run, progress) = runs::load(records, id)?;
-        let lost = leftover.bundles.intersection(&undo::reach(records, id, &run, &progress)?);
+        let (run, progress) = load::run_and_progress(records, id)?;
+        let lost = leftover.bundles.intersection(&reach::of(records, id, &run, &progress)?);
         let Some(top) = lost.iter().next().map(|it| bases.of(it)[0]) else { continue };
         let lost = bases.bundles(&lost, |basis| basis[0] == top);
         if history.recipe(top).is_repair {

@@ -8,7 +8,7 @@ use rebundle_model::BlockRange;
 use crate::Fault;
 
 /// How many rows each of some consecutive blocks has.
-pub struct Census {
+pub struct Histogram {
     pub blocks: BlockRange,
     /// The rows came in the order of their blocks.
     pub sorted: bool,
@@ -16,7 +16,7 @@ pub struct Census {
     last: u64,
 }
 
-impl Census {
+impl Histogram {
     pub fn new(blocks: BlockRange) -> Self {
         let counts = vec![0; (blocks.end - blocks.start) as usize];
         Self { blocks, counts, sorted: true, last: 0 }

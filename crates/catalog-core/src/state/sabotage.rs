@@ -1,38 +1,6 @@
-//! Aids for testing: names for the paths that seldom run, and bugs that can be switched on.
+//! Bugs that can be switched on, to show that the checks which should catch them do.
 
-use strum::{Display, EnumIter, IntoStaticStr};
-
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Display, EnumIter, IntoStaticStr,
-)]
-#[strum(serialize_all = "snake_case")]
-pub enum Rare {
-    RequestDropped,
-    RequestDelayed,
-    RequestDuplicated,
-    RequestOverLimit,
-    RequestRefused,
-    RequestJoined,
-    LongRead,
-    ReplyDropped,
-    ReplyDelayed,
-    ReplyDuplicated,
-    SwapOverLimit,
-    RecordsUnreadable,
-    OpenRepeated,
-    RefusalRepeated,
-    OpenedBehindNewerRun,
-    OpenWithdrawn,
-    OpenBehindUnorderedRun,
-    UnorderedRunRefused,
-    CommitRepeated,
-    CommitAfterClose,
-    AskedWhileOpen,
-    FileSuspected,
-    FileUnchecked,
-    LaterGeneration,
-    ExpiryHeldByPin,
-}
+use strum::{Display, EnumIter};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Display, EnumIter)]
 #[strum(serialize_all = "snake_case")]

@@ -8,19 +8,18 @@
 use std::collections::BTreeSet;
 
 use rebundle_model::api::revisions::ERA;
-use rebundle_model::layout::{self, Place};
+use rebundle_model::layout::Place;
 use rebundle_model::state::Change;
-use rebundle_model::{RunSeq, UnixMillis};
+use rebundle_model::{RunSeq, UnixMillis, layout};
 
-use crate::state::keys;
 use crate::state::store::Typed;
-use crate::views::read;
+use crate::state::{keys, load};
 use crate::{Records, Result};
 
 /// What to write before serving a state that has been restored this many times.
 pub fn begin_era(records: &dyn Records, restores: u16, now: UnixMillis) -> Result<Vec<Change>> {
     let first = u64::from(restores) * ERA;
-    if read::revision(records)? >= first {
+    if load::revision(records)? >= first {
         return Ok(Vec::new());
     }
     let numbers = [keys::last_revision(), keys::last_upload()];
@@ -29,11 +28,6 @@ pub fn begin_era(records: &dyn Records, restores: u16, now: UnixMillis) -> Resul
         .into_iter()
         .chain([Change::put(keys::last_seq().into(), &RunSeq(first)), note(Some(now))])
         .collect())
-}
-
-/// The lowest revision of the era that `revision` is in.
-pub(crate) fn era_of(revision: u64) -> u64 {
-    revision / ERA * ERA
 }
 
 /// When the state was restored, if the files that it forgot have yet to be collected.
@@ -63,7 +57,7 @@ pub fn forgotten(records: &dyn Records, object_keys: &[&str]) -> Result<Vec<bool
         Place::Job(job) => Some(&job.run),
         Place::Listing(_) | Place::Other => None,
     });
-    let runs = crate::commands::runs::load_many(records, jobs)?;
+    let runs = load::runs(records, jobs)?;
     let judged = places.iter().map(|place| match place {
         None => false,
         Some((table, Place::Job(job))) => {

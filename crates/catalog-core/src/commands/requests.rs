@@ -1,0 +1,110 @@
+//! What users and the catalog's own tasks can ask for, and the answers.
+
+use rebundle_model::api::nodes::Faults;
+use rebundle_model::api::reservations::Withdrawal;
+use rebundle_model::api::tables::TableSummary;
+use rebundle_model::api::undo::Restored;
+use rebundle_model::digest::{DigestKey, RowDigest};
+use rebundle_model::layout::{Digest, UploadKey};
+use rebundle_model::schema::Digits;
+use rebundle_model::table::{SourceFile, TableVersion};
+use rebundle_model::{JobId, RunId, RunSeq, TableId, TableName, UserName};
+
+use crate::PagedImport;
+use crate::commands::block_hashes::NewHashes;
+use crate::commands::censuses::{NewCensus, Stamps};
+use crate::commands::late_counts::Counted;
+use crate::state::records::{Offer, Sweep};
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Command {
+    /// Asks where to upload local files to, for an import.
+    OfferUploads(TableName, Vec<Digest>, Option<u64>),
+    /// Takes a sequence number for a submit that is about to be sent, or has just arrived.
+    Reserve {
+        run: RunId,
+        user: UserName,
+        on_arrival: bool,
+        key: Option<String>,
+    },
+    /// Voids this owner's reservations under the ID, or with none everybody's.
+    Withdraw {
+        run: RunId,
+        owner: Option<UserName>,
+        up_to: Option<RunSeq>,
+    },
+    /// The run is about to be resumed, so an undo of it that was sent earlier must be refused.
+    Resume(RunId),
+    /// Refused if its subject has changed since this [`crate::views::read::revision`].
+    Edit(Edit, u64),
+    /// Gives up some of what the table need no longer retain. Files may be deleted only afterwards.
+    Expire(TableId),
+    /// Gives up on the imports that these were made for.
+    WithdrawOffers(Vec<Offer>),
+    /// Stores censuses that a version of this import is about to name.
+    RecordCensuses(TableId, Vec<NewCensus>),
+    RecordHashes(NewHashes),
+    /// Some bundles that were imported without censuses have them now.
+    Counted(Counted),
+    /// All such bundles of an import have had their turn.
+    EndCount {
+        import: TableId,
+        is_done: bool,
+    },
+    /// Files of this version, with the checksums that an earlier release did not record.
+    AddChecksums(TableId, TableVersion, Vec<SourceFile>),
+    /// Draws the key of all digests, unless there is one.
+    DigestKey,
+    /// The digests of the rows in the files that these jobs staged.
+    AddDigests(Vec<(JobId, RowDigest)>),
+    /// What all files of this version show of its text columns.
+    AddKinds(TableId, TableVersion, Digits),
+    /// The collector has been through these areas.
+    Swept(Vec<Sweep>),
+}
+
+/// A user's change, which could undo a later one if it came late.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Edit {
+    Import {
+        name: TableName,
+        import: Box<PagedImport>,
+        /// From [`crate::censuses::plan`].
+        stamps: Stamps,
+        /// The table's identity, if this import creates it.
+        new_table: TableId,
+        /// The bucket that uploads go to.
+        data_bucket: String,
+    },
+    Publish {
+        table: TableName,
+        name: TableName,
+        allow_shrink: bool,
+    },
+    Drop(TableName),
+    /// Undoes the name's last drop, publish or import.
+    Restore {
+        name: TableName,
+        /// Its [`crate::commands::restore::other_name`], which the caller may write too.
+        other: Option<TableName>,
+        data_bucket: String,
+    },
+    SetFaults(Faults),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Answer {
+    Table(TableSummary),
+    Restored(Restored),
+    /// One for each digest, in order.
+    Uploads(Vec<UploadKey>),
+    Reserved(RunSeq),
+    DigestKey(Option<DigestKey>),
+    Withdrawal(Withdrawal),
+    Expired {
+        versions: u64,
+        /// The same command may expire more.
+        more: bool,
+    },
+    Done,
+}

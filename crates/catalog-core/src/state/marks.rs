@@ -1,0 +1,129 @@
+//! A run's inputs, and the marks of the rows that it read.
+//!
+//! A source's bundle has a *mark* that stands for its rows: in a target, the run that last changed
+//! them; in an import, the version that last changed its files. Neighbours mostly share one, so marks
+//! are kept as ranges. They outlive the versions that they speak of.
+
+use std::ops::Range;
+
+use itertools::Itertools;
+use rangemap::RangeMap;
+use rebundle_model::api::undo::InputVersion;
+use rebundle_model::table::TableVersion;
+use rebundle_model::{BlockRange, BundleId, BundleSet, RunSeq, TableId, TableName};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::state::ancestry::Ancestry;
+use crate::state::load;
+use crate::state::records::Table;
+use crate::{Records, Result};
+
+/// One source as a run read it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Input {
+    pub name: TableName,
+    pub id: TableId,
+    pub version: TableVersion,
+    /// Over the run's own blocks. Where it is unknown what was read, there is none.
+    pub marks: Marks,
+    /// The targets behind the rows that it read, and this one unless it is the run's own.
+    #[serde(default, skip_serializing_if = "Ancestry::is_empty")]
+    pub ancestry: Ancestry,
+}
+
+/// In block order. A bundle that the table lacks has no mark.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Marks(Vec<Marked>);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+struct Marked {
+    blocks: BlockRange,
+    mark: u64,
+}
+
+/// From blocks to their mark.
+pub(crate) type MarkMap = RangeMap<u64, u64>;
+
+impl Marks {
+    pub(crate) fn of(map: &MarkMap) -> Self {
+        let marked =
+            |(&Range { start, end }, &mark)| Marked { blocks: BlockRange { start, end }, mark };
+        Self(map.iter().map(marked).collect())
+    }
+
+    pub(crate) fn map(&self) -> MarkMap {
+        self.0.iter().map(|it| (it.blocks.start..it.blocks.end, it.mark)).collect()
+    }
+}
+
+impl Input {
+    pub fn mark_of(&self, bundle: BundleId) -> Option<u64> {
+        let (block, Marks(marks)) = (bundle.first_block(), &self.marks);
+        let next = marks.get(marks.partition_point(|it| it.blocks.end <= block))?;
+        (next.blocks.start <= block).then_some(next.mark)
+    }
+
+    /// Whether `other`, which was read over `bundles`, found the same rows there.
+    pub(crate) fn has_same_rows(&self, other: &Self, bundles: &BundleSet) -> bool {
+        self.id == other.id && within(&self.marks.map(), bundles) == other.marks.map()
+    }
+
+    /// Those of `bundles` in which `other` found the same rows of the same table.
+    pub(crate) fn shared_with(&self, other: &Self, bundles: &BundleSet) -> BundleSet {
+        let is_same =
+            |it: &BundleId| self.id == other.id && self.mark_of(*it) == other.mark_of(*it);
+        bundles.iter().filter(is_same).collect()
+    }
+
+    pub fn shown(&self) -> InputVersion {
+        InputVersion { table: self.name.clone(), version: self.version }
+    }
+
+    /// The table that a function would now read in its place: what has the name that was read or,
+    /// if nothing has, the name that the table was given since.
+    pub(crate) fn table_now(&self, records: &dyn Records) -> Result<Option<Table>> {
+        if let Some(table) = load::find_table(records, &self.name)? {
+            return Ok(Some(table));
+        }
+        let read = load::table_with_id(records, self.id)?;
+        read.map_or(Ok(None), |read| load::find_table(records, &read.name))
+    }
+}
+
+pub(crate) fn within(marks: &MarkMap, bundles: &BundleSet) -> MarkMap {
+    let mut clipped = MarkMap::new();
+    for &BlockRange { start, end } in bundles.ranges() {
+        for (blocks, mark) in marks.overlapping(start..end) {
+            clipped.insert(overlap(blocks, &(start..end)), *mark);
+        }
+    }
+    clipped
+}
+
+pub(crate) fn marked(bundles: &BundleSet, run: RunSeq) -> MarkMap {
+    bundles.ranges().iter().map(|it| (it.start..it.end, run.0)).collect()
+}
+
+/// Those of `bundles` that have this mark.
+pub(crate) fn with_mark(marks: &MarkMap, run: RunSeq, bundles: &BundleSet) -> BundleSet {
+    bundles_of(&within(marks, bundles).into_iter().filter(|(_, mark)| *mark == run.0).collect())
+}
+
+/// Those that have a mark.
+pub(crate) fn bundles_of(marks: &MarkMap) -> BundleSet {
+    BundleSet::covering(marks.iter().map(|(&Range { start, end }, _)| BlockRange { start, end }))
+}
+
+/// From single bundles, in block order.
+pub(crate) fn joined(marks: impl Iterator<Item = (BundleId, u64)>) -> MarkMap {
+    let marked = marks.map(|(bundle, mark)| (bundle.blocks(), mark));
+    let joined = marked.map(|(blocks, mark)| (blocks.start..blocks.end, mark)).coalesce(|a, b| {
+        if (a.0.end, a.1) == (b.0.start, b.1) { Ok((a.0.start..b.0.end, a.1)) } else { Err((a, b)) }
+    });
+    joined.collect()
+}
+
+pub(crate) fn overlap(a: &Range<u64>, b: &Range<u64>) -> Range<u64> {
+    a.start.max(b.start)..a.end.min(b.end)
+}

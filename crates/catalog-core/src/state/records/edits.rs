@@ -1,0 +1,30 @@
+//! What users' edits leave behind.
+
+use rebundle_model::api::nodes::Faults;
+use rebundle_model::schema::SourceColumn;
+use rebundle_model::table::TableVersion;
+use rebundle_model::{TableId, TableName, UnixMillis};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LoggedEdit {
+    /// Zero for those of format 1, which only their time orders.
+    pub revision: u64,
+    pub at: UnixMillis,
+    pub table: TableId,
+    pub kind: EditKind,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum EditKind {
+    Dropped,
+    Published { from: TableName, replaced: Option<TableId> },
+    FirstImport,
+    Imported { before: TableVersion, columns: Vec<SourceColumn>, block_column: String },
+}
+
+/// Only a catalog that was started for testing stores these, so they follow the API's type.
+#[derive(serde::Serialize, serde::Deserialize, utoipa::ToSchema)]
+pub struct FaultsRecord(pub Faults);

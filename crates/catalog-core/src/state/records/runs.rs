@@ -1,0 +1,122 @@
+//! A run, from its open or refusal to its finish.
+
+use rebundle_model::catalog_link::{Opened, RequestId, RowCount};
+use rebundle_model::table::TableVersion;
+use rebundle_model::{
+    BundleSet, JobId, Problem, ProblemKind, RunId, RunSeq, TableId, UnixMillis, UserName,
+};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::state::records::{Jobs, Standing};
+
+/// An opened run. It never changes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Run {
+    pub submit: RequestId,
+    pub opened: Opened,
+    pub user: UserName,
+    pub digest: String,
+    pub bundles: BundleSet,
+    pub sources: Vec<TableId>,
+    /// The run that a rollback undoes, or that a restore goes back to.
+    pub rolls_back: Option<(RunId, RunSeq)>,
+    /// The run whose files a repair replaces. A repair is in no table's history.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub repairs: Option<RunId>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Progress {
+    /// Bundles that are committed or superseded.
+    pub settled: u64,
+    /// The table version that the run's first swap made.
+    pub first_swap: Option<TableVersion>,
+    pub closed: bool,
+    /// None for a run that may shrink its table. One that format 2 opened gets it at its release.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub guard: Option<Guard>,
+    /// For a repair that is in its table's history, the version in which its bundles were as it expected.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub repairs: Option<TableVersion>,
+}
+
+/// What a run without `allow_shrink` is held to.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Guard {
+    /// The rows that it had made at its release, in bundles that no newer run held.
+    pub promised: u64,
+    /// What its swaps have replaced and put in.
+    pub swapped: RowCount,
+}
+
+/// Why a run was not opened.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Refusal {
+    kind: ProblemKind,
+    message: String,
+    hint: Option<String>,
+}
+
+impl From<Problem> for Refusal {
+    fn from(Problem { kind, message, hint }: Problem) -> Self {
+        Self { kind, message, hint }
+    }
+}
+
+impl From<Refusal> for Problem {
+    fn from(Refusal { kind, message, hint }: Refusal) -> Self {
+        Self { kind, message, hint }
+    }
+}
+
+/// Says that an unclosed run writes or reads a table.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Use {
+    pub run: RunId,
+    /// This version, and so every later one, must not expire.
+    pub pins: Option<TableVersion>,
+}
+
+/// The table as it stood when a run that changed it settled its last bundle, or was closed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct FinishedRun {
+    pub run: RunId,
+    pub version: TableVersion,
+    pub at: UnixMillis,
+}
+
+impl Run {
+    /// Whether it is an update, a rollback or a restore. Any other run replaces rows whole.
+    pub(crate) fn builds_on_target(&self) -> bool {
+        self.repairs.is_none() && self.sources.contains(&self.opened.table)
+    }
+
+    pub(crate) fn standing<'a>(
+        &self,
+        progress: &Progress,
+        jobs: Option<&'a Jobs>,
+        job: &JobId,
+    ) -> Standing<'a> {
+        if !self.bundles.contains(job.bundle) {
+            let blocks = job.bundle.blocks();
+            return Standing::Unknown(format!("run `{}` leaves out blocks {blocks}", job.run));
+        }
+        let recorded = jobs.map_or(&[][..], |jobs| &jobs.generations);
+        if let Some(recorded) = recorded.get(usize::from(job.generation)) {
+            return Standing::Recorded(recorded);
+        }
+        // A successor that could start before its predecessor has failed could race it.
+        let is_next = usize::from(job.generation) == recorded.len()
+            && recorded.last().is_none_or(|last| last.outcome.allows_successor());
+        if !is_next {
+            Standing::Unknown(format!("the generation before job {job} has not failed"))
+        } else if job.generation >= rebundle_model::job::MAX_GENERATIONS {
+            Standing::Unknown(format!("job {job} is past the last generation"))
+        } else if progress.closed {
+            Standing::Abandoned
+        } else {
+            Standing::Open
+        }
+    }
+}

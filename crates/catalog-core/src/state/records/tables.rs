@@ -1,0 +1,94 @@
+//! A table, with its columns and totals.
+
+use rebundle_model::api::tables::TableSummary;
+use rebundle_model::schema::{Column, Columns, SourceColumn};
+use rebundle_model::table::{TablePin, TableVersion};
+use rebundle_model::{RunId, TableId, TableName, UnixMillis};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Table {
+    pub id: TableId,
+    pub name: TableName,
+    pub kind: TableKind,
+    /// False while its files have yet to be read for the kinds of its text columns.
+    #[serde(default)]
+    pub has_kinds: bool,
+    pub block_column: String,
+    pub version: TableVersion,
+    pub changed_at: UnixMillis,
+    /// The oldest version that can still be read. Each later one has its [`Step`](super::Step).
+    pub oldest: TableVersion,
+    pub totals: Totals,
+    /// Set once the table has lost its name. Its files stay for the retention time.
+    pub retired: Option<Retired>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum TableKind {
+    Imported(Vec<SourceColumn>),
+    Target(Target),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Target {
+    /// Oldest first, and never empty. Each has all columns of the first.
+    pub schemas: Vec<Schema>,
+    /// Counts those that runs have reserved, which no schema may have.
+    pub last_field_id: i32,
+    pub newest_run: RunId,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Schema {
+    pub since: TableVersion,
+    pub columns: Vec<Column>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Totals {
+    pub bundles: u64,
+    pub files: u64,
+    pub rows: u64,
+    pub bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Retired {
+    pub at: UnixMillis,
+    /// The newest run of the table that was published over this one. None after a drop.
+    pub successor: Option<RunId>,
+}
+
+impl Table {
+    pub fn pin(&self) -> TablePin {
+        let columns = match &self.kind {
+            TableKind::Imported(columns) => Columns::Imported(columns.clone()),
+            TableKind::Target(target) => Columns::Target(target.columns().to_vec()),
+        };
+        TablePin {
+            name: self.name.clone(),
+            id: self.id,
+            version: self.version,
+            columns,
+            block_column: self.block_column.clone(),
+        }
+    }
+
+    pub fn summary(&self) -> TableSummary {
+        let Totals { bundles, files, rows, bytes } = self.totals;
+        TableSummary { pin: self.pin(), bundles, files, rows, bytes }
+    }
+
+    pub fn retains(&self, version: TableVersion) -> bool {
+        (self.oldest..=self.version).contains(&version)
+    }
+}
+
+impl Target {
+    pub fn columns(&self) -> &[Column] {
+        &self.schemas.last().expect("a target has a schema").columns
+    }
+}
