@@ -3,6 +3,8 @@
 //! A job gets one outcome, for good. The recorded outcome is looked at first, then the run order,
 //! then the files to swap in, and the swap is in the same transaction as all three.
 
+mod ruling;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rebundle_model::catalog_link::{Commit, JobAnswer};
@@ -10,32 +12,20 @@ use rebundle_model::job::{Manifest, Outcome};
 use rebundle_model::table::TableVersion;
 use rebundle_model::{BundleId, JobId, RunId, TableId, UnixMillis};
 
+use self::ruling::Ruling;
 use crate::commands::evolution::Makers;
-use crate::commands::{repair, runs, unchanged, undo};
-use crate::guards::erasure::{Comparison, Objection, Swaps};
-use crate::guards::staged;
+use crate::commands::{repair, runs, undo};
+use crate::guards::erasure::Swaps;
 use crate::guards::staged::{Checked, ToCheck, Verdict};
 use crate::lineage::history::History;
 use crate::state::records::{
-    Content, Guard, Held, Job, Jobs, Progress, Run, Standing, StepKind, Table, TableKind, files_of,
+    Content, Held, Job, Jobs, Progress, Run, Standing, StepKind, Table, TableKind, files_of,
 };
-use crate::state::sabotage::Sabotage;
 use crate::state::store::Typed;
 use crate::state::summaries::Extent;
 use crate::state::txn::Txn;
 use crate::state::{keys, load, summaries};
 use crate::{Note, Rare, Records, Result, Sabotaged};
-
-/// What a commit comes to, before its files are looked at.
-#[expect(clippy::large_enum_variant, reason = "most are swaps")]
-enum Ruling {
-    /// Nothing is written.
-    Answer(JobAnswer),
-    /// This is recorded, without a swap.
-    Refuse(Outcome),
-    /// This content takes the place of what is held, if its files are sound.
-    Swap { held: Option<Held>, content: Option<Content>, comparison: Option<Comparison> },
-}
 
 /// The runs and tables of one request, each decoded and stored once however many jobs it has.
 pub struct CommitTxn<'t, 'a> {
@@ -231,145 +221,6 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
     fn summarise(&mut self) -> Result<()> {
         let swapped = std::mem::take(&mut self.swapped);
         swapped.iter().try_for_each(|(table, its)| summaries::update(self.txn, *table, its))
-    }
-
-    fn rule(&self, commit: &Commit) -> Result<Ruling> {
-        let ruling = self.rule_on_rows(commit)?;
-        let Ruling::Swap { content: Some(content), .. } = &ruling else { return Ok(ruling) };
-        let table = &self.tables[&self.runs[&commit.job.run].0.opened.table];
-        let clash = self.makers.clash(self.txn, table, content)?;
-        Ok(clash.map_or(ruling, |reason| Ruling::Refuse(Outcome::Conflicted { reason })))
-    }
-
-    fn rule_on_rows(&self, Commit { job, manifest }: &Commit) -> Result<Ruling> {
-        let Some((run, progress)) = self.runs.get(&job.run) else {
-            return Ok(Ruling::Answer(unknown_run(job)));
-        };
-        let reject = |why| Ok(Ruling::Answer(JobAnswer::Rejected(why)));
-        let recorded = |outcome| Ok(Ruling::Answer(JobAnswer::Recorded(outcome)));
-        let held = self.txn.find(&keys::partition(run.opened.table, job.bundle))?;
-        let newer = held.as_ref().filter(|it| it.seq > run.opened.seq).map(|it| it.job.run.clone());
-        let jobs = self.txn.find(&keys::jobs(&job.run, job.bundle))?;
-        match run.standing(progress, jobs.as_ref(), job) {
-            Standing::Recorded(earlier) if earlier.manifest != *manifest => {
-                return reject(format!("job {job} was recorded with another manifest"));
-            }
-            Standing::Recorded(earlier) => {
-                return match newer {
-                    Some(by) if self.sabotaged.by(Sabotage::RunOrderBeforeOutcome) => {
-                        recorded(Outcome::Superseded { by })
-                    }
-                    _ => recorded(earlier.outcome.clone()),
-                };
-            }
-            Standing::Abandoned => return recorded(Outcome::Abandoned),
-            Standing::Unknown(why) => return reject(why),
-            Standing::Open => {}
-        }
-        if let Some(of) = &run.repairs {
-            let history = &self.histories[&run.opened.table];
-            return Ok(
-                match repair::rule(
-                    self.txn,
-                    self.sabotaged,
-                    history,
-                    of,
-                    (job, manifest),
-                    held.as_ref(),
-                )? {
-                    Ok(offered) => Ruling::Swap { held, content: Some(offered), comparison: None },
-                    Err(outcome) => Ruling::Refuse(outcome),
-                },
-            );
-        }
-        if let Some(by) = newer
-            && (*manifest == Manifest::Yield || !self.sabotaged.by(Sabotage::NoRunOrder))
-        {
-            return self.overtaken(run, held.as_ref(), by).map(Ruling::Refuse);
-        }
-        // A run that was sent before a repair may be accepted after it, and its rows are still newer.
-        if let Some(held) =
-            held.as_ref().filter(|it| progress.repairs.is_some_and(|seen| it.version > seen))
-        {
-            let reason = format!(
-                "run `{}` has written these rows since this repair was accepted; close it, and verify \
-                 the table again",
-                held.job.run
-            );
-            return Ok(Ruling::Refuse(Outcome::Conflicted { reason }));
-        }
-        if let Some((read, held)) = self.updates.get(&job.run).zip(held.as_ref())
-            && held.version > *read
-            && !self.sabotaged.by(Sabotage::UpdateOverChangedRows)
-        {
-            let reason = format!(
-                "run `{}` changed these rows after this run had read them; run the function again \
-                 on these `--blocks`",
-                held.job.run
-            );
-            let history = &self.histories[&run.opened.table];
-            let twin = undo::outcome_under_twin(history, run.opened.seq, held);
-            return Ok(Ruling::Refuse(twin.unwrap_or(Outcome::Conflicted { reason })));
-        }
-        match (manifest, &run.rolls_back) {
-            (Manifest::Files(_) | Manifest::Digested { .. } | Manifest::Unchanged(_), None) => {
-                if let Some(reason) = staged::flaw(run.opened.table, job, manifest) {
-                    return Ok(Ruling::Refuse(Outcome::Failed { reason }));
-                }
-                let now = held.as_ref().and_then(|held| held.content.as_ref());
-                let content = unchanged::content(self.txn, self.sabotaged, job, manifest, now)?;
-                let Some(new) = &content else {
-                    return Ok(Ruling::Refuse(Outcome::Failed { reason: unchanged::GONE.into() }));
-                };
-                let into = (run, &self.tables[&run.opened.table]);
-                let objection =
-                    now.map(|it| self.erasure.objection(self.txn, self.sabotaged, into, it, new));
-                let comparison = match objection.transpose()?.flatten() {
-                    Some(Objection::Uncounted) => return Ok(Ruling::Answer(JobAnswer::Doubted)),
-                    Some(Objection::Refused(reason)) => {
-                        return Ok(Ruling::Refuse(Outcome::Conflicted { reason }));
-                    }
-                    Some(Objection::Uncompared(comparison)) => Some(comparison),
-                    None => None,
-                };
-                let guard = progress.guard.map(|it| it.after_swap(held.as_ref(), content.as_ref()));
-                Ok(match guard.and_then(Guard::objection) {
-                    Some(reason) => Ruling::Refuse(Outcome::Conflicted { reason }),
-                    None => Ruling::Swap { held, content, comparison },
-                })
-            }
-            (Manifest::Restore, Some((subject, _))) => {
-                let now = held.as_ref().and_then(|held| held.content.as_ref());
-                let history = self.histories[&run.opened.table].seen_by(run.opened.seq);
-                Ok(match undo::due(self.txn, &history, job.bundle)? {
-                    Err(obstacle) => Ruling::Refuse(obstacle.outcome()),
-                    Ok(content) if content.as_ref() == now => {
-                        let by = held.map_or(subject.clone(), |held| held.job.run);
-                        Ruling::Refuse(Outcome::Superseded { by })
-                    }
-                    Ok(content) => Ruling::Swap { held, content, comparison: None },
-                })
-            }
-            (Manifest::Yield, _) => reject(format!("job {job} yields, but to no newer run")),
-            (Manifest::Files(_) | Manifest::Digested { .. } | Manifest::Unchanged(_), Some(_)) => {
-                reject(format!("job {job} can only restore"))
-            }
-            (Manifest::Restore, None) => reject(format!("job {job} is not part of a rollback")),
-        }
-    }
-
-    /// What a job comes to whose bundle the newer run `by` has taken.
-    fn overtaken(&self, run: &Run, held: Option<&Held>, by: RunId) -> Result<Outcome> {
-        let held = held.filter(|held| held.job.run == by);
-        let Some((held, history)) = held.zip(self.histories.get(&run.opened.table)) else {
-            return Ok(Outcome::Superseded { by });
-        };
-        match run.rolls_back {
-            None => undo::outcome_under(self.txn, history, run.opened.seq, held),
-            Some(_) => {
-                undo::outcome_of_late_rollback(self.txn, &history.seen_by(run.opened.seq), held)
-            }
-        }
     }
 
     fn swap(
