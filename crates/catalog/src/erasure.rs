@@ -39,12 +39,9 @@ pub async fn refuse_to_publish(
     table: &TableName,
     name: &TableName,
 ) -> Result<()> {
-    let names = [table.clone(), name.clone()];
-    let tables = shared
-        .read(move |it| Ok(read::find_table(it, &names[0])?.zip(read::find_table(it, &names[1])?)));
     let is_target = |it: &Table| matches!(it.kind, TableKind::Target(_));
-    let Some((new, old)) = tables.await?.filter(|(new, old)| is_target(new) && is_target(old))
-    else {
+    let tables = publish::both_tables(shared, table, name).await?;
+    let Some((new, old)) = tables.filter(|(new, old)| is_target(new) && is_target(old)) else {
         return Ok(());
     };
     let names = [table.clone(), name.clone()];

@@ -1,6 +1,7 @@
 //! Keeps a table with a lost or damaged file from being published.
 
 use futures::{StreamExt, TryStreamExt, stream};
+use rebundle_catalog_core::records::Table;
 use rebundle_catalog_core::{Result, Sighting, read, refuse_if_written};
 use rebundle_model::api::tables::{TableContent, TableFiles};
 use rebundle_model::inspection::{CheckFiles, Condition};
@@ -14,6 +15,16 @@ use crate::{Shared, bucket};
 /// One failure among a table's many files does not end the check.
 const TRIES: usize = 3;
 
+/// The table to publish and the one that it would replace, if both exist.
+pub async fn both_tables(
+    shared: &Shared,
+    table: &TableName,
+    name: &TableName,
+) -> Result<Option<(Table, Table)>> {
+    let (table, name) = (table.clone(), name.clone());
+    shared.read(move |it| Ok(read::find_table(it, &table)?.zip(read::find_table(it, &name)?))).await
+}
+
 /// Looks each file up. If a table would give way to this one, workers read them too.
 pub async fn refuse_if_damaged(
     shared: &Shared,
@@ -22,14 +33,13 @@ pub async fn refuse_if_damaged(
     name: &TableName,
 ) -> Result<()> {
     // Such a refusal does not wait for a worker.
-    let names = [table.clone(), name.clone()];
-    let at_rest = shared.read(move |records| {
-        let both = read::find_table(records, &names[0])?.zip(read::find_table(records, &names[1])?);
-        both.iter()
-            .flat_map(|(new, old)| [new, old])
-            .try_for_each(|it| refuse_if_written(records, it))
-    });
-    at_rest.await?;
+    if let Some((new, old)) = both_tables(shared, table, name).await? {
+        shared
+            .read(move |records| {
+                [new, old].iter().try_for_each(|it| refuse_if_written(records, it))
+            })
+            .await?;
+    }
     let (subject, name) = (table.clone(), name.clone());
     let found = shared.read(move |records| {
         Ok((read::files(records, &subject)?, read::find_table(records, &name)?.is_some()))

@@ -10,8 +10,8 @@ mod upload;
 mod wanted;
 
 use rebundle_model::api::drafts::{Draft, DraftOptions, DraftRequest, StoredFile};
-use rebundle_model::api::tables::{ImportFlags, TableSummary};
-use rebundle_model::{BlockRange, BlockSet, TableName};
+use rebundle_model::api::tables::TableSummary;
+use rebundle_model::{BlockSet, TableName};
 use rebundle_sources::draft::{self, Found};
 use serde::Serialize;
 
@@ -23,13 +23,9 @@ use crate::steps::Progress;
 pub struct ImportOptions {
     /// A file, a folder, or `s3://bucket/prefix` on the cluster's store.
     pub location: String,
-    pub block_column: Option<String>,
     /// Only files whose name or relative path matches this pattern.
     pub only: Option<String>,
-    pub blocks: Vec<BlockRange>,
-    pub little_endian: Vec<String>,
-    pub raw_bytes: Vec<String>,
-    pub flags: ImportFlags,
+    pub draft: DraftOptions,
 }
 
 /// The table, and what its [`Draft`] said.
@@ -56,9 +52,7 @@ pub async fn import(
 ) -> anyhow::Result<Imported> {
     let (revision, previous) = cluster.current(table).await?;
     let found = find::find(cluster.buckets(), table, options).await?;
-    let ImportOptions { block_column, blocks, little_endian, raw_bytes, mut flags, .. } =
-        options.clone();
-    let options = DraftOptions { block_column, blocks, little_endian, raw_bytes, flags };
+    let (mut flags, options) = (options.draft.flags, options.draft.clone());
 
     let draft = if let Some(bucket) = found[0].bucket.clone() {
         let files = found.into_iter().map(stored).collect();

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use rebundle_model::api::drafts::DraftOptions;
 use rebundle_model::api::repair::Repair;
 use rebundle_model::api::runs::BlockBounds;
 use rebundle_model::api::tables::ImportFlags;
@@ -142,8 +143,8 @@ pub async fn import(global: &Global, args: ImportArgs) -> anyhow::Result<()> {
         allow_missing_shards: args.allow_missing_shards,
         vouch: true,
     };
-    let options =
-        ImportOptions { location, block_column, only, blocks, flags, little_endian, raw_bytes };
+    let draft = DraftOptions { block_column, blocks, little_endian, raw_bytes, flags };
+    let options = ImportOptions { location, only, draft };
     let client = global.client()?.with_live_store().await?;
     let imported =
         on_workers(&client, rebundle_tables::import(&client, &name, &options, &Bar::new())).await?;

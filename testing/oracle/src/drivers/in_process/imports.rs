@@ -6,6 +6,7 @@ use std::path::Path;
 use object_store::ObjectStoreExt;
 use rebundle_catalog_core::censuses::{self, CensusId};
 use rebundle_catalog_core::{Answer, Command, Edit, PagedImport, read};
+use rebundle_model::api::drafts::DraftOptions;
 use rebundle_model::api::tables::{Import, ImportFlags, TableSummary};
 use rebundle_model::layout::{Digest, UploadKey};
 use rebundle_model::table::SourceFile;
@@ -44,13 +45,8 @@ impl Cluster {
     ) -> Result<Outcome, Problem> {
         let (name, blocks) = (parsed(import.name), &import.export.blocks);
         let blocks = BlockRange { start: blocks.start.into(), end: blocks.end.into() };
-        let options = ImportOptions {
-            location: path.display().to_string(),
-            block_column: None,
-            only: None,
+        let draft = DraftOptions {
             blocks: Vec::from_iter(import.declares_blocks.then_some(blocks)),
-            little_endian: Vec::new(),
-            raw_bytes: Vec::new(),
             flags: ImportFlags {
                 append: import.mode == Mode::Append,
                 replace: import.mode == Mode::Replace,
@@ -58,7 +54,9 @@ impl Cluster {
                 vouch: true,
                 ..ImportFlags::default()
             },
+            ..DraftOptions::default()
         };
+        let options = ImportOptions { location: path.display().to_string(), only: None, draft };
         let before = read::find_table(&self.records, &name)?.map(|it| it.version);
         let importer =
             Importer { uploads: self.bucket.uploads.clone(), cluster: RefCell::new(self), folder };
