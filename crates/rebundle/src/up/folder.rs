@@ -46,7 +46,7 @@ pub struct Saved {
     /// Those of the folder that this one was copied from, which its connection files name.
     #[serde(default)]
     pub originals_ports: BTreeSet<u16>,
-    /// What `ports` was when the folder was last taken for a copy. `--moved` brings them back.
+    /// What `ports` was when this folder was taken for a copy. `--moved` brings them back.
     #[serde(default)]
     former_ports: BTreeMap<String, u16>,
     /// Of the folder in which this was last used.
@@ -139,10 +139,13 @@ impl Folder {
         let identity = Identity { inode: own.ino(), born: own.created().ok() };
         let is_renamed = saved.identity.replace(identity) == Some(identity);
         let last_root = saved.store.dir.parent().unwrap_or(&self.root);
-        if was_moved {
+        let is_another = !is_renamed && !self.is_at(last_root);
+        if was_moved && is_another {
+            saved.former_ports.clear();
+        } else if was_moved {
             saved.originals_ports.retain(|port| !saved.former_ports.values().any(|it| it == port));
             saved.ports.append(&mut saved.former_ports);
-        } else if !is_renamed && !self.is_at(last_root) {
+        } else if is_another {
             note(format_args!(
                 "This is a copy of {}, so it gets ports of its own. Analysts' files still name that \
                  one's. If that folder is gone for good, `up --moved` takes its ports.",

@@ -237,6 +237,8 @@ fn a_copy_whose_original_has_been_moved_gets_ports_of_its_own_until_it_is_said_t
         ours.catalogs == originals || is_taken
     };
     assert!(!asks_for_the_originals("copy", ""));
+    rebundle_testkit::copy_folder(&cluster.path("copy"), &cluster.path("moved-copy"));
+    assert!(!asks_for_the_originals("moved-copy", "--moved"));
     assert!(asks_for_the_originals("copy", "--moved"));
     // A backup that is restored in place.
     rebundle_testkit::copy_folder(&cluster.path("renamed"), &cluster.path("cluster"));
