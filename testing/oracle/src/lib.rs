@@ -115,9 +115,12 @@ pub fn survey(product: &Product, seeds: Range<u64>) -> Survey {
         let History { violation, scenes, .. } = play(product, Script::new(seed));
         Survey { violations: Vec::from_iter(violation.map(|it| (seed, it))), scenes }
     };
-    seeds.into_par_iter().map(of_seed).reduce(Survey::default, |mut all, more| {
+    // One at a time, so that no thread is left with a long stretch at the end.
+    let mut survey = seeds.par_bridge().map(of_seed).reduce(Survey::default, |mut all, more| {
         all.violations.extend(more.violations);
         all.scenes.add(more.scenes);
         all
-    })
+    });
+    survey.violations.sort_by_key(|(seed, _)| *seed);
+    survey
 }
