@@ -8,7 +8,7 @@ use super::version::Version;
 use super::{Judge, Verdict, ensure};
 use crate::Scene;
 use crate::drivers::{End, Outcome};
-use crate::script::chain::BLOCKS;
+use crate::script::chain::{BLOCKS, BUNDLE_BLOCKS, in_bundle};
 use crate::script::export::{Folder, Layout, Tally};
 use crate::script::{Import, Mode};
 
@@ -27,7 +27,7 @@ impl Judge<'_> {
             && export.tally() != Tally::Uncounted
             && !import.allow_missing_shards
             && lost.is_some_and(|file| !file.rows.is_empty());
-        let falls_short_of = |previous: &Version| match chain.is_keyed(version.dataset) {
+        let falls_short_of = |previous: &Version| match version.is_keyed {
             true => previous.rows.iter().any(|row| version.rows.binary_search(row).is_err()),
             false => !version.compares(previous, 0..BLOCKS, |now, before| now >= before),
         };
@@ -35,10 +35,13 @@ impl Judge<'_> {
             *mode != Mode::Replace && previous.as_deref().is_some_and(falls_short_of);
         if outcome.end != End::Done {
             let names_its_blocks = import.declares_blocks || export.layout == Layout::Ranges;
+            let reaches_each_bundle = (0..version.tip.div_ceil(BUNDLE_BLOCKS) as usize)
+                .all(|bundle| !in_bundle(&version.rows, bundle).is_empty());
             let fits = previous.is_none_or(|previous| match mode {
                 Mode::Append => previous.tip <= export.blocks.start,
                 Mode::Plain => {
-                    previous.tip <= version.tip && (names_its_blocks || !previous.names_blocks())
+                    previous.tip <= version.tip
+                        && (names_its_blocks || (reaches_each_bundle && !previous.names_blocks()))
                 }
                 Mode::Replace => true,
             });

@@ -8,7 +8,7 @@ use itertools::Itertools;
 
 use super::content::Content;
 use super::version::Version;
-use crate::script::chain::{Row, block_of_value};
+use crate::script::chain::{BUNDLE_BLOCKS, Row, block_of_value, blocks_of};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Loss {
@@ -61,7 +61,24 @@ fn sign(old: &Content, new: &Content, short: &Version, block: u32) -> Option<&'s
         |before: &Version| before.dataset == short.dataset && !new.reads_table(before.table);
     let replaces_a_fuller_one = !old.reads_table(short.table)
         && old.reads.iter().any(|it| has_given_way(it) && rows(it) > rows(short));
-    if fullest(new) < fullest(old) || replaces_a_fuller_one {
+    // Beside a new import that looks just like the old one, `short` could be any other new source.
+    let has_look_alike = |before: &Version| {
+        let bundle = (block / BUNDLE_BLOCKS) as usize;
+        let mut others =
+            new.reads.iter().filter(|it| it.table != short.table && !old.reads_table(it.table));
+        has_given_way(before)
+            && others.any(|it| {
+                it.is_keyed == before.is_keyed
+                    && it.compares(before, blocks_of(bundle..bundle + 1), |now, was| {
+                        was == 0 || now == was
+                    })
+            })
+    };
+    let mut fuller =
+        old.reads.iter().filter(|it| it.dataset == short.dataset && rows(it) > rows(short));
+    if (fullest(new) < fullest(old) || replaces_a_fuller_one)
+        && !fuller.all(|it| has_look_alike(it))
+    {
         return Some("the export that was read before had more rows");
     }
     if new.rows_in(block) >= old.rows_in(block) {

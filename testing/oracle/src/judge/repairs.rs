@@ -37,7 +37,7 @@ impl Judge<'_> {
             let may_be_gone = replaced().any(|(source, _)| self.tables[*source].has_expired)
                 || others().any(|(source, _)| self.tables[*source].was_damaged);
             is_plain &= !may_be_gone;
-            if outcome.end == End::Done {
+            if outcome.end == End::Done && !is_cancelled {
                 let is_updated = content.ancestors.iter().any(|(source, _)| *source == table);
                 self.scenes.count(Scene::Repaired);
                 self.scenes.count_if(is_updated, Scene::UpdatesRepaired);

@@ -17,6 +17,7 @@ pub struct Version {
     /// The source's identity, which a drop and a new import change.
     pub table: usize,
     pub dataset: Dataset,
+    pub is_keyed: bool,
     pub files: Vec<File>,
     /// In order.
     pub rows: Vec<Row>,
@@ -109,7 +110,8 @@ impl Version {
         rows.iter().for_each(|row| blocks[row.block as usize].rows += 1);
         chain.rows(dataset).iter().for_each(|row| blocks[row.block as usize].true_rows += 1);
         let tip = import.export.blocks.end.max(kept.map_or(0, |it| it.tip));
-        let mut version = Self { table, dataset, files, rows, tip, blocks };
+        let mut version =
+            Self { table, dataset, is_keyed: chain.is_keyed(dataset), files, rows, tip, blocks };
         version.mark_silences();
         version
     }

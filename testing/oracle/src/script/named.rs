@@ -17,6 +17,13 @@ impl Script {
         let logs = || Self::empty().import(Logs, SHARDS, None);
         let copied = || logs().run(Copy, &[Logs], T);
         let short = || copied().import(Logs2, SHARDS, Some(LostFile(0)));
+        let sparse = || {
+            Self::of([9, 1].map(|max_step| Density {
+                max_step,
+                max_rows: 1,
+                is_keyed: max_step > 1,
+            }))
+        };
         let publish = Step::Publish { table: S, name: T, allow_shrink: false };
         vec![
             ("three_shards_of_four_under_another_name", short().run(Copy, &[Logs2], T)),
@@ -57,17 +64,28 @@ impl Script {
             ),
             (
                 "both_sources_are_renamed_and_one_has_a_row_in_every_block",
-                Self::of([9, 1].map(|max_step| Density {
-                    max_step,
-                    max_rows: 1,
-                    is_keyed: max_step > 1,
-                }))
-                .import(Logs, SORTED, None)
-                .import(Txs, SORTED, None)
-                .run(Join, &[Logs, Txs], T)
-                .import(Txs2, SORTED, None)
-                .import(Logs2, SORTED, None)
-                .run(Join, &[Logs2, Txs2], T),
+                sparse()
+                    .import(Logs, SORTED, None)
+                    .import(Txs, SORTED, None)
+                    .run(Join, &[Logs, Txs], T)
+                    .import(Txs2, SORTED, None)
+                    .import(Logs2, SORTED, None)
+                    .run(Join, &[Logs2, Txs2], T),
+            ),
+            (
+                "a_short_export_comes_beside_a_source_with_a_row_in_every_block",
+                (sparse().import(Logs, SORTED, None).run(BundleTotal, &[Logs], T))
+                    .import(Txs, SORTED, None)
+                    .import(Logs2, Layout::BundleParts, Some(Hole(1200..1220)))
+                    .run(Join, &[Logs2, Txs], T),
+            ),
+            (
+                "a_short_version_is_read_through_a_table_beside_a_whole_one",
+                (logs().run(BundleTotal, &[Logs], T))
+                    .import(Logs2, Layout::BundleParts, Some(Hole(814..822)))
+                    .run(BundleTotal, &[Logs2], S)
+                    .import(Logs2, SHARDS, None)
+                    .run(LeftJoin, &[S, Logs2], T),
             ),
         ]
     }

@@ -193,7 +193,8 @@ impl Replacement {
 /// For each of `now`, those of `before` that it succeeds. Then those that have no successor.
 ///
 /// An import succeeds itself, and one that is no longer read if it has that one's count wherever that
-/// had rows. Its rows of a block count for one such import only.
+/// had rows. Its rows of a block count for one such import only, and not for one whose columns only
+/// another new import has.
 fn succession<'a, 'r>(
     before: &'a [Input<'r>],
     now: &[Input],
@@ -225,7 +226,11 @@ fn succession<'a, 'r>(
                 // As when its hole has been mended, and the patch is dropped.
                 false => !has_new && had.iter().any(has_gained),
             };
-            (may_succeed && had.iter().all(is_equal)).then_some((heir, had))
+            // A table of blocks has the counts of any export that has one row in some of them.
+            let has_its_columns = |it: usize| now[it].reading.dataset == was.reading.dataset;
+            let has_rival = !has_its_columns(heir)
+                && (0..now.len()).any(|it| own[it].is_empty() && has_its_columns(it));
+            (may_succeed && !has_rival && had.iter().all(is_equal)).then_some((heir, had))
         });
         match found {
             Some((heir, had)) => {
