@@ -68,7 +68,12 @@ pub fn replacement(table: &Table, new: &Content, bundle: usize) -> Option<Scene>
 
 /// It has every row of these blocks, and rows or the user's word show that it reaches them.
 fn is_whole(version: &Version, blocks: Range<u32>) -> bool {
+    // Nothing shows where a hole ends, if the blocks after it are quiet.
+    let continues_a_hole = blocks.start.checked_sub(1).is_some_and(|before| {
+        !version.block(before).is_exported && version.block(blocks.start).may_be_doubted()
+    });
     let blocks = version.blocks(blocks);
-    blocks.iter().all(|it| it.is_exported)
+    !continues_a_hole
+        && blocks.iter().all(|it| it.is_exported)
         && (blocks.iter().any(|it| it.rows > 0) || blocks.iter().all(|it| it.is_vouched))
 }
