@@ -57,5 +57,8 @@ repair still mends the rows that a rollback of that fix would need.
   again with one that has changed needs one of each. A step now tries each combination, up to 16.
 - **The pinned version is the best to read.** If the source was repaired since, that version lists its lost file. So
   unchanged bundles are read from the present version, and for changed ones the plan names the repaired files.
+- **A plain `redo` of each run is always a way on.** An independent test followed the hint, and was stopped half way by the
+  guard against applying a function twice. That guard now asks what the redone run rested on. No redo is named if a run lacks a column.
+- **The last run to make the rows is the one to replay.** If it only kept another's files, its sources may be gone while that one's are not.
 - **All the old rules could go.** Tables keep the repairs of earlier releases in their history, and an upgrade can come
   between two of them. So their ages stay, and so does the refusal to update a bundle that was left half repaired.

@@ -1,8 +1,8 @@
-//! Keeps a table with a lost or damaged file from being published.
+//! Keeps a table with a lost or damaged file from being published, or restored over another.
 
 use futures::{StreamExt, TryStreamExt, stream};
 use rebundle_catalog_core::records::Table;
-use rebundle_catalog_core::{Result, Sighting, read, refuse_if_written};
+use rebundle_catalog_core::{Result, Sighting, read, refuse_if_written, restore};
 use rebundle_model::api::tables::{TableContent, TableFiles};
 use rebundle_model::inspection::{CheckFiles, Condition};
 use rebundle_model::inspection_link::Asker;
@@ -53,6 +53,43 @@ pub async fn refuse_if_damaged(
         Ok(_) | Err(_) => return Ok(()),
     };
     let files: Vec<_> = partitions.into_iter().flat_map(|partition| partition.files).collect();
+    check(shared, asker, table, files, is_read).await
+}
+
+/// For the restore of a publish. One that replaces no table is let through, since only a table with a
+/// name can be repaired.
+pub async fn refuse_damaged_predecessor(
+    shared: &Shared,
+    asker: Asker,
+    name: &TableName,
+) -> Result<()> {
+    let subject = name.clone();
+    let held = shared.read(move |records| match restore::predecessor(records, &subject)? {
+        Some(old) => read::partitions(records, &old, old.version, read::EVERY_BUNDLE),
+        None => Ok(Vec::new()),
+    });
+    let files =
+        held.await?.into_iter().filter_map(|it| it.content).flat_map(|it| it.files).collect();
+    check(shared, asker, name, files, false).await.map_err(|problem| match problem.kind {
+        ProblemKind::Conflict => Problem::conflict(format!(
+            "the earlier table cannot be put back: {}",
+            problem.message
+        ))
+        .hint(format!(
+            "nothing was changed; to repair it, first `rebundle publish {name} --as OTHER`, then \
+             restore again and `rebundle verify {name}`"
+        )),
+        _ => problem,
+    })
+}
+
+async fn check(
+    shared: &Shared,
+    asker: Asker,
+    table: &TableName,
+    files: Vec<DataFile>,
+    is_read: bool,
+) -> Result<()> {
     let looks = stream::iter(files).map(|file| look_up(shared, table, file, is_read));
     // Half of what the catalog allows itself, so that commits go on meanwhile.
     let due: Vec<_> = looks.buffer_unordered(LOOKUPS_AT_ONCE / 2).try_collect().await?;

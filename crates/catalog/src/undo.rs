@@ -6,6 +6,7 @@ use axum::extract::State;
 use rebundle_catalog_core::{Answer, Command, Edit, fates, redo, restore};
 use rebundle_model::api::revisions::{Collection, RevisionQuery};
 use rebundle_model::api::undo::{Fate, FatesQuery, Remains, Restored};
+use rebundle_model::inspection_link::Asker;
 use rebundle_model::{Problem, RunId, TableName};
 use rebundle_node::http::{Json, Path, Query, Revision};
 use rebundle_node::users::Bearer;
@@ -31,6 +32,7 @@ pub async fn restore_table(
     let other = shared.read(move |records| restore::other_name(records, &subject)).await?;
     other.iter().try_for_each(|other| caller.require_write(other))?;
     crate::import::check_earlier(&shared, &caller, &name).await?;
+    crate::publish::refuse_damaged_predecessor(&shared, Asker::User(caller.name()), &name).await?;
     bearer.caller().await?;
     let edit = Edit::Restore { name, other, data_bucket: shared.bucket.name.clone() };
     match shared.inbox.command(Command::Edit(edit, seen)).await? {

@@ -36,6 +36,19 @@ pub struct PlannedStep {
     pub sources: Vec<(TableId, Readable)>,
 }
 
+/// The bundles in which `steps` would surely read the rows that their runs read.
+pub fn exact_bundles(table: TableId, steps: &[PlannedStep]) -> BundleSet {
+    steps.iter().fold(BundleSet::default(), |before, step| {
+        let exact = step.sources.iter().fold(step.bundles.clone(), |all, (id, source)| {
+            match *id == table {
+                true => all.intersection(&source.exact.union(&before)),
+                false => all.intersection(&source.exact),
+            }
+        });
+        before.difference(&step.bundles).union(&exact)
+    })
+}
+
 /// What can still be read in the place of a table that a run read.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Readable {
@@ -44,6 +57,8 @@ pub struct Readable {
     pub repaired: Vec<DataFile>,
     /// Those that surely have the rows which were read come first.
     pub versions: Vec<ReadableVersion>,
+    /// Where one of them surely has those rows.
+    pub exact: BundleSet,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -115,7 +130,7 @@ impl StepSource {
         if let Some(files) = previous.filter(|_| self.is_own) {
             return vec![written(files)];
         }
-        let Readable { repaired, versions } = &self.readable;
+        let Readable { repaired, versions, .. } = &self.readable;
         let before = |block| repaired.partition_point(|file| file.blocks.start < block);
         let repaired = &repaired[before(bundle.blocks().start)..before(bundle.blocks().end)];
         let listed = versions.iter().filter(|it| it.bundles.contains(bundle));

@@ -1,7 +1,7 @@
 //! Joins the catalog's plan of a [replay](rebundle_model::replay) with the functions of its runs.
 
 use itertools::Itertools;
-use rebundle_model::api::repair::{Repair, way_on};
+use rebundle_model::api::repair::Repair;
 use rebundle_model::api::runs::RunStatus;
 use rebundle_model::plan::Splitting;
 use rebundle_model::replay::{PlannedStep, ReplayPlan, ReplayStep, StepSource};
@@ -120,10 +120,11 @@ fn feasible(mut steps: Vec<ReplayStep>) -> Result<Vec<ReplayStep>, Problem> {
         if stuck.is_empty() {
             return Ok(());
         }
-        let runs = planned.iter().filter(|it| it.1.intersects(&stuck)).map(|it| &it.0);
         let blocks = list_ranges(stuck.ranges());
         let message = format!("blocks {blocks} cannot be repaired: {what} is no longer retained");
-        Err(Problem::conflict(message).hint(way_on(runs, &stuck.as_options())))
+        Err(Problem::conflict(message).hint(
+            "make that table again and repeat this command, or make new rows with `rebundle run`",
+        ))
     };
     let (mut can_begin, mut cut_off) = (BundleSet::default(), BundleSet::default());
     for ReplayStep { run, bundles, sources, .. } in steps.iter_mut().rev() {

@@ -16,7 +16,9 @@ use rebundle_model::{BundleId, BundleSet, JobId, Problem, RunId, RunSeq, TableNa
 use crate::commands::{collect, reservations, runs, unchanged};
 use crate::guards::staged;
 use crate::lineage::history::History;
-use crate::state::records::{Area, Content, Held, Jobs, Replacement, Run, StepKind, Table};
+use crate::state::records::{
+    Area, Content, Held, Jobs, Replacement, Run, StepKind, Table, TableKind,
+};
 use crate::state::sabotage::Sabotage;
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
@@ -89,10 +91,28 @@ const OTHER_ROWS: &str = "the functions now give other rows, as when what they r
     and expired, so the bundle was left alone";
 
 /// For rows that cannot be repaired. `blocks` are a command's options.
-pub(crate) fn way_on(history: &History, run: RunSeq, bundle: BundleId, blocks: &str) -> String {
+pub(crate) fn way_on(
+    records: &dyn Records,
+    history: &History,
+    run: RunSeq,
+    bundle: BundleId,
+    blocks: &str,
+) -> Result<String> {
     let bases = history.bases_of(marks::marked(&BundleSet::from_iter([bundle]), run));
-    let runs = bases.of(bundle).iter().rev().map(|it| &history.get(*it).run);
-    rebundle_model::api::repair::way_on(runs, blocks)
+    let runs = || bases.of(bundle).iter().rev().map(|it| &history.get(*it).run);
+    let TableKind::Target(target) = records.require(&keys::table(history.table))?.kind else {
+        panic!("a run wrote to a source")
+    };
+    let has_every_column = |(run, _): &(Run, _)| {
+        target.columns().iter().all(|column| run.opened.columns.iter().any(|it| it.id == column.id))
+    };
+    let redos = match load::runs(records, runs())?.values().all(has_every_column) {
+        true => {
+            runs().map(|run| format!("`rebundle redo {run} {blocks}`")).join(", then ") + ", or "
+        }
+        false => String::new(),
+    };
+    Ok(format!("make new rows from the sources as they are now with {redos}`rebundle run`"))
 }
 
 /// The files that a job of a repair `of` some run offers, or what it comes to without a swap.
@@ -132,7 +152,7 @@ pub(crate) fn rule(
     };
     // It names no blocks, so that a run's failures are listed together.
     let seq = records.require(&keys::run(of))?.opened.seq;
-    let reason = format!("{cause}; {}", way_on(history, seq, job.bundle, "--blocks A:B"));
+    let reason = format!("{cause}; {}", way_on(records, history, seq, job.bundle, "--blocks A:B")?);
     Ok(Err(Outcome::Conflicted { reason }))
 }
 

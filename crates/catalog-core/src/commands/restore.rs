@@ -90,6 +90,18 @@ pub fn other_name(records: &dyn Records, name: &TableName) -> Result<Option<Tabl
     }))
 }
 
+/// The table that a restore would put in the place of the published one which has this name.
+pub fn predecessor(records: &dyn Records, name: &TableName) -> Result<Option<Table>> {
+    match log(records, name)?.0.pop() {
+        Some(LoggedEdit {
+            table, kind: EditKind::Published { replaced: Some(old), .. }, ..
+        }) if records.find(&keys::name(name))? == Some(table) => {
+            Ok(load::table_with_id(records, old)?.filter(|it| it.retains(it.version)))
+        }
+        _ => Ok(None),
+    }
+}
+
 /// `other` is the [`other_name`] that the caller was found to have the right to write.
 pub(crate) fn restore(
     txn: &mut Txn,

@@ -16,7 +16,7 @@ use crate::state::marks::Input;
 use crate::state::records::{Run, Table};
 use crate::state::store::Typed;
 use crate::state::writers::{Recipe, Writer, hashes, is_one_build, is_one_function};
-use crate::state::{keys, load};
+use crate::state::{keys, load, marks};
 use crate::{Records, Result};
 
 pub(crate) const ANOTHER_RUN: &str =
@@ -242,7 +242,15 @@ impl Newcomer<'_> {
             let is_redone = recipe.redo_of.is_some_and(|it| history.have_one_origin(it, *seq));
             let is_same = is_one_function(&run.digest, &recipe.digest)
                 || hashes(&run.digest).any(|hash| self.other_digests.iter().any(|it| it == hash));
-            let is_repeated = parts.contains(seq) || (is_same && recipe.redo_of.is_some());
+            // Where its origin came on top of that very run, twice was meant.
+            let is_more_often = |origin| {
+                let then = history.bases_of(marks::marked(bundles, origin));
+                then.bundles(bundles, |basis| {
+                    basis.iter().any(|it| history.have_one_origin(*it, *seq))
+                }) != *bundles
+            };
+            let is_repeated =
+                parts.contains(seq) || (is_same && recipe.redo_of.is_some_and(is_more_often));
             if is_redone || is_repeated {
                 let hint = match recipe.redo_of {
                     Some(_) => {

@@ -55,14 +55,20 @@ fn readable(
             versions.push(ReadableVersion { pin, bundles: changed.clone() });
         }
     }
+    let exact = BundleSet::covering(versions.iter().flat_map(|it| it.bundles.ranges()).copied());
     if let Some(now) = then.table_now(records)?.filter(|it| it.id != target)
         && (now.id, now.version) != (then.id, then.version)
     {
-        let bundles = if now.id == then.id { changed } else { bundles.clone() };
+        // Lost files may have been imported again. A target's are repaired, and its others have other rows.
+        let bundles = match now.kind {
+            _ if now.id != then.id => bundles.clone(),
+            TableKind::Imported(_) => changed,
+            TableKind::Target(_) => bundles.difference(&exact),
+        };
         versions.push(ReadableVersion { pin: now.pin(), bundles });
     }
     versions.retain(|it| !it.bundles.is_empty());
-    Ok(Readable { repaired, versions })
+    Ok(Readable { repaired, versions, exact })
 }
 
 /// The files that have taken the place of those which `bundles` had at `version`.

@@ -4,14 +4,15 @@ use std::collections::BTreeMap;
 
 use rebundle_model::api::repair::Repair;
 use rebundle_model::digest::RowDigest;
-use rebundle_model::replay::ReplayPlan;
+use rebundle_model::replay::{PlannedStep, ReplayPlan, exact_bundles};
 use rebundle_model::schema::Column;
-use rebundle_model::{BundleSet, Problem, list_ranges};
+use rebundle_model::{BundleSet, JobId, Problem, RunSeq, list_ranges};
 
 use crate::commands::repair;
 use crate::commands::repair::{NO_DIGEST, Rows};
 use crate::lineage::history::History;
 use crate::lineage::replay;
+use crate::state::marks::MarkMap;
 use crate::state::records::Content;
 use crate::state::store::Typed;
 use crate::state::{keys, marks, summaries};
@@ -34,8 +35,7 @@ pub fn plan(records: &dyn Records, request: &Repair) -> Result<ReplayPlan> {
         match repair::rows(records, id, bundle)? {
             Rows::Retained(digests, _) if digests.is_empty() => undigested.push(bundle),
             Rows::Retained(..) => {
-                let bases = history.bases_of(marks::marked(&bundles, seq));
-                let steps = replay::steps(records, &history, &bases)?;
+                let steps = steps(records, &history, seq, &bundles)?;
                 return Ok(ReplayPlan { table: table.id, bundles: bundles.clone(), steps });
             }
             Rows::NeverMade | Rows::Expired => {}
@@ -50,7 +50,29 @@ pub fn plan(records: &dyn Records, request: &Repair) -> Result<ReplayPlan> {
     let undigested = BundleSet::from_iter(undigested);
     let blocks = list_ranges(undigested.ranges());
     Err(Problem::conflict(format!("blocks {blocks} of `{name}` cannot be repaired: {NO_DIGEST}"))
-        .hint(repair::way_on(&history, seq, first, &undigested.as_options())))
+        .hint(repair::way_on(records, &history, seq, first, &undigested.as_options())?))
+}
+
+/// Where a run has kept another's files, either one's function gave their rows. That one is replayed
+/// if only its input is sure to be there.
+fn steps(
+    records: &dyn Records,
+    history: &History,
+    run: RunSeq,
+    bundles: &BundleSet,
+) -> Result<Vec<PlannedStep>> {
+    let of = |makers: MarkMap| replay::steps(records, history, &history.bases_of(makers));
+    let (mut makers, places) = (marks::marked(bundles, run), history.places());
+    let unsure = bundles.difference(&exact_bundles(history.table, &of(makers.clone())?));
+    let jobs = records.find_many(unsure.iter().map(|it| keys::jobs(&history.get(run).run, it)))?;
+    let mut kept =
+        Vec::from_iter(jobs.into_iter().filter_map(|it| it?.generations.pop()?.kept_from));
+    let mark =
+        |job: &JobId| (job.bundle.blocks().start..job.bundle.blocks().end, places[&job.run].0);
+    let exact = exact_bundles(history.table, &of(kept.iter().map(mark).collect())?);
+    kept.retain(|job| exact.contains(job.bundle));
+    makers.extend(kept.iter().map(mark));
+    of(makers)
 }
 
 /// Those of `contents` that have no digest which ignores order, by the columns of their runs.

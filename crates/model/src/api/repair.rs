@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -50,11 +49,4 @@ impl Repair {
         let Self { run, table, .. } = self;
         format!("rebundle redo {run} --into {table} {} --repair", self.bundles().as_options())
     }
-}
-
-/// For rows that cannot be repaired, given the `runs` behind them, oldest first. `blocks` are a
-/// command's options.
-pub fn way_on<'a>(runs: impl Iterator<Item = &'a RunId>, blocks: &str) -> String {
-    let redos = runs.map(|run| format!("`rebundle redo {run} {blocks}`")).join(", then ");
-    format!("make new rows from the sources as they are now with {redos}, or with `rebundle run`")
 }

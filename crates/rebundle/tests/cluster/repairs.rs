@@ -91,7 +91,7 @@ fn each_update_is_replayed_on_the_patch_that_it_read() {
 
 #[test]
 fn an_expired_patch_changes_nothing_and_the_named_redos_make_new_rows() {
-    let cluster = patched("--retention 0s", &ADD_PATCH.replace("p.n", "2 * p.n"));
+    let cluster = patched("--retention 0s", ADD_PATCH);
     for run in ["monday", "tuesday"] {
         cluster.ok(&format!("close {run}"));
     }
@@ -105,7 +105,7 @@ fn an_expired_patch_changes_nothing_and_the_named_redos_make_new_rows() {
     for redo in said.split('`').filter_map(|it| it.strip_prefix("rebundle redo ")) {
         cluster.ok(&format!("redo {}", redo.replace("A:B", "1k:2k")));
     }
-    assert_eq!(cluster.numbers("t")[10..20], numbers([1], |n| n * 302));
+    assert_eq!(cluster.numbers("t")[10..20], numbers([1], |n| n * 202));
 }
 
 #[test]
@@ -163,6 +163,57 @@ fn a_source_is_read_as_it_was_though_it_was_repaired_rewritten_and_replaced() {
     make_patch(&cluster, 1000);
     lose_and_repair(&cluster, "t");
     assert_eq!(cluster.numbers("t"), numbers(0..2, |n| n * 10));
+}
+
+#[test]
+fn no_redo_is_named_that_lacks_a_column() {
+    let cluster = with_numbers("--retention 0s", 2);
+    run(&cluster, "base", "select block_number, random() as n from numbers", "t");
+    run(&cluster, "wide", "select *, 1 as more from t", "t --evolve-schema");
+    cluster.ok("close wide");
+    cluster.ok("gc");
+    lose(&cluster, "t", 1);
+    let said = cluster.run(&printed(&cluster, "t")).exits(1).says("now with `rebundle run`").stderr;
+    assert!(!said.contains("rebundle redo"), "{said}");
+}
+
+#[test]
+fn a_kept_file_is_made_by_its_own_run_once_the_keepers_source_is_gone() {
+    let cluster = with_numbers("--retention 0s", 2);
+    cluster.ok("run double.sql --into t");
+    make_patch(&cluster, 0);
+    run(&cluster, "add", ADD_PATCH, "t");
+    for command in ["close add", "drop patch", "gc"] {
+        cluster.ok(command);
+    }
+    lose_and_repair(&cluster, "t");
+}
+
+#[test]
+fn the_lost_file_of_a_sources_earlier_rows_is_named_and_can_be_repaired() {
+    let cluster = with_numbers("", 2);
+    make_patch(&cluster, 10);
+    run(&cluster, "copy", "select * from patch", "t");
+    lose(&cluster, "patch", 1);
+    make_patch(&cluster, 20);
+    cluster.run("redo copy --repair").exits(1).says("patch-10.1000.0");
+    cluster.ok("redo patch-10 --blocks 1k:2k --repair");
+    lose_and_repair(&cluster, "t");
+}
+
+#[test]
+fn a_damaged_table_is_not_restored_over_a_sound_one() {
+    let cluster = with_numbers("", 2);
+    cluster.ok("run double.sql --into t");
+    cluster.ok("run triple.sql --into next");
+    lose(&cluster, "t", 1);
+    cluster.ok("publish next --as t");
+    cluster.run("restore t").exits(2).says("is missing").says("publish t --as OTHER");
+    assert_eq!(cluster.numbers("t"), numbers(0..2, |n| n * 3));
+    cluster.ok("publish t --as other");
+    cluster.ok("restore t");
+    cluster.ok(&printed(&cluster, "t"));
+    assert_eq!(cluster.numbers("t"), numbers(0..2, |n| n * 2));
 }
 
 fn stopped(cluster: &Cluster, command: &str, id: &str) {

@@ -52,8 +52,8 @@ impl Comparison {
         let (target, import) = (&self.target, &self.watched[0].import);
         format!(
             "source `{import}` may have a gap, and {key}, whose rows would show it, cannot be read; \
-             repair it as `rebundle verify {target}` says, or vouch for the source with `rebundle \
-             import --blocks`"
+             repair it as `rebundle verify {target}` says. If that has failed, vouch for the \
+             source with `rebundle import --blocks`, and repeat this run"
         )
     }
 
