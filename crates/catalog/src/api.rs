@@ -169,6 +169,7 @@ async fn table_coverage(
     caller: Caller,
     Path(name): Path<TableName>,
 ) -> EncodedResult {
+    crate::late_counts::wait_for_name(&shared, &name).await?;
     Ok(listings::of_version(&shared, &caller, name, "coverage", coverage::of).await?)
 }
 

@@ -35,7 +35,6 @@ pub async fn of_version<T: Serialize>(
     question: impl FnOnce(&dyn Records, &Table) -> Result<T> + Send + 'static,
 ) -> Result<Encoded> {
     caller.require_scheduler().or_else(|_| caller.require_user())?;
-    late_counts::wait_for_name(shared, &name).await?;
     shared.state.confirm().await?;
     let snapshot = shared.state.snapshot().await?;
     let table = Stored::At(snapshot.clone()).read(move |it| read::table(it, &name)).await?;

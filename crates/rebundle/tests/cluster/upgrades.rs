@@ -64,6 +64,15 @@ fn unresolved_jobs_of_each_format_settle_under_their_own_ids() {
 }
 
 #[test]
+fn a_source_of_each_format_can_be_queried_before_any_worker_has_counted_it() {
+    for format in 1..FORMAT_VERSION {
+        let cluster = Cluster::start_in(unpacked(format), "--workers 0");
+        let rows: Value = cluster.json("query 'select count(*) as n from numbers'");
+        assert_eq!(rows[0]["n"], 40, "format {format}");
+    }
+}
+
+#[test]
 fn cancelled_runs_of_each_format_resume() {
     for cluster in each_format() {
         cluster.ok("faults --clear");

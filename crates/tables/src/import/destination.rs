@@ -50,7 +50,12 @@ impl Destination for Client {
 
     async fn current(&self, table: &TableName) -> anyhow::Result<(u64, Option<Import>)> {
         let revision = self.revision(Collection::Tables).await?;
-        match self.table_files(table).await {
+        // Only the first of these waits until an older import's holes have been found.
+        let files = async {
+            self.coverage(table).await?;
+            self.table_files(table).await
+        };
+        match files.await {
             Ok(files) => Ok((revision, Some(files.try_into()?))),
             Err(Error::Refused(it)) if it.kind == ProblemKind::NotFound => Ok((revision, None)),
             Err(error) => Err(error.into()),
