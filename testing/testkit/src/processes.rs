@@ -1,19 +1,28 @@
 //! Finds and signals the processes that a test started, and no others.
 
+use std::collections::BTreeMap;
+
+use parking_lot::Mutex;
 use procfs::process::{Process, all_processes};
 use rustix::process::{Pid, Signal, kill_process};
+
+/// When each process that [`family`] found was started. A busy machine reuses a pid within seconds.
+static STARTS: Mutex<BTreeMap<u32, u64>> = Mutex::new(BTreeMap::new());
 
 /// `root`, then its children, then theirs. Tests judge the slot's watchdog by this, so it does not
 /// share the watchdog's own walk.
 pub fn family(root: u32) -> Vec<u32> {
-    let parents: Vec<_> = (all_processes().expect("/proc is readable"))
+    let all: BTreeMap<_, _> = (all_processes().expect("/proc is readable"))
         .filter_map(|process| process.ok()?.stat().ok())
-        .map(|stat| (stat.pid.cast_unsigned(), stat.ppid.cast_unsigned()))
+        .map(|stat| (stat.pid.cast_unsigned(), stat))
         .collect();
     let mut family = vec![root];
     let mut next = 0;
     while let Some(&member) = family.get(next) {
-        family.extend(parents.iter().filter(|(_, parent)| *parent == member).map(|(pid, _)| *pid));
+        STARTS.lock().extend(all.get(&member).map(|stat| (member, stat.starttime)));
+        let mut children = Vec::from_iter(all.values().filter(|it| it.ppid.cast_unsigned() == member));
+        children.sort_by_key(|it| it.starttime);
+        family.extend(children.iter().map(|it| it.pid.cast_unsigned()));
         next += 1;
     }
     family
@@ -21,7 +30,8 @@ pub fn family(root: u32) -> Vec<u32> {
 
 pub fn is_alive(pid: u32) -> bool {
     let stat = Process::new(pid.cast_signed()).and_then(|process| process.stat());
-    stat.is_ok_and(|stat| !matches!(stat.state, 'Z' | 'X'))
+    let is_same = |start| STARTS.lock().get(&pid).is_none_or(|known| *known == start);
+    stat.is_ok_and(|stat| !matches!(stat.state, 'Z' | 'X') && is_same(stat.starttime))
 }
 
 /// The resident bytes that no file backs.
