@@ -20,7 +20,8 @@ pub fn family(root: u32) -> Vec<u32> {
     let mut next = 0;
     while let Some(&member) = family.get(next) {
         STARTS.lock().extend(all.get(&member).map(|stat| (member, stat.starttime)));
-        let mut children = Vec::from_iter(all.values().filter(|it| it.ppid.cast_unsigned() == member));
+        let mut children =
+            Vec::from_iter(all.values().filter(|it| it.ppid.cast_unsigned() == member));
         children.sort_by_key(|it| it.starttime);
         family.extend(children.iter().map(|it| it.pid.cast_unsigned()));
         next += 1;

@@ -31,8 +31,8 @@ use crate::{Fault, Function, Printer};
 const OVERTIME: Duration = Duration::from_secs(7);
 /// The time for either, while the output's columns are unknown or a difference is being confirmed.
 pub const PATIENCE: Duration = Duration::from_secs(60);
-/// For reading on, when the first rows of the sampled bundles gave too little.
-const SEARCH_TIME: Duration = Duration::from_millis(500);
+/// The share of a sample's time for reading on, when the first rows of its bundles gave too little.
+const SEARCH_SHARE: f64 = 1.0 / 6.0;
 /// The rows of each trial. The first is small, so that a slow function finishes one.
 const TRIAL_ROWS: [usize; 3] = [8, 256, usize::MAX];
 /// More bundles are sampled only to find some output.
@@ -280,7 +280,7 @@ impl<'a> Trials<'a> {
 
     /// Reads on in the sampled bundles, in turn, for the rows that a selective function wants.
     async fn search(&mut self, mut samples: VecDeque<Sample>) -> Result<(), Stop> {
-        let mut until = Instant::now() + SEARCH_TIME;
+        let mut until = Instant::now() + self.check.sample_time.mul_f64(SEARCH_SHARE);
         if self.check.preview_rows > 0 && self.found.preview.is_empty() {
             until = until.max(self.deadline(self.check.sample_time));
         }

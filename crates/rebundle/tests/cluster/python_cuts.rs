@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array, RecordBatch};
-use rebundle_testkit::{Cluster, Output, python, write_parquet};
+use rebundle_testkit::{Cluster, Output, Shell, python, write_parquet};
 
 /// Blocks of 100 logs, in transactions of 4. Address 777 has a log in a thousand, and -1 has
 /// only one, which lies beyond a bundle's first rows.
 fn with_logs() -> Cluster {
-    let cluster = Cluster::start(&format!("--python {} --workers 1 --slots 1", python()));
+    let shell = Shell::default().env("REBUNDLE_SCHEDULER__SAMPLE_TIME", "2m");
+    let cluster = Cluster::start_in(shell, &format!("--python {} --workers 1 --slots 1", python()));
     let column = |value: fn(i64) -> i64| {
         Arc::new(Int64Array::from_iter_values((0..12_000).map(value))) as ArrayRef
     };

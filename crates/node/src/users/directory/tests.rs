@@ -39,10 +39,10 @@ async fn tokens_of_an_older_format_are_carried_over_and_lose_only_what_is_revoke
         Some(Caller::Worker)
     );
 
-    // A scheduler of that format may still be reading the object.
     directory().issue(&Caller::Operator).await.unwrap();
     directory().revoke_old(&Caller::Operator).await.unwrap();
-    assert_eq!(store.get(&path).await.unwrap().bytes().await.unwrap(), json(&Stored::default()));
+    assert!(directory().account(first.expose()).await.unwrap().is_none());
+    assert!(directory().account(second.expose()).await.unwrap().is_some());
 }
 
 #[test]
