@@ -17,6 +17,8 @@ A key that several rows share, such as a transaction's hash in a table of transf
 
 Partitions are one export, but for those by time or by load. A block has one date, so two dates that share a block overlap. Dates, years, ranges and `_v2` number no series for the same reason.
 
+`version=1/` and `version=2/` first passed as partitions, and doubled a corrected table. No row tells them from `pool=1/` and `pool=2/`. Asking for the key as a column would refuse every export whose writer leaves it out, as Spark does. So the folder's words decide: those for a version, a load or a time, and values that are dates or `v2`. A protocol's `version=2/` and `version=3/` now need `--allow-duplicates` if they have no key, and a copy under an unknown word falls under the assumption below.
+
 An upload's key hides its manifest and partitions. So the command's verdict on local files stands, and the catalog does not compare them a second time.
 
 ## Within a file
@@ -24,6 +26,18 @@ An upload's key hides its manifest and partitions. So the command's verdict on l
 An earlier try refused every key that a file repeats, and was left out: a decoded batch can have two equal transfers. Now equal rows of one key are copies unless the files show that the key names no row, by having different rows for one. Raw logs are compared by address, topics and data, so a chain that gives all its logs one index is still imported.
 
 It costs a read of the block and index columns of every new file, where only overlapping blocks were read before.
+
+## When a name vouches
+
+A range in a name first vouched unless a part's number followed it. But `shard=0/logs__A_to_B` and `w0_logs__A_to_B` are parts too, and three of four erased a table's rows. So did a partition that lacked its last file, since only a series' inner gaps were left open: 6,000 rows became 5,000.
+
+| Option | Finding |
+|---|---|
+| More patterns for a part's number | `usdc/` and `dai/` have none |
+| Vouch where all partitions have a file | A whole partition can be missing |
+| **No name vouches if any named range overlaps another file** | Chosen. Files that share blocks are parts, whatever they are called |
+
+Words are left only for a lone part: a partition's folder, a word such as `shard`, or the number 0. The price is `import --blocks` to move a table to a partitioned export with other counts.
 
 ## What stays
 

@@ -20,6 +20,8 @@ pub struct Named<'a> {
     pub bare_number: Option<u64>,
     /// What the name says the rows are, such as `ethereum__logs__`.
     pub dataset: &'a str,
+    /// What follows the range.
+    pub rest: &'a str,
 }
 
 fn pattern(text: &str) -> Regex {
@@ -86,7 +88,7 @@ pub fn parse(path: &str) -> Option<Named<'_>> {
     let bare_number = bare_number.and_then(|found| found[1].parse().ok());
     let is_partition = [dataset, rest].iter().any(|it| PARTITION.is_match(it));
     let is_part = is_marked || is_partition || bare_number.is_some();
-    Some(Named { blocks, is_part, bare_number, dataset })
+    Some(Named { blocks, is_part, bare_number, dataset, rest })
 }
 
 /// Writers keep unfinished work, reports and checksums under these names.

@@ -2,12 +2,16 @@
 //!
 //! Rows never show that: three shards of four look like the whole of a filtered table. And a file
 //! speaks only for itself, so a block is vouched for only if no other file leaves it open.
+//!
+//! Files that share blocks are shards or partitions, whatever they are called. Any of those may be
+//! missing, or end early, so none of their export's names vouches.
 
 use itertools::Itertools;
 use rebundle_model::api::tables::{Import, ImportFlags};
 use rebundle_model::census::Vouching;
 use rebundle_model::{BlockRange, BlockSet};
 
+use crate::shards::exports;
 use crate::{File, names};
 
 /// What matters here of one file.
@@ -38,7 +42,8 @@ impl<'a> Witness<'a> {
 
     /// Its folder and dataset, and the blocks of which its name says that it has all rows.
     fn claim(&self) -> Option<((&'a str, &'a str), BlockRange)> {
-        let named = names::parse(self.name).filter(|it| !it.is_part)?;
+        let named =
+            names::parse(self.name).filter(|it| !it.is_part && !exports::is_a_share(self.name))?;
         let (blocks, rows) = (named.blocks, self.rows.unwrap_or(named.blocks));
         let folder = self.name.rsplit_once('/').unwrap_or_default().0;
         // A row may show that a round end is inclusive.
@@ -50,12 +55,16 @@ impl<'a> Witness<'a> {
 
 /// What the new ones among all of a version's files vouch for.
 pub fn of<'a>(files: impl IntoIterator<Item = Witness<'a>>) -> Vouching {
+    let files = files.into_iter().map(|it| (it, it.claim())).collect_vec();
+    let spans = files
+        .iter()
+        .filter_map(|(file, claim)| Some((claim.map(|it| it.1).or(file.rows)?, claim.is_some())));
+    let is_shared = shares_a_claim(spans);
     let (mut named, mut counted, mut open, mut added) =
         (Vec::new(), Vec::new(), Vec::new(), Vec::new());
-    for file in files {
-        let claim = file.claim();
+    for (file, claim) in files {
         added.extend(claim.map(|it| it.1).or(file.rows).filter(|_| file.is_new));
-        match claim {
+        match claim.filter(|_| !is_shared) {
             Some(claim) => named.push(claim),
             None if file.is_counted => counted.extend(file.rows),
             None => open.extend(file.rows),
@@ -68,6 +77,20 @@ pub fn of<'a>(files: impl IntoIterator<Item = Witness<'a>>) -> Vouching {
     }
     let where_rows = BlockSet::from(counted).difference(&whole);
     Vouching { whole, where_rows }.within(&BlockSet::from(added).difference(&open.into()))
+}
+
+/// Whether a span that a name claims overlaps another. Names with exclusive ends meet in one block.
+fn shares_a_claim(spans: impl Iterator<Item = (BlockRange, bool)>) -> bool {
+    let (mut end_of_any, mut end_of_claims) = (0, 0);
+    spans.sorted().any(|(BlockRange { start, end }, is_claim)| {
+        let earlier = if is_claim { end_of_any } else { end_of_claims };
+        let end = (end - 1).max(start + 1);
+        end_of_any = end_of_any.max(end);
+        if is_claim {
+            end_of_claims = end_of_claims.max(end);
+        }
+        start < earlier
+    })
 }
 
 #[cfg(test)]
@@ -99,11 +122,24 @@ mod tests {
 
     #[test]
     fn no_file_vouches_for_the_blocks_that_another_leaves_open() {
-        let files = [("0_to_2999.pq", 0, 3000), ("counted", 3000, 5000), ("shard", 2000, 4000)];
-        assert_eq!(vouched(&files, false), ["0:2000", "4000:5000"]);
+        let files = [("0_to_2999.pq", 0, 3000), ("counted", 3000, 5000), ("shard", 3000, 4000)];
+        assert_eq!(vouched(&files, false), ["0:3000", "4000:5000"]);
         assert_eq!(vouched(&files, true), ["0:3000", "3000:5000"]);
         let files =
-            [("a/0_to_2999.pq", 0, 1), ("b/0_to_999.pq", 0, 1), ("b/2000_to_2999.pq", 0, 0)];
+            [("a/1000_to_1999.pq", 0, 0), ("b/0_to_999.pq", 0, 1), ("b/2000_to_2999.pq", 0, 0)];
         assert_eq!(vouched(&files, false), ["0:1000, 2000:3000", "none"]);
+    }
+
+    #[test]
+    fn no_name_vouches_in_an_export_whose_files_share_blocks() {
+        let files = [("0_to_2999.pq", 0, 3000), ("counted", 3000, 5000), ("shard", 2000, 4000)];
+        assert_eq!(vouched(&files, false), ["none", "4000:5000"]);
+        assert_eq!(vouched(&files, true), ["none", "0:5000"]);
+        let files =
+            [("a/0_to_2999.pq", 0, 1), ("b/0_to_999.pq", 0, 1), ("b/2000_to_2999.pq", 0, 0)];
+        assert_eq!(vouched(&files, false), ["none"; 2]);
+        assert_eq!(vouched(&[("a/5_to_5.pq", 5, 6), ("b/5_to_5.pq", 5, 6)], false), ["none"; 2]);
+        let seam = [("0_to_500.pq", 0, 500), ("500_to_999.pq", 500, 1000)];
+        assert_eq!(vouched(&seam, false), ["0:1000", "none"]);
     }
 }

@@ -55,9 +55,17 @@ static NO_PART: LazyLock<Regex> = LazyLock::new(|| {
     pattern(&format!(r"(?i)(^|[^[:alnum:]])({date}|[0-9]+_to_[0-9]+|v[0-9]+)$|\([0-9]+$"))
 });
 
-/// A block has one time, so two such partitions that share one overlap.
-static TIME: LazyLock<Regex> =
-    LazyLock::new(|| pattern("(?i)(^|_)(date|dt|ds|year|month|week|day|hour)$"));
+/// Folders that do not divide a block's rows, so two that share one overlap: a block has one time,
+/// and each version or load has all of it.
+static NO_PARTITION: LazyLock<Regex> = LazyLock::new(|| {
+    let times = "date|dt|ds|year|quarter|month|week|day|hour|minute|time|timestamp|ts|as_?of";
+    let loads = "v|ver|version|rev|revision|release|generation|snapshot|copy|backup|dump|load|upload|\
+        import|backfill|run|job|attempt|retry";
+    let values = "v[0-9.]+$|20[0-9]{2}-[01][0-9]";
+    pattern(&format!(
+        "(?i)(^|[-_])({times}|{loads})([-_]?(id|no|num|number|{times}))?=|=({values})"
+    ))
+});
 
 const YEARS: std::ops::Range<u64> = 2009..2100;
 
@@ -81,6 +89,17 @@ pub async fn places(files: &[&File]) -> anyhow::Result<Vec<Place>> {
 /// Whether folders beside this one, or beside one above it, may have other rows of its blocks.
 pub fn is_in_a_partition(folder: &str) -> bool {
     locate(folder, false).0.partition.contains(|it| it != '/')
+}
+
+/// Whether a path alone shows that other files may have rows of its blocks. What is numbered 0 is
+/// the first of several.
+pub fn is_a_share(path: &str) -> bool {
+    let (folders, name) = folder::split(path);
+    let is_a_shard = |it: &Part| it.is_called_a_shard() || it.number == 0;
+    is_in_a_partition(folders)
+        || names::parse(name).is_some_and(|named| {
+            [named.dataset, named.rest].iter().any(|it| Part::all(it).iter().any(is_a_shard))
+        })
 }
 
 fn by_names(paths: &[&str]) -> Vec<Place> {
@@ -111,7 +130,7 @@ fn locate(path: &str, has_folder_zero: bool) -> (Place, Option<u64>) {
     let ((folders, name), mut place) = (folder::split(path), Place::default());
     for folder in folders.split('/') {
         let (shared, own) = match folder.split_once('=') {
-            Some((key, _)) if TIME.is_match(key) || is_stamp(key) => (folder, ""),
+            Some((key, _)) if NO_PARTITION.is_match(folder) || is_stamp(key) => (folder, ""),
             Some(partition) => partition,
             None if has_folder_zero && folder.parse::<u64>().is_ok() => ("", folder),
             None => {
@@ -203,6 +222,11 @@ mod tests {
             "2024/01/0#/data_0",
             "date=2024-01-0#/data_0",
             "run_id=#/data_0",
+            "version=#/data_0",
+            "loadDate=#/data_0",
+            "attempt_no=#/data_0",
+            "tag=v#/data_0",
+            "taken=2024-01-0#/data_0",
             "part-00000-#f2e3d4c-0a0b-4c0d-8e0f-123456789abc-c000.snappy",
         ] {
             assert!(!are_one(form, ["1", "2"]), "{form}");

@@ -255,3 +255,42 @@ fn a_day_whose_first_and_last_blocks_have_no_logs_joins_its_blocks() {
     cluster.ok("run f.sql --into t");
     assert_eq!(cluster.numbers("t").len(), 1998 * 3);
 }
+
+#[test]
+fn a_range_in_a_name_vouches_for_no_shard_or_partition() {
+    let cluster = Cluster::start("--workers 1");
+    write_logs(&cluster, "whole/data", &logs(0..2000, 3), &[INDEX, N]);
+    cluster.ok("import whole whole");
+    cluster.write("f.sql", "select block_number, n from whole");
+    cluster.ok("run f.sql --into t");
+    cluster.write("f.sql", "select block_number, n from short");
+    // The bundles that are left of each part.
+    let (lost_part, lost_end, lone) = (&[2, 2][..], &[2, 2, 1][..], &[2][..]);
+    let exports = [
+        ("shard=#/logs__@", lost_part),
+        ("part-#-logs__@", lost_part),
+        ("w#_logs__@", lost_part),
+        ("logs__@__token#x", lost_part),
+        ("contract=#x/logs__@", lost_end),
+        ("token#x/logs__@", lost_end),
+        ("shard_#/logs__@", lone),
+        ("contract=#x/logs__@", lone),
+        ("w#_logs__@", lone),
+    ];
+    for (at, (form, parts)) in exports.into_iter().enumerate() {
+        for (part, bundles) in (0..).zip(parts) {
+            for start in (0..*bundles).map(|it| it * 1000) {
+                let name = form.replace('#', &part.to_string());
+                let name = name.replace('@', &format!("{start}_to_{}", start + 999));
+                let rows = Vec::from_iter((start..start + 1000).map(|block| (block, part)));
+                write_logs(&cluster, &format!("in{at}/{name}"), &rows, &[INDEX, N]);
+            }
+        }
+        for location in both_ways(&cluster, &format!("in{at}")) {
+            cluster.ok(&format!("import short {location}"));
+            cluster.run("run f.sql --into t").exits(2).says("was made from `whole`");
+            cluster.ok("drop short");
+        }
+    }
+    assert_eq!(cluster.numbers("t").len(), 6000);
+}

@@ -30,6 +30,8 @@ fn doubled_rows_that_differ_in_a_column_are_refused() {
         ["mon/data_0", "tue/data_0"],
         ["2024-01-01", "2024-01-02"],
         ["date=2024-01-01/data_0", "date=2024-01-02/data_0"],
+        ["version=1/p", "version=2/p"],
+        ["load=mon/p", "load=tue/p"],
     ]
     .into_iter()
     .enumerate()
