@@ -38,4 +38,7 @@ A register of each bundle's forks, shared by all imports, would make every submi
 - cryo's logs have `chain_id` and, by default, no `block_hash`. So unequal IDs also show two chains. Equal ones prove nothing against the hashes, and names prove no difference, since `ethereum` is also `mainnet`.
 - One import may hold several chains. Each is compared by itself, or two sparse imports of both would differ wherever each had a row of another chain.
 - Replacing a union of two chains with one of them is refused, since the other's rows go. A join looks the same, and needs the flag once.
+- Any input of the old chain first excused a new one, so a join whose logs were renamed to Base's, and whose blocks were not, replaced every row. Refusing each run that drops an input while a chain comes would refuse a union that also moves to a new export. So a dropped input needs a successor: a new input of its chain, with its columns if the newcomer has them.
+- An update reads its own chain by definition, so an upsert from another passed too. A union or a bridge reads the same inputs, and no count tells them apart. The plan does: it replaces nothing if it copies the table's columns, and keeps all its rows or has no others. Once a table has two chains behind it, updates from either pass.
+- Two inputs that share only forked blocks agree on none. Taking an equal `chain_id` for one chain would refuse a union of two chains' deposits to a third, where the ID is the far end's. So it counts only if each import has one ID and the dispute spans under 1,000 blocks. That is a presumption, so it makes a gap that the option lifts, and never clears a replacement.
 - `--allow-shrink` does not lift the refusal. Daily jobs pass it for other reasons.

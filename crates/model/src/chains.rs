@@ -26,6 +26,18 @@ pub type Fingerprints = [Fingerprint; BUNDLE_BLOCKS as usize];
 pub struct ChainName(pub String);
 
 impl ChainName {
+    /// An ID becomes decimal, from any spelling: `0x2105`, `8453.0` or `eip155:8453`.
+    pub fn new(text: &str) -> Self {
+        let text = text.trim().to_lowercase();
+        let id = text.trim_start_matches("eip155:");
+        let id = match (id.strip_prefix("0x").or(id.strip_prefix("\\x")), id.split_once('.')) {
+            (Some(digits), _) => u64::from_str_radix(digits, 16),
+            (None, Some((whole, zeros))) if zeros.bytes().all(|it| it == b'0') => whole.parse(),
+            (None, _) => id.parse(),
+        };
+        Self(id.map_or(text, |it| it.to_string()))
+    }
+
     pub fn is_given(&self) -> bool {
         !self.0.is_empty()
     }
@@ -104,6 +116,8 @@ pub struct ChainCheck {
     pub forks: Vec<Fork>,
     /// None if the run may replace any chain's rows.
     pub clearance: Option<Clearance>,
+    /// Refuses an update that brings a new chain, unless its function only adds to its table.
+    pub unless_extended: Option<Problem>,
 }
 
 /// The censuses behind the rows that a run was found free to replace. If its open finds others, the
@@ -133,11 +147,19 @@ pub struct Fork {
     pub inputs: [InputName; 2],
     /// In each bundle, from the first such block to the last.
     pub blocks: BlockSet,
+    /// They agree on no block, and only name their chain alike.
+    pub is_presumed: bool,
 }
 
 impl Fork {
-    pub const WAY_ON: &str = "extract those blocks again for the import that is behind, import it \
-        with `--replace`, and make any table between again";
+    pub fn way_on(&self) -> String {
+        let or = ". If they are of two chains, pass `--allow-other-chain`";
+        format!(
+            "extract those blocks again for the import that is behind, import it with `--replace`, \
+             and make any table between again{}",
+            if self.is_presumed { or } else { "" }
+        )
+    }
 
     pub fn refusal(&self) -> Problem {
         let (inputs, blocks) =
@@ -146,7 +168,7 @@ impl Fork {
             "the input has a gap: {inputs} are on different forks, as their block hashes differ in \
              blocks {blocks}"
         ))
-        .hint(format!("pass `--skip-gaps` to leave those bundles alone, or {}", Self::WAY_ON))
+        .hint(format!("pass `--skip-gaps` to leave those bundles alone, or {}", self.way_on()))
     }
 }
 

@@ -104,9 +104,10 @@ pub fn choose(
     let bundles = wanted.difference(&skipped.widened()).bundles();
     match causes.into_iter().next() {
         Some((refusal, blocks))
-            if bundles.is_empty() && forks.iter().any(|it| it.blocks == blocks) =>
+            if bundles.is_empty()
+                && let Some(fork) = forks.iter().find(|it| it.blocks == blocks) =>
         {
-            Err(refusal.hint(Fork::WAY_ON))
+            Err(refusal.hint(fork.way_on()))
         }
         Some((refusal, blocks))
             if bundles.is_empty() && shortfalls.iter().any(|it| it.blocks == blocks) =>

@@ -5,7 +5,7 @@ use std::iter::zip;
 use std::mem::take;
 use std::sync::{Arc, Mutex};
 
-use arrow::array::{AsArray, RecordBatch, new_null_array};
+use arrow::array::{ArrayRef, AsArray, RecordBatch, new_null_array};
 use arrow::compute::{cast, partition};
 use arrow::datatypes::DataType;
 use arrow::error::ArrowError;
@@ -87,6 +87,25 @@ async fn scan(
     Ok(take(&mut *found.chains.lock().expect("no holder panics")))
 }
 
+/// The text of one value. Bytes that are no text are a number.
+fn name_in(value: &ArrayRef) -> Option<String> {
+    if !value.data_type().is_binary() {
+        return cast(value, &DataType::Utf8)
+            .ok()?
+            .as_string::<i32>()
+            .iter()
+            .next()?
+            .map(Into::into);
+    }
+    let value = cast(value, &DataType::Binary).ok()?;
+    let bytes = value.as_binary::<i32>().iter().next()??;
+    let is_text = |it: &&str| {
+        !it.contains(char::is_control) && (it.len() != 1 || it.contains(char::is_numeric))
+    };
+    let text = str::from_utf8(bytes).ok().map(|it| it.trim_end_matches('\0')).filter(is_text);
+    Some(text.map_or_else(|| const_hex::encode_prefixed(bytes), Into::into))
+}
+
 struct Found {
     name_and_hash: [Option<SourceColumn>; 2],
     bundles: BundleSet,
@@ -107,9 +126,8 @@ impl Found {
         });
         let hashes = fingerprints(&hashes)?;
         for rows in partition(std::slice::from_ref(&names))?.ranges() {
-            let name = cast(&names.slice(rows.start, 1), &DataType::Utf8).ok();
-            let name = name.as_ref().and_then(|it| it.as_string::<i32>().iter().next()?);
-            let name = ChainName(name.or(folder).unwrap_or_default().into());
+            let name = name_in(&names.slice(rows.start, 1));
+            let name = ChainName::new(name.as_deref().or(folder).unwrap_or_default());
             let rows = zip(&blocks[rows.clone()], &hashes[rows]).dedup().collect_vec();
             let mut chains = self.chains.lock().expect("no holder panics");
             if chains.len() > MAX_CHAINS {

@@ -128,6 +128,7 @@ pub async fn check(host: &Host, check: &Check, stores: &Stores) -> Result<Checke
         splitting,
         lock: Some(toml::to_string(&lock).expect("a lock is only text")),
         explain: explain.join("\n"),
+        extends: Vec::new(),
         read_share: share.ok().and_then(Result::ok).unwrap_or(1.0),
     })
 }

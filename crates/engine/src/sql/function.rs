@@ -21,7 +21,7 @@ use super::direct::Direct;
 use super::operators::Operators;
 use super::routed::Routed;
 use super::table::SourceTable;
-use super::{Pushdown, cross_bundle};
+use super::{Pushdown, cross_bundle, extension};
 use crate::{Batches, Call, Function};
 
 /// The lock of a run that is right only while certain hashes are not null, and lie in one bundle.
@@ -110,6 +110,11 @@ impl SqlFunction {
             routed: routed.map(|routed| Arc::new(routed) as _),
             executor,
         })
+    }
+
+    /// Whether it puts nothing in the place of the rows of the source with this `index`.
+    pub fn extends(&self, index: usize, source: &TablePin) -> bool {
+        extension::extends(&self.plan, index, source)
     }
 
     pub fn explain(&self) -> String {

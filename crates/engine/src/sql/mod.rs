@@ -8,6 +8,7 @@
 mod class;
 mod cross_bundle;
 mod direct;
+mod extension;
 mod function;
 mod growth;
 mod operators;

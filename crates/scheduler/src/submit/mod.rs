@@ -258,7 +258,7 @@ impl Submitter {
         let relevant = target.filter(|_| bundles::needs_target(&request.blocks, &sources));
         let held = self.targets.coverage(relevant).await?;
         let wanted = bundles::wanted(request, &sources)?;
-        let ChainCheck { forks, clearance } =
+        let ChainCheck { forks, clearance, unless_extended } =
             self.targets.check_chains(request, pins, wanted.clone()).await?;
         let shortfalls = self.targets.shortfalls(target, pins, wanted).await?;
         let chosen = bundles::choose(request, &sources, &held, &shortfalls, &forks)?;
@@ -282,6 +282,10 @@ impl Submitter {
         };
         tracing::info!(table = %request.into, "trying a function");
         let checked = self.checker.check(user, check, &listings).await?;
+        if let Some(refusal) = unless_extended.filter(|_| !checked.extends.contains(&request.into))
+        {
+            return Err(refusal);
+        }
         Ok(Examined {
             clearance,
             described,

@@ -178,6 +178,7 @@ impl Server {
                 lock: None,
                 explain: String::new(),
                 read_share: 1.0,
+                extends: Vec::new(),
                 preview: Vec::new(),
             },
             described,

@@ -9,7 +9,7 @@ use rebundle_model::{BlockRange, BundleSet, TableId, TableName};
 
 use crate::state::censuses::{CensusId, Stamps};
 use crate::state::keys;
-use crate::state::provenance::Imports;
+use crate::state::provenance::{Dataset, Imports};
 use crate::state::store::Typed;
 use crate::{Records, Result};
 
@@ -18,7 +18,10 @@ use crate::{Records, Result};
 pub struct Input {
     pub name: InputName,
     pub import: TableId,
+    pub dataset: Option<Dataset>,
     pub chain: ChainName,
+    /// The import names no other.
+    pub is_only_chain: bool,
     /// Of all the import's bundles that the table read.
     pub stamps: Stamps,
     /// Those in which this chain may have rows.
@@ -32,9 +35,9 @@ pub struct Input {
 impl Input {
     /// It leaves out the `imports` that show no chain.
     pub fn all(records: &dyn Records, table: &TableName, imports: &Imports) -> Result<Vec<Self>> {
-        let each = imports.iter().map(|(import, name, _, stamps)| {
+        let each = imports.iter().map(|(import, name, dataset, stamps)| {
             let name = InputName { import: name.clone(), table: table.clone() };
-            Self::of_import(records, &name, import, stamps)
+            Self::of_import(records, &name, import, dataset, stamps)
         });
         each.flatten_ok().collect()
     }
@@ -43,6 +46,7 @@ impl Input {
         records: &dyn Records,
         name: &InputName,
         import: TableId,
+        dataset: Option<Dataset>,
         stamps: &Stamps,
     ) -> Result<Vec<Self>> {
         let mut stamped = BTreeMap::<CensusId, Vec<BlockRange>>::new();
@@ -58,12 +62,33 @@ impl Input {
             }
         }
         let is_counted = records.find(&keys::uncounted(import))?.is_none();
+        let is_only_chain = chains.len() == 1;
         let inputs = chains.into_iter().map(|(chain, bundles)| {
             let [with_rows, with_hashes] = bundles.map(BundleSet::covering);
             let (name, stamps) = (name.clone(), stamps.clone());
-            Self { name, import, chain, stamps, with_rows, with_hashes, is_counted }
+            Self {
+                name,
+                import,
+                dataset,
+                chain,
+                is_only_chain,
+                stamps,
+                with_rows,
+                with_hashes,
+                is_counted,
+            }
         });
         Ok(inputs.collect())
+    }
+
+    /// Whether they are one input, though perhaps of two versions.
+    pub fn is(&self, other: &Self) -> bool {
+        (self.import, &self.chain) == (other.import, &other.chain)
+    }
+
+    /// Whether they hold the same kind of rows, of any chains.
+    pub fn is_like(&self, other: &Self) -> bool {
+        self.import == other.import || self.dataset.is_some() && self.dataset == other.dataset
     }
 
     /// The bundles that both have read from the same files.
@@ -82,7 +107,8 @@ impl Input {
             let whole = Stamps::load(records, self.import, TableVersion(version))?;
             if whole.shared_with(&self.stamps).intersects(these) {
                 let stamps = whole.iter().chain(self.stamps.iter()).collect();
-                let chains = Self::of_import(records, &self.name, self.import, &stamps)?;
+                let chains =
+                    Self::of_import(records, &self.name, self.import, self.dataset, &stamps)?;
                 return Ok(chains
                     .into_iter()
                     .find(|it| it.chain == self.chain)

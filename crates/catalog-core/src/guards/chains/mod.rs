@@ -8,6 +8,7 @@
 
 mod compare;
 mod input;
+mod succession;
 
 use std::collections::BTreeSet;
 
@@ -15,7 +16,7 @@ use itertools::Itertools;
 use rebundle_model::census::Reads;
 use rebundle_model::chains::{ChainCheck, ChainQuestion, Clearance, Fork};
 use rebundle_model::table::TableVersion;
-use rebundle_model::{BundleSet, Problem, TableId, TableName, list_ranges};
+use rebundle_model::{BlockSet, BundleSet, Problem, TableId, TableName};
 
 pub use self::compare::Memo;
 use self::compare::Tally;
@@ -27,6 +28,9 @@ use crate::state::records::Table;
 use crate::state::store::Typed;
 use crate::state::summaries::{self, every_bundle};
 use crate::{Records, Result};
+
+/// Hashes that differ over this many blocks are no reorg, unless others agree.
+const LONGEST_REORG: u64 = 1000;
 
 /// What two inputs are known to be of.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -59,19 +63,27 @@ impl<'a> Check<'a> {
         let mut clearance = (!allow_other_chain).then(Clearance::default);
         let target = target.filter(|_| !allow_other_chain);
         if sources.len() < 2 && target.is_none() {
-            return Ok(ChainCheck { forks: Vec::new(), clearance });
+            return Ok(ChainCheck { clearance, ..ChainCheck::default() });
         }
+        let own = sources.iter().position(|(id, _)| target.is_some_and(|it| it.id == *id));
         let sources: Vec<_> = sources.iter().map(|it| self.inputs(*it)).try_collect()?;
+        let mut unless_extended = None;
         if let Some(target) = target {
-            let replaced = self.replace(target, &sources.concat(), bundles)?;
-            clearance = Some(replaced.map_err(|cause| {
+            let refusal = |cause| {
                 Problem::conflict(cause).hint(
                     "write each chain `--into` a table of its own, or pass `--allow-other-chain` if \
                      those rows are meant to be replaced",
                 )
-            })?);
+            };
+            clearance = Some(self.replace(target, &sources.concat(), bundles)?.map_err(refusal)?);
+            if let Some(own) = own {
+                let mut others = sources.clone();
+                let kept = others.remove(own);
+                unless_extended =
+                    self.update(target, &kept, &others.concat(), bundles)?.map(refusal);
+            }
         }
-        let mut forks = Vec::new();
+        let mut forks = Vec::<Fork>::new();
         for [one, other] in sources.iter().array_combinations() {
             // Where both imports name a chain alike, it is none of their others.
             let named = other.iter().filter(|it| it.chain.is_given());
@@ -85,7 +97,8 @@ impl<'a> Check<'a> {
                 }
             }
         }
-        Ok(ChainCheck { forks, clearance })
+        forks.retain(|it| !(it.is_presumed && *allow_other_chain));
+        Ok(ChainCheck { forks, clearance, unless_extended })
     }
 
     /// For a table that would take the place of the `old` one.
@@ -117,10 +130,24 @@ impl<'a> Check<'a> {
         }
         let apart = bundles.difference(&a.shared_with(b));
         let tally = self.memo.compare(self.records, pair, &apart, |_| false)?;
-        let is_fork = !tally.differing.is_empty()
-            && (tally.shows_one_chain() || self.kinship(pair, &apart)? == Kinship::OneChain);
-        let inputs = pair.map(|it| it.name.clone());
-        Ok(is_fork.then(|| Fork { inputs, blocks: tally.differing.into() }))
+        let (agree, blocks) = (tally.shows_one_chain(), BlockSet::from(tally.differing));
+        if blocks.is_empty() {
+            return Ok(None);
+        }
+        let is_proved = agree || self.kinship(pair, &apart)? == Kinship::OneChain;
+        let fork = Fork { inputs: pair.map(|it| it.name.clone()), blocks, is_presumed: !is_proved };
+        Ok((is_proved || self.look_reorged(pair)?).then_some(fork))
+    }
+
+    /// For inputs that agree on no block. Sparse ones may share none from before a reorg.
+    fn look_reorged(&self, pair @ [a, b]: [&Input; 2]) -> Result<bool> {
+        let is_long = |tally: &Tally| {
+            let span = BlockSet::from(tally.differing.clone()).hull();
+            span.is_some_and(|it| it.end - it.start >= LONGEST_REORG)
+        };
+        Ok(a.chain == b.chain
+            && pair.iter().all(|it| it.chain.is_given() && it.is_only_chain)
+            && !is_long(&self.memo.compare(self.records, pair, &every_bundle(), is_long)?))
     }
 
     /// It looks at these `bundles` first, which mostly settle it.
@@ -149,8 +176,7 @@ impl<'a> Check<'a> {
         })
     }
 
-    /// Each chain that the `target` has in these `bundles` must be among the `new` inputs, unless none
-    /// of those is known to be of another. The inner error says which is not.
+    /// The inner error says which input of the `target` would give way to another chain.
     fn replace(
         &mut self,
         target: &Table,
@@ -162,31 +188,32 @@ impl<'a> Check<'a> {
         }
         let (imports, with_rows) = occupants(self.records, target, &every_bundle())?;
         let (old, bundles) = (self.load(&target.name, &imports)?, bundles.intersection(&with_rows));
-        for old in &old {
-            let (mut lost, mut strangers) = (at_stake(old, new, &bundles), Vec::new());
-            // Its own import is the likeliest to be of its chain, which spares comparing the others.
-            for new in
-                new.iter().sorted_by_key(|it| (it.import != old.import, it.chain != old.chain))
-            {
-                let reach = lost.intersection(&new.stamps.bundles());
-                if !reach.is_empty() {
-                    match self.kinship([old, new], &reach)? {
-                        Kinship::OneChain => lost = lost.difference(&reach),
-                        Kinship::TwoChains(sign) => strangers.push((new, sign, reach)),
-                        Kinship::Unknown => {}
-                    }
-                }
-            }
-            if let Some((new, sign, reach)) = strangers.iter().find(|it| it.2.intersects(&lost)) {
-                let blocks = list_ranges(lost.intersection(reach).ranges());
-                return Ok(Err(format!(
-                    "{} would lose its rows of blocks {blocks} to {}, which is of another chain: \
-                     their {sign} differ",
-                    old.name, new.name
-                )));
-            }
+        let cause = match self.displaced(&old, new, &bundles)? {
+            None => self.left_out(&old, new, &bundles)?,
+            cause => cause,
+        };
+        Ok(cause.map_or_else(|| Ok(clearance(&old, new, &bundles)), Err))
+    }
+
+    /// Why the inputs that an update has `read` may not overwrite the rows that it builds on, which
+    /// have the `kept` ones behind them.
+    fn update(
+        &self,
+        target: &Table,
+        kept: &[Input],
+        read: &[Input],
+        bundles: &BundleSet,
+    ) -> Result<Option<String>> {
+        if read.is_empty() {
+            return Ok(None);
         }
-        Ok(Ok(clearance(&old, new, &bundles)))
+        let (_, with_rows) = occupants(self.records, target, bundles)?;
+        let (had, read) = (kept.iter().collect_vec(), read.iter().collect_vec());
+        let causes = kept.iter().map(|old| {
+            let bundles = bundles.intersection(&with_rows).intersection(&old.with_rows);
+            self.newcomer(old, &had, &read, &bundles)
+        });
+        causes.flatten_ok().next().transpose()
     }
 }
 

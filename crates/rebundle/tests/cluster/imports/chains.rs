@@ -196,3 +196,156 @@ fn a_chain_id_that_is_an_events_argument_hides_no_fork_and_shows_no_second_chain
     join(&cluster, "logs", "many");
     cluster.run("run join.sql --into joined").exits(2).says("blocks 2980:3000");
 }
+
+/// With one log in each of these blocks.
+fn import_logs(cluster: &Cluster, name: &str, blocks: Range<i64>, columns: &[Column]) {
+    let file = format!("{name}/x__{}_to_{}", blocks.start, blocks.end - 1);
+    write_logs(cluster, &file, &logs(blocks, 1), columns);
+    cluster.ok(&format!("import {name} {name}"));
+}
+
+#[track_caller]
+fn runs(cluster: &Cluster, sql: &str, into: &str) {
+    cluster.write("f.sql", sql);
+    cluster.ok(&format!("run f.sql --into {into}"));
+}
+
+#[track_caller]
+fn needs_the_option(cluster: &Cluster, sql: &str, into: &str) {
+    cluster.write("f.sql", sql);
+    cluster.run(&format!("run f.sql --into {into}")).exits(2).says("--allow-other-chain");
+    cluster.ok(&format!("run f.sql --into {into} --allow-other-chain --dry-run"));
+}
+
+/// Each has `logs`, `more` of those, `wide` ones with another column, and `blocks`.
+fn two_chains() -> Cluster {
+    let cluster = Cluster::start("");
+    let ids: [Column; 2] = [("chain_id", |_, _| 1), ("chain_id", |_, _| 8453)];
+    for (chain, id) in ["eth", "base"].into_iter().zip(ids) {
+        let time = ("time", N.1);
+        for (name, columns) in [
+            ("logs", &[id, N][..]),
+            ("more", &[id, N]),
+            ("wide", &[id, N, time]),
+            ("blocks", &[id, time]),
+        ] {
+            import_logs(&cluster, &format!("{chain}_{name}"), 0..1000, columns);
+        }
+    }
+    cluster
+}
+
+fn union(tables: &[&str]) -> String {
+    let arms = tables.iter().map(|it| format!("select block_number, chain_id, n from {it}"));
+    Vec::from_iter(arms).join(" union all ")
+}
+
+#[test]
+fn an_input_that_is_left_of_the_first_chain_does_not_let_a_second_take_its_place() {
+    let cluster = two_chains();
+    let join = |logs: &str, blocks: &str| {
+        format!(
+            "select block_number, l.chain_id, l.n from {logs} l left join {blocks} using (block_number)"
+        )
+    };
+    runs(&cluster, &union(&["eth_logs"]), "t");
+    needs_the_option(&cluster, &join("base_logs", "eth_blocks"), "t");
+    runs(&cluster, &join("eth_logs", "eth_blocks"), "t");
+    for (logs, blocks) in
+        [("base_logs", "eth_blocks"), ("base_wide", "eth_blocks"), ("eth_logs", "base_blocks")]
+    {
+        needs_the_option(&cluster, &join(logs, blocks), "t");
+    }
+    runs(&cluster, &union(&["eth_logs", "eth_more"]), "t");
+    needs_the_option(&cluster, &union(&["base_logs", "eth_more"]), "t");
+
+    for tables in [
+        &["eth_logs"][..],
+        &["eth_more", "base_logs"],
+        &["eth_wide", "base_more"],
+        &["eth_wide", "base_more", "eth_logs"],
+        &["eth_wide", "base_logs"],
+    ] {
+        runs(&cluster, &union(tables), "united --allow-shrink");
+    }
+}
+
+#[test]
+fn an_update_may_add_a_second_chains_rows_or_columns_but_not_put_them_in_place_of_its_own() {
+    let cluster = two_chains();
+    let upsert = |from: &str| {
+        format!(
+            "select * from {from} union all select * from t where not exists \
+             (select 1 from {from} p where p.block_number = t.block_number)"
+        )
+    };
+    runs(&cluster, &union(&["eth_logs"]), "t");
+    runs(&cluster, &upsert("eth_more"), "t");
+    needs_the_option(&cluster, &upsert("base_logs"), "t");
+    for kind in ["left", "full", "inner"] {
+        let patch = format!(
+            "select t.block_number, t.chain_id, coalesce(p.n, t.n) as n \
+             from t {kind} join base_wide p on p.block_number = t.block_number"
+        );
+        needs_the_option(&cluster, &patch, "t");
+    }
+    runs(&cluster, &union(&["t", "base_logs"]), "t");
+    assert_eq!(cluster.numbers("t").len(), 2000);
+    runs(
+        &cluster,
+        &upsert("base_more").replace("where p.", "where p.chain_id = t.chain_id and p."),
+        "t",
+    );
+
+    for kind in ["left", "inner"] {
+        runs(&cluster, &union(&["eth_logs"]), &format!("by_{kind}"));
+        let bridge = format!(
+            "select t.*, b.n as far from by_{kind} t {kind} join base_logs b \
+             on t.block_number = b.block_number"
+        );
+        runs(&cluster, &bridge, &format!("by_{kind} --evolve-schema"));
+    }
+}
+
+#[test]
+fn a_chain_id_is_the_same_in_any_spelling() {
+    let cluster = Cluster::start("");
+    let text = |it: &str| Arc::new(StringArray::from(vec![it])) as ArrayRef;
+    let bytes = |it: &[u8]| Arc::new(BinaryArray::from(vec![it])) as ArrayRef;
+    let spellings = [
+        ["1", "8453"].map(text),
+        ["0x1", "0X02105"].map(text),
+        ["1.0", " 8453.00"].map(text),
+        ["eip155:1", "eip155:8453"].map(text),
+        [&[1][..], &[0x21, 5]].map(bytes),
+        [&b"1"[..], b"0x2105"].map(bytes),
+        [BYTES(&[1]), BYTES(&[8453])],
+    ];
+    for (at, ids) in spellings.into_iter().enumerate() {
+        let [ethereum, base] = ["ethereum", "base"].map(|it| format!("{it}{at}"));
+        for (name, id) in [&ethereum, &base].into_iter().zip(ids) {
+            let block: ArrayRef = Arc::new(Int64Array::from(vec![5]));
+            let rows = RecordBatch::try_from_iter([("block_number", block), ("chain_id", id)]);
+            write_parquet(&cluster.path(format!("{name}/x__0_to_999.parquet")), &rows.unwrap());
+            cluster.ok(&format!("import {name} {name}"));
+        }
+        runs(&cluster, &format!("select block_number from {ethereum}"), "t");
+        needs_the_option(&cluster, &format!("select block_number from {base}"), "t");
+    }
+}
+
+#[test]
+fn inputs_of_one_chain_id_that_share_only_a_few_differing_blocks_are_forks() {
+    let cluster = Cluster::start("");
+    let id: Column = ("chain_id", |_, _| 1);
+    import_logs(&cluster, "logs", 0..3000, &[id, N, ("block_hash", |it, _| MAIN(it))]);
+    import_logs(&cluster, "far", 0..3000, &[id, N, ("block_hash", |it, _| OTHER(it))]);
+    let columns = [id, N, ("block_hash", |it, _| REORGED(it))];
+    write_logs(&cluster, "rare/x__0_to_2999", &logs(2985..2990, 1), &columns);
+    cluster.ok("import rare rare");
+    let join = "select block_number, logs.n from logs join rare using (block_number, block_hash)";
+    needs_the_option(&cluster, join, "t");
+    cluster.run("run f.sql --into t").says("different forks").says("2985:2990");
+    // Deposits from two chains to a third have the same ID.
+    runs(&cluster, &union(&["logs", "far"]), "deposits");
+}

@@ -209,6 +209,7 @@ impl World {
             lock: None,
             explain: String::new(),
             read_share: 1.0,
+            extends: Vec::new(),
             preview: Vec::new(),
         };
         let checked = CheckedRun {

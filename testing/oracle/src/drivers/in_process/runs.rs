@@ -88,6 +88,7 @@ impl Cluster {
             lock: None,
             explain: String::new(),
             read_share: 1.0,
+            extends: Vec::new(),
             preview: Vec::new(),
         };
         Ok(Submitted::Function(Box::new(CheckedRun {
