@@ -24,6 +24,8 @@ struct Reads<'a, 'h> {
     outputs: BTreeMap<(&'a RunId, u64), Content>,
     /// What each run's rows have named as their input.
     inputs: BTreeMap<&'a str, &'a str>,
+    /// For each function's first run and each bundle, the reruns and by when they had committed.
+    reruns: BTreeMap<(&'a str, u64), Vec<(Time, &'a RunId)>>,
 }
 
 /// When the version that a read shows must have been the current one.
@@ -43,7 +45,15 @@ type Broken = BTreeMap<Promise, String>;
 pub(super) fn check<'a>(history: &History<'a>, commits: Commits<'a>, found: &mut Found) {
     let made = commits.iter().flat_map(|((_, bundle), all)| all.iter().map(|it| (it.run, *bundle)));
     let outputs = made.map(|(run, bundle)| ((run, bundle), history.output(run, bundle))).collect();
-    let mut reads = Reads { history, commits, outputs, inputs: BTreeMap::new() };
+    let mut reruns = BTreeMap::<_, Vec<_>>::new();
+    let is_rerun = |run| history.origin(run).id != run && !history.is_repair(run);
+    for ((_, bundle), commits) in &commits {
+        for Commit { run, by, .. } in commits.iter().filter(|it| is_rerun(it.run)) {
+            let place = (history.origin(run).id.as_str(), *bundle);
+            reruns.entry(place).or_default().push((*by, *run));
+        }
+    }
+    let mut reads = Reads { history, commits, outputs, inputs: BTreeMap::new(), reruns };
     for call in &history.record.calls {
         if let Request::Export(name)
         | Request::Table(name)
@@ -117,9 +127,17 @@ impl<'a> Reads<'a, '_> {
         }
         if let Answer::Rows { bundles, in_order, .. } = &call.answer {
             require!(found, ExactRows, *in_order, "{}: a file of {name} is not sorted", at(call));
-            for Part { run, input, .. } in bundles.values().flatten() {
-                let first = *self.inputs.entry(run).or_insert(input);
-                require!(found, ExactRows, first == input, "{run} read both {first} and {input}");
+            for (bundle, parts) in bundles {
+                for Part { run, input, .. } in parts {
+                    let run = self.maker(call, run, *bundle);
+                    let first = *self.inputs.entry(run).or_insert(input);
+                    require!(
+                        found,
+                        ExactRows,
+                        first == input,
+                        "{run} read both {first} and {input}"
+                    );
+                }
             }
         }
         let current = tables.iter().filter(|it| it.from < call.end && call.begin < it.until);
@@ -141,6 +159,13 @@ impl<'a> Reads<'a, '_> {
             }
             _ => {}
         }
+    }
+
+    /// Rows bear the ID of their function's first run, also when a rerun has made them again.
+    fn maker(&self, call: &Call, label: &'a str, bundle: u64) -> &'a str {
+        let reruns = self.reruns.get(&(label, bundle)).into_iter().flatten();
+        let last = reruns.filter(|(by, _)| *by < call.begin).max();
+        last.map_or(label, |(_, rerun)| rerun.as_str())
     }
 
     fn commits_to(&self, table: &'a str) -> impl Iterator<Item = &Commit<'a>> {

@@ -28,7 +28,7 @@ pub(super) fn check(history: &History<'_>, found: &mut Found) {
     }
 }
 
-/// The bundles of a table that are damaged at some time, each with the run that made its file.
+/// The bundles of a table that are damaged at some time, each with the run that made its rows.
 pub(super) fn damage(history: &History<'_>, table: &str, time: Time) -> BTreeMap<u64, RunId> {
     let is_repaired = |bundle: u64, damaged_at: Time| {
         let mut redos = history.runs.values().filter(|run| matches!(run.work, Work::Redo { .. }));
@@ -44,7 +44,11 @@ pub(super) fn damage(history: &History<'_>, table: &str, time: Time) -> BTreeMap
     let earlier = history.record.calls.iter().take_while(|call| call.end <= time);
     let unrepaired = earlier.filter_map(|call| match &call.request {
         Request::Damage { table: it, job } if it == table => {
-            (!is_repaired(job.bundle.0, call.begin)).then(|| (job.bundle.0, job.run.clone()))
+            let maker = match history.runs.get(&job.run).map(|run| run.work) {
+                Some(Work::Redo { earlier, .. }) => earlier,
+                _ => &job.run,
+            };
+            (!is_repaired(job.bundle.0, call.begin)).then(|| (job.bundle.0, maker.clone()))
         }
         _ => None,
     });
