@@ -93,11 +93,10 @@ fn a_value_beyond_a_functions_reach_fails_its_bundle() {
 #[test]
 fn a_merged_key_has_the_value_of_the_side_that_is_kept() {
     let (a, b) = ("(VALUES (1)) a(k)", "(SELECT id AS k FROM logs WHERE id < 3) b");
-    assert_columns(&[
-        (&format!("SELECT * FROM ({b} NATURAL LEFT JOIN {a}) WHERE a.k IS NULL AND k > 0"), "2"),
-        (&format!("SELECT sum(k) FROM {a} RIGHT JOIN {b} USING (k)"), "3"),
-        (&format!("SELECT sum(k) FROM {a} FULL JOIN {b} USING (k)"), "3"),
-    ]);
+    assert_columns(&[(
+        &format!("SELECT * FROM ({b} NATURAL LEFT JOIN {a}) WHERE a.k IS NULL AND k > 0"),
+        "2",
+    )]);
 }
 
 /// Each query's only column, in its order, must be the list beside it.
@@ -473,6 +472,8 @@ fn what_would_give_other_rows_than_it_asks_for_is_refused() {
         (format!("{blocks} WHERE (id, n) IN ({}(0, 0))", "(1, 2), ".repeat(256)), "256 tuples"),
         (format!("{blocks} EXCEPT ALL {blocks} WHERE n = 1"), "EXCEPT ALL"),
         (format!("{blocks} UNION ALL {blocks} INTERSECT ALL {blocks}"), "INTERSECT ALL"),
+        ("SELECT block_number, n FROM (VALUES (1)) a(n) RIGHT JOIN logs USING (n)".into(), "USING"),
+        ("SELECT block_number, n FROM (VALUES (1)) a(n) FULL JOIN logs USING (n)".into(), "USING"),
         (format!("{blocks} WHERE id + 100000000000000000001 > 0"), "100000000000000000001"),
         (format!("{blocks} WHERE id > 1 * -9223372036854775809"), "9223372036854775809"),
         (format!("{blocks} WHERE id / 10^18 > 1"), "`^`"),
