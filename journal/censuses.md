@@ -44,7 +44,8 @@ the same data: those with the same column names, or of which one has more rows i
 | Each range says how far it is vouched for | Always read the censuses | A rerun on the same or on vouched input now reads none |
 | The output is compared at each swap | Hold the whole run back until all is compared | No sparse join would commit before its last bundle. The price is that a run which fails this way has committed its other bundles |
 
-A census is never deleted, since a table may outlast its import. That includes those of an import which was then refused.
+A census that a version has named is never deleted, since a table may outlast its import. Until then it is recorded as pending, and the collector
+deletes it with its hashes after seven days, as it does an import's uploads. Deleting them at the refusal would miss an import that was cut off.
 
 ## Older tables
 

@@ -19,8 +19,8 @@ use crate::commands::commit::CommitTxn;
 use crate::commands::config::Config;
 use crate::commands::faults::{Fate, FaultPlayer};
 use crate::commands::{
-    block_hashes, censuses, checksums, collect, expire, faults, kinds, late_counts, repair,
-    reservations, restore, runs, tables, unchanged, uploads,
+    block_hashes, censuses, checksums, collect, expire, faults, kinds, late_counts,
+    pending_censuses, repair, reservations, restore, runs, tables, unchanged, uploads,
 };
 use crate::guards::staged::{Suspects, ToCheck};
 use crate::state::load;
@@ -327,6 +327,11 @@ impl Catalog {
                 Command::WithdrawOffers(offers) => {
                     uploads::withdraw(txn, &offers).map(|()| Answer::Done)
                 }
+                Command::BeginCensus(import, id) => {
+                    pending_censuses::begin(txn, import, id);
+                    Ok(Answer::Done)
+                }
+                Command::AbandonCensus(id) => pending_censuses::abandon(txn, id),
                 Command::RecordCensuses(import, new) => {
                     censuses::record(txn, import, &new);
                     Ok(Answer::Done)

@@ -76,7 +76,7 @@ impl Collector {
 
     async fn collect(&self, reach: Reach, collected: &mut Collected) -> Result<()> {
         self.expire(collected).await?;
-        self.withdraw_offers().await?;
+        self.abandon_imports().await?;
         self.shared.warehouse.tidy().await?;
         let now = rebundle_node::now().wall;
         let sweeps = self.shared.read(move |records| collect::due_sweeps(records, now)).await?;
@@ -126,11 +126,16 @@ impl Collector {
         Ok(())
     }
 
-    async fn withdraw_offers(&self) -> Result<()> {
+    async fn abandon_imports(&self) -> Result<()> {
         let now = rebundle_node::now().wall;
         let lapsed = self.shared.read(move |records| collect::lapsed_offers(records, now)).await?;
         for offers in lapsed.chunks(RECORDS_AT_ONCE) {
             self.shared.inbox.command(Command::WithdrawOffers(offers.to_vec())).await?;
+        }
+        for id in self.shared.read(move |records| collect::lapsed_censuses(records, now)).await? {
+            while let Answer::Expired { more: true, .. } =
+                self.shared.inbox.command(Command::AbandonCensus(id)).await?
+            {}
         }
         Ok(())
     }

@@ -7,7 +7,9 @@ use std::collections::HashMap;
 
 use rebundle_catalog_core::censuses::{self, CensusId};
 use rebundle_catalog_core::records::Table;
-use rebundle_catalog_core::{Edit, PagedImport, Records, Result, block_hashes, read, restore};
+use rebundle_catalog_core::{
+    Command, Edit, PagedImport, Records, Result, block_hashes, read, restore,
+};
 use rebundle_model::api::drafts::{Draft, DraftRequest};
 use rebundle_model::api::tables::{Import, ImportFlags};
 use rebundle_model::census::Recount;
@@ -64,9 +66,14 @@ pub async fn check(
         move |it: &dyn Records| censuses::plan(it, table.as_ref(), &coverage, recount, census);
     let (changed, stamps) = stored::read(&shared.state, plan).await?;
     let new = stamps.within(&changed.iter().map(|it| it.bundle).collect());
+    let pending = (!changed.is_empty()).then_some(census);
+    if pending.is_some() {
+        shared.inbox.command(Command::BeginCensus(id, census)).await?;
+    }
     chains::record_hashes(shared, (keys, Asker::User(caller.name())), id, &import, &new).await?;
     shared.inbox.commands(censuses::batches(id, changed)).await?;
-    let import = Box::new(tokio::task::block_in_place(|| PagedImport::new(import))?);
+    let mut import = Box::new(tokio::task::block_in_place(|| PagedImport::new(import))?);
+    import.pending = pending;
     Ok(Edit::Import {
         name: name.clone(),
         import,

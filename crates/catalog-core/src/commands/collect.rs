@@ -6,7 +6,8 @@
 //!
 //! One pass of the collector:
 //! 1. [`crate::Command::Expire`] each of [`expiring_tables`], until there is no more;
-//! 2. [`crate::Command::WithdrawOffers`] for the [`lapsed_offers`];
+//! 2. [`crate::Command::WithdrawOffers`] for the [`lapsed_offers`], and
+//!    [`crate::Command::AbandonCensus`] for each of the [`lapsed_censuses`], until there is no more;
 //! 3. list the areas of the [`due_sweeps`], delete what [`garbage`] names, and report
 //!    [`crate::Command::Swept`].
 
@@ -25,6 +26,7 @@ use crate::state::txn::Txn;
 use crate::state::{keys, load};
 use crate::{Records, Result, Sabotaged};
 
+pub use crate::commands::pending_censuses::lapsed_censuses;
 pub use crate::commands::uploads::{OFFER_LIFE, lapsed_offers};
 
 /// A paused worker may upload long after its job ended, so an area is looked at again after this

@@ -12,6 +12,7 @@ pub mod expire;
 pub mod faults;
 pub mod kinds;
 pub mod late_counts;
+pub mod pending_censuses;
 pub mod recheck;
 pub mod repair;
 pub mod requests;

@@ -14,6 +14,7 @@ use crate::PagedImport;
 use crate::commands::block_hashes::NewHashes;
 use crate::commands::censuses::{NewCensus, Stamps};
 use crate::commands::late_counts::Counted;
+use crate::state::censuses::CensusId;
 use crate::state::records::{Offer, Sweep};
 
 #[derive(Clone, Debug, PartialEq)]
@@ -41,6 +42,10 @@ pub enum Command {
     Expire(TableId),
     /// Gives up on the imports that these were made for.
     WithdrawOffers(Vec<Offer>),
+    /// An import is about to store censuses and hashes under this ID.
+    BeginCensus(TableId, CensusId),
+    /// Deletes some of those, unless a version has named them.
+    AbandonCensus(CensusId),
     /// Stores censuses that a version of this import is about to name.
     RecordCensuses(TableId, Vec<NewCensus>),
     RecordHashes(NewHashes),

@@ -159,7 +159,8 @@ pub(crate) fn restore(
             let (coverage, seen) =
                 (coverage::of_import(txn, table.id, before)?, load::revision(txn)?);
             let (files, uploads) = (Tree::of_version(txn, table.id, before)?, BTreeSet::new());
-            let import = &PagedImport { columns, block_column, coverage, files, uploads };
+            let import =
+                &PagedImport { columns, block_column, coverage, files, uploads, pending: None };
             let stamps = &Stamps::load(txn, table.id, before)?;
             let table =
                 tables::import(txn, name.clone(), import, stamps, table.id, data_bucket, seen)?;

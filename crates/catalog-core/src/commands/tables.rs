@@ -13,10 +13,10 @@ use rebundle_model::{
     BlockSet, BundleSet, Coverage, Problem, RunId, TableId, TableName, UserName, list_ranges,
 };
 
-use crate::commands::{late_counts, reservations, uploads};
+use crate::commands::{late_counts, pending_censuses, reservations, uploads};
 use crate::guards::{publishing, revisions};
 use crate::lineage::{coverage, half_rewritten, stale};
-use crate::state::censuses::{Stamps, Trust};
+use crate::state::censuses::{CensusId, Stamps, Trust};
 use crate::state::listings::{PageRef, Tree};
 use crate::state::provenance::Holes;
 use crate::state::records::{Retired, Run, StepKind, Table, TableKind, Totals};
@@ -37,6 +37,8 @@ pub struct PagedImport {
     pub(crate) files: Tree,
     /// Those that it may have been offered places for.
     pub(crate) uploads: BTreeSet<Digest>,
+    /// What it has stored its new censuses under, if it has any.
+    pub pending: Option<CensusId>,
 }
 
 impl PagedImport {
@@ -56,7 +58,7 @@ impl PagedImport {
         let uploads =
             files.iter().filter_map(|it| Some(UploadKey::parse(&it.key)?.digest)).collect();
         let files = Tree::new(Listing::new(&coverage, files).files);
-        Ok(Self { columns, block_column, coverage, files, uploads })
+        Ok(Self { columns, block_column, coverage, files, uploads, pending: None })
     }
 }
 
@@ -106,6 +108,9 @@ pub fn import(
     }
     let added = import.files.new_files(txn, old.as_ref().map_or(new_table, |it| it.id))?;
     uploads::check(txn, &added, data_bucket)?;
+    if let Some(id) = import.pending {
+        pending_censuses::keep(txn, id)?;
+    }
     let table = match old {
         Some(old) => {
             let mut table = Table { kind, has_kinds: true, block_column, totals, ..old };

@@ -9,7 +9,7 @@ use std::ops::Range;
 use rangemap::RangeMap;
 use rebundle_model::census::Census;
 use rebundle_model::table::TableVersion;
-use rebundle_model::{BlockRange, BundleId, BundleSet, TableId};
+use rebundle_model::{BlockRange, BundleId, BundleSet, TableId, UnixMillis};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -105,6 +105,16 @@ impl FromIterator<(BlockRange, Stamp)> for Stamps {
         let range = |(Range { start, end }, stamp)| (BlockRange { start, end }, stamp);
         Self(joined.into_iter().map(range).collect())
     }
+}
+
+/// The censuses and hashes of one [`CensusId`], while no version names them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PendingCensus {
+    pub import: TableId,
+    pub id: CensusId,
+    pub at: UnixMillis,
+    /// Some may be deleted already.
+    pub is_abandoned: bool,
 }
 
 /// An import that has retained bundles without a census.

@@ -14,7 +14,7 @@ use rebundle_model::{
     BundleId, BundleSet, RunId, RunSeq, TableId, TableName, UnixMillis, UserName,
 };
 
-use crate::state::censuses::{CensusId, Stamps, Uncounted};
+use crate::state::censuses::{CensusId, PendingCensus, Stamps, Uncounted};
 use crate::state::chains::ChainIndex;
 use crate::state::listings::{Page, PageRef, PageUse};
 use crate::state::marks::Marks;
@@ -201,6 +201,22 @@ pub fn census(import: TableId, id: CensusId, bundle: BundleId) -> Key<Census> {
 
 pub fn block_hashes(import: TableId, id: CensusId, bundle: BundleId) -> Key<BundleChains> {
     key(format!("hashes/{import}/{:x}/{:020}", id.0, bundle.0))
+}
+
+pub fn censuses(import: TableId, id: CensusId) -> Keys<Census> {
+    under(&format!("census/{import}/{:x}", id.0))
+}
+
+pub fn all_block_hashes(import: TableId, id: CensusId) -> Keys<BundleChains> {
+    under(&format!("hashes/{import}/{:x}", id.0))
+}
+
+pub fn pending_census(id: CensusId) -> Key<PendingCensus> {
+    key(format!("pending/{:x}", id.0))
+}
+
+pub fn pending_censuses() -> Keys<PendingCensus> {
+    under("pending")
 }
 
 pub fn chain_index(import: TableId, id: CensusId) -> Key<ChainIndex> {

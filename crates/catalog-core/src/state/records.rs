@@ -14,7 +14,7 @@ use rebundle_model::chains::BundleChains;
 use rebundle_model::digest::DigestKey;
 use rebundle_model::{BundleSet, RunId, RunSeq, TableId, UnixMillis, stored_records};
 
-use crate::state::censuses::{Stamps, Uncounted};
+use crate::state::censuses::{PendingCensus, Stamps, Uncounted};
 use crate::state::chains::ChainIndex;
 use crate::state::listings::{Page, PageRef, PageUse};
 use crate::state::marks::Marks;
@@ -52,6 +52,7 @@ stored_records![
     Page,
     PageRef,
     PageUse,
+    PendingCensus,
     Progress,
     Provenance,
     RangeSummary,

@@ -5,7 +5,8 @@ use std::ops::Range;
 
 use rebundle_catalog_core::censuses::{self, CensusId};
 use rebundle_catalog_core::chains::{Check, Memo};
-use rebundle_catalog_core::{Edit, PagedImport, Records, Result, block_hashes, read};
+use rebundle_catalog_core::collect::OFFER_LIFE;
+use rebundle_catalog_core::{Command, Edit, PagedImport, Records, Result, block_hashes, read};
 use rebundle_model::api::tables::Import;
 use rebundle_model::catalog_link::{Commit, JobAnswer, Open, OpenKind};
 use rebundle_model::census::{Reads, Recount, Vouching};
@@ -31,6 +32,12 @@ fn set(bundles: Range<u64>) -> BundleSet {
 
 impl Harness {
     fn put_chain(&mut self, name: &str, bundles: Range<u64>, chain: Chain) {
+        let (_, edit) = self.stage_chain(name, bundles, chain);
+        self.edit(edit).unwrap();
+    }
+
+    /// Stores its censuses and hashes.
+    fn stage_chain(&mut self, name: &str, bundles: Range<u64>, chain: Chain) -> (CensusId, Edit) {
         let (bundles, (request, new_table)) = (set(bundles), self.fresh());
         let blocks = BlockSet::from(&bundles);
         let coverage = Coverage::exactly(blocks.clone());
@@ -55,11 +62,14 @@ impl Harness {
         });
         let table = previous.map_or(new_table, |it| it.id);
         let hashes = block_hashes::batches(table, &stamps, hashes.collect());
+        self.command(Command::BeginCensus(table, census)).unwrap();
         for batch in censuses::batches(table, new).into_iter().chain(hashes) {
             self.command(batch).unwrap();
         }
-        let (import, data_bucket) = (PagedImport::new(import).unwrap().into(), DATA_BUCKET.into());
-        self.edit(Edit::Import { name: id(name), import, stamps, new_table, data_bucket }).unwrap();
+        let (mut import, data_bucket) =
+            (Box::new(PagedImport::new(import).unwrap()), DATA_BUCKET.into());
+        import.pending = Some(census);
+        (census, Edit::Import { name: id(name), import, stamps, new_table, data_bucket })
     }
 
     fn question(&self, sources: &[&str], bundles: Range<u64>) -> ChainQuestion {
@@ -205,6 +215,29 @@ fn of_two_chains_that_are_checked_at_once_only_the_first_opens() {
 
     [first, twin].iter().for_each(|open| catalog.close(&open.run.to_string()));
     catalog.make_from(&["other"], "t", 0..3);
+}
+
+#[test]
+fn the_records_of_an_import_that_never_took_effect_are_collected() {
+    let counts = |catalog: &Harness| {
+        ["census/", "hashes/", "chains/", "pending/"]
+            .map(|kind| catalog.state.records.keys().filter(|it| it.starts_with(kind)).count())
+    };
+    let mut catalog = Harness::new();
+    let (kept, edit) = catalog.stage_chain("main", 0..3, MAIN);
+    catalog.collect();
+    catalog.edit(edit).unwrap();
+    catalog.command(Command::AbandonCensus(kept)).unwrap();
+    assert_eq!(counts(&catalog), [3, 3, 1, 0]);
+
+    let (half_gone, first) = catalog.stage_chain("main", 0..350, REORGED);
+    let (_, second) = catalog.stage_chain("other", 0..3, OTHER);
+    catalog.command(Command::AbandonCensus(half_gone)).unwrap();
+    assert!(catalog.edit(first).unwrap_err().message.contains("took too long"));
+    catalog.wait(OFFER_LIFE);
+    catalog.collect();
+    assert_eq!(counts(&catalog), [3, 3, 1, 0]);
+    assert!(catalog.edit(second).unwrap_err().message.contains("took too long"));
 }
 
 /// Counts the bundles whose hashes are read.

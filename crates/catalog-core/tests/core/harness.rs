@@ -406,6 +406,11 @@ impl Harness {
         self.expire();
         let lapsed = self.lapsed_offers();
         self.command(Command::WithdrawOffers(lapsed)).unwrap();
+        for id in collect::lapsed_censuses(&self.state, self.now.wall).unwrap() {
+            while let Answer::Expired { more: true, .. } =
+                self.command(Command::AbandonCensus(id)).unwrap()
+            {}
+        }
         let mut looked_at = 0;
         for sweep in collect::due_sweeps(&self.state, self.now.wall).unwrap() {
             let prefixes = sweep.area.prefixes();
