@@ -18,6 +18,7 @@ use rebundle_model::{
 use crate::commands::evolution::Makers;
 use crate::commands::{restore, unchanged};
 use crate::guards::overwrites::BUNDLES_PER_SCAN;
+use crate::lineage::half_rewritten;
 use crate::lineage::history::History;
 use crate::lineage::reach;
 use crate::state::long_reads::long_read;
@@ -138,6 +139,15 @@ impl Plan {
             *is_redoable &= !matches!(self.act, Act::Restore(_));
         }
         let bundles = BundleSet::from_iter(stuck);
+        // An update that is no newer than the subject read none of the rows to undo. It is in the way
+        // because a repair in the history has gone beneath it.
+        if let Obstacle::Update(update) = &first
+            && history.age(load::run(records, update)?.opened.seq) <= history.age(self.subject.1)
+        {
+            let (table, history) = (&self.table, &History::load(records, self.table.id)?);
+            let bases = &history.bases_at(records, table, table.version, &bundles)?;
+            half_rewritten::refuse_while_half_repaired(records, history, table, bases, |_| false)?;
+        }
         let (cause, way_on) = first.explain(&bundles.as_options());
         let (cannot, blocks) = (&self.cannot, list_ranges(bundles.ranges()));
         Err(Problem::conflict(format!("{cannot} in blocks {blocks}: {cause}"))

@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 
 use itertools::Itertools;
+use rebundle_model::api::runs::Redo;
 use rebundle_model::table::TableVersion;
 use rebundle_model::{BundleSet, Problem, RunSeq, TableName, list_ranges};
 
 use crate::lineage::ancestry::Runs;
 use crate::lineage::history::{Bases, History};
 use crate::lineage::reach;
-use crate::state::records::Table;
+use crate::state::records::{Table, TableKind};
 use crate::state::writers::{hashes, is_one_build};
 use crate::state::{load, summaries};
 use crate::{Records, Result};
@@ -119,7 +120,9 @@ pub(crate) fn refuse_while_half_repaired(
                 break;
             }
             let (name, blocks) = (&table.name, list_ranges(lost.ranges()));
-            let command = format!("rebundle redo {id} {}", lost.as_options());
+            let TableKind::Target(target) = &table.kind else { panic!("a run wrote to a source") };
+            let command =
+                Redo::of(id.clone()).command(&lost, target.columns(), &run.opened.columns);
             return Err(Problem::conflict(format!(
                 "blocks {blocks} of `{name}` are half repaired, and lack the change of run `{id}`"
             ))

@@ -521,3 +521,15 @@ fn a_second_update_under_format_2_is_no_redo() {
     catalog.roll_back("add");
     assert_eq!(catalog.stale("swaps"), NONE);
 }
+
+#[test]
+fn the_way_on_from_a_half_repaired_bundle_names_the_columns_that_were_added_since() {
+    let mut catalog = decoded();
+    catalog.derive("add", "swaps", "swaps", 0..3);
+    catalog.write_with("wider", 2..3, &[column("fee", ColumnType::Int)]);
+    catalog.redo("first", old_repair("bug"), "logs", 1..2).unwrap();
+    let output = [columns(), vec![column("fee", ColumnType::Int)]].concat();
+    let other = catalog.submit("other", "swaps", 0..3, output, &["swaps"]);
+    let hint = catalog.try_open(&other).unwrap_err().hint.unwrap();
+    assert!(hint.ends_with("--null-if-missing fee`"), "{hint}");
+}

@@ -179,8 +179,19 @@ fn a_bundle_that_was_left_half_repaired_is_undone_only_once_it_has_its_updates()
         catalog.derive(update, "swaps", "swaps", 0..3);
     }
     catalog.redo("mend", old_repair("bug"), "logs", 1..2).unwrap();
-    assert!(catalog.undo("no", OpenKind::Rollback(id("third"))).is_err());
+    let mut tries = 0;
     for next in ["first", "second"] {
+        let mut hint = |kind| {
+            tries += 1;
+            catalog.undo(&format!("no-{tries}"), kind).unwrap_err().hint.unwrap()
+        };
+        for run in ["first", "second"] {
+            assert!(hint(OpenKind::Rollback(id(run))).contains("undo that run too"));
+        }
+        for kind in [OpenKind::Rollback(id("third")), OpenKind::Restore(id("second"))] {
+            let hint = hint(kind);
+            assert!(hint.contains(&format!("`rebundle redo {next} --blocks 1000:2000`")), "{hint}");
+        }
         let hint = catalog.open_over("other", "swaps", "swaps", 0..3).unwrap_err().hint.unwrap();
         assert!(hint.contains(&format!("`rebundle redo {next} --blocks 1000:2000`")), "{hint}");
         catalog.redo(&format!("mend-{next}"), old_repair(next), "swaps", 1..2).unwrap();

@@ -112,6 +112,16 @@ impl Redo {
     pub fn of(run: RunId) -> Self {
         Self { run, same_table: false, spare_newer: false }
     }
+
+    /// For a table that has `columns`, of which the run `made` some.
+    pub fn command(&self, bundles: &BundleSet, columns: &[Column], made: &[Column]) -> String {
+        let mut command = format!("rebundle redo {} {}", self.run, bundles.as_options());
+        let added = columns.iter().filter(|it| made.iter().all(|own| own.name != it.name));
+        for name in added.flat_map(|it| shlex::try_quote(&it.name)) {
+            command += &format!(" --null-if-missing {name}");
+        }
+        command
+    }
 }
 
 impl FunctionRun {
