@@ -31,8 +31,45 @@ the table's decoder could not run again. Nor could a join whose patched hole had
 | Any may go, if the target loses no rows | 209 | 278,964 |
 | The same, unless it had more rows in the block | 19 | 284,087 |
 
-We took the last, with one change that the model lacks. A block without logs can have a price, so counts are compared only between exports of
-the same data: those with the same column names, or of which one has more rows in no block.
+We took the last (commit 8a1dfd89), and compared counts only where two imports looked like one dataset. That was wrong too. The model never
+counts a dropped source's rows as lost. Totals over `a UNION ALL b` fell from 9,000 to 6,000 without `b`, and a table of blocks passed for an
+export of logs, since it had fewer rows.
+
+The missing fact was how an import came in. Each now records whether only an update read it, and tables below inherit that.
+
+| An import that is no longer read | Counts as zero |
+|---|---|
+| The function read it, and the new run is no update | Always |
+| An update read it | Beside an import with its column names, one that is unsure of all its blocks, or a rerun's new one |
+| The function read it, and the new run is an update | Beside a new import with its column names |
+
+Column names stay, because counts cannot do their job. An update of totals from three shards of four has the same counts as one that adds
+each block's time to its logs. The names only ever add refusals.
+
+## Other facts that were missing
+
+| What went wrong | Fact |
+|---|---|
+| A staging table from before an append vouched, and halved a table | A run records its imports' latest censuses. More rows in a block disprove what vouched for it. Ordering the censuses would have refused a rerun after an import's undo |
+| A repeated `--replace` made three shards of four vouch | It vouches only in a bundle where it lowered a count. "Where it changed a file" would still pass a longer short export |
+| A filter below a sparse join failed half way | A run whose only source is a table records whose rows it follows from. From the same rows, only the function differs. "From the same table" would pass a rollback to an inner join |
+| A reorg that emptied a block was refused | After a block whose hash has changed, the old counts are of another fork. The hashes are read only before a refusal |
+
+## What stays ambiguous
+
+Each pair has the same records. In the first four we refuse, and `import --blocks` is the way on.
+
+| Sound | Loses rows |
+|---|---|
+| A join drops its prices | Totals drop a shard with other columns |
+| The first block of a fork has no logs | The new export lacks that block |
+| A decoder filters more, after an update that added a column | It runs after an update that added rows. Only the output shows either, so the bundle fails |
+| A table filters more, after its sparse join has changed | That join was rolled back to an inner one. This too fails in the bundle |
+| A sparse table is decoded again after it was enriched | An import with other columns, and rows beyond a hole, had added that hole to a bundle's total |
+| An update joins one of its table's own two sources | It computes totals again from that one alone |
+
+We accept the last two. Every import that the table's function read is as it was, and the loss is one that hides behind a total, which is
+the second assumption above. Refusing would stop every sparse table that was ever enriched.
 
 ## Where the facts are kept
 

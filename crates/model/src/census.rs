@@ -150,7 +150,7 @@ pub struct Recount {
     /// These may have other block hashes, and so get a new census whatever their counts.
     pub rehashed: BundleSet,
     pub vouching: Vouching,
-    /// Nothing that vouched for the version before holds for this one.
+    /// It is meant to lack the rows that it takes away from the version before.
     pub replaces: bool,
 }
 
@@ -186,6 +186,8 @@ pub struct Shortfall {
 pub enum Sign {
     NoRows,
     Uncounted,
+    /// It comes through a table that was made before it gained rows.
+    Outdated,
     FewerRows,
     /// It takes the place of this other import, whose counts it does not have.
     InPlaceOf(TableName),
@@ -202,6 +204,9 @@ impl Shortfall {
         let blocks = list_ranges(self.blocks.ranges());
         let sign = match &self.sign {
             Sign::NoRows => format!("it has no rows in blocks {blocks}, where `{target}` may"),
+            Sign::Outdated => format!(
+                "it has gained rows in blocks {blocks}, which a table between it and `{target}` lacks"
+            ),
             Sign::FewerRows => {
                 format!("it has fewer rows in blocks {blocks} than `{target}` was made from")
             }

@@ -6,7 +6,7 @@ use std::num::NonZeroU64;
 use std::str::FromStr;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use itertools::Itertools;
+use itertools::{Itertools, izip};
 use serde::{Deserialize, Serialize};
 use serde_with::{DeserializeFromStr, SerializeDisplay};
 use utoipa::ToSchema;
@@ -100,6 +100,24 @@ impl FromStr for BlockHashes {
 /// Each chain that has rows in one bundle of an import, with the hashes that they give its blocks.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct BundleChains(pub BTreeMap<ChainName, BlockHashes>);
+
+impl BundleChains {
+    /// The places of its blocks that are on another fork in `other`, for each chain that has them. A
+    /// block's hash covers its parent's, so one without a hash is forked if the last with one is.
+    pub fn orphaned_by(&self, other: &Self) -> Vec<usize> {
+        let mut orphaned = [None; BUNDLE_BLOCKS as usize];
+        for (chain, own) in &self.0 {
+            let its = other.0.get(chain).map_or([0; _], BlockHashes::unpack);
+            let mut is_forked = false;
+            for (block, own, its) in izip!(&mut orphaned, own.unpack(), its).filter(|it| it.1 != 0)
+            {
+                is_forked = if its == 0 { is_forked } else { own != its };
+                *block = Some(is_forked && block.unwrap_or(true));
+            }
+        }
+        orphaned.into_iter().positions(|it| it == Some(true)).collect()
+    }
+}
 
 pub type ChainsByBundle = BTreeMap<BundleId, BundleChains>;
 

@@ -154,7 +154,7 @@ pub async fn check_listing(
             files.iter().filter(|it| it.input.file.rows > 0 || it.is_like(&datasets, columns));
         let empty = placed.clone().filter(|file| file.input.file.rows == 0);
         empty.filter_map(|file| names::parse(&file.name)).for_each(|it| survey.add_empty(it));
-        vouching = vouching::of(placed.map(|it| Witness::of(it, flags, previous)));
+        vouching = vouching::of(placed.map(|it| Witness::of(it, flags)));
         known = known
             .intersection(&survey.coverage((&[], &before), columns, block_column).await?.known);
     }

@@ -75,12 +75,15 @@ pub fn plan(
                 uncounted.extend(added.map(|_| (bundle.blocks(), stamp)));
                 continue;
             }
-            let old = old.flatten();
+            let (was_uncounted, old) = (old == Some(None), old.flatten());
             let kept = old.iter().filter(|_| !is_afresh).map(|it| &it.rows);
             let rows: BlockCounts = kept.chain(&added).sum();
-            let carried = old.as_ref().filter(|_| !replaces).map(|it| carried(bundle, it, &rows));
-            let vouching =
-                vouching.within(&bundle.blocks().into()).union(&carried.unwrap_or_default());
+            let carried = match &old {
+                Some(old) => carried(bundle, old, &rows, replaces),
+                None if replaces && was_uncounted => where_rows(bundle.blocks().into()),
+                None => Vouching::default(),
+            };
+            let vouching = vouching.within(&bundle.blocks().into()).union(&carried);
             let census = census(bundle, rows, &vouching, known);
             if old.as_ref() != Some(&census) || rehashed.contains(bundle) {
                 changed.push(NewCensus { id, bundle, census });
@@ -93,11 +96,23 @@ pub fn plan(
 }
 
 /// What vouched for a bundle says nothing of the export that has given it other `rows` since.
-fn carried(bundle: BundleId, old: &Census, rows: &BlockCounts) -> Vouching {
-    let counts = (bundle.first_block()..).zip(zip(old.rows.unpack(), rows.unpack()));
-    let changed = BlockSet::of_blocks(counts.filter(|(_, (a, b))| a != b).map(|it| it.0));
+///
+/// One that `replaces` it vouches for the rows that it has changed, if it has taken any away. It keeps
+/// no word that a block is empty.
+fn carried(bundle: BundleId, old: &Census, rows: &BlockCounts, replaces: bool) -> Vouching {
+    let mut counts = (bundle.first_block()..).zip(zip(old.rows.unpack(), rows.unpack()));
+    let changed = BlockSet::of_blocks(counts.clone().filter(|(_, (a, b))| a != b).map(|it| it.0));
     let changed = BlockSet::from_iter(changed.hull());
-    old.vouching.within(&BlockSet::from(bundle.blocks()).difference(&changed))
+    let kept = old.vouching.within(&BlockSet::from(bundle.blocks()).difference(&changed));
+    if !replaces {
+        return kept;
+    }
+    let meant = if counts.any(|(_, (was, now))| now < was) { changed } else { BlockSet::default() };
+    where_rows(kept.whole.union(&kept.where_rows).union(&meant))
+}
+
+fn where_rows(blocks: BlockSet) -> Vouching {
+    Vouching { where_rows: blocks, ..Vouching::default() }
 }
 
 pub(super) fn census(

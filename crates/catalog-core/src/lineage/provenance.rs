@@ -1,5 +1,6 @@
 //! Puts together the [`Provenance`] of rows that are about to be read.
 
+use itertools::Itertools;
 use rebundle_model::table::TableVersion;
 use rebundle_model::{BundleSet, TableId};
 
@@ -7,7 +8,8 @@ use crate::lineage::coverage::retained;
 use crate::state::censuses::Stamps;
 use crate::state::provenance::{Dataset, Provenance};
 use crate::state::records::TableKind;
-use crate::state::summaries;
+use crate::state::store::Typed;
+use crate::state::{keys, summaries};
 use crate::{Records, Result};
 
 /// Of a run over these `bundles` of its `sources`. It reads one record for each run that made them.
@@ -30,10 +32,28 @@ pub fn of_run(
             );
             continue;
         }
-        for (maker, its) in summaries::by_maker(&summaries::at(records, &source, version, bundles)?)
-        {
-            imports.inherit(&Provenance::of_run(records, maker)?, &its);
+        let held = summaries::at(records, &source, version, bundles)?;
+        let changers = held.iter().into_group_map_by(|it| it.maker());
+        for (maker, its) in summaries::by_maker(&held) {
+            let behind = Provenance::of_run(records, maker)?;
+            if id == target { &mut all.kept } else { &mut all.read }.inherit(&behind, &its);
+            if sources.len() == 1 {
+                let each = changers[maker].iter().map(|it| (it.changed_by(), it.blocks));
+                for (run, blocks) in each.into_group_map() {
+                    all.follow(run, &behind, &BundleSet::covering(blocks));
+                }
+            }
         }
+    }
+    for (id, name, dataset, read) in all.read.iter() {
+        let latest = match records.find(&keys::table(id))?.filter(|it| it.retains(it.version)) {
+            Some(import) => {
+                let present = Stamps::load(records, id, import.version)?;
+                present.within(&read.bundles().difference(&read.shared_with(&present)))
+            }
+            None => read.clone(),
+        };
+        all.latest.add(id, name, dataset, latest);
     }
     Ok(all)
 }

@@ -56,9 +56,9 @@ fn trace(
 ) -> Result<std::result::Result<Provenance, RunId>> {
     let writer = txn.find(&keys::writer(run.opened.table, run.opened.seq))?;
     let inputs = writer.as_ref().and_then(Writer::recipe).map_or(&[][..], |it| &it.inputs);
-    let mut all = Provenance::default();
+    let (mut all, mut kept, mut read) = <(Provenance, Imports, Imports)>::default();
     for &source in &run.sources {
-        let imports = if source == run.opened.table { &mut all.kept } else { &mut all.read };
+        let imports = if source == run.opened.table { &mut kept } else { &mut read };
         let input = inputs.iter().find(|it| it.id == source);
         let (name, mut left) = (name(txn, source, input)?, run.bundles.clone());
         let dataset = txn.find(&keys::table(source))?.as_ref().and_then(Dataset::of);
@@ -79,11 +79,14 @@ fn trace(
                 true => imports.inherit(&behind, &bundles),
                 false => inherit_as_unknown(imports, &behind, &unknown(run, &bundles)),
             }
+            if is_certain && run.sources.len() == 1 {
+                all.follow(&maker, &behind, &bundles);
+            }
             left = left.difference(&bundles);
         }
         imports.add(source, &name, dataset, unknown(run, &left));
     }
-    Ok(Ok(all))
+    Ok(Ok(Provenance { read, kept, ..all }))
 }
 
 /// 0.1.0 recorded no marks, and each of its versions of an import has its own number for one.

@@ -3,8 +3,10 @@
 //! A run records both at its open, from the records of the runs whose rows it reads. So they hold
 //! whatever becomes of the tables between, and a bundle finds them by the job that made its rows.
 
+use std::collections::BTreeMap;
+
 use itertools::Itertools;
-use rebundle_model::{BlockSet, BundleId, BundleSet, RunId, TableId, TableName};
+use rebundle_model::{BlockRange, BlockSet, BundleId, BundleSet, RunId, TableId, TableName};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use xxhash_rust::xxh3::xxh3_64;
@@ -43,6 +45,12 @@ pub struct Provenance {
     pub read: Imports,
     /// Behind the rows that an update builds on.
     pub kept: Imports,
+    /// What the imports of `read` had become by the run's open, where a table between is older. One
+    /// that had been purged is here as it was read.
+    pub latest: Imports,
+    /// For a run whose only source is a target: the runs from whose rows its own follow, by way of
+    /// such runs alone.
+    pub roots: BTreeMap<RunId, BundleSet>,
 }
 
 impl Provenance {
@@ -56,14 +64,35 @@ impl Provenance {
 
     /// All that a bundle's rows were made from.
     pub fn at(&self, bundle: BundleId) -> Vec<Reading> {
-        let (mut all, read) = (self.kept.at(bundle), self.read.at(bundle));
-        all.retain(|kept| !kept.is_among(&read));
-        all.extend(read);
-        all
+        let mut all = Imports::default();
+        all.inherit(self, &BundleSet::from_iter([bundle]));
+        all.at(bundle)
+    }
+
+    pub fn root(&self, bundle: BundleId) -> Option<&RunId> {
+        self.roots.iter().find(|(_, its)| its.contains(bundle)).map(|(run, _)| run)
+    }
+
+    /// Notes that these `bundles` are made from nothing but the rows that `run` gave them, which have
+    /// this provenance `behind` them.
+    pub fn follow(&mut self, run: &RunId, behind: &Self, bundles: &BundleSet) {
+        let earlier = behind.roots.iter().map(|(root, its)| (root, its.intersection(bundles)));
+        let own = behind.roots.values().fold(bundles.clone(), |left, it| left.difference(it));
+        for (root, its) in earlier.chain([(run, own)]).filter(|(_, its)| !its.is_empty()) {
+            let known = self.roots.entry(root.clone()).or_default();
+            *known = known.union(&its);
+        }
+    }
+
+    /// The bundles that some import which it reads may not wholly vouch for.
+    pub fn unvouched(&self) -> BundleSet {
+        let read = self.read.stamps().filter(|(_, it)| it.trust < Trust::Vouched);
+        BundleSet::covering(read.chain(self.latest.stamps()).map(|(blocks, _)| blocks))
     }
 }
 
-/// An import comes more than once where two paths have found a bundle in two states.
+/// An import comes more than once where two paths have found a bundle in two states, or only one by an
+/// update.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Imports(Vec<StampedImport>);
 
@@ -73,6 +102,7 @@ struct StampedImport {
     name: TableName,
     dataset: Option<Dataset>,
     stamps: Stamps,
+    is_patch: bool,
 }
 
 /// A hash of the names of an import's columns. Two exports of one dataset have the same.
@@ -96,6 +126,8 @@ pub struct Reading {
     /// None if its columns are not known.
     pub dataset: Option<Dataset>,
     pub stamp: Stamp,
+    /// It came in by an update, of this table or of one behind it.
+    pub is_patch: bool,
 }
 
 impl Reading {
@@ -116,38 +148,45 @@ impl Imports {
                 import: it.id,
                 name: it.name.clone(),
                 dataset: it.dataset,
+                is_patch: it.is_patch,
             })
         };
         self.0.iter().filter_map(reading).collect()
     }
 
-    /// The bundles that some import does not wholly vouch for.
-    pub fn unvouched(&self) -> BundleSet {
-        let stamps = self.0.iter().flat_map(|it| it.stamps.iter());
-        BundleSet::covering(stamps.filter(|(_, it)| it.trust < Trust::Vouched).map(|it| it.0))
+    fn stamps(&self) -> impl Iterator<Item = (BlockRange, Stamp)> {
+        self.0.iter().flat_map(|it| it.stamps.iter())
     }
 
-    pub fn add(
-        &mut self,
-        id: TableId,
-        name: &TableName,
-        dataset: Option<Dataset>,
-        mut stamps: Stamps,
-    ) {
-        for known in self.0.iter_mut().filter(|it| it.id == id) {
-            let taken = known.stamps.bundles().difference(&stamps.shared_with(&known.stamps));
-            known.stamps = stamps.iter().chain(known.stamps.iter()).collect();
-            stamps = stamps.within(&taken);
-        }
-        if stamps != Stamps::default() {
-            self.0.push(StampedImport { id, name: name.clone(), dataset, stamps });
-        }
+    pub fn add(&mut self, id: TableId, name: &TableName, dataset: Option<Dataset>, stamps: Stamps) {
+        self.merge(StampedImport { id, name: name.clone(), dataset, stamps, is_patch: false });
     }
 
     /// Adds what is behind these bundles of a run.
     pub fn inherit(&mut self, maker: &Provenance, bundles: &BundleSet) {
-        for (id, name, dataset, stamps) in maker.imports() {
-            self.add(id, name, dataset, stamps.within(bundles));
+        for (imports, are_patches) in
+            [(&maker.kept, false), (&maker.read, !maker.kept.0.is_empty())]
+        {
+            for it in &imports.0 {
+                let (stamps, is_patch) = (it.stamps.within(bundles), it.is_patch || are_patches);
+                self.merge(StampedImport { name: it.name.clone(), stamps, is_patch, ..*it });
+            }
+        }
+    }
+
+    fn merge(&mut self, mut new: StampedImport) {
+        for known in self.0.iter_mut().filter(|it| it.id == new.id) {
+            let shared = new.stamps.shared_with(&known.stamps);
+            if known.is_patch == new.is_patch {
+                let taken = known.stamps.bundles().difference(&shared);
+                known.stamps = new.stamps.iter().chain(known.stamps.iter()).collect();
+                new.stamps = new.stamps.within(&taken);
+            } else if new.is_patch {
+                new.stamps = new.stamps.within(&new.stamps.bundles().difference(&shared));
+            }
+        }
+        if new.stamps != Stamps::default() {
+            self.0.push(new);
         }
     }
 }

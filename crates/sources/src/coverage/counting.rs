@@ -87,8 +87,7 @@ pub async fn late(access: &StoreAccess, import: &Import) -> anyhow::Result<LateC
     let column = block_column(&import.columns, &import.block_column);
     let with_rows = import.listing.files.iter().filter(|it| it.rows > 0).cloned();
     let files = inputs(access, with_rows)?.into_iter().map(File::kept).collect_vec();
-    let witness =
-        |file| Witness { is_new: true, ..Witness::of(file, ImportFlags::default(), None) };
+    let witness = |file| Witness { is_new: true, ..Witness::of(file, ImportFlags::default()) };
     let vouching = vouching::of(files.iter().map(witness));
     let count = |File { name, input, .. }| {
         let (total, survey) = (total.clone(), survey.clone());

@@ -7,7 +7,7 @@
 //! missing, or end early, so none of their export's names vouches.
 
 use itertools::Itertools;
-use rebundle_model::api::tables::{Import, ImportFlags};
+use rebundle_model::api::tables::ImportFlags;
 use rebundle_model::census::Vouching;
 use rebundle_model::{BlockRange, BlockSet};
 
@@ -27,11 +27,9 @@ pub struct Witness<'a> {
 }
 
 impl<'a> Witness<'a> {
-    pub fn of(file: &'a File, flags: ImportFlags, previous: Option<&Import>) -> Self {
-        let replaces = flags.replace && previous.is_some();
+    pub fn of(file: &'a File, flags: ImportFlags) -> Self {
         let (listed, is_new) = (&file.input.file, file.schema.is_some());
-        let is_counted =
-            listed.origin.is_counted || replaces || is_new && flags.allow_missing_shards;
+        let is_counted = listed.origin.is_counted || is_new && flags.allow_missing_shards;
         Self {
             name: &file.name,
             rows: (listed.rows > 0).then_some(listed.blocks),

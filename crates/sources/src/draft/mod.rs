@@ -92,13 +92,12 @@ pub async fn begin(
         meanings::columns((&telling.iter().collect_vec(), &kept), previous.as_ref(), options)
             .await?;
     let (datasets, mut unplaced) = (datasets(files.iter().chain(&kept)), Vec::new());
-    let mut witnesses =
-        kept.iter().chain(&files).map(|it| Witness::of(it, flags, previous.as_ref())).collect_vec();
+    let mut witnesses = kept.iter().chain(&files).map(|it| Witness::of(it, flags)).collect_vec();
     for file in &empty {
         match names::parse(&file.name).filter(|_| file.is_like(&datasets, &columns)) {
             Some(named) => {
                 survey.add_empty(named);
-                witnesses.push(Witness::of(file, flags, previous.as_ref()));
+                witnesses.push(Witness::of(file, flags));
             }
             None => unplaced.push(file.name.clone()),
         }

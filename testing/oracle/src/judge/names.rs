@@ -76,7 +76,7 @@ impl Judge<'_> {
             let old = &self.tables[replaced].bundles;
             let is_plain = |bundle: usize| match (&old[bundle], &new.bundles[bundle]) {
                 (Some(_), Some(new)) => {
-                    plain::replacement(&self.tables[replaced], new, bundle).is_some()
+                    plain::replacement(&self.tables, replaced, new, bundle).is_some()
                 }
                 (old, _) => old.is_none(),
             };

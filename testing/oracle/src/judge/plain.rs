@@ -15,7 +15,8 @@ use crate::Scene;
 use crate::script::chain::blocks_of;
 
 /// The kind of plain work that this is, if any.
-pub fn replacement(table: &Table, new: &Content, bundle: usize) -> Option<Scene> {
+pub fn replacement(tables: &[Table], table: usize, new: &Content, bundle: usize) -> Option<Scene> {
+    let table = &tables[table];
     let all = blocks_of(bundle..bundle + 1);
     let tip = |version: &Version| version.tip.clamp(all.start, all.end);
     let end = new.reads.iter().map(|it| tip(it)).all_equal_value().ok()?;
@@ -27,7 +28,13 @@ pub fn replacement(table: &Table, new: &Content, bundle: usize) -> Option<Scene>
     if old.reads.iter().any(|it| tip(it) > end) {
         return None;
     }
-    if new.reads.iter().all(|it| it.blocks(blocks.clone()).iter().all(|it| it.is_vouched)) {
+    // More rows in its source's present version disprove the user's word.
+    let vouches = |version: &Version| {
+        let mut present = tables[version.table].version.iter();
+        version.blocks(blocks.clone()).iter().all(|it| it.is_vouched)
+            && present.all(|it| version.compares(it, blocks.clone(), |own, its| own >= its))
+    };
+    if new.reads.iter().all(|it| vouches(it)) {
         return Some(Scene::PlainFromVouchedInput);
     }
 

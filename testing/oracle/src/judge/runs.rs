@@ -197,7 +197,7 @@ impl Judge<'_> {
             && plan.sources.iter().all(is_sound)
             && (options.allow_shrink || !shrinks(&within(held), &within(&plan.outputs)));
         let kind =
-            |it: usize| plain::replacement(&self.tables[table], plan.outputs[it].as_ref()?, it);
+            |it: usize| plain::replacement(&self.tables, table, plan.outputs[it].as_ref()?, it);
         is_ready.then(|| wanted.into_iter().map(kind).collect())?
     }
 

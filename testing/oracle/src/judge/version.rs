@@ -96,9 +96,8 @@ impl Version {
         }
         let declared = import.declares_blocks.then(|| import.export.blocks.clone());
         let ranges = new.iter().filter_map(|file| file.named.clone()).chain(declared);
-        let vouches_for_rows = import.export.tally() != Tally::Uncounted
-            || import.allow_missing_shards
-            || (import.mode == Mode::Replace && previous.is_some());
+        let vouches_for_rows =
+            import.export.tally() != Tally::Uncounted || import.allow_missing_shards;
         let with_rows = new.iter().filter(|_| vouches_for_rows).flat_map(|file| &file.rows);
         for block in ranges.flatten().chain(with_rows.map(|row| row.block)) {
             blocks[block as usize].is_vouched = true;
@@ -113,7 +112,22 @@ impl Version {
         let mut version =
             Self { table, dataset, is_keyed: chain.is_keyed(dataset), files, rows, tip, blocks };
         version.mark_silences();
+        if let Some(previous) = previous.filter(|_| import.mode == Mode::Replace) {
+            version.replace(previous);
+        }
         version
+    }
+
+    /// `--replace` says that the rows which it takes away are meant to go.
+    fn replace(&mut self, previous: &Self) {
+        let size = BUNDLE_BLOCKS as usize;
+        for (blocks, before) in self.blocks.chunks_mut(size).zip(previous.blocks.chunks(size)) {
+            let has_lost = blocks.iter().zip(before).any(|(it, before)| it.rows < before.rows);
+            for (block, before) in blocks.iter_mut().zip(before).filter(|(it, _)| it.rows > 0) {
+                block.is_vouched |= block.rows < before.rows;
+                block.was_vouched = has_lost || before.is_vouched || before.was_vouched;
+            }
+        }
     }
 
     fn mark_silences(&mut self) {

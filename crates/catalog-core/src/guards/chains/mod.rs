@@ -284,7 +284,7 @@ fn occupants(
     let mut imports = Imports::default();
     let behind = records.find_many(makers.iter().map(|(run, _)| keys::provenance(run)))?;
     for ((_, bundles), behind) in makers.iter().zip(behind) {
-        let Provenance { read, kept } = behind.unwrap_or_default();
+        let Provenance { read, kept, .. } = behind.unwrap_or_default();
         for (import, name, dataset, stamps) in
             (if kept == Imports::default() { read } else { kept }).iter()
         {

@@ -3,6 +3,7 @@
 //! [`rule`] says what that means for one bundle. A submit and a publish ask for many bundles at once,
 //! from a snapshot beside the catalog's loop. Each swap asks again, since the bundle may have changed.
 
+mod input;
 mod output;
 mod rule;
 mod swaps;
@@ -19,7 +20,7 @@ use self::rule::{Finding, Replacement};
 pub(crate) use self::swaps::{Objection, Swaps};
 use crate::lineage::provenance;
 use crate::state::keys::{self, Key};
-use crate::state::provenance::{Holes, Provenance};
+use crate::state::provenance::{Holes, Provenance, Reading};
 use crate::state::records::{Content, Table};
 use crate::state::store::Typed;
 use crate::state::summaries;
@@ -79,7 +80,7 @@ fn examine(
     is_update: bool,
     output: Option<TableId>,
 ) -> Result<Findings> {
-    let mut held = summaries::at(records, target, target.version, &new.read.unvouched())?;
+    let mut held = summaries::at(records, target, target.version, &new.unvouched())?;
     held.retain(|it| it.rows > 0);
     let (mut found, mut short) = (Findings::default(), BTreeMap::<_, Vec<_>>::new());
     for (maker, bundles) in summaries::by_maker(&held) {
@@ -100,7 +101,9 @@ fn examine(
                     (Finding::Short(Shortfall { import, sign, blocks }), _) => {
                         short.entry((sign, import)).or_default().extend(blocks.ranges());
                     }
-                    (Finding::DependsOnOutput(watched), Some(made)) => {
+                    (Finding::DependsOnOutput(watched), Some(made))
+                        if !maker.has_root_of(new, &old[&bundle]) =>
+                    {
                         found.comparisons.extend(Comparison::of(
                             target,
                             [&old[&bundle], &made[&bundle]],
@@ -139,9 +142,15 @@ fn judge(
         let found = censuses.by_ref().take(needs.len()).collect_vec();
         let lacking = needs.iter().zip(&found).filter(|(_, census)| census.is_none());
         uncounted.extend(lacking.map(|(reading, _)| reading.import));
-        (replacement.bundle, replacement.judge(&found))
+        let mut finding = replacement.judge(&found, &[]);
+        if matches!(finding, Finding::Short(_)) {
+            let key =
+                |it: &&Reading| keys::block_hashes(it.import, it.stamp.census, replacement.bundle);
+            finding = replacement.judge(&found, &records.find_many(needs.iter().map(key))?);
+        }
+        Ok((replacement.bundle, finding))
     });
-    Ok(each.collect())
+    each.collect()
 }
 
 fn census_keys(replacement: &Replacement) -> impl Iterator<Item = Key<Census>> {
@@ -169,6 +178,14 @@ impl Behind {
 
     fn replaced_by(&self, new: &Provenance, is_update: bool, bundle: BundleId) -> Replacement {
         let (before, now) = (self.provenance.at(bundle), new.read.at(bundle));
-        Replacement { bundle, before, holes: self.holes_in(bundle), now, is_update }
+        let (holes, latest) = (self.holes_in(bundle), new.latest.at(bundle));
+        Replacement { bundle, before, holes, now, latest, is_update }
+    }
+
+    /// Whether the `new` rows follow from the very rows that the `held` ones do, and from no others.
+    /// Then only their functions differ, and no import is the cause if they are fewer.
+    fn has_root_of(&self, new: &Provenance, held: &Content) -> bool {
+        let bundle = held.staged_by.bundle;
+        new.root(bundle) == Some(self.provenance.root(bundle).unwrap_or(held.changed_by()))
     }
 }

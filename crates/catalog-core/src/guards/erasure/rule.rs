@@ -4,20 +4,23 @@
 //! vouch for them.
 //!
 //! 1. **Input.** Such an import may have no fewer rows than it had, and may not be both new and
-//!    unsure. An import that had rows may go if another has just its counts. Otherwise none that is
-//!    new may take its place, and no other export of its rows may have fewer.
+//!    unsure. One that is no longer read counts as zero, unless another has just its counts.
 //! 2. **Output.** Where it is new or unsure, or another has gone, the target may not get fewer rows.
+//!
+//! An update is not expected to read what its table was made from, nor a later run what the update
+//! read. Such an import is *set aside*, and counts only against one that [may stand for
+//! it](Input::may_stand_for).
 
 use std::iter::zip;
 
 use itertools::Itertools;
 use rebundle_model::census::{Census, Shortfall, Sign};
-use rebundle_model::{BUNDLE_BLOCKS, BlockSet, BundleId};
+use rebundle_model::chains::BundleChains;
+use rebundle_model::{BlockSet, BundleId};
 
+use super::input::{BLOCKS, Block, Input, states, succession};
 use crate::state::censuses::Trust;
 use crate::state::provenance::{Holes, Reading};
-
-const BLOCKS: usize = BUNDLE_BLOCKS as usize;
 
 /// New rows for a bundle that has some.
 pub struct Replacement {
@@ -27,6 +30,8 @@ pub struct Replacement {
     pub holes: Holes,
     /// For an update, only what it reads beside its target.
     pub now: Vec<Reading>,
+    /// What has become of those of `now` that come through an older table.
+    pub latest: Vec<Reading>,
     pub is_update: bool,
 }
 
@@ -38,78 +43,49 @@ pub enum Finding {
     DependsOnOutput(Vec<Shortfall>),
 }
 
-/// A reading, block by block.
-struct Input<'a> {
-    reading: &'a Reading,
-    blocks: Vec<Block>,
-}
-
-impl Input<'_> {
-    /// Whether their columns differ, and in how many blocks their counts do.
-    fn distance(&self, other: &Input) -> (bool, usize) {
-        let unequal = zip(&self.blocks, &other.blocks).filter(|(own, its)| own.rows != its.rows);
-        (self.reading.dataset != other.reading.dataset, unequal.count())
-    }
-
-    fn is_counted(&self) -> bool {
-        self.blocks.iter().all(|it| it.rows.is_some())
-    }
-
-    /// Whether both may be exports of the same rows: it has the `other`'s columns, or in none of that
-    /// one's blocks more rows.
-    fn is_comparable(&self, other: &Self) -> bool {
-        let datasets = self.reading.dataset.zip(other.reading.dataset);
-        let mut counts =
-            zip(&self.blocks, &other.blocks).filter_map(|(own, its)| own.rows.zip(its.rows));
-        datasets.is_none_or(|(own, its)| own == its)
-            || counts.all(|(own, its)| its == 0 || own <= its)
-    }
-}
-
-#[derive(Clone, Copy)]
-struct Block {
-    /// None if it was never counted, and may have had some.
-    rows: Option<u64>,
-    is_vouched: bool,
-    is_unsure: bool,
-}
-
-impl Block {
-    fn may_have_rows(self) -> bool {
-        self.rows != Some(0)
-    }
-
-    fn has_fewer_than(self, was: Self) -> bool {
-        let counts = self.rows.zip(was.rows);
-        was.may_have_rows() && counts.map_or(self.is_unsure, |(now, was)| now < was)
-    }
-}
-
 impl Replacement {
     /// The readings whose censuses [`Self::judge`] needs. Most bundles need none.
     pub fn needs(&self) -> Vec<&Reading> {
-        let Self { before, now, .. } = self;
-        let are_among =
-            |these: &[Reading], those: &[Reading]| these.iter().all(|it| it.is_among(those));
-        let is_as_before = are_among(now, before) && (self.is_update || are_among(before, now));
+        let Self { before, now, latest, .. } = self;
+        let stays = |it: &Reading| it.is_among(now) || self.is_update && !it.is_patch;
+        let is_as_before = now.iter().all(|it| it.is_among(before)) && before.iter().all(stays);
         let trust = now.iter().map(|it| it.stamp.trust).min().unwrap_or(Trust::Vouched);
         // Where a sole import is unsure, the old input had no rows.
-        let is_safe = trust == Trust::Vouched
+        let is_safe = trust == Trust::Vouched && latest.is_empty()
             || before.is_empty()
-            || is_as_before && (trust == Trust::Sure || before.len() == 1);
-        if is_safe { Vec::new() } else { before.iter().chain(now).collect() }
+            || is_as_before && (trust >= Trust::Sure || before.len() == 1);
+        if is_safe { Vec::new() } else { before.iter().chain(now).chain(latest).collect() }
     }
 
-    /// With what was found for each of [`Self::needs`].
-    pub fn judge(&self, censuses: &[Option<Census>]) -> Finding {
+    /// With what was found for each of [`Self::needs`]. Their `hashes` can only excuse, and may be left
+    /// out.
+    pub fn judge(&self, censuses: &[Option<Census>], hashes: &[Option<BundleChains>]) -> Finding {
         if censuses.is_empty() {
             return Finding::Safe;
         }
-        let readings = self.before.iter().chain(&self.now).zip_eq(censuses);
-        let inputs = readings.map(|(it, census)| self.input(it, census.as_ref())).collect_vec();
-        let (before, now) = inputs.split_at(self.before.len());
-        let (formers, mut gone) = succession(before, now);
-        gone.retain(|_| !self.is_update);
+        let readings = self.needs().into_iter().zip_eq(censuses);
+        let mut inputs = readings.map(|(it, census)| self.input(it, census.as_ref())).collect_vec();
+        zip(&mut inputs, hashes).for_each(|(it, chains)| it.chains = chains.as_ref());
+        let (before, rest) = inputs.split_at_mut(self.before.len());
+        let (now, latest) = rest.split_at_mut(self.now.len());
+        for input in now.iter_mut() {
+            // Nothing tells which state of a purged import was the later one.
+            let since = if input.reading.is_among(&self.latest) { &*before } else { &*latest };
+            let import = input.reading.import;
+            since.iter().filter(|it| it.reading.import == import).for_each(|it| input.outdate(it));
+        }
+        before.iter_mut().for_each(|it| it.orphan(now));
+        self.compare(before, now)
+    }
+
+    fn compare(&self, before: &[Input], now: &[Input]) -> Finding {
+        let unread = before.iter().unique_by(|it| it.reading.import);
+        let unread = unread.filter(|it| states(now, it).is_empty()).map(|it| states(before, it));
+        let (aside, dropped): (Vec<_>, Vec<_>) =
+            unread.partition(|its| self.is_update || its.iter().all(|it| it.reading.is_patch));
+        let (formers, dropped) = succession(before, dropped, now);
+        let unmatched = aside.iter().filter(|its| !now.iter().any(|it| it.is_export_of(its)));
+        let unmatched = unmatched.flatten().copied().collect_vec();
 
         let (mut short, mut watched) = (Vec::new(), Vec::new());
         for (input, mut formers) in now.iter().zip(formers) {
@@ -121,7 +97,21 @@ impl Replacement {
             };
             let shortfall =
                 |sign, blocks| Shortfall { import: input.reading.name.clone(), sign, blocks };
+            if states(before, input).is_empty() {
+                // Any counts would equal those of an import without rows.
+                let alike = aside
+                    .iter()
+                    .filter(|its| its.iter().any(|it| it.has_rows()) == input.has_rows());
+                formers.extend(alike.filter(|its| input.is_export_of(its)).flatten());
+            }
             let is_new = formers.is_empty();
+            let may_replace = |was: &&Input| {
+                // An update replaces nothing by reading again what its table was first made from.
+                let is_patch = states(before, was).iter().all(|it| it.reading.is_patch);
+                is_new && !self.is_update || (is_new || is_patch) && input.may_stand_for(was)
+            };
+            let [rivals, gone] = [aside.concat(), unmatched.clone()]
+                .map(|it| it.into_iter().filter(may_replace).chain(dropped.clone()).collect_vec());
             // States that are all read again take nothing from each other.
             if input.reading.is_among(&self.before) {
                 formers.retain(|it| !it.reading.is_among(&self.now));
@@ -131,7 +121,8 @@ impl Replacement {
             };
 
             let lacking = blocks_where(&|at| {
-                own[at].is_unsure && (is_new || falls_below(&formers, at) || falls_below(&gone, at))
+                own[at].is_unsure
+                    && (is_new || falls_below(&formers, at) || falls_below(&rivals, at))
             });
             let stretches = self.set((0..BLOCKS).filter(|at| own[*at].is_unsure));
             let stretches = stretches.ranges().iter().copied().filter(|it| lacking.overlaps(*it));
@@ -140,18 +131,24 @@ impl Replacement {
             short.push(shortfall(sign, stretches.collect()));
             // A lost shard leaves hundreds of single blocks, which would say no more than their span.
             let span = |blocks: BlockSet| BlockSet::from_iter(blocks.hull());
+            let is_outdated = |at: usize| {
+                own[at].is_outdated && (falls_below(&formers, at) || falls_below(&gone, at))
+            };
+            short.push(shortfall(Sign::Outdated, span(blocks_where(&is_outdated))));
             short.push(shortfall(
                 Sign::FewerRows,
                 span(blocks_where(&|at| falls_below(&formers, at))),
             ));
-            for was in gone.iter().filter(|was| is_new || input.is_comparable(was)) {
+            for was in &gone {
                 let mut blocks = blocks_where(&|at| falls_below(&[was], at));
-                if blocks.is_empty() && (is_new || !was.is_counted()) {
+                if blocks.is_empty() {
                     blocks = blocks_where(&|at| was.blocks[at].may_have_rows());
                 }
                 short.push(shortfall(Sign::InPlaceOf(was.reading.name.clone()), span(blocks)));
             }
-            let has_lost_one = |at: usize| gone.iter().any(|it| it.blocks[at].may_have_rows());
+            let has_lost_one = |at: usize| {
+                !self.is_update && unmatched.iter().any(|it| it.blocks[at].may_have_rows())
+            };
             let blocks = blocks_where(&|at| is_new || own[at].is_unsure || has_lost_one(at));
             watched.push(shortfall(Sign::LessOutput, blocks));
         }
@@ -178,72 +175,20 @@ impl Replacement {
             let had_none =
                 |block| missing.contains(block) || self.before.len() == 1 && unsure.contains(block);
             let rows = numbers.map(|block| (was_read && had_none(block)).then_some(0));
-            let blocks = rows.map(|rows| Block { rows, is_vouched: false, is_unsure: true });
-            return Input { reading, blocks: blocks.collect() };
+            let blocks = rows.map(|rows| Block {
+                rows,
+                is_vouched: false,
+                is_unsure: true,
+                is_outdated: false,
+            });
+            return Input { reading, blocks: blocks.collect(), chains: None };
         };
         let blocks = numbers.zip(census.rows.unpack()).map(|(block, rows)| Block {
             rows: Some(rows),
             is_vouched: census.vouching.covers(block, rows),
             is_unsure: rows == 0 && census.unsure.contains(block),
+            is_outdated: false,
         });
-        Input { reading, blocks: blocks.collect() }
+        Input { reading, blocks: blocks.collect(), chains: None }
     }
-}
-
-/// For each of `now`, those of `before` that it succeeds. Then those that have no successor.
-///
-/// An import succeeds itself, and one that is no longer read if it has that one's count wherever that
-/// had rows. Its rows of a block count for one such import only, and not for one whose columns only
-/// another new import has.
-fn succession<'a, 'r>(
-    before: &'a [Input<'r>],
-    now: &[Input],
-) -> (Vec<Vec<&'a Input<'r>>>, Vec<&'a Input<'r>>) {
-    let earlier = |it: &Input| {
-        before.iter().filter(|was| was.reading.import == it.reading.import).collect_vec()
-    };
-    let own = now.iter().map(earlier).collect_vec();
-    let has_new = own.iter().any(Vec::is_empty);
-    let mut spare = now.iter().map(|it| it.blocks.clone()).collect_vec();
-    let (mut formers, mut gone) = (own.clone(), Vec::new());
-    let is_read = |was: &Input| now.iter().any(|it| it.reading.import == was.reading.import);
-    let others = before.iter().filter(|it| !is_read(it)).unique_by(|it| it.reading.import);
-    for states in others.map(earlier) {
-        let mut pairs = states
-            .iter()
-            .cartesian_product(0..now.len())
-            .sorted_by_cached_key(|(was, heir)| now[*heir].distance(was));
-        let found = pairs.find_map(|(was, heir)| {
-            let had = (0..BLOCKS).filter(|at| was.blocks[*at].may_have_rows()).collect_vec();
-            let has = &spare[heir];
-            let is_equal =
-                |&at: &usize| has[at].rows.is_some() && has[at].rows == was.blocks[at].rows;
-            let has_gained =
-                |&at: &usize| own[heir].iter().any(|it| it.blocks[at].rows < has[at].rows);
-            let may_succeed = match own[heir].is_empty() {
-                // Any counts would equal those of an import without rows.
-                true => !had.is_empty() || !now[heir].blocks.iter().any(|it| it.may_have_rows()),
-                // As when its hole has been mended, and the patch is dropped.
-                false => !has_new && had.iter().any(has_gained),
-            };
-            // A table of blocks has the counts of any export that has one row in some of them.
-            let has_its_columns = |it: usize| now[it].reading.dataset == was.reading.dataset;
-            let has_rival = !has_its_columns(heir)
-                && (0..now.len()).any(|it| own[it].is_empty() && has_its_columns(it));
-            (may_succeed && !has_rival && had.iter().all(is_equal)).then_some((heir, had))
-        });
-        match found {
-            Some((heir, had)) => {
-                // Two paths may have found it in two states.
-                for state in
-                    now.iter().positions(|it| it.reading.import == now[heir].reading.import)
-                {
-                    had.iter().for_each(|at| spare[state][*at].rows = None);
-                    formers[state].extend(&states);
-                }
-            }
-            None => gone.extend(states),
-        }
-    }
-    (formers, gone)
 }

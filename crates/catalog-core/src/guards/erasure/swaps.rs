@@ -10,7 +10,7 @@ use super::rule::{Finding, Replacement};
 use super::{Behind, Comparison, census_keys, judge, reason};
 use crate::state::censuses::Trust;
 use crate::state::keys;
-use crate::state::provenance::Holes;
+use crate::state::provenance::{Holes, Provenance};
 use crate::state::records::{Content, Held, Run, Table};
 use crate::state::sabotage::Sabotage;
 use crate::state::store::Typed;
@@ -39,13 +39,9 @@ impl Swaps {
     ) -> Result<()> {
         let mut censuses = Vec::new();
         for (job, run) in jobs {
-            if self
-                .behind(txn, job)?
-                .provenance
-                .read
-                .at(job.bundle)
-                .iter()
-                .any(|it| it.stamp.trust < Trust::Vouched)
+            let Provenance { read, latest, .. } = &self.behind(txn, job)?.provenance;
+            let is_open = read.at(job.bundle).iter().any(|it| it.stamp.trust < Trust::Vouched);
+            if (is_open || !latest.at(job.bundle).is_empty())
                 && let Some(Held { content: Some(held), .. }) =
                     txn.find(&keys::partition(run.opened.table, job.bundle))?
             {
@@ -84,7 +80,9 @@ impl Swaps {
                 return Ok(Some(Objection::Uncounted));
             }
         }
+        let (old, behind) = (self.behind(records, held.made_by())?, self.behind(records, job)?);
         Ok(match finding {
+            Finding::DependsOnOutput(_) if old.has_root_of(&behind.provenance, held) => None,
             Finding::Short(it) if !sabotaged.by(Sabotage::NoInputRule) => {
                 Some(Objection::Refused(reason(&it, &target.name)))
             }

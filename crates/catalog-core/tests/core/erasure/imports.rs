@@ -113,3 +113,37 @@ fn a_swap_is_judged_by_what_the_bundle_holds_then() {
     catalog.finish(&sound);
     catalog.turns_away(&short, "t", "1200:1400");
 }
+
+#[test]
+fn a_table_between_vouches_for_no_block_in_which_its_import_has_gained_rows() {
+    let mut catalog = decoded(logs().vouched());
+    catalog.load("logs", logs().with(HOLE, 9).vouched());
+    catalog.load("other", logs().with(HOLE, 9));
+    catalog.accepts(TOTAL, &["logs"], "totals");
+    catalog.accepts(TOTAL, &["other"], "others");
+    for table in ["totals", "others"] {
+        assert!(catalog.stops(TOTAL, &["t"], table, "1200:1400").contains("has gained rows"));
+        assert_eq!(catalog.unpublishable("t", table), "1200:1400");
+    }
+    catalog.edit(Edit::Drop(id("logs"))).unwrap();
+    catalog.stops(TOTAL, &["t"], "totals", "1200:1400");
+    catalog.outlast_retention();
+    catalog.stops(TOTAL, &["t"], "totals", "1200:1400");
+}
+
+#[test]
+fn a_table_between_still_vouches_after_an_append_of_other_blocks_or_one_that_is_undone() {
+    let mut catalog = decoded(logs().until(1500));
+    catalog.load("logs", export(6).until(1500).vouched());
+    catalog.accepts(COPY, &["logs"], "staging");
+    catalog.load("logs", export(6).vouched());
+    catalog.accepts(COPY, &["staging"], "t");
+
+    catalog.accepts(COPY, &["logs"], "staging");
+    catalog.load("logs", export(9).vouched());
+    catalog.accepts(COPY, &["logs"], "t");
+    catalog
+        .edit(Edit::Restore { name: id("logs"), other: None, data_bucket: DATA_BUCKET.into() })
+        .unwrap();
+    catalog.accepts(COPY, &["staging"], "t");
+}

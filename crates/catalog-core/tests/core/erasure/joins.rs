@@ -35,10 +35,11 @@ fn an_outer_join_that_becomes_an_inner_one_keeps_the_rows_in_its_old_hole() {
 fn a_new_source_that_nothing_vouches_for_takes_no_rows_away() {
     let mut catalog = joined();
     catalog.accepts(COPY, &["logs"], "t");
-    catalog.load("shards", export(9).with(1000..2000, 6));
+    catalog.load("shards", export(9).with(1000..2000, 6).of("gas"));
+    catalog.load("txs", export(9).of("gas"));
     catalog.fails(JOIN, &["logs", "shards"], "t", "1000:2000");
     catalog.fails(JOIN, &["t", "shards"], "t", "1000:2000");
-    catalog.accepts(JOIN, &["t", "whole"], "t");
+    catalog.accepts(JOIN, &["t", "txs"], "t");
 }
 
 #[test]
@@ -130,8 +131,8 @@ fn no_run_erases_the_rows_that_an_update_has_patched_into_a_hole() {
         for _ in 0..2 {
             catalog.stops(JOIN, first, "t", "1200:1400");
             catalog.stops(COPY, &["before"], "t", "1200:1400");
-            catalog.fails(JOIN, &["t", "holey"], "t", "1200:1400");
-            catalog.fails(JOIN, &["t", "before"], "t", "1200:1400");
+            catalog.stops(JOIN, &["t", "holey"], "t", "1200:1400");
+            catalog.stops(JOIN, &["t", "before"], "t", "1200:1400");
             catalog.accepts(COPY, &["t"], "t");
         }
         catalog.load("holey", logs());
@@ -167,25 +168,27 @@ fn rows_that_cannot_be_counted_are_not_taken_for_none() {
 }
 
 #[test]
-fn a_source_may_be_dropped_or_exchanged_unless_it_made_up_for_the_one_that_stays() {
-    let mut catalog = joined();
-    catalog.accepts(COPY, &["logs"], "joined");
-    catalog.load("quiet", logs().with(1200..1203, 0));
-    for (name, rows) in [("prices", 1), ("better", 2)] {
-        catalog.load(name, Export { column: "price", ..export(rows).vouched() });
-    }
-    for sources in [&["quiet"][..], &["priced", "prices"], &["quiet", "better"], &["quiet"]] {
-        catalog.accepts(COPY, sources, "priced");
+fn a_source_is_dropped_only_beside_one_that_vouches() {
+    for column in ["data", "other"] {
+        let mut catalog = joined();
+        catalog.load("arm", export(0).with(1000..2000, 3).of(column));
+        for (function, table) in [(UNION, "t"), (TOTAL, "totals")] {
+            catalog.accepts(function, &["logs", "arm"], table);
+            catalog.stops(function, &["logs"], table, "1000:2000");
+        }
+        catalog.load("logs", logs().vouched());
+        catalog.accepts(TOTAL, &["logs"], "totals");
     }
 
-    catalog.load("last_shard", export(3));
-    catalog.accepts(UNION, &["logs", "last_shard"], "t");
-    catalog.fails(COPY, &["logs"], "t", "1000:2000");
+    let mut catalog = joined();
     catalog.load("short", logs().with(1200..1208, 0));
     catalog.load("patch", Export { column: "decoded", ..export(0).with(1200..1208, 8).vouched() });
-    for other in ["patch", "logs"] {
-        catalog.accepts(TOTAL, &["short", other], &format!("with_{other}"));
-        catalog.stops(TOTAL, &["short"], &format!("with_{other}"), "1200:1208");
+    for (other, blocks) in [("patch", "1200:1208"), ("logs", "0:1000, 1200:1208")] {
+        let table = format!("with_{other}");
+        catalog.accepts(TOTAL, &["short", other], &table);
+        assert!(catalog.shortfalls(&["short"], &table)[0].contains(blocks));
+        let [_, second] = catalog.begin(TOTAL, &["short"], &table);
+        catalog.turns_away(&second, &table, "1200:1208");
     }
 }
 
@@ -206,4 +209,21 @@ fn both_sources_of_a_join_may_move_to_equal_exports() {
     catalog.load("blocks2", export(1));
     catalog.load("rare2", rare());
     catalog.accepts(UNION, &["blocks2", "rare2"], "t");
+}
+
+#[test]
+fn a_fix_may_filter_the_very_rows_of_a_sparse_join_that_its_table_was_made_from() {
+    a_filter_below_the_join(joined());
+}
+
+pub(super) fn a_filter_below_the_join(mut catalog: Harness) {
+    catalog.accepts(COPY, &["copy"], "below");
+    catalog.accepts(FILTER, &["joined"], "copy");
+    catalog.accepts(COPY, &["copy"], "below");
+    catalog.accepts(FILTER, &["below"], "next");
+    assert_eq!(catalog.unpublishable("next", "below"), "none");
+    assert_eq!(catalog.files_counted, 0);
+
+    catalog.accepts(JOIN, &["logs", "rare"], "inner");
+    catalog.fails(COPY, &["inner"], "below", "1100:1900");
 }

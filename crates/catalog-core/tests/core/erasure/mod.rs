@@ -4,6 +4,7 @@
 mod costs;
 mod imports;
 mod joins;
+mod updates;
 mod upgrades;
 
 use std::ops::Range;
@@ -74,6 +75,10 @@ impl Export {
     fn vouched(mut self) -> Self {
         self.vouching.whole = ALL.into();
         self
+    }
+
+    fn of(self, column: &'static str) -> Self {
+        Self { column, ..self }
     }
 
     fn with_manifest(mut self) -> Self {

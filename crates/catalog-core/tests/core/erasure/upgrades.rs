@@ -78,6 +78,7 @@ impl Harness {
 fn older_joins_are_judged_as_new_ones_are() {
     for format in [2, 5] {
         the_doubt_moves_to_the_other_source(joined().counted_after(format));
+        a_filter_below_the_join(joined().counted_after(format));
         a_hole_comes_through_another_join(joined().counted_after(format));
         the_doubts_stay_with_the_sparse_source(joined().counted_after(format));
     }

@@ -2,8 +2,10 @@
 //! on works.
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use rebundle_testkit::Cluster;
+use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray};
+use rebundle_testkit::{Cluster, write_parquet};
 
 use super::source_versions::{Column, INDEX, N, both_ways, logs, shard, write_logs};
 
@@ -170,6 +172,19 @@ fn each_way_of_vouching_lets_a_smaller_export_take_over() {
 }
 
 #[test]
+fn a_replace_vouches_only_for_the_rows_that_it_has_taken_away() {
+    let cluster = decoded();
+    for end in [2500, 3000, 3000] {
+        import(&cluster, "short", &logs(0..end, 4), "--replace");
+    }
+    spares(&cluster, &format!("{COPY} short"), "t", 2, "blocks 0:3000");
+    for _ in 0..2 {
+        import(&cluster, "logs", &logs(0..3000, 4), "--replace");
+    }
+    runs(&cluster, &format!("{COPY} logs"), "t");
+}
+
+#[test]
 fn plain_work_on_uncounted_shards_needs_no_option() {
     let cluster = Cluster::start("--workers 1 --slots 2");
     let export = |folder: &str, blocks: Range<i64>| {
@@ -220,4 +235,28 @@ fn a_sparse_join_of_format_5_runs_again_and_keeps_its_rows_from_an_inner_join() 
     runs(&cluster, &inner.replace("join", "left join"), "joined");
     runs(&cluster, &format!("{COPY} joined"), "draft");
     runs(&cluster, &format!("{COPY} draft where block_number % 2 = 0"), "draft");
+}
+
+#[test]
+fn a_block_may_have_no_rows_once_the_hashes_before_it_show_another_fork() {
+    let cluster = Cluster::start("--workers 1 --slots 2");
+    let import = |fork: i64, empty: Range<i64>| {
+        let blocks = Vec::from_iter((0..3000).filter(|it| !empty.contains(it)));
+        let hash = |block: &i64| format!("0x{:064x}", 2 * block + 1 + i64::from(*block >= fork));
+        let hashes = Arc::new(StringArray::from_iter_values(blocks.iter().map(hash)));
+        let blocks: ArrayRef = Arc::new(Int64Array::from(blocks));
+        let columns = [("block_number", blocks.clone()), ("block_hash", hashes), ("n", blocks)];
+        let batch = RecordBatch::try_from_iter(columns).unwrap();
+        write_parquet(&cluster.path("logs/data.parquet"), &batch);
+        cluster.ok("import logs logs --replace");
+    };
+    import(3000, 0..0);
+    runs(&cluster, &format!("{COPY} logs"), "t");
+    for (fork, empty, named) in [(2500, 2496..2497, "2496:2497"), (2495, 2600..2800, "2600:2800")] {
+        import(fork, empty);
+        spares(&cluster, &format!("{COPY} logs"), "t", 2, named);
+    }
+    import(2495, 2496..2497);
+    runs(&cluster, &format!("{COPY} logs"), "t");
+    assert_eq!(cluster.numbers("t").len(), 2999);
 }
