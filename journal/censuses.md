@@ -57,11 +57,12 @@ each block's time to its logs. The names only ever add refusals.
 
 ## What stays ambiguous
 
-Each pair has the same records. In the first four we refuse, and `import --blocks` is the way on.
+Each pair has the same records. In the first five we refuse, and `import --blocks` is the way on.
 
 | Sound | Loses rows |
 |---|---|
 | A join drops its prices | Totals drop a shard with other columns |
+| Two updates read two datasets with the same column names | The second computes totals again from a short export |
 | The first block of a fork has no logs | The new export lacks that block |
 | A decoder filters more, after an update that added a column | It runs after an update that added rows. Only the output shows either, so the bundle fails |
 | A table filters more, after its sparse join has changed | That join was rolled back to an inner one. This too fails in the bundle |

@@ -5,11 +5,12 @@
 //! nothing.
 
 use std::ops::Range;
+use std::rc::Rc;
 
 use itertools::Itertools;
 
 use super::Table;
-use super::content::Content;
+use super::content::{Content, Input};
 use super::version::Version;
 use crate::Scene;
 use crate::script::chain::blocks_of;
@@ -70,6 +71,21 @@ pub fn replacement(tables: &[Table], table: usize, new: &Content, bundle: usize)
         Scene::PlainEditToFewerRows
     } else {
         Scene::PlainRerun
+    })
+}
+
+/// Whether an update of `table` from these `inputs` leaves out an import that an earlier update may have
+/// added, and reads another dataset with the same columns. That looks like a short export of it.
+pub fn may_leave_out_a_patch(table: usize, inputs: &[Input]) -> bool {
+    let (own, others): (Vec<_>, Vec<_>) = inputs.iter().partition(|it| it.0 == table);
+    let read = others.iter().flat_map(|it| &it.1.reads).collect_vec();
+    let is_update = |(table, it): &Input| it.ancestors.iter().any(|it| it.0 == *table);
+    let is_left_out = |was: &Rc<Version>| {
+        read.iter().all(|it| it.table != was.table)
+            && read.iter().any(|it| it.dataset != was.dataset && it.is_keyed == was.is_keyed)
+    };
+    own.iter().any(|it| {
+        it.1.ancestors.iter().chain([*it]).any(is_update) && it.1.reads.iter().any(is_left_out)
     })
 }
 
