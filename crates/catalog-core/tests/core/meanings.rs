@@ -39,6 +39,12 @@ fn an_update_that_a_redo_finishes_under_a_new_meaning_is_marked() {
     let mut catalog = upgraded(catalog, 3);
     catalog.redo("rest", of("add"), "swaps", 2..3).unwrap();
     assert_eq!(catalog.stale("swaps"), [mark("0:2000", "add")]);
+
+    for run in ["rest", "add"] {
+        catalog.roll_back(run);
+    }
+    catalog.redo("again", of("add"), "swaps", 0..3).unwrap();
+    assert_eq!(catalog.stale("swaps"), NONE);
 }
 
 #[test]

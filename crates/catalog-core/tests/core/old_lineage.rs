@@ -1,11 +1,14 @@
 //! What rows were made from is also known for the runs of earlier releases, which recorded less.
 
-use rebundle_model::catalog_link::{Commit, Open};
+use rebundle_catalog_core::repairs;
+use rebundle_model::api::repair::Repair;
+use rebundle_model::catalog_link::{Commit, Open, OpenKind};
+use rebundle_model::schema::ColumnType;
 use rebundle_model::job::Manifest;
 use serde_json::Value;
 
 use crate::ancestry::staged;
-use crate::harness::{Harness, columns, committed, id};
+use crate::harness::{Harness, column, columns, committed, id};
 use crate::marks::decoded;
 use crate::redo::of;
 
@@ -139,14 +142,18 @@ fn a_copy_that_format_3_made_of_a_join_of_both_tables_is_known() {
         catalog.as_in_format(3);
         // With both purged, no record shows which rows of `stage` the join read.
         assert_eq!(catalog.publish("next", "swaps").is_ok(), is_sound && !is_purged);
+        if is_purged {
+            catalog.derive("anew", "swaps", "next", 0..3);
+            catalog.publish("next", "swaps").unwrap();
+        }
     }
 }
 
 #[test]
 fn a_copy_of_format_1_lacks_a_fix_that_was_resumed() {
     let mut catalog = decoded();
-    catalog.derive("first-fix", "logs", "swaps", 0..1);
-    catalog.open_over("fix", "logs", "swaps", 1..3).unwrap();
+    assert!(catalog.open_like("fix", "bug", "logs", 0..3));
+    assert_eq!(catalog.land("fix", 0), committed(7));
     catalog.derive("copy", "swaps", "next", 0..3);
     assert_eq!(catalog.land("fix", 1), committed(7));
     let emptied = Commit { job: id("fix.2000.0"), manifest: Manifest::Files(Vec::new()) };
@@ -234,4 +241,21 @@ fn a_copy_of_format_1_is_not_published_if_no_record_shows_what_it_read() {
     catalog.refuses_to_publish("next", "`swaps` has changed in blocks 0:3000");
     catalog.derive("again", "swaps", "next", 0..3);
     catalog.publish("next", "swaps").unwrap();
+}
+
+#[test]
+fn the_repair_of_an_update_of_format_1_finds_its_table_renamed_and_its_rows_before_the_update() {
+    let mut catalog = Harness::new();
+    catalog.write("base", "draft", 0..3, 1);
+    let wider = [columns(), vec![column("fee", ColumnType::Int)]].concat();
+    let mut open = catalog.submit("add", "draft", 0..3, wider, &["draft"]);
+    let OpenKind::Function { evolve_schema, .. } = &mut open.kind else { panic!() };
+    *evolve_schema = true;
+    catalog.try_open(&open).unwrap();
+    (0..3).for_each(|bundle| assert_eq!(catalog.land("add", bundle), committed(7)));
+    catalog.publish("draft", "swaps").unwrap();
+    catalog.as_in_format(1);
+    catalog.repair_reads("add", "swaps", 0, "base");
+    let repair = Repair { run: id("add"), table: id("swaps"), blocks: Vec::new() };
+    assert_eq!(repairs::plan(&catalog.state, &repair).unwrap().steps.len(), 2);
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, BinaryArray, Int64Array, RecordBatch};
 use rebundle_model::api::runs::DryRun;
-use rebundle_testkit::{Cluster, write_parquet};
+use rebundle_testkit::{Cluster, Shell, write_parquet};
 
 /// A file for each of 20 bundles. Only the `filled` ones have a row.
 fn import(cluster: &Cluster, table: &str, filled: impl Fn(i64) -> bool) {
@@ -25,9 +25,14 @@ fn dry_run(cluster: &Cluster, sql: &str) -> DryRun {
     cluster.json("run f.sql --into t --dry-run")
 }
 
+/// Only its rows end a sample, however busy the machine is.
+pub fn with_whole_samples(options: &str) -> Cluster {
+    Cluster::start_in(Shell::default().env("REBUNDLE_SCHEDULER__SAMPLE_TIME", "2m"), options)
+}
+
 #[test]
 fn a_join_shows_rows_from_the_few_bundles_that_give_some() {
-    let cluster = Cluster::start("--workers 1 --slots 1");
+    let cluster = with_whole_samples("--workers 1 --slots 1");
     import(&cluster, "a", |bundle| bundle != 3);
     import(&cluster, "z", |bundle| bundle == 3 || bundle == 13);
     for (from, block) in [
@@ -42,7 +47,7 @@ fn a_join_shows_rows_from_the_few_bundles_that_give_some() {
 
 #[test]
 fn bytes_are_hex_in_the_plan_and_in_the_rows() {
-    let cluster = Cluster::start("--workers 1 --slots 1");
+    let cluster = with_whole_samples("--workers 1 --slots 1");
     import(&cluster, "a", |_| true);
     let sql = "SELECT block_number, [tag] AS tags, 0x00ff AS k FROM a WHERE tag = 0xab01";
     let dry = dry_run(&cluster, sql);

@@ -4,7 +4,7 @@ use object_store::ObjectStoreExt;
 use rebundle_model::api::nodes::Role;
 use rebundle_model::api::runs::RunStatus;
 use rebundle_model::api::tables::{TableDetail, Written};
-use rebundle_testkit::{Cluster, Signal, numbers};
+use rebundle_testkit::{Cluster, STANDARD_FAULTS, Signal, numbers};
 use serde_json::json;
 
 use crate::iceberg_readers::Readers;
@@ -327,6 +327,31 @@ fn a_repair_whose_replies_are_lost_settles_once_across_takeovers() {
     cluster.ok(&format!("{repair} --id mend"));
     assert_eq!(cluster.status("mend").bundles.unwrap()[0].job.generation, 0);
     assert_eq!((cluster.numbers("t"), swaps(&cluster, "t")), (numbers(0..2, |n| n * 2 + 1), 5));
+}
+
+#[test]
+fn a_repair_from_a_changed_source_swaps_only_equal_rows_across_faults_and_takeovers() {
+    let cluster = with_numbers("--schedulers 2 --catalogs 2 --lease 2s --retention 0s", 4);
+    make_patch(&cluster, 10);
+    run(&cluster, "copy", "select * from patch", "t");
+    for command in ["close copy", "run triple.sql --into patch --blocks 2k: --id fix", "close fix", "gc"] {
+        cluster.ok(command);
+    }
+    let before = history(&cluster, "t");
+    lose(&cluster, "t", 1);
+    cluster.ok("faults --drop-reply 1");
+    cluster.with_workers_paused(|| {
+        cluster.ok("redo copy --repair --id mend --detach");
+        cluster.signal(cluster.active(Role::Scheduler), Signal::KILL);
+    });
+    cluster.until("mend", "a commit is unresolved", |it| it.counts.unresolved > 0);
+    for role in [Role::Catalog, Role::Scheduler] {
+        cluster.signal(cluster.active(role), Signal::KILL);
+    }
+    cluster.ok(STANDARD_FAULTS);
+    cluster.run("wait mend").exits(1).says("give other rows");
+    assert_eq!((cluster.numbers("t"), swaps(&cluster, "t")), (numbers(0..4, |n| n * 10), 4 + 2));
+    assert_eq!(history(&cluster, "t"), before);
 }
 
 #[test]

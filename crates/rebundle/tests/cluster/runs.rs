@@ -66,7 +66,7 @@ fn the_json_fields_are_those_of_the_contract() {
 
 #[test]
 fn a_dry_run_shows_a_sample_and_writes_nothing() {
-    let cluster = with_numbers("", 3);
+    let cluster = crate::add_numbers(crate::dry_runs::with_whole_samples(""), 3);
     let dry: DryRun = cluster.json("run double.sql --into t --blocks 1k: --dry-run");
     assert_eq!(dry.bundles.len(), 2);
     assert_eq!(dry.sample[0], [Some("1000".to_owned()), Some("20".to_owned())]);

@@ -7,8 +7,10 @@ use rebundle_model::FORMAT_VERSION;
 use rebundle_model::api::nodes::Role;
 use rebundle_model::api::runs::{RunState, RunStatus};
 use rebundle_model::connection::Connection;
+use rebundle_model::state::Change;
 use rebundle_node::register::Register;
-use rebundle_testkit::{Cluster, Shell, numbers, python};
+use rebundle_node::{Node, Settings};
+use rebundle_testkit::{Cluster, Shell, Signal, numbers, python};
 use serde_json::Value;
 
 use crate::swaps;
@@ -145,7 +147,7 @@ fn an_analyst_of_each_format_keeps_their_token_rights_and_history() {
 fn an_upgrade_raises_the_format_so_that_an_older_release_refuses() {
     for cluster in each_format() {
         cluster.active(Role::Catalog);
-        let settings = rebundle_node::Settings::read(&cluster.path("cluster/nodes/catalog-1.toml"));
+        let settings = Settings::read(&cluster.path("cluster/nodes/catalog-1.toml"));
         let settings = settings.unwrap();
         for (bucket, is_raised) in [(&settings.store, false), (settings.state_access(), true)] {
             let store = rebundle_s3::connect(bucket).unwrap();
@@ -212,6 +214,47 @@ fn a_half_done_run_of_format_5_stops_if_its_sql_has_a_new_meaning() {
     cluster.ok("resume ranked");
     cluster.run("wait ranked").exits(1).says("its function now fails").says("rebundle redo ranked");
     assert_eq!((cluster.status("ranked").counts.committed, swaps(&cluster, "ranked")), (3, 3));
+}
+
+/// Changes a stopped run's stored SQL, as if its release had been sent that.
+fn edit_sql(cluster: &Cluster, run: &str, edit: impl FnOnce(&str) -> String) {
+    let settings = Settings::read(&cluster.path("cluster/nodes/scheduler-1.toml")).unwrap();
+    let settings = Settings { listen: ([127, 0, 0, 1], 0).into(), advertise: None, ..settings };
+    let (scheduler, key) = (cluster.active(Role::Scheduler), format!("run/{run}/spec"));
+    cluster.signal(scheduler, Signal::STOP);
+    cluster.block_on(async {
+        let node = Node::start(Role::Scheduler, settings).await.unwrap();
+        let state = node.take_over().await.unwrap();
+        let mut spec: Value = serde_json::from_slice(&state.get(&key).await.unwrap().unwrap()).unwrap();
+        let text = spec.pointer_mut("/purpose/function/function/text").unwrap();
+        *text = edit(text.as_str().unwrap()).into();
+        state.commit(vec![Change::put(key, &spec)]).await.unwrap();
+        node.stop();
+    });
+    cluster.signal(scheduler, Signal::KILL);
+}
+
+#[test]
+fn a_half_done_run_of_format_1_stops_only_if_its_sql_now_gives_other_rows() {
+    let is_zero = format!("'0x0' || substr(n::text, 99) = '0x{:040}'", 0);
+    // Each of these was 3 in the first release.
+    for (three, is_changed) in [
+        ("length(substr('abc', 1))".into(), false),
+        ("length(substr('abc', -2))".into(), true),
+        (format!("case when {is_zero} then 2 else 3 end"), true),
+    ] {
+        let cluster = format_1();
+        cluster.ok("faults --clear");
+        let before = cluster.numbers("broken");
+        edit_sql(&cluster, "broken-2", |sql| {
+            format!("select block_number, n + {three} - 3 as n from ({sql})")
+        });
+        cluster.ok("resume broken-2");
+        let said = cluster.run("wait broken-2").exits(1).stderr;
+        assert_eq!(said.contains("now gives other rows"), is_changed, "{said}");
+        assert_eq!(said.contains("zero"), !is_changed, "{said}");
+        assert_eq!((cluster.numbers("broken"), swaps(&cluster, "broken")), (before, 7));
+    }
 }
 
 #[test]

@@ -5,6 +5,7 @@ mod costs;
 mod imports;
 mod joins;
 mod updates;
+mod older_tables;
 mod upgrades;
 
 use std::ops::Range;

@@ -16,6 +16,7 @@ impl Harness {
         records.retain(|key, _| !is_new(key));
         for key in Vec::from_iter(records.keys().filter(|it| it.contains("holes/")).cloned()) {
             match format {
+                1 => _ = records.remove(&key),
                 2 => _ = records.insert(key, br#"{"missing":[],"unsure":[]}"#.into()),
                 _ => _ = records.entry(key.replace("/holes/", "/doubts/")).or_insert(b"[]".into()),
             }
@@ -58,17 +59,17 @@ impl Harness {
         }
     }
 
-    fn counted_after(mut self, format: u8) -> Self {
+    pub(super) fn counted_after(mut self, format: u8) -> Self {
         self.upgrade_from(format);
         self.count_imports();
         self
     }
 
-    fn lose_files_of(&mut self, import: &str) {
+    pub(super) fn lose_files_of(&mut self, import: &str) {
         self.counts.retain(|key, _| !key.starts_with(&format!("{import}/1-")));
     }
 
-    fn drop_for_good(&mut self, table: &str) {
+    pub(super) fn drop_for_good(&mut self, table: &str) {
         self.edit(Edit::Drop(id(table))).unwrap();
         self.outlast_retention();
     }
@@ -76,7 +77,7 @@ impl Harness {
 
 #[test]
 fn older_joins_are_judged_as_new_ones_are() {
-    for format in [2, 5] {
+    for format in 2..=5 {
         the_doubt_moves_to_the_other_source(joined().counted_after(format));
         a_filter_below_the_join(joined().counted_after(format));
         a_hole_comes_through_another_join(joined().counted_after(format));
@@ -85,7 +86,7 @@ fn older_joins_are_judged_as_new_ones_are() {
 }
 
 /// `second` was made from `staging`, and that from `holey`. `sound` has all of `logs`.
-fn staged() -> Harness {
+pub(super) fn staged() -> Harness {
     let mut catalog = joined();
     catalog.accepts(COPY, &["logs"], "sound");
     catalog.accepts(COPY, &["holey"], "staging");
@@ -110,13 +111,13 @@ fn an_older_table_with_a_hole_erases_nothing_whatever_is_left_of_its_sources() {
         ),
         (|it| ["staging", "holey"].into_iter().for_each(|table| it.drop_for_good(table)), "0:2000"),
     ];
-    for ((lose, blocks), format) in itertools::iproduct!(losses, [2, 5]) {
+    for ((lose, blocks), format) in itertools::iproduct!(losses, 2..=5) {
         let mut catalog = staged();
         lose(&mut catalog);
         let mut catalog = catalog.counted_after(format);
         assert_eq!(catalog.unpublishable("second", "sound"), blocks);
         let [_, commit] = catalog.begin(COPY, &["second"], "sound");
-        catalog.turns_away(&commit, "sound", "1");
+        catalog.turns_away(&commit, "sound", if blocks == "0:2000" { "1000:2000" } else { blocks });
         catalog.accepts(FILTER, &["second"], "second");
         catalog.accepts(COPY, &["second"], "third");
         catalog.accepts(FILTER, &["second"], "third");
