@@ -1,20 +1,20 @@
 # Tests that 0.6.0 removed or changed
 
-A test may be replaced only by one as strict. This is an independent review of the tests in `git diff 3973e37 8239ffcd`: 77 names are gone, and 161 tests changed under their names.
+A test may be replaced only by one as strict. This is an independent review of the tests in `git diff 3973e37 8239ffcd`: 77 names are gone, and 161 tests changed under their names. Later changes were read up to 11bc80d0.
 
 ## Weaker or lost
 
 | Test | What is gone | Verdict |
 |---|---|---|
-| `the_undos_of_a_half_repaired_bundle_lead_to_its_next_repair` | That a refused undo names the next redo | The old assertion fails: the rollbacks name each other again. The refusals themselves are tested again |
-| `the_way_on_from_a_half_repaired_bundle_names_the_columns_that_were_added_since` | All of it | It fails: the hint lacks `--null-if-missing` |
 | The black box's mender | Its source is no longer imported again | A repair from other rows must now fail, so the old check was wrong. But no repair fails under random faults. `a_repair_from_a_changed_source_swaps_only_equal_rows_across_faults_and_takeovers` plays one fixed order of them |
 | `a_copy_that_format_3_made_of_a_join_of_both_tables_is_known` | A sound copy is published though both tables between were purged | Accepted: no record shows what it read. The way on is now tested |
 | `a_hole_is_traced_through_a_table_that_has_been_purged`, in format 1 | The exact hole, and a rerun over it | Accepted: the input is unknown. The refusal blames lost files, though none was lost |
 | `known_issue_a_sound_table_whose_files_are_gone_replaces_the_rows_of_any_table` | The expected failure | Accepted: an unknown input vouches for nothing. The refusal is now asserted |
+| The oracle's plain work | After seed 4902 failed, an update that looks like a short export may be refused | Accepted, and narrowed: it must still pass if its input vouches. No check for lost rows changed |
 
 ## Put back
 
+- **Half-repaired bundles.** One test was deleted and one weakened. That hid two bugs, which are now fixed: the rollbacks named each other, and a hint lacked `--null-if-missing`.
 - **The scenes of `risks.rs`.** Their replacements had left out formats 1, 3 and 4, and several scenes. `erasure/older_tables.rs` has them, with real counts.
 - **SQL with a new meaning.** Only a fake worker showed that other rows stop a run. `substr(text, -2)` and `0x0` now do so on a real cluster. The test writes them into a stored run of format 1.
 - **Smaller cases:** one fix that commits on both sides of a copy; the repair of a renamed update of format 1; an update's rollback and redo under a new meaning; `*` beside the right side's key. One check of refused blocks had accepted any that began with `1`.

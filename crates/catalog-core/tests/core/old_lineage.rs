@@ -3,8 +3,8 @@
 use rebundle_catalog_core::repairs;
 use rebundle_model::api::repair::Repair;
 use rebundle_model::catalog_link::{Commit, Open, OpenKind};
-use rebundle_model::schema::ColumnType;
 use rebundle_model::job::Manifest;
+use rebundle_model::schema::ColumnType;
 use serde_json::Value;
 
 use crate::ancestry::staged;

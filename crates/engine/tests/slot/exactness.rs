@@ -93,11 +93,11 @@ fn a_value_beyond_a_functions_reach_fails_its_bundle() {
 #[test]
 fn a_merged_key_has_the_value_of_the_side_that_is_kept() {
     let (a, b) = ("(VALUES (1)) a(k)", "(SELECT id AS k FROM logs WHERE id < 3) b");
-    assert_columns(&[(
-        &format!("SELECT * FROM ({b} NATURAL LEFT JOIN {a}) WHERE a.k IS NULL AND k > 0"),
-        "2",
-    ), (&format!("SELECT * FROM ({b} NATURAL LEFT JOIN {a}) WHERE a.k = 1"), "1"),
-    (&format!("SELECT * FROM {b} LEFT JOIN {a} USING (k) WHERE a.k = 1"), "1")]);
+    assert_columns(&[
+        (&format!("SELECT * FROM ({b} NATURAL LEFT JOIN {a}) WHERE a.k IS NULL AND k > 0"), "2"),
+        (&format!("SELECT * FROM ({b} NATURAL LEFT JOIN {a}) WHERE a.k = 1"), "1"),
+        (&format!("SELECT * FROM {b} LEFT JOIN {a} USING (k) WHERE a.k = 1"), "1"),
+    ]);
 }
 
 /// Each query's only column, in its order, must be the list beside it.

@@ -334,7 +334,9 @@ fn a_repair_from_a_changed_source_swaps_only_equal_rows_across_faults_and_takeov
     let cluster = with_numbers("--schedulers 2 --catalogs 2 --lease 2s --retention 0s", 4);
     make_patch(&cluster, 10);
     run(&cluster, "copy", "select * from patch", "t");
-    for command in ["close copy", "run triple.sql --into patch --blocks 2k: --id fix", "close fix", "gc"] {
+    for command in
+        ["close copy", "run triple.sql --into patch --blocks 2k: --id fix", "close fix", "gc"]
+    {
         cluster.ok(command);
     }
     let before = history(&cluster, "t");

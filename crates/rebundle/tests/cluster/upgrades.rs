@@ -225,7 +225,8 @@ fn edit_sql(cluster: &Cluster, run: &str, edit: impl FnOnce(&str) -> String) {
     cluster.block_on(async {
         let node = Node::start(Role::Scheduler, settings).await.unwrap();
         let state = node.take_over().await.unwrap();
-        let mut spec: Value = serde_json::from_slice(&state.get(&key).await.unwrap().unwrap()).unwrap();
+        let mut spec: Value =
+            serde_json::from_slice(&state.get(&key).await.unwrap().unwrap()).unwrap();
         let text = spec.pointer_mut("/purpose/function/function/text").unwrap();
         *text = edit(text.as_str().unwrap()).into();
         state.commit(vec![Change::put(key, &spec)]).await.unwrap();

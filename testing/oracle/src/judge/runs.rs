@@ -195,10 +195,13 @@ impl Judge<'_> {
         let is_ready = self.is_settled(table)
             && !plan.sources.iter().any(has_gap)
             && plan.sources.iter().all(is_sound)
-            && !plan.inputs.iter().flatten().any(|it| plain::may_leave_out_a_patch(table, it))
             && (options.allow_shrink || !shrinks(&within(held), &within(&plan.outputs)));
-        let kind =
-            |it: usize| plain::replacement(&self.tables, table, plan.outputs[it].as_ref()?, it);
+        let must_vouch =
+            plan.inputs.iter().flatten().any(|it| plain::may_leave_out_a_patch(table, it));
+        let kind = |it: usize| {
+            plain::replacement(&self.tables, table, plan.outputs[it].as_ref()?, it)
+                .filter(|it| !must_vouch || matches!(it, Scene::PlainFromVouchedInput))
+        };
         is_ready.then(|| wanted.into_iter().map(kind).collect())?
     }
 

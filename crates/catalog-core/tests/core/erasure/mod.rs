@@ -4,8 +4,8 @@
 mod costs;
 mod imports;
 mod joins;
-mod updates;
 mod older_tables;
+mod updates;
 mod upgrades;
 
 use std::ops::Range;
