@@ -90,3 +90,7 @@ deletes it with its hashes after seven days, as it does an import's uploads. Del
 A migration names each old bundle's census for its mark, which runs had recorded, and follows those marks from run to run. Workers then count
 the retained files, newest version first. A census that nobody can count stays absent, which is the explicit unknown. Trusting it would bring
 back the losses of [the earlier design](older-sources.md), so it vouches for nothing.
+
+We first took a block that such a run was unsure of for one without rows. But a run of 0.1.0 is unsure of its end bundles wherever it had
+written no row by the upgrade, so a hole then erased 1,600 of 8,000 rows. An unknown input may now have had rows in any block that it was not
+recorded to lack. The price is that an old sparse table whose input has expired needs `import --blocks` once.

@@ -178,8 +178,8 @@ impl Behind {
 
     fn replaced_by(&self, new: &Provenance, is_update: bool, bundle: BundleId) -> Replacement {
         let (before, now) = (self.provenance.at(bundle), new.read.at(bundle));
-        let (holes, latest) = (self.holes_in(bundle), new.latest.at(bundle));
-        Replacement { bundle, before, holes, now, latest, is_update }
+        let (missing, latest) = (self.holes_in(bundle).missing, new.latest.at(bundle));
+        Replacement { bundle, before, missing, now, latest, is_update }
     }
 
     /// Whether the `new` rows follow from the very rows that the `held` ones do, and from no others.

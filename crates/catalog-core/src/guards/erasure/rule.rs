@@ -20,14 +20,14 @@ use rebundle_model::{BlockSet, BundleId};
 
 use super::input::{BLOCKS, Block, Input, states, succession};
 use crate::state::censuses::Trust;
-use crate::state::provenance::{Holes, Reading};
+use crate::state::provenance::Reading;
 
 /// New rows for a bundle that has some.
 pub struct Replacement {
     pub bundle: BundleId,
     pub before: Vec<Reading>,
     /// What `before` was recorded to lack.
-    pub holes: Holes,
+    pub missing: BlockSet,
     /// For an update, only what it reads beside its target.
     pub now: Vec<Reading>,
     /// What has become of those of `now` that come through an older table.
@@ -170,11 +170,8 @@ impl Replacement {
     fn input<'a>(&self, reading: &'a Reading, census: Option<&Census>) -> Input<'a> {
         let numbers = self.bundle.first_block()..self.bundle.blocks().end;
         let Some(census) = census else {
-            let Holes { missing, unsure } = &self.holes;
             let was_read = reading.is_among(&self.before);
-            let had_none =
-                |block| missing.contains(block) || self.before.len() == 1 && unsure.contains(block);
-            let rows = numbers.map(|block| (was_read && had_none(block)).then_some(0));
+            let rows = numbers.map(|block| (was_read && self.missing.contains(block)).then_some(0));
             let blocks = rows.map(|rows| Block {
                 rows,
                 is_vouched: false,

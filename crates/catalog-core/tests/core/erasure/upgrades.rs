@@ -255,3 +255,31 @@ fn what_an_earlier_release_doubted_is_counted_again() {
     catalog.stops(COPY, &["second"], "sound", "1200:1400");
     assert!(!keys.iter().any(|key| catalog.state.records.contains_key(key)));
 }
+
+#[test]
+fn an_unknown_input_may_have_had_rows_where_its_run_had_written_none() {
+    let cases = itertools::iproduct!([5, 2, 1], [true, false], [(COPY, "rows"), (TOTAL, "totals")]);
+    for (format, is_finished, (function, table)) in cases {
+        let mut catalog = Harness::new();
+        catalog.load("logs", logs());
+        catalog.accepts(COPY, &["logs"], "staging");
+        catalog.load("logs", logs().with(1000..2000, 9));
+        catalog.outlast_retention();
+        let run = catalog.begin(function, &["staging"], table);
+        if is_finished {
+            catalog.finish(&run);
+        }
+        let mut catalog = catalog.counted_after(format);
+        if !is_finished {
+            catalog.finish(&run);
+        }
+        catalog.accepts(COPY, &[table], "below");
+        for (name, table) in itertools::iproduct!(["holey", "logs"], [table, "below"]) {
+            catalog.load(name, logs().unsure_of(HOLE));
+            let [_, second] = catalog.begin(function, &[name], table);
+            catalog.turns_away(&second, table, "1200:1400");
+        }
+        catalog.load("logs", logs());
+        catalog.accepts(function, &["logs"], table);
+    }
+}
