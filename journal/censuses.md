@@ -68,9 +68,13 @@ Each pair has the same records. In the first five we refuse, and `import --block
 | A table filters more, after its sparse join has changed | That join was rolled back to an inner one. This too fails in the bundle |
 | A sparse table is decoded again after it was enriched | An import with other columns, and rows beyond a hole, had added that hole to a bundle's total |
 | An update joins one of its table's own two sources | It computes totals again from that one alone |
+| An update joins a new dataset | It computes totals again from a short export with other column names |
 
-We accept the last two. Every import that the table's function read is as it was, and the loss is one that hides behind a total, which is
-the second assumption above. Refusing would stop every sparse table that was ever enriched.
+The last three pass, since refusing them would stop ordinary updates, and the rerun of every sparse table that was ever enriched.
+We first put them under the assumption that a function means the rows that it returns. That holds only where the user changed the function,
+and whole input would give the same result: an update that leaves one of two whole datasets out of its totals. If the two are shards of
+one dataset, and in the other two cases, whole input gives the right total. So those are [open losses](bugs/updates-lower-totals.md).
+The refusals that we reproduced are [open too](bugs/sound-runs-look-like-losses.md).
 
 ## Where the facts are kept
 

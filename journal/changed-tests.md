@@ -12,6 +12,19 @@ A test may be replaced only by one as strict. This is an independent review of t
 | `known_issue_a_sound_table_whose_files_are_gone_replaces_the_rows_of_any_table` | The expected failure | Accepted: an unknown input vouches for nothing. The refusal is now asserted |
 | The oracle's plain work | After seed 4902 failed, an update that looks like a short export may be refused | Accepted, and narrowed: it must still pass if its input vouches. No check for lost rows changed |
 
+## The rule on dropped sources
+
+A second independent reading, of 8d2b2ff1, 11bc80d0 and 368558ab. The last only adds a test.
+
+| Test, or part of the oracle's judge | Change | Verdict |
+|---|---|---|
+| `no_run_erases_the_rows_that_an_update_has_patched_into_a_hole` | Two updates are refused at the submit as well | Stricter |
+| `a_source_may_be_dropped_or_exchanged_…`, now `a_source_is_dropped_only_beside_one_that_vouches` | A drop that passed must be refused | Right: the old test let totals fall. But a rerun that exchanges an update's prices went with it. That is back, in `updates.rs` |
+| `a_new_source_that_nothing_vouches_for_takes_no_rows_away` | Its imports got other column names | As strict on losses, weaker on sound work: the update that it accepted is now refused. That one is back, as an expected failure |
+| `Version::replace` | `--replace` vouches only where it lowers a count | Stricter on losses, and demands fewer runs, as the manual does. It excuses the whole bundle, where the manual excuses only the span that changed |
+| `plain::replacement` | A run from a version whose source has since gained rows need not pass | Follows the manual. The judge does not demand that refusal; `a_table_between_vouches_for_no_block_in_which_its_import_has_gained_rows` does |
+| `plain::may_leave_out_a_patch` | A sound update may be refused | Weaker, and made after a seed failed. It hides no loss, but a real refusal, which is now a known issue. Remove it when that is fixed |
+
 ## Put back
 
 - **Half-repaired bundles.** One test was deleted and one weakened. That hid two bugs, which are now fixed: the rollbacks named each other, and a hint lacked `--null-if-missing`.

@@ -4,6 +4,7 @@
 mod costs;
 mod imports;
 mod joins;
+mod known_issues;
 mod older_tables;
 mod updates;
 mod upgrades;

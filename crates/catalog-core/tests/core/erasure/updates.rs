@@ -74,3 +74,22 @@ fn a_rerun_keeps_what_a_patch_with_other_columns_may_have_added() {
     catalog.accepts(TOTAL, &["totals", "patch"], "totals");
     catalog.stops(TOTAL, &["blocks"], "totals", "1200:1400");
 }
+
+#[test]
+fn a_rerun_may_exchange_the_prices_that_an_update_read_for_ones_that_vouch() {
+    let mut catalog = Harness::new();
+    catalog.load("quiet", logs().with(1200..1203, 0));
+    for (name, rows) in [("prices", 1), ("better", 2)] {
+        catalog.load(name, export(rows).of("price").vouched());
+    }
+    for sources in [&["quiet"][..], &["priced", "prices"], &["quiet", "better"]] {
+        catalog.accepts(COPY, sources, "priced");
+    }
+}
+
+#[test]
+fn a_fix_may_filter_an_enriched_table_after_a_plain_rerun() {
+    let mut catalog = enriched(export(2));
+    catalog.accepts(COPY, &["blocks"], "t");
+    catalog.accepts(FILTER, &["blocks"], "t");
+}

@@ -1,0 +1,19 @@
+# Rows go missing from totals around an update (open)
+
+**Found by:** A review of [the rule's ambiguous cases](../censuses.md#what-stays-ambiguous).
+
+**How it showed:** Each of these exits 0 on a cluster, as in 0.5.0.
+
+| Run | Total before | After |
+|---|--:|--:|
+| A rerun over a hole that an update had added from a wider import with other columns | 3,000 | 2,800 |
+| An update from one of the table's two shards | 9,000 | 6,000 |
+| An update from three shards of four, with other columns | 24,000 | 18,137 |
+
+**Cause:** Nothing records whether an update adds to a table or replaces its values, and a total keeps its one row.
+
+**Fix:** None yet. Counts cannot tell these from sound updates. It would take a record of the imports behind each column.
+
+**Test:** The first three in `catalog-core/tests/core/erasure/known_issues.rs`, expected to fail.
+
+**Cost:** None.
