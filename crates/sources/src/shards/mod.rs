@@ -96,6 +96,9 @@ async fn refuse_lacks<'a>(
     let has_chains = first_of(logs.version.columns, &CHAIN).is_some();
     let partitions = groups.iter().filter(|group| folder::is_partition(group.path));
     let threads: HashSet<_> = partitions.flat_map(Group::numbers_of_duckdb).collect();
+    let kept = logs.version.files.iter().filter(|file| file.schema.is_none());
+    let kept = kept.flat_map(|file| Part::all(folder::split(&file.name).1));
+    let last_kept = &kept.map(|part| (part.series, part.number)).into_grouping_map().max();
     for group @ Group { path, names, files } in groups {
         // DuckDB may number a partition's files by thread, and skip those that wrote only to others.
         let is_by_thread = folder::is_partition(path)
@@ -113,13 +116,13 @@ async fn refuse_lacks<'a>(
             if !shards.is_empty() {
                 // A task writes nothing to a partition that it has no rows of.
                 let dealt = !folder::is_partition(path) || parts[0].writer == Writer::DuckDbThreads;
-                refuse_holes(logs, path, &parts, &shards, dealt).await?;
+                refuse_holes(logs, last_kept, path, &parts, &shards, dealt).await?;
             }
         }
     }
     for nest in nests.iter().filter(|nest| !nest.is_by_value()) {
         let shards = nest.imported.values().cloned().collect_vec();
-        refuse_holes(logs, nest.parent, &nest.parts(), &shards, nest.is_of_shards()).await?;
+        refuse_holes(logs, last_kept, nest.parent, &nest.parts(), &shards, nest.is_of_shards()).await?;
     }
     if are_raw_logs(logs.version.columns) {
         refuse_uncounted(logs, groups, nests).await?;
@@ -161,6 +164,7 @@ fn refusal(cause: String) -> anyhow::Error {
 /// If rows were `dealt` to them, none is empty where the others are even in size.
 async fn refuse_holes<'a>(
     logs: &Logs<'a>,
+    last_kept: &HashMap<(&str, &str), u64>,
     path: &str,
     parts: &[Part<'_>],
     shards: &[Shard<'a>],
@@ -171,9 +175,7 @@ async fn refuse_holes<'a>(
     let (part, present) = (&parts[0], numbers.len() as u64);
     let (lowest, highest) = (numbers[0], numbers[numbers.len() - 1]);
     // The parts before an append's may have been imported and cleared away.
-    let kept = logs.version.files.iter().filter(|file| file.schema.is_none());
-    let kept = kept.flat_map(|file| Part::all(folder::split(&file.name).1));
-    let before = kept.filter(|it| it.series == part.series).map(|it| it.number).max();
+    let before = last_kept.get(&part.series).copied();
     let is_first = before.is_none_or(|before| before >= lowest);
     let expected = match part.writer {
         Writer::Counted(total) if highest == total && lowest > 0 => 1..total + 1,
