@@ -243,7 +243,7 @@ async fn start(
     };
     let mut ctrl_c = signal(SignalKind::interrupt())?;
     let status = tokio::select! {
-        status = client.submit(&id, &submit) => status.map_err(failed)?,
+        status = super::waiting::on_submit(&client, client.submit(&id, &submit)) => status.map_err(failed)?,
         _ = ctrl_c.recv() => {
             let message = format!("Interrupted. Run {id} may or may not have been accepted.");
             return Err(Exit::new(Code::Interrupted, message, &settle).into());

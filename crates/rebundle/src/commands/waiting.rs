@@ -9,10 +9,22 @@ use crate::output::note;
 
 /// It doubles, since a large cluster's list of workers is long.
 const PAUSES: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(16));
+/// As long as the trial of a slow function takes.
+const USUAL_SUBMIT: Duration = Duration::from_secs(10);
 
 /// Awaits a command for which workers check files.
 pub async fn on_workers<T>(client: &Client, command: impl Future<Output = T>) -> T {
+    explaining(client, Duration::ZERO, command).await
+}
+
+/// Awaits a submit, which needs a worker only to count an import after an upgrade.
+pub async fn on_submit<T>(client: &Client, submit: impl Future<Output = T>) -> T {
+    explaining(client, USUAL_SUBMIT, submit).await
+}
+
+async fn explaining<T>(client: &Client, after: Duration, command: impl Future<Output = T>) -> T {
     let watch = async {
+        sleep(after).await;
         let ((mut pause, longest), mut said) = (PAUSES, None);
         loop {
             sleep(pause).await;

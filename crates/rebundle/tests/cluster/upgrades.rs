@@ -75,6 +75,16 @@ fn a_source_of_each_format_can_be_queried_before_any_worker_has_counted_it() {
 }
 
 #[test]
+fn a_run_that_needs_an_older_import_counted_says_that_it_waits_for_a_worker() {
+    let cluster = Cluster::start_in(unpacked(1), "--workers 0");
+    cluster.ok("faults --clear");
+    let running = cluster.spawn("run double.sql --into fresh");
+    running.until_it_says("Waiting for a worker");
+    cluster.with_a_worker(|| running.finish().exits(0));
+    assert_eq!(cluster.numbers("fresh"), times(2));
+}
+
+#[test]
 fn cancelled_runs_of_each_format_resume() {
     for cluster in each_format() {
         cluster.ok("faults --clear");
