@@ -10,3 +10,4 @@
   switched off.
 - **Cost:** Those uploads take twice their size for a day. The copies are made while the catalog serves, so an overwrite
   can come first. An address whose offer was withdrawn by an import that changed nothing is missed.
+- **The script that showed it** expects `user revoke` to exit 0. It now exits 1, since that analyst has the shared key.

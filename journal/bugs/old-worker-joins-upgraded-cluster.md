@@ -9,3 +9,4 @@
 - **Test:** `releases::only_its_own_release_gets_a_link_or_finds_a_node`, and
   `a_dialer_takes_no_link_from_a_node_that_names_no_release`. It fails with the fix switched off.
 - **Cost:** Nodes and commands must be upgraded together.
+- **The script that showed it** submits with no worker of the new release, and now waits for one to count 0.1.0's import.

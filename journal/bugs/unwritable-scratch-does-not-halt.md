@@ -7,3 +7,4 @@
 - **Test:** `settings::a_setting_that_cannot_work_halts_the_node`. It was not run without the fix; the script that first
   showed the bug failed before, and passes now.
 - **Cost:** None.
+- **The script that showed it** imports with a catalog alone, and now needs a scheduler and a worker for that.

@@ -8,3 +8,4 @@
   fix switched off, but also about every second time with it: it could damage the rerun's discarded twin of the file.
   The present form uploads no twin, and fails without the fix.
 - **Cost:** None.
+- **The script that showed it** holds the command's own read of the file. Workers now make that read, so the test holds theirs.

@@ -122,7 +122,8 @@ async fn refuse_lacks<'a>(
     }
     for nest in nests.iter().filter(|nest| !nest.is_by_value()) {
         let shards = nest.imported.values().cloned().collect_vec();
-        refuse_holes(logs, last_kept, nest.parent, &nest.parts(), &shards, nest.is_of_shards()).await?;
+        refuse_holes(logs, last_kept, nest.parent, &nest.parts(), &shards, nest.is_of_shards())
+            .await?;
     }
     if are_raw_logs(logs.version.columns) {
         refuse_uncounted(logs, groups, nests).await?;
