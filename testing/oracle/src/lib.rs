@@ -109,10 +109,11 @@ pub struct Survey {
     pub scenes: Scenes,
 }
 
-/// Plays each seed, on all threads of the current pool.
-pub fn survey(product: &Product, seeds: Range<u64>) -> Survey {
+/// Plays each seed, on all threads of the current pool. It tells `failed` of each that fails, at once.
+pub fn survey(product: &Product, seeds: Range<u64>, failed: fn(u64, &Violation)) -> Survey {
     let of_seed = |seed| {
         let History { violation, scenes, .. } = play(product, Script::new(seed));
+        violation.iter().for_each(|it| failed(seed, it));
         Survey { violations: Vec::from_iter(violation.map(|it| (seed, it))), scenes }
     };
     // One at a time, so that no thread is left with a long stretch at the end.

@@ -53,7 +53,7 @@ fn script(text: &str) -> Result<Script, &'static str> {
 }
 
 fn main() -> Result<ExitCode, Box<dyn std::error::Error>> {
-    let (Args { binary, compare, command }, mut out) = (Args::parse(), io::stdout().lock());
+    let (Args { binary, compare, command }, mut out) = (Args::parse(), io::stdout());
     let product = match binary.map(std::fs::canonicalize).transpose()? {
         Some(binary) if compare => Product::Compared(binary),
         Some(binary) => Product::Binary(binary),
@@ -62,11 +62,9 @@ fn main() -> Result<ExitCode, Box<dyn std::error::Error>> {
     let has_held = match command {
         Command::Run { first, seeds, threads } => {
             let pool = rayon::ThreadPoolBuilder::new().num_threads(threads.unwrap_or(0)).build()?;
+            let tell = |seed, it: &_| drop(writeln!(io::stdout(), "seed {seed}: {it}"));
             let Survey { violations, scenes } =
-                pool.install(|| survey(&product, first..first.saturating_add(seeds)));
-            for (seed, violation) in &violations {
-                writeln!(out, "seed {seed}: {violation}")?;
-            }
+                pool.install(|| survey(&product, first..first.saturating_add(seeds), tell));
             for scene in Scene::iter() {
                 writeln!(out, "{:>10}  {scene}", scenes.of(scene))?;
             }

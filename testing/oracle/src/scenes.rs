@@ -10,6 +10,8 @@ pub enum Scene {
     PlainFirstFill,
     PlainFromVouchedInput,
     PlainRerun,
+    PlainRerunAfterAnUpdate,
+    PlainEditOnTheSameRows,
     PlainEditToFewerRows,
     PlainGrowthOfABundle,
     PlainUnderAnotherName,

@@ -11,7 +11,7 @@ const SOUND: &Product = &Product::InProcess(Sabotaged(None));
 
 #[test]
 fn no_row_is_lost_or_doubled_and_no_plain_work_refused_in_any_scene() {
-    let Survey { violations, scenes } = survey(SOUND, SEEDS);
+    let Survey { violations, scenes } = survey(SOUND, SEEDS, |_, _| {});
     if let Some((seed, _)) = violations.first() {
         panic!("seed {seed}:\n{}", play(SOUND, Script::new(*seed)).shrunk(SOUND));
     }

@@ -5,10 +5,11 @@ use std::rc::Rc;
 
 use itertools::Itertools;
 
+use super::Table;
 use super::version::Version;
 use crate::script::RunNo;
-use crate::script::chain::{Chain, Row, in_blocks, in_bundle};
-use crate::script::function::Function;
+use crate::script::chain::{Chain, Row, blocks_of, in_blocks, in_bundle};
+use crate::script::function::{Function, Shape};
 
 #[derive(Default)]
 pub struct Content {
@@ -20,6 +21,10 @@ pub struct Content {
     pub whole: Vec<Row>,
     /// The imports behind them, through any tables.
     pub reads: Vec<Rc<Version>>,
+    /// Those of `reads` that did not come in by an update alone, of any table on the way.
+    pub bases: Vec<Rc<Version>>,
+    /// How they were made, unless they were imported.
+    recipe: Option<(Shape, Vec<Rc<Content>>)>,
     /// The contents behind them, each with its table.
     pub ancestors: Vec<Input>,
     /// The runs whose additions they carry.
@@ -31,17 +36,18 @@ pub type Input = (usize, Rc<Content>);
 impl Content {
     pub fn imported(chain: &Chain, version: &Rc<Version>, bundle: usize) -> Self {
         let rows = in_bundle(&version.rows, bundle).to_vec();
-        let is_short = |row: &&Row| version.block(row.block).lacks_rows();
-        let mended = in_bundle(chain.rows(version.dataset), bundle).iter().filter(is_short);
-        let whole = rows.iter().filter(|row| !is_short(row)).merge(mended).copied().collect();
-        Self { trace: rows.clone(), rows, whole, reads: vec![version.clone()], ..Self::default() }
+        let (whole, reads) = (mended(chain, [&**version; 2], bundle), vec![version.clone()]);
+        Self { trace: rows.clone(), rows, whole, bases: reads.clone(), reads, ..Self::default() }
     }
 
-    pub fn made(run: RunNo, function: &Function, inputs: &[Input]) -> Self {
+    pub fn made(run: RunNo, function: &Function, inputs: &[Input], target: usize) -> Self {
         let contents = || inputs.iter().map(|(_, content)| &**content);
         let each = |part: fn(&Self) -> &[Row]| contents().map(part).collect_vec();
         let rows = function.apply(&each(|it| &it.rows));
         let reads = contents().flat_map(|it| &it.reads).unique_by(|it| Rc::as_ptr(it));
+        let is_update = inputs.iter().any(|(table, _)| *table == target);
+        let bases = inputs.iter().filter(|(table, _)| !is_update || *table == target);
+        let bases = bases.flat_map(|(_, it)| &it.bases).unique_by(|it| Rc::as_ptr(it));
         let ancestors = contents().flat_map(|it| &it.ancestors).chain(inputs);
         let mut changes = BTreeSet::new();
         if !rows.is_empty() {
@@ -53,9 +59,38 @@ impl Content {
             trace: function.shape.trace(&each(|it| &it.trace)),
             whole: function.shape.trace(&each(|it| &it.whole)),
             reads: reads.cloned().collect(),
+            bases: bases.cloned().collect(),
+            recipe: Some((function.shape, inputs.iter().map(|(_, it)| it.clone()).collect())),
             ancestors: ancestors.unique_by(|(_, it)| Rc::as_ptr(it)).cloned().collect(),
             changes,
         }
+    }
+
+    /// As `whole`, but the user's word no longer holds for a block in which its source has gained rows.
+    pub fn whole_by_now(&self, chain: &Chain, tables: &[Table], bundle: usize) -> Vec<Row> {
+        let present = |it: &Version| it.present(tables);
+        let blocks = blocks_of(bundle..bundle + 1);
+        if self.reads.iter().all(|it| it.compares(present(it), blocks.clone(), |was, is| was >= is))
+        {
+            return self.whole.clone();
+        }
+        let Some((shape, inputs)) = &self.recipe else {
+            return mended(chain, [&self.reads[0], present(&self.reads[0])], bundle);
+        };
+        let inputs = inputs.iter().map(|it| it.whole_by_now(chain, tables, bundle)).collect_vec();
+        shape.trace(&inputs.iter().map(Vec::as_slice).collect_vec())
+    }
+
+    /// The earliest rows of a target from which these follow, and from nothing else.
+    pub fn root(&self) -> &Self {
+        match self.recipe.as_ref().map(|(_, inputs)| &inputs[..]) {
+            Some([only]) if only.recipe.is_some() => only.root(),
+            _ => self,
+        }
+    }
+
+    pub fn is_based_on(&self, table: usize) -> bool {
+        self.bases.iter().any(|version| version.table == table)
     }
 
     pub fn rows_in(&self, block: u32) -> usize {
@@ -65,4 +100,16 @@ impl Content {
     pub fn reads_table(&self, table: usize) -> bool {
         self.reads.iter().any(|version| version.table == table)
     }
+}
+
+/// The rows of a version that was `read`, with the chain's in the blocks where it is short.
+fn mended(chain: &Chain, [read, present]: [&Version; 2], bundle: usize) -> Vec<Row> {
+    let is_short = |row: &&Row| read.lacks_rows(row.block, present);
+    let mended = in_bundle(chain.rows(read.dataset), bundle).iter().filter(is_short);
+    in_bundle(&read.rows, bundle)
+        .iter()
+        .filter(|row| !is_short(row))
+        .merge(mended)
+        .copied()
+        .collect()
 }

@@ -45,7 +45,9 @@ impl Judge<'_> {
                 }
                 Mode::Replace => true,
             });
-            let is_plain = export.flaw.is_none() && has_rows && fits;
+            // No word calls them parts, and no key tells them from two extractions that disagree.
+            let may_be_copies = export.layout == Layout::RangedShards("w#_") && !version.is_keyed;
+            let is_plain = export.flaw.is_none() && has_rows && fits && !may_be_copies;
             ensure!(!is_plain, PlainImportRefused, "{}", outcome.said);
             self.scenes.count_if(doubled.is_some(), Scene::DoublingImportRefused);
             self.scenes.count_if(lacks_a_counted_part || has_fewer_rows, Scene::ShortImportRefused);

@@ -1,14 +1,15 @@
 //! Whether putting one content in the place of another loses a row of the chain.
 //!
-//! A row is *lost* if the bundle had it, whole exports would have kept it, and the bundle lacks it
-//! now. Such a loss is excused only where nothing shows it, so that the files could as well be whole
-//! ones of another chain, and the function meant as it is.
+//! A row is *lost* if the bundle had it and lacks it now, and either whole exports would have kept it,
+//! or its source is no longer read. Such a loss is excused only where nothing shows it, so that the
+//! files could as well be whole ones of another chain, and the function meant as it is.
 
 use itertools::Itertools;
 
+use super::Table;
 use super::content::Content;
 use super::version::Version;
-use crate::script::chain::{BUNDLE_BLOCKS, Row, block_of_value, blocks_of};
+use crate::script::chain::{Row, block_of_value, blocks_of, in_bundle};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Loss {
@@ -19,74 +20,128 @@ pub enum Loss {
     Evident(String),
 }
 
-/// `whole` is the trace that whole exports would have given `new`.
-pub fn judge(old: &Content, new: &Content, whole: &[Row]) -> Loss {
-    if whole == new.trace {
-        return Loss::None;
-    }
-    let values = |trace: &[Row]| trace.iter().map(|row| row.value).sorted_unstable().collect_vec();
-    let (had, has, due) = (values(&old.trace), values(&new.trace), values(whole));
-    let is_lost = |row: &&Row| {
-        let count = |values: &[i64]| {
-            let from = values.partition_point(|it| *it < row.value);
-            values[from..].iter().take_while(|it| **it == row.value).count()
-        };
-        count(&has) < count(&had).min(count(&due))
-    };
-    // A total keeps a row under another block, where a join can lose it too.
-    let blocks =
-        whole.iter().filter(is_lost).flat_map(|row| [block_of_value(row.value), row.block]);
-    let mut loss = Loss::None;
-    for block in blocks.dedup() {
-        let mut short = new.reads.iter().filter(|version| version.block(block).lacks_rows());
-        if let Some(sign) = short.find_map(|version| sign(old, new, version, block)) {
-            return Loss::Evident(format!("{sign}, in block {block}"));
-        }
-        loss = Loss::Unknowable;
-    }
-    loss
+pub struct Swap<'a> {
+    pub tables: &'a [Table],
+    pub bundle: usize,
+    pub old: &'a Content,
+    pub new: &'a Content,
+    /// The imports behind `new`. For an update, only those that it reads beside its target.
+    pub reads: Vec<&'a Version>,
+    /// The trace that whole exports would have given `new`.
+    pub whole: &'a [Row],
 }
 
-/// What shows that `short` lacks rows of this block, to someone who does not know the chain.
-fn sign(old: &Content, new: &Content, short: &Version, block: u32) -> Option<&'static str> {
-    let rows = |version: &Version| version.block(block).rows;
-    let fullest = |content: &Content| {
-        content.reads.iter().filter(|it| it.dataset == short.dataset).map(|it| rows(it)).max()
-    };
-    let earlier = old.reads.iter().filter(|it| it.table == short.table).map(|it| rows(it)).min();
-    if earlier > Some(rows(short)) {
-        return Some("an earlier version of the source had more rows");
+/// How often a trace has a row of the chain.
+fn counter(trace: &[Row]) -> impl Fn(&Row) -> usize {
+    let values = trace.iter().map(|row| row.value).sorted_unstable().collect_vec();
+    move |row| {
+        let from = values.partition_point(|it| *it < row.value);
+        values[from..].iter().take_while(|it| **it == row.value).count()
     }
-    let has_given_way =
-        |before: &Version| before.dataset == short.dataset && !new.reads_table(before.table);
-    let replaces_a_fuller_one = !old.reads_table(short.table)
-        && old.reads.iter().any(|it| has_given_way(it) && rows(it) > rows(short));
-    // Beside a new import that looks just like the old one, `short` could be any other new source.
-    let has_look_alike = |before: &Version| {
-        let bundle = (block / BUNDLE_BLOCKS) as usize;
-        let mut others =
-            new.reads.iter().filter(|it| it.table != short.table && !old.reads_table(it.table));
-        has_given_way(before)
-            && others.any(|it| {
-                it.is_keyed == before.is_keyed
-                    && it.compares(before, blocks_of(bundle..bundle + 1), |now, was| {
-                        was == 0 || now == was
-                    })
+}
+
+impl Swap<'_> {
+    pub fn loss(&self) -> Loss {
+        self.loss_of_a_source().map_or_else(|| self.loss_by_a_short_export(), Loss::Evident)
+    }
+
+    /// A source that is no longer read counts as one without rows, unless all others are vouched for.
+    fn loss_of_a_source(&self) -> Option<String> {
+        let Self { old, new, .. } = self;
+        let has_successor = |before: &Version| {
+            new.reads.iter().any(|it| {
+                let was_read = old.reads.iter().any(|was| std::ptr::eq(&**was, &**it));
+                (it.dataset == before.dataset || !was_read) && self.has_counts_of(it, before)
             })
-    };
-    let mut fuller =
-        old.reads.iter().filter(|it| it.dataset == short.dataset && rows(it) > rows(short));
-    if (fullest(new) < fullest(old) || replaces_a_fuller_one)
-        && !fuller.all(|it| has_look_alike(it))
-    {
-        return Some("the export that was read before had more rows");
+        };
+        let mut dropped =
+            old.reads.iter().filter(|it| !new.reads_table(it.table) && !has_successor(it));
+        dropped.find_map(|before| {
+            let (had, has) = (counter(&old.trace), counter(&new.trace));
+            let lost = in_bundle(&before.rows, self.bundle)
+                .iter()
+                .filter(|it| has(it) == 0 && had(it) > 0);
+            let block = lost.map(|row| row.block).find(|&block| {
+                // To make a table again is to give up what updates wrote into its rows.
+                (old.is_based_on(before.table) || new.rows_in(block) < old.rows_in(block))
+                    && new.reads.iter().any(|it| !it.block(block).has_users_word())
+            })?;
+            Some(format!(
+                "a source is no longer read, beside one that nobody vouched for in block {block}"
+            ))
+        })
     }
-    if new.rows_in(block) >= old.rows_in(block) {
-        return None;
+
+    fn loss_by_a_short_export(&self) -> Loss {
+        let Self { old, new, whole, .. } = *self;
+        if whole == new.trace {
+            return Loss::None;
+        }
+        let (had, has, due) = (counter(&old.trace), counter(&new.trace), counter(whole));
+        let lost = whole.iter().filter(|row| has(row) < had(row).min(due(row)));
+        let mut loss = Loss::None;
+        // A total keeps a row under another block, where a join can lose it too.
+        for block in lost.flat_map(|row| [block_of_value(row.value), row.block]).dedup() {
+            let mut short =
+                self.reads.iter().filter(|it| it.lacks_rows(block, it.present(self.tables)));
+            if let Some(sign) = short.find_map(|version| self.sign(version, block)) {
+                return Loss::Evident(format!("{sign}, in block {block}"));
+            }
+            loss = Loss::Unknowable;
+        }
+        loss
     }
-    if short.block(block).is_in_glaring_hole() {
-        return Some("the table has fewer rows inside a hole of a source");
+
+    /// What shows that `short` lacks rows of this block, to someone who does not know the chain.
+    fn sign(&self, short: &Version, block: u32) -> Option<&'static str> {
+        let Self { old, new, reads, .. } = self;
+        let rows = |version: &Version| version.block(block).rows;
+        let exports = || old.reads.iter().filter(|it| it.dataset == short.dataset);
+        let earlier = exports().filter(|it| it.table == short.table).map(|it| rows(it)).min();
+        if earlier > Some(rows(short)) {
+            return Some("an earlier version of the source had more rows");
+        }
+        let is_new = |it: &Version| !old.reads_table(it.table);
+        let has_given_way = |before: &Version| {
+            // An update may join any one of the sources that its table was made from.
+            let is_built_on =
+                !is_new(short) && new.reads_table(before.table) && old.is_based_on(before.table);
+            !is_built_on && reads.iter().all(|it| it.table != before.table)
+        };
+        let is_made_up_for = |before: &Version| {
+            reads.iter().any(|it| it.dataset == short.dataset && rows(it) >= rows(before))
+        };
+        let has_fallen = |before: &Version| match has_given_way(before) {
+            true => is_new(short) || !is_made_up_for(before),
+            false => {
+                new.reads.iter().all(|it| it.dataset != short.dataset || rows(it) < rows(before))
+            }
+        };
+        // Beside a new import that looks just like the old one, `short` could be any other new source.
+        let has_look_alike = |before: &Version| {
+            let mut others = reads.iter().filter(|it| it.table != short.table && is_new(it));
+            has_given_way(before)
+                && others.any(|it| it.is_keyed == before.is_keyed && self.has_counts_of(it, before))
+        };
+        let fuller = || exports().filter(|it| rows(it) > rows(short));
+        if fuller().any(|it| has_fallen(it)) && !fuller().all(|it| has_look_alike(it)) {
+            return Some("the export that was read before had more rows");
+        }
+        if new.rows_in(block) >= old.rows_in(block) {
+            return None;
+        }
+        if short.block(block).is_in_glaring_hole() {
+            return Some("the table has fewer rows inside a hole of a source");
+        }
+        // One with the counts of an export that was read before is that export again.
+        let is_another = |it: &Version| new.reads_table(it.table) && !self.has_counts_of(short, it);
+        (is_new(short) && exports().all(|it| is_another(it)))
+            .then_some("the table has fewer rows with a new source that nobody vouched for")
     }
-    (!old.reads.iter().any(|it| it.table == short.table || has_given_way(it)))
-        .then_some("the table has fewer rows with a new source that nobody vouched for")
+
+    /// Wherever `before` had rows.
+    fn has_counts_of(&self, version: &Version, before: &Version) -> bool {
+        let blocks = blocks_of(self.bundle..self.bundle + 1);
+        version.compares(before, blocks, |now, was| was == 0 || now == was)
+    }
 }

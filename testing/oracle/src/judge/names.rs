@@ -5,7 +5,7 @@ use std::rc::Rc;
 use itertools::Itertools;
 
 use super::content::Content;
-use super::losses::{self, Loss};
+use super::losses::{Loss, Swap};
 use super::version::Version;
 use super::{Broken, Judge, Verdict, ensure, plain, refuse, shrinks};
 use crate::Scene;
@@ -32,11 +32,17 @@ impl Judge<'_> {
         let replaced = self.names.get(&name).copied();
         let is_plain = self.is_plain_publish(table, name, replaced);
         let olds = replaced.map(|it| self.tables[it].bundles.clone()).unwrap_or_default();
-        for (old, new) in olds.iter().zip(self.tables[table].bundles.clone()) {
+        for (bundle, (old, new)) in olds.iter().zip(self.tables[table].bundles.clone()).enumerate()
+        {
             let Some((old, replaced)) = old.as_ref().zip(replaced) else { continue };
             let loss = match &new {
                 _ if allow_shrink => Loss::None,
-                Some(new) => losses::judge(old, new, &new.whole),
+                Some(new) => {
+                    let (tables, reads) =
+                        (&self.tables, new.reads.iter().map(|it| &**it).collect());
+                    let whole = &new.whole_by_now(self.chain, tables, bundle);
+                    Swap { tables, bundle, old, new, reads, whole }.loss()
+                }
                 None if old.rows.is_empty() => Loss::None,
                 None => Loss::Evident(format!("{from} lacks a bundle of {name}")),
             };

@@ -1,8 +1,8 @@
 //! The replacements of a bundle that are plain work, and so must not be refused.
 //!
 //! They are those from input that is vouched for, and reruns and edits on the same exports, on
-//! longer ones, or on equal ones under other names. Of any other, the judge asks only that it loses
-//! nothing.
+//! longer ones, or on equal ones under other names. A rerun may leave out what only an update read.
+//! Of any other, the judge asks only that it loses nothing.
 
 use std::ops::Range;
 use std::rc::Rc;
@@ -31,12 +31,14 @@ pub fn replacement(tables: &[Table], table: usize, new: &Content, bundle: usize)
     }
     // More rows in its source's present version disprove the user's word.
     let vouches = |version: &Version| {
-        let mut present = tables[version.table].version.iter();
         version.blocks(blocks.clone()).iter().all(|it| it.is_vouched)
-            && present.all(|it| version.compares(it, blocks.clone(), |own, its| own >= its))
+            && version.compares(version.present(tables), blocks.clone(), |own, its| own >= its)
     };
     if new.reads.iter().all(|it| vouches(it)) {
         return Some(Scene::PlainFromVouchedInput);
+    }
+    if std::ptr::eq(old.root(), new.root()) {
+        return Some(Scene::PlainEditOnTheSameRows);
     }
 
     let follows = |now: &Version, before: &Version| match now.table == before.table {
@@ -49,21 +51,36 @@ pub fn replacement(tables: &[Table], table: usize, new: &Content, bundle: usize)
                 && is_whole(before, all.start..tip(before))
         }
     };
-    let tables = |content: &Content| content.reads.iter().unique_by(|it| it.table).count();
-    let has_same_input = tables(old) == tables(new)
-        && old.reads.iter().all(|before| new.reads.iter().any(|now| follows(now, before)))
-        && new.reads.iter().all(|now| old.reads.iter().any(|before| follows(now, before)));
+    // It cannot have mended a source that has other columns, and shares a block with it.
+    let only_enriched = |before: &Version| {
+        let is_apart = |now: &Version| {
+            now.is_keyed != before.is_keyed
+                && !now.compares(before, all.clone(), |now, before| now == 0 || before == 0)
+        };
+        !old.is_based_on(before.table)
+            && !new.reads_table(before.table)
+            && new.reads.iter().all(|now| is_apart(now))
+    };
+    let (left_out, needed): (Vec<_>, Vec<_>) =
+        old.reads.iter().cloned().partition(|it| only_enriched(it));
+    let tables = |reads: &[Rc<Version>]| reads.iter().unique_by(|it| it.table).count();
+    let has_same_input = tables(&needed) == tables(&new.reads)
+        && needed.iter().all(|before| new.reads.iter().any(|now| follows(now, before)))
+        && new.reads.iter().all(|now| needed.iter().any(|before| follows(now, before)));
     let is_uncountable = table.is_damaged[bundle] && new.rows != old.rows;
-    // Where one source has rows and another may have a hole, fewer rows can mean either.
+    // Where one source has rows and another may have a hole or is left out, fewer rows can mean either.
     let is_ambiguous = |block: u32| {
-        new.reads.iter().any(|it| it.block(block).may_be_doubted())
+        (new.reads.iter().any(|it| it.block(block).may_be_doubted())
+            || left_out.iter().any(|it| it.block(block).rows > 0))
             && old.reads.iter().any(|it| it.block(block).rows > 0)
             && (is_uncountable || new.rows_in(block) < old.rows_in(block))
     };
     if !has_same_input || blocks.into_iter().any(is_ambiguous) {
         return None;
     }
-    Some(if new.reads.iter().any(|it| !old.reads_table(it.table)) {
+    Some(if !left_out.is_empty() {
+        Scene::PlainRerunAfterAnUpdate
+    } else if new.reads.iter().any(|it| !old.reads_table(it.table)) {
         Scene::PlainUnderAnotherName
     } else if old.reads.iter().any(|it| tip(it) < end) {
         Scene::PlainGrowthOfABundle
@@ -79,14 +96,11 @@ pub fn replacement(tables: &[Table], table: usize, new: &Content, bundle: usize)
 pub fn may_leave_out_a_patch(table: usize, inputs: &[Input]) -> bool {
     let (own, others): (Vec<_>, Vec<_>) = inputs.iter().partition(|it| it.0 == table);
     let read = others.iter().flat_map(|it| &it.1.reads).collect_vec();
-    let is_update = |(table, it): &Input| it.ancestors.iter().any(|it| it.0 == *table);
     let is_left_out = |was: &Rc<Version>| {
         read.iter().all(|it| it.table != was.table)
             && read.iter().any(|it| it.dataset != was.dataset && it.is_keyed == was.is_keyed)
     };
-    own.iter().any(|it| {
-        it.1.ancestors.iter().chain([*it]).any(is_update) && it.1.reads.iter().any(is_left_out)
-    })
+    own.iter().any(|(_, own)| own.reads.iter().any(|it| !own.is_based_on(it.table) && is_left_out(it)))
 }
 
 /// It has every row of these blocks, and rows or the user's word show that it reaches them.

@@ -6,11 +6,11 @@ use std::rc::Rc;
 use itertools::Itertools;
 
 use super::content::{Content, Input};
-use super::losses::{self, Loss};
+use super::losses::{Loss, Swap};
 use super::{Broken, Bundles, Judge, Verdict, ensure, plain, refuse, rows_of, shrinks};
 use crate::Scene;
 use crate::drivers::{End, Outcome};
-use crate::script::chain::{BUNDLES, blocks_of};
+use crate::script::chain::{BUNDLES, Row, blocks_of};
 use crate::script::function::{Function, Shape};
 use crate::script::{Name, RunNo, RunOptions};
 
@@ -40,6 +40,8 @@ pub struct Plan {
     /// Nothing where a source lacks the bundle, or it was not asked for.
     inputs: [Option<Vec<Input>>; BUNDLES],
     pub outputs: Bundles,
+    /// The traces that whole exports would have given them.
+    wholes: [Vec<Row>; BUNDLES],
 }
 
 impl Run {
@@ -59,9 +61,10 @@ impl Judge<'_> {
     ) -> Verdict {
         let sources = function.sources.iter().map(|name| self.names.get(name).copied());
         let Some(sources) = sources.collect() else { return refuse(outcome) };
-        let plan = self.plan(id, function, sources, options.bundles.clone().map(Iterator::collect));
         let is_new = !self.names.contains_key(&into);
         let table = if is_new { self.create(into) } else { self.names[&into] };
+        let bundles = options.bundles.clone().map(Iterator::collect);
+        let plan = self.plan(id, function, sources, table, bundles);
         if is_new && outcome.end == End::Refused {
             self.names.remove(&into);
         }
@@ -84,7 +87,7 @@ impl Judge<'_> {
             return refuse(outcome);
         }
         let bundles = Some(options.bundles.clone().map_or(run.bundles.clone(), Iterator::collect));
-        let plan = self.plan(earlier.original, &earlier.function, sources, bundles);
+        let plan = self.plan(earlier.original, &earlier.function, sources, table, bundles);
         for (bundle, inputs) in plan.inputs.iter().enumerate() {
             let has_it = inputs.iter().flatten().any(|(_, it)| it.changes.contains(&plan.original));
             let is_twice = has_it && outcome.committed.contains(&bundle);
@@ -117,6 +120,7 @@ impl Judge<'_> {
         original: RunNo,
         function: &Function,
         sources: Vec<usize>,
+        table: usize,
         bundles: Option<BTreeSet<usize>>,
     ) -> Plan {
         let inputs: [Option<Vec<Input>>; BUNDLES] = std::array::from_fn(|bundle| {
@@ -124,9 +128,19 @@ impl Judge<'_> {
             let is_wanted = bundles.as_ref().is_none_or(|it| it.contains(&bundle));
             is_wanted.then(|| sources.iter().map(input).collect())?
         });
-        let made = |inputs: &Vec<Input>| Rc::new(Content::made(original, function, inputs));
+        let made = |inputs: &Vec<Input>| Rc::new(Content::made(original, function, inputs, table));
         let outputs = inputs.each_ref().map(|inputs| inputs.as_ref().map(made));
-        Plan { function: function.clone(), original, sources, bundles, inputs, outputs }
+        let wholes = std::array::from_fn(|bundle| {
+            let Some(inputs) = &inputs[bundle] else { return Vec::new() };
+            // An update does not answer for what its table lacked already.
+            let whole = |(source, it): &Input| match *source == table {
+                true => it.trace.clone(),
+                false => it.whole_by_now(self.chain, &self.tables, bundle),
+            };
+            let wholes = inputs.iter().map(whole).collect_vec();
+            function.shape.trace(&wholes.iter().map(Vec::as_slice).collect_vec())
+        });
+        Plan { function: function.clone(), original, sources, bundles, inputs, outputs, wholes }
     }
 
     fn submit(
@@ -219,10 +233,9 @@ impl Judge<'_> {
         let (Some(old), Some(new), Some(inputs)) = (old, new, &plan.inputs[bundle]) else {
             return Loss::None;
         };
-        // An update does not answer for what its table lacked already.
-        let whole =
-            inputs.iter().map(|(source, it)| if *source == table { &*it.trace } else { &it.whole });
-        losses::judge(old, new, &plan.function.shape.trace(&whole.collect_vec()))
+        let others = inputs.iter().filter(|(source, _)| *source != table);
+        let reads = others.flat_map(|(_, it)| &it.reads).map(|it| &**it).collect();
+        Swap { tables: &self.tables, bundle, old, new, reads, whole: &plan.wholes[bundle] }.loss()
     }
 
     fn count_refused_loss(&mut self, table: usize, plan: &Plan, outcome: &Outcome) {
@@ -231,7 +244,7 @@ impl Judge<'_> {
             Shape::BlockTotals | Shape::BundleTotal => Scene::LosingTotalRefused,
             Shape::Union | Shape::Patch => Scene::LosingUnionRefused,
             Shape::Join => Scene::LosingJoinRefused,
-            Shape::LeftJoin => Scene::LosingLeftJoinRefused,
+            Shape::LeftJoin | Shape::Lookup => Scene::LosingLeftJoinRefused,
         });
         let is_staging = |it: &usize| *it != table && self.tables[*it].version.is_none();
         self.scenes.count_if(plan.sources.iter().all(is_staging), Scene::LossThroughATableRefused);

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use itertools::Itertools;
 
+use super::Table;
 use crate::script::chain::{BLOCKS, BUNDLE_BLOCKS, Chain, Dataset, Row};
 use crate::script::export::{File, Flaw, Layout, Tally};
 use crate::script::{Import, Mode};
@@ -53,9 +54,8 @@ enum Silence {
 }
 
 impl Block {
-    /// The user's word stands in the place of the chain.
-    pub fn lacks_rows(self) -> bool {
-        self.rows < self.true_rows && !self.is_vouched && !self.was_vouched
+    pub fn has_users_word(self) -> bool {
+        self.is_vouched || self.was_vouched
     }
 
     pub fn may_be_doubted(self) -> bool {
@@ -88,10 +88,10 @@ impl Version {
             block.was_vouched =
                 (before.is_vouched || before.was_vouched) && import.mode != Mode::Replace;
         }
-        if !matches!(import.export.flaw, Some(Flaw::LostFile(_) | Flaw::Hole(_))) {
+        if matches!(import.export.flaw, None | Some(Flaw::Overlap(_))) {
             import.export.blocks.clone().for_each(|it| blocks[it as usize].is_exported = true);
         }
-        if import.export.layout == Layout::BundleParts {
+        if import.export.layout.has_parts_that_name_blocks() {
             import.export.blocks.clone().for_each(|it| blocks[it as usize].is_named = true);
         }
         let declared = import.declares_blocks.then(|| import.export.blocks.clone());
@@ -159,6 +159,17 @@ impl Version {
         self.blocks
             .iter()
             .any(|it| it.rows == 0 && (it.is_vouched || it.was_vouched || it.is_named))
+    }
+
+    /// The user's word stands in the place of the chain, until the `present` version disproves it.
+    pub fn lacks_rows(&self, block: u32, present: &Self) -> bool {
+        let own = self.block(block);
+        own.rows < if own.has_users_word() { present.block(block).rows } else { own.true_rows }
+    }
+
+    /// The version that its source has now, or had when it was dropped.
+    pub fn present<'a>(&self, tables: &'a [Table]) -> &'a Self {
+        tables[self.table].version.as_ref().expect("it was imported")
     }
 
     pub fn block(&self, block: u32) -> Block {

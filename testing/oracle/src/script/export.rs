@@ -10,7 +10,7 @@ use super::chain::{BUNDLE_BLOCKS, Chain, Dataset, Row, in_blocks};
 pub struct Export {
     pub blocks: Range<u32>,
     pub layout: Layout,
-    /// How many files it has, or with [`Layout::BundleParts`] how many in each bundle.
+    /// How many files it has, or each of its bundles or partitions if it is cut into those.
     pub files: u32,
     /// The value of a column that differs between extractions of the same rows.
     pub load: u8,
@@ -29,6 +29,18 @@ pub enum Layout {
     Sorted(Tally),
     /// Numbered parts that each span all blocks.
     Shards(Tally),
+    /// Shards to which each block's rows are dealt in turn, so that only the first has every block.
+    Dealt,
+    /// Shards whose names give all blocks, after a prefix that has their number for `#`.
+    RangedShards(&'static str),
+    /// Two folders that each have some rows of a block, in files whose names give their blocks.
+    Partitions,
+}
+
+impl Layout {
+    pub fn has_parts_that_name_blocks(self) -> bool {
+        matches!(self, Self::BundleParts | Self::RangedShards(_) | Self::Partitions)
+    }
 }
 
 /// What shows how many parts there are.
@@ -43,6 +55,8 @@ pub enum Tally {
 pub enum Flaw {
     /// Counted back from the last file, and round again.
     LostFile(usize),
+    /// It has only the file that [`Self::LostFile`] takes.
+    OnlyFile(usize),
     /// No file has the rows of these blocks.
     Hole(Range<u32>),
     /// A file of another extraction has the rows of these blocks again.
@@ -69,7 +83,7 @@ impl Export {
     pub fn tally(&self) -> Tally {
         match self.layout {
             Layout::Sorted(tally) | Layout::Shards(tally) => tally,
-            Layout::Ranges | Layout::BundleParts | Layout::Days => Tally::Uncounted,
+            _ => Tally::Uncounted,
         }
     }
 
@@ -84,6 +98,9 @@ impl Export {
         match &self.flaw {
             Some(Flaw::LostFile(back)) if files.len() > 1 => {
                 lost = Some(files.remove(files.len() - 1 - back % files.len()));
+            }
+            Some(Flaw::OnlyFile(back)) => {
+                files = vec![files.remove(files.len() - 1 - back % files.len())];
             }
             Some(Flaw::Overlap(blocks)) => {
                 let again = self.file("again".into(), in_blocks(&rows, blocks.clone()));
@@ -109,6 +126,14 @@ impl Export {
             let cut = |number: u32| rows.len() * number as usize / count as usize;
             self.file(name, &rows[cut(number)..cut(number + 1)])
         };
+        let share = |name: String, rows: &[Row], number: u32, shares: u32| {
+            let hash = |row: &Row| match self.layout {
+                Layout::Dealt => row.index,
+                _ => (row.value as u32).wrapping_mul(0x9e37_79b9) >> 16,
+            };
+            let own = rows.iter().copied().filter(|row| hash(row) % shares == number);
+            self.file(name, &own.collect_vec())
+        };
         match self.layout {
             Layout::Ranges => even
                 .map(|blocks| File {
@@ -130,11 +155,19 @@ impl Export {
                 })
                 .collect(),
             Layout::Sorted(_) => (0..count).map(|it| part(numbered(it), rows, it)).collect(),
-            Layout::Shards(_) => {
-                let hash = |row: &Row| (row.value as u32).wrapping_mul(0x9e37_79b9) >> 16;
-                let shard = |it| rows.iter().copied().filter(move |row| hash(row) % count == it);
-                (0..count).map(|it| self.file(numbered(it), &shard(it).collect_vec())).collect()
+            Layout::Shards(_) | Layout::Dealt => {
+                (0..count).map(|it| share(numbered(it), rows, it, count)).collect()
             }
+            Layout::RangedShards(prefix) => {
+                let path = |it: u32| prefix.replace('#', &it.to_string()) + &name(&self.blocks);
+                (0..count).map(|it| share(path(it), rows, it, count)).collect()
+            }
+            Layout::Partitions => ((0..2).zip(["a", "b"]).cartesian_product(even))
+                .map(|((number, contract), blocks)| {
+                    let path = format!("contract={contract}/{}", name(&blocks));
+                    share(path, in_blocks(rows, blocks), number, 2)
+                })
+                .collect(),
         }
     }
 

@@ -24,6 +24,8 @@ pub enum Shape {
     Union,
     Join,
     LeftJoin,
+    /// The first source's rows, with the second's values in the place of their own.
+    Lookup,
     /// The first source's rows, and those of the second whose keys it lacks.
     Patch,
 }
@@ -32,7 +34,7 @@ impl Shape {
     pub fn sources(self) -> usize {
         match self {
             Self::Copy | Self::Filter(_) | Self::BlockTotals | Self::BundleTotal => 1,
-            Self::Union | Self::Join | Self::LeftJoin | Self::Patch => 2,
+            Self::Union | Self::Join | Self::LeftJoin | Self::Lookup | Self::Patch => 2,
         }
     }
 
@@ -61,14 +63,18 @@ impl Shape {
             Self::BlockTotals => [moved(1), Vec::new()],
             Self::BundleTotal => [moved(BUNDLE_BLOCKS), Vec::new()],
             Self::Join => [matched(left, right, true), matched(right, left, true)],
-            Self::LeftJoin => [left.to_vec(), matched(right, left, true)],
+            Self::LeftJoin | Self::Lookup => [left.to_vec(), matched(right, left, true)],
             Self::Patch => [left.to_vec(), matched(right, left, false)],
         }
     }
 
     /// Every input row that has a part in the output, with its value as it was.
     pub fn trace(self, inputs: &[&[Row]]) -> Vec<Row> {
-        let [left, right] = self.select(inputs);
+        let [mut left, right] = self.select(inputs);
+        if self == Self::Lookup {
+            // Only the keys are left, and the first row of each stands for it.
+            left.dedup_by_key(|row| row.key());
+        }
         left.into_iter().merge_by(right, |a, b| a.key() <= b.key()).collect()
     }
 }
@@ -87,11 +93,12 @@ impl Function {
         let [mut rows, right] = self.shape.select(inputs);
         match self.shape {
             Shape::BlockTotals | Shape::BundleTotal => rows = summed(rows),
-            Shape::Join | Shape::LeftJoin => {
+            Shape::Join | Shape::LeftJoin | Shape::Lookup => {
                 let sums = summed(right);
                 for row in &mut rows {
                     let found = sums.binary_search_by_key(&row.key(), Row::key);
-                    row.value += found.map_or(0, |place| sums[place].value);
+                    let own = if self.shape == Shape::Lookup { 0 } else { row.value };
+                    row.value = own + found.map_or(0, |place| sums[place].value);
                 }
             }
             Shape::Copy | Shape::Filter(_) | Shape::Union | Shape::Patch => rows.extend(right),
@@ -128,6 +135,10 @@ impl Function {
             }
             Shape::LeftJoin => format!(
                 "select x.block_number, x.k, x.v + coalesce(y.v, 0) as v \
+                 from {x} x left join {sums} y {on}"
+            ),
+            Shape::Lookup => format!(
+                "select x.block_number, x.k, coalesce(y.v, 0) as v \
                  from {x} x left join {sums} y {on}"
             ),
             Shape::Patch => format!(

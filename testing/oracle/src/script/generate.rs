@@ -19,7 +19,7 @@ const TARGETS: [Name; 3] = [Name::T, Name::S, Name::U];
 type Move = fn(&mut Generator) -> Option<()>;
 
 /// Each with its weight. A seed leaves some out, so that the others meet more often.
-const MOVES: [(Move, u32); 16] = [
+const MOVES: [(Move, u32); 20] = [
     (Generator::new_run, 5),
     (Generator::edit, 4),
     (Generator::update, 4),
@@ -27,6 +27,10 @@ const MOVES: [(Move, u32); 16] = [
     (Generator::move_to_other_name, 4),
     (Generator::move_to_staging_table, 2),
     (Generator::tighten_join, 1),
+    (Generator::enrich, 2),
+    (Generator::filter_below, 1),
+    (Generator::outdate_staging_table, 1),
+    (Generator::retry_with_replace, 1),
     (Generator::overtake, 2),
     (Generator::grow, 3),
     (Generator::redo, 2),
@@ -151,7 +155,10 @@ impl Generator {
         let tally = self.pick(&[Tally::InNames, Tally::Manifest]);
         let tally = if self.chance(0.2) { tally } else { Tally::Uncounted };
         let (sorted, shards) = (Layout::Sorted(tally), Layout::Shards(tally));
-        let layout = self.pick(&[Layout::BundleParts, Layout::Days, sorted, shards, shards]);
+        let ranged = Layout::RangedShards(self.pick(&["shard=#/", "shard_#/", "part-#-", "w#_"]));
+        let shares = self.pick(&[ranged, Layout::Partitions, Layout::Dealt, shards]);
+        let layout =
+            self.pick(&[Layout::BundleParts, Layout::Days, sorted, shards, shares, shares]);
         let (is_vouched, by_name) = (self.chance(self.vouched), self.chance(0.6));
         let export = Export {
             blocks: 0..self.tip,
@@ -207,6 +214,58 @@ impl Generator {
         let loose = self.with_other_import(loose)?;
         self.run(loose.clone(), table);
         self.run(Function { shape: Shape::Join, ..loose }, table)
+    }
+
+    /// A table is updated from an import. Then the update moves to another, or the table is made again.
+    fn enrich(&mut self) -> Option<()> {
+        let (table, recipe) = self.any(self.recipes.clone())?;
+        let unread = self.imports.keys().copied().filter(|it| !recipe.sources.contains(it));
+        let sources = vec![table, self.any(unread.collect_vec())?];
+        let shape = self.pick(&[Shape::Lookup, Shape::Lookup, Shape::LeftJoin, Shape::Patch]);
+        let update = Function { shape, sources, plus: 1 };
+        self.run(update.clone(), table);
+        let next = if self.chance(0.5) { self.with_other_import(update)? } else { recipe };
+        self.run(next, table)
+    }
+
+    /// Its source stays as it was, whatever is behind that.
+    fn filter_below(&mut self) -> Option<()> {
+        let (_, source) = self.recent_run()?;
+        [Shape::Copy, Shape::Filter(2)].into_iter().try_for_each(|shape| {
+            self.run(Function { shape, sources: vec![source], plus: 0 }, other_name(source))
+        })
+    }
+
+    /// A file comes late, after the user has vouched for the others and made a table of them.
+    fn outdate_staging_table(&mut self) -> Option<()> {
+        let (name, mut import) = self.any(self.imports.clone())?;
+        let (table, back) = (self.pick(&TARGETS), self.pick(&[0, 0, 1]));
+        let (staging, function) = (other_name(table), self.function(vec![name], table));
+        (import.mode, import.declares_blocks) = (Mode::Plain, true);
+        (import.export.blocks, import.export.flaw) = (0..self.tip, Some(Flaw::LostFile(back)));
+        self.steps.extend([Step::Drop(name), Step::Drop(staging), Step::Import(import.clone())]);
+        self.run(function.clone(), staging);
+        (import.mode, import.export.flaw) =
+            self.pick(&[(Mode::Plain, None), (Mode::Append, Some(Flaw::OnlyFile(back)))]);
+        self.push(Step::Import(import));
+        self.run(function, table);
+        match self.chance(0.3) {
+            true => self.push(Step::Publish { table: staging, name: table, allow_shrink: false }),
+            false => {
+                self.run(Function { shape: Shape::Copy, sources: vec![staging], plus: 0 }, table)
+            }
+        }
+    }
+
+    /// A script that always passes `--replace` is run twice.
+    fn retry_with_replace(&mut self) -> Option<()> {
+        let (table, function) = self.any(self.recipes.clone())?;
+        let function = self.with_other_import(function)?;
+        let Some(Step::Import(import)) = self.steps.pop() else { panic!("it ends with an import") };
+        (0..2).try_for_each(|_| {
+            self.push(Step::Import(Import { mode: Mode::Replace, ..import.clone() }));
+            self.run(function.clone(), table)
+        })
     }
 
     /// Two runs are accepted before either has written, so no check at a submit sees the other's rows.
@@ -274,10 +333,10 @@ impl Generator {
 
     /// A function of these sources, or the first of them, or them and one more.
     fn function(&mut self, mut sources: Vec<Name>, into: Name) -> Function {
-        use Shape::{BlockTotals, BundleTotal, Copy, Filter, Join, LeftJoin, Patch, Union};
+        use Shape::{BlockTotals, BundleTotal, Copy, Filter, Join, LeftJoin, Lookup, Patch, Union};
         let filter = Filter(self.pick(&[2, 3, 50]));
         let of_one = [Copy, Copy, filter, filter, BlockTotals, BundleTotal];
-        let of_two = [Union, Join, Join, LeftJoin, LeftJoin, Patch];
+        let of_two = [Union, Join, Join, LeftJoin, LeftJoin, Lookup, Patch];
         let has_two = self.chance(if sources.len() == 2 { 0.8 } else { 0.45 });
         let shape = self.pick(if has_two { &of_two } else { &of_one });
         sources.truncate(shape.sources());

@@ -11,9 +11,9 @@ const SORTED: Layout = Layout::Sorted(Tally::Uncounted);
 
 impl Script {
     pub fn named() -> Vec<(&'static str, Self)> {
-        use Flaw::{Hole, LostFile, Overlap};
+        use Flaw::{Hole, LostFile, OnlyFile, Overlap};
         use Name::{Logs, Logs2, S, T, Txs, Txs2, U};
-        use Shape::{BundleTotal, Copy, Join, LeftJoin};
+        use Shape::{BlockTotals, BundleTotal, Copy, Filter, Join, LeftJoin, Lookup, Union};
         let logs = || Self::empty().import(Logs, SHARDS, None);
         let copied = || logs().run(Copy, &[Logs], T);
         let short = || copied().import(Logs2, SHARDS, Some(LostFile(0)));
@@ -25,7 +25,81 @@ impl Script {
             }))
         };
         let publish = Step::Publish { table: S, name: T, allow_shrink: false };
+        let keyed = || Self::of([Density { is_keyed: true, ..DENSE }; 2]);
+        let moved_to = |layout| {
+            (keyed().import(Logs, SHARDS, None).run(Copy, &[Logs], T))
+                .import(Logs2, layout, Some(LostFile(0)))
+                .run(Copy, &[Logs2], T)
+        };
+        let daily = || {
+            Self::of([DENSE, Density { max_step: 40, max_rows: 1, is_keyed: true }])
+                .import(Logs, SHARDS, None)
+                .import(Txs, Layout::Days, None)
+        };
+        let replacing = |it: Self| {
+            (it.import(Logs2, Layout::Dealt, Some(LostFile(0)))
+                .with(|it| (it.mode, it.export.files) = (Mode::Replace, 3)))
+            .run(Copy, &[Logs2], T)
+        };
         vec![
+            ("a_shard_has_its_number_before_its_range", moved_to(Layout::RangedShards("w#_"))),
+            (
+                "shards_without_a_key_name_one_range",
+                (Self::empty().import(Logs, Layout::RangedShards("shard_#/"), None)).import(
+                    Txs,
+                    Layout::RangedShards("part-#-"),
+                    None,
+                ),
+            ),
+            (
+                "only_the_second_shard_of_a_range_is_left",
+                (copied().import(Logs2, Layout::RangedShards("w#_"), Some(LostFile(1))))
+                    .with(|it| it.export.files = 2)
+                    .run(Copy, &[Logs2], T),
+            ),
+            (
+                "an_equal_export_takes_the_place_of_a_patch",
+                (Self::empty().import(Txs, Layout::Days, None).run(Copy, &[Txs], T))
+                    .import(Logs, Layout::Ranges, None)
+                    .run(LeftJoin, &[T, Logs], T)
+                    .import(Logs2, Layout::Ranges, None)
+                    .run(LeftJoin, &[Txs, Logs2], T),
+            ),
+            ("a_partition_lacks_its_last_range", moved_to(Layout::Partitions)),
+            ("a_replace_is_repeated", replacing(replacing(copied()))),
+            (
+                "an_update_moves_to_a_short_export",
+                (daily().run(Copy, &[Txs], T).run(Lookup, &[T, Logs], T))
+                    .import(Logs2, SHARDS, Some(LostFile(0)))
+                    .run(Lookup, &[T, Logs2], T),
+            ),
+            (
+                "totals_drop_an_arm_of_their_union",
+                Self::of([1, 5].map(|max_step| Density { max_step, max_rows: 1, ..DENSE }))
+                    .import(Logs, SHARDS, None)
+                    .import(Txs, SHARDS, None)
+                    .run(Union, &[Logs, Txs], S)
+                    .run(BlockTotals, &[S], T)
+                    .run(BlockTotals, &[Logs], T),
+            ),
+            (
+                "a_staging_table_is_older_than_an_append",
+                (keyed().import(Logs, SHARDS, Some(LostFile(0))))
+                    .with(|it| it.declares_blocks = true)
+                    .run(Copy, &[Logs], S)
+                    .import(Logs, SHARDS, Some(OnlyFile(0)))
+                    .with(|it| (it.mode, it.allow_missing_shards) = (Mode::Append, true))
+                    .run(Copy, &[Logs], T)
+                    .run(Copy, &[S], T),
+            ),
+            (
+                "a_table_below_a_sparse_join_is_filtered",
+                daily().run(LeftJoin, &[Logs, Txs], S).run(Copy, &[S], T).run(Filter(2), &[S], T),
+            ),
+            (
+                "a_table_is_made_again_after_an_update",
+                daily().run(Copy, &[Txs], T).run(Lookup, &[T, Logs], T).run(Copy, &[Txs], T),
+            ),
             ("three_shards_of_four_under_another_name", short().run(Copy, &[Logs2], T)),
             ("three_shards_of_four_are_published", short().run(Copy, &[Logs2], S).then(publish)),
             (
@@ -136,6 +210,13 @@ impl Script {
             declares_blocks: false,
             allow_missing_shards: false,
         }))
+    }
+
+    /// Changes the last step, which is an import.
+    fn with(mut self, change: fn(&mut Import)) -> Self {
+        let Some(Step::Import(import)) = self.steps.last_mut() else { panic!("it is no import") };
+        change(import);
+        self
     }
 
     fn run(self, shape: Shape, sources: &[Name], into: Name) -> Self {
