@@ -8,14 +8,15 @@ use rebundle_model::BlockRange;
 
 use super::{Kind, refusal, schema_of};
 use crate::columns::chain_in;
+use crate::shards::exports;
 use crate::{File, Version, names};
 
 pub async fn refuse(Version { files, columns, .. }: &Version<'_>) -> anyhow::Result<()> {
-    // Each contract or chain may have its own file for a range. Then the rows decide.
+    // Each contract, chain or shard may have its own file for a range. Then the rows decide.
     let has_key = Kind::of(columns).is_some();
     let are_partitions = |a: &File, b: &File| {
-        let [a, b] = [a, b].map(|file| label(&file.name));
-        a != b && (has_key || [a, b].iter().all(|(before, _)| before.contains('=')))
+        let is_a_share = |it: &File| label(&it.name).0.contains('=') || exports::is_a_share(&it.name);
+        label(&a.name) != label(&b.name) && (has_key || is_a_share(a) && is_a_share(b))
     };
     let named = files.iter().filter_map(|file| {
         let named = names::parse(&file.name)?;
