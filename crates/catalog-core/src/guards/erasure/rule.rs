@@ -84,8 +84,12 @@ impl Replacement {
         let (aside, dropped): (Vec<_>, Vec<_>) =
             unread.partition(|its| self.is_update || its.iter().all(|it| it.reading.is_patch));
         let (formers, dropped) = succession(before, dropped, now);
-        let unmatched = aside.iter().filter(|its| !now.iter().any(|it| it.is_export_of(its)));
-        let unmatched = unmatched.flatten().copied().collect_vec();
+        let without_export = |among: Vec<&Input>| {
+            let left = aside.iter().filter(|its| !among.iter().any(|it| it.is_export_of(its)));
+            left.flatten().copied().collect_vec()
+        };
+        let unmatched = without_export(now.iter().collect());
+        let unreplaced = without_export(now.iter().filter(|it| states(before, it).is_empty()).collect());
 
         let (mut short, mut watched) = (Vec::new(), Vec::new());
         for (input, mut formers) in now.iter().zip(formers) {
@@ -110,7 +114,7 @@ impl Replacement {
                 let is_patch = states(before, was).iter().all(|it| it.reading.is_patch);
                 is_new && !self.is_update || (is_new || is_patch) && input.may_stand_for(was)
             };
-            let [rivals, gone] = [aside.concat(), unmatched.clone()]
+            let [rivals, gone] = [unreplaced.clone(), unmatched.clone()]
                 .map(|it| it.into_iter().filter(may_replace).chain(dropped.clone()).collect_vec());
             // States that are all read again take nothing from each other.
             if input.reading.is_among(&self.before) {
