@@ -37,7 +37,7 @@ A range in a name first vouched unless a part's number followed it. But `shard=0
 | Vouch where all partitions have a file | A whole partition can be missing |
 | **No name vouches if any named range overlaps another file** | Chosen. Files that share blocks are parts, whatever they are called |
 
-Words are left only for a lone part: a partition's folder, a word such as `shard`, or the number 0. The price is `import --blocks` to move a table to a partitioned export with other counts.
+Words are left only for a lone part: a partition's folder, a word such as `shard`, the number 0, or a numbered letter such as `w1` (but not `l1` or `v1`). A lone `usdc/` still vouches. The price is `import --blocks` to move a table to a partitioned export with other counts.
 
 ## What stays
 

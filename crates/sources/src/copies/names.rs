@@ -15,7 +15,8 @@ pub async fn refuse(Version { files, columns, .. }: &Version<'_>) -> anyhow::Res
     // Each contract, chain or shard may have its own file for a range. Then the rows decide.
     let has_key = Kind::of(columns).is_some();
     let are_partitions = |a: &File, b: &File| {
-        let is_a_share = |it: &File| label(&it.name).0.contains('=') || exports::is_a_share(&it.name);
+        let is_a_share =
+            |it: &File| label(&it.name).0.contains('=') || exports::is_called_a_share(&it.name);
         label(&a.name) != label(&b.name) && (has_key || is_a_share(a) && is_a_share(b))
     };
     let named = files.iter().filter_map(|file| {

@@ -91,15 +91,22 @@ pub fn is_in_a_partition(folder: &str) -> bool {
     locate(folder, false).0.partition.contains(|it| it != '/')
 }
 
-/// Whether a path alone shows that other files may have rows of its blocks. What is numbered 0 is
-/// the first of several.
-pub fn is_a_share(path: &str) -> bool {
+/// Whether a path names a shard or a partition. What is numbered 0 is the first of several.
+pub fn is_called_a_share(path: &str) -> bool {
     let (folders, name) = folder::split(path);
     let is_a_shard = |it: &Part| it.is_called_a_shard() || it.number == 0;
     is_in_a_partition(folders)
         || names::parse(name).is_some_and(|named| {
             [named.dataset, named.rest].iter().any(|it| Part::all(it).iter().any(is_a_shard))
         })
+}
+
+/// Whether a path alone shows that other files may have rows of its blocks. A numbered letter may be
+/// a worker's, unless it is a layer's or a version's.
+pub fn is_a_share(path: &str) -> bool {
+    static NUMBERED: LazyLock<Regex> =
+        LazyLock::new(|| pattern("(?i)(^|[-_.])[a-z--lv][0-9]+[-_.]"));
+    is_called_a_share(path) || NUMBERED.is_match(folder::split(path).1)
 }
 
 fn by_names(paths: &[&str]) -> Vec<Place> {
@@ -231,5 +238,11 @@ mod tests {
         ] {
             assert!(!are_one(form, ["1", "2"]), "{form}");
         }
+    }
+
+    #[test]
+    fn a_numbered_letter_is_a_share_unless_it_is_a_layer_or_a_version() {
+        assert!(is_a_share("w1_logs__0_to_999.parquet"));
+        assert!(!is_a_share("l1_v2_erc20__0_to_999.parquet"));
     }
 }

@@ -100,7 +100,8 @@ pub fn may_leave_out_a_patch(table: usize, inputs: &[Input]) -> bool {
         read.iter().all(|it| it.table != was.table)
             && read.iter().any(|it| it.dataset != was.dataset && it.is_keyed == was.is_keyed)
     };
-    own.iter().any(|(_, own)| own.reads.iter().any(|it| !own.is_based_on(it.table) && is_left_out(it)))
+    own.iter()
+        .any(|(_, own)| own.reads.iter().any(|it| !own.is_based_on(it.table) && is_left_out(it)))
 }
 
 /// It has every row of these blocks, and rows or the user's word show that it reaches them.

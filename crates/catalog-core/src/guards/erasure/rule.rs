@@ -89,7 +89,8 @@ impl Replacement {
             left.flatten().copied().collect_vec()
         };
         let unmatched = without_export(now.iter().collect());
-        let unreplaced = without_export(now.iter().filter(|it| states(before, it).is_empty()).collect());
+        let unreplaced =
+            without_export(now.iter().filter(|it| states(before, it).is_empty()).collect());
 
         let (mut short, mut watched) = (Vec::new(), Vec::new());
         for (input, mut formers) in now.iter().zip(formers) {
