@@ -6,7 +6,7 @@ use itertools::Itertools;
 
 use super::Table;
 use crate::script::chain::{BLOCKS, BUNDLE_BLOCKS, Chain, Dataset, Row};
-use crate::script::export::{File, Flaw, Layout, Tally};
+use crate::script::export::{File, Flaw, Tally};
 use crate::script::{Import, Mode};
 
 /// A stretch without rows is plain to see at so many mean steps between blocks with rows, and is

@@ -13,7 +13,7 @@ impl Script {
     pub fn named() -> Vec<(&'static str, Self)> {
         use Flaw::{Hole, LostFile, OnlyFile, Overlap};
         use Name::{Logs, Logs2, S, T, Txs, Txs2, U};
-        use Shape::{BlockTotals, BundleTotal, Copy, Filter, Join, LeftJoin, Lookup, Union};
+        use Shape::{BlockTotals, BundleTotal, Copy, Filter, Join, LeftJoin, Lookup, Patch, Union};
         let logs = || Self::empty().import(Logs, SHARDS, None);
         let copied = || logs().run(Copy, &[Logs], T);
         let short = || copied().import(Logs2, SHARDS, Some(LostFile(0)));
@@ -64,6 +64,37 @@ impl Script {
                     .run(LeftJoin, &[T, Logs], T)
                     .import(Logs2, Layout::Ranges, None)
                     .run(LeftJoin, &[Txs, Logs2], T),
+            ),
+            (
+                "a_total_stands_under_a_block_without_input",
+                (sparse().import(Logs, SHARDS, None).run(BundleTotal, &[Logs], T))
+                    .import(Txs, Layout::Partitions, Some(Hole(1000..1001)))
+                    .run(Join, &[T, Txs], T),
+            ),
+            (
+                "a_short_export_has_the_counts_of_a_dropped_source",
+                Self::of([1, 300].map(|max_step| Density {
+                    max_step,
+                    max_rows: 1,
+                    is_keyed: max_step == 1,
+                }))
+                .import(Logs, Layout::Ranges, None)
+                .import(Txs, Layout::Ranges, None)
+                .run(Filter(2), &[Logs], U)
+                .run(Patch, &[Txs, Logs], S)
+                .import(Logs2, Layout::BundleParts, Some(Hole(1300..1301)))
+                .run(Patch, &[Logs2, U], S),
+            ),
+            (
+                "a_new_total_is_joined_over_an_old_hole",
+                (Self::empty().import(Logs, SORTED, Some(Hole(900..1100))).run(
+                    BundleTotal,
+                    &[Logs],
+                    S,
+                ))
+                .import(Logs2, Layout::Ranges, None)
+                .run(BundleTotal, &[Logs2], T)
+                .run(Join, &[T, Logs], S),
             ),
             ("a_partition_lacks_its_last_range", moved_to(Layout::Partitions)),
             ("a_replace_is_repeated", replacing(replacing(copied()))),

@@ -33,7 +33,7 @@ impl Input<'_> {
         self.blocks.iter().any(|it| it.may_have_rows())
     }
 
-    fn may_have_columns_of(&self, other: &Self) -> bool {
+    pub fn may_have_columns_of(&self, other: &Self) -> bool {
         self.reading.dataset.zip(other.reading.dataset).is_none_or(|(own, its)| own == its)
     }
 

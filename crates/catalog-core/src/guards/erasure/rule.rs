@@ -6,6 +6,7 @@
 //! 1. **Input.** Such an import may have no fewer rows than it had, and may not be both new and
 //!    unsure. One that is no longer read counts as zero, unless another has just its counts.
 //! 2. **Output.** Where it is new or unsure, or another has gone, the target may not get fewer rows.
+//!    Beside a new import, that holds in blocks without old input too.
 //!
 //! An update is not expected to read what its table was made from, nor a later run what the update
 //! read. Such an import is *set aside*, and counts only against one that [may stand for
@@ -93,6 +94,7 @@ impl Replacement {
             without_export(now.iter().filter(|it| states(before, it).is_empty()).collect());
 
         let (mut short, mut watched) = (Vec::new(), Vec::new());
+        let (mut doubted, mut has_new) = (Vec::new(), false);
         for (input, mut formers) in now.iter().zip(formers) {
             let own = &input.blocks;
             let had_rows = |at: &usize| before.iter().any(|it| it.blocks[*at].may_have_rows());
@@ -102,7 +104,8 @@ impl Replacement {
             };
             let shortfall =
                 |sign, blocks| Shortfall { import: input.reading.name.clone(), sign, blocks };
-            if states(before, input).is_empty() {
+            let is_first_read = states(before, input).is_empty();
+            if is_first_read {
                 // Any counts would equal those of an import without rows.
                 let alike = aside
                     .iter()
@@ -154,8 +157,23 @@ impl Replacement {
             let has_lost_one = |at: usize| {
                 !self.is_update && unmatched.iter().any(|it| it.blocks[at].may_have_rows())
             };
-            let blocks = blocks_where(&|at| is_new || own[at].is_unsure || has_lost_one(at));
+            // Equal counts under other columns may be chance, and say nothing of other blocks.
+            let is_new_in = |at: usize| {
+                is_first_read
+                    && !formers
+                        .iter()
+                        .any(|it| input.may_have_columns_of(it) || it.blocks[at].may_have_rows())
+            };
+            let is_doubted = |at: usize| is_new || own[at].is_unsure;
+            let blocks = blocks_where(&|at| is_doubted(at) || is_new_in(at) || has_lost_one(at));
             watched.push(shortfall(Sign::LessOutput, blocks));
+            doubted
+                .push(self.set((0..BLOCKS).filter(|at| !own[*at].is_vouched && is_doubted(*at))));
+            has_new |= is_new;
+        }
+        // A new join may drop a total that stands under a block in which no input had rows.
+        for (watched, doubted) in zip(&mut watched, doubted).filter(|_| has_new) {
+            watched.blocks = watched.blocks.union(&doubted);
         }
         short.retain(|it| !it.blocks.is_empty());
         watched.retain(|it| !it.blocks.is_empty());

@@ -26,7 +26,7 @@ use crate::script::{self, Mode};
 
 thread_local! {
     static RUNTIME: Runtime =
-        tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+        tokio::runtime::Builder::new_current_thread().max_blocking_threads(1).enable_time().build().unwrap();
 }
 
 struct Importer<'a> {
