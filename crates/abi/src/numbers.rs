@@ -20,7 +20,7 @@ use crate::bytes::ByteColumn;
 use crate::decode::any_arguments;
 use crate::fit::Word;
 use crate::integer::{Integer, is_whole};
-use crate::reading::{Form, Reader};
+use crate::reading::{Form, Reader, may_hold_decimals};
 use crate::rows::Rows;
 use crate::types::WORD;
 use crate::words::{to_decimal, to_doubles, write_text};
@@ -86,8 +86,11 @@ impl Convert {
         let short = || Rows::all(values.len()).with_len(&column, |len| (1..WORD).contains(&len));
         // Decimal text can pass for hex of up to 39 bytes.
         let uneven = || Rows::all(values.len()).with_len(&column, |len| !len.is_multiple_of(WORD));
-        let others = || if bytes::is_text(values.data_type()) { uneven() } else { short() };
-        if self.form == Form::Width(WORD) || others().into_mask().count_set_bits() == 0 {
+        let is_text = bytes::is_text(values.data_type());
+        let others = || if is_text { uneven() } else { short() }.into_mask().count_set_bits();
+        if self.form == Form::Width(WORD)
+            || others() == 0 && !(is_text && may_hold_decimals(values)?)
+        {
             return Ok(column);
         }
         let numbers = Reader { signed: self.signed, form: self.form }.quantities(values)?;

@@ -57,11 +57,17 @@ impl Reader {
         }
         let parse = |text: &str| match after_prefix(text) {
             Some(digits) => Ok(self.hex(digits)),
-            None if text.len().is_multiple_of(2 * WORD) && is_hex(text) => Ok(self.hex(text)),
-            None if Integer::floor(text).is_some() => two_bases(text, "to_uint256(x)"),
-            None => Ok(self.hex(text)),
+            None if let Some(digits) = self.form.hex_number(text)? => Ok(self.hex(digits)),
+            None if Integer::floor(text).is_none() => Ok(self.hex(text)),
+            None if is_hex(text.trim()) => two_bases(text),
+            None => self.decimal(text).map(Some),
         };
         texts(column)?.iter().map(|text| parse(text.unwrap_or_default())).collect()
+    }
+
+    fn decimal(self, text: &str) -> Result<Integer> {
+        let value = Integer::parse(text).filter(|it| it.to_word(self.signed).is_some());
+        value.ok_or_else(|| exec_datafusion_err!("'{text:.100}' is out of range, or is not whole"))
     }
 
     /// A quantity in as few bytes as hold it has the top bit as often as a narrow signed integer.
@@ -157,7 +163,7 @@ impl Form {
             return Ok(after_prefix(text).filter(|digits| is_hex(digits)));
         }
         if self == Self::Unknown && text.len() == 2 * WORD && is_plain_decimal(text) {
-            return two_bases(text, WITH_A_SIGN);
+            return two_bases(text);
         }
         Ok(Some(text))
     }
@@ -175,23 +181,27 @@ impl Form {
         };
         let is_open = hex.is_none() && self != Self::Decimal;
         if is_open && is_hex(text) && (is_cut || is_padded()) && is_odd() {
-            return two_bases(text, WITH_A_SIGN);
+            return two_bases(text);
         }
         Ok(hex)
     }
 }
 
-const WITH_A_SIGN: &str = "'+' || x";
+/// Whether a column of text may hold a decimal number that has no zero before it.
+pub fn may_hold_decimals(column: &dyn Array) -> Result<bool> {
+    let may_be = |text: &str| !text.starts_with('0') && (is_plain_decimal(text) || !is_hex(text));
+    Ok(texts(column)?.iter().flatten().any(may_be))
+}
 
 /// Whether it is only decimal digits, with no zero before them.
 pub fn is_plain_decimal(text: &str) -> bool {
     !text.starts_with('0') && text.bytes().all(|byte| byte.is_ascii_digit())
 }
 
-fn two_bases<T>(text: &str, as_decimal: &str) -> Result<T> {
+fn two_bases<T>(text: &str) -> Result<T> {
     exec_err!(
         "the text '{text:.100}' may be a decimal or a hex number\n\
-         hint: write `'0x' || x` for hex, or `{as_decimal}` for a decimal number without a sign"
+         hint: write `'0x' || x` for hex, or `'+' || x` for a decimal number without a sign"
     )
 }
 

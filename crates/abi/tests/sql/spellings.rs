@@ -276,6 +276,34 @@ async fn sixty_four_digits_are_read_only_if_their_base_is_known() {
 }
 
 #[tokio::test]
+async fn a_conversion_reads_digits_only_if_their_base_is_known() {
+    let text = |digits: usize| format!("rpad('1', n - {}, '0')", 1000 - digits);
+    for function in ["uint256_to_text", "int256_to_text", "uint256_to_double", "int256_to_decimal"]
+    {
+        for unclear in [text(64), format!("'{:0<64}'", 1)] {
+            expect(&[(&format!("{function}({unclear})"), "a decimal or a hex")]).await;
+        }
+    }
+    for digits in [1, 4, 63, 64, 65] {
+        let (text, number) = (text(digits), format!("{:0<digits$}", 1));
+        expect(&[
+            (&format!("uint256_to_text('+' || {text})"), &number),
+            (&format!("int256_to_text('-' || {text})"), &format!("-{number}")),
+            (&format!("uint256_to_text('-' || {text})"), "out of range"),
+        ])
+        .await;
+    }
+    expect(&[
+        (&format!("uint256_to_double('0x' || {}) = power(2.0, 252)", text(64)), "true"),
+        ("uint256_to_text(lpad('10', n - 936, '0'))", "16"),
+        ("int256_to_text(repeat('f', n - 936))", "-1"),
+        ("int256_to_text('+' || rpad('6', n - 923, '0'))", "out of range"),
+        (&format!("u.most = {}", text(64)), "compared with the text"),
+    ])
+    .await;
+}
+
+#[tokio::test]
 async fn hex_text_is_cast_to_a_number_at_any_depth() {
     expect_true(&[
         "TRY_CAST([amount, 'x', NULL] AS BIGINT[]) = [1000, NULL, NULL]",
