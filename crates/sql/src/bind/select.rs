@@ -1,5 +1,7 @@
 //! Binds the clauses of one `SELECT`, and finds its outputs.
 
+use std::collections::BTreeMap;
+
 use datafusion::error::Result;
 use datafusion::sql::sqlparser::ast::{
     Distinct, ExcludeSelectItem, Expr, GroupByExpr, OrderByExpr, ReplaceSelectItem, Select,
@@ -10,7 +12,7 @@ use itertools::Itertools;
 use super::Binder;
 use super::expressions::{Next, Part, top_down};
 use super::scope::{Names, Relation, owner, owners};
-use super::sorts::{Hidden, pin_groups};
+use super::sorts::{Hidden, is_only_aggregated, pin_groups};
 use crate::syntax::{
     excluding, is_grouped, normal, outline, parts, path, quoted, spans_rows, unbracketed,
 };
@@ -197,9 +199,12 @@ impl Binder<'_> {
             GroupByExpr::All(_) => Vec::new(),
         };
         let known = outputs.iter().filter_map(|it| it.expr.as_deref()).chain(keys);
-        let per_group = (is_grouped(select) && !names.is_empty())
+        let per_group = ((is_grouped(select) || select.having.is_some()) && !names.is_empty())
             .then(|| known.map(|it| outline(it, true)).collect());
-        Shadows { names, per_group }
+        let gone = names.iter().filter(|it| is_only_aggregated(select, it));
+        let unrivalled =
+            gone.filter_map(|it| Some((it.clone(), called(outputs, it)?.expr.clone()?))).collect();
+        Shadows { names, unrivalled, per_group }
     }
 
     /// For a clause that sees the outputs too. An input comes first, wherever it still has a value.
@@ -215,7 +220,12 @@ impl Binder<'_> {
                     self.bind_to_inputs(expr, &shadows.names)?;
                 }
                 Part::Expr(expr) if path(expr).is_empty() => return Ok(Next::Enter),
-                Part::Expr(name) => self.bind(name)?,
+                Part::Expr(name) => match path(name) {
+                    [bare] if let Some(output) = shadows.unrivalled.get(&normal(bare)) => {
+                        *name = Expr::Nested(output.clone());
+                    }
+                    _ => self.bind(name)?,
+                },
                 Part::Query(query) => self.bind(query)?,
             }
             Ok(Next::Skip)
@@ -245,6 +255,8 @@ impl Binder<'_> {
 struct Shadows {
     /// Those of both an input and another output.
     names: Vec<String>,
+    /// The outputs of those names whose input a `GROUP BY` would leave without a value.
+    unrivalled: BTreeMap<String, Box<Expr>>,
     /// After `GROUP BY`, the outlines of what has one value in each group.
     per_group: Option<Vec<String>>,
 }

@@ -141,14 +141,18 @@ impl Binder<'_> {
                 && name.contains(['(', ' '])
                 && outputs.iter().any(|it| it.name.is_none());
         };
-        // Where rows are merged, an input that is only aggregated is gone.
-        let reads = |it: &Expr| path(it).iter().any(|it| normal(it) == *name);
         let is_gone = (is_grouped(select) || select.distinct == Some(Distinct::Distinct))
             && output.table.is_none()
-            && !has_part(&select.projection, spans_rows, reads)
-            && !has_part(&select.group_by, spans_rows, reads);
+            && is_only_aggregated(select, name);
         inputs != 1 || is_gone
     }
+}
+
+/// Such an input is gone once rows are merged.
+pub fn is_only_aggregated(select: &Select, input: &str) -> bool {
+    let reads = |it: &Expr| path(it).iter().any(|it| normal(it) == input);
+    !has_part(&select.projection, spans_rows, reads)
+        && !has_part(&select.group_by, spans_rows, reads)
 }
 
 /// Takes a query whose keys are bound.

@@ -223,6 +223,29 @@ async fn a_name_means_the_same_whether_or_not_its_subquery_has_an_alias() {
 }
 
 #[tokio::test]
+async fn having_means_the_output_where_groups_have_merged_the_input() {
+    let totals = "SELECT sum(-gas) AS gas FROM blocks GROUP BY block_number";
+    expect(&[
+        (&format!("{totals} HAVING gas < -200"), "-300"),
+        (&format!("{totals} HAVING (gas) < -100 AND sum(gas) < 300"), "-200"),
+        (&format!("{totals} HAVING blocks.gas < 0"), "error: Column in HAVING"),
+        (&format!("{totals}, gas HAVING gas > 200"), "-300"),
+        ("SELECT sum(gas) - 200 AS gas FROM blocks HAVING gas * 2 = 800", "400"),
+        (
+            "SELECT gas - 200 AS gas FROM blocks GROUP BY 1 HAVING gas > 0",
+            "error: Column in HAVING",
+        ),
+        (
+            "SELECT gas::INT - 200 AS gas FROM blocks GROUP BY 1 HAVING CAST(gas AS INT) - 200 > 0",
+            "100",
+        ),
+        ("SELECT gas AS g, sum(-gas) AS gas FROM blocks GROUP BY 1 HAVING gas > 200", "300|-300"),
+        ("SELECT sum(gas) AS gas FROM blocks HAVING gas > 500", "600"),
+    ])
+    .await;
+}
+
+#[tokio::test]
 async fn a_name_that_two_inner_tables_have_is_not_an_outer_tables() {
     let sql =
         "SELECT gas FROM blocks WHERE EXISTS (SELECT 1 FROM events, calls WHERE block_number = 7)";
