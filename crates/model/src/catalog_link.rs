@@ -235,6 +235,8 @@ pub struct CommittedPage {
     /// For a run whose [`Opened`] has none.
     pub key: Option<DigestKey>,
     pub bundles: Vec<(BundleId, CommittedRows)>,
+    /// The run's sources that are still as it pinned them, with the kinds that they have since got.
+    pub sources: Vec<TablePin>,
     /// Where the next page starts.
     pub next: Option<BundleId>,
 }

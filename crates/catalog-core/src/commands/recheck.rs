@@ -3,7 +3,8 @@
 use rebundle_model::catalog_link::{CommittedPage, CommittedRows};
 use rebundle_model::digest::DigestKey;
 use rebundle_model::job::Outcome;
-use rebundle_model::{BundleId, JobId, RunId};
+use rebundle_model::table::TablePin;
+use rebundle_model::{BundleId, JobId, Problem, RunId};
 
 use crate::Result;
 use crate::commands::unchanged;
@@ -21,6 +22,7 @@ pub fn committed(
     from: BundleId,
     fresh_key: Option<DigestKey>,
 ) -> Result<CommittedPage> {
+    let sources = unchanged_sources(txn, run)?;
     let onwards = keys::jobs_of(run).starting_at(Some(keys::jobs(run, from).into()));
     let page = txn.first(onwards, BUNDLES_PER_PAGE)?;
     let next = page.get(BUNDLES_PER_PAGE - 1).map(|last| BundleId(last.bundle.0 + 1));
@@ -31,7 +33,26 @@ pub fn committed(
         Some((bundle, CommittedRows { digest: content.digest(), files: content.files }))
     };
     let bundles = page.into_iter().filter_map(rows).collect();
-    Ok(CommittedPage { key: unchanged::key(txn, fresh_key)?, bundles, next })
+    Ok(CommittedPage { key: unchanged::key(txn, fresh_key)?, bundles, sources, next })
+}
+
+/// Puts the check off while one of them lacks its kinds, without which the function may fail.
+fn unchanged_sources(txn: &Txn, id: &RunId) -> Result<Vec<TablePin>> {
+    let (run, _) = load::run_and_progress(txn, id)?;
+    let writer = txn.find(&keys::writer(run.opened.table, run.opened.seq))?;
+    let mut sources = Vec::new();
+    for input in writer.iter().flat_map(|it| it.inputs()) {
+        let table = txn.find(&keys::table(input.id))?;
+        match table.filter(|it| it.version == input.version && it.retains(it.version)) {
+            Some(table) if table.has_kinds => sources.push(table.pin()),
+            Some(table) => {
+                let cause = format!("the text columns of `{}` are still being read", table.name);
+                return Err(Problem::unavailable(cause));
+            }
+            None => {}
+        }
+    }
+    Ok(sources)
 }
 
 pub fn take_meaning(txn: &mut Txn, id: &RunId, meaning: u32) -> Result<()> {

@@ -15,6 +15,7 @@ use rebundle_model::digest::RowDigest;
 use rebundle_model::inspection::{DigestRows, Inspection};
 use rebundle_model::inspection_link::{Asker, Encoded, InspectJob, InspectRequest, InspectionId};
 use rebundle_model::job::{DataFile, OF_AN_EARLIER_RELEASE};
+use rebundle_model::table::TablePin;
 use rebundle_model::worker_link::Failure;
 use rebundle_model::{BundleId, Problem, RunId};
 use uuid::Uuid;
@@ -68,6 +69,18 @@ impl Run {
         }
     }
 
+    /// A release that knew no kinds pinned its sources without them.
+    fn take_kinds(&mut self, sources: &[TablePin]) {
+        let Purpose::Function(spec) = &mut self.spec.purpose else { return };
+        for pin in &mut spec.sources {
+            if let Some(now) =
+                sources.iter().find(|it| (it.id, it.version) == (pin.id, pin.version))
+            {
+                pin.columns.clone_from(&now.columns);
+            }
+        }
+    }
+
     pub fn awaits_inspection(&self, id: &InspectionId) -> bool {
         matches!(&self.recheck, Some(Recheck::Comparing { reading, .. }) if reading.contains_key(id))
     }
@@ -100,7 +113,8 @@ impl Scheduler {
         else {
             return self.take_meaning(id);
         };
-        let CommittedPage { key, bundles, next } = page;
+        let CommittedPage { key, bundles, sources, next } = page;
+        run.take_kinds(&sources);
         run.header.opened.as_mut().expect("it was accepted").digest_key = key;
         committed.extend(bundles);
         if let Some(next) = next {
