@@ -150,6 +150,8 @@ pub struct Recount {
     /// These may have other block hashes, and so get a new census whatever their counts.
     pub rehashed: BundleSet,
     pub vouching: Vouching,
+    /// What vouched for these blocks before no longer does.
+    pub withdrawn: BlockSet,
     /// It is meant to lack the rows that it takes away from the version before.
     pub replaces: bool,
 }

@@ -12,7 +12,7 @@ use serde_with::{DeserializeFromStr, SerializeDisplay};
 use utoipa::ToSchema;
 
 use crate::census::Reads;
-use crate::{BUNDLE_BLOCKS, BlockSet, BundleId, Problem, TableName, list_ranges};
+use crate::{BUNDLE_BLOCKS, BlockSet, BundleId, Problem, TableId, TableName, list_ranges};
 
 /// 32 bits of a block's hash. 0 stands for none.
 pub type Fingerprint = u32;
@@ -138,10 +138,15 @@ pub struct ChainCheck {
     pub unless_extended: Option<Problem>,
 }
 
-/// The censuses behind the rows that a run was found free to replace. If its open finds others, the
-/// target has changed, and the run is checked again.
+/// What the check of a run's chains leaves for its open.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Clearance(pub Box<[u64]>);
+pub struct Clearance {
+    /// Behind the rows that it was found free to replace. If its open finds others, the target has
+    /// changed, and the run is checked again.
+    pub censuses: Box<[u64]>,
+    /// The targets that it reads, and in place of whose rows it may return a new chain's.
+    pub supplanted: Box<[TableId]>,
+}
 
 /// An import, and the table through which it is read. That may be the import itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

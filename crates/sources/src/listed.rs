@@ -148,13 +148,15 @@ pub async fn check_listing(
     let before =
         previous.filter(|_| !flags.replace).map(|it| it.listing.coverage()).unwrap_or_default();
     let (mut known, mut vouching) = (coverage.known, claimed(listing));
+    let datasets = datasets(&files);
+    let placed = files.iter().filter(|it| it.input.file.rows > 0 || it.is_like(&datasets, columns));
+    let placed = placed.collect_vec();
+    let witnesses = placed.iter().map(|it| Witness::of(it, flags)).collect_vec();
+    let withdrawn = vouching::withdrawn(&witnesses);
     if !flags.vouch {
-        let datasets = datasets(&files);
-        let placed =
-            files.iter().filter(|it| it.input.file.rows > 0 || it.is_like(&datasets, columns));
-        let empty = placed.clone().filter(|file| file.input.file.rows == 0);
+        let empty = placed.iter().filter(|file| file.input.file.rows == 0);
         empty.filter_map(|file| names::parse(&file.name)).for_each(|it| survey.add_empty(it));
-        vouching = vouching::of(placed.map(|it| Witness::of(it, flags)));
+        vouching = vouching::of(witnesses);
         known = known
             .intersection(&survey.coverage((&[], &before), columns, block_column).await?.known);
     }
@@ -162,7 +164,14 @@ pub async fn check_listing(
     let mut checked: HashMap<_, _> =
         files.iter().map(|it| (place(&it.input.file), &it.input.file)).collect();
     let in_order = listing.files.iter().filter_map(|file| checked.remove(&place(file)).cloned());
-    let recount = Recount { rows, afresh, vouching, replaces: flags.replace, ..Recount::default() };
+    let recount = Recount {
+        rows,
+        afresh,
+        vouching,
+        withdrawn,
+        replaces: flags.replace,
+        ..Recount::default()
+    };
     Ok((Listing::new(&coverage, in_order.collect()), recount))
 }
 

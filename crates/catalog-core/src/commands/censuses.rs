@@ -43,7 +43,7 @@ pub fn plan(
     recount: Recount,
     id: CensusId,
 ) -> Result<(Vec<NewCensus>, Stamps)> {
-    let Recount { mut rows, afresh, rehashed, vouching, replaces } = recount;
+    let Recount { mut rows, afresh, rehashed, vouching, withdrawn, replaces } = recount;
     let (covered, known) = (coverage.blocks.bundles(), &coverage.known);
     let (mut stamps, mut was_known) = (Stamps::default(), BlockSet::default());
     if let Some(table) = previous {
@@ -55,6 +55,7 @@ pub fn plan(
     let touched = [
         rows.0.keys().copied().collect(),
         afresh.union(&rehashed),
+        withdrawn.bundles(),
         known.union(&was_known).difference(&known.intersection(&was_known)).bundles(),
         claimed.difference(&stamps.with_trust(Trust::Vouched)),
     ];
@@ -83,6 +84,7 @@ pub fn plan(
                 None if replaces && was_uncounted => where_rows(bundle.blocks().into()),
                 None => Vouching::default(),
             };
+            let carried = carried.within(&BlockSet::from(bundle.blocks()).difference(&withdrawn));
             let vouching = vouching.within(&bundle.blocks().into()).union(&carried);
             let census = census(bundle, rows, &vouching, known);
             if old.as_ref() != Some(&census) || rehashed.contains(bundle) {

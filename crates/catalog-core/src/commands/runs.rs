@@ -171,9 +171,10 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
                 keys::run_holes(&request.run),
                 &coverage::of_run(txn, &read, &request.bundles)?,
             );
-            let behind = provenance::of_run(txn, &read, table.id, &request.bundles)?;
+            let mut behind = provenance::of_run(txn, &read, table.id, &request.bundles)?;
             if let Some(cleared) = clearance {
                 chains::refuse_if_outdated(txn, cleared, &table, &behind, &request.bundles)?;
+                behind.supplanted.extend(chains::supplanted(cleared, &recipe.inputs));
             }
             txn.put(keys::provenance(&request.run), &behind);
             (table, Act::Function(recipe), None, None)

@@ -37,6 +37,10 @@ pub fn of_run(
         for (maker, its) in summaries::by_maker(&held) {
             let behind = Provenance::of_run(records, maker)?;
             if id == target { &mut all.kept } else { &mut all.read }.inherit(&behind, &its);
+            // A table that the run reads itself comes with its own rows.
+            let unread =
+                behind.supplanted.iter().filter(|it| sources.iter().all(|(id, _)| id != *it));
+            all.supplanted.extend(unread);
             if sources.len() == 1 {
                 let each = changers[maker].iter().map(|it| (it.changed_by(), it.blocks));
                 for (run, blocks) in each.into_group_map() {

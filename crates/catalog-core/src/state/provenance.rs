@@ -3,7 +3,7 @@
 //! A run records both at its open, from the records of the runs whose rows it reads. So they hold
 //! whatever becomes of the tables between, and a bundle finds them by the job that made its rows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use rebundle_model::{BlockRange, BlockSet, BundleId, BundleSet, RunId, TableId, TableName};
@@ -51,6 +51,9 @@ pub struct Provenance {
     /// For a run whose only source is a target: the runs from whose rows its own follow, by way of
     /// such runs alone.
     pub roots: BTreeMap<RunId, BundleSet>,
+    /// The targets behind it whose rows may have given way to a new chain's, here or in a table between.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub supplanted: BTreeSet<TableId>,
 }
 
 impl Provenance {

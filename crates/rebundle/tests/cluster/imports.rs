@@ -1,7 +1,7 @@
 //! Sources as users really have them.
 
 mod any_cut;
-mod chains;
+pub mod chains;
 mod coverage;
 mod doubles;
 mod erasures;

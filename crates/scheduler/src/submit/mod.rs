@@ -258,7 +258,7 @@ impl Submitter {
         let relevant = target.filter(|_| bundles::needs_target(&request.blocks, &sources));
         let held = self.targets.coverage(relevant).await?;
         let wanted = bundles::wanted(request, &sources)?;
-        let ChainCheck { forks, clearance, unless_extended } =
+        let ChainCheck { forks, mut clearance, unless_extended } =
             self.targets.check_chains(request, pins, wanted.clone()).await?;
         let shortfalls = self.targets.shortfalls(target, pins, wanted).await?;
         let chosen = bundles::choose(request, &sources, &held, &shortfalls, &forks)?;
@@ -285,6 +285,10 @@ impl Submitter {
         if let Some(refusal) = unless_extended.filter(|_| !checked.extends.contains(&request.into))
         {
             return Err(refusal);
+        }
+        if let Some(Clearance { supplanted, .. }) = &mut clearance {
+            let changed = pins.iter().filter(|pin| !checked.extends.contains(&pin.name));
+            *supplanted = changed.map(|pin| pin.id).filter(|it| supplanted.contains(it)).collect();
         }
         Ok(Examined {
             clearance,

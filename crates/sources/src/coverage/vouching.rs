@@ -14,6 +14,9 @@ use rebundle_model::{BlockRange, BlockSet};
 use crate::shards::exports;
 use crate::{File, names};
 
+/// A file's folder and dataset, and the blocks of which its name says that it has all rows.
+type Claim<'a> = ((&'a str, &'a str), BlockRange);
+
 /// What matters here of one file.
 #[derive(Clone, Copy)]
 pub struct Witness<'a> {
@@ -38,8 +41,7 @@ impl<'a> Witness<'a> {
         }
     }
 
-    /// Its folder and dataset, and the blocks of which its name says that it has all rows.
-    fn claim(&self) -> Option<((&'a str, &'a str), BlockRange)> {
+    fn claim(&self) -> Option<Claim<'a>> {
         let named =
             names::parse(self.name).filter(|it| !it.is_part && !exports::is_a_share(self.name))?;
         let (blocks, rows) = (named.blocks, self.rows.unwrap_or(named.blocks));
@@ -54,10 +56,7 @@ impl<'a> Witness<'a> {
 /// What the new ones among all of a version's files vouch for.
 pub fn of<'a>(files: impl IntoIterator<Item = Witness<'a>>) -> Vouching {
     let files = files.into_iter().map(|it| (it, it.claim())).collect_vec();
-    let spans = files
-        .iter()
-        .filter_map(|(file, claim)| Some((claim.map(|it| it.1).or(file.rows)?, claim.is_some())));
-    let is_shared = shares_a_claim(spans);
+    let is_shared = shares_a_claim(files.iter());
     let (mut named, mut counted, mut open, mut added) =
         (Vec::new(), Vec::new(), Vec::new(), Vec::new());
     for (file, claim) in files {
@@ -77,8 +76,20 @@ pub fn of<'a>(files: impl IntoIterator<Item = Witness<'a>>) -> Vouching {
     Vouching { whole, where_rows }.within(&BlockSet::from(added).difference(&open.into()))
 }
 
+/// The blocks that the kept files' names vouched for, if the new ones show those files to be parts.
+pub fn withdrawn(files: &[Witness]) -> BlockSet {
+    let files = files.iter().map(|it| (*it, it.claim())).collect_vec();
+    let kept = files.iter().filter(|(file, _)| !file.is_new);
+    match shares_a_claim(files.iter()) && !shares_a_claim(kept.clone()) {
+        true => kept.filter_map(|(_, claim)| claim.map(|it| it.1)).collect(),
+        false => BlockSet::default(),
+    }
+}
+
 /// Whether a span that a name claims overlaps another. Names with exclusive ends meet in one block.
-fn shares_a_claim(spans: impl Iterator<Item = (BlockRange, bool)>) -> bool {
+fn shares_a_claim<'a>(files: impl Iterator<Item = &'a (Witness<'a>, Option<Claim<'a>>)>) -> bool {
+    let spans = files
+        .filter_map(|(file, claim)| Some((claim.map(|it| it.1).or(file.rows)?, claim.is_some())));
     let (mut end_of_any, mut end_of_claims) = (0, 0);
     spans.sorted().any(|(BlockRange { start, end }, is_claim)| {
         let earlier = if is_claim { end_of_any } else { end_of_claims };

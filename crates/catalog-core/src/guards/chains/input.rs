@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use itertools::Itertools;
+use rebundle_model::census::BlockCounts;
 use rebundle_model::chains::{ChainName, InputName};
 use rebundle_model::table::TableVersion;
 use rebundle_model::{BlockRange, BundleSet, TableId, TableName};
@@ -12,6 +13,9 @@ use crate::state::keys;
 use crate::state::provenance::{Dataset, Imports};
 use crate::state::store::Typed;
 use crate::{Records, Result};
+
+/// About 1 MB of censuses, for a busy chain.
+const COUNTED_BUNDLES: usize = 250;
 
 /// The rows that one import has of one chain, as some table read them.
 #[derive(Clone)]
@@ -89,6 +93,24 @@ impl Input {
     /// Whether they hold the same kind of rows, of any chains.
     pub fn is_like(&self, other: &Self) -> bool {
         self.import == other.import || self.dataset.is_some() && self.dataset == other.dataset
+    }
+
+    /// Whether they have the same rows in each block of a bundle, as two exports of one dataset do under
+    /// any columns. It looks among the first of `these`.
+    pub fn counts_like(
+        &self,
+        other: &Self,
+        records: &dyn Records,
+        these: &BundleSet,
+    ) -> Result<bool> {
+        let both = these.intersection(&self.with_rows).intersection(&other.with_rows);
+        let keys = both.iter().take(COUNTED_BUNDLES).flat_map(|bundle| {
+            [self, other].map(|it| {
+                keys::census(it.import, it.stamps.at(bundle).expect("it has rows").census, bundle)
+            })
+        });
+        let found = records.find_many(keys)?.into_iter().map(|it| it.unwrap_or_default().rows);
+        Ok(found.tuples().any(|(own, its)| own == its && own != BlockCounts::default()))
     }
 
     /// The bundles that both have read from the same files.

@@ -22,11 +22,11 @@ pub use self::compare::Memo;
 use self::compare::Tally;
 use self::input::Input;
 use crate::lineage::{coverage, provenance};
-use crate::state::keys;
 use crate::state::provenance::{Imports, Provenance};
-use crate::state::records::Table;
+use crate::state::records::{Table, TableKind};
 use crate::state::store::Typed;
 use crate::state::summaries::{self, every_bundle};
+use crate::state::{keys, marks};
 use crate::{Records, Result};
 
 /// Hashes that differ over this many blocks are no reorg, unless others agree.
@@ -39,6 +39,17 @@ enum Kinship {
     /// These differ.
     TwoChains(&'static str),
     Unknown,
+}
+
+/// A table that is read, and what is behind it.
+struct Source {
+    table: Table,
+    inputs: Vec<Input>,
+    supplanted: BTreeSet<TableId>,
+}
+
+fn inputs_of<'a>(sources: impl IntoIterator<Item = &'a Source>) -> Vec<Input> {
+    sources.into_iter().flat_map(|it| it.inputs.clone()).collect()
 }
 
 /// One check, against one snapshot.
@@ -66,7 +77,11 @@ impl<'a> Check<'a> {
             return Ok(ChainCheck { clearance, ..ChainCheck::default() });
         }
         let own = sources.iter().position(|(id, _)| target.is_some_and(|it| it.id == *id));
-        let sources: Vec<_> = sources.iter().map(|it| self.inputs(*it)).try_collect()?;
+        let sources: Vec<_> = sources.iter().map(|it| self.source(*it)).try_collect()?;
+        let meets_new_chain = |check: &Self, at: usize| {
+            let others = sources[..at].iter().chain(&sources[at + 1..]);
+            check.update(&sources[at], &inputs_of(others), &[], bundles)
+        };
         let mut unless_extended = None;
         if let Some(target) = target {
             let refusal = |cause| {
@@ -75,16 +90,20 @@ impl<'a> Check<'a> {
                      those rows are meant to be replaced",
                 )
             };
-            clearance = Some(self.replace(target, &sources.concat(), bundles)?.map_err(refusal)?);
+            clearance = Some(self.replace(target, &sources, bundles)?.map_err(refusal)?);
             if let Some(own) = own {
-                let mut others = sources.clone();
-                let kept = others.remove(own);
-                unless_extended =
-                    self.update(target, &kept, &others.concat(), bundles)?.map(refusal);
+                unless_extended = meets_new_chain(self, own)?.map(refusal);
             }
         }
+        if let Some(clearance) = &mut clearance {
+            let mut supplanted = Vec::new();
+            for at in sources.iter().positions(|it| matches!(it.table.kind, TableKind::Target(_))) {
+                supplanted.extend(meets_new_chain(self, at)?.map(|_| sources[at].table.id));
+            }
+            clearance.supplanted = supplanted.into();
+        }
         let mut forks = Vec::<Fork>::new();
-        for [one, other] in sources.iter().array_combinations() {
+        for [one, other] in sources.iter().map(|it| &it.inputs).array_combinations() {
             // Where both imports name a chain alike, it is none of their others.
             let named = other.iter().filter(|it| it.chain.is_given());
             let named = BTreeSet::from_iter(named.map(|it| (it.import, &it.chain)));
@@ -103,8 +122,8 @@ impl<'a> Check<'a> {
 
     /// For a table that would take the place of the `old` one.
     pub fn publish(&mut self, new: &Table, old: &Table) -> Result<()> {
-        let inputs = self.inputs((new.id, new.version))?;
-        self.replace(old, &inputs, &every_bundle())?.map(drop).map_err(|cause| {
+        let source = self.source((new.id, new.version))?;
+        self.replace(old, &[source], &every_bundle())?.map(drop).map_err(|cause| {
             Problem::conflict(cause).hint(
                 "publish it `--as` another name, or pass `--allow-other-chain` if those rows are \
                  meant to be replaced",
@@ -112,10 +131,11 @@ impl<'a> Check<'a> {
         })
     }
 
-    fn inputs(&mut self, (id, version): (TableId, TableVersion)) -> Result<Vec<Input>> {
+    fn source(&mut self, (id, version): (TableId, TableVersion)) -> Result<Source> {
         let table = coverage::retained(self.records, id, version)?;
         let behind = provenance::of_run(self.records, &[(id, version)], id, &every_bundle())?;
-        self.load(&table.name, &behind.kept)
+        let inputs = self.load(&table.name, &behind.kept)?;
+        Ok(Source { table, inputs, supplanted: behind.supplanted })
     }
 
     fn load(&mut self, table: &TableName, imports: &Imports) -> Result<Vec<Input>> {
@@ -180,37 +200,45 @@ impl<'a> Check<'a> {
     fn replace(
         &mut self,
         target: &Table,
-        new: &[Input],
+        sources: &[Source],
         bundles: &BundleSet,
     ) -> Result<std::result::Result<Clearance, String>> {
+        let new = &inputs_of(sources);
         if new.is_empty() {
             return Ok(Ok(Clearance::default()));
         }
         let (imports, with_rows) = occupants(self.records, target, &every_bundle())?;
         let (old, bundles) = (self.load(&target.name, &imports)?, bundles.intersection(&with_rows));
-        let cause = match self.displaced(&old, new, &bundles)? {
+        let mut cause = match self.displaced(&old, new, &bundles)? {
             None => self.left_out(&old, new, &bundles)?,
             cause => cause,
         };
+        // An update that was staged in another table.
+        let is_staged = |it: &Source| it.supplanted.contains(&target.id);
+        if cause.is_none() && sources.iter().any(is_staged) {
+            let intact = inputs_of(sources.iter().filter(|it| !is_staged(it)));
+            let own = self.source((target.id, target.version))?;
+            cause = self.update(&own, new, &intact, &bundles)?;
+        }
         Ok(cause.map_or_else(|| Ok(clearance(&old, new, &bundles)), Err))
     }
 
-    /// Why the inputs that an update has `read` may not overwrite the rows that it builds on, which
-    /// have the `kept` ones behind them.
+    /// Why the inputs that an update has `read` may not overwrite the rows of its `own` table. It
+    /// may overwrite those whose inputs it also reads `intact`.
     fn update(
         &self,
-        target: &Table,
-        kept: &[Input],
+        own: &Source,
         read: &[Input],
+        intact: &[Input],
         bundles: &BundleSet,
     ) -> Result<Option<String>> {
         if read.is_empty() {
             return Ok(None);
         }
-        let (_, with_rows) = occupants(self.records, target, bundles)?;
-        let (had, read) = (kept.iter().collect_vec(), read.iter().collect_vec());
-        let causes = kept.iter().map(|old| {
-            let bundles = bundles.intersection(&with_rows).intersection(&old.with_rows);
+        let (_, with_rows) = occupants(self.records, &own.table, bundles)?;
+        let (had, read) = (own.inputs.iter().collect_vec(), read.iter().collect_vec());
+        let causes = had.iter().map(|old| {
+            let bundles = at_stake(old, intact, &bundles.intersection(&with_rows));
             self.newcomer(old, &had, &read, &bundles)
         });
         causes.flatten_ok().next().transpose()
@@ -232,11 +260,23 @@ pub(crate) fn refuse_if_outdated(
     }
     new.extend(inputs(&behind.kept)?);
     let (imports, with_rows) = occupants(records, target, bundles)?;
-    let cleared = BTreeSet::from_iter(&cleared.0);
-    match clearance(&inputs(&imports)?, &new, &with_rows).0.iter().all(|it| cleared.contains(it)) {
+    let cleared = BTreeSet::from_iter(&cleared.censuses);
+    match clearance(&inputs(&imports)?, &new, &with_rows)
+        .censuses
+        .iter()
+        .all(|it| cleared.contains(it))
+    {
         true => Ok(()),
         false => Err(Problem::outdated(&target.name)),
     }
+}
+
+/// With the targets behind them, but for those that the run reads itself and leaves intact.
+pub(crate) fn supplanted(cleared: &Clearance, read: &[marks::Input]) -> Vec<TableId> {
+    let (changed, intact): (Vec<_>, Vec<_>) =
+        read.iter().partition(|it| cleared.supplanted.contains(&it.id));
+    let behind = changed.iter().flat_map(|it| it.ancestry.tables()).map(|it| it.0);
+    behind.filter(|id| intact.iter().all(|it| it.id != *id)).collect()
 }
 
 /// Those of `bundles` in which an `old` input has rows that none of the `new` reads again.
@@ -247,15 +287,8 @@ fn at_stake(old: &Input, new: &[Input], bundles: &BundleSet) -> BundleSet {
 
 fn clearance(old: &[Input], new: &[Input], bundles: &BundleSet) -> Clearance {
     let stamps = old.iter().map(|it| it.stamps.within(&at_stake(it, new, bundles))).collect_vec();
-    Clearance(
-        stamps
-            .iter()
-            .flat_map(|it| it.iter())
-            .map(|(_, stamp)| stamp.census.0)
-            .sorted()
-            .dedup()
-            .collect(),
-    )
+    let censuses = stamps.iter().flat_map(|it| it.iter()).map(|(_, stamp)| stamp.census.0);
+    Clearance { censuses: censuses.sorted().dedup().collect(), ..Clearance::default() }
 }
 
 /// The imports behind the rows that a target has in these `bundles`, or that unfinished runs may yet

@@ -36,7 +36,33 @@ impl Check<'_> {
             let lost = at_stake(old, new, bundles);
             let [had, new] = [had, new]
                 .map(|all| all.iter().filter(|it| of_any_kind || it.is_like(old)).collect_vec());
-            self.newcomer(old, &had, &new, &self.without_successor(old, &had, &new, lost)?)
+            self.displacer(old, &had, &new, lost)
+        });
+        causes.flatten_ok().next().transpose()
+    }
+
+    /// A chain's blocks are no successor to its logs. One has the `old` input's columns or counts, or
+    /// the newcomer's columns, as the arms of a union do.
+    fn displacer(
+        &self,
+        old: &Input,
+        had: &[&Input],
+        new: &[&Input],
+        stake: BundleSet,
+    ) -> Result<Option<String>> {
+        let like = |one: &Input| new.iter().copied().filter(|it| it.is_like(one)).collect_vec();
+        let mut stake = self.without_successor(old, had, &like(old), stake)?;
+        for &new in new.iter().filter(|it| !it.is_like(old)) {
+            if !stake.is_empty() && new.counts_like(old, self.records, &stake)? {
+                stake = self.without_successor(old, had, &[new], stake)?;
+            }
+        }
+        if stake.is_empty() {
+            return Ok(None);
+        }
+        let causes = new.iter().map(|&new| {
+            let lost = self.without_successor(old, had, &like(new), stake.clone())?;
+            self.newcomer(old, had, &[new], &lost)
         });
         causes.flatten_ok().next().transpose()
     }

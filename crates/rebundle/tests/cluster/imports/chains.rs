@@ -205,7 +205,7 @@ fn import_logs(cluster: &Cluster, name: &str, blocks: Range<i64>, columns: &[Col
 }
 
 #[track_caller]
-fn runs(cluster: &Cluster, sql: &str, into: &str) {
+pub fn runs(cluster: &Cluster, sql: &str, into: &str) {
     cluster.write("f.sql", sql);
     cluster.ok(&format!("run f.sql --into {into}"));
 }
@@ -218,7 +218,7 @@ fn needs_the_option(cluster: &Cluster, sql: &str, into: &str) {
 }
 
 /// Each has `logs`, `more` of those, `wide` ones with another column, and `blocks`.
-fn two_chains() -> Cluster {
+pub fn two_chains() -> Cluster {
     let cluster = Cluster::start("");
     let ids: [Column; 2] = [("chain_id", |_, _| 1), ("chain_id", |_, _| 8453)];
     for (chain, id) in ["eth", "base"].into_iter().zip(ids) {
@@ -235,9 +235,17 @@ fn two_chains() -> Cluster {
     cluster
 }
 
-fn union(tables: &[&str]) -> String {
+pub fn union(tables: &[&str]) -> String {
     let arms = tables.iter().map(|it| format!("select block_number, chain_id, n from {it}"));
     Vec::from_iter(arms).join(" union all ")
+}
+
+/// Into `t`, by block.
+pub fn upsert(from: &str) -> String {
+    format!(
+        "select * from {from} union all select * from t where not exists \
+         (select 1 from {from} p where p.block_number = t.block_number)"
+    )
 }
 
 #[test]
@@ -273,12 +281,6 @@ fn an_input_that_is_left_of_the_first_chain_does_not_let_a_second_take_its_place
 #[test]
 fn an_update_may_add_a_second_chains_rows_or_columns_but_not_put_them_in_place_of_its_own() {
     let cluster = two_chains();
-    let upsert = |from: &str| {
-        format!(
-            "select * from {from} union all select * from t where not exists \
-             (select 1 from {from} p where p.block_number = t.block_number)"
-        )
-    };
     runs(&cluster, &union(&["eth_logs"]), "t");
     runs(&cluster, &upsert("eth_more"), "t");
     needs_the_option(&cluster, &upsert("base_logs"), "t");
@@ -348,4 +350,64 @@ fn inputs_of_one_chain_id_that_share_only_a_few_differing_blocks_are_forks() {
     cluster.run("run f.sql --into t").says("different forks").says("2985:2990");
     // Deposits from two chains to a third have the same ID.
     runs(&cluster, &union(&["logs", "far"]), "deposits");
+}
+
+#[test]
+fn an_upsert_from_a_second_chain_is_refused_through_any_tables_but_a_union_is_not() {
+    let cluster = two_chains();
+    runs(&cluster, &union(&["eth_logs"]), "t");
+    runs(&cluster, &upsert("base_logs"), "staged");
+    runs(&cluster, &union(&["staged"]), "copied");
+    runs(&cluster, &union(&["t"]), "draft");
+    runs(&cluster, &upsert("base_logs").replace("from t ", "from draft t "), "of_draft");
+    for table in ["staged", "copied", "of_draft"] {
+        cluster.run(&format!("publish {table} --as t")).exits(2).says("--allow-other-chain");
+        needs_the_option(&cluster, &union(&[table]), "t");
+    }
+    runs(&cluster, &union(&["t", "staged"]), "t --dry-run");
+
+    runs(&cluster, &upsert("eth_more"), "patched");
+    cluster.ok("publish patched --as t");
+    runs(&cluster, &upsert("eth_more"), "patched");
+    runs(&cluster, &union(&["patched", "base_logs"]), "united");
+    cluster.ok("publish united --as t");
+    assert_eq!(cluster.numbers("t").len(), 2000);
+
+    let bridge = "select draft.*, b.n as far from draft join base_logs b \
+                  on draft.block_number = b.block_number";
+    runs(&cluster, bridge, "bridged");
+    cluster.ok("publish bridged --as draft");
+}
+
+#[test]
+fn another_dataset_of_the_first_chain_is_no_new_export_of_a_dropped_input() {
+    let cluster = two_chains();
+    let (eth, base): (Column, Column) = (("chain_id", |_, _| 1), ("chain_id", |_, _| 8453));
+    for (name, columns, per_block) in [
+        ("old", &[eth, N][..], 2),
+        ("renamed", &[eth, N, ("gas", N.1)], 2),
+        ("far", &[base, N, ("l1_fee", N.1)], 3),
+    ] {
+        write_logs(&cluster, &format!("{name}/x__0_to_999"), &logs(0..1000, per_block), columns);
+        cluster.ok(&format!("import {name} {name}"));
+    }
+    runs(&cluster, &union(&["old"]), "t");
+    let join = "select block_number, far.chain_id, n from far join eth_blocks using (block_number)";
+    needs_the_option(&cluster, join, "t");
+    runs(&cluster, &union(&["renamed", "far"]), "t");
+    runs(&cluster, &union(&["old"]), "alike");
+    runs(&cluster, &union(&["eth_wide", "base_wide"]), "alike");
+}
+
+#[test]
+fn inputs_that_name_no_chain_and_agree_on_no_block_may_be_united() {
+    let cluster = Cluster::start("");
+    import_logs(&cluster, "logs", 0..3000, &[N, ("block_hash", |it, _| MAIN(it))]);
+    let columns = [N, ("block_hash", |it, _| REORGED(it))];
+    write_logs(&cluster, "rare/x__0_to_2999", &logs(2985..2990, 1), &columns);
+    cluster.ok("import rare rare");
+    runs(&cluster, "select * from logs", "t");
+    needs_the_option(&cluster, "select * from rare", "t");
+    runs(&cluster, "select * from logs union all select * from rare", "t");
+    assert_eq!(cluster.numbers("t").len(), 3005);
 }

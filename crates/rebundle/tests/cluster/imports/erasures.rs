@@ -294,3 +294,29 @@ fn a_range_in_a_name_vouches_for_no_shard_or_partition() {
     }
     assert_eq!(cluster.numbers("t").len(), 6000);
 }
+
+#[test]
+fn a_second_partition_withdraws_what_the_first_ones_names_vouched_for() {
+    let cluster = Cluster::start("--workers 1");
+    write_logs(&cluster, "whole/data", &logs(0..2000, 2), &[INDEX, N]);
+    cluster.ok("import whole whole");
+    cluster.write("f.sql", "select block_number, n from whole");
+    cluster.ok("run f.sql --into t");
+    cluster.write("f.sql", "select block_number, n from short");
+    for (folder, part, start) in [("usdc", 0, 0), ("usdc", 0, 1000), ("dai", 1, 0)] {
+        let rows = Vec::from_iter((start..start + 1000).map(|block| (block, part)));
+        let file = format!("{folder}/logs__{start}_to_{}", start + 999);
+        write_logs(&cluster, &file, &rows, &[INDEX, N]);
+    }
+    for (first, second) in both_ways(&cluster, "usdc").iter().zip(both_ways(&cluster, "dai")) {
+        cluster.ok(&format!("import short {first}"));
+        cluster.ok("run f.sql --into own");
+        cluster.ok(&format!("import short {second} --append"));
+        cluster.run("run f.sql --into t").exits(2).says("was made from `whole`");
+        cluster.ok("run f.sql --into own");
+        assert_eq!(cluster.numbers("own").len(), 3000);
+        cluster.ok("drop own");
+        cluster.ok("drop short");
+    }
+    assert_eq!(cluster.numbers("t").len(), 4000);
+}
