@@ -39,6 +39,8 @@ A range in a name first vouched unless a part's number followed it. But `shard=0
 
 Words are left only for a lone part: a partition's folder, a word such as `shard`, the number 0, or a numbered letter such as `w1` (but not `l1` or `v1`). A lone `usdc/` still vouches. The price is `import --blocks` to move a table to a partitioned export with other counts.
 
+Partitions that came one at a time got round this: `usdc/` vouched alone, a short `dai/` was appended, and a table's 4,000 rows became 3,000. So the import that first overlaps a named range withdraws the vouching of all the named ranges that it keeps. A census does not say what vouched, so an earlier `--blocks` goes too in those ranges. It said nothing of the new partition either. Those bundles get new censuses, and their hashes are read again, once.
+
 ## What stays
 
 Equal rows inside one export without a key cannot be judged, which is now a stated assumption. The comparison of rows stays, since it can only refuse more. Its false refusals stay with it: an export that is cut between two equal rows is the same bytes as one that began again with its last row.

@@ -39,6 +39,28 @@ A register of each bundle's forks, shared by all imports, would make every submi
 - One import may hold several chains. Each is compared by itself, or two sparse imports of both would differ wherever each had a row of another chain.
 - Replacing a union of two chains with one of them is refused, since the other's rows go. A join looks the same, and needs the flag once.
 - Any input of the old chain first excused a new one, so a join whose logs were renamed to Base's, and whose blocks were not, replaced every row. Refusing each run that drops an input while a chain comes would refuse a union that also moves to a new export. So a dropped input needs a successor: a new input of its chain, with its columns if the newcomer has them.
-- An update reads its own chain by definition, so an upsert from another passed too. A union or a bridge reads the same inputs, and no count tells them apart. The plan does: it replaces nothing if it copies the table's columns, and keeps all its rows or has no others. Once a table has two chains behind it, updates from either pass.
+- An update reads its own chain by definition, so an upsert from another passed too. A union or a bridge reads the same inputs, and no count tells them apart. The plan does: it replaces nothing if it copies the table's columns, and keeps all its rows or has no others.
 - Two inputs that share only forked blocks agree on none. Taking an equal `chain_id` for one chain would refuse a union of two chains' deposits to a third, where the ID is the far end's. So it counts only if each import has one ID and the dispute spans under 1,000 blocks. That is a presumption, so it makes a gap that the option lifts, and never clears a replacement.
 - `--allow-shrink` does not lift the refusal. Daily jobs pass it for other reasons.
+
+## Ways round the guard
+
+Each was run, and ended with exit 0.
+
+| Case | Result | Verdict |
+|---|---|---|
+| An upsert from Base is staged, then published | It takes the table's place | Fixed |
+| Base's logs, with other columns, are joined to Ethereum's blocks | 2,000 rows give way to 3,000 | Fixed |
+| An update joins a column from Base, and a later one upserts from Base | 0 of Ethereum's 1,000 rows stay | A known issue |
+| A union of both chains is upserted from Base, by block alone | 2,000 rows become 1,000 | An assumption |
+| Two forks that name no chain, and share only forked blocks, are joined | 0 of 5 rows | A stated limit |
+
+**The staged upsert** has the inputs of a staged union, so refusing by inputs would refuse both. The plan that tells them apart is gone by the publish. So a run records the targets that it reads beside a new chain without being proved to extend them, and the targets behind those. Later runs inherit that, unless they read such a target themselves. A publish or a run into one is judged as the update would have been. The record is of a whole run, and runs from before an upgrade have none.
+
+**The join** passed because any input of the old chain counted as a successor. Asking for the old columns would refuse a union that also moves to a wider export. So equal counts in a bundle will do too, or the newcomer's columns. A move that shows none of the three has the half-edited join's records, and needs the option once. An input with exactly one row in each block of a bundle cannot be told from the blocks by its counts.
+
+**The upsert after a join** is a real loss, since the table had no row of Base's. But its records equal a union's, whose daily upserts are plain work. Nor can every update that overwrites be refused: a bridge's rerun overwrites its own column. A fix has to record which columns each chain gave, and was not built.
+
+**The union's upsert** differs from a sound one only in its key, and a sound key need not name the chain: a transaction's hash will do. Both chains were meant to be there, so it falls under "a function means the rows that it returns". So does an upsert that is written over two imports, which is a union with a filter.
+
+**The forks** are two chains by definition, as they agree on no block. Five rows of a real second chain would be the same bytes, and their union must pass. Neither can replace the other's table without the option.
