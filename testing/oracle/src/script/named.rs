@@ -96,6 +96,16 @@ impl Script {
                 .run(BundleTotal, &[Logs2], T)
                 .run(Join, &[T, Logs], S),
             ),
+            (
+                "a_source_had_the_counts_of_a_patch_all_along",
+                Self::of([40, 1].map(|max_step| Density { max_step, max_rows: 1, ..DENSE }))
+                    .import(Logs, SORTED, None)
+                    .import(Txs, SORTED, None)
+                    .import(Logs2, Layout::BundleParts, Some(Hole(0..500)))
+                    .run(LeftJoin, &[Txs, Logs2], S)
+                    .run(Lookup, &[S, Logs], S)
+                    .run(LeftJoin, &[Txs, Logs2], S),
+            ),
             ("a_partition_lacks_its_last_range", moved_to(Layout::Partitions)),
             ("a_replace_is_repeated", replacing(replacing(copied()))),
             (

@@ -85,13 +85,12 @@ impl Replacement {
         let (aside, dropped): (Vec<_>, Vec<_>) =
             unread.partition(|its| self.is_update || its.iter().all(|it| it.reading.is_patch));
         let (formers, dropped) = succession(before, dropped, now);
-        let without_export = |among: Vec<&Input>| {
-            let left = aside.iter().filter(|its| !among.iter().any(|it| it.is_export_of(its)));
-            left.flatten().copied().collect_vec()
+        // An import that had those counts all along has taken over nothing.
+        let takes_over = |it: &Input, its: &[&Input]| {
+            it.is_export_of(its) && !states(before, it).iter().any(|was| was.is_export_of(its))
         };
-        let unmatched = without_export(now.iter().collect());
-        let unreplaced =
-            without_export(now.iter().filter(|it| states(before, it).is_empty()).collect());
+        let unmatched =
+            aside.iter().filter(|its| !now.iter().any(|it| takes_over(it, its))).collect_vec();
 
         let (mut short, mut watched) = (Vec::new(), Vec::new());
         let (mut doubted, mut has_new) = (Vec::new(), false);
@@ -118,8 +117,8 @@ impl Replacement {
                 let is_patch = states(before, was).iter().all(|it| it.reading.is_patch);
                 is_new && !self.is_update || (is_new || is_patch) && input.may_stand_for(was)
             };
-            let [rivals, gone] = [unreplaced.clone(), unmatched.clone()]
-                .map(|it| it.into_iter().filter(may_replace).chain(dropped.clone()).collect_vec());
+            let others = unmatched.iter().copied().filter(|its| !input.is_export_of(its)).flatten();
+            let gone = others.copied().filter(may_replace).chain(dropped.clone()).collect_vec();
             // States that are all read again take nothing from each other.
             if input.reading.is_among(&self.before) {
                 formers.retain(|it| !it.reading.is_among(&self.now));
@@ -129,8 +128,7 @@ impl Replacement {
             };
 
             let lacking = blocks_where(&|at| {
-                own[at].is_unsure
-                    && (is_new || falls_below(&formers, at) || falls_below(&rivals, at))
+                own[at].is_unsure && (is_new || falls_below(&formers, at) || falls_below(&gone, at))
             });
             let stretches = self.set((0..BLOCKS).filter(|at| own[*at].is_unsure));
             let stretches = stretches.ranges().iter().copied().filter(|it| lacking.overlaps(*it));
@@ -155,7 +153,8 @@ impl Replacement {
                 short.push(shortfall(Sign::InPlaceOf(was.reading.name.clone()), span(blocks)));
             }
             let has_lost_one = |at: usize| {
-                !self.is_update && unmatched.iter().any(|it| it.blocks[at].may_have_rows())
+                !self.is_update
+                    && unmatched.iter().copied().flatten().any(|it| it.blocks[at].may_have_rows())
             };
             // Equal counts under other columns may be chance, and say nothing of other blocks.
             let is_new_in = |at: usize| {
