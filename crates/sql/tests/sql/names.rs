@@ -251,3 +251,10 @@ async fn a_name_that_two_inner_tables_have_is_not_an_outer_tables() {
         "SELECT gas FROM blocks WHERE EXISTS (SELECT 1 FROM events, calls WHERE block_number = 7)";
     expect(&[(sql, "error: more than one column")]).await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn known_issue_a_distinct_sort_key_is_not_taken_for_the_output_of_its_name() {
+    let got = answer("SELECT DISTINCT block_number AS gas FROM blocks ORDER BY -gas").await;
+    assert!(got.starts_with(AMBIGUOUS), "known issue: it gave {got}");
+}
