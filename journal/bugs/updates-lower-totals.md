@@ -1,4 +1,4 @@
-# Rows go missing from totals around an update (open)
+# Rows go missing from totals (open)
 
 **Found by:** A review of [the rule's ambiguous cases](../censuses.md#what-stays-ambiguous).
 
@@ -9,11 +9,13 @@
 | A rerun over a hole that an update had added from a wider import with other columns | 3,000 | 2,800 |
 | An update from one of the table's two shards | 9,000 | 6,000 |
 | An update from three shards of four, with other columns | 24,000 | 18,137 |
+| A run or publish from three shards of four, beside a table that was made from all four | 24,000 | 17,960 |
 
 **Cause:** Nothing records whether an update adds to a table or replaces its values, and a total keeps its one row.
+In the last case the whole export is still read, so the short one is compared with nothing.
 
 **Fix:** None yet. Counts cannot tell these from sound updates. It would take a record of the imports behind each column.
 
-**Test:** The first three in `catalog-core/tests/core/erasure/known_issues.rs`, expected to fail.
+**Test:** The four on totals in `catalog-core/tests/core/erasure/known_issues.rs`, expected to fail.
 
 **Cost:** None.

@@ -107,3 +107,22 @@ fn a_partial_last_bundle_whose_input_is_unknown_is_made_again_once_its_source_fi
     catalog.load("logs", logs());
     assert!(catalog.lets_through(COPY, &["logs"], "t"));
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_short_export_lowers_no_totals_beside_a_table_of_the_whole_one() {
+    let mut catalog = joined();
+    catalog.load("short", export(6));
+    catalog.accepts(COPY, &["logs"], "staging");
+    catalog.accepts(TOTAL, &["staging", "logs"], "totals");
+    assert!(!catalog.lets_through(TOTAL, &["staging", "short"], "totals"), "known issue");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_fix_may_filter_by_joining_a_whole_export() {
+    let mut catalog = joined();
+    catalog.load("txs", logs().of("status"));
+    catalog.accepts(COPY, &["logs"], "t");
+    assert!(catalog.lets_through(FILTER, &["logs", "txs"], "t"), "known issue");
+}

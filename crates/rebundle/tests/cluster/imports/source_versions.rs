@@ -271,3 +271,81 @@ fn importing_again_mends_a_lost_or_damaged_upload() {
         assert_eq!(cluster.numbers("numbers"), numbers(0..2, |n| n));
     }
 }
+
+const HASH: Column = ("block_hash", |block, _| 1_000_000 + block);
+const REORGED: Column =
+    ("block_hash", |block, _| if block < 490 { 1_000_000 + block } else { 2_000_000 + block });
+
+/// `t` is a copy of `logs`, which has this `file` of blocks 0:500.
+fn copied(file: &str, columns: &[Column]) -> Cluster {
+    let cluster = Cluster::start("--workers 1 --slots 1");
+    write_logs(&cluster, &format!("logs/{file}"), &logs(0..500, 1), columns);
+    cluster.ok("import logs logs");
+    cluster.write("copy.sql", "select * from logs");
+    cluster.ok("run copy.sql --into t");
+    cluster
+}
+
+fn one_is_refused(cluster: &Cluster, commands: &[&str]) -> bool {
+    commands.iter().any(|it| cluster.run(it).code != 0)
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_an_append_brings_in_no_second_chain() {
+    let cluster = copied("ethereum__logs__0_to_499", &[("chain_id", |_, _| 1), HASH, INDEX]);
+    let base: Column = ("chain_id", |_, _| 8453);
+    let hash: Column = ("block_hash", |block, _| 3_000_000 + block);
+    write_logs(&cluster, "logs/base__logs__0_to_499", &logs(0..500, 2), &[base, hash, INDEX]);
+    let commands = ["import logs logs --append", "run copy.sql --into t"];
+    assert!(one_is_refused(&cluster, &commands), "known issue");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_an_append_does_not_continue_an_orphaned_block() {
+    let parent: Column = ("parent_hash", |block, at| HASH.1(block - 1, at));
+    let cluster = copied("x__0_to_499", &[HASH, parent]);
+    let parent: Column = ("parent_hash", |block, at| REORGED.1(block - 1, at));
+    write_logs(&cluster, "logs/x__500_to_999", &logs(500..1000, 1), &[REORGED, parent]);
+    let commands = ["import logs logs --append", "run copy.sql --into t"];
+    assert!(one_is_refused(&cluster, &commands), "known issue");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_table_from_before_a_reorg_puts_no_orphaned_rows_back() {
+    let cluster = copied("x__0_to_499", &[HASH, N]);
+    write_logs(&cluster, "new/x__0_to_499", &logs(0..500, 1), &[REORGED, N]);
+    cluster.ok("import logs new --replace");
+    cluster.ok("run copy.sql --into corrected");
+    cluster.write("old.sql", "select * from t");
+    assert!(one_is_refused(&cluster, &["run old.sql --into corrected"]), "known issue");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_the_first_block_of_a_fork_may_be_empty() {
+    let cluster = copied("data", &[HASH, N]);
+    write_logs(&cluster, "new/data", &[logs(0..490, 1), logs(491..500, 1)].concat(), &[REORGED, N]);
+    cluster.ok("import logs new --replace");
+    assert!(!one_is_refused(&cluster, &["run copy.sql --into t"]), "known issue");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_table_is_made_again_after_the_join_above_it_was_rolled_back() {
+    let cluster = copied("data", &[N]);
+    write_logs(&cluster, "txs/x__0_to_499", &logs(0..500, 1), &[INDEX]);
+    cluster.ok("import txs txs");
+    let join = "select block_number, n + 1 as n from logs join txs using (block_number)";
+    cluster.write("join.sql", join);
+    cluster.write("below.sql", "select * from t");
+    cluster.ok("run join.sql --into t --id joined");
+    cluster.ok("run below.sql --into below");
+    cluster.ok("rollback joined");
+    let is_refused = one_is_refused(&cluster, &["run below.sql --into below"]);
+    cluster.ok("run below.sql --into fresh");
+    cluster.ok("publish fresh --as below --allow-shrink");
+    assert!(!is_refused, "known issue");
+}
