@@ -4,7 +4,7 @@
 
 **How it showed:** Each of these exits 0.
 
-- Base's files were appended to Ethereum's, and an unchanged total went from 6,000 to 15,000. 0.5.0 refused that import.
+- Later blocks with Base's chain ID were appended to Ethereum's, and a run put both in one table.
 - An append's first `parent_hash` was not the last `block_hash` before it, so orphaned blocks stayed.
 - A table from before a reorg put 20 orphaned rows back over corrected ones.
 

@@ -293,10 +293,10 @@ fn one_is_refused(cluster: &Cluster, commands: &[&str]) -> bool {
 #[test]
 #[should_panic(expected = "known issue")]
 fn known_issue_an_append_brings_in_no_second_chain() {
-    let cluster = copied("ethereum__logs__0_to_499", &[("chain_id", |_, _| 1), HASH, INDEX]);
+    let cluster = copied("x__0_to_499", &[("chain_id", |_, _| 1), HASH, INDEX]);
     let base: Column = ("chain_id", |_, _| 8453);
     let hash: Column = ("block_hash", |block, _| 3_000_000 + block);
-    write_logs(&cluster, "logs/base__logs__0_to_499", &logs(0..500, 2), &[base, hash, INDEX]);
+    write_logs(&cluster, "logs/x__500_to_999", &logs(500..1000, 1), &[base, hash, INDEX]);
     let commands = ["import logs logs --append", "run copy.sql --into t"];
     assert!(one_is_refused(&cluster, &commands), "known issue");
 }
