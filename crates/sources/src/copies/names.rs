@@ -17,7 +17,9 @@ pub async fn refuse(Version { files, columns, .. }: &Version<'_>) -> anyhow::Res
     let are_partitions = |a: &File, b: &File| {
         let is_a_share =
             |it: &File| label(&it.name).0.contains('=') || exports::is_called_a_share(&it.name);
-        label(&a.name) != label(&b.name) && (has_key || is_a_share(a) && is_a_share(b))
+        label(&a.name) != label(&b.name)
+            && network(&a.name) == network(&b.name)
+            && (has_key || is_a_share(a) && is_a_share(b))
     };
     let named = files.iter().filter_map(|file| {
         let named = names::parse(&file.name)?;
@@ -54,6 +56,12 @@ pub async fn refuse(Version { files, columns, .. }: &Version<'_>) -> anyhow::Res
         }
     }
     Ok(())
+}
+
+/// Of a name in cryo's form, `network__datatype__range`.
+fn network(path: &str) -> Option<&str> {
+    let (network, _, _) = path.rsplit('/').next()?.split("__").next_tuple()?;
+    Some(network)
 }
 
 /// What a path says of a file's rows: all before its range, and what cryo puts after that.

@@ -39,6 +39,16 @@ fn each_contract_may_have_its_own_file_for_a_range() {
 }
 
 #[test]
+fn another_networks_file_for_a_range_is_no_partition() {
+    let cluster = Cluster::start("--workers 1 --slots 1");
+    for (part, network) in [(0, "ethereum"), (1, "base")] {
+        let file = format!("in/{network}__logs__0_to_999");
+        write_logs(&cluster, &file, &shard(&logs(0..1000, 4), part, 2), &raw_with(N));
+    }
+    doubles::refused(&cluster, "in", "two copies");
+}
+
+#[test]
 fn a_block_hash_of_zeros_names_no_fork() {
     let cluster = Cluster::start("--workers 1 --slots 1");
     let (hash, zeros) = (format!("0x{}", "ab".repeat(32)), format!("0x{}", "00".repeat(32)));
