@@ -29,10 +29,15 @@ pub fn family(root: u32) -> Vec<u32> {
     family
 }
 
+/// Whether the process that [`family`] last found with this pid still runs.
 pub fn is_alive(pid: u32) -> bool {
-    let stat = Process::new(pid.cast_signed()).and_then(|process| process.stat());
-    let is_same = |start| STARTS.lock().get(&pid).is_none_or(|known| *known == start);
-    stat.is_ok_and(|stat| !matches!(stat.state, 'Z' | 'X') && is_same(stat.starttime))
+    running_since(pid).is_some_and(|start| STARTS.lock().get(&pid).is_none_or(|it| *it == start))
+}
+
+/// When the process that has this pid now was started. A child keeps its pid until it is waited for.
+pub(crate) fn running_since(pid: u32) -> Option<u64> {
+    let stat = Process::new(pid.cast_signed()).and_then(|process| process.stat()).ok()?;
+    (!matches!(stat.state, 'Z' | 'X')).then_some(stat.starttime)
 }
 
 /// The resident bytes that no file backs.

@@ -137,7 +137,7 @@ impl Running {
                 return Ok(());
             }
             // It may have said it, and ended, since the first look.
-            let ended = !processes::is_alive(self.pid());
+            let ended = processes::running_since(self.pid()).is_none();
             assert!(!ended || self.stderr().contains(text), "it ended, saying:\n{}", self.stderr());
             Err(said)
         });
