@@ -21,15 +21,15 @@ named an export's folder differently, and an import records that name.
 
 It knows the true chain and none of the product's records. It never predicts a refusal.
 
-A row is **lost** if the bundle had it, whole exports would have kept it, and the bundle lacks it now.
-Rows are traced through joins and totals. A loss is excused if the user vouched for the short export.
+A row is **lost** if the bundle had it and lacks it now, and whole exports would have kept it or its source is no longer read.
+Rows are traced through joins and totals. A loss is excused if the user vouched for the short export, and that source has not gained rows there since.
 It is also excused under the [assumptions](../docs/promises.md#assumptions), if the export was short
 when the bundle first read it and nothing shows that: no earlier export had more rows, and the table's
-count did not fall in a plain hole or with a new source. That happened 193 times in 22,000 seeds.
+count did not fall in a plain hole or with a new source. That happened 406 times in 48,000 seeds.
 
 **Plain work** is a first fill, a run from vouched input, or a rerun or edit on the same whole exports,
 on longer ones, or on equal ones under other names. So are their publishes, the undo of the last run, and
-a repair whose input is still there. To add or drop an uncounted source is not plain work, nor is an edit
+a repair whose input is still there, an edit on the very rows that were read before, and a rerun that leaves out an update's import with other columns. To add or drop an uncounted source is not plain work, nor is an edit
 that makes fewer rows where a source is silent. Of those, it only asks that nothing is lost.
 
 ## 0.5.0
@@ -54,6 +54,33 @@ In 46,000 seeds. Each kind has a history in `script/named.rs`.
 | A move to an equal export was refused, and one to a short version lost rows | If a run read two versions of an import, only one succeeded the old export |
 | A move of both sources to equal exports was refused, and one to a short export lost rows | A source with a row in every block has the counts of any sparse export, and was taken for its successor |
 
+## A stricter judge
+
+Tests by hand found six losses and two refusals that the oracle missed. Its scripts had no partitions, late files or updates that overwrite values.
+Its judge took an update's old imports as still read, and a dropped source as meant. Each now has a named history, which fails on 1af094af.
+
+**100,000 seeds have not held yet.** Batches were stopped at each fix, and those counts are estimates from their CPU time.
+
+| Seeds | Code | Failed | Verdict |
+|---|---|---|---|
+| 3,000 from 0 | Before 72c6590b | 176 | A lone `w1_` part vouched. Fixed |
+| | | 2798 | A rerun was refused, though it read an equal export of its patch. Fixed |
+| | | 294 | The judge's: an import with a former one's counts is that one, and no new source. Corrected |
+| About 22,000 from 3,000 | Before de01773d | 23646 | A join dropped a total under a block without input. Fixed |
+| | | 24306 | A short export had a dropped source's counts by chance. Fixed |
+| About 3,000 from 1,000,000 | Before de01773d | None | |
+| About 8,000 from 2,000,000 | Before de01773d | 2003511 | As 23646, over an old hole. Fixed |
+| About 15,000 from 4,000,000 | Before ce3ac358 | 4004850 | A table of blocks passed for an export of a patch. Fixed |
+| 14,000 from 5,000,000 | ce3ac358 without 0655297e | None | |
+| 48,000 from 6,000,000 | ce3ac358 | 6016245 | The judge's: the new export was whole, and equal to the fuller of two versions that had been read |
+| | | 6024846 | The judge's: a look-alike stood for the export that gave way, and it asked for one for another too |
+| | | 6029767, 6046474 | Open. Rows were lost to an export that was short when first read. The judge's only sign is another's fall, which the user vouched for |
+
+Shards without a key were also refused as copies if their number came before their range. That is fixed, unless no word calls them parts.
+
+One loss is open, and the judge excuses it. A short export may take the place of an import that is still behind another source.
+So an update that is refused lowers the same totals if it goes into a copy, which is then published.
+
 ## Wrong guesses
 
 Most failures were the judge's. It forgot that a `redo` has its run's bundles, that a superseded run has no
@@ -68,6 +95,3 @@ The first scripts reached a loss through a staging table 16 times in 4,000 seeds
 One run works at a time, and runs cross only by a cancel and a resume. So 600 seeds did not notice the
 deliberate bug `KeepAnyRows`, which is the simulator's to find. There are no faults, migrations, forks, imports in place,
 changes of columns or Python functions. Every export begins at block 0, or is appended.
-
-Tests by hand have found losses that the judge cannot see: an update that is run again from a short export,
-and a union that drops an arm. It takes an update's old imports as still read, and traces only the new function.
