@@ -51,7 +51,12 @@ impl Swap<'_> {
         let has_successor = |before: &Version| {
             new.reads.iter().any(|it| {
                 let was_read = old.reads.iter().any(|was| std::ptr::eq(&**was, &**it));
-                (it.dataset == before.dataset || !was_read) && self.has_counts_of(it, before)
+                // The bundle may have read a fuller version of that source too.
+                let blocks = blocks_of(self.bundle..self.bundle + 1);
+                let mut versions = old.reads.iter().filter(|was| was.table == before.table);
+                (it.dataset == before.dataset || !was_read)
+                    && versions.any(|was| self.has_counts_of(it, was))
+                    && it.compares(before, blocks, |now, was| now >= was)
             })
         };
         let mut dropped =
@@ -123,8 +128,8 @@ impl Swap<'_> {
             has_given_way(before)
                 && others.any(|it| it.is_keyed == before.is_keyed && self.has_counts_of(it, before))
         };
-        let fuller = || exports().filter(|it| rows(it) > rows(short));
-        if fuller().any(|it| has_fallen(it)) && !fuller().all(|it| has_look_alike(it)) {
+        let mut fuller = exports().filter(|it| rows(it) > rows(short));
+        if fuller.any(|it| has_fallen(it) && !has_look_alike(it)) {
             return Some("the export that was read before had more rows");
         }
         if new.rows_in(block) >= old.rows_in(block) {

@@ -67,9 +67,15 @@ impl Script {
             ),
             (
                 "a_total_stands_under_a_block_without_input",
-                (sparse().import(Logs, SHARDS, None).run(BundleTotal, &[Logs], T))
-                    .import(Txs, Layout::Partitions, Some(Hole(1000..1001)))
-                    .run(Join, &[T, Txs], T),
+                (Self::of([300, 1].map(|max_step| Density {
+                    max_step,
+                    is_keyed: max_step > 1,
+                    ..DENSE
+                }))
+                .import(Logs, SHARDS, None)
+                .run(BundleTotal, &[Logs], T))
+                .import(Txs, Layout::Partitions, Some(Hole(1000..1001)))
+                .run(Join, &[T, Txs], T),
             ),
             (
                 "a_short_export_has_the_counts_of_a_dropped_source",
@@ -87,11 +93,9 @@ impl Script {
             ),
             (
                 "a_new_total_is_joined_over_an_old_hole",
-                (Self::empty().import(Logs, SORTED, Some(Hole(900..1100))).run(
-                    BundleTotal,
-                    &[Logs],
-                    S,
-                ))
+                (Self::of([Density { max_step: 1, ..DENSE }; 2])
+                    .import(Logs, SHARDS, Some(Hole(950..1050)))
+                    .run(BundleTotal, &[Logs], S))
                 .import(Logs2, Layout::Ranges, None)
                 .run(BundleTotal, &[Logs2], T)
                 .run(Join, &[T, Logs], S),

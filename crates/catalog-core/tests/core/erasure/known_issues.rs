@@ -126,3 +126,13 @@ fn known_issue_a_fix_may_filter_by_joining_a_whole_export() {
     catalog.accepts(COPY, &["logs"], "t");
     assert!(catalog.lets_through(FILTER, &["logs", "txs"], "t"), "known issue");
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_an_update_by_way_of_a_copy_computes_no_totals_from_a_short_export() {
+    let mut catalog = joined();
+    catalog.load("short", export(6));
+    catalog.accepts(TOTAL, &["logs"], "totals");
+    catalog.accepts(TOTAL, &["totals", "short"], "draft");
+    assert!(!catalog.lets_through(TOTAL, &["draft"], "totals"), "known issue");
+}
