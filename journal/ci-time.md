@@ -1,0 +1,32 @@
+# The time that CI takes
+
+`.ci/run` took 27 minutes on 32 cores for 0.5.0, with 1,682 tests.
+
+## Where it went
+
+| Cause | Measured | Change |
+|---|---|---|
+| Clippy ran first, and optimised every macro and C library | 2 min 47 s, 23 CPU minutes | It has its own unoptimised profile, and runs beside the tests |
+| Tools were installed before the build | Not timed | They are installed during it |
+| `rebundle-sql` had about 35 copies of sqlparser's walk | 271 s, of which 130 on one core | All go through two `dyn` visitors |
+| Examples were built, though no test runs them | Over 4 CPU minutes for one | Only Clippy checks them |
+| Four cluster tests ran at once, and one test took the whole machine | The rest, about 15 minutes | As many run as there are cores |
+
+The gains were not timed one by one. Each test's time is in `target/nextest/default/junit.xml`. The longest is the
+[black box](black-box-test.md), at 5 to 6 minutes, and all the others end within that.
+
+## What a full machine showed
+
+The limit of four had hidden tests that raced the clock. Those now assert the path taken: a count of polls or of hedged
+requests, a logged cause, or an exact time on a virtual clock. Functions wait at a gate. [Changed tests](changed-tests.md) has the check.
+
+- With 32,768 pids, a full machine reuses one within seconds. Tests that waited for a process to go found a stranger, so they
+  compare start times. The first fix then took a test's new child for a dead process with the same pid.
+- Beside a load of 150 to 270, the black box passed its 480 s, and an import of 42,000 files its 180 s. Their limits stay. All
+  other tests run under `nice`, and the import lost a quadratic loop that took a quarter of the command's time.
+
+## Not tried
+
+- Dependencies at a lower `opt-level`. They are about half of a cold build, but the tests run real clusters on them.
+- Dropping the `iceberg` crate, which builds a second Arrow and Parquet in about 250 s. The black box uses it as an outside reader.
+- Running the black box's opening episodes, two minutes in a row, beside each other. That would change a fault test's workload.
