@@ -77,6 +77,27 @@ It reads no records. What grows with a run is work in memory.
 | The shrink guard lifts | Seals all that was held back: usually a tenth of the run, and at worst all |
 | Cancel, end, resume, `status --bundles`, a function that fails from the start | One pass over the run's bundles |
 
+## Against 0.5.0
+
+Twelve reruns of 14,000 bundles, for their first 60 s, by [this method](../docs/scale.md#twelve-reruns-at-once). One driver ran release
+builds of 3973e37 (0.5.0) and 8239ffcd in turn, with a new seed and no warm-up. These are all the runs, in order. No row was wrong in any.
+
+| Build | Bundles a second | Slowest submit, s | Slowest first commit, s | Other user: median, worst s | Catalog: CPU s, peak MiB | Scheduler: CPU s, peak MiB |
+|---|--:|--:|--:|--:|--:|--:|
+| 0.5.0 | 1,014 | 9.4 | 34.5 | 3.3, 22.2 | 52, 368 | 28, 591 |
+| New | 1,616 | 2.6 | 7.5 | 4.4, 6.1 | 71, 612 | 21, 245 |
+| 0.5.0 | 1,191 | 6.0 | 30.8 | 3.3, 24.7 | 51, 339 | 25, 626 |
+| New | 1,332 | 4.2 | 9.8 | 3.3, 6.2 | 69, 560 | 18, 215 |
+| 0.5.0 | 924 | 7.8 | 36.6 | 4.2, 23.5 | 42, 363 | 24, 632 |
+| New | 1,412 | 2.6 | 9.5 | 3.2, 9.0 | 72, 552 | 19, 238 |
+
+At this size the long stall is gone: the other user's worst wait fell from 22 to 25 s to between 6 and 9. But no aim for speed is met
+in all three runs, and the catalog's peak memory is 1.5 times as high. Nothing was profiled, and no change was timed by itself.
+
+- **The size is a third of the aim's**, to fit the time. At it 0.5.0 recovers by itself, so its jam of minutes was not reproduced.
+- **The rates count different bundles.** 0.5.0 committed fewer, yet its tables ended with 1.51 to 1.52 million rows against 1.44 to 1.45.
+  So it had put back more of the lost rows, and the median rate's gain of 39% does not show that whole reruns end sooner.
+
 ## What still grows
 
 - The last three rows above. They have not been timed on 540,000 bundles.
