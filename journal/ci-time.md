@@ -1,6 +1,7 @@
 # The time that CI takes
 
-`.ci/run` took 27 minutes on 32 cores for 0.5.0, with 1,682 tests.
+`.ci/run` took 27 minutes on 32 cores for 0.5.0, with 1,682 tests. At 706d649e it took 11 min 30 s with 1,870: 6 min 57 s to build
+from an empty `target/`, and 4 min 30 s to test. That is one run, on another machine, with the crates and tools already downloaded.
 
 ## Where it went
 
@@ -13,7 +14,7 @@
 | Four cluster tests ran at once, and one test took the whole machine | The rest, about 15 minutes | As many run as there are cores |
 
 The gains were not timed one by one. Each test's time is in `target/nextest/default/junit.xml`. The longest is the
-[black box](black-box-test.md), at 5 to 6 minutes, and all the others end within that.
+[black box](black-box-test.md), at 256 s.
 
 ## What a full machine showed
 
