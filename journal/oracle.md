@@ -75,7 +75,7 @@ Its judge took an update's old imports as still read, and a dropped source as me
 | 48,000 from 6,000,000 | ce3ac358 | 6016245 | The judge's: the new export was whole, and equal to the fuller of two versions that had been read |
 | | | 6024846 | The judge's: a look-alike stood for the export that gave way, and it asked for one for another too |
 | | | 6029767, 6046474 | Open. Rows were lost to an export that was short when first read. The judge's only sign is another's fall, which the user vouched for |
-| 100,000 from 9,000,000 | 706d649e | 9032500, 9042219, 9050951, 9081479 | Open, with no verdict yet. The judge saw a run lose rows. In the first two, `--blocks` had vouched for an export with a hole |
+| 100,000 from 9,000,000 | 706d649e | 9032500, 9042219, 9050951, 9081479, 9099359 | Open, with no verdict yet. The judge saw a run lose rows. In the first two, `--blocks` had vouched for an export with a hole |
 | | | 9019258, 9095327 | Open, with no verdict yet. A repair failed, and left its bundle alone |
 | | | 9072221, 9087240, 9097114 | Open, with no verdict yet. A run was refused |
 
