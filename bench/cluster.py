@@ -6,6 +6,7 @@ import os
 import re
 import subprocess
 import sys
+import tempfile
 import time
 import urllib.request
 from collections.abc import Iterator
@@ -51,37 +52,49 @@ class Cluster:
         (count,) = re.findall(rf"^rebundle_store_{name}_total (\d+)", metrics, re.MULTILINE)
         return int(count)
 
-    def time(self, jobs: list[Job], out: Path, submit_over_s: float = 0) -> Timing:
-        """From the first submit until every run is settled. Then exports each to `out`/NAME."""
-        self.tables_made += 1
-        tables = [f"{job.name}_{self.tables_made}" for job in jobs]
-        nodes = self.pids("worker", "scheduler", "catalog")
-        read, cpu = self.bytes_read(), cpu_seconds(nodes)
-
+    def run_all(self, jobs: list[Job], tables: list[str], submit_over_s: float = 0) -> None:
         def run(index: int) -> None:
             time.sleep(submit_over_s * index / max(1, len(jobs) - 1))
-            source = ["--from", "logs"] if jobs[index].is_python else []
-            self.command("run", jobs[index].file, "--into", tables[index], *source)
+            self.command("run", jobs[index].file, "--into", tables[index], *jobs[index].options)
 
         with ThreadPoolExecutor(len(jobs)) as analysts:
-            began = time.monotonic()
             list(analysts.map(run, range(len(jobs))))
-            wall = time.monotonic() - began
+
+    def time(
+        self, jobs: list[Job], out: Path, submit_over_s: float = 0, rerun: bool = False
+    ) -> Timing:
+        """From the first submit until every run is settled. Then exports each to `out`/NAME.
+
+        With `rerun`, the tables already have rows, which differ in every bundle.
+        """
+        self.tables_made += 1
+        tables = [f"{job.name}_{self.tables_made}" for job in jobs]
+        if rerun:
+            with tempfile.TemporaryDirectory(dir=out.parent) as folder:
+                self.run_all([job.with_bug(Path(folder)) for job in jobs], tables)
+        nodes = self.pids("worker", "scheduler", "catalog")
+        read, cpu, began = self.bytes_read(), cpu_seconds(nodes), time.monotonic()
+        self.run_all(jobs, tables, submit_over_s)
+        wall = time.monotonic() - began
         timing = Timing(wall, cpu_seconds(nodes) - cpu, self.bytes_read() - read)
-        for job, table in zip(jobs, tables, strict=True):
-            self.command("export", table, out / job.name)
+        self.at_once([["export", t, out / job.name] for job, t in zip(jobs, tables, strict=True)])
         self.discard(*tables)
         return timing
 
+    def at_once(self, commands: list[list[str | Path]]) -> None:
+        with ThreadPoolExecutor(len(commands)) as users:
+            list(users.map(lambda words: self.command(*words), commands))
+
     def discard(self, *tables: str) -> None:
-        for table in tables:
-            self.command("drop", table)
+        self.at_once([["drop", table] for table in tables])
         self.command("gc")
 
 
-def set_aside(count: int) -> set[int]:
+def set_aside(count: int, idlest: bool = False) -> set[int]:
     """The cores to measure on. This process keeps the others."""
     available = sorted(os.sched_getaffinity(0))
+    if idlest:
+        available.sort(key=psutil.cpu_percent(0.1, percpu=True).__getitem__)
     os.sched_setaffinity(0, available[count:])
     return set(available[:count])
 

@@ -1,7 +1,8 @@
 """Times rebundle from submit to settled, alternating with its peers on the same cores.
 
 Each engine first does each work once, untimed. The rows of every timed run are checked against
-answers that share no code with rebundle. The default size needs about 25 GB in --scratch.
+answers that share no code with rebundle. The default size needs about 25 GB in --scratch, where
+the sets' chains and answers stay cached in `rebundle-bench`.
 """
 
 import argparse
@@ -20,16 +21,17 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import cluster
-import decoder_sets
 import distant
-import mainnet
+import history
 import polars_jobs
 import polars_peer
-import pool
+import pyarrow.parquet as pq
+import python_peer
 import report
+import sets
 from polars_peer import Rows, Run
-from report import OURS
-from work import RELEASE, WORKS, A, C, Job, Timing
+from report import BASELINE, OURS
+from work import RELEASE, WORKS, A, C, Job, Sources, Timing, bundles, named_by
 
 PEERS = {"polars": list(WORKS), "polars-fused": ["dozen"], "spark": ["A", "B"]}
 C_DEFAULTS = "C-defaults"
@@ -37,9 +39,10 @@ STANDARD = [*WORKS, C_DEFAULTS]
 SMALL_CHAIN = ["--bundles", "1", "--mean-rows", "1000"]
 SUBMIT_SHARE = 0.1
 BUNDLES, MEAN_ROWS = 200, 190_000
-SET_WORKS = decoder_sets.works()
-WORK_HELP = f"""what to time: {", ".join(STANDARD)} or small; or SET, SET/FORM, SET/FORM/DECODER or
-SET/FORM/each, with a set of {", ".join(decoder_sets.SETS)} and a form of {", ".join(mainnet.FORMS)}"""
+WAYS = ["rerun", "staggered"]
+QUICK = {"peers": [], "ways": [], "repeats": 1, "warm_ups": 0, "bundles": 4, "cores": 4}
+WORK_HELP = f"""what to time: {", ".join(STANDARD)} or small; or SET, SET/FORM, SET/FORM/each or
+SET/FORM/NAME+NAME, with a set of {", ".join(sets.SETS)} and a form of {", ".join(history.FORMS)}"""
 
 Check = Callable[[list[Job], Path, bool], int]
 """Judges the jobs' files in a folder, with or without exact doubles, and counts the rows."""
@@ -52,31 +55,35 @@ def arguments() -> argparse.Namespace:
         formatter_class=argparse.ArgumentDefaultsHelpFormatter,
     )
     add, works = parser.add_argument, [*STANDARD, "small"]
+    add("--work", nargs="+", default=works, help=WORK_HELP)
+    peers = ["polars", "polars-fused"]
+    add("--peers", nargs="*", choices=PEERS, default=peers, help="name none to run alone")
     add(
-        "--work",
-        nargs="+",
-        choices=[*works, *SET_WORKS],
-        default=works,
-        metavar="WORK",
-        help=WORK_HELP,
+        "--ways",
+        nargs="*",
+        choices=WAYS,
+        default=["rerun"],
+        help="for SQL sets, beside a first run",
     )
-    add("--peers", nargs="*", choices=PEERS, default=["polars"], help="name none to run alone")
+    add("--stagger", type=float, default=SUBMIT_SHARE, help="of a run, for `staggered` submits")
+    add("--quick", action="store_true", help=f"on the idlest cores, with the defaults {QUICK}")
+    add("--warm-ups", type=int, default=1, help="untimed runs of each work by each engine")
     add("--repeats", type=int, default=3, help="timed runs of each work by each engine")
     add("--seed", type=int, default=1, help="of the chain and the faults")
     add(
         "--bundles",
         type=int,
-        help=f"of the chain; None is {BUNDLES}, or {mainnet.BUNDLES} for a set",
+        help=f"of the chain; None is {BUNDLES}, or {history.BUNDLES} for a set",
     )
     add(
         "--mean-rows",
         type=int,
-        help=f"logs in a bundle; None is {MEAN_ROWS}, or {mainnet.MEAN_ROWS} for a set",
+        help=f"logs in a bundle; None is {MEAN_ROWS}, or {history.MEAN_ROWS} for a set",
     )
     add("--hot-share", type=float, default=0.015, help="of bundles that hold 40 times the mean")
     add("--cores", type=int, default=8, help="how many are measured; the store gets the rest")
     add("--binary", type=Path, default=RELEASE / "rebundle", help="the rebundle to time")
-    add("--baseline", type=Path, help="another rebundle, to alternate with on the SQL works")
+    add("--baseline", type=Path, help="another rebundle, to alternate with on all but C")
     add("--store", choices=distant.STORES, default="near", help="far ones have a heavy tail")
     add("--tools", type=Path, default=RELEASE, help="holds the generator and checker to use")
     add("--up", type=shlex.split, default=[], help="for `rebundle up`, as in --up='--workers 2'")
@@ -87,7 +94,13 @@ def arguments() -> argparse.Namespace:
         action="store_true",
         help=f"end with at most {report.SUMMARY_CHARS} characters of results",
     )
+    if parser.parse_args().quick:
+        parser.set_defaults(**QUICK)
     args = parser.parse_args()
+    try:
+        args.sets = [work for name in args.work if name not in works for work in sets.works(name)]
+    except LookupError as error:
+        parser.error(f"--work: {error}")
     if not 0 < args.cores < len(os.sched_getaffinity(0)):
         parser.error("--cores must leave at least one of this machine's cores for the store")
     if args.repeats < 1:
@@ -136,33 +149,67 @@ def staggered(nodes: cluster.Cluster) -> Run:
     return run
 
 
+def ways(name: str, nodes: cluster.Cluster, wanted: list[str], stagger: float) -> dict[str, Run]:
+    """A first run, with all submitted at once, and the wanted other ways."""
+    first_s = 0.0
+
+    def first(jobs: list[Job], out: Path) -> Timing:
+        nonlocal first_s
+        timing = nodes.time(jobs, out)
+        first_s = timing.wall_s
+        return timing
+
+    others: dict[str, Run] = {
+        "rerun": functools.partial(nodes.time, rerun=True),
+        "staggered": lambda jobs, out: nodes.time(jobs, out, stagger * first_s),
+    }
+    return {name: first} | {f"{name} {way}": others[way] for way in wanted}
+
+
+def sizes(jobs: list[Job], sources: Sources) -> dict[str, int]:
+    """The fields of `Timing` that describe the input."""
+    found = {"bundles": len(bundles(sources)), "source_bytes": 0, "column_bytes": 0}
+    for source, folder in sources.items():
+        words = named_by(jobs, source)
+        for file in folder.glob("*.parquet") if words else []:
+            found["source_bytes"] += file.stat().st_size
+            groups = pq.read_metadata(file).to_dict()["row_groups"]
+            named = (c for g in groups for c in g["columns"] if c["path_in_schema"] in words)
+            found["column_bytes"] += sum(chunk["total_compressed_size"] for chunk in named)
+    return found
+
+
 def alternate(
-    work: str, jobs: list[Job], engines: dict[str, Run], check: Check, out: Path, repeats: int
+    work: str, jobs: list[Job], engines: dict[str, Run], check: Check, out: Path, repeats: range
 ) -> dict[str, list[Timing]]:
+    """Repeats below 1 are warm-ups."""
     timings: dict[str, list[Timing]] = {engine: [] for engine in engines}
-    for repeat in range(repeats + 1):
+    for repeat in repeats:
         for engine, run in engines.items():
             timing = run(jobs, out)
             if repeat > 0:
                 # Only our SQL functions promise correctly rounded doubles.
-                exact = engine == OURS and not any(job.is_python for job in jobs)
+                exact = engine.startswith(OURS) and not any(job.is_python for job in jobs)
                 timing.rows = check(jobs, out, exact)
                 timing.output_bytes = sum(file.stat().st_size for file in out.rglob("*.parquet"))
                 timings[engine].append(timing)
             shutil.rmtree(out)
-            label = f"run {repeat}" if repeat else "warm-up"
+            label = f"run {repeat}" if repeat > 0 else "warm-up"
             print(f"{work}, {engine}, {label}: {timing.wall_s:.2f} s", file=sys.stderr)
     return timings
 
 
 def start_peer(
-    name: str, logs: Path, cores: set[int], rows: Rows
+    name: str, sources: Sources, cores: set[int], rows: Rows
 ) -> contextlib.AbstractContextManager[Run]:
     if name == "spark":
         import spark_peer  # installed only on request
 
-        return spark_peer.running(logs, cores)
-    return polars_peer.running(logs, cores, rows, fused=name == "polars-fused")
+        return spark_peer.running(sources["logs"], cores)
+    if name == "pool":
+        return polars_peer.running(sources, cores, python_peer.one_bundle)
+    write = functools.partial(polars_peer.one_bundle, rows)
+    return polars_peer.running(sources, cores, write, fused=name == "polars-fused")
 
 
 @dataclasses.dataclass
@@ -173,9 +220,16 @@ class Bench:
     clusters: dict[str, cluster.Cluster]
     results: report.Results = dataclasses.field(default_factory=dict)
 
-    def time(self, work: str, jobs: list[Job], engines: dict[str, Run], check: Check) -> None:
-        out = self.scratch / "out"
-        self.results[work] = alternate(work, jobs, engines, check, out, self.args.repeats)
+    def time(
+        self, work: str, jobs: list[Job], sources: Sources, engines: dict[str, Run], check: Check
+    ) -> None:
+        repeats = range(1 - self.args.warm_ups, self.args.repeats + 1)
+        timings = alternate(work, jobs, engines, check, self.scratch / "out", repeats)
+        self.results[work] = timings
+        size = sizes(jobs, sources)
+        for runs in timings.values():
+            for run in runs:
+                vars(run).update(size)
 
     def engines(self, peers: dict[str, Run], baseline: bool = True) -> dict[str, Run]:
         runs = {
@@ -186,17 +240,17 @@ class Bench:
         return {OURS: runs[OURS]} | peers | runs
 
     @contextlib.contextmanager
-    def source(self, logs: Path, peers: list[str], rows: Rows) -> Iterator[dict[str, Run]]:
-        """Imports `logs`, turns the faults on and starts the peers."""
+    def source(self, sources: Sources, peers: list[str], rows: Rows) -> Iterator[dict[str, Run]]:
+        """Imports `sources`, turns the faults on and starts the peers."""
         for nodes in self.clusters.values():
-            nodes.command("import", "logs", logs)
+            nodes.at_once([["import", name, folder] for name, folder in sources.items()])
             nodes.command("faults", *cluster.STANDARD_FAULTS.split(), "--seed", str(self.args.seed))
         with contextlib.ExitStack() as stack:
-            start = functools.partial(start_peer, logs=logs, cores=self.cores, rows=rows)
+            start = functools.partial(start_peer, sources=sources, cores=self.cores, rows=rows)
             yield {name: stack.enter_context(start(name)) for name in peers}
         for nodes in self.clusters.values():
-            nodes.discard("logs")
-        shutil.rmtree(logs)
+            nodes.command("faults", "--clear")
+            nodes.discard(*sources)
 
     def chain(self, name: str, options: list[str]) -> Chain:
         return Chain(
@@ -205,46 +259,49 @@ class Bench:
 
     def small(self) -> None:
         chain, nodes = self.chain("small", SMALL_CHAIN), self.clusters[OURS]
-        nodes.command("import", "small_logs", chain.generate())
+        nodes.command("import", "small_logs", logs := chain.generate())
         job = Job(chain.folder / A.file.name)
         job.file.write_text(A.file.read_text().replace("FROM logs", "FROM small_logs"))
-        self.time("small", [job], {OURS: nodes.time}, chain.check)
+        self.time("small", [job], {"logs": logs}, {OURS: nodes.time}, chain.check)
 
     def standard(self, works: list[str]) -> None:
-        bundles, rows = self.args.bundles or BUNDLES, self.args.mean_rows or MEAN_ROWS
-        size = f"--bundles {bundles} --mean-rows {rows} --hot-share {self.args.hot_share}"
+        count, rows = self.args.bundles or BUNDLES, self.args.mean_rows or MEAN_ROWS
+        size = f"--bundles {count} --mean-rows {rows} --hot-share {self.args.hot_share}"
         chain = self.chain("chain", size.split())
-        with self.source(chain.generate(), self.args.peers, polars_jobs.rows) as started:
+        sources = {"logs": chain.generate()}
+        with self.source(sources, self.args.peers, polars_jobs.rows) as started:
             for work in works:
                 peers = {name: run for name, run in started.items() if work in PEERS[name]}
                 jobs = [with_defaults(C, chain.folder)] if work == C_DEFAULTS else WORKS[work]
                 engines = self.engines(peers, baseline=not jobs[0].is_python)
-                self.time(work, jobs, engines, chain.check)
+                self.time(work, jobs, sources, engines, chain.check)
+        shutil.rmtree(chain.folder)
 
-    def decoder_sets(self, works: list[decoder_sets.Work]) -> None:
-        bundles, rows = (
-            self.args.bundles or mainnet.BUNDLES,
-            self.args.mean_rows or mainnet.MEAN_ROWS,
-        )
-        forms = list(dict.fromkeys(work.form for work in works))
-        mainnet.generate(self.scratch, forms, self.args.seed, bundles, rows)
-        names = [name for name in self.args.peers if name.startswith("polars")]
-        for form in forms:
-            logs = self.scratch / form
-            source = self.source(logs, names, functools.partial(decoder_sets.rows, form))
-            with pool.helpers(bundles) as helpers, source as started:
-                check = decoder_sets.Judge(logs, form, helpers).check
-                for work in (work for work in works if work.form == form):
-                    peers = {
-                        n: run for n, run in started.items() if n == "polars" or not work.decoder
-                    }
-                    self.time(work.name, work.jobs(self.scratch), self.engines(peers), check)
+    def sets(self, form: str, works: list[sets.Work]) -> None:
+        args = self.args
+        size = args.bundles or history.BUNDLES, args.mean_rows or history.MEAN_ROWS
+        chain = history.History(args.scratch / "rebundle-bench", args.seed, *size)
+        jobs = {work: work.jobs(self.scratch) for work in works}
+        tables = {table for each in jobs.values() for job in each for table in job.sources}
+        sources = chain.sources(form, tables)
+        wanted = {work: work.peers(args.peers) for work in works}
+        names = list(dict.fromkeys(name for each in wanted.values() for name in each))
+        source = self.source(sources, names, functools.partial(sets.rows, form))
+        with sets.judge(sources, form) as judge, source as started:
+            for work in works:
+                others = args.ways if len(jobs[work]) > 1 and not work.is_python else []
+                engines: dict[str, Run] = {}
+                for name, nodes in self.clusters.items():
+                    engines |= ways(name, nodes, others, args.stagger)
+                engines |= {name: started[name] for name in wanted[work]}
+                self.time(work.name, jobs[work], sources, engines, judge.check)
 
 
 def measure(args: argparse.Namespace, stack: contextlib.ExitStack) -> report.Results:
-    cores = cluster.set_aside(args.cores)
+    cores = cluster.set_aside(args.cores, idlest=args.quick)
     scratch = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=args.scratch)))
-    python = ["--python", sys.executable] if {"C", C_DEFAULTS} & set(args.work) else []
+    has_python = {"C", C_DEFAULTS} & set(args.work) or any(work.is_python for work in args.sets)
+    python = ["--python", sys.executable] if has_python else []
     binary, options = args.binary.resolve(), args.up + python + distant.options(args.store)
     up = cluster.running(binary, scratch / "cluster", cores, options)
     bench = Bench(args, scratch, cores, {OURS: stack.enter_context(up)})
@@ -252,12 +309,12 @@ def measure(args: argparse.Namespace, stack: contextlib.ExitStack) -> report.Res
         bench.small()
     if args.baseline:
         old, folder = args.baseline.resolve(), scratch / "baseline"
-        up = distant.baseline(old, binary, args.store, folder, cores, args.up)
-        bench.clusters["baseline"] = stack.enter_context(up)
+        up = distant.baseline(old, binary, args.store, folder, cores, args.up + python)
+        bench.clusters[BASELINE] = stack.enter_context(up)
     if standard := [work for work in args.work if work in STANDARD]:
         bench.standard(standard)
-    if works := [work for name in args.work for work in SET_WORKS.get(name, [])]:
-        bench.decoder_sets(list(dict.fromkeys(works)))
+    for form in dict.fromkeys(work.form for work in args.sets):
+        bench.sets(form, [work for work in dict.fromkeys(args.sets) if work.form == form])
     return bench.results
 
 
@@ -270,6 +327,7 @@ def main() -> None:
         args.json.write_text(json.dumps(results, default=dataclasses.asdict, indent=1))
     if args.summary:
         print(f"\n{report.summary(results)}")
+    print(f"\n{report.one_line(results)}")
 
 
 if __name__ == "__main__":

@@ -1,22 +1,17 @@
-"""Writes seeded logs with the statistics of Ethereum mainnet, in the forms that analysts have.
+"""Seeded logs with the statistics of Ethereum mainnet. This shares no code with rebundle.
 
-Logs come in transactions, so the amounts and addresses of a swap repeat in its transfers. Every
-form of one seed holds the same logs. This shares no code with rebundle.
+Logs come in transactions, so the amounts and addresses of a swap repeat in its transfers.
 """
 
-import argparse
-from pathlib import Path
 from typing import Any
 
 import numpy as np
 import polars as pl
-import pool
 import pyarrow as pa
-import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
-FORMS = ["lz4", "zstd", "hex"]
-FIRST_BLOCK, MEAN_ROWS, BUNDLES = 18_000_000, 335_000, 96
+FIRST_BLOCK = 18_000_000
+HOT_EVERY, HOT_FACTOR = 16, 3
 RARE_EVENTS = 1000
 
 TRANSFER = "ddf252ad1be2c89b69c2b068fc378daa952ba7f163c4a11628f55a4df523b3ef"
@@ -103,7 +98,9 @@ class Bundle:
     def __init__(self, seed: int, index: int, mean_rows: int) -> None:
         self.seed, self.first_block = seed, FIRST_BLOCK + 1000 * index
         self.random = np.random.default_rng([seed, index])
-        self.rows = mean_rows * self.random.lognormal(-0.02, 0.2)
+        heat = HOT_FACTOR if index % HOT_EVERY == HOT_EVERY // 2 else 1
+        mean_heat = 1 + (HOT_FACTOR - 1) / HOT_EVERY
+        self.rows = mean_rows * heat / mean_heat * self.random.lognormal(-0.08, 0.4)
         self.parts: list[pa.RecordBatch] = []
 
     def transactions(self, per_thousand_logs: float) -> Integers:
@@ -183,20 +180,15 @@ class Bundle:
         lengths = self.random.geometric(1 / mean, len(tx))
         return [(int(length), tx[lengths == length]) for length in np.unique(lengths)]
 
-    def frame(self) -> pl.DataFrame:
-        """In chain order, with cryo's columns."""
-        logs = pl.DataFrame(pa.Table.from_batches(self.parts)).sort("tx", maintain_order=True)
-        tx, block = pl.col("tx"), pl.col("tx") // (1 << 40)
-        hashes = self.hashes(self.first_block, logs["tx"].to_numpy())
-        return logs.select(
-            block_number=(block + self.first_block).cast(pl.UInt32),
-            # Some transactions have no logs.
-            transaction_index=(tx.rle_id().over(block) * 8 // 5).cast(pl.UInt32),
-            log_index=pl.int_range(pl.len(), dtype=pl.UInt32).over(block),
-            transaction_hash=pl.Series(binary(hashes, len(logs))),
-            **{name: pl.col(name) for name in logs.columns[1:]},
-            n_data_bytes=pl.col("data").bin.size(),
-            chain_id=pl.lit(1, pl.UInt64),
+    def places(self, tx: Integers) -> pl.DataFrame:
+        """Puts sorted transactions in blocks, of which some are empty and a few are crowded."""
+        weights = self.random.gamma(4, size=1000)
+        weights *= self.random.choice([0, 1, 10], 1000, p=[0.01, 0.985, 0.005])
+        block = np.searchsorted(np.cumsum(weights) / weights.sum(), tx / (1000 << 40), "right")
+        rows = pl.DataFrame({"tx": tx, "block_number": (block + self.first_block).astype("u4")})
+        return rows.with_columns(
+            transaction_index=pl.int_range(pl.len(), dtype=pl.UInt32).over("block_number"),
+            transaction_hash=pl.Series(binary(self.hashes(self.first_block, tx), len(tx))),
         )
 
 
@@ -392,42 +384,19 @@ def impostors(b: Bundle) -> None:
 ACTIVITY = [payments, approvals, v2_swaps, other_swaps, nfts, messages, rare_events, impostors]
 
 
-def write_bundle(out: Path, forms: list[str], seed: int, index: int, mean_rows: int) -> None:
-    bundle = Bundle(seed, index, mean_rows)
+def logs_and_places(b: Bundle) -> tuple[pl.DataFrame, pl.DataFrame]:
+    """Logs with cryo's columns, and where every transaction is, also those without logs."""
     for activity in ACTIVITY:
-        activity(bundle)
-    logs, first = bundle.frame(), bundle.first_block
-    for form in forms:
-        file = out / form / f"ethereum__logs__{first}_to_{first + 999}.parquet"
-        file.parent.mkdir(parents=True, exist_ok=True)
-        if form == "hex":
-            text = logs.with_columns(("0x" + pl.col(pl.Binary).bin.encode("hex")).name.keep())
-            pq.write_table(text.to_arrow(), file, compression="snappy")
-        else:
-            logs.write_parquet(file, compression="lz4" if form == "lz4" else "zstd")
-
-
-def generate(out: Path, forms: list[str], seed: int, bundles: int, mean_rows: int) -> None:
-    """Writes a folder in `out` for each form."""
-    tasks = [(out, forms, seed, index, mean_rows) for index in range(bundles)]
-    with pool.helpers(bundles) as helpers:
-        helpers.starmap(write_bundle, tasks, chunksize=1)
-
-
-def main() -> None:
-    formatter = argparse.ArgumentDefaultsHelpFormatter
-    parser = argparse.ArgumentParser(
-        "bench/run logs", description=__doc__, formatter_class=formatter
+        activity(b)
+    logs = pl.DataFrame(pa.Table.from_batches(b.parts)).sort("tx", maintain_order=True)
+    places = b.places(np.union1d(logs["tx"].to_numpy(), b.transactions(170)))
+    logs = logs.join(places, "tx", maintain_order="left").select(
+        "block_number",
+        "transaction_index",
+        pl.int_range(pl.len(), dtype=pl.UInt32).over("block_number").alias("log_index"),
+        "transaction_hash",
+        *logs.columns[1:],
+        n_data_bytes=pl.col("data").bin.size(),
+        chain_id=pl.lit(1, pl.UInt64),
     )
-    add = parser.add_argument
-    add("out", type=Path, help="gets a folder for each form")
-    add("--forms", nargs="+", choices=FORMS, default=FORMS, help="of the files")
-    add("--seed", type=int, default=1, help="of the logs")
-    add("--bundles", type=int, default=BUNDLES, help=f"from block {FIRST_BLOCK:,}")
-    add("--mean-rows", type=int, default=MEAN_ROWS, help="logs in a bundle")
-    args = parser.parse_args()
-    generate(args.out, args.forms, args.seed, args.bundles, args.mean_rows)
-
-
-if __name__ == "__main__":
-    main()
+    return logs, places.drop("tx")

@@ -5,6 +5,10 @@ from decimal import Decimal
 
 import polars as pl
 
+BLOCK = "block_number"
+BY_HASH, BY_INDEX = [BLOCK, "transaction_hash"], [BLOCK, "transaction_index"]
+BLOCK_TIME = pl.from_epoch(pl.col("timestamp").cast(pl.Int64)).alias("block_time")
+
 
 @dataclass(frozen=True)
 class Bytes:
@@ -112,14 +116,28 @@ def word_digits(words: pl.Series, signed: bool) -> pl.Series:
 
 
 @dataclass(frozen=True)
-class Logs:
-    """One file of logs."""
+class Table:
+    """One bundle of a source."""
 
     rows: pl.LazyFrame
     is_hex: bool
 
     def __getitem__(self, column: str) -> Bytes:
         return Bytes(pl.col(column), self.is_hex)
+
+
+def timed(rows: pl.LazyFrame, blocks: Table) -> pl.LazyFrame:
+    return rows.join(blocks.rows.select(BLOCK, BLOCK_TIME), BLOCK)
+
+
+class Logs(Table):
+    def only(self, *columns: str) -> "Logs":
+        """What decoding needs, and these. Polars cannot see past `once` to leave the rest unread."""
+        decoded = ["topic0", "topic1", "topic2", "topic3", "data"]
+        return Logs(self.rows.select(*columns, *decoded), self.is_hex)
+
+    def indexed(self, topic: int) -> Bytes:
+        return self[f"topic{topic}"].address()
 
     def once(self, *events: str, where: pl.Expr | None = None) -> "Logs":
         """The logs of these events, read once for all the arms of a union."""

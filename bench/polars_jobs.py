@@ -138,7 +138,8 @@ def python_function(job: Job) -> tuple[Callable[[pl.DataFrame], pl.DataFrame], p
     return apply, empty.schema
 
 
-def rows(job: Job, logs: pl.LazyFrame) -> pl.LazyFrame:
+def rows(job: Job, scans: dict[str, pl.LazyFrame]) -> pl.LazyFrame:
+    logs = scans["logs"]
     if job.is_python:
         apply, schema = python_function(job)
         return logs.select(READ).map_batches(apply, schema=schema, streamable=True)

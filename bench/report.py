@@ -6,11 +6,23 @@ from statistics import median
 
 from work import Timing
 
-OURS = "rebundle"
+OURS, BASELINE = "rebundle", "baseline"
 SUMMARY_CHARS = 1800
 
 Results = dict[str, dict[str, list[Timing]]]
 """The timings of each work, by engine."""
+
+
+def wall(timing: Timing) -> float:
+    return timing.wall_s
+
+
+def cpu(timing: Timing) -> float:
+    return timing.cpu_s
+
+
+def output(timing: Timing) -> float:
+    return timing.output_bytes
 
 
 def middle(timings: list[Timing], value: Callable[[Timing], float | None]) -> float:
@@ -18,39 +30,85 @@ def middle(timings: list[Timing], value: Callable[[Timing], float | None]) -> fl
 
 
 def show(results: Results) -> None:
-    print("\n| Work | Engine | Wall s, every run | Median | CPU s | Rows | Output MB | Read MB |")
-    print("|---" * 8 + "|")
+    print(
+        "\n| Work | Engine | Wall s, every run | Median | CPU s | CPU ms a bundle | Rows "
+        "| Output MB | Read MB | Times the source | Times the columns named |"
+    )
+    print("|---" * 11 + "|")
     for work, engines in results.items():
         for engine, runs in engines.items():
             walls = " ".join(f"{run.wall_s:.2f}" for run in runs)
-            read = middle(runs, lambda run: run.read_bytes) / 1e6
+            first, read = runs[0], middle(runs, lambda run: run.read_bytes)
+            multiples = f"{read / first.source_bytes:.2f} | {read / first.column_bytes:.2f}"
             print(
-                f"| {work} | {engine} | {walls} | {middle(runs, lambda run: run.wall_s):.2f} "
-                f"| {middle(runs, lambda run: run.cpu_s):.1f} | {runs[0].rows:,} "
-                f"| {middle(runs, lambda run: run.output_bytes) / 1e6:,.0f} "
-                f"| {f'{read:,.0f}' if read else ''} |"
+                f"| {work} | {engine} | {walls} | {middle(runs, wall):.2f} "
+                f"| {middle(runs, cpu):.1f} | {middle(runs, cpu) * 1000 / first.bundles:,.0f} "
+                f"| {first.rows:,} | {middle(runs, output) / 1e6:,.0f} "
+                f"| {f'{read / 1e6:,.0f} | {multiples}' if read else '| |'} |"
             )
     print()
     for work, engines in results.items():
-        for engine, runs in engines.items():
-            if engine != OURS and OURS in engines:
-                compare(f"{work} against {engine}", engines[OURS], runs)
+        for ours, theirs in rivals(engines):
+            compare(f"{work}, {ours} against {theirs}", engines[ours], engines[theirs])
     one, dozen = (results.get(work, {}).get(OURS) for work in ("A", "dozen"))
     if one and dozen:
         reads = [middle(runs, lambda run: run.read_bytes) for runs in (dozen, one)]
         print(f"- The dozen reads {reads[0] / reads[1]:.2f} times what job A reads.")
 
 
-def compare(title: str, ours: list[Timing], theirs: list[Timing]) -> None:
-    def ratio(value: Callable[[Timing], float]) -> float:
-        return middle(ours, value) / middle(theirs, value)
+def rivals(engines: dict[str, list[Timing]]) -> Iterator[tuple[str, str]]:
+    """Each of our ways, with each peer and with the baseline in the same way."""
+    for ours in engines:
+        name, _, way = ours.partition(" ")
+        if name == OURS:
+            peers = [e for e in engines if not e.startswith((OURS, BASELINE))]
+            same_way = f"{BASELINE} {way}".strip()
+            yield from ((ours, theirs) for theirs in [*peers, same_way] if theirs in engines)
 
+
+def ratio(above: list[Timing], below: list[Timing], value: Callable[[Timing], float]) -> float:
+    return middle(above, value) / (middle(below, value) or math.nan)
+
+
+def compare(title: str, ours: list[Timing], theirs: list[Timing]) -> None:
     pairs = [their.wall_s / our.wall_s for our, their in zip(ours, theirs, strict=True)]
     print(
-        f"- {title}: {1 / ratio(lambda run: run.wall_s):.2f} times as fast "
-        f"(pairs from {min(pairs):.2f} to {max(pairs):.2f}), "
-        f"with {ratio(lambda run: run.output_bytes):.2f} times the output."
+        f"- {title}: {ratio(theirs, ours, wall):.2f} times as fast "
+        f"(pairs from {min(pairs):.2f} to {max(pairs):.2f}), {ratio(theirs, ours, cpu):.2f} by CPU "
+        f"time, with {ratio(ours, theirs, output):.2f} times the output."
     )
+
+
+def one_line(results: Results) -> str:
+    """`xN NAME` is how many times as fast as NAME, by wall time."""
+    parts: list[str] = []
+    alone: dict[str, list[tuple[float, str]]] = {}
+    for work, engines in results.items():
+        peer = next((theirs for _, theirs in rivals(engines)), None)
+        if peer and work.count("/") == 2 and "+" not in work:
+            group, _, name = work.rpartition("/")
+            speed = ratio(engines[peer], engines[OURS], wall)
+            alone.setdefault(f"{group} alone, against {peer}", []).append((speed, name))
+            continue
+        ways = []
+        for ours, runs in engines.items():
+            if ours.startswith(OURS):
+                read = middle(runs, lambda run: run.read_bytes) / runs[0].source_bytes
+                speeds = (
+                    f" x{ratio(engines[theirs], runs, wall):.2f} {theirs}"
+                    for way, theirs in rivals(engines)
+                    if way == ours
+                )
+                ways.append(
+                    f"{ours.partition(' ')[2] or 'first'} {middle(runs, wall):.2f} s "
+                    f"{middle(runs, cpu):.1f} CPU s read {read:.2f}{''.join(speeds)}"
+                )
+        size = f", output {ratio(engines[OURS], engines[peer], output):.2f}" if peer else ""
+        parts.append(f"{work}: {', '.join(ways)}{size}")
+    for title, each in alone.items():
+        (least, name), centre = min(each), median(speed for speed, _ in each)
+        parts.append(f"{title}: median x{centre:.2f}, least x{least:.2f} ({name})")
+    return "; ".join(parts)
 
 
 def summary(results: Results) -> str:
@@ -75,9 +133,8 @@ def summary_lines(results: Results, detail: int) -> Iterator[str]:
         times = f"{figure(walls, detail > 1)}/{figure(cpus, detail > 2)}"
         if runs is ours:
             return times
-        wall = median(walls) / middle(ours, lambda run: run.wall_s)
-        cpu = median(cpus) / (middle(ours, lambda run: run.cpu_s) or math.nan)
-        return f"{times} x{wall:.2f}/{cpu:.2f}" if detail else f"x{wall:.2f}/{cpu:.2f}"
+        speeds = f"x{ratio(runs, ours, wall):.2f}/{ratio(runs, ours, cpu):.2f}"
+        return f"{times} {speeds}" if detail else speeds
 
     yield "wall/CPU s, median(range); x: their medians over ours"
     heading = ""

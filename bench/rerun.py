@@ -58,15 +58,6 @@ def arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def with_bug(job: Job, percent: int, folder: Path) -> Job:
-    is_hit = f"block_number / 1000 * 7 % 20 < {percent // 5}"
-    file = folder / job.file.name
-    file.write_text(
-        f"SELECT * FROM (\n{job.file.read_text()}\n) WHERE NOT ({is_hit} AND log_index % 8 = 0)"
-    )
-    return Job(file)
-
-
 def run_all(nodes: cluster.Cluster, jobs: list[Job]) -> int:
     """Returns the bundles that were unchanged."""
 
@@ -79,7 +70,7 @@ def run_all(nodes: cluster.Cluster, jobs: list[Job]) -> int:
 
 
 def rerun(nodes: cluster.Cluster, jobs: list[Job], percent: int, chain: Chain) -> Rerun:
-    run_all(nodes, [with_bug(job, percent, chain.folder) for job in jobs])
+    run_all(nodes, [job.with_bug(chain.folder, percent) for job in jobs])
     nodes.command("gc")
     pids = nodes.pids("worker", "scheduler", "catalog")
 

@@ -1,6 +1,5 @@
 """Each SQL file in this folder, as a Polars function of the same name.
 
-This set shows speed on decoders that nobody tuned on: do not profile it, or tune rebundle to it.
 These check a log's topics and sizes, but not, as `decode_event` must, each value's range.
 """
 
@@ -9,10 +8,6 @@ import polars as pl
 from polars_evm import Bytes, Logs
 
 NOBODY, ZERO = "00" * 20, "00" * 32
-
-
-def indexed(logs: Logs, topic: int) -> Bytes:
-    return logs[f"topic{topic}"].address()
 
 
 def small_double(word: Bytes) -> pl.Expr:
@@ -28,8 +23,8 @@ def altcoin_transfers(logs: Logs) -> pl.LazyFrame:
         "transaction_hash",
         event_id=pl.col("block_number").cast(pl.Int64) * 100_000 + pl.col("log_index"),
         token="address",
-        from_address=indexed(logs, 1).binary(),
-        to_address=indexed(logs, 2).binary(),
+        from_address=logs.indexed(1).binary(),
+        to_address=logs.indexed(2).binary(),
         raw_amount=small_double(logs["data"]),
     ).with_columns(is_self_transfer=pl.col("from_address") == pl.col("to_address"))
 
@@ -54,8 +49,8 @@ def poisoned_addresses(logs: Logs) -> pl.LazyFrame:
     return rows.select(
         "block_number",
         id=pl.concat_str(logs["transaction_hash"].hex(), "log_index", separator="-"),
-        victim=indexed(logs, 1).hex(),
-        lookalike=indexed(logs, 2).hex(),
+        victim=logs.indexed(1).hex(),
+        lookalike=logs.indexed(2).hex(),
     ).with_columns(shown_as=pl.concat_str(lookalike.head(6), lookalike.tail(4), separator="..."))
 
 
@@ -84,7 +79,7 @@ def v2_prices(logs: Logs) -> pl.LazyFrame:
         "block_number",
         "log_index",
         pair=logs["address"].hex(),
-        trader=indexed(logs, 2).hex(),
+        trader=logs.indexed(2).hex(),
         pays_out=pl.col("topic1") != pl.col("topic2"),
         net0=in0 - out0,
         net1=in1 - out1,
@@ -105,8 +100,8 @@ def revocations(logs: Logs) -> pl.LazyFrame:
         "log_index",
         standard=pl.when(is_token).then(pl.lit("erc20")).otherwise(pl.lit("nft")),
         asset="address",
-        owner=indexed(logs, 1).binary(),
-        revoked=indexed(logs, 2).binary(),
+        owner=logs.indexed(1).binary(),
+        revoked=logs.indexed(2).binary(),
     )
 
 
@@ -136,9 +131,9 @@ def closing_ticks(logs: Logs) -> pl.LazyFrame:
 def ether_buys(logs: Logs) -> pl.LazyFrame:
     logs, keys = logs.once(known.DEPOSIT, known.V2_SWAP), ["block_number", "transaction_index"]
     wraps = logs.event(known.DEPOSIT, 2, 1).filter(logs["address"].equals(known.WETH))
-    paid = wraps.select(*keys, router=indexed(logs, 1).hex(), ether=logs["data"].decimal(18))
+    paid = wraps.select(*keys, router=logs.indexed(1).hex(), ether=logs["data"].decimal(18))
     bought = logs.event(known.V2_SWAP, 3, 4).select(
-        *keys, pair="address", buyer=indexed(logs, 2).hex(), tokens=logs["data"].word(2).binary()
+        *keys, pair="address", buyer=logs.indexed(2).hex(), tokens=logs["data"].word(2).binary()
     )
     return bought.join(paid, on=keys)
 
@@ -158,14 +153,14 @@ def undecoded_logs(logs: Logs) -> pl.LazyFrame:
 
 
 def nft_sales(logs: Logs) -> pl.LazyFrame:
-    data, offer, zone = logs["data"], pl.col("offer"), indexed(logs, 2)
+    data, offer, zone = logs["data"], pl.col("offer"), logs.indexed(2)
     orders = logs.event(known.ORDER_FULFILLED, 3, 6, dynamic=True).with_columns(
         offer=data.word(2).int64(), consideration=data.word(3).int64()
     )
     return orders.filter(data.part(offer, 32).int32() > 0).select(
         "block_number",
         order_hash=data.word(0).hex(),
-        seller=indexed(logs, 1).hex(),
+        seller=logs.indexed(1).hex(),
         buyer=data.word(1).address().hex(),
         zone=pl.when(~zone.equals(NOBODY)).then(zone.hex()),
         collection=data.part(offer + 64, 32).address().hex(),
@@ -175,7 +170,7 @@ def nft_sales(logs: Logs) -> pl.LazyFrame:
 
 
 def vault_swaps(logs: Logs) -> pl.LazyFrame:
-    word, tokens = logs["data"].word, [indexed(logs, topic).hex() for topic in (2, 3)]
+    word, tokens = logs["data"].word, [logs.indexed(topic).hex() for topic in (2, 3)]
     swaps = logs.event(known.BALANCER_SWAP, 4, 2).filter(small_double(word(0)) >= 1e15)
     return swaps.select(
         "block_number",
