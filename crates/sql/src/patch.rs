@@ -27,6 +27,7 @@ pub enum Patch {
     LossyRecursion,
     NoMerges,
     NullKeys,
+    Nullability,
     OddCalls,
     OneOrder,
     OuterColumns,

@@ -8,6 +8,7 @@
 mod expressions;
 mod joins;
 mod outer_sorts;
+mod row_names;
 mod scope;
 mod select;
 mod sort_plans;

@@ -69,6 +69,7 @@ impl Binder<'_> {
         self.within(scope, |binder| {
             binder.bind(&mut select.selection)?;
             let outputs = binder.outputs(&mut select.projection)?;
+            binder.check_row_names(select, sort, &outputs)?;
             binder.group_by(&mut select.group_by, &outputs)?;
             let shadows = binder.shadows(select, &outputs);
             binder.beside_outputs(&mut select.having, &shadows)?;

@@ -141,9 +141,10 @@ impl Binder<'_> {
                 && name.contains(['(', ' '])
                 && outputs.iter().any(|it| it.name.is_none());
         };
-        let is_gone = (is_grouped(select) || select.distinct == Some(Distinct::Distinct))
-            && output.table.is_none()
-            && is_only_aggregated(select, name);
+        // `DISTINCT` does not count: DuckDB still sorts by the input, from any one of the equal rows.
+        let has_groups =
+            is_grouped(select) || has_part(&select.projection, |_| false, is_aggregate);
+        let is_gone = has_groups && output.table.is_none() && is_only_aggregated(select, name);
         inputs != 1 || is_gone
     }
 }

@@ -200,6 +200,10 @@ pub fn rules(context: &SessionContext, patches: &Patches) -> Result<SessionState
     }
     state.config_mut().options_mut().sql_parser.enable_subquery_sort_elimination =
         !patches.has(Patch::SubquerySorts);
+    // A rewrite puts a call that is declared nullable in the place of `x + 1`, which was not. A union
+    // keeps the schema that it had, and the aggregate above it would refuse the difference.
+    state.config_mut().options_mut().execution.skip_physical_aggregate_schema_check =
+        patches.has(Patch::Nullability);
     Ok(state)
 }
 

@@ -127,3 +127,18 @@ async fn an_error_is_never_a_value() {
     ])
     .await;
 }
+
+#[tokio::test]
+async fn rows_that_are_computed_from_a_column_without_nulls_can_be_grouped() {
+    let from = "FROM (VALUES (1), (2)) v(x)";
+    let both = format!("SELECT -x AS y {from} UNION ALL SELECT x * 2 {from}");
+    expect(&[
+        (&format!("SELECT -x {from} UNION SELECT -1"), "-1 -2"),
+        (&format!("SELECT x + 1 {from} UNION SELECT x << 1 {from}"), "2 3 4"),
+        (&format!("SELECT (x / 2.0)::DECIMAL(3, 1) {from} UNION SELECT 1::DECIMAL(3, 1)"), "0.5 1.0"),
+        (&format!("SELECT sum(y) FROM ({both})"), "3"),
+        (&format!("WITH c AS ({both}) SELECT max(y) FROM c UNION SELECT min(y) FROM c"), "-2 4"),
+        ("WITH RECURSIVE c AS (SELECT 1 AS n UNION ALL SELECT n + 1 FROM c WHERE n < 3) SELECT sum(n) FROM c", "6"),
+    ])
+    .await;
+}

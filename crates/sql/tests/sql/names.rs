@@ -253,8 +253,42 @@ async fn a_name_that_two_inner_tables_have_is_not_an_outer_tables() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_a_distinct_sort_key_is_not_taken_for_the_output_of_its_name() {
-    let got = answer("SELECT DISTINCT block_number AS gas FROM blocks ORDER BY -gas").await;
-    assert!(got.starts_with(AMBIGUOUS), "known issue: it gave {got}");
+async fn a_distinct_sort_key_is_not_taken_for_the_output_of_its_name() {
+    let first = |select, key| format!("SELECT DISTINCT {select} ORDER BY {key} LIMIT 1");
+    expect(&[
+        (&first("block_number AS gas FROM blocks", "-gas"), AMBIGUOUS),
+        (&first("block_number AS gas FROM (SELECT * FROM blocks)", "gas + 0"), AMBIGUOUS),
+        (&first("-sum(gas) OVER (PARTITION BY gas) AS gas FROM blocks", "-gas"), AMBIGUOUS),
+        (&first("block_number AS gas FROM blocks", "gas DESC"), "9"),
+        (&first("-block_number AS gas, gas AS g FROM blocks", "-gas"), "-9|300"),
+        (&first("sum(gas) AS gas FROM blocks", "-gas"), "600"),
+        (&first("-sum(gas) AS gas FROM blocks GROUP BY block_number", "-gas"), "-100"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_tables_name_is_not_taken_for_the_output_of_that_name() {
+    const UNCLEAR: &str = "error: not supported: `t` here, which may mean that table's whole row";
+    let of = |rest| format!("SELECT tx AS t FROM txs t {rest}");
+    expect(&[
+        (&of("QUALIFY count(*) OVER (PARTITION BY t) = 1"), UNCLEAR),
+        (&of("QUALIFY rank() OVER (ORDER BY (t)) = 1"), UNCLEAR),
+        (&of("QUALIFY count(DISTINCT t) OVER () = 2"), UNCLEAR),
+        (&of("WINDOW w AS (PARTITION BY t) QUALIFY count(*) OVER w = 1"), UNCLEAR),
+        (&of("GROUP BY 1 HAVING count(DISTINCT t) = 1"), UNCLEAR),
+        (&of("ORDER BY t::TEXT"), UNCLEAR),
+        (
+            "WITH t AS (FROM txs) SELECT tx AS t FROM t QUALIFY rank() OVER (ORDER BY t) = 1",
+            UNCLEAR,
+        ),
+        (&of("QUALIFY count(*) OVER (PARTITION BY t.tx) = 1"), "1"),
+        (&of("QUALIFY count(*) OVER (PARTITION BY t + 0) = 1"), "1"),
+        (&of("GROUP BY t HAVING t = 1"), "1"),
+        (&of("ORDER BY t DESC LIMIT 1"), "1"),
+        (&of("ORDER BY -t LIMIT 1"), "1"),
+        ("SELECT rank() OVER (ORDER BY tx) AS t FROM txs t QUALIFY t = 4", "4"),
+        ("SELECT tx FROM txs tx QUALIFY count(*) OVER (PARTITION BY tx) = 1", "1"),
+    ])
+    .await;
 }

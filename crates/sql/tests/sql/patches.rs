@@ -108,6 +108,11 @@ fn witness(patch: Patch) -> (&'static str, &'static str, &'static str) {
             "200 300",
             "200 300 null",
         ),
+        Patch::Nullability => (
+            "SELECT -gas FROM blocks UNION SELECT -100",
+            "-100 -200 -300",
+            "error: not supported: this query, for which no plan was found",
+        ),
         Patch::OddCalls => {
             ("SELECT (array_agg(DISTINCT tx ORDER BY tx))[2] FROM txs", REFUSED, "0")
         }
