@@ -31,6 +31,10 @@ differ. It makes a quarter of the queries of each seed from 80,000.
 A bare name in a sort expression that is both an input and a computed output is still refused. The binder could answer it, but
 engines differ on which is meant.
 
+That holds after `DISTINCT` too. It had counted as merging the input away, as a group does, but DuckDB sorts by the input of any one
+of the equal rows. A bare name of both a table and an output is refused wherever a row could stand: DuckDB's `PARTITION BY t` makes a partition
+of each whole row, which is seldom meant, and we had taken the output.
+
 `cast_names.rs` stays. It keeps the names of two calls apart, and binds nothing.
 
 ## What it gave
