@@ -46,7 +46,7 @@ With the scripts of 15fbb748, 45 of 300 seeds failed on a cluster of 3973e37:
 
 ## What it found in the new rules
 
-In 46,000 seeds. Each kind has a history in `script/named.rs`.
+In 46,000 seeds. Each kind has a history in `script/named.rs`, as do those of the next section.
 
 | What happened | Cause |
 |---|---|
@@ -74,10 +74,13 @@ Its judge took an update's old imports as still read, and a dropped source as me
 | 14,000 from 5,000,000 | ce3ac358 without 0655297e | None | |
 | 48,000 from 6,000,000 | ce3ac358 | 6016245 | The judge's: the new export was whole, and equal to the fuller of two versions that had been read |
 | | | 6024846 | The judge's: a look-alike stood for the export that gave way, and it asked for one for another too |
-| | | 6029767, 6046474 | Open. Rows were lost to an export that was short when first read. The judge's only sign is another's fall, which the user vouched for |
-| 100,000 from 9,000,000 | 706d649e | 9032500, 9042219, 9050951, 9081479, 9099359 | Open, with no verdict yet. The judge saw a run lose rows. In the first two, `--blocks` had vouched for an export with a hole |
-| | | 9019258, 9095327 | Open, with no verdict yet. A repair failed, and left its bundle alone |
-| | | 9072221, 9087240, 9097114 | Open, with no verdict yet. A run was refused |
+| | | 6029767 | A short export took the place of an import that the function still read through a table |
+| | | 6046474 | The judge's: its only sign against a new export was the fall of another source in that block, which `--replace` had vouched for. That is no sign while the function itself still reads that source |
+| 100,000 from 9,000,000 | 706d649e | 9032500, 9042219, 9050951, 9099359 | `--blocks` had vouched for a hole, a table between kept it, and the import then filled it. A new join dropped rows there, since only unsure blocks had their output compared |
+| | | 9081479 | A short export had the counts of a dropped, sparse source with the same columns. So it did not count as new, though it had many more rows |
+| | | 9019258, 9095327 | The repair of an update read the table that had since taken its table's name, where it should have made those rows again. Fixed |
+| | | 9072221, 9097114 | The judge's: an append without rows or ranges cannot show that a source goes on beyond its `--blocks` |
+| | | 9087240 | The judge's: two imports of one dataset gave way to one, and it let that one follow both. To drop a source is not plain work |
 
 Shards without a key were also refused as copies if their number came before their range. That is fixed, unless no word calls them parts.
 

@@ -56,7 +56,8 @@ fn readable(
         }
     }
     let exact = BundleSet::covering(versions.iter().flat_map(|it| it.bundles.ranges()).copied());
-    if let Some(now) = then.table_now(records)?.filter(|it| it.id != target)
+    // An update's own rows come from the step before, and never from a table that has taken its name.
+    if let Some(now) = then.table_now(records)?.filter(|it| ![it.id, then.id].contains(&target))
         && (now.id, now.version) != (then.id, then.version)
     {
         // Lost files may have been imported again. A target's are repaired, and its others have other rows.

@@ -89,6 +89,12 @@ impl Content {
         }
     }
 
+    /// The versions that its own function read, with no table between.
+    pub fn direct_reads(&self) -> impl Iterator<Item = &Version> {
+        let inputs = self.recipe.iter().flat_map(|(_, inputs)| inputs);
+        inputs.filter(|it| it.recipe.is_none()).flat_map(|it| &it.reads).map(|it| &**it)
+    }
+
     pub fn is_based_on(&self, table: usize) -> bool {
         self.bases.iter().any(|version| version.table == table)
     }

@@ -128,7 +128,17 @@ impl Swap<'_> {
             has_given_way(before)
                 && others.any(|it| it.is_keyed == before.is_keyed && self.has_counts_of(it, before))
         };
-        let mut fuller = exports().filter(|it| rows(it) > rows(short));
+        // The user has said that this block has fewer rows now, of a source that the function still reads.
+        let is_meant_to_fall = |before: &Version| {
+            new.direct_reads().any(|it| {
+                it.table == before.table
+                    && it.table != short.table
+                    && it.block(block).is_vouched
+                    && rows(it) < rows(before)
+                    && !it.lacks_rows(block, it.present(self.tables))
+            })
+        };
+        let mut fuller = exports().filter(|it| rows(it) > rows(short) && !is_meant_to_fall(it));
         if fuller.any(|it| has_fallen(it) && !has_look_alike(it)) {
             return Some("the export that was read before had more rows");
         }

@@ -88,7 +88,13 @@ impl Version {
             block.was_vouched =
                 (before.is_vouched || before.was_vouched) && import.mode != Mode::Replace;
         }
-        if matches!(import.export.flaw, None | Some(Flaw::Overlap(_))) {
+        // Files without rows or ranges cannot move an end that the user has given.
+        let ends_exactly = |it: &Self| it.block(it.tip - 1).is_vouched;
+        let shows_nothing = kept.is_some_and(ends_exactly)
+            && !import.declares_blocks
+            && !import.export.layout.has_parts_that_name_blocks()
+            && new.iter().all(|file| file.rows.is_empty() && file.named.is_none());
+        if matches!(import.export.flaw, None | Some(Flaw::Overlap(_))) && !shows_nothing {
             import.export.blocks.clone().for_each(|it| blocks[it as usize].is_exported = true);
         }
         if import.export.layout.has_parts_that_name_blocks() {

@@ -41,7 +41,86 @@ impl Script {
                 .with(|it| (it.mode, it.export.files) = (Mode::Replace, 3)))
             .run(Copy, &[Logs2], T)
         };
+        let updated_and_moved = (logs().run(Filter(3), &[Logs], T))
+            .run(Filter(3), &[T], T)
+            .with_plus(0)
+            .then(Step::Publish { table: T, name: U, allow_shrink: false });
+        let patchy = |max_step| {
+            Self::of([1, max_step].map(|max_step| Density { max_step, max_rows: 1, ..DENSE }))
+        };
         vec![
+            (
+                "an_update_is_repaired_after_another_table_took_its_name",
+                updated_and_moved.run(Copy, &[Logs], T).with_plus(5).repair(U, 1),
+            ),
+            (
+                "a_left_join_becomes_a_join_over_a_hole_that_was_vouched_for",
+                (Self::empty().import(Txs, SORTED, None))
+                    .import(Logs, SORTED, Some(Hole(1200..1400)))
+                    .with(|it| it.declares_blocks = true)
+                    .run(Copy, &[Logs], S)
+                    .import(Logs, SORTED, None)
+                    .run(LeftJoin, &[Txs, S], T)
+                    .run(Join, &[Txs, S], T),
+            ),
+            (
+                "a_short_export_has_the_counts_of_a_dropped_source_with_its_columns",
+                (patchy(300).import(Logs, SORTED, None).import(Txs, Layout::Partitions, None))
+                    .run(LeftJoin, &[Logs, Txs], S)
+                    .run(BlockTotals, &[Logs], U)
+                    .import(Logs2, Layout::BundleParts, Some(Hole(1200..1208)))
+                    .run(Join, &[Logs2, U], S),
+            ),
+            (
+                "a_short_export_comes_beside_a_table_of_the_whole_one",
+                (Self::of([Density { max_step: 1, is_keyed: true, ..DENSE }, DENSE]))
+                    .import(Logs, SHARDS, None)
+                    .import(Txs, Layout::Ranges, None)
+                    .run(LeftJoin, &[Txs, Logs], T)
+                    .run(LeftJoin, &[T, Logs], U)
+                    .import(Logs2, Layout::Dealt, Some(LostFile(0)))
+                    .with(|it| it.export.files = 2)
+                    .import(Logs, Layout::Partitions, Some(Hole(1446..1946)))
+                    .with(|it| it.declares_blocks = true)
+                    .run(LeftJoin, &[Txs, Logs], T)
+                    .run(LeftJoin, &[T, Logs2], U),
+            ),
+            (
+                "an_append_has_no_rows_and_names_no_blocks",
+                (patchy(300).import(Txs, SORTED, None))
+                    .with(|it| (it.export.blocks, it.declares_blocks) = (0..1400, true))
+                    .import(Txs, SORTED, None)
+                    .with(|it| (it.export.blocks, it.mode) = (1400..1410, Mode::Append))
+                    .import(Logs, SORTED, None)
+                    .with(|it| it.export.blocks = 0..1410)
+                    .run(LeftJoin, &[Txs, Logs], T),
+            ),
+            (
+                "two_imports_of_one_dataset_give_way_to_two_of_another",
+                (Self::of([2, 1].map(|max_rows| Density { max_step: 1, max_rows, ..DENSE })))
+                    .import(Logs, SHARDS, None)
+                    .import(Txs, SHARDS, None)
+                    .import(Txs2, SHARDS, None)
+                    .run(LeftJoin, &[Logs, Txs], S)
+                    .run(LeftJoin, &[Txs2, S], T)
+                    .then(Step::Drop(Logs))
+                    .then(Step::Drop(Txs))
+                    .then(Step::Drop(Txs2))
+                    .import(Logs, SHARDS, None)
+                    .import(Txs, SHARDS, None)
+                    .import(Logs2, SHARDS, None)
+                    .run(LeftJoin, &[Logs, Txs], U)
+                    .run(Lookup, &[Logs2, U], T),
+            ),
+            (
+                "a_short_export_comes_beside_a_fall_that_was_meant",
+                (Self::of([Density { max_step: 1, ..DENSE }; 2]).import(Txs, SORTED, None))
+                    .run(BlockTotals, &[Txs], U)
+                    .import(Txs, Layout::Dealt, Some(LostFile(0)))
+                    .with(|it| it.export.files = 3)
+                    .import(Txs2, Layout::BundleParts, Some(Hole(1200..1208)))
+                    .run(Patch, &[Txs2, Txs], U),
+            ),
             ("a_shard_has_its_number_before_its_range", moved_to(Layout::RangedShards("w#_"))),
             (
                 "shards_without_a_key_name_one_range",
@@ -261,6 +340,15 @@ impl Script {
     fn with(mut self, change: fn(&mut Import)) -> Self {
         let Some(Step::Import(import)) = self.steps.last_mut() else { panic!("it is no import") };
         change(import);
+        self
+    }
+
+    /// Changes what the last step, which is a run, adds to each value.
+    fn with_plus(mut self, plus: i64) -> Self {
+        let Some(Step::Run { function, .. }) = self.steps.last_mut() else {
+            panic!("it is no run")
+        };
+        function.plus = plus;
         self
     }
 
