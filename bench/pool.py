@@ -13,7 +13,9 @@ from unittest import mock
 
 from work import Timing, cpu_seconds
 
-ONE_THREAD = {"POLARS_MAX_THREADS": "1", "TOKIO_WORKER_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
+ONE_THREAD = dict.fromkeys(
+    ["POLARS_MAX_THREADS", "TOKIO_WORKER_THREADS", "OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS"], "1"
+)
 
 Timed = Callable[[Callable[..., None], Iterable[tuple[Any, ...]]], Timing]
 """Calls a function with each tuple of arguments, starting them in order."""
