@@ -71,3 +71,17 @@ double. On the mainnet sample, the twelve SQL files and their Polars functions g
 
 The SQL keeps to what aba2809 accepts, so that it can be the baseline. It therefore tests a 256-bit number
 through `uint256_to_double` or `uint256_to_decimal`, where today one would write `e.value > 0`.
+
+## Models that join
+
+**Problem.** Four in five real models join, and every set read logs alone. The held-out decoders had also been profiled.
+
+| Choice | Why |
+|---|---|
+| Transactions, traces and blocks are derived from the logs | Joins then match as they do on a real chain. On a bundle of 80,408 logs, 42,570 transactions and 151,860 traces, no row lacked its transaction, and gas and `subtraces` added up. Only the logs were fitted to real data |
+| One bundle in 16 is three times as large; 1% of blocks are empty and 0.5% ten times as full | Even sizes hide the cost of a last, long task. The logs of a seed therefore differ from those of older figures |
+| The chain and the answers are cached, under a hash of the code that made them | Timing four bundles took 14.6 s cold and 7.5 s cached, on a busy machine |
+| The fused peer collects each shared source's named columns once | For three bundles it took 3.4 CPU s, against 4.2 for `collect_all` and 4.1 unfused (medians of three). Its tasks are twelve times as long, so on few bundles its wall time is the worse |
+
+The sets were written by a model, from the docs. The Polars versions assume what an analyst who knew the data would: that
+files are in order, and that traded amounts fit 128 bits. Both favour the peer.
