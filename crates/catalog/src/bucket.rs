@@ -14,6 +14,7 @@ use object_store::{Error, GetOptions, ObjectMeta, ObjectStore};
 use rebundle_catalog_core::Result;
 use rebundle_model::Problem;
 use rebundle_model::api::tables::Upload;
+use rebundle_model::connection::StoreAccess;
 use rebundle_node::Node;
 
 /// Long enough to upload a large folder over a slow line.
@@ -22,11 +23,13 @@ const UPLOAD_URL_LIFE: Duration = Duration::from_secs(24 * 3600);
 pub struct Bucket {
     pub name: String,
     pub store: AmazonS3,
+    access: StoreAccess,
 }
 
 impl Bucket {
     pub fn new(node: &Node) -> Self {
-        Self { name: node.settings().store.bucket.clone(), store: node.store().clone() }
+        let access = node.settings().store.clone();
+        Self { name: access.bucket.clone(), store: node.store().clone(), access }
     }
 
     pub async fn has(&self, key: &str) -> Result<bool> {
@@ -40,9 +43,7 @@ impl Bucket {
     /// An address that can create the object, with a body of that checksum. It outlives its user's
     /// token, so it must never be able to replace a file.
     pub async fn offer_upload(&self, key: String, checksum: Option<&str>) -> Result<Upload> {
-        let signed = rebundle_s3::create_headers(checksum).ok_or_else(|| {
-            Problem::invalid("each checksum must be a CRC-64/NVME: 8 bytes, in Base64")
-        })?;
+        let signed = rebundle_s3::create_headers(&self.access, checksum)?;
         let text = |value: &HeaderValue| value.to_str().expect("it is ASCII").to_owned();
         let headers = signed.iter().map(|(name, value)| (name.to_string(), text(value))).collect();
         let (path, mut options) = (Path::from(&*key), SignedUrlOptions::new());

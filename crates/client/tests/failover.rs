@@ -102,11 +102,9 @@ fn client(urls: &[&str]) -> Client {
         endpoint: urls[0].clone(),
         access_key: "key".into(),
         secret_key: secret(),
-        session_token: None,
-        credentials: None,
         region: "us-east-1".into(),
         bucket: "bucket".into(),
-        other_endpoints: Vec::new(),
+        ..StoreAccess::default()
     };
     Client::new(Connection {
         iceberg_uri: urls[0].clone(),

@@ -13,7 +13,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
 use rebundle_catalog_core::read;
-use rebundle_model::connection::StoreAccess;
+use rebundle_model::connection::{Addressing, StoreAccess};
 use rebundle_model::{Problem, ProblemKind, TableName};
 use rebundle_node::http::{Answers, Path, Query};
 use rebundle_node::users::ReadAccess;
@@ -64,10 +64,14 @@ fn store_config(own: &StoreAccess, ReadAccess(reader): ReadAccess) -> BTreeMap<&
     let store = reader.as_ref().unwrap_or(own);
     let mut config = BTreeMap::from([
         ("s3.endpoint", store.endpoint.clone()),
-        ("s3.path-style-access", "true".into()),
+        ("s3.path-style-access", (store.addressing == Addressing::Path).to_string()),
         ("s3.region", store.region.clone()),
         ("client.region", store.region.clone()),
     ]);
+    if store.addressing == Addressing::Host {
+        // PyIceberg's name for it.
+        config.insert("s3.force-virtual-addressing", "true".into());
+    }
     if let Some(keys) = &reader {
         config.insert("s3.access-key-id", keys.access_key.clone());
         config.insert("s3.secret-access-key", keys.secret_key.expose().into());

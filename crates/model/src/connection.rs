@@ -1,9 +1,12 @@
 //! The connection file, which tells a client where a cluster is and who is asking.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use url::{Host, Url};
+
+use crate::Problem;
 
 /// A token or key. It prints as `***`.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
@@ -35,8 +38,56 @@ pub enum Credentials {
     Aws,
 }
 
+/// Where a request names its bucket.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum Addressing {
+    #[default]
+    Path,
+    Host,
+}
+
+/// What an upload carries, for the store to verify.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum UploadChecksum {
+    #[default]
+    Crc64Nvme,
+    /// Far slower to compute, so `init` chooses it only for a store that ignores the other.
+    Md5,
+}
+
+/// A value of `x-amz-server-side-encryption`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+pub enum Encryption {
+    #[serde(rename = "AES256")]
+    S3,
+    #[serde(rename = "aws:kms")]
+    Kms,
+    #[serde(rename = "aws:kms:dsse")]
+    DualKms,
+}
+
+/// How a bucket that is imported from in place differs from the cluster's own.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct SourceBucket {
+    pub endpoint: Option<String>,
+    pub region: Option<String>,
+    pub addressing: Option<Addressing>,
+    /// Assumed with the keys of whoever reads.
+    pub role_arn: Option<String>,
+    /// Requests are not signed.
+    pub anonymous: bool,
+    pub requester_pays: bool,
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
+
 /// A bucket behind an S3 API. It needs keys or `credentials`: no client looks for any unasked.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct StoreAccess {
     pub endpoint: String,
@@ -49,32 +100,75 @@ pub struct StoreAccess {
     pub session_token: Option<Secret>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub credentials: Option<Credentials>,
+    /// A role to assume with those keys.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub role_arn: Option<String>,
     pub region: String,
     pub bucket: String,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub addressing: Addressing,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub upload_checksum: UploadChecksum,
+    /// Asked for with every upload. A bucket's default encryption needs neither this nor `kms_key`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub encryption: Option<Encryption>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub kms_key: Option<String>,
+    /// By name. Any other bucket is reached as this one is.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub source_buckets: BTreeMap<String, SourceBucket>,
     /// Where else these keys can read, when `endpoint` fails: an analyst's other catalogs.
     #[serde(skip)]
     pub other_endpoints: Vec<String>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+/// Who signs requests: the part of a [`StoreAccess`] that says so.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
 pub struct KeyPair {
+    #[serde(skip_serializing_if = "is_default")]
     pub access_key: String,
+    #[serde(skip_serializing_if = "is_default")]
     pub secret_key: Secret,
     pub session_token: Option<Secret>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub credentials: Option<Credentials>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub role_arn: Option<String>,
 }
 
 impl KeyPair {
-    /// That bucket, with these keys and no other credentials.
+    /// That bucket, with these keys and no others. A role alone is assumed with the bucket's own.
     pub fn to(&self, bucket: &StoreAccess) -> StoreAccess {
-        let Self { access_key, secret_key, session_token } = self.clone();
-        StoreAccess { access_key, secret_key, session_token, credentials: None, ..bucket.clone() }
+        let Self { access_key, secret_key, session_token, credentials, role_arn } = self.clone();
+        let bucket = StoreAccess { role_arn, ..bucket.clone() };
+        if bucket.role_arn.is_some() && access_key.is_empty() && credentials.is_none() {
+            return bucket;
+        }
+        StoreAccess { access_key, secret_key, session_token, credentials, ..bucket }
     }
 }
 
+/// A slot's line that asks for a role's keys to a bucket. Its supervisor answers, unseen by the rest
+/// of the parent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct KeysWanted {
+    pub keys_for: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct KeysLent {
+    pub keys_for: String,
+    pub keys: Result<KeyPair, Problem>,
+}
+
 impl From<StoreAccess> for KeyPair {
-    fn from(StoreAccess { access_key, secret_key, session_token, .. }: StoreAccess) -> Self {
-        Self { access_key, secret_key, session_token }
+    fn from(access: StoreAccess) -> Self {
+        let StoreAccess { access_key, secret_key, session_token, credentials, role_arn, .. } =
+            access;
+        Self { access_key, secret_key, session_token, credentials, role_arn }
     }
 }
 

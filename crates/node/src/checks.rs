@@ -183,12 +183,12 @@ impl<'a> Bucket<'a> {
     pub(crate) async fn is_fit(&self) -> Result<(), Halt> {
         self.can_fence().await?;
         let (name, path) = (&self.name, probe());
-        if !self.patiently(|| verifies_checksums(self.store, &path)).await? {
-            let _litter_at_worst = self.store.delete(&path).await;
+        if !self.verifies_checksums().await? {
             return Err(Halt::new(
                 format!("{name} stored an upload that fails its checksum"),
                 "use a store that verifies `x-amz-checksum-crc64nvme`, such as Amazon S3, or MinIO \
-                 from RELEASE.2025-01-20",
+                 from RELEASE.2025-01-20. For one that verifies `Content-MD5`, set \
+                 `upload_checksum = \"md5\"`",
             ));
         }
         let stored = self.patiently(|| self.store.put(&path, "".into())).await?;
@@ -200,6 +200,15 @@ impl<'a> Bucket<'a> {
             );
         }
         self.patiently(|| self.store.delete(&path)).await
+    }
+
+    pub(crate) async fn verifies_checksums(&self) -> Result<bool, Halt> {
+        let path = probe();
+        let verifies = self.patiently(|| verifies_checksums(self.store, &path)).await?;
+        if !verifies {
+            let _litter_at_worst = self.store.delete(&path).await;
+        }
+        Ok(verifies)
     }
 
     /// Tries what fencing, and writing a file only once, rest on.

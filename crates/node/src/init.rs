@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use rebundle_model::api::nodes::Role;
-use rebundle_model::connection::{Connection, Secret, StoreAccess, is_loopback};
+use rebundle_model::connection::{Connection, Secret, StoreAccess, UploadChecksum, is_loopback};
 use serde::{Deserialize, Serialize};
 use url::Host;
 use uuid::Uuid;
@@ -100,6 +100,14 @@ pub async fn set_up(cluster: &Cluster) -> Result<(), Halt> {
     )?;
     state.assign_to(cluster.id).await?;
     data.assign_to(cluster.id).await
+}
+
+/// Takes MD5 for a store that ignores the faster checksum. [`set_up`] refuses one that ignores both.
+async fn choose_checksum(access: &mut StoreAccess) -> Result<(), Halt> {
+    if !Bucket::new(&rebundle_s3::connect(access)?, access).verifies_checksums().await? {
+        access.upload_checksum = UploadChecksum::Md5;
+    }
+    Ok(())
 }
 
 /// Refuses keys for workers or analysts that reach the state.
@@ -259,18 +267,21 @@ pub async fn run(args: Args) -> anyhow::Result<Created> {
     let secrets = Secrets::load_or_save(&unfinished)
         .with_context(|| format!("cannot write to {}", dir.display()))?;
 
-    let cluster = Cluster::new(new, secrets);
-    let settings_of = |role, schedulers, catalogs| Settings {
+    let mut cluster = Cluster::new(new, secrets);
+    let settings_of = |cluster: &Cluster, role, schedulers, catalogs| Settings {
         allow_shared_state,
         tls: tls.clone(),
         ..cluster.settings(role, schedulers, catalogs)
     };
     // Without the URLs: a node judges those when it starts, once its `[tls]` has been filled in.
-    require_isolation(&settings_of(Role::Catalog, &[], &[])).await?;
+    require_isolation(&settings_of(&cluster, Role::Catalog, &[], &[])).await?;
+    for access in cluster.state_store.iter_mut().chain([&mut cluster.store]) {
+        choose_checksum(access).await?;
+    }
     set_up(&cluster).await?;
     let mut settings_files = Vec::new();
     for (role, listen) in listeners {
-        let mut settings = settings_of(role, &schedulers, &catalogs);
+        let mut settings = settings_of(&cluster, role, &schedulers, &catalogs);
         settings.listen = listen.unwrap_or(settings.listen);
         let path = dir.join(format!("{role}.toml"));
         settings.save(&path)?;

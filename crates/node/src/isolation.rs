@@ -34,6 +34,7 @@ impl Isolation {
             // Workers' machines have a role of their own, which cannot be tried from this one.
             Some(_) => None,
         };
+        let analysts = settings.read_only_store.as_ref().map(|keys| keys.to(&settings.store));
         let with = |access: Option<StoreAccess>| {
             let access = access.filter(|_| !settings.allow_shared_state);
             access.as_ref().map(rebundle_s3::connect).transpose()
@@ -41,7 +42,7 @@ impl Isolation {
         Ok(Self {
             owner: rebundle_s3::connect(state)?,
             workers: with(workers)?,
-            analysts: with(settings.read_only_store.as_ref().map(|keys| keys.to(state)))?,
+            analysts: with(analysts.map(|access| KeyPair::from(access).to(state)))?,
             bucket: state.bucket.clone(),
         })
     }
@@ -60,6 +61,8 @@ impl Isolation {
 
     async fn try_keys(&self, client: &Option<AmazonS3>, whose: &str) -> Result<Option<Problem>> {
         let Some(client) = client else { return Ok(None) };
+        // A role that cannot be assumed today says nothing of what it may do.
+        client.credentials().get_credential().await?;
         // Beside the state, so that a policy for its prefix covers it.
         let path = Path::from(format!("state/probes/{}", Uuid::new_v4()));
         self.owner.put(&path, "".into()).await?;

@@ -39,9 +39,13 @@ impl Refusal {
         match self {
             Self::Keys => {
                 "check the store's keys, their expiry and their rights to that bucket and its KMS \
-                 key, the region, and the machine's clock"
+                 key, the region, and the machine's clock. If its policy demands encryption \
+                 headers, set `encryption`"
             }
-            Self::Region => "set `region` and `endpoint` to the bucket's own",
+            Self::Region => {
+                "set `region` and `endpoint` to the bucket's own. For a bucket that you import from, \
+                 they go under `[store.source_buckets.NAME]`"
+            }
             Self::Archived => "restore the object from its archive storage class",
             Self::Request => {
                 "check the endpoint and the bucket's policy. The store must implement S3's API as \

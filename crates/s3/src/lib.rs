@@ -1,16 +1,19 @@
 //! The one way that rebundle reaches an S3 store.
 //!
 //! A client uses exactly the endpoint, region and keys that it is given. It reads `AWS_*` variables
-//! or asks a metadata address only if its settings say `credentials = "aws"`. Every upload carries
-//! a checksum. Every request ends, in an answer or an error, and [`ErrorKind`] says what to do then.
+//! or asks a metadata address only if its settings say `credentials = "aws"` or name a role. Every
+//! upload carries a checksum. Every request ends, in an answer or an error, and [`ErrorKind`] says
+//! what to do then.
 
 mod checksum;
 mod create;
 mod credentials;
+mod encryption;
 mod error;
 mod failover;
 mod hedge;
 mod missing;
+mod place;
 mod read;
 mod stall;
 mod throttle;
@@ -23,13 +26,15 @@ use object_store::aws::{AmazonS3, AmazonS3Builder, Checksum, S3ConditionalPut};
 use object_store::{BackoffConfig, Certificate, ClientOptions, RetryConfig};
 use parking_lot::Mutex;
 use rebundle_model::Problem;
-use rebundle_model::connection::{StoreAccess, is_loopback};
+use rebundle_model::connection::{StoreAccess, UploadChecksum, is_loopback};
 use url::Url;
 
-pub use self::checksum::{Crc64, create_headers, verifies_checksums};
+pub use self::checksum::{Checksummer, create_headers, verifies_checksums};
 pub use self::create::{Creation, create, create_anew, create_marked};
+pub use self::credentials::{Lender, borrow_keys, current_keys, for_borrower, lend_keys};
 pub use self::error::{ErrorKind, Missing, Refusal, cause, cause_of_answer};
 pub use self::missing::{get, is_listed};
+pub use self::place::Place;
 pub use self::read::read_range;
 pub use self::throttle::throttled_requests;
 
@@ -70,33 +75,33 @@ pub fn connect(access: &StoreAccess) -> Result<AmazonS3, Problem> {
     connect_bucket(access, &access.bucket)
 }
 
-/// A client for another bucket behind the same endpoint and keys.
+/// A client for another bucket: as `source_buckets` says, or else behind the same endpoint and keys.
 pub fn connect_bucket(access: &StoreAccess, bucket: &str) -> Result<AmazonS3, Problem> {
-    let endpoint = parse_endpoint(&access.endpoint)?;
-    // These go into URLs and headers unescaped.
-    let in_name = |byte: u8| byte.is_ascii_alphanumeric() || b"-._".contains(&byte);
-    for (field, text) in [("bucket", bucket), ("region", &access.region)] {
-        if text.is_empty() || !text.bytes().all(in_name) {
-            return Err(Problem::invalid(format!("{text:?} is not a valid {field}"))
-                .hint("use letters, digits, `-`, `.` and `_`"));
-        }
-    }
-    let credentials = credentials::provider(access)?;
+    let place = Place::of(access, bucket)?;
+    let builder = encryption::apply(access, AmazonS3Builder::new())?;
+    let builder = match access.upload_checksum {
+        // The store verifies this CRC, which costs a small part of the SHA-256 of a signed payload.
+        UploadChecksum::Crc64Nvme => (builder.with_checksum_algorithm(Checksum::CRC64NVME))
+            .with_http_connector(transport::Connector),
+        UploadChecksum::Md5 => builder.with_http_connector(checksum::Md5Connector),
+    };
+    // Such keys only read.
     let builder = if access.other_endpoints.is_empty() {
-        AmazonS3Builder::new().with_http_connector(transport::Connector)
+        builder
     } else {
-        AmazonS3Builder::new().with_http_connector(failover::Connector::new(access, &credentials)?)
+        builder.with_http_connector(failover::Connector::new(access, &place.credentials)?)
     };
     builder
-        .with_client_options(client_options(&endpoint)?)
+        .with_client_options(client_options(&place.endpoint)?)
         .with_retry(RETRY)
-        .with_endpoint(endpoint)
-        .with_virtual_hosted_style_request(false)
+        // In this style, the address is used as it is given.
+        .with_virtual_hosted_style_request(true)
+        .with_endpoint(place.base)
         .with_bucket_name(bucket)
-        .with_region(&access.region)
-        .with_credentials(credentials)
-        // The store verifies this CRC, which costs a small part of the SHA-256 of a signed payload.
-        .with_checksum_algorithm(Checksum::CRC64NVME)
+        .with_region(place.region)
+        .with_credentials(place.credentials)
+        .with_skip_signature(place.anonymous)
+        .with_request_payer(place.requester_pays)
         .with_unsigned_payload(true)
         .with_conditional_put(S3ConditionalPut::ETagMatch)
         .build()

@@ -241,11 +241,9 @@ mod tests {
             endpoint: format!("http://{}", listener.local_addr().unwrap()),
             access_key: "key".into(),
             secret_key: String::from("secret").into(),
-            session_token: None,
-            credentials: None,
             region: "us-east-1".into(),
             bucket: "bucket".into(),
-            other_endpoints: Vec::new(),
+            ..StoreAccess::default()
         });
         let slow_line = async {
             let accept = tokio::task::spawn_blocking(move || {

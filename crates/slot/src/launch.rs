@@ -96,12 +96,9 @@ impl Launcher {
 
     pub(crate) fn start_as(&self, mut command: Command) -> io::Result<Slot> {
         let scratch = Scratch::create(&self.scratch)?;
-        let takes_aws = |name: &OsStr| {
-            self.store.credentials.is_some() && name.as_encoded_bytes().starts_with(b"AWS_")
-        };
         let child = command
             .env_clear()
-            .envs(env::vars_os().filter(|(name, _)| is_inherited(name) || takes_aws(name)))
+            .envs(env::vars_os().filter(|(name, _)| is_inherited(name)))
             .env("TMPDIR", scratch.path())
             .env("MIMALLOC_ARENA_RESERVE", ARENA_SIZE)
             .current_dir(scratch.path())

@@ -5,6 +5,8 @@ use std::future::pending;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use rebundle_model::connection::KeysWanted;
 use rebundle_model::slot_link::{FromSlot, SlotSetup, ToSlot};
 use rebundle_model::worker_link::{Ending, Failure, Report};
 use rustix::process::{Pid, Signal, kill_process, kill_process_group};
@@ -26,6 +28,8 @@ const MEMORY_PER_MESSAGE_BYTE: u64 = 4;
 const MAX_MESSAGE_BYTES: (u64, u64) = (64 << 20, 1000 << 20);
 /// Messages read ahead of the parent. Past this the slot waits.
 const MESSAGES_AHEAD: usize = 64;
+/// Requests for keys that are being answered, and that wait. Past this the slot waits.
+const KEYS_AT_ONCE: usize = 16;
 const STDERR_BYTES_KEPT: usize = 4096;
 /// How long a dead slot's pipes may stay open, held by a descendant that left its group.
 const LAST_WORDS: Duration = Duration::from_secs(2);
@@ -102,7 +106,8 @@ async fn watch(
     let pid = child.id().expect("not waited for yet").cast_signed();
     let mut stdin = child.stdin.take().expect("piped");
     let stdout = child.stdout.take().expect("piped");
-    let mut reader = tokio::spawn(read(stdout, tell.clone(), pid, setup.clone()));
+    let (want_keys, keys_wanted) = mpsc::channel(KEYS_AT_ONCE);
+    let mut reader = tokio::spawn(read(stdout, tell.clone(), want_keys, pid, setup.clone()));
     let stderr = tokio::spawn(tail(child.stderr.take().expect("piped")));
     let mut output_ended = false;
     let garbled = async {
@@ -119,7 +124,7 @@ async fn watch(
         cause = watchdog::scratch(pid, &setup.scratch, scratch_limit) => cause,
         () = killed.cancelled() => ExitCause::Stopped,
         why = garbled => ExitCause::Garbled(why),
-        never = write(&mut stdin, &setup, commands) => match never {},
+        never = write(&mut stdin, &setup, commands, keys_wanted) => match never {},
     };
     kill_all(&child, pid);
     let _ = child.wait().await;
@@ -147,12 +152,23 @@ async fn write(
     stdin: &mut ChildStdin,
     setup: &SlotSetup,
     mut commands: mpsc::UnboundedReceiver<ToSlot>,
+    mut keys_wanted: mpsc::Receiver<KeysWanted>,
 ) -> std::convert::Infallible {
-    write_line(stdin, setup).await;
-    while let Some(command) = commands.recv().await {
-        write_line(stdin, &command).await;
+    let store = rebundle_s3::for_borrower(&setup.store);
+    write_line(stdin, &SlotSetup { store, ..setup.clone() }).await;
+    let mut lending = FuturesUnordered::new();
+    loop {
+        tokio::select! {
+            Some(command) = commands.recv() => write_line(stdin, &command).await,
+            Some(wanted) = keys_wanted.recv(), if lending.len() < KEYS_AT_ONCE => {
+                // In a task of its own: other slots wait for the same keys, and this one's pipe may be full.
+                let store = setup.store.clone();
+                lending.push(tokio::spawn(async move { rebundle_s3::lend_keys(&store, wanted).await }));
+            }
+            Some(Ok(lent)) = lending.next() => write_line(stdin, &lent).await,
+            else => pending().await,
+        }
     }
-    pending().await
 }
 
 async fn write_line(stdin: &mut ChildStdin, message: &impl Serialize) {
@@ -165,6 +181,7 @@ async fn write_line(stdin: &mut ChildStdin, message: &impl Serialize) {
 async fn read(
     stdout: ChildStdout,
     tell: mpsc::Sender<Result<FromSlot, Exit>>,
+    want_keys: mpsc::Sender<KeysWanted>,
     pid: i32,
     SlotSetup { scratch, memory, .. }: SlotSetup,
 ) -> Result<(), String> {
@@ -172,7 +189,12 @@ async fn read(
         (memory / MEMORY_PER_MESSAGE_BYTE).clamp(MAX_MESSAGE_BYTES.0, MAX_MESSAGE_BYTES.1);
     let mut lines = FramedRead::new(stdout, LinesCodec::new_with_max_length(longest as usize));
     while let Some(line) = lines.next().await {
-        match serde_json::from_str(&line.map_err(|error| error.to_string())?) {
+        let line = line.map_err(|error| error.to_string())?;
+        if let Ok(wanted) = serde_json::from_str(&line) {
+            let _it_may_have_died = want_keys.send(wanted).await;
+            continue;
+        }
+        match serde_json::from_str(&line) {
             Ok(mut message) => {
                 if let FromSlot::Report(Report::Ended { ending, .. }) = &mut message {
                     excuse(ending, watchdog::others_filled_the_disk(pid, &scratch)).await;

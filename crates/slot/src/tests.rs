@@ -25,11 +25,9 @@ fn launcher(root: &TempDir) -> Launcher {
         endpoint: "http://127.0.0.1:1".into(),
         access_key: "access".into(),
         secret_key: "secret".to_owned().into(),
-        session_token: None,
-        credentials: None,
         region: "local".into(),
         bucket: "rebundle".into(),
-        other_endpoints: Vec::new(),
+        ..StoreAccess::default()
     };
     let mut settings = Settings::new(uuid::Uuid::nil(), store);
     settings.worker.slot_memory = bytesize::ByteSize(MEMORY);

@@ -74,11 +74,9 @@ impl Config {
             endpoint: format!("http://{}", self.listen),
             access_key: self.access_key.clone(),
             secret_key: self.secret_key.clone(),
-            session_token: None,
-            credentials: None,
             region: "us-east-1".into(),
-            other_endpoints: Vec::new(),
             bucket: self.buckets.first().cloned().unwrap_or_default(),
+            ..StoreAccess::default()
         }
     }
 

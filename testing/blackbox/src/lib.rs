@@ -141,7 +141,7 @@ fn deploy(options: &Options, retention: Duration, rng: &mut ChaCha8Rng) -> Deplo
                 toml::from_str(&fs::read_to_string(&store_file).unwrap()).unwrap();
             let (access_key, secret_key) = (store.read_only_access_key, store.read_only_secret_key);
             settings.read_only_store =
-                Some(KeyPair { access_key, secret_key, session_token: None });
+                Some(KeyPair { access_key, secret_key, ..KeyPair::default() });
             settings.python.interpreter = options.python.clone();
         },
     )

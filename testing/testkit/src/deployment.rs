@@ -159,7 +159,10 @@ impl Deployment {
         let users = Connection {
             schedulers: route(USERS, Role::Scheduler),
             catalogs: route(USERS, Role::Catalog),
-            store: StoreAccess { endpoint: route(USERS, Role::Store).remove(0), ..store.clone() },
+            store: StoreAccess {
+                endpoint: route(USERS, Role::Store).remove(0),
+                ..direct.store.clone()
+            },
             ..direct.clone()
         };
         fs::write(users_file, serde_json::to_vec(&users).unwrap()).unwrap();

@@ -56,11 +56,9 @@ impl Minio {
             endpoint: self.ports[node].url(),
             access_key: USER.into(),
             secret_key: PASSWORD.to_owned().into(),
-            session_token: None,
-            credentials: None,
             region: "us-east-1".into(),
             bucket: BUCKET.into(),
-            other_endpoints: Vec::new(),
+            ..StoreAccess::default()
         }
     }
 
@@ -119,6 +117,8 @@ impl Minio {
             ("MINIO_UPDATE", "off"),
             ("MINIO_CALLHOME_ENABLE", "off"),
             ("MINIO_BROWSER", "off"),
+            // For requests that name their bucket in the host.
+            ("MINIO_DOMAIN", "s3.test"),
             // These let several nodes share one machine and one disk.
             ("MINIO_CI_CD", "1"),
             ("_MINIO_SERVER_LOCAL", &address),

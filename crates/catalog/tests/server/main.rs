@@ -286,7 +286,7 @@ async fn gc_does_not_wait_for_a_write_for_each_table() {
 async fn an_upload_needs_no_key_and_a_digest_cannot_choose_its_place() {
     let (store, _running) = stand_in().await;
     let cluster = Cluster::start(store).await;
-    let mut crc = rebundle_s3::Crc64::default();
+    let mut crc = rebundle_s3::Checksummer::default();
     crc.update(b"rows");
     let request = |digest: &str| UploadRequest {
         table: id("logs"),
@@ -297,7 +297,7 @@ async fn an_upload_needs_no_key_and_a_digest_cannot_choose_its_place() {
     let upload = cluster.client.uploads(&request(&"ab".repeat(16))).await.unwrap().remove(0);
     let put = reqwest::Client::new()
         .put(upload.url)
-        .headers(rebundle_s3::create_headers(Some(&crc.finish())).unwrap())
+        .headers(rebundle_s3::create_headers(&cluster.identity.store, Some(&crc.finish())).unwrap())
         .body("rows")
         .send()
         .await

@@ -11,6 +11,7 @@ use rebundle_model::slot_link::ToSlot;
 use tokio::sync::mpsc::UnboundedSender;
 
 use super::Outbox;
+use super::keys::Parent;
 use super::queue::Request;
 use crate::task::LeasedTask;
 
@@ -28,8 +29,12 @@ impl Board {
     }
 
     /// Returns once the parent has gone. Dropping `queue` lets the slot finish.
-    pub fn listen(&self, input: impl BufRead, queue: &UnboundedSender<Request>) {
+    pub fn listen(&self, input: impl BufRead, queue: &UnboundedSender<Request>, parent: &Parent) {
         for line in input.lines().map_while(Result::ok) {
+            if let Ok(keys) = serde_json::from_str(&line) {
+                parent.lent(keys);
+                continue;
+            }
             let request = match serde_json::from_str(&line) {
                 Ok(message) => self.take(message),
                 Err(error) => Some(Request::Unreadable(error)),
@@ -39,6 +44,7 @@ impl Board {
             }
         }
         self.held().iter().for_each(|lease| lease.release());
+        parent.gone();
     }
 
     /// Acts on a message, and returns what is left for the compute thread.

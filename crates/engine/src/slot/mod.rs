@@ -6,6 +6,7 @@
 
 mod control;
 mod inspecting;
+mod keys;
 mod outbox;
 mod queue;
 
@@ -54,10 +55,14 @@ pub fn serve(
 
     let outbox = Outbox::new(output);
     let board = Arc::new(Board::new(outbox.clone()));
+    let parent = Arc::new(keys::Parent::new(outbox.clone()));
+    rebundle_s3::borrow_keys(parent.clone());
     // The parent bounds this queue: it sends only the few tasks that it has leased.
     let (sender, requests) = mpsc::unbounded_channel();
     let listener = Arc::clone(&board);
-    thread::Builder::new().name("control".into()).spawn(move || listener.listen(input, &sender))?;
+    thread::Builder::new()
+        .name("control".into())
+        .spawn(move || listener.listen(input, &sender, &parent))?;
     let ticker = Arc::downgrade(&board);
     thread::Builder::new().name("progress".into()).spawn(move || Board::tick(&ticker))?;
 

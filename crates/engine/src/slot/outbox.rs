@@ -27,6 +27,10 @@ impl Outbox {
     }
 
     pub fn send(&self, message: &FromSlot) {
+        self.write(message);
+    }
+
+    pub(super) fn write(&self, message: &impl serde::Serialize) {
         let mut line = serde_json::to_vec(message).expect("messages are plain data");
         line.push(b'\n');
         let mut pipe = self.pipe.lock();

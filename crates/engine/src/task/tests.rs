@@ -65,11 +65,9 @@ async fn a_consumer_that_panics_or_never_answers_leaves_the_others_to_finish() {
         endpoint: "http://127.0.0.1:1".into(),
         access_key: "unused".into(),
         secret_key: String::from("unused").into(),
-        session_token: None,
-        credentials: None,
         region: "unused".into(),
         bucket: "unused".into(),
-        other_endpoints: Vec::new(),
+        ..StoreAccess::default()
     };
     let setup = SlotSetup {
         store,

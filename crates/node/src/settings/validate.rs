@@ -7,7 +7,7 @@ use rebundle_model::connection::is_loopback;
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use url::Url;
 
-use super::Settings;
+use super::{KeyPair, Settings};
 use crate::Halt;
 
 const MIN_LEASE: Duration = Duration::from_millis(100);
@@ -23,12 +23,7 @@ impl Settings {
     pub fn validate(&self) -> Result<(), Halt> {
         self.validate_limits()?;
         self.validate_network()?;
-        require(
-            self.read_only_store.as_ref().is_none_or(|it| it.access_key != self.store.access_key),
-            "read_only_store.access_key",
-            "differ from `store.access_key`",
-            "analysts receive these keys, so make a pair that can only read",
-        )?;
+        self.validate_stores()?;
         // A bare word that is no level would be taken for a module, and silence all the others.
         let is_directive = |part: &str| match part.contains('=') {
             true => part.parse::<Targets>().is_ok(),
@@ -79,6 +74,52 @@ impl Settings {
         )
     }
 
+    fn validate_stores(&self) -> Result<(), Halt> {
+        match &self.read_only_store {
+            None => {}
+            Some(KeyPair { role_arn: role @ Some(_), .. }) => require(
+                *role != self.store.role_arn,
+                "read_only_store.role_arn",
+                "differ from `store.role_arn`",
+                "analysts read with this role, so make one that can only read",
+            )?,
+            Some(KeyPair { access_key, secret_key, .. }) => {
+                for (key, text) in
+                    [("access_key", &**access_key), ("secret_key", secret_key.expose())]
+                {
+                    if text.is_empty() {
+                        return Err(Halt::new(
+                            format!("the setting `read_only_store.{key}` is missing"),
+                            "put both keys, or a `role_arn`, in the file that `--config` names",
+                        ));
+                    }
+                }
+                require(
+                    *access_key != self.store.access_key,
+                    "read_only_store.access_key",
+                    "differ from `store.access_key`",
+                    "analysts receive these keys, so make a pair that can only read",
+                )?;
+            }
+        }
+        for (name, source) in &self.store.source_buckets {
+            let key = format!("store.source_buckets.{name}");
+            require(
+                *name != self.store.bucket,
+                &key,
+                "name another bucket than `store.bucket`",
+                "the cluster's own bucket is reached as `[store]` says",
+            )?;
+            require(
+                !source.anonymous || source.role_arn.is_none() && !source.requester_pays,
+                &key,
+                "not have `anonymous` beside `role_arn` or `requester_pays`",
+                "those need signed requests, so remove `anonymous`",
+            )?;
+        }
+        Ok(())
+    }
+
     fn validate_network(&self) -> Result<(), Halt> {
         const OPT_OUT: &str = "or on a network that you trust set `tls.allow_plaintext = true`, \
             as `init --allow-plaintext` does";
@@ -120,6 +161,10 @@ impl Settings {
         {
             // The store's client explains an endpoint that is no URL.
             Url::parse(&store.endpoint).map_or(Ok(()), |url| require_tls(key, url))?;
+        }
+        for endpoint in self.store.source_buckets.values().filter_map(|it| it.endpoint.as_ref()) {
+            let key = "store.source_buckets.NAME.endpoint";
+            Url::parse(endpoint).map_or(Ok(()), |url| require_tls(key, url))?;
         }
         Ok(())
     }

@@ -3,6 +3,7 @@
 //! Each analyst signs with keys of their own, which end with their token. The catalog sends the
 //! request on with `read_only_store`. It needs no state for that, so a standby serves too.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,11 +20,11 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use futures::TryStreamExt;
 use object_store::GetOptions;
-use object_store::aws::{AmazonS3, AwsAuthorizer, AwsCredential};
-use object_store::client::{HttpRequest, HttpRequestBody};
+use object_store::aws::AmazonS3;
 use object_store::path::Path;
 use rebundle_model::connection::StoreAccess;
 use rebundle_model::{Problem, UserName};
+use rebundle_s3::Place;
 use s3s::auth::{S3Auth, SecretKey};
 use s3s::route::S3Route;
 use s3s::service::{S3Service, S3ServiceBuilder};
@@ -45,7 +46,8 @@ pub(crate) struct Gateway {
     store: StoreAccess,
     /// The data bucket, with the same keys.
     bucket: AmazonS3,
-    http: reqwest::Client,
+    /// By bucket. The data bucket's serves any that is not listed.
+    http: HashMap<String, reqwest::Client>,
     reads: FairSemaphore,
 }
 
@@ -55,9 +57,18 @@ impl Gateway {
         let mut signatures = S3ServiceBuilder::new(NoOperations);
         signatures.set_auth(AnalystKeys(node.directory().clone()));
         signatures.set_route(AnalystKeys(node.directory().clone()));
+        let client_for = |bucket: &String| {
+            let (endpoint, authority) =
+                (Place::of(&store, bucket)?.endpoint, rebundle_s3::trusted());
+            Ok((
+                bucket.clone(),
+                rebundle_client::http_client(endpoint.as_str(), authority.as_deref())?,
+            ))
+        };
+        let buckets = store.source_buckets.keys().chain([&store.bucket]);
         Ok(Self {
             signatures: signatures.build(),
-            http: rebundle_client::http_client(&store.endpoint, rebundle_s3::trusted().as_deref())?,
+            http: buckets.map(client_for).collect::<Result<_, Problem>>()?,
             bucket: rebundle_s3::connect(&store)?,
             store,
             reads: FairSemaphore::new("the store", READS_AT_ONCE.0, READS_AT_ONCE.1),
@@ -89,9 +100,11 @@ impl Gateway {
         let Some(analyst) = verdict.extensions().get::<UserName>() else {
             return Ok(verdict.map(Body::new));
         };
+        let place = Place::of(&self.store, bucket_and_rest(&head).0);
+        let place = place.map_err(|problem| s3_error!(InvalidBucketName, "{problem}"))?;
         let turn = self.reads.acquire_within(analyst, 1, PATIENCE).await;
         let turn = turn.map_err(|problem| s3_error!(SlowDown, "{problem}"))?;
-        let answer = self.ask_until_sure(&head).await.map_err(|error| {
+        let answer = self.ask_until_sure(&place, &head).await.map_err(|error| {
             tracing::warn!(%error, "cannot pass an analyst's read on to the store");
             s3_error!(ServiceUnavailable, "this catalog cannot reach the store")
         })?;
@@ -105,8 +118,12 @@ impl Gateway {
     }
 
     /// Other engines believe one 404, which a store can give for a while after a restart.
-    async fn ask_until_sure(&self, head: &Parts) -> anyhow::Result<reqwest::Response> {
-        let answer = self.ask_store(head).await?;
+    async fn ask_until_sure(
+        &self,
+        place: &Place,
+        head: &Parts,
+    ) -> anyhow::Result<reqwest::Response> {
+        let answer = self.ask_store(place, head).await?;
         let is_denial = |answer: &reqwest::Response| answer.status() == StatusCode::NOT_FOUND;
         let key = head.uri.path().strip_prefix(&format!("/{}/", self.store.bucket));
         let denied = key.filter(|_| is_denial(&answer)).map(Path::from_url_path);
@@ -115,31 +132,28 @@ impl Gateway {
             Err(object_store::Error::NotFound { .. }) => return Ok(answer),
             found => found?,
         };
-        let answer = self.ask_store(head).await?;
+        let answer = self.ask_store(place, head).await?;
         anyhow::ensure!(!is_denial(&answer), "the store both has and denies {path}");
         Ok(answer)
     }
 
-    async fn ask_store(&self, head: &Parts) -> anyhow::Result<reqwest::Response> {
-        let StoreAccess { endpoint, region, access_key, secret_key, session_token, .. } =
-            &self.store;
-        let path = head.uri.path_and_query().map_or("/", |path| path.as_str());
-        let url = format!("{}{path}", endpoint.trim_end_matches('/'));
-        let mut signed = HttpRequest::new(HttpRequestBody::empty());
-        (*signed.method_mut(), *signed.uri_mut()) = (head.method.clone(), url.parse()?);
-        let keys = AwsCredential {
-            key_id: access_key.clone(),
-            secret_key: secret_key.expose().into(),
-            token: session_token.as_ref().map(|token| token.expose().into()),
-        };
-        AwsAuthorizer::new(&keys, "s3", region).try_authorize(&mut signed, None)?;
+    async fn ask_store(&self, place: &Place, head: &Parts) -> anyhow::Result<reqwest::Response> {
+        let (bucket, rest) = bucket_and_rest(head);
+        let (url, signed) = place.request(&head.method, rest).await?;
+        let http = self.http.get(bucket).unwrap_or(&self.http[&self.store.bucket]);
         let conditions =
             [RANGE, IF_RANGE, IF_MATCH, IF_NONE_MATCH, IF_MODIFIED_SINCE, IF_UNMODIFIED_SINCE];
-        let request = (self.http.request(head.method.clone(), url))
-            .headers(signed.into_parts().0.headers)
+        let request = (http.request(head.method.clone(), url))
+            .headers(signed)
             .headers(only(&head.headers, &conditions));
         Ok(tokio::time::timeout(PATIENCE, request.send()).await??)
     }
+}
+
+/// Analysts name the bucket in the path, however the store wants it.
+fn bucket_and_rest(head: &Parts) -> (&str, &str) {
+    let path = head.uri.path_and_query().map_or("", |it| it.as_str().trim_start_matches('/'));
+    path.split_at(path.find(['/', '?']).unwrap_or(path.len()))
 }
 
 /// `s3s` only checks signatures here. It answers a good one with the signer's name.

@@ -126,16 +126,25 @@ impl<S: Send + Sync> FromRequestParts<S> for Bearer {
 pub struct ReadAccess(pub Option<StoreAccess>);
 
 impl ReadAccess {
-    /// With keys of their own, or else with the store's shared one.
-    fn new(node: &Node, catalog: &str, account: &Account, token: &str) -> Self {
-        Self(node.analysts_keys().map(|shared| {
-            let own = account.own_keys(token);
-            let mut access = own.as_ref().unwrap_or(shared).to(&node.settings().store);
-            if account.reads_through_catalog {
-                access.endpoint = catalog.trim_end_matches('/').into();
-            }
-            access
-        }))
+    /// With keys of their own, or else with the store's shared ones, as they are now.
+    async fn new(
+        node: &Node,
+        catalog: &str,
+        account: &Account,
+        token: &str,
+    ) -> Result<Self, Problem> {
+        let Some(shared) = node.analysts_keys() else { return Ok(Self(None)) };
+        let store = &node.settings().store;
+        let keys = match account.own_keys(token) {
+            Some(own) => own,
+            None => rebundle_s3::current_keys(&shared.to(store), &store.bucket).await?,
+        };
+        let mut access = keys.to(store);
+        if account.reads_through_catalog {
+            access.endpoint = catalog.trim_end_matches('/').into();
+            (access.addressing, access.source_buckets) = Default::default();
+        }
+        Ok(Self(Some(access)))
     }
 }
 
@@ -146,7 +155,7 @@ impl<S: Send + Sync> FromRequestParts<S> for ReadAccess {
         let (node, token) = (Node::of(parts), token(parts)?);
         let account = node.directory().account(token).await?.ok_or_else(unknown_token)?;
         account.caller.require_user()?;
-        Ok(Self::new(node, node.url(), &account, token))
+        Ok(Self::new(node, node.url(), &account, token).await?)
     }
 }
 

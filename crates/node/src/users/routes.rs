@@ -68,7 +68,7 @@ async fn add(
     let settings = node.settings();
     let no_keys = || {
         Problem::conflict("the catalog has no read-only store keys to give to analysts")
-            .hint("put a pair under `[read_only_store]` in its settings, and restart it")
+            .hint("put a pair or a role under `[read_only_store]` in its settings, and restart it")
     };
     let breach = Isolation::of(settings)?.breach_by_analysts().await.map_err(|error| {
         Problem::unavailable(format!("cannot try analysts' keys on the state store: {error}"))
@@ -79,12 +79,20 @@ async fn add(
     let catalogs = if settings.catalogs.is_empty() { &own_url[..] } else { &settings.catalogs };
 
     let name = user.name.clone();
-    node.analysts_keys().ok_or_else(no_keys)?;
+    if node.analysts_keys().ok_or_else(no_keys)?.role_arn.is_some() && direct {
+        return Err(Problem::conflict(
+            "analysts read with a role, whose keys would expire in a file",
+        )
+        .hint("leave out `--direct`, or put a pair of keys under `[read_only_store]`")
+        .into());
+    }
     bearer.caller().await?;
     let (token, account) =
         node.directory().add(user, direct, settings.store_knows_analysts, seen).await?;
-    let store =
-        ReadAccess::new(&node, &catalogs[0], &account, token.expose()).0.ok_or_else(no_keys)?;
+    let store = ReadAccess::new(&node, &catalogs[0], &account, token.expose())
+        .await?
+        .0
+        .ok_or_else(no_keys)?;
     tracing::info!(user = %name, "added an analyst");
     let connection = crate::init::connection(&settings.schedulers, catalogs, token, store);
     Ok(Json(Connection { ca_certificate, ..connection }))

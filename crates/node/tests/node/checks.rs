@@ -27,11 +27,9 @@ pub fn in_memory(fault: Fault) -> (Arc<Faulty>, StoreAccess) {
         endpoint: "memory".into(),
         access_key: String::new(),
         secret_key: String::new().into(),
-        session_token: None,
-        credentials: None,
         region: String::new(),
         bucket: "b".into(),
-        other_endpoints: Vec::new(),
+        ..StoreAccess::default()
     };
     (Faulty::over(&Arc::new(InMemory::new()), fault), access)
 }

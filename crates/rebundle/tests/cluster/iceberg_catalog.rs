@@ -108,11 +108,9 @@ fn a_load_needs_a_token_and_gives_out_only_keys_that_cannot_write() {
                 endpoint: setting("s3.endpoint"),
                 access_key: setting("s3.access-key-id"),
                 secret_key: setting("s3.secret-access-key").into(),
-                session_token: None,
-                credentials: None,
                 region: setting("client.region"),
                 bucket: operator.store.bucket.clone(),
-                other_endpoints: Vec::new(),
+                ..StoreAccess::default()
             };
             assert_eq!(given, *keys);
             assert!(!loaded.to_string().contains(operator.store.secret_key.expose()));

@@ -20,7 +20,7 @@ fn start() -> Deployment {
     let cluster = Deployment::start(Shell::default(), layout, |settings| {
         (settings.scheduler.max_active, settings.scheduler.max_queued) = (1, 0);
         let (access_key, secret_key) = ("reader".into(), "secret".to_owned().into());
-        settings.read_only_store = Some(KeyPair { access_key, secret_key, session_token: None });
+        settings.read_only_store = Some(KeyPair { access_key, secret_key, ..KeyPair::default() });
     });
     cluster.write("f.sql", "select block_number, n from numbers");
     cluster

@@ -1,7 +1,9 @@
 //! The README's walk-through, read from the README and carried out as printed.
 
+use object_store::ObjectStoreExt;
 use rebundle_model::api::runs::{RunState, RunStatus};
-use rebundle_testkit::{Shell, Signal, python_script};
+use rebundle_model::connection::UploadChecksum;
+use rebundle_testkit::{Deployment, Layout, Seaweed, Shell, Signal, copy_folder, python_script};
 
 const README: &str = include_str!("../../../../README.md");
 
@@ -11,25 +13,64 @@ fn code_blocks(heading: &str) -> impl Iterator<Item = (&'static str, &'static st
     section.split("```").skip(1).step_by(2).map(|block| block.split_once('\n').unwrap())
 }
 
+const WALK_THROUGH: &str = "Fix a table of your own";
+
 #[test]
 fn the_walk_through_works_as_printed() {
-    let (mut shell, mut up, mut read) = (Shell::default(), None, String::new());
-    for (language, text) in code_blocks("Fix a table of your own") {
+    let (mut shell, mut up) = (Shell::default(), None);
+    let lines = code_blocks(WALK_THROUGH).flat_map(|(_, text)| text.lines());
+    for assignment in lines.filter_map(|line| line.strip_prefix("export ")) {
+        let (name, value) = assignment.split_once('=').unwrap();
+        let value = value.replace("$PWD", shell.path("").to_str().unwrap());
+        shell = shell.env(name, value);
+    }
+    walk_through(&shell, |words| up.insert(shell.spawn(words)).until_it_says("Ready in"));
+    up.expect("the README starts a cluster").stop(Signal::TERM).exits(0);
+}
+
+#[test]
+fn the_walk_through_works_on_seaweedfs() {
+    let seaweed = Seaweed::start();
+    let store = Some(seaweed.access());
+    let layout = Layout { schedulers: 1, catalogs: 1, store, ..Layout::default() };
+    let cluster = Deployment::start(Shell::default(), layout, |settings| {
+        settings.read_only_store = Some(seaweed.read_only_keys());
+    });
+    let store = &cluster.client().connection().store;
+    assert_eq!(store.upload_checksum, UploadChecksum::Md5);
+    walk_through(&cluster, |_| copy_folder(&cluster.path("init"), &cluster.path("cluster")));
+    cluster.ok("gc");
+    cluster.ok("user add ada");
+    cluster.ok("verify transfers");
+    cluster.ok("export transfers out --cluster ada.json");
+
+    // No file above is large enough to go in parts.
+    let (store, path) = (rebundle_s3::connect(store).unwrap(), "in-parts".into());
+    let read = cluster.block_on(async {
+        let mut upload = store.put_multipart(&path).await?;
+        for byte in [1, 2] {
+            upload.put_part(vec![byte; 5 << 20].into()).await?;
+        }
+        upload.complete().await?;
+        store.get_range(&path, (5 << 20) - 1..(5 << 20) + 1).await
+    });
+    assert_eq!(*read.unwrap(), [1, 2]);
+}
+
+/// `up` is given the words that start the cluster.
+fn walk_through(shell: &Shell, mut up: impl FnMut(&str)) {
+    let mut read = String::new();
+    for (language, text) in code_blocks(WALK_THROUGH) {
         match language {
             "sql" => shell.write(text.lines().next().unwrap().trim_start_matches("-- "), text),
-            "python" => read = run_python(&shell, text),
+            "python" => read = run_python(shell, text),
             "sh" => {
                 for line in text.lines().map(|line| line.split('#').next().unwrap().trim()) {
                     match line.split_once(' ') {
-                        // Cargo has built the binary already.
-                        None | Some(("cargo", _)) => {}
-                        Some(("export", assignment)) => {
-                            let (name, value) = assignment.split_once('=').unwrap();
-                            let value = value.replace("$PWD", shell.path("").to_str().unwrap());
-                            shell = shell.env(name, value);
-                        }
+                        // Cargo has built the binary already, and the shell has its variables.
+                        None | Some(("cargo" | "export", _)) => {}
                         Some(("rebundle", words)) if let Some(words) = words.strip_suffix('&') => {
-                            up.insert(shell.spawn(words)).until_it_says("Ready in");
+                            up(words);
                         }
                         Some(("rebundle", words)) => drop(shell.ok(words)),
                         Some(_) => panic!("this test cannot run `{line}`"),
@@ -47,7 +88,6 @@ fn the_walk_through_works_as_printed() {
     // The bug, its fix and the rollback, with the rows that the README gives.
     assert_eq!(ends, [82_862, 76_065, 82_862].map(|rows| (RunState::Done, 20, rows)));
     assert!(README.contains("82,862 rows before, 76,065 rows after"));
-    up.expect("the README starts a cluster").stop(Signal::TERM).exits(0);
 }
 
 /// What a script prints. It has no cloud credentials to fall back on.

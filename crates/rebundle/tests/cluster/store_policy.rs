@@ -2,6 +2,7 @@
 
 mod aws_roles;
 mod cut_off;
+mod elsewhere;
 mod integrity;
 mod lookups;
 

@@ -15,10 +15,11 @@ use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt};
 use rebundle_client::Client;
 use rebundle_columnar::Input;
 use rebundle_model::api::tables::{Upload, UploadRequest};
+use rebundle_model::connection::UploadChecksum;
 use rebundle_model::layout::{Digest, UPLOAD_PLACES, UploadKey};
 use rebundle_model::table::SourceFile;
 use rebundle_model::{Problem, ProblemKind, TableName};
-use rebundle_s3::{Crc64, ErrorKind};
+use rebundle_s3::{Checksummer, ErrorKind};
 use rebundle_sources::File;
 use reqwest::header::{CONTENT_LENGTH, ETAG};
 
@@ -48,15 +49,15 @@ struct Hashed {
 }
 
 impl Hashed {
-    async fn read(local: Input) -> anyhow::Result<Self> {
-        let mut crc = Crc64::default();
+    async fn read(local: Input, kind: UploadChecksum) -> anyhow::Result<Self> {
+        let mut checksum = Checksummer::new(kind);
         let content =
             Content::read(&local.store, &local.file.key, Some(&local.file.etag), |piece| {
-                crc.update(piece);
+                checksum.update(piece);
                 Ok(())
             });
         let digest = Digest(content.await?.hash.digest128());
-        Ok(Self { local, digest, checksum: crc.finish(), place: 0, copy: 0 })
+        Ok(Self { local, digest, checksum: checksum.finish(), place: 0, copy: 0 })
     }
 
     /// It starts at the place where the source has it, if it does.
@@ -92,7 +93,7 @@ pub async fn place_in_store(
     }
 
     let connection = client.connection();
-    let access = &connection.store;
+    let (access, kind) = (&connection.store, connection.store.upload_checksum);
     let registered = if is_new {
         Vec::new()
     } else {
@@ -110,7 +111,7 @@ pub async fn place_in_store(
     let groups = local.into_iter().map(|file| file.input).chunks(FILES_PER_REQUEST);
     let groups: Vec<Vec<Input>> = groups.into_iter().map(Iterator::collect).collect();
     for group in groups {
-        let mut unplaced = concurrently(group, || (), Hashed::read).await?;
+        let mut unplaced = concurrently(group, || (), |file| Hashed::read(file, kind)).await?;
         unplaced.iter_mut().for_each(|file| file.start(&mut copies, &known));
         for tries in 0.. {
             let Some(first) = unplaced.first() else { break };

@@ -153,7 +153,7 @@ fn id(hash: &str) -> &str {
 /// can read the state could read the tables anyway.
 fn keys_from(token_hash: &str) -> KeyPair {
     let secret_key = hash(&format!("store key {token_hash}")).into();
-    KeyPair { access_key: id(token_hash).into(), secret_key, session_token: None }
+    KeyPair { access_key: id(token_hash).into(), secret_key, ..KeyPair::default() }
 }
 
 pub(crate) struct Directory {

@@ -1,10 +1,13 @@
 //! Nodes take their keys from a role when the settings ask for it. Loopback mocks play the roles.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, SystemTime};
 
 use axum::Router;
-use axum::routing::{get, put};
+use axum::http::StatusCode;
+use axum::routing::{MethodRouter, get, post, put};
 use parking_lot::Mutex;
 use rebundle_model::connection::{Credentials, StoreAccess};
 use rebundle_testkit::{Deployment, Layout, Minio, Shell, numbers};
@@ -13,21 +16,44 @@ use tokio::runtime::Runtime;
 /// Gives out `keys`, as an instance's metadata service and as a container's. They are always about
 /// to expire, so clients keep asking.
 fn serve_role(runtime: &Runtime, keys: Arc<Mutex<StoreAccess>>) -> String {
-    let answer = async move || {
-        let keys = keys.lock().clone();
-        let expiry = humantime::format_rfc3339(SystemTime::now() + Duration::from_mins(4));
-        let answer = serde_json::json!({
-            "AccessKeyId": keys.access_key,
-            "SecretAccessKey": keys.secret_key,
-            "Token": keys.session_token,
-            "Expiration": expiry.to_string(),
-        });
-        answer.to_string()
-    };
-    let routes = Router::new()
+    let answer = async move || instance_answer(&keys.lock(), Duration::from_mins(4));
+    serve(runtime, instance_routes(get(answer)))
+}
+
+fn expiry(life: Duration) -> String {
+    humantime::format_rfc3339(SystemTime::now() + life).to_string()
+}
+
+fn instance_answer(keys: &StoreAccess, life: Duration) -> String {
+    let answer = serde_json::json!({
+        "AccessKeyId": keys.access_key,
+        "SecretAccessKey": keys.secret_key,
+        "Token": keys.session_token,
+        "Expiration": expiry(life),
+    });
+    answer.to_string()
+}
+
+pub(super) fn sts_answer(action: &str, keys: &StoreAccess) -> String {
+    format!(
+        "<{action}Response><{action}Result><Credentials><AccessKeyId>{}</AccessKeyId>\
+         <SecretAccessKey>{}</SecretAccessKey><SessionToken>{}</SessionToken>\
+         <Expiration>{}</Expiration></Credentials></{action}Result></{action}Response>",
+        keys.access_key,
+        keys.secret_key.expose(),
+        keys.session_token.as_ref().unwrap().expose(),
+        expiry(Duration::from_hours(1)),
+    )
+}
+
+fn instance_routes(keys: MethodRouter) -> Router {
+    Router::new()
         .route("/latest/api/token", put("token"))
         .route("/latest/meta-data/iam/security-credentials/", get("role"))
-        .route("/latest/meta-data/iam/security-credentials/role", get(answer));
+        .route("/latest/meta-data/iam/security-credentials/role", keys)
+}
+
+pub(super) fn serve(runtime: &Runtime, routes: Router) -> String {
     let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
     let url = format!("http://{}/", listener.local_addr().unwrap());
     runtime.spawn(axum::serve(listener, routes).into_future());
@@ -35,10 +61,11 @@ fn serve_role(runtime: &Runtime, keys: Arc<Mutex<StoreAccess>>) -> String {
 }
 
 /// Whatever this machine has, the chain can find only the mock.
-fn shell_with_instance_role(url: &str) -> Shell {
+pub(super) fn shell_with_instance_role(url: &str) -> Shell {
     let inherited = std::env::vars().map(|(name, _)| name).filter(|name| name.starts_with("AWS_"));
     (inherited.fold(Shell::default(), |shell, name| shell.env(&name, "")))
         .env("AWS_EC2_METADATA_SERVICE_ENDPOINT", url)
+        .env("AWS_ENDPOINT_URL_STS", url)
         .env("NO_PROXY", "127.0.0.1")
 }
 
@@ -89,4 +116,55 @@ fn a_role_is_used_only_on_request_and_its_absence_is_named() {
     init(shell(), StoreAccess { access_key: "key".into(), ..role.clone() }).says("both keys and");
     init(shell().env("AWS_EC2_METADATA_DISABLED", "true"), role.clone()).says("finds no source");
     init(shell_with_instance_role(&format!("{url}none")), role).says("cannot get AWS credentials");
+}
+
+/// Runs a function on four slots, and returns how often keys were asked for meanwhile.
+fn requests_of_a_run(minio: &Minio, shell: Shell, requests: &AtomicUsize) -> usize {
+    let store = Some(by_role(minio.access(0)));
+    let layout =
+        Layout { schedulers: 1, catalogs: 1, workers: 1, slots: 4, store, private_state: false };
+    let cluster = Deployment::start(shell, layout, |_| {});
+    cluster.import_numbers("numbers", 0..8);
+    cluster.write("f.sql", "select block_number, n * 2 as n from numbers");
+    let before = requests.load(SeqCst);
+    cluster.ok("run f.sql --into t");
+    let during = requests.load(SeqCst) - before;
+    assert_eq!(cluster.numbers("t"), numbers(0..8, |n| n * 2));
+    assert!(cluster.nodes.iter().all(|node| node.exits().is_empty()));
+    during
+}
+
+#[test]
+fn slots_ask_for_no_keys_of_their_own_on_minio() {
+    let (minio, runtime) = (Minio::start(1), Runtime::new().unwrap());
+    let (keys, requests) = (minio.temporary_access(0), Arc::new(AtomicUsize::new(0)));
+    let count = requests.clone();
+    let answer = async move || {
+        count.fetch_add(1, SeqCst);
+        instance_answer(&keys, Duration::from_hours(1))
+    };
+    let shell = shell_with_instance_role(&serve(&runtime, instance_routes(get(answer))));
+    assert_eq!(requests_of_a_run(&minio, shell, &requests), 0);
+}
+
+#[test]
+fn a_web_identity_outlasts_passing_errors_of_sts_on_minio() {
+    const PASSING: [&str; 3] = ["Throttling", "IDPCommunicationError", "InvalidIdentityToken"];
+    let (minio, runtime) = (Minio::start(1), Runtime::new().unwrap());
+    let (keys, requests) = (minio.temporary_access(0), Arc::new(AtomicUsize::new(0)));
+    let count = requests.clone();
+    // `init` meets each error once, and then the three nodes meet five each.
+    let answer = async move || match count.fetch_add(1, SeqCst) {
+        number @ (0..3 | 4..19) => (
+            StatusCode::BAD_REQUEST,
+            format!("<Error><Code>{}</Code></Error>", PASSING[number % 3]),
+        ),
+        _ => (StatusCode::OK, sts_answer("AssumeRoleWithWebIdentity", &keys)),
+    };
+    let shell = shell_with_instance_role(&serve(&runtime, Router::new().route("/", post(answer))));
+    shell.write("token", "a token");
+    let token = shell.path("token");
+    let shell = (shell.env("AWS_WEB_IDENTITY_TOKEN_FILE", token))
+        .env("AWS_ROLE_ARN", "arn:aws:iam::111122223333:role/nodes");
+    assert_eq!(requests_of_a_run(&minio, shell, &requests), 0);
 }

@@ -96,7 +96,7 @@ fn late_copies_of_uploads_spoil_no_file_under_kms() {
 fn a_signed_address_takes_only_its_own_content_and_only_once() {
     let minio = Minio::start(1);
     for cluster in [start(None), start(Some(&minio))] {
-        let mut crc = rebundle_s3::Crc64::default();
+        let mut crc = rebundle_s3::Checksummer::default();
         crc.update(b"mine");
         let offer = |checksums| {
             let (table, digests) = ("logs".parse().unwrap(), vec!["ab".repeat(16)]);
@@ -108,7 +108,7 @@ fn a_signed_address_takes_only_its_own_content_and_only_once() {
             let request = headers.iter().fold(request, |it, &(name, value)| it.header(name, value));
             cluster.block_on(async { request.send().await }).unwrap().status().as_u16()
         };
-        let mut other = rebundle_s3::Crc64::default();
+        let mut other = rebundle_s3::Checksummer::default();
         other.update(b"other");
         let [bound, rival] = [crc.finish(), other.finish()].map(|it| offer(vec![it]).unwrap());
         let headers: Vec<_> = bound.headers.iter().collect();
@@ -138,7 +138,7 @@ fn an_import_passes_over_a_key_that_someone_else_filled_and_then_changes_nothing
     let request = UploadRequest {
         table: "second".parse().unwrap(),
         digests: vec![digest],
-        checksums: vec![rebundle_s3::Crc64::default().finish()],
+        checksums: vec![rebundle_s3::Checksummer::default().finish()],
         revision: None,
     };
     let offer = cluster.block_on(cluster.client().uploads(&request)).unwrap().remove(0);
