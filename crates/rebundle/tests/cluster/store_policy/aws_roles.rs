@@ -155,7 +155,7 @@ fn a_web_identity_outlasts_passing_errors_of_sts_on_minio() {
     let count = requests.clone();
     // `init` meets each error once, and then the three nodes meet five each.
     let answer = async move || match count.fetch_add(1, SeqCst) {
-        number @ (0..3 | 4..19) => (
+        number @ (0..=2 | 4..=18) => (
             StatusCode::BAD_REQUEST,
             format!("<Error><Code>{}</Code></Error>", PASSING[number % 3]),
         ),
