@@ -1,17 +1,17 @@
-//! Has workers read the block hashes of imports, and applies the core's [`Check`] of them to a submit
-//! or a publish, beside the catalog's loop.
+//! Has workers read the block hashes of imports, and applies the core's [`Check`] of them to an import,
+//! a submit or a publish, beside the catalog's loop.
 
 use axum::extract::State;
 use futures::{StreamExt, TryStreamExt, stream};
 use rebundle_catalog_core::censuses::Stamps;
-use rebundle_catalog_core::chains::Check;
+use rebundle_catalog_core::chains::{Check, Memo, refuse_broken_links};
 use rebundle_catalog_core::records::{Table, TableKind};
 use rebundle_catalog_core::{Records, Result, block_hashes, read};
-use rebundle_model::api::tables::Import;
+use rebundle_model::api::tables::{Import, ImportFlags};
 use rebundle_model::chains::{ChainCheck, ChainQuestion};
 use rebundle_model::connection::KeyPair;
 use rebundle_model::inspection_link::Asker;
-use rebundle_model::{TableId, TableName};
+use rebundle_model::{BlockSet, TableId, TableName};
 use rebundle_node::http::{Json, Path};
 use rebundle_node::{ApiResult, Caller};
 
@@ -37,6 +37,42 @@ pub async fn record_hashes(
     };
     let pages = stream::iter(block_hashes::pages(import, stamps)).map(Ok);
     pages.try_for_each_concurrent(PAGES_AT_ONCE, record).await
+}
+
+/// For the version of an `import` that has these `stamps`, whose hashes are recorded.
+pub async fn refuse_discontinuity(
+    shared: &Shared,
+    (keys, asker): (Option<KeyPair>, Asker),
+    (id, previous): (TableId, Option<Table>),
+    (import, stamps): (&Import, &Stamps),
+    (new, flags): (BlockSet, ImportFlags),
+) -> Result<()> {
+    if flags.allow_other_chain {
+        return Ok(());
+    }
+    if let Some(previous) = previous.filter(|_| !flags.replace) {
+        let stamps = stamps.clone();
+        // The memo would keep what it finds of hashes that may never take effect.
+        let check = move |records: &dyn Records| {
+            Check::new(records, &Memo::default()).refuse_second_chain(&previous, stamps)
+        };
+        stored::read(&shared.state, check).await?;
+    }
+    if !rebundle_sources::chains::are_linked_by(&import.columns) {
+        return Ok(());
+    }
+    let check = |question| {
+        let asked = shared.inspector.ask_with(keys.clone(), asker.clone(), question);
+        let (stamps, new) = (stamps.clone(), new.clone());
+        async move {
+            let parents = asked.await?;
+            let check =
+                move |it: &dyn Records| refuse_broken_links(it, (id, &stamps), &parents, &new);
+            stored::read(&shared.state, check).await
+        }
+    };
+    let pages = stream::iter(block_hashes::parent_questions(import, &new)).map(Ok);
+    pages.try_for_each_concurrent(PAGES_AT_ONCE, check).await
 }
 
 pub async fn of_submit(

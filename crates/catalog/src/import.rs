@@ -55,6 +55,7 @@ pub async fn check(
         previous.as_ref().filter(|it| [it, &&import].iter().any(|it| are_shown_by(&it.columns)));
     let rehashed =
         hashed.map(|it| block_hashes::with_other_files([it, &import])).unwrap_or_default();
+    let in_new_files = block_hashes::in_new_files(&import, previous.as_ref());
     let question = CheckImport { import, previous, flags };
     let (import, recount) =
         shared.inspector.ask_with(keys.clone(), Asker::User(caller.name()), question).await?;
@@ -62,6 +63,7 @@ pub async fn check(
 
     let (new_table, coverage) = (TableId(Uuid::new_v4()), import.listing.coverage());
     let (id, census) = (table.as_ref().map_or(new_table, |it| it.id), CensusId(rand::random()));
+    let source = (id, table.clone());
     let plan =
         move |it: &dyn Records| censuses::plan(it, table.as_ref(), &coverage, recount, census);
     let (changed, stamps) = stored::read(&shared.state, plan).await?;
@@ -70,7 +72,10 @@ pub async fn check(
     if pending.is_some() {
         shared.inbox.command(Command::BeginCensus(id, census)).await?;
     }
-    chains::record_hashes(shared, (keys, Asker::User(caller.name())), id, &import, &new).await?;
+    let reader = (keys, Asker::User(caller.name()));
+    chains::record_hashes(shared, reader.clone(), id, &import, &new).await?;
+    let (version, change) = ((&import, &stamps), (in_new_files, flags));
+    chains::refuse_discontinuity(shared, reader, source, version, change).await?;
     shared.inbox.commands(censuses::batches(id, changed)).await?;
     let mut import = Box::new(tokio::task::block_in_place(|| PagedImport::new(import))?);
     import.pending = pending;

@@ -272,12 +272,14 @@ impl Client {
             allow_duplicates,
             allow_missing_columns,
             allow_missing_shards,
+            allow_other_chain,
             vouch,
         } = flags;
         let path = format!(
             "tables/{table}/import?revision={revision}&append={append}&replace={replace}\
              &allow_duplicates={allow_duplicates}&allow_missing_columns={allow_missing_columns}\
-             &allow_missing_shards={allow_missing_shards}&vouch={vouch}"
+             &allow_missing_shards={allow_missing_shards}&allow_other_chain={allow_other_chain}\
+             &vouch={vouch}"
         );
         let request = Request::new(Method::PUT, path, Effect::Idempotent).json(import);
         self.catalog(request.taking(READING)).await

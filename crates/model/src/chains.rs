@@ -42,7 +42,12 @@ impl ChainName {
         !self.0.is_empty()
     }
 
-    /// One chain has many names, but only one number. Old transactions have 0 for none.
+    /// Old transactions have 0 for none.
+    pub fn names_one(&self) -> bool {
+        self.is_given() && self.0 != "0"
+    }
+
+    /// One chain has many names, but only one number.
     pub fn has_other_id_than(&self, other: &Self) -> bool {
         let [own, other] = [self, other].map(|it| it.0.parse::<NonZeroU64>().ok());
         own.zip(other).is_some_and(|(own, other)| own != other)

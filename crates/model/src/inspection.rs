@@ -165,6 +165,8 @@ pub struct ReadChains {
     pub columns: Vec<SourceColumn>,
     pub block_column: String,
     pub bundles: BundleSet,
+    /// Gives each block the hash that the next one names as its parent, in place of its own.
+    pub as_parents: bool,
 }
 
 impl Question for ReadChains {

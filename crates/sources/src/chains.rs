@@ -18,7 +18,7 @@ use rebundle_model::schema::SourceColumn;
 use rebundle_model::{BUNDLE_BLOCKS, BlockSet, BundleId, BundleSet, Problem};
 
 use crate::block_hashes::fingerprints;
-use crate::columns::{CHAIN, block_hash, chain_in, first_of};
+use crate::columns::{CHAIN, block_hash, chain_in, first_of, parent_hash};
 use crate::steps::scanning;
 use crate::stores::{inputs, unless_unreadable};
 use crate::{blocks, columns};
@@ -28,20 +28,26 @@ const MAX_CHAINS: usize = 200;
 
 /// Whether there is anything to read in files with these columns.
 pub fn are_shown_by(columns: &[SourceColumn]) -> bool {
-    name_and_hash(columns).iter().any(Option::is_some)
+    name_and_hash(columns, false).iter().any(Option::is_some)
 }
 
-fn name_and_hash(columns: &[SourceColumn]) -> [Option<SourceColumn>; 2] {
+/// Whether files with these columns may give both a block's hash and its parent's.
+pub fn are_linked_by(columns: &[SourceColumn]) -> bool {
+    [false, true].iter().all(|it| name_and_hash(columns, *it)[1].is_some())
+}
+
+fn name_and_hash(columns: &[SourceColumn], of_parent: bool) -> [Option<SourceColumn>; 2] {
     let is_flat = |column: &SourceColumn| {
         columns::schema(std::slice::from_ref(column))
             .is_ok_and(|it| !it.field(0).data_type().is_nested())
     };
-    [first_of(columns, &CHAIN), block_hash(columns)].map(|it| it.filter(is_flat))
+    let hash = if of_parent { parent_hash(columns) } else { block_hash(columns) };
+    [first_of(columns, &CHAIN), hash].map(|it| it.filter(is_flat))
 }
 
 /// A file that cannot be read shows nothing. No run can make rows from it either.
 pub async fn read(access: &StoreAccess, question: ReadChains) -> anyhow::Result<ChainsByBundle> {
-    let [name, hash] = name_and_hash(&question.columns);
+    let [name, hash] = name_and_hash(&question.columns, question.as_parents);
     let mut chains = scan(access, &question, [name, hash.clone()]).await?;
     if chains.len() > MAX_CHAINS {
         chains = scan(access, &question, [None, hash]).await?;
@@ -63,14 +69,18 @@ type Hashes = BTreeMap<BundleId, Option<BTreeMap<u16, Fingerprint>>>;
 
 async fn scan(
     access: &StoreAccess,
-    ReadChains { files, columns, block_column, bundles }: &ReadChains,
+    ReadChains { files, columns, block_column, bundles, as_parents }: &ReadChains,
     name_and_hash: [Option<SourceColumn>; 2],
 ) -> anyhow::Result<BTreeMap<ChainName, Hashes>> {
     let (mut wanted, within) =
         (blocks::column(columns, block_column), BlockSet::from(bundles).hull());
     wanted.extend(name_and_hash.iter().flatten().cloned());
-    let found =
-        Arc::new(Found { name_and_hash, bundles: bundles.clone(), chains: Mutex::default() });
+    let found = Arc::new(Found {
+        name_and_hash,
+        as_parents: *as_parents,
+        bundles: bundles.clone(),
+        chains: Mutex::default(),
+    });
     let read = |input: Input| {
         let (access, found) = (access.clone(), found.clone());
         let (wanted, block_column) = (wanted.clone(), block_column.clone());
@@ -108,6 +118,7 @@ fn name_in(value: &ArrayRef) -> Option<String> {
 
 struct Found {
     name_and_hash: [Option<SourceColumn>; 2],
+    as_parents: bool,
     bundles: BundleSet,
     chains: Mutex<BTreeMap<ChainName, Hashes>>,
 }
@@ -140,6 +151,7 @@ impl Found {
     }
 
     fn note(&self, chain: &mut Hashes, block: u64, hash: Option<u64>) {
+        let Some(block) = block.checked_sub(self.as_parents.into()) else { return };
         let bundle = BundleId::of_block(block);
         if !self.bundles.contains(bundle) {
             return;

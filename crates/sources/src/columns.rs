@@ -52,6 +52,10 @@ pub(crate) fn are_blocks(columns: &[SourceColumn]) -> bool {
     first_of(columns, &["parenthash"]).is_some() && first_of(columns, &uncle).is_none()
 }
 
+pub(crate) fn parent_hash(columns: &[SourceColumn]) -> Option<SourceColumn> {
+    first_of(columns, &["parenthash", "blockparenthash", "parentblockhash"])
+}
+
 /// The column with the hash of each row's block.
 pub(crate) fn block_hash(columns: &[SourceColumn]) -> Option<SourceColumn> {
     let own = || first_of(columns, &["hash"]).filter(|_| are_blocks(columns));

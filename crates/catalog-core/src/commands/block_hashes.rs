@@ -10,10 +10,10 @@ use rebundle_model::api::tables::Import;
 use rebundle_model::chains::{BundleChains, ChainsByBundle};
 use rebundle_model::inspection::ReadChains;
 use rebundle_model::table::SourceFile;
-use rebundle_model::{BundleId, BundleSet, TableId};
+use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BlockSet, BundleId, BundleSet, TableId};
 
 use crate::state::censuses::{CensusId, Stamps};
-use crate::state::chains::ChainSpan;
+use crate::state::chains::{ChainIndex, ChainSpan};
 use crate::state::keys;
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
@@ -32,12 +32,7 @@ pub struct NewHashes {
 
 /// The bundles whose files differ. They may be of another fork though their counts are equal.
 pub fn with_other_files(versions: [&Import; 2]) -> BundleSet {
-    let [a, b] = versions.map(|version| {
-        BTreeSet::from_iter(
-            with_rows(version)
-                .map(|it| (it.blocks, &it.key, &it.etag, &it.bucket, &it.origin.chain)),
-        )
-    });
+    let [a, b] = versions.map(|it| BTreeSet::from_iter(with_rows(it).map(identity)));
     BundleSet::covering(a.symmetric_difference(&b).map(|it| it.0))
 }
 
@@ -54,7 +49,32 @@ pub fn question(import: &Import, bundles: BundleSet) -> ReadChains {
         columns: import.columns.clone(),
         block_column: import.block_column.clone(),
         bundles,
+        as_parents: false,
     }
+}
+
+/// The blocks of the files that the `previous` version does not have.
+pub fn in_new_files(import: &Import, previous: Option<&Import>) -> BlockSet {
+    let old = BTreeSet::from_iter(previous.into_iter().flat_map(with_rows).map(identity));
+    with_rows(import).filter(|it| !old.contains(&identity(it))).map(|it| it.blocks).collect()
+}
+
+/// They ask which parents these `blocks` name, and those of the bundles on either side.
+pub fn parent_questions(import: &Import, blocks: &BlockSet) -> Vec<ReadChains> {
+    let around = BundleSet::covering(blocks.ranges().iter().map(|it| BlockRange {
+        start: it.start.saturating_sub(BUNDLE_BLOCKS),
+        end: it.end + BUNDLE_BLOCKS,
+    }));
+    let pages = around.iter().chunks(BUNDLES_PER_PAGE);
+    let ask = |bundles: BundleSet| {
+        let children = bundles.ranges().iter().map(|it| BlockRange { end: it.end + 1, ..*it });
+        ReadChains { as_parents: true, ..question(import, BundleSet::covering(children)) }
+    };
+    pages.into_iter().map(|it| ask(it.collect())).collect()
+}
+
+fn identity(file: &SourceFile) -> (BlockRange, impl Ord + '_) {
+    (file.blocks, (&file.key, &file.etag, &file.bucket, &file.origin.chain))
 }
 
 fn with_rows(import: &Import) -> impl Iterator<Item = &SourceFile> {
@@ -72,7 +92,14 @@ pub fn batches(import: TableId, stamps: &Stamps, found: ChainsByBundle) -> Vec<C
 pub(crate) fn record(txn: &mut Txn, NewHashes { import, bundles }: &NewHashes) -> Result<()> {
     for bundles in bundles.chunk_by(|a, b| a.0 == b.0) {
         let key = keys::chain_index(*import, bundles[0].0);
-        let mut index = txn.find(&key)?.unwrap_or_default();
+        let mut index = match txn.find(&key)? {
+            Some(index) => index,
+            None => {
+                let order = txn.find(&keys::last_chain_index())?.unwrap_or_default() + 1;
+                txn.put(keys::last_chain_index(), &order);
+                ChainIndex { order, ..ChainIndex::default() }
+            }
+        };
         for (census, bundle, chains) in bundles {
             for (chain, hashes) in &chains.0 {
                 index.add(

@@ -219,6 +219,11 @@ pub fn pending_censuses() -> Keys<PendingCensus> {
     under("pending")
 }
 
+/// How many [`ChainIndex`]es have been begun.
+pub fn last_chain_index() -> Key<u64> {
+    key("last-chains".into())
+}
+
 pub fn chain_index(import: TableId, id: CensusId) -> Key<ChainIndex> {
     key(format!("chains/{import}/{:x}", id.0))
 }

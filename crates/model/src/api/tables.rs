@@ -160,6 +160,8 @@ pub struct ImportFlags {
     pub allow_missing_columns: bool,
     /// Accept an export whose folder shows that one of its files is missing.
     pub allow_missing_shards: bool,
+    /// Accept files of another chain, or blocks that do not follow from those before them.
+    pub allow_other_chain: bool,
     /// The files hold every row of the blocks that the listing covers and is not unsure of. Without
     /// this, it is unsure of all that their names and rows do not vouch for.
     pub vouch: bool,

@@ -59,6 +59,9 @@ pub struct ImportArgs {
     /// Accept an export whose folder shows that one of its files is missing
     #[arg(long)]
     allow_missing_shards: bool,
+    /// Accept files of another chain, or blocks that do not follow from those before them
+    #[arg(long)]
+    allow_other_chain: bool,
     /// Columns of little-endian integers, as ClickHouse stores those of 128 and 256 bits
     #[arg(long, value_name = "COLUMNS", value_delimiter = ',')]
     little_endian: Vec<String>,
@@ -141,6 +144,7 @@ pub async fn import(global: &Global, args: ImportArgs) -> anyhow::Result<()> {
         allow_duplicates,
         allow_missing_columns,
         allow_missing_shards: args.allow_missing_shards,
+        allow_other_chain: args.allow_other_chain,
         vouch: true,
     };
     let draft = DraftOptions { block_column, blocks, little_endian, raw_bytes, flags };

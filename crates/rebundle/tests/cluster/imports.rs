@@ -13,6 +13,7 @@ mod listings;
 mod meanings;
 mod missing_shards;
 mod mixed_folders;
+mod reorgs;
 mod source_versions;
 
 use std::fs;

@@ -1,6 +1,7 @@
 //! The chains behind a table.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use itertools::Itertools;
 use rebundle_model::census::BlockCounts;
@@ -32,6 +33,8 @@ pub struct Input {
     pub with_rows: BundleSet,
     /// Those in which it may have hashes.
     pub with_hashes: BundleSet,
+    /// The [`ChainIndex::order`](crate::state::chains::ChainIndex::order) of each of its censuses.
+    orders: Arc<BTreeMap<CensusId, u64>>,
     /// Otherwise its hashes are still being read, as after an upgrade.
     pub is_counted: bool,
 }
@@ -56,9 +59,12 @@ impl Input {
         let mut stamped = BTreeMap::<CensusId, Vec<BlockRange>>::new();
         stamps.iter().for_each(|(blocks, it)| stamped.entry(it.census).or_default().push(blocks));
         let indexes = records.find_many(stamped.keys().map(|it| keys::chain_index(import, *it)))?;
+        let orders = stamped.keys().zip(&indexes);
+        let orders = orders.filter_map(|(census, index)| Some((*census, index.as_ref()?.order)));
+        let orders = Arc::new(BTreeMap::from_iter(orders));
         let mut chains = BTreeMap::<ChainName, [Vec<BlockRange>; 2]>::new();
         for (bundles, index) in stamped.into_values().map(BundleSet::covering).zip(indexes) {
-            for (chain, span) in index.unwrap_or_default().0 {
+            for (chain, span) in index.unwrap_or_default().chains {
                 let own = bundles.intersection(&BundleSet::covering([span.blocks]));
                 let [with_rows, with_hashes] = chains.entry(chain).or_default();
                 with_rows.extend(own.ranges());
@@ -79,10 +85,29 @@ impl Input {
                 stamps,
                 with_rows,
                 with_hashes,
+                orders: orders.clone(),
                 is_counted,
             }
         });
         Ok(inputs.collect())
+    }
+
+    /// As its import is now. None if that is gone, or no longer has this chain.
+    pub fn present(&self, records: &dyn Records) -> Result<Option<Self>> {
+        let table = records.find(&keys::table(self.import))?;
+        let Some(table) = table.filter(|it| it.retains(it.version)) else { return Ok(None) };
+        let stamps = Stamps::load(records, self.import, table.version)?;
+        let chains = Self::of_import(records, &self.name, self.import, self.dataset, &stamps)?;
+        Ok(chains.into_iter().find(|it| it.chain == self.chain))
+    }
+
+    /// The bundles whose hashes were imported before the `other`'s.
+    pub fn recorded_before(&self, other: &Self) -> BundleSet {
+        BundleSet::covering(self.stamps.iter().flat_map(|(blocks, own)| {
+            let own = self.orders.get(&own.census);
+            let later = other.stamps.overlapping(blocks);
+            later.filter(move |(_, its)| own < other.orders.get(&its.census)).map(|it| it.0)
+        }))
     }
 
     /// Whether they are one input, though perhaps of two versions.

@@ -7,7 +7,9 @@
 //! to it that its target has gained no input since.
 
 mod compare;
+mod continuity;
 mod input;
+mod orphans;
 mod succession;
 
 use std::collections::BTreeSet;
@@ -20,6 +22,7 @@ use rebundle_model::{BlockSet, BundleSet, Problem, TableId, TableName};
 
 pub use self::compare::Memo;
 use self::compare::Tally;
+pub use self::continuity::refuse_broken_links;
 use self::input::Input;
 use crate::lineage::{coverage, provenance};
 use crate::state::provenance::{Imports, Provenance};
@@ -82,6 +85,8 @@ impl<'a> Check<'a> {
             let others = sources[..at].iter().chain(&sources[at + 1..]);
             check.update(&sources[at], &inputs_of(others), &[], bundles)
         };
+        let mut forks = self.forks(&sources, bundles)?;
+        forks.retain(|it| !(it.is_presumed && *allow_other_chain));
         let mut unless_extended = None;
         if let Some(target) = target {
             let refusal = |cause| {
@@ -90,7 +95,8 @@ impl<'a> Check<'a> {
                      those rows are meant to be replaced",
                 )
             };
-            clearance = Some(self.replace(target, &sources, bundles)?.map_err(refusal)?);
+            let gaps = BundleSet::covering(forks.iter().flat_map(|it| it.blocks.ranges()).copied());
+            clearance = Some(self.replace(target, &sources, bundles, &gaps)?.map_err(refusal)?);
             if let Some(own) = own {
                 unless_extended = meets_new_chain(self, own)?.map(refusal);
             }
@@ -102,6 +108,10 @@ impl<'a> Check<'a> {
             }
             clearance.supplanted = supplanted.into();
         }
+        Ok(ChainCheck { forks, clearance, unless_extended })
+    }
+
+    fn forks(&self, sources: &[Source], bundles: &BundleSet) -> Result<Vec<Fork>> {
         let mut forks = Vec::<Fork>::new();
         for [one, other] in sources.iter().map(|it| &it.inputs).array_combinations() {
             // Where both imports name a chain alike, it is none of their others.
@@ -116,19 +126,20 @@ impl<'a> Check<'a> {
                 }
             }
         }
-        forks.retain(|it| !(it.is_presumed && *allow_other_chain));
-        Ok(ChainCheck { forks, clearance, unless_extended })
+        Ok(forks)
     }
 
     /// For a table that would take the place of the `old` one.
     pub fn publish(&mut self, new: &Table, old: &Table) -> Result<()> {
         let source = self.source((new.id, new.version))?;
-        self.replace(old, &[source], &every_bundle())?.map(drop).map_err(|cause| {
-            Problem::conflict(cause).hint(
+        self.replace(old, &[source], &every_bundle(), &BundleSet::default())?.map(drop).map_err(
+            |cause| {
+                Problem::conflict(cause).hint(
                 "publish it `--as` another name, or pass `--allow-other-chain` if those rows are \
                  meant to be replaced",
             )
-        })
+            },
+        )
     }
 
     fn source(&mut self, (id, version): (TableId, TableVersion)) -> Result<Source> {
@@ -196,12 +207,14 @@ impl<'a> Check<'a> {
         })
     }
 
-    /// The inner error says which input of the `target` would give way to another chain.
+    /// The inner error says which input of the `target` would give way to another chain. The run
+    /// will write none of the `gaps`.
     fn replace(
         &mut self,
         target: &Table,
         sources: &[Source],
         bundles: &BundleSet,
+        gaps: &BundleSet,
     ) -> Result<std::result::Result<Clearance, String>> {
         let new = &inputs_of(sources);
         if new.is_empty() {
@@ -220,7 +233,11 @@ impl<'a> Check<'a> {
             let own = self.source((target.id, target.version))?;
             cause = self.update(&own, new, &intact, &bundles)?;
         }
-        Ok(cause.map_or_else(|| Ok(clearance(&old, new, &bundles)), Err))
+        if let Some(cause) = cause {
+            return Ok(Err(cause));
+        }
+        self.refuse_orphans(&old, new, &bundles.difference(gaps))?;
+        Ok(Ok(clearance(&old, new, &bundles)))
     }
 
     /// Why the inputs that an update has `read` may not overwrite the rows of its `own` table. It

@@ -272,12 +272,12 @@ fn importing_again_mends_a_lost_or_damaged_upload() {
     }
 }
 
-const HASH: Column = ("block_hash", |block, _| 1_000_000 + block);
-const REORGED: Column =
+pub const HASH: Column = ("block_hash", |block, _| 1_000_000 + block);
+pub const REORGED: Column =
     ("block_hash", |block, _| if block < 490 { 1_000_000 + block } else { 2_000_000 + block });
 
 /// `t` is a copy of `logs`, which has this `file` of blocks 0:500.
-fn copied(file: &str, columns: &[Column]) -> Cluster {
+pub fn copied(file: &str, columns: &[Column]) -> Cluster {
     let cluster = Cluster::start("--workers 1 --slots 1");
     write_logs(&cluster, &format!("logs/{file}"), &logs(0..500, 1), columns);
     cluster.ok("import logs logs");
@@ -288,39 +288,6 @@ fn copied(file: &str, columns: &[Column]) -> Cluster {
 
 fn one_is_refused(cluster: &Cluster, commands: &[&str]) -> bool {
     commands.iter().any(|it| cluster.run(it).code != 0)
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_an_append_brings_in_no_second_chain() {
-    let cluster = copied("x__0_to_499", &[("chain_id", |_, _| 1), HASH, INDEX]);
-    let base: Column = ("chain_id", |_, _| 8453);
-    let hash: Column = ("block_hash", |block, _| 3_000_000 + block);
-    write_logs(&cluster, "logs/x__500_to_999", &logs(500..1000, 1), &[base, hash, INDEX]);
-    let commands = ["import logs logs --append", "run copy.sql --into t"];
-    assert!(one_is_refused(&cluster, &commands), "known issue");
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_an_append_does_not_continue_an_orphaned_block() {
-    let parent: Column = ("parent_hash", |block, at| HASH.1(block - 1, at));
-    let cluster = copied("x__0_to_499", &[HASH, parent]);
-    let parent: Column = ("parent_hash", |block, at| REORGED.1(block - 1, at));
-    write_logs(&cluster, "logs/x__500_to_999", &logs(500..1000, 1), &[REORGED, parent]);
-    let commands = ["import logs logs --append", "run copy.sql --into t"];
-    assert!(one_is_refused(&cluster, &commands), "known issue");
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_table_from_before_a_reorg_puts_no_orphaned_rows_back() {
-    let cluster = copied("x__0_to_499", &[HASH, N]);
-    write_logs(&cluster, "new/x__0_to_499", &logs(0..500, 1), &[REORGED, N]);
-    cluster.ok("import logs new --replace");
-    cluster.ok("run copy.sql --into corrected");
-    cluster.write("old.sql", "select * from t");
-    assert!(one_is_refused(&cluster, &["run old.sql --into corrected"]), "known issue");
 }
 
 #[test]

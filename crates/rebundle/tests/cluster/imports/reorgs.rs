@@ -1,0 +1,165 @@
+//! A source stays on one chain and one fork, and no table goes back to a fork that it has left.
+
+use std::ops::Range;
+
+use rebundle_model::api::tables::TableDetail;
+use rebundle_testkit::Cluster;
+
+use super::chains::runs;
+use super::source_versions::{
+    Column, HASH, INDEX, N, REORGED, both_ways, copied, logs, write_logs,
+};
+
+const PARENT: Column = ("parent_hash", |block, at| HASH.1(block - 1, at));
+const NEW_PARENT: Column = ("parent_hash", |block, at| REORGED.1(block - 1, at));
+const ETHEREUM: Column = ("chain_id", |_, _| 1);
+const BASE: Column = ("chain_id", |_, _| 8453);
+
+fn write(cluster: &Cluster, folder: &str, blocks: Range<i64>, columns: &[Column]) {
+    let file = format!("{folder}/x__{}_to_{}", blocks.start, blocks.end - 1);
+    write_logs(cluster, &file, &logs(blocks, 1), columns);
+}
+
+#[test]
+fn an_append_brings_in_no_second_chain() {
+    let cluster = copied("x__0_to_499", &[ETHEREUM, HASH, INDEX]);
+    let before: TableDetail = cluster.json("table logs");
+    write(&cluster, "base", 500..1000, &[BASE, ("block_hash", |it, _| 3_000_000 + it), INDEX]);
+    for folder in both_ways(&cluster, "base") {
+        let refused = cluster.run(&format!("import logs {folder} --append"));
+        refused.exits(2).says("another chain, `8453`").says("--allow-other-chain");
+    }
+    write(&cluster, "logs", 500..2000, &[BASE, INDEX]);
+    for flag in ["--append", ""] {
+        cluster.run(&format!("import logs logs {flag}")).exits(2).says("another chain");
+    }
+    assert_eq!(cluster.json::<TableDetail>("table logs"), before);
+
+    // A source of several chains says so once.
+    write(&cluster, "logs", 500..2000, &[BASE, HASH, INDEX]);
+    cluster.ok("import logs logs --append --allow-other-chain");
+    write(&cluster, "logs", 2000..3000, &[("chain_id", |_, _| 10), HASH, INDEX]);
+    cluster.ok("import logs logs --append");
+}
+
+#[test]
+fn an_append_may_be_the_first_to_name_its_chain() {
+    let cluster = copied("x__0_to_499", &[("chain_id", |_, _| 0), INDEX]);
+    for blocks in [500..1000, 1000..1500] {
+        write(&cluster, "logs", blocks, &[ETHEREUM, INDEX]);
+        cluster.ok("import logs logs --append");
+    }
+}
+
+#[test]
+fn an_append_does_not_continue_an_orphaned_block() {
+    // Within a bundle, and at its end.
+    for tip in [500, 1000] {
+        let cluster = Cluster::start("--workers 1 --slots 1");
+        write(&cluster, "blocks", 0..tip, &[HASH, PARENT]);
+        cluster.ok("import blocks blocks");
+        write(&cluster, "blocks", tip..tip + 1, &[REORGED, NEW_PARENT]);
+        let cause = format!("block {tip} does not follow block {}", tip - 1);
+        for command in ["blocks blocks --append", "blocks blocks --replace", "fresh blocks"] {
+            cluster.run(&format!("import {command}")).exits(2).says(&cause).says("--replace");
+        }
+        write(&cluster, "blocks", 0..tip, &[REORGED, NEW_PARENT]);
+        cluster.ok("import blocks blocks --replace");
+        write(&cluster, "blocks", tip + 1..3000, &[REORGED, NEW_PARENT]);
+        cluster.ok("import blocks blocks --append");
+    }
+}
+
+#[test]
+fn an_append_of_earlier_blocks_or_of_a_block_again_is_on_the_sources_fork() {
+    let cluster = Cluster::start("--workers 1 --slots 1");
+    write(&cluster, "blocks", 1000..2000, &[REORGED, NEW_PARENT]);
+    cluster.ok("import blocks blocks");
+    write(&cluster, "blocks", 0..1000, &[HASH, PARENT]);
+    cluster.run("import blocks blocks --append").exits(2).says("does not follow block 999");
+    cluster.ok("import blocks blocks --append --allow-other-chain");
+    write(&cluster, "blocks", 2000..2001, &[REORGED, NEW_PARENT]);
+    cluster.ok("import blocks blocks --append");
+
+    write_logs(&cluster, "logs/a", &logs(0..500, 1), &[HASH, INDEX]);
+    cluster.ok("import logs logs");
+    write_logs(&cluster, "logs/b", &logs(499..600, 1), &[REORGED, ("log_index", |_, _| 1)]);
+    cluster.run("import logs logs --append").exits(2).says("block 499 has two hashes");
+}
+
+#[test]
+fn a_parent_hash_that_is_no_blocks_breaks_nothing() {
+    let call: Column = ("parent_hash", |block, _| 7_000_000 + block);
+    let cluster = copied("x__0_to_499", &[HASH, call]);
+    write(&cluster, "logs", 500..1000, &[HASH, call]);
+    cluster.ok("import logs logs --append");
+}
+
+/// `n` tells the forks apart.
+const OLD: [Column; 2] = [HASH, ("n", HASH.1)];
+const NEW: [Column; 2] = [REORGED, ("n", REORGED.1)];
+
+#[track_caller]
+fn refuses_orphans(cluster: &Cluster, from: &str, blocks: &str) {
+    let before = cluster.numbers("corrected");
+    cluster.write("old.sql", format!("select * from {from}"));
+    for command in ["run old.sql --into corrected", &format!("publish {from} --as corrected")] {
+        cluster.run(command).exits(2).says("orphaned rows").says(blocks);
+    }
+    assert_eq!(cluster.numbers("corrected"), before);
+}
+
+#[test]
+fn a_table_from_before_a_reorg_puts_no_orphaned_rows_back() {
+    let cluster = copied("x__0_to_499", &OLD);
+    runs(&cluster, "select * from t", "further");
+    write(&cluster, "new", 0..500, &NEW);
+    cluster.ok("import logs new --replace");
+    // It corrects nothing, but undoes nothing either.
+    runs(&cluster, "select * from t", "further");
+    cluster.ok("run copy.sql --into corrected");
+    refuses_orphans(&cluster, "further", "blocks 490:500");
+    write(&cluster, "new", 500..600, &NEW);
+    cluster.ok("import logs new --append");
+    refuses_orphans(&cluster, "t", "blocks 490:500");
+    cluster.ok("run old.sql --into corrected --allow-other-chain --dry-run");
+    cluster.ok("run copy.sql --into t");
+    cluster.ok("run old.sql --into corrected");
+    assert_eq!(cluster.numbers("corrected")[499], (499, 2_000_499));
+}
+
+#[test]
+fn nor_does_one_of_an_earlier_export_or_of_one_that_is_gone() {
+    let cluster = copied("x__0_to_499", &OLD);
+    cluster.ok("run copy.sql --into corrected");
+    write(&cluster, "new", 0..500, &NEW);
+    cluster.ok("import new new");
+    runs(&cluster, "select * from new", "corrected");
+    cluster.run("run copy.sql --into corrected").exits(2).says("orphaned rows").says("--replace");
+    cluster.ok("drop logs");
+    refuses_orphans(&cluster, "t", "blocks 490:500");
+}
+
+#[test]
+fn an_import_that_is_restored_is_on_its_earlier_fork_again() {
+    let cluster = copied("x__0_to_499", &OLD);
+    write(&cluster, "new", 0..500, &NEW);
+    cluster.ok("import logs new --replace");
+    cluster.ok("run copy.sql --into corrected");
+    cluster.ok("run copy.sql --into stage");
+    cluster.ok("restore logs");
+    runs(&cluster, "select * from t", "corrected");
+    refuses_orphans(&cluster, "stage", "blocks 490:500");
+}
+
+#[test]
+fn a_row_that_a_reorg_took_from_a_sparse_source_does_not_come_back() {
+    let cluster = Cluster::start("--workers 1 --slots 1");
+    write_logs(&cluster, "old/x__0_to_999", &[(7, 0), (495, 0)], &[HASH, N]);
+    write_logs(&cluster, "new/x__0_to_999", &[(7, 0)], &[HASH, N]);
+    for (folder, table) in [("old", "t"), ("new", "corrected")] {
+        cluster.ok(&format!("import logs {folder} --replace"));
+        runs(&cluster, "select * from logs", table);
+    }
+    refuses_orphans(&cluster, "t", "blocks 495:496");
+}
