@@ -64,3 +64,33 @@ Each was run, and ended with exit 0.
 **The union's upsert** differs from a sound one only in its key, and a sound key need not name the chain: a transaction's hash will do. Both chains were meant to be there, so it falls under "a function means the rows that it returns". So does an upsert that is written over two imports, which is a union with a filter.
 
 **The forks** are two chains by definition, as they agree on no block. Five rows of a real second chain would be the same bytes, and their union must pass. Neither can replace the other's table without the option.
+
+## Appends
+
+Nothing compared a source's versions, so an append could bring in another chain, or go on from an orphaned block.
+
+| Fact | Used for |
+|---|---|
+| A chain's name or ID | A source that names one gains no second. Names prove no difference, but a second spelling in one source is rare, and ambiguous |
+| A block that both have | It has one hash. That was checked already |
+| `parent_hash` | Workers read it as the hash of the block before, and the catalog compares that with the recorded one |
+
+Parents are not stored. That would double the hashes' size, where reading them again costs one column of the new files and of two bundles. Only links that touch a new file count, so an older break does not stop daily appends. Traces and uncles have a `parent_hash` with another meaning, so the column counts only if it matches in some block.
+
+`--allow-duplicates` first lifted the check. The command sets that for every local import once it has checked the files itself, so the check never ran. Imports now take `--allow-other-chain`.
+
+**What cannot be known.** Take logs of blocks up to N, and an append from N + 1, with `block_hash` and no `parent_hash`. In one history, block N + 1 follows the source's block N. In another, it follows a block that replaced it. The files differ only in hashes of headers that they do not contain, and any 32 bytes may be such a hash. So each pair of files is possible in both histories, and a rule that refuses the second refuses every daily append. The same holds for a second chain that no column or folder names. A join with a source that has the new fork does find it.
+
+## An earlier fork
+
+A table from before a reorg replaced corrected rows, since to the guard that looked like the reorg itself. Hashes show that two forks differ, and not which won.
+
+| Option | Finding |
+|---|---|
+| Refuse every stale table between | A run from it into a table of the same fork undoes nothing |
+| Ask the import's present version | Right after a `restore` too. It says nothing of two imports, or of one that is gone |
+| Compare when the hashes were imported | Covers those. A counter in the catalog gives the order, so no clock decides |
+
+The second decides where it can, and the third elsewhere. Hashes are compared only where the new input is the earlier one or is out of date, so a rerun still reads none. A reorg can also take a sparse source's row and change no other hash, so a block that the present version no longer has counts as orphaned.
+
+The order is of whole bundles. If an abandoned import of the old fork is appended to in the forked bundle, it becomes the later one. So does an old export that is imported last.
