@@ -27,8 +27,25 @@ fn checked_name(what: &str, text: &str) -> Result<Arc<str>, Problem> {
         .hint(format!("use 1 to {MAX_NAME_BYTES} letters, digits, `-` and `_`")))
 }
 
+/// Airflow's run IDs hold a time, as in `manual__2027-01-05T09:30:00.25+00:00`. A `.` would end the
+/// run's part of a job ID or a key, and some readers mangle the other signs in a path. So each is
+/// escaped, and both spellings name one run.
+fn checked_run_id(text: &str) -> Result<Arc<str>, Problem> {
+    if !text.contains(':') || text.len() > MAX_NAME_BYTES {
+        return checked_name("run ID", text);
+    }
+    let escapes = [(':', "_3A"), ('+', "_2B"), ('.', "_2E"), ('~', "_7E")];
+    let escaped =
+        escapes.iter().fold(text.to_owned(), |text, (sign, code)| text.replace(*sign, code));
+    checked_name("run ID", &escaped).map_err(|_| {
+        Problem::invalid(format!("{text:?} is not a valid run ID")).hint(format!(
+            "use 1 to {MAX_NAME_BYTES} letters, digits, `-` and `_`. Each `:`, `+`, `.` or `~` counts as three"
+        ))
+    })
+}
+
 macro_rules! name_type {
-    ($(#[$doc:meta])* $name:ident, $what:literal) => {
+    ($(#[$doc:meta])* $name:ident, $check:expr) => {
         $(#[$doc])*
         #[derive(Clone, Debug, Display, PartialEq, Eq, PartialOrd, Ord, Hash)]
         #[derive(SerializeDisplay, DeserializeFromStr, ToSchema)]
@@ -44,7 +61,7 @@ macro_rules! name_type {
         impl FromStr for $name {
             type Err = Problem;
             fn from_str(text: &str) -> Result<Self, Problem> {
-                checked_name($what, text).map(Self)
+                $check(text).map(Self)
             }
         }
     };
@@ -53,12 +70,12 @@ macro_rules! name_type {
 name_type!(
     /// Made by the client, so that a lost reply to a submit is settled by asking about it.
     RunId,
-    "run ID"
+    checked_run_id
 );
 name_type!(
     /// The owner of a token.
     UserName,
-    "user name"
+    |text| checked_name("user name", text)
 );
 
 impl UserName {
@@ -207,7 +224,7 @@ impl FromStr for JobId {
             let (first_block, generation) = rest.split_once('.')?;
             let first_block: u64 = first_block.parse().ok()?;
             first_block.is_multiple_of(BUNDLE_BLOCKS).then_some(Self {
-                run: run.parse().ok()?,
+                run: RunId(checked_name("run ID", run).ok()?),
                 bundle: BundleId::of_block(first_block),
                 generation: generation.parse().ok()?,
             })
@@ -288,8 +305,20 @@ mod tests {
         let job: JobId = "fix-swaps.17000.2".parse().unwrap();
         assert_eq!((job.bundle, job.generation), (BundleId(17), 2));
         assert_eq!(job.to_string(), "fix-swaps.17000.2");
-        for bad in ["fix-swaps.17001.0", "fix-swaps.17000", "a/b.0.0", ".0.0"] {
+        for bad in ["fix-swaps.17001.0", "fix-swaps.17000", "a/b.0.0", ".0.0", "a:b.0.0"] {
             assert!(bad.parse::<JobId>().is_err(), "{bad}");
+        }
+    }
+
+    #[test]
+    fn times_that_differ_in_one_sign_name_different_runs() {
+        let run = |text: &str| text.parse::<RunId>().unwrap();
+        let east = run("manual__2027-01-05T09:30:00.25+01:00");
+        assert_eq!(east.as_str(), "manual__2027-01-05T09_3A30_3A00_2E25_2B01_3A00");
+        assert_eq!(run(east.as_str()), east);
+        assert_ne!(run("manual__2027-01-05T09:30:00.25-01:00"), east);
+        for bad in ["09:30/a", &":".repeat(43)] {
+            assert!(bad.parse::<RunId>().is_err(), "{bad}");
         }
     }
 

@@ -94,5 +94,12 @@ impl Drop for Seaweed {
     fn drop(&mut self) {
         let _ = self.server.kill();
         let _ = self.server.wait();
+        // No option moves these into its folder.
+        for (flag, port) in PORTS.iter().zip(&self.ports) {
+            if let Some(part) = flag.strip_suffix(".port.grpc") {
+                let socket = format!("/tmp/seaweedfs-{part}-grpc-{}.sock", port.address.port());
+                let _ = fs::remove_file(socket);
+            }
+        }
     }
 }

@@ -1,7 +1,7 @@
 //! `query`: a quick look at tables from the terminal.
 
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use rebundle_model::Problem;
 
@@ -15,7 +15,8 @@ const ROWS_SHOWN: usize = 100;
 #[command(after_help = "\
 Examples:
   rebundle query 'select * from swaps where block_number = 18000000'
-  rebundle query 'select pool, count(*) as swaps from swaps group by pool' --csv > pools.csv")]
+  rebundle query 'select pool, count(*) as swaps from swaps group by pool' --csv > pools.csv
+  rebundle query 'select * from swaps where amount0 > 0' --out buys.parquet")]
 pub struct QueryArgs {
     /// One SELECT over whole tables. It runs on this machine
     #[arg(allow_hyphen_values = true)]
@@ -23,6 +24,9 @@ pub struct QueryArgs {
     /// Print every row as CSV
     #[arg(long, conflicts_with = "json")]
     csv: bool,
+    /// Write every row to this Parquet file, replacing it
+    #[arg(long, value_name = "FILE.parquet", conflicts_with = "csv")]
+    out: Option<PathBuf>,
 }
 
 pub async fn query(global: &Global, args: QueryArgs) -> anyhow::Result<()> {
@@ -30,9 +34,23 @@ pub async fn query(global: &Global, args: QueryArgs) -> anyhow::Result<()> {
         let hint = format!("write `rebundle query \"$(cat {})\"`", shlex::try_quote(&args.sql)?);
         return Err(Problem::invalid("`query` takes SQL, not a file's name").hint(hint).into());
     }
+    let is_parquet =
+        |path: &&PathBuf| path.extension().is_some_and(|it| it.eq_ignore_ascii_case("parquet"));
+    if let Some(path) = args.out.as_ref().filter(|path| !is_parquet(path)) {
+        let problem = Problem::invalid(format!("`--out` writes Parquet, not {}", path.display()));
+        return Err(problem.hint("end the name in `.parquet`, or write `--csv > FILE`").into());
+    }
     let now = rebundle_node::now().wall;
     let answer =
         rebundle_tables::query(&global.client()?.with_live_store().await?, &args.sql, now).await?;
+    if let Some(path) = &args.out {
+        let rows = answer.write_parquet(path).await?;
+        if global.json {
+            return output::print_json(&serde_json::json!({ "rows": rows }));
+        }
+        note(format_args!("Wrote {} to {}", output::counted(rows, "row"), path.display()));
+        return Ok(());
+    }
     if args.csv {
         return output::quiet_on_closed_pipe(answer.write_csv(io::stdout()).await);
     }

@@ -53,6 +53,57 @@ fn a_query_answers_as_a_table_csv_or_json() {
 }
 
 #[test]
+fn a_query_writes_a_whole_parquet_file_or_leaves_the_old_one() {
+    let cluster = with_table();
+    let read = || {
+        let script = "import pyarrow.parquet as pq; t = pq.read_table('o.parquet')\n\
+                      print(t.column_names, t.num_rows, t.slice(0, 1).to_pylist())";
+        let output = rebundle_testkit::python_script(script).current_dir(cluster.path("")).output();
+        String::from_utf8(output.unwrap().stdout).unwrap()
+    };
+    let sql = "select t.n, numbers.n, 0x00ff::bytea as b, 'a' as s, 1.5::decimal(9, 2) as d, null as z \
+               from t join numbers using (block_number) where numbers.n = 10";
+    let written: Value = cluster.json(&format!("query \"{sql}\" --out o.parquet"));
+    assert_eq!(written, json!({ "rows": 1 }));
+    let whole = "['n', 'n_1', 'b', 's', 'd', 'z'] 1 [{'n': 20, 'n_1': 10, 'b': b'\\x00\\xff', 's': 'a', \
+                 'd': Decimal('1.50'), 'z': None}]\n";
+    assert_eq!(read(), whole);
+
+    let files = || std::fs::read_dir(cluster.path("")).unwrap().count();
+    let before = files();
+    cluster.run("query 'select 1 / (n - 20) from t' --out o.parquet").says("zero");
+    cluster.run("query 'select 1' --out o.csv").exits(2).says("--csv");
+    cluster
+        .run("query 'select 1' --out none/o.parquet")
+        .exits(2)
+        .says("cannot write none/o.parquet");
+    assert_eq!((read(), files()), (whole.into(), before));
+
+    cluster.ok("query 'select n from t where n < 0' --out o.parquet").says("Wrote 0 rows");
+    assert_eq!(read(), "['n'] 0 []\n");
+}
+
+#[test]
+fn an_airflow_run_id_names_its_run_in_commands_and_over_http() {
+    const ID: &str = "manual__2027-01-05T09:30:00.25+00:00";
+    let cluster = with_table();
+    cluster.write("g.sql", "select block_number, n * 3 as n from numbers");
+    for _try in 0..2 {
+        cluster.ok(&format!("run g.sql --into t --id {ID}"));
+    }
+    assert_eq!(cluster.json::<Vec<RunStatus>>("runs").len(), 2);
+    assert_eq!(cluster.numbers("t"), numbers(0..5, |n| n * 3));
+    let connection = cluster.connection();
+    let url = format!("{}/api/v1/runs/{ID}", connection.schedulers[0]);
+    let get = rebundle_client::http_client(&url, None).unwrap().get(url);
+    let get = get.bearer_auth(connection.token.expose());
+    let status: RunStatus = cluster.block_on(async { get.send().await?.json().await }).unwrap();
+    assert_eq!(status.counts.committed, 5);
+    cluster.ok(&format!("rollback {ID}"));
+    assert_eq!(cluster.numbers("t"), numbers(0..5, |n| n * 2));
+}
+
+#[test]
 fn an_answer_keeps_its_values_apart_and_shows_no_error_as_one() {
     let cluster = with_table();
     let alike = "query \"select null::text as a, '' as b, ['x, y'] as c, ['x', 'y'] as d\" --csv";

@@ -11,10 +11,8 @@ use arrow::datatypes::SchemaRef;
 use datafusion::parquet::arrow::ArrowWriter;
 use datafusion::parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use datafusion::parquet::arrow::arrow_writer::ArrowWriterOptions;
-use datafusion::parquet::basic::{Compression, ZstdLevel};
-use datafusion::parquet::file::properties::WriterProperties;
 
-const ROW_GROUP_BYTES: usize = 32 << 20;
+use crate::query::parquet_properties;
 
 /// Leaves a file that has them all as it is.
 pub fn widen(path: &Path, schema: &SchemaRef) -> anyhow::Result<()> {
@@ -23,12 +21,9 @@ pub fn widen(path: &Path, schema: &SchemaRef) -> anyhow::Result<()> {
         return Ok(());
     }
     let wider = path.with_extension("wider");
-    let properties = WriterProperties::builder()
-        .set_compression(Compression::ZSTD(ZstdLevel::default()))
-        .set_max_row_group_bytes(Some(ROW_GROUP_BYTES));
     // As in the files that runs write, so that readers give all of them the same types.
     let options = ArrowWriterOptions::new()
-        .with_properties(properties.build())
+        .with_properties(parquet_properties())
         .with_skip_arrow_metadata(true);
     let mut writer =
         ArrowWriter::try_new_with_options(File::create(&wider)?, schema.clone(), options)?;

@@ -1,5 +1,6 @@
 //! One `SELECT` over whole tables, run on the client, for a quick look at results.
 
+mod parquet;
 mod render;
 mod table;
 
@@ -14,6 +15,7 @@ use rebundle_client::Client;
 use rebundle_model::{Problem, UnixMillis};
 use rebundle_sql::{Select, Table, problem};
 
+pub(crate) use parquet::parquet_properties;
 pub use render::Preview;
 use table::WholeTable;
 

@@ -79,7 +79,7 @@ impl Answer {
         Ok(writeln!(out)?)
     }
 
-    async fn next(&mut self) -> anyhow::Result<Option<RecordBatch>> {
+    pub(super) async fn next(&mut self) -> anyhow::Result<Option<RecordBatch>> {
         Ok(self.0.try_next().await.map_err(problem)?)
     }
 }
@@ -116,7 +116,7 @@ fn csv_line<'a>(cells: impl Iterator<Item = Option<&'a str>>, out: &mut String) 
     out.push('\n');
 }
 
-fn unique_names(fields: &Fields) -> Vec<String> {
+pub(super) fn unique_names(fields: &Fields) -> Vec<String> {
     let mut names = Vec::<String>::new();
     for name in fields.iter().map(|field| field.name()) {
         let mut numbered = (1..).map(|number| format!("{name}_{number}"));

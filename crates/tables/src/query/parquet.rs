@@ -1,0 +1,62 @@
+//! A query's answer as one Parquet file: all of it, or nothing.
+
+use std::fs::Permissions;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::Context;
+use arrow::array::RecordBatch;
+use arrow::datatypes::{Field, Schema};
+use datafusion::parquet::arrow::ArrowWriter;
+use datafusion::parquet::basic::{Compression, ZstdLevel};
+use datafusion::parquet::file::properties::WriterProperties;
+use rebundle_model::Problem;
+
+use super::Answer;
+use super::render::unique_names;
+
+const ROW_GROUP_BYTES: usize = 32 << 20;
+
+/// For a file that a command writes on the user's machine.
+pub fn parquet_properties() -> WriterProperties {
+    WriterProperties::builder()
+        .set_compression(Compression::ZSTD(ZstdLevel::default()))
+        .set_max_row_group_bytes(Some(ROW_GROUP_BYTES))
+        .build()
+}
+
+impl Answer {
+    /// Returns the number of rows. A column with the name of an earlier one gets a number after it.
+    pub async fn write_parquet(mut self, path: &Path) -> anyhow::Result<u64> {
+        let shown = path.display();
+        let folder = path.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(".".as_ref());
+        let mut file = tempfile::Builder::new()
+            .prefix(".rebundle-")
+            .permissions(Permissions::from_mode(0o666))
+            .tempfile_in(folder)
+            .map_err(|error| {
+                Problem::invalid(format!("cannot write {shown}: {}", error.kind()))
+                    .hint("name a file in a local folder that you can write")
+            })?;
+        // Without their tables' field IDs, which two joined tables would repeat.
+        let fields = self.0.schema().fields().clone();
+        let fields = (unique_names(&fields).into_iter().zip(&fields))
+            .map(|(name, field)| Field::new(name, field.data_type().clone(), true));
+        let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
+        let failed = || format!("cannot write {shown}");
+        let mut writer =
+            ArrowWriter::try_new(&mut file, schema.clone(), Some(parquet_properties()))
+                .with_context(failed)?;
+        let mut rows = 0;
+        while let Some(batch) = self.next().await? {
+            rows += batch.num_rows() as u64;
+            let batch = RecordBatch::try_new(schema.clone(), batch.columns().to_vec())?;
+            writer.write(&batch).with_context(failed)?;
+        }
+        writer.close().with_context(failed)?;
+        file.as_file().sync_all().with_context(failed)?;
+        file.persist(path).with_context(failed)?;
+        Ok(rows)
+    }
+}
