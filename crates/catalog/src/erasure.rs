@@ -6,7 +6,7 @@ use rebundle_catalog_core::erasure::{self, Comparison, Findings};
 use rebundle_catalog_core::records::{Table, TableKind};
 use rebundle_catalog_core::{Records, Result, read};
 use rebundle_model::TableName;
-use rebundle_model::census::{BlockCounts, Reads, Shortfall};
+use rebundle_model::census::{BlockCounts, Shortfall, ShortfallQuestion};
 use rebundle_model::inspection::CountRows;
 use rebundle_model::inspection_link::Asker;
 use rebundle_model::job::DataFile;
@@ -23,12 +23,10 @@ pub async fn of_submit(
     State(shared): State<Shared>,
     caller: Caller,
     Path(name): Path<TableName>,
-    Json(Reads { sources, bundles }): Json<Reads>,
+    Json(question): Json<ShortfallQuestion>,
 ) -> ApiResult<Vec<Shortfall>> {
     caller.require_scheduler()?;
-    let find = move |it: &dyn Records| {
-        erasure::of_submit(it, &sources, &read::table(it, &name)?, &bundles)
-    };
+    let find = move |it: &dyn Records| erasure::of_submit(it, &question, &read::table(it, &name)?);
     Ok(Json(once_counted(&shared, find).await?.shortfalls))
 }
 

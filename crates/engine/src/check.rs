@@ -33,7 +33,7 @@ pub async fn sql(sql: SqlFunction, check: &Check, stores: &Stores) -> Result<Che
     let mut columns = columns(&sql.output, check)?;
     sql.kinds.mark(&mut columns);
     let lock = sql.lock.clone()?;
-    let (splitting, mut explain) = (sql.splitting, sql.explain());
+    let (splitting, flow, mut explain) = (sql.splitting, sql.flow(), sql.explain());
     let extends = check.sources.iter().enumerate().filter(|(at, pin)| sql.extends(*at, pin));
     let extends = extends.map(|(_, pin)| pin.name.clone()).collect();
     let function: Arc<dyn Function> = Arc::new(sql);
@@ -53,7 +53,7 @@ pub async fn sql(sql: SqlFunction, check: &Check, stores: &Stores) -> Result<Che
     }
     explain.extend(coverage.describe().map(|note| format!("\n{note}")));
     let read_share = share.ok().and_then(Result::ok).unwrap_or(1.0);
-    Ok(Checked { columns, splitting, lock, explain, read_share, extends, preview })
+    Ok(Checked { columns, splitting, lock, explain, read_share, extends, flow, preview })
 }
 
 /// The columns that a function with this output would write.

@@ -11,6 +11,7 @@ use utoipa::ToSchema;
 use crate::api::runs::Redo;
 use crate::chains::Clearance;
 use crate::digest::{DigestKey, RowDigest};
+use crate::flow::Flow;
 use crate::job::{DataFile, Manifest, Outcome};
 use crate::schema::Column;
 use crate::table::TablePin;
@@ -130,6 +131,8 @@ pub enum OpenKind {
         sources: Vec<TablePin>,
         /// The function's output, without field IDs.
         columns: Vec<Column>,
+        /// None if it is not known.
+        flow: Option<Box<Flow>>,
         /// The target's other columns.
         left_null: Vec<String>,
         block_column: String,

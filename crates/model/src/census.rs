@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use serde_with::{DeserializeFromStr, SerializeDisplay};
 use utoipa::ToSchema;
 
+use crate::flow::Flow;
 use crate::table::TableVersion;
 use crate::{BUNDLE_BLOCKS, BlockSet, BundleId, BundleSet, TableId, TableName, list_ranges};
 
@@ -167,7 +168,14 @@ pub struct LateCount {
     pub unread: BundleSet,
 }
 
-/// What a run would read. The catalog answers with its [`Shortfall`]s.
+/// What a submit asks of the catalog, which answers with its [`Shortfall`]s.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ShortfallQuestion {
+    pub reads: Reads,
+    pub flow: Flow,
+}
+
+/// What a run would read.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Reads {
     pub sources: Vec<(TableId, TableVersion)>,

@@ -11,6 +11,7 @@ pub mod connection;
 pub mod coverage;
 pub mod digest;
 pub mod error;
+pub mod flow;
 pub mod format;
 pub mod ids;
 pub mod inspection;

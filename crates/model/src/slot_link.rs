@@ -11,6 +11,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::connection::StoreAccess;
+use crate::flow::Flow;
 use crate::inspection_link::Encoded;
 use crate::plan::{Function, Language, RunPlan, Splitting};
 use crate::schema::Column;
@@ -153,6 +154,8 @@ pub struct Checked {
     /// The sources whose rows the function is proved to replace with no others. It may add rows or
     /// leave some out, but not both, and may add columns.
     pub extends: Vec<TableName>,
+    /// None if no plan shows it.
+    pub flow: Option<Flow>,
     /// Sample output, one text cell for each column.
     pub preview: Vec<Vec<Option<String>>>,
 }

@@ -8,13 +8,6 @@ use strum::IntoEnumIterator;
 
 const SEEDS: Range<u64> = 0..600;
 const SOUND: &Product = &Product::InProcess(Sabotaged(None));
-/// The named histories that still fail.
-const OPEN: [&str; 4] = [
-    "a_left_join_becomes_a_join_over_a_hole_that_was_vouched_for",
-    "a_short_export_has_the_counts_of_a_dropped_source_with_its_columns",
-    "a_short_export_comes_beside_a_table_of_the_whole_one",
-    "two_imports_of_one_dataset_give_way_to_two_of_another",
-];
 
 #[test]
 fn no_row_is_lost_or_doubled_and_no_plain_work_refused_in_any_scene() {
@@ -29,7 +22,7 @@ fn no_row_is_lost_or_doubled_and_no_plain_work_refused_in_any_scene() {
 fn histories_that_once_broke_a_promise_keep_it() {
     for (name, script) in Script::named() {
         let history = play(SOUND, script);
-        assert_eq!(history.violation.is_some(), OPEN.contains(&name), "{name}:\n{history}");
+        assert!(history.violation.is_none(), "{name}:\n{history}");
     }
 }
 

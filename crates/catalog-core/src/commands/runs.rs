@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rebundle_model::api::runs::Redo;
 use rebundle_model::catalog_link::{Call, CallAnswer, Open, OpenKind, Opened, RequestId};
+use rebundle_model::flow::Flow;
 use rebundle_model::schema::Column;
 use rebundle_model::table::{TablePin, TableVersion};
 use rebundle_model::{Problem, RunId, RunSeq, TableId, TableName, size};
@@ -108,6 +109,7 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
         OpenKind::Function {
             sources,
             columns,
+            flow,
             left_null,
             block_column,
             evolve_schema,
@@ -172,6 +174,8 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
                 &coverage::of_run(txn, &read, &request.bundles)?,
             );
             let mut behind = provenance::of_run(txn, &read, table.id, &request.bundles)?;
+            let flow = Flow::or_unknown(flow.as_deref(), columns, sources.len());
+            behind.roles = provenance::roles(txn, &read, &flow, block_column, &request.bundles)?;
             if let Some(cleared) = clearance {
                 chains::refuse_if_outdated(txn, cleared, &table, &behind, &request.bundles)?;
                 behind.supplanted.extend(chains::supplanted(cleared, &recipe.inputs));

@@ -1,18 +1,21 @@
 //! Puts together the [`Provenance`] of rows that are about to be read.
 
 use itertools::Itertools;
+use rebundle_model::flow::Flow;
 use rebundle_model::table::TableVersion;
 use rebundle_model::{BundleSet, TableId};
 
 use crate::lineage::coverage::retained;
 use crate::state::censuses::Stamps;
 use crate::state::provenance::{Dataset, Provenance};
-use crate::state::records::TableKind;
+use crate::state::records::{Table, TableKind};
+use crate::state::roles::{Read, Roles};
 use crate::state::store::Typed;
 use crate::state::{keys, summaries};
 use crate::{Records, Result};
 
 /// Of a run over these `bundles` of its `sources`. It reads one record for each run that made them.
+/// It leaves out the [`roles`].
 pub fn of_run(
     records: &dyn Records,
     sources: &[(TableId, TableVersion)],
@@ -58,6 +61,38 @@ pub fn of_run(
             None => read.clone(),
         };
         all.latest.add(id, name, dataset, latest);
+    }
+    Ok(all)
+}
+
+/// Of a run with this `flow`, over these `bundles` of its `sources`.
+pub fn roles(
+    records: &dyn Records,
+    sources: &[(TableId, TableVersion)],
+    flow: &Flow,
+    block_column: &str,
+    bundles: &BundleSet,
+) -> Result<Roles> {
+    let read = sources.iter().map(|&(id, version)| {
+        let source = retained(records, id, version)?;
+        Ok(match source.kind {
+            TableKind::Imported(_) => Read::Import(id),
+            TableKind::Target(_) => Read::Target(roles_in(records, &source, version, bundles)?),
+        })
+    });
+    Ok(Roles::of(flow, block_column, &read.collect::<Result<Vec<_>>>()?, bundles))
+}
+
+/// As these `bundles` of a target have them.
+pub fn roles_in(
+    records: &dyn Records,
+    table: &Table,
+    version: TableVersion,
+    bundles: &BundleSet,
+) -> Result<Roles> {
+    let mut all = Roles::default();
+    for (maker, its) in summaries::by_maker(&summaries::at(records, table, version, bundles)?) {
+        all.inherit(&Provenance::of_run(records, maker)?.roles, &its);
     }
     Ok(all)
 }

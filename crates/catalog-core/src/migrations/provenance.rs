@@ -2,6 +2,7 @@
 //!
 //! Where it has none, its input is unknown: it gets a census that no import will ever have.
 
+use rebundle_model::flow::Flow;
 use rebundle_model::table::TableVersion;
 use rebundle_model::{BlockSet, BundleSet, RunId, RunSeq, TableId, TableName};
 use serde::Deserialize;
@@ -14,6 +15,7 @@ use crate::state::censuses::Stamps;
 use crate::state::marks::Input;
 use crate::state::provenance::{Dataset, Holes, Imports, Provenance};
 use crate::state::records::{Run, TableKind};
+use crate::state::roles::{Read, Roles};
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
 use crate::state::writers::Writer;
@@ -57,7 +59,15 @@ fn trace(
     let writer = txn.find(&keys::writer(run.opened.table, run.opened.seq))?;
     let inputs = writer.as_ref().and_then(Writer::recipe).map_or(&[][..], |it| &it.inputs);
     let (mut all, mut kept, mut read) = <(Provenance, Imports, Imports)>::default();
+    let mut sources = Vec::new();
+    let block_column = txn.find(&keys::table(run.opened.table))?.map(|it| it.block_column);
+    // No run had its flow recorded, so any source may have fed any column that it wrote.
+    let of_unknown = |sources: &[Read<Roles>]| {
+        let flow = Flow::unknown(&run.opened.columns, sources.len());
+        Roles::of(&flow, block_column.as_deref().unwrap_or_default(), sources, &run.bundles)
+    };
     for &source in &run.sources {
+        let mut roles = Roles::default();
         let imports = if source == run.opened.table { &mut kept } else { &mut read };
         let input = inputs.iter().find(|it| it.id == source);
         let (name, mut left) = (name(txn, source, input)?, run.bundles.clone());
@@ -79,14 +89,18 @@ fn trace(
                 true => imports.inherit(&behind, &bundles),
                 false => inherit_as_unknown(imports, &behind, &unknown(run, &bundles)),
             }
+            roles.inherit(&behind.roles, &bundles);
             if is_certain && run.sources.len() == 1 {
                 all.follow(&maker, &behind, &bundles);
             }
             left = left.difference(&bundles);
         }
         imports.add(source, &name, dataset, unknown(run, &left));
+        // A table whose makers are unknown stands for them.
+        roles.inherit(&of_unknown(&[Read::Import(source)]), &left);
+        sources.push(if writers.is_empty() { Read::Import(source) } else { Read::Target(roles) });
     }
-    Ok(Ok(Provenance { read, kept, ..all }))
+    Ok(Ok(Provenance { read, kept, roles: of_unknown(&sources), ..all }))
 }
 
 /// 0.1.0 recorded no marks, and each of its versions of an import has its own number for one.

@@ -14,6 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::state::censuses::{Stamp, Stamps, Trust};
 use crate::state::keys;
 use crate::state::records::{Table, TableKind};
+use crate::state::roles::Roles;
 use crate::state::store::Typed;
 use crate::{Records, Result};
 
@@ -48,6 +49,7 @@ pub struct Provenance {
     /// What the imports of `read` had become by the run's open, where a table between is older. One
     /// that had been purged is here as it was read.
     pub latest: Imports,
+    pub roles: Roles,
     /// For a run whose only source is a target: the runs from whose rows its own follow, by way of
     /// such runs alone.
     pub roots: BTreeMap<RunId, BundleSet>,

@@ -279,6 +279,7 @@ impl Harness {
             bundles: bundles.map(BundleId).collect(),
             kind: OpenKind::Function {
                 clearance: None,
+                flow: None,
                 sources: sources.iter().map(|source| self.table(source).pin()).collect(),
                 columns: output,
                 block_column: "block_number".into(),

@@ -138,6 +138,7 @@ impl Cluster {
             bundles: bundles.map(BundleId).collect(),
             kind: OpenKind::Function {
                 clearance: None,
+                flow: None,
                 sources: Vec::new(),
                 columns: vec![Column::new("block_number", ColumnType::Long)],
                 block_column: "block_number".into(),

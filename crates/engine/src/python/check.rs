@@ -129,6 +129,7 @@ pub async fn check(host: &Host, check: &Check, stores: &Stores) -> Result<Checke
         lock: Some(toml::to_string(&lock).expect("a lock is only text")),
         explain: explain.join("\n"),
         extends: Vec::new(),
+        flow: None,
         read_share: share.ok().and_then(Result::ok).unwrap_or(1.0),
     })
 }

@@ -10,6 +10,7 @@ use datafusion::logical_expr::LogicalPlan;
 use datafusion::prelude::SessionConfig;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
+use rebundle_model::flow::Flow;
 use rebundle_model::plan::{self, Splitting};
 use rebundle_model::table::TablePin;
 use rebundle_model::{Problem, UnixMillis};
@@ -21,7 +22,7 @@ use super::direct::Direct;
 use super::operators::Operators;
 use super::routed::Routed;
 use super::table::SourceTable;
-use super::{Pushdown, cross_bundle, extension};
+use super::{Pushdown, cross_bundle, extension, flow};
 use crate::{Batches, Call, Function};
 
 /// The lock of a run that is right only while certain hashes are not null, and lie in one bundle.
@@ -115,6 +116,10 @@ impl SqlFunction {
     /// Whether it puts nothing in the place of the rows of the source with this `index`.
     pub fn extends(&self, index: usize, source: &TablePin) -> bool {
         extension::extends(&self.plan, index, source)
+    }
+
+    pub fn flow(&self) -> Option<Flow> {
+        flow::of(&self.plan)
     }
 
     pub fn explain(&self) -> String {

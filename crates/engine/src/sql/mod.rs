@@ -9,6 +9,7 @@ mod class;
 mod cross_bundle;
 mod direct;
 mod extension;
+mod flow;
 mod function;
 mod growth;
 mod operators;

@@ -17,7 +17,7 @@ use rebundle_model::api::repair::Repair;
 use rebundle_model::api::reservations::Withdrawal;
 use rebundle_model::api::tables::Written;
 use rebundle_model::api::undo::{Fate, fates_path};
-use rebundle_model::census::{Reads, Shortfall};
+use rebundle_model::census::{Shortfall, ShortfallQuestion};
 use rebundle_model::chains::{ChainCheck, ChainQuestion};
 use rebundle_model::connection::Secret;
 use rebundle_model::replay::ReplayPlan;
@@ -97,10 +97,10 @@ impl Catalogs {
     pub async fn shortfalls(
         &self,
         table: &TableName,
-        reads: &Reads,
+        question: &ShortfallQuestion,
         token: &Secret,
     ) -> Result<Vec<Shortfall>, Problem> {
-        self.ask_about(SHORTFALLS_PATH, table, reads, token).await
+        self.ask_about(SHORTFALLS_PATH, table, question, token).await
     }
 
     /// Refused if a run would replace the table's rows with those of another chain.

@@ -147,6 +147,7 @@ impl Scheduler {
             splitting: checked.splitting,
             sources: described.sources,
             columns: checked.columns,
+            flow: checked.flow,
             left_null,
             block_column,
             per_bundle: request.per_bundle,
@@ -267,6 +268,7 @@ impl Scheduler {
                 (Purpose::Function(function), None) => OpenKind::Function {
                     sources: function.sources.clone(),
                     columns: function.columns.clone(),
+                    flow: function.flow.clone().map(Box::new),
                     left_null: function.left_null.iter().map(|it| it.name.clone()).collect(),
                     redo: function.redo.clone().map(Into::into),
                     other_digests: function.other_digests.clone(),

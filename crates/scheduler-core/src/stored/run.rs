@@ -5,6 +5,7 @@ use std::time::Duration;
 use rebundle_model::api::runs::{Counts, ErrorGroup, Redo, RunState, RunStatus, Work};
 use rebundle_model::catalog_link::{Opened, RequestId};
 use rebundle_model::chains::Clearance;
+use rebundle_model::flow::Flow;
 use rebundle_model::plan::{Function, Splitting};
 use rebundle_model::replay::ReplayStep;
 use rebundle_model::schema::Column;
@@ -156,6 +157,8 @@ pub(crate) struct FunctionSpec {
     pub splitting: Splitting,
     pub sources: Vec<TablePin>,
     pub columns: Vec<Column>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub flow: Option<Flow>,
     /// The target's other columns. The run's files leave them out, so they read as null.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub left_null: Vec<Column>,

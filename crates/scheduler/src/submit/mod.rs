@@ -21,6 +21,7 @@ use rebundle_catalog_core::columns;
 use rebundle_model::api::repair::Repair;
 use rebundle_model::api::runs::{DryRun, FunctionRun, RunStatus, Submit};
 use rebundle_model::chains::{ChainCheck, Clearance};
+use rebundle_model::flow::Flow;
 use rebundle_model::plan::Language;
 use rebundle_model::schema::{Column, Columns};
 use rebundle_model::slot_link::{Check, Checked};
@@ -260,8 +261,9 @@ impl Submitter {
         let wanted = bundles::wanted(request, &sources)?;
         let ChainCheck { forks, mut clearance, unless_extended } =
             self.targets.check_chains(request, pins, wanted.clone()).await?;
-        let shortfalls = self.targets.shortfalls(target, pins, wanted).await?;
-        let chosen = bundles::choose(request, &sources, &held, &shortfalls, &forks)?;
+        let choose = |shortfalls| bundles::choose(request, &sources, &held, shortfalls, &forks);
+        // Shortfalls may leave fewer, but they depend on the function's plan.
+        let chosen = choose(&[])?;
         limits::check_leases(listings.iter().flat_map(|listing| &listing.files), &chosen.bundles)?;
 
         let earlier_lock = match (&request.redo, request.function.language) {
@@ -282,6 +284,9 @@ impl Submitter {
         };
         tracing::info!(table = %request.into, "trying a function");
         let checked = self.checker.check(user, check, &listings).await?;
+        let flow = Flow::or_unknown(checked.flow.as_ref(), &checked.columns, pins.len());
+        let shortfalls = self.targets.shortfalls(target, pins, wanted, flow).await?;
+        let chosen = choose(&shortfalls)?;
         if let Some(refusal) = unless_extended.filter(|_| !checked.extends.contains(&request.into))
         {
             return Err(refusal);

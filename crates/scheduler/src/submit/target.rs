@@ -2,9 +2,10 @@
 
 use rebundle_model::api::repair::Repair;
 use rebundle_model::api::runs::FunctionRun;
-use rebundle_model::census::{Reads, Shortfall};
+use rebundle_model::census::{Reads, Shortfall, ShortfallQuestion};
 use rebundle_model::chains::{ChainCheck, ChainQuestion};
 use rebundle_model::connection::Secret;
+use rebundle_model::flow::Flow;
 use rebundle_model::replay::ReplayPlan;
 use rebundle_model::table::TablePin;
 use rebundle_model::{BundleSet, Coverage, Problem};
@@ -40,10 +41,12 @@ impl Targets {
         target: Option<&TablePin>,
         sources: &[TablePin],
         bundles: BundleSet,
+        flow: Flow,
     ) -> Result<Vec<Shortfall>, Problem> {
         let Some(target) = target else { return Ok(Vec::new()) };
         let sources = sources.iter().map(|it| (it.id, it.version)).collect();
-        self.catalogs.shortfalls(&target.name, &Reads { sources, bundles }, &self.token).await
+        let question = ShortfallQuestion { reads: Reads { sources, bundles }, flow };
+        self.catalogs.shortfalls(&target.name, &question, &self.token).await
     }
 
     pub async fn check_chains(

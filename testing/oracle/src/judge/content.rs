@@ -23,6 +23,10 @@ pub struct Content {
     pub reads: Vec<Rc<Version>>,
     /// Those of `reads` that did not come in by an update alone, of any table on the way.
     pub bases: Vec<Rc<Version>>,
+    /// Those of `reads` that have a part in the rows or their values.
+    pub givers: Vec<Rc<Version>>,
+    /// By how many paths each dataset is behind them.
+    pub paths: [u64; 2],
     /// How they were made, unless they were imported.
     recipe: Option<(Shape, Vec<Rc<Content>>)>,
     /// The contents behind them, each with its table.
@@ -37,7 +41,9 @@ impl Content {
     pub fn imported(chain: &Chain, version: &Rc<Version>, bundle: usize) -> Self {
         let rows = in_bundle(&version.rows, bundle).to_vec();
         let (whole, reads) = (mended(chain, [&**version; 2], bundle), vec![version.clone()]);
-        Self { trace: rows.clone(), rows, whole, bases: reads.clone(), reads, ..Self::default() }
+        let (bases, givers) = (reads.clone(), reads.clone());
+        let paths = [0, 1].map(|it| (it == version.dataset as usize).into());
+        Self { trace: rows.clone(), rows, whole, bases, givers, paths, reads, ..Self::default() }
     }
 
     pub fn made(run: RunNo, function: &Function, inputs: &[Input], target: usize) -> Self {
@@ -48,6 +54,9 @@ impl Content {
         let is_update = inputs.iter().any(|(table, _)| *table == target);
         let bases = inputs.iter().filter(|(table, _)| !is_update || *table == target);
         let bases = bases.flat_map(|(_, it)| &it.bases).unique_by(|it| Rc::as_ptr(it));
+        let givers =
+            contents().take(if function.shape == Shape::Enrich { 1 } else { inputs.len() });
+        let givers = givers.flat_map(|it| &it.givers).unique_by(|it| Rc::as_ptr(it));
         let ancestors = contents().flat_map(|it| &it.ancestors).chain(inputs);
         let mut changes = BTreeSet::new();
         if !rows.is_empty() {
@@ -60,6 +69,8 @@ impl Content {
             whole: function.shape.trace(&each(|it| &it.whole)),
             reads: reads.cloned().collect(),
             bases: bases.cloned().collect(),
+            givers: givers.cloned().collect(),
+            paths: [0, 1].map(|at| contents().map(|it| it.paths[at]).sum()),
             recipe: Some((function.shape, inputs.iter().map(|(_, it)| it.clone()).collect())),
             ancestors: ancestors.unique_by(|(_, it)| Rc::as_ptr(it)).cloned().collect(),
             changes,
@@ -93,6 +104,13 @@ impl Content {
     pub fn direct_reads(&self) -> impl Iterator<Item = &Version> {
         let inputs = self.recipe.iter().flat_map(|(_, inputs)| inputs);
         inputs.filter(|it| it.recipe.is_none()).flat_map(|it| &it.reads).map(|it| &**it)
+    }
+
+    /// Whether they are made from the `old` ones, and exchange none of their values.
+    pub fn builds_on(&self, old: &Self) -> bool {
+        self.recipe.as_ref().is_some_and(|(shape, inputs)| {
+            *shape != Shape::Lookup && (std::ptr::eq(&*inputs[0], old) || inputs[0].builds_on(old))
+        })
     }
 
     pub fn is_based_on(&self, table: usize) -> bool {

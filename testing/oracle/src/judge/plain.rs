@@ -1,7 +1,8 @@
 //! The replacements of a bundle that are plain work, and so must not be refused.
 //!
 //! They are those from input that is vouched for, and reruns and edits on the same exports, on
-//! longer ones, or on equal ones under other names. A rerun may leave out what only an update read.
+//! longer ones, or on equal ones under other names. A rerun may leave out what has only
+//! filled other columns.
 //! Of any other, the judge asks only that it loses nothing.
 
 use std::ops::Range;
@@ -10,7 +11,7 @@ use std::rc::Rc;
 use itertools::Itertools;
 
 use super::Table;
-use super::content::{Content, Input};
+use super::content::Content;
 use super::version::Version;
 use crate::Scene;
 use crate::script::chain::blocks_of;
@@ -51,27 +52,28 @@ pub fn replacement(tables: &[Table], table: usize, new: &Content, bundle: usize)
                 && is_whole(before, all.start..tip(before))
         }
     };
-    // It cannot have mended a source that has other columns, and shares a block with it.
     let only_enriched = |before: &Version| {
-        let is_apart = |now: &Version| {
-            now.is_keyed != before.is_keyed
-                && !now.compares(before, all.clone(), |now, before| now == 0 || before == 0)
-        };
         !old.is_based_on(before.table)
             && !new.reads_table(before.table)
-            && new.reads.iter().all(|now| is_apart(now))
+            && old.givers.iter().all(|it| it.table != before.table)
     };
     let (left_out, needed): (Vec<_>, Vec<_>) =
         old.reads.iter().cloned().partition(|it| only_enriched(it));
-    let tables = |reads: &[Rc<Version>]| reads.iter().unique_by(|it| it.table).count();
-    let has_same_input = tables(&needed) == tables(&new.reads)
+    let datasets = |reads: &[Rc<Version>]| {
+        reads.iter().unique_by(|it| it.table).map(|it| it.dataset as usize).sorted().collect_vec()
+    };
+    // One of its imports is read once more, perhaps in the place of another.
+    let may_overwrite = datasets(&old.reads).len() > 1
+        && (0..2).any(|it| new.paths[it] > old.paths[it])
+        && !new.builds_on(old);
+    let has_same_input = datasets(&needed) == datasets(&new.reads)
+        && !may_overwrite
         && needed.iter().all(|before| new.reads.iter().any(|now| follows(now, before)))
         && new.reads.iter().all(|now| needed.iter().any(|before| follows(now, before)));
     let is_uncountable = table.is_damaged[bundle] && new.rows != old.rows;
-    // Where one source has rows and another may have a hole or is left out, fewer rows can mean either.
+    // Where one source has rows and another may have a hole, fewer rows can mean either.
     let is_ambiguous = |block: u32| {
-        (new.reads.iter().any(|it| it.block(block).may_be_doubted())
-            || left_out.iter().any(|it| it.block(block).rows > 0))
+        new.reads.iter().any(|it| it.block(block).may_be_doubted())
             && old.reads.iter().any(|it| it.block(block).rows > 0)
             && (is_uncountable || new.rows_in(block) < old.rows_in(block))
     };
@@ -89,19 +91,6 @@ pub fn replacement(tables: &[Table], table: usize, new: &Content, bundle: usize)
     } else {
         Scene::PlainRerun
     })
-}
-
-/// Whether an update of `table` from these `inputs` leaves out an import that an earlier update may have
-/// added, and reads another dataset with the same columns. That looks like a short export of it.
-pub fn may_leave_out_a_patch(table: usize, inputs: &[Input]) -> bool {
-    let (own, others): (Vec<_>, Vec<_>) = inputs.iter().partition(|it| it.0 == table);
-    let read = others.iter().flat_map(|it| &it.1.reads).collect_vec();
-    let is_left_out = |was: &Rc<Version>| {
-        read.iter().all(|it| it.table != was.table)
-            && read.iter().any(|it| it.dataset != was.dataset && it.is_keyed == was.is_keyed)
-    };
-    own.iter()
-        .any(|(_, own)| own.reads.iter().any(|it| !own.is_based_on(it.table) && is_left_out(it)))
 }
 
 /// It has every row of these blocks, and rows or the user's word show that it reaches them.

@@ -210,12 +210,8 @@ impl Judge<'_> {
             && !plan.sources.iter().any(has_gap)
             && plan.sources.iter().all(is_sound)
             && (options.allow_shrink || !shrinks(&within(held), &within(&plan.outputs)));
-        let must_vouch =
-            plan.inputs.iter().flatten().any(|it| plain::may_leave_out_a_patch(table, it));
-        let kind = |it: usize| {
-            plain::replacement(&self.tables, table, plan.outputs[it].as_ref()?, it)
-                .filter(|it| !must_vouch || matches!(it, Scene::PlainFromVouchedInput))
-        };
+        let kind =
+            |it: usize| plain::replacement(&self.tables, table, plan.outputs[it].as_ref()?, it);
         is_ready.then(|| wanted.into_iter().map(kind).collect())?
     }
 
@@ -244,7 +240,7 @@ impl Judge<'_> {
             Shape::BlockTotals | Shape::BundleTotal => Scene::LosingTotalRefused,
             Shape::Union | Shape::Patch => Scene::LosingUnionRefused,
             Shape::Join => Scene::LosingJoinRefused,
-            Shape::LeftJoin | Shape::Lookup => Scene::LosingLeftJoinRefused,
+            Shape::LeftJoin | Shape::Lookup | Shape::Enrich => Scene::LosingLeftJoinRefused,
         });
         let is_staging = |it: &usize| *it != table && self.tables[*it].version.is_none();
         self.scenes.count_if(plan.sources.iter().all(is_staging), Scene::LossThroughATableRefused);

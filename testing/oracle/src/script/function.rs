@@ -1,6 +1,7 @@
 //! The functions that analysts run, as SQL and as what that SQL means.
 
 use itertools::Itertools;
+use rebundle_model::flow::{ColumnFlow, Flow, Origin, Part};
 
 use super::Name;
 use super::chain::{BUNDLE_BLOCKS, Chain, Row};
@@ -26,6 +27,8 @@ pub enum Shape {
     LeftJoin,
     /// The first source's rows, with the second's values in the place of their own.
     Lookup,
+    /// The first source's rows. The second stands for one that fills a column which nobody looks at.
+    Enrich,
     /// The first source's rows, and those of the second whose keys it lacks.
     Patch,
 }
@@ -34,8 +37,41 @@ impl Shape {
     pub fn sources(self) -> usize {
         match self {
             Self::Copy | Self::Filter(_) | Self::BlockTotals | Self::BundleTotal => 1,
-            Self::Union | Self::Join | Self::LeftJoin | Self::Lookup | Self::Patch => 2,
+            Self::Union
+            | Self::Join
+            | Self::LeftJoin
+            | Self::Lookup
+            | Self::Enrich
+            | Self::Patch => 2,
         }
+    }
+
+    /// What the plan of its SQL shows.
+    pub fn flow(self) -> Flow {
+        let rows = |source| Origin { source, part: Part::Rows };
+        let column = |source, name: &str| Origin { source, part: Part::Column(name.into()) };
+        let [x, y] = [0, 1].map(|it| vec![rows(it)]);
+        let [xk, yk] = [0, 1].map(|it| vec![column(it, "k")]);
+        let [xv, yv] = [0, 1].map(|it| vec![column(it, "v")]);
+        let sums = [&y[..], &yk, &yv].concat();
+        let (rows, k, v) = match self {
+            Self::Copy | Self::Enrich => (vec![x], vec![xk], vec![xv]),
+            Self::Filter(_) => (vec![x, xk.clone()], vec![xk], vec![xv]),
+            Self::BlockTotals | Self::BundleTotal => (vec![x.clone()], vec![], vec![x, xv]),
+            Self::Union => (vec![x, y], vec![xk, yk], vec![xv, yv]),
+            Self::Patch => (vec![x, y, xk.clone(), yk.clone()], vec![xk, yk], vec![xv, yv]),
+            Self::Join => (vec![x, y, xk, yk], vec![], vec![xv, sums]),
+            Self::LeftJoin => (vec![x], vec![xk], vec![xv, sums]),
+            Self::Lookup => (vec![x], vec![xk], vec![sums]),
+        };
+        let columns = [("k", k), ("v", v)].map(|(name, from)| {
+            let from = from.concat();
+            let is_kept =
+                |it: &usize| from.contains(&column(*it, name)) && (*it == 0 || self == Self::Union);
+            let builds_on = (0..2).filter(is_kept).collect();
+            (name.into(), ColumnFlow { from: from.into_iter().collect(), builds_on })
+        });
+        Flow { rows: rows.into_iter().flatten().collect(), columns: columns.into() }
     }
 
     /// The rows of each source that reach the output, under the keys that they have there.
@@ -56,6 +92,7 @@ impl Shape {
         };
         match self {
             Self::Copy | Self::Union => [left.to_vec(), right.to_vec()],
+            Self::Enrich => [left.to_vec(), Vec::new()],
             Self::Filter(every) => {
                 let is_kept = |row: &Row| !(row.block + row.index).is_multiple_of(every);
                 [left.iter().copied().filter(is_kept).collect(), Vec::new()]
@@ -101,7 +138,9 @@ impl Function {
                     row.value = own + found.map_or(0, |place| sums[place].value);
                 }
             }
-            Shape::Copy | Shape::Filter(_) | Shape::Union | Shape::Patch => rows.extend(right),
+            Shape::Copy | Shape::Filter(_) | Shape::Union | Shape::Enrich | Shape::Patch => {
+                rows.extend(right)
+            }
         }
         rows.iter_mut().for_each(|row| row.value += self.plus);
         rows.sort();
@@ -141,6 +180,7 @@ impl Function {
                 "select x.block_number, x.k, coalesce(y.v, 0) as v \
                  from {x} x left join {sums} y {on}"
             ),
+            Shape::Enrich => format!("select x.* from {x} x left join {sums} y {on}"),
             Shape::Patch => format!(
                 "select * from {x} union all \
                  select y.* from {y} y left join {x} x {on} where x.k is null"

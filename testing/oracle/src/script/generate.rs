@@ -221,7 +221,13 @@ impl Generator {
         let (table, recipe) = self.any(self.recipes.clone())?;
         let unread = self.imports.keys().copied().filter(|it| !recipe.sources.contains(it));
         let sources = vec![table, self.any(unread.collect_vec())?];
-        let shape = self.pick(&[Shape::Lookup, Shape::Lookup, Shape::LeftJoin, Shape::Patch]);
+        let shape = self.pick(&[
+            Shape::Lookup,
+            Shape::Lookup,
+            Shape::LeftJoin,
+            Shape::Patch,
+            Shape::Enrich,
+        ]);
         let update = Function { shape, sources, plus: 1 };
         self.run(update.clone(), table);
         let next = if self.chance(0.5) { self.with_other_import(update)? } else { recipe };

@@ -179,6 +179,7 @@ impl Server {
                 explain: String::new(),
                 read_share: 1.0,
                 extends: Vec::new(),
+                flow: None,
                 preview: Vec::new(),
             },
             described,

@@ -5,15 +5,17 @@
 
 mod input;
 mod output;
+mod rivals;
 mod rule;
+mod signs;
+mod succession;
 mod swaps;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
-use rebundle_model::census::{Census, Shortfall};
-use rebundle_model::table::TableVersion;
-use rebundle_model::{BundleId, BundleSet, Problem, RunId, TableId, TableName};
+use rebundle_model::census::{Census, Reads, Shortfall, ShortfallQuestion};
+use rebundle_model::{BundleId, Problem, RunId, TableId, TableName};
 
 pub use self::output::Comparison;
 use self::rule::{Finding, Replacement};
@@ -40,14 +42,14 @@ pub struct Findings {
     pub uncounted: BTreeSet<TableId>,
 }
 
-/// For a run from these `sources` into these `bundles` of `target`.
+/// For a run into `target`.
 pub fn of_submit(
     records: &dyn Records,
-    sources: &[(TableId, TableVersion)],
+    ShortfallQuestion { reads: Reads { sources, bundles }, flow }: &ShortfallQuestion,
     target: &Table,
-    bundles: &BundleSet,
 ) -> Result<Findings> {
-    let new = provenance::of_run(records, sources, target.id, bundles)?;
+    let mut new = provenance::of_run(records, sources, target.id, bundles)?;
+    new.roles = provenance::roles(records, sources, flow, &target.block_column, bundles)?;
     let is_update = sources.iter().any(|(id, _)| *id == target.id);
     examine(records, target, &new, is_update, None)
 }
@@ -55,7 +57,8 @@ pub fn of_submit(
 /// For a table that would take the place of the `old` one.
 pub fn of_publish(records: &dyn Records, new: &Table, old: &Table) -> Result<Findings> {
     let whole = summaries::every_bundle();
-    let behind = provenance::of_run(records, &[(new.id, new.version)], old.id, &whole)?;
+    let mut behind = provenance::of_run(records, &[(new.id, new.version)], old.id, &whole)?;
+    behind.roles = provenance::roles_in(records, new, new.version, &whole)?;
     examine(records, old, &behind, false, Some(new.id))
 }
 
@@ -179,7 +182,19 @@ impl Behind {
     fn replaced_by(&self, new: &Provenance, is_update: bool, bundle: BundleId) -> Replacement {
         let (before, now) = (self.provenance.at(bundle), new.read.at(bundle));
         let (missing, latest) = (self.holes_in(bundle).missing, new.latest.at(bundle));
-        Replacement { bundle, before, missing, now, latest, is_update }
+        let roles = self.provenance.roles.at(bundle);
+        let rivalries = roles.zip(new.roles.at(bundle)).map(|(was, is)| rivals::find(was, is));
+        let only_in_columns = roles.into_iter().flatten().filter(|(_, role)| !role.shapes_rows);
+        Replacement {
+            bundle,
+            before,
+            missing,
+            now,
+            latest,
+            is_update,
+            rivalries: rivalries.unwrap_or_default(),
+            only_in_columns: only_in_columns.map(|(import, _)| *import).collect(),
+        }
     }
 
     /// Whether the `new` rows follow from the very rows that the `held` ones do, and from no others.

@@ -41,7 +41,7 @@ fn an_append_stores_only_the_censuses_that_it_adds_rows_to() {
     catalog.load("logs", logs().until(1500).vouched());
     catalog.load("whole", logs());
     catalog.accepts(COPY, &["whole"], "t");
-    assert_eq!(catalog.shortfalls(&["logs"], "t").len(), 1);
+    assert_eq!(catalog.shortfalls(COPY, &["logs"], "t").len(), 1);
 
     let import = read::files(&catalog.state, &id("whole")).unwrap().try_into().unwrap();
     let added =

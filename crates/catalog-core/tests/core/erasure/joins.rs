@@ -49,7 +49,8 @@ fn a_join_with_a_sparse_source_can_be_updated_and_stays_protected() {
     catalog.accepts(COPY, &["joined", "rare"], "joined");
     catalog.fails(JOIN, &["joined", "rare"], "joined", "1100:1900");
     catalog.accepts(COPY, &["joined", "logs", "rare"], "joined");
-    catalog.stops(COPY, &["joined", "holey"], "joined", "1200:1400");
+    catalog.load("gas", logs().unsure_of(HOLE).of("gas"));
+    catalog.stops(COPY, &["joined", "gas"], "joined", "1200:1400");
     catalog.load("same", logs().with(0..1000, 1).with_manifest().unsure_of(HOLE));
     catalog.stops(COPY, &["same"], "joined", "1200:1400");
 }
@@ -81,6 +82,8 @@ fn a_join_of_three_keeps_its_rows_where_a_second_source_has_become_unsure() {
 }
 
 pub(super) fn a_hole_comes_through_another_join(mut catalog: Harness) {
+    // It takes a column that `rare` may have fed, as far as an older table's records show.
+    catalog.load("whole", export(9).vouched());
     catalog.accepts(COPY, &["whole", "holey"], "staging");
     catalog.stops(COPY, &["staging", "rare"], "joined", "1200:1400");
     catalog.accepts(COPY, &["staging", "rare"], "new");
@@ -131,8 +134,8 @@ fn no_run_erases_the_rows_that_an_update_has_patched_into_a_hole() {
         for _ in 0..2 {
             catalog.stops(JOIN, first, "t", "1200:1400");
             catalog.stops(COPY, &["before"], "t", "1200:1400");
-            catalog.stops(JOIN, &["t", "holey"], "t", "1200:1400");
-            catalog.stops(JOIN, &["t", "before"], "t", "1200:1400");
+            catalog.fails(JOIN, &["t", "holey"], "t", "1200:1400");
+            catalog.fails(JOIN, &["t", "before"], "t", "1200:1400");
             catalog.accepts(COPY, &["t"], "t");
         }
         catalog.load("holey", logs());
@@ -186,7 +189,7 @@ fn a_source_is_dropped_only_beside_one_that_vouches() {
     for (other, blocks) in [("patch", "1200:1208"), ("logs", "0:1000, 1200:1208")] {
         let table = format!("with_{other}");
         catalog.accepts(TOTAL, &["short", other], &table);
-        assert!(catalog.shortfalls(&["short"], &table)[0].contains(blocks));
+        assert!(catalog.shortfalls(COPY, &["short"], &table)[0].contains(blocks));
         let [_, second] = catalog.begin(TOTAL, &["short"], &table);
         catalog.turns_away(&second, &table, "1200:1208");
     }

@@ -2,10 +2,12 @@
 //! with a real count of rows in each block.
 
 mod costs;
+mod functions;
 mod imports;
 mod joins;
 mod known_issues;
 mod older_tables;
+mod totals;
 mod updates;
 mod upgrades;
 
@@ -14,8 +16,8 @@ use std::ops::Range;
 use rebundle_catalog_core::censuses::{self, CensusId};
 use rebundle_catalog_core::{Edit, PagedImport, erasure, read};
 use rebundle_model::api::tables::Import;
-use rebundle_model::catalog_link::{Commit, JobAnswer};
-use rebundle_model::census::{BlockCounts, Recount, RowCounts, Vouching};
+use rebundle_model::catalog_link::{Commit, JobAnswer, OpenKind};
+use rebundle_model::census::{BlockCounts, Reads, Recount, RowCounts, ShortfallQuestion, Vouching};
 use rebundle_model::digest::RowDigest;
 use rebundle_model::job::{DataFile, Manifest, Outcome};
 use rebundle_model::layout::Digest;
@@ -23,22 +25,12 @@ use rebundle_model::schema::SourceColumn;
 use rebundle_model::table::{Listing, SourceFile};
 use rebundle_model::{BlockRange, BlockSet, BundleId, Coverage, list_ranges};
 
+use self::functions::*;
 use crate::harness::{DATA_BUCKET, Harness, RETENTION, columns, id};
 
 const ALL: BlockRange = BlockRange { start: 0, end: 2000 };
 const HOLE: Range<u64> = 1200..1400;
 const SPARSE: Range<u64> = 1100..1900;
-
-/// The rows that it makes of a block, from the block's number and its rows in each source.
-type Function = fn(u64, &[u64]) -> u64;
-/// Or a `LEFT JOIN`.
-const COPY: Function = |_, rows| rows[0];
-const JOIN: Function = |_, rows| *rows.iter().min().unwrap();
-const UNION: Function = |_, rows| rows.iter().sum();
-/// Takes the rows of its second source where its first has none.
-const FILL: Function = |_, rows| if rows[0] > 0 { rows[0] } else { rows[1] };
-const FILTER: Function = |_, rows| rows[0] / 2;
-const TOTAL: Function = |block, _| (block % 1000 == 0).into();
 
 #[derive(Clone)]
 struct Export {
@@ -158,12 +150,14 @@ impl Harness {
     /// Opens a run, and stages what it makes of both bundles.
     fn begin(&mut self, function: Function, sources: &[&str], into: &str) -> [Commit; 2] {
         let run = format!("run-{}", self.fresh().0.serial);
-        let open = self.submit(&run, into, 0..2, columns(), sources);
+        let mut open = self.submit(&run, into, 0..2, columns(), sources);
+        let OpenKind::Function { flow, .. } = &mut open.kind else { panic!() };
+        *flow = Some(self.flow(function, sources).into());
         self.try_open(&open).unwrap();
         [0, 1].map(|bundle| {
             let inputs: Vec<_> = sources.iter().map(|it| self.rows_in(it, bundle)).collect();
             let make = |at| {
-                function(
+                (function.rows)(
                     bundle * 1000 + at,
                     &Vec::from_iter(inputs.iter().map(|it| it[at as usize])),
                 )
@@ -180,13 +174,15 @@ impl Harness {
     }
 
     /// What a submit is told.
-    fn shortfalls(&self, sources: &[&str], into: &str) -> Vec<String> {
+    fn shortfalls(&self, function: Function, sources: &[&str], into: &str) -> Vec<String> {
         let Some(target) = read::find_table(&self.state, &id(into)).unwrap() else {
             return Vec::new();
         };
+        let flow = self.flow(function, sources);
         let sources: Vec<_> =
             sources.iter().map(|it| self.table(it)).map(|it| (it.id, it.version)).collect();
-        let found = erasure::of_submit(&self.state, &sources, &target, &ALL.bundles().collect());
+        let reads = Reads { sources, bundles: ALL.bundles().collect() };
+        let found = erasure::of_submit(&self.state, &ShortfallQuestion { reads, flow }, &target);
         found.unwrap().shortfalls.iter().map(|it| it.message(&target.name)).collect()
     }
 
@@ -201,7 +197,7 @@ impl Harness {
 
     #[track_caller]
     fn accepts(&mut self, function: Function, sources: &[&str], into: &str) {
-        assert_eq!(self.shortfalls(sources, into), [""; 0]);
+        assert_eq!(self.shortfalls(function, sources, into), [""; 0]);
         let commits = self.begin(function, sources, into);
         self.finish(&commits);
     }
@@ -222,7 +218,8 @@ impl Harness {
     /// Both the submit and the second bundle's commit are. Gives what the submit is told.
     #[track_caller]
     fn stops(&mut self, function: Function, sources: &[&str], into: &str, blocks: &str) -> String {
-        let [told] = <[_; 1]>::try_from(self.shortfalls(sources, into)).expect("one shortfall");
+        let [told] =
+            <[_; 1]>::try_from(self.shortfalls(function, sources, into)).expect("one shortfall");
         let [_, second] = self.begin(function, sources, into);
         assert!(self.turns_away(&second, into, blocks).starts_with(&told), "{told}");
         told
@@ -231,7 +228,7 @@ impl Harness {
     /// Only its output shows that the second bundle would lose rows.
     #[track_caller]
     fn fails(&mut self, function: Function, sources: &[&str], into: &str, blocks: &str) {
-        assert_eq!(self.shortfalls(sources, into), [""; 0]);
+        assert_eq!(self.shortfalls(function, sources, into), [""; 0]);
         let [_, second] = self.begin(function, sources, into);
         assert!(self.turns_away(&second, into, blocks).contains("would lose rows"));
     }

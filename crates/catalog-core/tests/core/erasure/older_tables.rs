@@ -185,7 +185,7 @@ fn a_join_whose_files_are_gone_is_made_again_from_sound_ones_and_not_from_a_hole
         catalog.load("logs", logs().unsure_of(HOLE));
         catalog.accepts(COPY, &["logs", "rare"], "anew");
         for source in ["staging", "anew"] {
-            assert!(catalog.shortfalls(&[source], "copy").concat().contains("1200:1400"));
+            assert!(catalog.shortfalls(COPY, &[source], "copy").concat().contains("1200:1400"));
             let [_, second] = catalog.begin(COPY, &[source], "copy");
             catalog.turns_away(&second, "copy", "1200:1400");
         }
@@ -206,7 +206,7 @@ fn lost_files_do_not_replace_the_rows_that_a_table_has_from_others_too() {
         }
         let mut catalog = catalog.counted_after(format);
         for table in ["patched", "united"] {
-            assert_ne!(catalog.shortfalls(&["staging"], table), [""; 0]);
+            assert_ne!(catalog.shortfalls(COPY, &["staging"], table), [""; 0]);
             let [_, second] = catalog.begin(COPY, &["staging"], table);
             catalog.turns_away(&second, table, "1000:2000");
         }

@@ -68,7 +68,9 @@ fn a_rerun_keeps_what_a_patch_with_other_columns_may_have_added() {
     catalog.turns_away(&second, "t", "1000:2000");
 
     catalog.accepts(UNION, &["t", "logs"], "t");
-    catalog.fails(COPY, &["blocks"], "t", "1000:2000");
+    assert!(catalog.shortfalls(COPY, &["blocks"], "t")[1].contains("made from `logs`"));
+    let [_, second] = catalog.begin(COPY, &["blocks"], "t");
+    catalog.turns_away(&second, "t", "1200:1400");
 
     catalog.accepts(TOTAL, &["blocks"], "totals");
     catalog.accepts(TOTAL, &["totals", "patch"], "totals");

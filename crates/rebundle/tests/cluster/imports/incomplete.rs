@@ -260,3 +260,92 @@ fn a_block_may_have_no_rows_once_the_hashes_before_it_show_another_fork() {
     runs(&cluster, &format!("{COPY} logs"), "t");
     assert_eq!(cluster.numbers("t").len(), 2999);
 }
+
+/// The ways to write an update of `totals` that takes its `n` from the count of `source`.
+fn recomputations(source: &str) -> [String; 8] {
+    let (counts, on) = (format!("({TOTAL} {source} group by 1) c"), "using (block_number)");
+    let joined =
+        |n: &str| format!("select block_number, {n} as n from totals t left join {counts} {on}");
+    [
+        joined("c.n"),
+        joined("coalesce(c.n, t.n)"),
+        joined("case when c.n > 0 then c.n else t.n end"),
+        joined("least(t.n, c.n)"),
+        format!("select block_number, c.n from {counts} join totals {on}"),
+        format!(
+            "select block_number, (select max(n) from {counts} where c.block_number = t.block_number) as n from totals t"
+        ),
+        format!(
+            "select * from {counts} union all select t.* from totals t left join {counts} {on} where c.n is null"
+        ),
+        format!(
+            "select block_number, min(n) as n from (select * from totals union all select * from {counts}) group by 1"
+        ),
+    ]
+}
+
+/// The totals stand under a bundle's first block.
+#[track_caller]
+fn keeps_totals(cluster: &Cluster, sql: &str, cause: &str) {
+    let before = cluster.numbers("totals");
+    cluster.write("f.sql", sql);
+    cluster.run("run f.sql --per-bundle --into totals").exits(2).says(cause);
+    cluster.ok("run f.sql --per-bundle --into draft");
+    cluster.run("publish draft --as totals").exits(2).says(cause);
+    cluster.ok("drop draft");
+    assert_eq!(cluster.numbers("totals"), before, "{sql}");
+}
+
+#[test]
+fn no_update_or_published_copy_computes_totals_from_a_short_export_or_one_shard() {
+    let cluster = decoded();
+    write_logs(&cluster, "short/data", &logs(0..3000, 4), &[INDEX, ("renamed", N.1)]);
+    cluster.ok("import short short");
+    for sql in recomputations("short") {
+        keeps_totals(&cluster, &sql, "`totals` was made from `logs`");
+    }
+    let beside = |source| {
+        format!(
+            "select block_number, a.n + b.n as n from ({TOTAL} t group by 1) a join ({TOTAL} {source} group by 1) b using (block_number)"
+        )
+    };
+    runs(&cluster, &beside("logs"), "twice");
+    spares(&cluster, &beside("short"), "twice", 2, "`twice` was made from `logs`");
+
+    runs(
+        &cluster,
+        &format!(
+            "{TOTAL} (select block_number from logs union all select block_number from short) group by 1"
+        ),
+        "totals",
+    );
+    keeps_totals(&cluster, &recomputations("logs")[0], "`totals` was made from `short`");
+}
+
+#[test]
+fn an_update_that_builds_on_its_tables_values_may_read_any_export_and_a_rerun_keeps_what_it_added()
+{
+    let cluster = decoded();
+    import(&cluster, "other", &logs(0..3000, 2), "");
+    let counts = format!("({TOTAL} other group by 1) c");
+    let joined = |n: &str| {
+        format!(
+            "select block_number, {n} as n from totals t left join {counts} using (block_number)"
+        )
+    };
+    let updates = [
+        joined("t.n + coalesce(c.n, 0)"),
+        joined("coalesce(t.n, c.n)"),
+        joined("case when t.n is null then c.n else t.n end"),
+        joined("case when c.n > 0 then t.n + c.n else t.n end"),
+        format!(
+            "select block_number, sum(n) as n from (select * from totals union all select * from {counts}) group by 1"
+        ),
+    ];
+    for sql in updates {
+        cluster.write("f.sql", &sql);
+        cluster.ok("run f.sql --per-bundle --into totals");
+    }
+    assert_eq!(cluster.numbers("totals"), [0, 1000, 2000].map(|it| (it, 11_000)));
+    spares(&cluster, &format!("{TOTAL} logs group by 1"), "totals", 2, "was made from `other`");
+}

@@ -210,6 +210,7 @@ impl World {
             explain: String::new(),
             read_share: 1.0,
             extends: Vec::new(),
+            flow: None,
             preview: Vec::new(),
         };
         let checked = CheckedRun {

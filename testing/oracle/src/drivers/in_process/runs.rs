@@ -3,6 +3,7 @@
 use itertools::Itertools;
 use rebundle_catalog_core::{self as catalog, coverage, erasure, read, redo};
 use rebundle_model::api::runs::{BlockBounds, BundleState, FunctionRun, Redo, RunState, RunStatus};
+use rebundle_model::census::{Reads, ShortfallQuestion};
 use rebundle_model::plan::Splitting;
 use rebundle_model::schema::{Column, ColumnType};
 use rebundle_model::slot_link::Checked;
@@ -61,7 +62,7 @@ impl Cluster {
     fn check(&mut self, request: FunctionRun) -> Result<Submitted, Problem> {
         let function = &self.worker.functions[&request.function.text];
         let sources = function.sources.iter().map(parsed).collect();
-        let redo = request.redo.clone();
+        let (flow, redo) = (function.shape.flow(), request.redo.clone());
         let answer =
             self.call(Command::Describe { sources, target: request.into.clone(), redo })?;
         let Answer::Described(described) = answer else { panic!("no tables in {answer:?}") };
@@ -76,8 +77,9 @@ impl Cluster {
                 held = coverage::of(records, &target)?;
             }
             let versions = pins.iter().map(|it| (it.id, it.version)).collect_vec();
-            let wanted = bundles::wanted(&request, &sources)?;
-            shortfalls = erasure::of_submit(records, &versions, &target, &wanted)?.shortfalls;
+            let reads = Reads { sources: versions, bundles: bundles::wanted(&request, &sources)? };
+            let question = ShortfallQuestion { reads, flow: flow.clone() };
+            shortfalls = erasure::of_submit(records, &question, &target)?.shortfalls;
         }
         let chosen = bundles::choose(&request, &sources, &held, &shortfalls, &[])?;
         let checked = Checked {
@@ -89,6 +91,7 @@ impl Cluster {
             explain: String::new(),
             read_share: 1.0,
             extends: Vec::new(),
+            flow: Some(flow),
             preview: Vec::new(),
         };
         Ok(Submitted::Function(Box::new(CheckedRun {

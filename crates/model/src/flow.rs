@@ -1,0 +1,55 @@
+//! What a function's rows and columns are made from, as its plan shows.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::schema::Column;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Flow {
+    /// What gives it rows, or decides which of them stay.
+    pub rows: BTreeSet<Origin>,
+    pub columns: BTreeMap<String, ColumnFlow>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ColumnFlow {
+    pub from: BTreeSet<Origin>,
+    /// The sources whose column of the same name it copies, fills in or computes with, and never
+    /// exchanges for other values.
+    pub builds_on: BTreeSet<usize>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+pub struct Origin {
+    /// Its place among the run's sources.
+    pub source: usize,
+    pub part: Part,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Part {
+    /// Which rows it has, as for a count.
+    Rows,
+    Column(String),
+    Any,
+}
+
+impl Flow {
+    pub fn or_unknown(known: Option<&Self>, columns: &[Column], sources: usize) -> Self {
+        known.cloned().unwrap_or_else(|| Self::unknown(columns, sources))
+    }
+
+    /// Of a function that has no plan: anything may come from anywhere.
+    pub fn unknown(columns: &[Column], sources: usize) -> Self {
+        let all = || (0..sources).map(|source| Origin { source, part: Part::Any }).collect();
+        let column = || ColumnFlow { from: all(), builds_on: BTreeSet::new() };
+        Self {
+            rows: all(),
+            columns: columns.iter().map(|it| (it.name.clone(), column())).collect(),
+        }
+    }
+}
