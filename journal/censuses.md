@@ -43,8 +43,7 @@ The missing fact was how an import came in. Each now records whether only an upd
 | An update read it | Beside an import with its column names, one that is unsure of all its blocks, or a rerun's new one |
 | The function read it, and the new run is an update | Beside a new import with its column names |
 
-Column names stay, because counts cannot do their job. An update of totals from three shards of four has the same counts as one that adds
-each block's time to its logs. The names only ever add refusals.
+Column names were a guess, and lost rows. [The imports behind each column](column-roles.md) have replaced them in the last two lines.
 
 ## Other facts that were missing
 
@@ -57,24 +56,16 @@ each block's time to its logs. The names only ever add refusals.
 
 ## What stays ambiguous
 
-Each pair has the same records. In the first five we refuse, and `import --blocks` is the way on.
+Each pair has the same records. We refuse, and `import --blocks` is the way on.
 
 | Sound | Loses rows |
 |---|---|
 | A join drops its prices | Totals drop a shard with other columns |
-| Two updates read two datasets with the same column names | The second computes totals again from a short export |
 | The first block of a fork has no logs | The new export lacks that block |
-| A decoder filters more, after an update that added a column | It runs after an update that added rows. Only the output shows either, so the bundle fails |
 | A table filters more, after its sparse join has changed | That join was rolled back to an inner one. This too fails in the bundle |
-| A sparse table is decoded again after it was enriched | An import with other columns, and rows beyond a hole, had added that hole to a bundle's total |
-| An update joins one of its table's own two sources | It computes totals again from that one alone |
-| An update joins a new dataset | It computes totals again from a short export with other column names |
 
-The last three pass, since refusing them would stop ordinary updates, and the rerun of every sparse table that was ever enriched.
-We first put them under the assumption that a function means the rows that it returns. That holds only where the user changed the function,
-and whole input would give the same result: an update that leaves one of two whole datasets out of its totals. If the two are shards of
-one dataset, and in the other two cases, whole input gives the right total. So those are [open losses](bugs/updates-lower-totals.md).
-The refusals that we reproduced are [open too](bugs/sound-runs-look-like-losses.md).
+Five more pairs involved updates, and [their columns' imports](column-roles.md) now tell them apart.
+The refusals that we reproduced are [open](bugs/sound-runs-look-like-losses.md).
 
 ## Where the facts are kept
 

@@ -43,6 +43,15 @@ Playing those scenes in format 1 found a loss. If a run is unfinished at the upg
 - The simulator keeps its seeds and limits. A fifth of them now take long reads, so their schedules differ.
 - A migration's crash at each batch is tested over a map, and on a real store by `an_upgrade_that_is_killed_at_each_step_loses_nothing`.
 
+## With [the columns' imports](column-roles.md)
+
+Not yet read by another.
+
+- An update that joins its table's old hole is now stopped by its output, and no longer at its submit. A rerun after a union is the other way round.
+- Two scenes of `erasure/joins.rs` give a second source other columns or a vouch, since it would also displace an import from a column.
+- The oracle no longer takes a rerun for plain work if an update had changed its values, nor an update that overwrites them from one of several imports.
+  It now demands a filter after an enrichment, and an update from a second dataset with the same columns. Its new shape `Enrich` gives seeds other histories.
+
 ## Still on the clock
 
 - Most cluster tests give a sample 3 s. Three more that assert its rows now give it two minutes.

@@ -6,8 +6,7 @@
 
 | Refused | Why it cannot simply pass |
 |---|---|
-| A new filter after an update, or below a sparse join that has changed. Two bundles of three committed, where 0.5.0 committed all | The update may have added rows, or the join become an inner one |
-| An update from another dataset with the same column names, even one that only adds rows | It may be a short export. The rule does not look at the SQL |
+| A new filter below a sparse join that has changed. Two bundles of three committed, where 0.5.0 committed all | The join may have become an inner one |
 | A filter by a new, unvouched join; a total that moves to another block after an update and an append | A block of the target loses rows |
 | A reorg that empties the first block of its fork, or of a bundle | The new export may lack that block |
 | A rerun below a join that was rolled back | A source has gone |

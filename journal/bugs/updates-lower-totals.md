@@ -1,8 +1,8 @@
-# Rows go missing from totals (open)
+# Rows went missing from totals
 
 **Found by:** A review of [the rule's ambiguous cases](../censuses.md#what-stays-ambiguous).
 
-**How it showed:** Each of these exits 0 on a cluster, as in 0.5.0.
+**How it showed:** Each of these exited 0 on a cluster, as in 0.5.0.
 
 | Run | Total before | After |
 |---|--:|--:|
@@ -11,11 +11,11 @@
 | An update from three shards of four, with other columns | 24,000 | 18,137 |
 | A run or publish from three shards of four, beside a table that was made from all four | 24,000 | 17,960 |
 
-**Cause:** Nothing records whether an update adds to a table or replaces its values, and a total keeps its one row.
-In the last case the whole export is still read, so the short one is compared with nothing.
+**Cause:** Nothing recorded whether an update adds to a table or replaces its values, and a total keeps its one row.
+In the last case the whole export is still read, so the short one was compared with nothing.
 
-**Fix:** None yet. Counts cannot tell these from sound updates. It would take a record of the imports behind each column.
+**Fix:** Each run records [the imports behind each column](../column-roles.md).
 
-**Test:** The four on totals in `catalog-core/tests/core/erasure/known_issues.rs`, expected to fail.
+**Test:** `catalog-core/tests/core/erasure/totals.rs`, and the last two in `rebundle/tests/cluster/imports/incomplete.rs`.
 
-**Cost:** None.
+**Cost:** An update that overwrites a column needs vouched input, or equal counts.
