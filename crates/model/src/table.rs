@@ -3,10 +3,14 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::api::tables::Import;
 use crate::census::Vouching;
 use crate::layout::UploadKey;
 use crate::schema::Columns;
 use crate::{BlockRange, BlockSet, BundleSet, Coverage, TableId, TableName};
+
+/// The block column of a lookup. That covers no bundle, and each of its files stands for blocks `0:0`.
+pub const NO_BLOCK_COLUMN: &str = "";
 
 /// Counts a table's changes: one for each swap, import, or undo that takes columns back.
 #[derive(
@@ -32,7 +36,27 @@ pub struct TablePin {
     pub id: TableId,
     pub version: TableVersion,
     pub columns: Columns,
+    /// Empty for a lookup.
     pub block_column: String,
+}
+
+impl TablePin {
+    pub fn is_lookup(&self) -> bool {
+        self.block_column == NO_BLOCK_COLUMN
+    }
+}
+
+impl Import {
+    pub fn is_lookup(&self) -> bool {
+        self.block_column == NO_BLOCK_COLUMN
+    }
+}
+
+/// A table that every job of a run reads whole.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WholeInput {
+    pub pin: TablePin,
+    pub files: Vec<SourceFile>,
 }
 
 /// A Parquet file that a function may read.

@@ -7,6 +7,7 @@ use arrow::compute::{CastOptions, cast_with_options, min};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use rebundle_columnar::{Input, Keep, Scan, ScanOptions};
 use rebundle_model::schema::{Columns, SourceColumn};
+use rebundle_model::table::NO_BLOCK_COLUMN;
 use rebundle_model::{BlockRange, Problem};
 
 use crate::columns::plain;
@@ -29,6 +30,9 @@ const NAMES: [&str; 10] = [
 /// The columns as they are read. Warehouses write integers as decimals, so a block column that is
 /// one reads as an integer, and fails on a fraction.
 pub fn check_column(schema: &SchemaRef, column: &str) -> Result<SchemaRef, Problem> {
+    if column == NO_BLOCK_COLUMN {
+        return Ok(schema.clone());
+    }
     let Some((place, field)) = schema.column_with_name(column) else {
         return Err(Problem::invalid(format!("there is no column `{column}`")).hint(hint(schema)));
     };
@@ -57,11 +61,16 @@ fn hint(schema: &Schema) -> String {
     let named = |name| schema.fields().iter().find(|it| plain(it.name()) == name && fits(it));
     match NAMES.into_iter().find_map(named) {
         Some(it) => format!("name the block column, such as `--block-column {}`", it.name()),
-        None => "name the block column with `--block-column`, or choose files with `--only`".into(),
+        None => {
+            "name the block column with `--block-column`, or choose files with `--only`; if the \
+                 table has no blocks, pass `--lookup`"
+                .into()
+        }
     }
 }
 
 /// Shows `visit` each batch of `columns`, among which is the block column, and its rows' blocks.
+/// A lookup has none.
 pub async fn scan(
     input: Input,
     columns: Vec<SourceColumn>,
@@ -76,7 +85,10 @@ pub async fn scan(
     let mut scan =
         Scan::start(vec![input], ScanOptions { keep, little_endian, ..ScanOptions::new(schema) });
     while let Some(read) = scan.next().await.map_err(read_problem)? {
-        visit(&read.batch, numbers(&read.batch[block_column])?.values())?;
+        match block_column {
+            NO_BLOCK_COLUMN => visit(&read.batch, &[])?,
+            name => visit(&read.batch, numbers(&read.batch[name])?.values())?,
+        }
     }
     Ok(())
 }

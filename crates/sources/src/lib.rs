@@ -13,6 +13,7 @@ mod coverage;
 pub mod digits;
 pub mod draft;
 mod listed;
+pub mod lookups;
 mod losses;
 mod meanings;
 pub mod names;
@@ -29,6 +30,7 @@ use rebundle_columnar::{Content, Footer, Input};
 use rebundle_model::api::tables::{Import, ImportFlags};
 use rebundle_model::layout::UploadKey;
 use rebundle_model::schema::SourceColumn;
+use rebundle_model::table::NO_BLOCK_COLUMN;
 use rebundle_model::{Coverage, Problem};
 
 pub use self::coverage::{Survey, counting, vouching};
@@ -123,6 +125,9 @@ impl Version<'_> {
         progress: &dyn Progress,
     ) -> anyhow::Result<()> {
         meanings::check(self, previous).await?;
+        if self.block_column == NO_BLOCK_COLUMN {
+            return lookups::check(self, previous, flags).await;
+        }
         if !flags.allow_duplicates {
             copies::refuse_by_name(self).await?;
         }

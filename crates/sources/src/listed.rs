@@ -18,10 +18,11 @@ use crate::checksums::{self, Recorded};
 use crate::steps::{concurrently, scanning};
 use crate::stores::{Buckets, footer, inputs, store_problem};
 use crate::vouching::{self, Witness};
-use crate::{File, Survey, Version, blocks, columns, counting, coverage, datasets, names};
+use crate::{File, Survey, Version, blocks, columns, counting, coverage, datasets, lookups, names};
 
 /// The version that appending makes. A file that is listed again is there once.
 pub fn with_previous(mut import: Import, previous: &Import) -> Result<Import, Problem> {
+    lookups::refuse_other_kind(import.is_lookup(), Some(previous))?;
     if import.block_column != previous.block_column {
         let message = format!("the source's block column is `{}`", previous.block_column);
         return Err(Problem::invalid(message).hint("appended files must have the same"));
@@ -78,6 +79,13 @@ pub async fn check_listing(
         let problem = Problem::invalid(format!("the import lists {key} twice"));
         return Err(problem.hint("its rows would be doubled; list each file once").into());
     }
+    let is_lookup = import.is_lookup();
+    lookups::refuse_other_kind(is_lookup, previous)?;
+    let has_blocks = |file: &SourceFile| file.blocks != BlockRange { start: 0, end: 0 };
+    if is_lookup && (!listing.covered.is_empty() || listing.files.iter().any(has_blocks)) {
+        let hint = "cover no bundle, and give each file the blocks 0 to 0";
+        return Err(Problem::invalid("a lookup has no blocks").hint(hint).into());
+    }
     let declared = columns::schema(columns)?;
     blocks::check_column(&declared, block_column)?;
     // What holds every value of the old columns holds every value of the old files.
@@ -92,7 +100,7 @@ pub async fn check_listing(
     });
     let coverage = listing.coverage();
     let earlier = (checked.iter().flat_map(|previous| &previous.listing.files))
-        .filter(|file| uncovered_end(file.blocks, &coverage.blocks).is_none());
+        .filter(|file| is_lookup || uncovered_end(file.blocks, &coverage.blocks).is_none());
     let earlier: HashMap<_, _> = earlier.map(|file| (place(file), file)).collect();
     let recorded = Recorded::of(previous);
     let listed = listing.files.iter().map(|file| {
@@ -111,7 +119,9 @@ pub async fn check_listing(
         let (column, name) = (blocks::column(columns, block_column), block_column.clone());
         let survey = survey.clone();
         async move {
-            if flags.vouch && bounds.is_some() {
+            if is_lookup {
+                return Ok((file, None));
+            } else if flags.vouch && bounds.is_some() {
                 return Ok((file, bounds));
             }
             let bounds = survey.add(&file.name, file.input.clone(), bounds, column, &name).await?;
@@ -140,9 +150,18 @@ pub async fn check_listing(
         return Err(Problem::invalid(format!("no file has the column `{name}`")).hint(HINT).into());
     }
     files.extend(kept.into_iter().map(File::kept));
-    crate::mark_counted(&mut files, &[]).await?;
+    if !is_lookup {
+        crate::mark_counted(&mut files, &[]).await?;
+    }
     let version = Version { access, files: &files, columns, block_column, coverage: &coverage };
     version.check(previous, flags, &()).await?;
+    let mut checked: HashMap<_, _> =
+        files.iter().map(|it| (place(&it.input.file), &it.input.file)).collect();
+    let in_order = listing.files.iter().filter_map(|file| checked.remove(&place(file)).cloned());
+    let in_order = in_order.collect();
+    if is_lookup {
+        return Ok((Listing::new(&coverage, in_order), Recount::default()));
+    }
 
     let (rows, afresh) = counting::of_changes(&version, previous).await?;
     let before =
@@ -161,9 +180,6 @@ pub async fn check_listing(
             .intersection(&survey.coverage((&[], &before), columns, block_column).await?.known);
     }
     let coverage = coverage::carry(Coverage::new(coverage.blocks, known), &before);
-    let mut checked: HashMap<_, _> =
-        files.iter().map(|it| (place(&it.input.file), &it.input.file)).collect();
-    let in_order = listing.files.iter().filter_map(|file| checked.remove(&place(file)).cloned());
     let recount = Recount {
         rows,
         afresh,
@@ -172,7 +188,7 @@ pub async fn check_listing(
         replaces: flags.replace,
         ..Recount::default()
     };
-    Ok((Listing::new(&coverage, in_order.collect()), recount))
+    Ok((Listing::new(&coverage, in_order), recount))
 }
 
 /// The columns whose bytes are not read as they are stored.

@@ -1,16 +1,19 @@
-//! Registers Parquet files as a source's next version.
+//! Registers Parquet files, or a lookup's CSV files, as a source's next version.
 //!
 //! Every file is inspected, and the set as a whole, before the one request that changes the table.
 //! So a bad file leaves the source as it was.
 
+mod csv;
 mod destination;
 mod find;
 mod lakes;
 mod upload;
 mod wanted;
 
+use itertools::Itertools;
 use rebundle_model::api::drafts::{Draft, DraftOptions, DraftRequest, StoredFile};
 use rebundle_model::api::tables::TableSummary;
+use rebundle_model::table::NO_BLOCK_COLUMN;
 use rebundle_model::{BlockSet, TableName};
 use rebundle_sources::draft::{self, Found};
 use serde::Serialize;
@@ -51,10 +54,19 @@ pub async fn import(
     progress: &dyn Progress,
 ) -> anyhow::Result<Imported> {
     let (revision, previous) = cluster.current(table).await?;
-    let found = find::find(cluster.buckets(), table, options).await?;
+    let earlier = previous.as_ref().map(|it| &it.block_column);
+    let block_column = options.draft.block_column.as_ref().or(earlier);
+    let is_lookup = block_column.is_some_and(|it| it == NO_BLOCK_COLUMN);
+    let mut found = find::find(cluster.buckets(), table, options, is_lookup).await?;
+    let converted = is_lookup.then(tempfile::tempdir).transpose()?;
+    if let Some(folder) = &converted {
+        let earlier = previous.as_ref().map_or(&[][..], |it| &it.columns);
+        csv::convert(&mut found, earlier, folder.path()).await?;
+    }
     let (mut flags, options) = (options.draft.flags, options.draft.clone());
 
-    let draft = if let Some(bucket) = found[0].bucket.clone() {
+    let draft = if let Ok(Some(bucket)) = found.iter().map(|it| it.bucket.clone()).all_equal_value()
+    {
         let files = found.into_iter().map(stored).collect();
         cluster.draft(table, DraftRequest { bucket, files, options }).await?
     } else {

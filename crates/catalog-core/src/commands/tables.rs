@@ -8,7 +8,7 @@ use rebundle_model::api::tables::Import;
 use rebundle_model::catalog_link::RowCount;
 use rebundle_model::layout::{Digest, UploadKey};
 use rebundle_model::schema::SourceColumn;
-use rebundle_model::table::{Listing, TableVersion};
+use rebundle_model::table::{Listing, NO_BLOCK_COLUMN, TableVersion};
 use rebundle_model::{
     BlockSet, BundleSet, Coverage, Problem, RunId, TableId, TableName, UserName, list_ranges,
 };
@@ -43,7 +43,7 @@ pub struct PagedImport {
 
 impl PagedImport {
     pub fn new(Import { columns, block_column, listing }: Import) -> Result<Self> {
-        if !columns.iter().any(|column| column.name == block_column) {
+        if block_column != NO_BLOCK_COLUMN && !columns.iter().any(|it| it.name == block_column) {
             return Err(Problem::invalid(format!(
                 "the files have no block column `{block_column}`"
             ))

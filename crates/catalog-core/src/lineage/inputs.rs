@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 
 use rebundle_model::schema::SourceColumn;
 use rebundle_model::table::{SourceFile, TablePin, TableVersion};
-use rebundle_model::{BundleSet, Problem, TableId, TableName};
+use rebundle_model::{BUNDLE_BLOCKS, BundleSet, Problem, TableId, TableName};
 
 use crate::lineage::half_rewritten::Leftover;
 use crate::lineage::history::History;
@@ -34,6 +34,7 @@ pub(crate) fn marks(records: &dyn Records, table: &Table) -> Result<MarkMap> {
 }
 
 /// A version with no record of its marks, such as the first, marks all its bundles itself.
+/// A lookup has none, so the first bundle stands for all of its rows.
 pub(crate) fn import_marks(
     records: &dyn Records,
     id: TableId,
@@ -43,6 +44,9 @@ pub(crate) fn import_marks(
         return Ok(marks.map());
     }
     let covered = records.require(&keys::imported_bundles(id, version))?;
+    if covered.is_empty() {
+        return Ok([(0..BUNDLE_BLOCKS, version.0)].into());
+    }
     Ok(covered.ranges().iter().map(|it| (it.start..it.end, version.0)).collect())
 }
 
@@ -69,6 +73,9 @@ fn reads_alike(old: &Table, new: &Table) -> bool {
 /// Marks the bundles whose rows differ between a source's `old` version and its `new` one.
 pub(crate) fn mark_import(txn: &mut Txn, old: &Table, new: &Table) -> Result<()> {
     let covered = txn.require(&keys::imported_bundles(new.id, new.version))?;
+    if covered.is_empty() {
+        return Ok(());
+    }
     let identify = |files: Vec<SourceFile>| -> BTreeSet<_> {
         files.into_iter().map(|file| (file.blocks, file.bucket, file.key, file.etag)).collect()
     };

@@ -28,7 +28,7 @@ pub struct StoredFile {
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct DraftOptions {
-    /// Defaults to the one of the previous import, or to `block_number`.
+    /// Defaults to the one of the previous import, or to `block_number`. Empty for a lookup.
     pub block_column: Option<String>,
     /// All the blocks that the files hold every row of, whatever their names and rows suggest.
     pub blocks: Vec<BlockRange>,

@@ -7,6 +7,7 @@ use rebundle_model::api::drafts::DraftOptions;
 use rebundle_model::api::repair::Repair;
 use rebundle_model::api::runs::BlockBounds;
 use rebundle_model::api::tables::ImportFlags;
+use rebundle_model::table::NO_BLOCK_COLUMN;
 use rebundle_model::{BlockRange, BundleSet, Problem, TableName, list_ranges};
 use rebundle_tables::{Damage, ImportOptions, Progress, Verified};
 
@@ -22,6 +23,7 @@ Examples:
   rebundle import logs ./cryo --only '*__logs__*'
   rebundle import logs s3://chains/ethereum/logs --block-column block_num
   rebundle import logs ./today --append
+  rebundle import tokens tokens.csv --lookup
 
 Importing again makes a new version, of exactly the files that are there now. It is refused if that
 loses blocks or rows.")]
@@ -38,6 +40,9 @@ pub struct ImportArgs {
     /// The column of block numbers [default: the last import's, or block_number]
     #[arg(long, value_name = "COLUMN")]
     block_column: Option<String>,
+    /// A table with no blocks, such as tokens, labels or prices, from Parquet or CSV
+    #[arg(long, conflicts_with_all = ["block_column", "blocks"])]
+    lookup: bool,
     /// Only files whose name or relative path matches, such as '*__logs__*'
     #[arg(long, value_name = "GLOB")]
     only: Option<String>,
@@ -147,6 +152,7 @@ pub async fn import(global: &Global, args: ImportArgs) -> anyhow::Result<()> {
         allow_other_chain: args.allow_other_chain,
         vouch: true,
     };
+    let block_column = block_column.or(args.lookup.then(|| NO_BLOCK_COLUMN.into()));
     let draft = DraftOptions { block_column, blocks, little_endian, raw_bytes, flags };
     let options = ImportOptions { location, only, draft };
     let client = global.client()?.with_live_store().await?;
@@ -179,8 +185,7 @@ pub async fn import(global: &Global, args: ImportArgs) -> anyhow::Result<()> {
     }
     global.show(&imported, |imported| {
         let table = &imported.table;
-        let (rows, bundles) = (counted(table.rows, "row"), counted(table.bundles, "bundle"));
-        format!("Imported {name}: {rows} in {bundles}, {}", size(table.bytes))
+        format!("Imported {name}: {}, {}", super::tables::extent(table), size(table.bytes))
     })
 }
 

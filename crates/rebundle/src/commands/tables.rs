@@ -89,9 +89,8 @@ pub async fn restore(global: &Global, name: &TableName) -> anyhow::Result<()> {
 fn note_remains(client: &Client, gone: &TableSummary) {
     let name = &gone.pin.name;
     note(format_args!(
-        "The old {name} had {} in {}. Until its retention ends, `rebundle restore {name}` brings it back",
-        counted(gone.rows, "row"),
-        counted(gone.bundles, "bundle"),
+        "The old {name} had {}. Until its retention ends, `rebundle restore {name}` brings it back",
+        extent(gone),
     ));
     if let Columns::Target(_) = gone.pin.columns {
         let (bucket, folder) = (&client.connection().store.bucket, layout::table(gone.pin.id));
@@ -99,8 +98,18 @@ fn note_remains(client: &Client, gone: &TableSummary) {
     }
 }
 
+pub fn extent(table: &TableSummary) -> String {
+    let rows = counted(table.rows, "row");
+    if table.pin.is_lookup() {
+        rows
+    } else {
+        format!("{rows} in {}", counted(table.bundles, "bundle"))
+    }
+}
+
 fn kind(table: &TableSummary) -> &'static str {
     match table.pin.columns {
+        Columns::Imported(_) if table.pin.is_lookup() => "lookup",
         Columns::Imported(_) => "imported",
         Columns::Target(_) => "target",
     }
@@ -108,18 +117,22 @@ fn kind(table: &TableSummary) -> &'static str {
 
 fn describe(detail: &TableDetail) -> String {
     let table = &detail.summary;
-    let facts = output::fields([
+    let mut facts = vec![
         ("table", table.pin.name.to_string()),
         ("kind", kind(table).to_owned()),
         ("version", table.pin.version.0.to_string()),
         ("rows", number(table.rows)),
         ("size", format!("{} in {}", size(table.bytes), counted(table.files, "file"))),
-        ("block column", table.pin.block_column.clone()),
-        ("bundles", number(table.bundles)),
-        ("blocks", list_ranges(detail.blocks.ranges())),
-        ("partial", list_ranges(detail.partial.ranges())),
-        ("gaps", list_ranges(&detail.gaps)),
-    ]);
+    ];
+    if !table.pin.is_lookup() {
+        facts.extend([
+            ("block column", table.pin.block_column.clone()),
+            ("bundles", number(table.bundles)),
+            ("blocks", list_ranges(detail.blocks.ranges())),
+            ("partial", list_ranges(detail.partial.ranges())),
+            ("gaps", list_ranges(&detail.gaps)),
+        ]);
+    }
     let row = |name: &String, ty: String, kind: Option<ColumnKind>| match kind {
         Some(kind) => [name.clone(), format!("{ty} ({kind})")],
         None => [name.clone(), ty],
@@ -132,7 +145,7 @@ fn describe(detail: &TableDetail) -> String {
             columns.iter().map(|it| row(&it.name, it.ty.to_string(), it.kind)).collect()
         }
     };
-    let mut sections = vec![facts, output::table(["COLUMN", "TYPE"], columns)];
+    let mut sections = vec![output::fields(facts), output::table(["COLUMN", "TYPE"], columns)];
     if !detail.written.is_empty() {
         let row = |Written { blocks, run, user, digest, inputs, restored_by, .. }: &Written| {
             let restored = restored_by.as_ref().map(|by| format!(", put back by {by}"));

@@ -10,6 +10,7 @@ mod extractors;
 mod incomplete;
 mod lakes;
 mod listings;
+mod lookups;
 mod meanings;
 mod missing_shards;
 mod mixed_folders;

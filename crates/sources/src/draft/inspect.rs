@@ -1,7 +1,7 @@
 //! Learns one file's columns, rows and blocks, or names what is wrong with it.
 
 use rebundle_columnar::{Footer, Input};
-use rebundle_model::table::{Origin, SourceFile};
+use rebundle_model::table::{NO_BLOCK_COLUMN, Origin, SourceFile};
 use rebundle_model::{BlockRange, Problem};
 
 use super::Found;
@@ -50,7 +50,12 @@ pub async fn inspect(
     let mut columns = rebundle_columnar::unify([(&*key, &*schema)]).map_err(naming)?;
     columns.retain(|column| is_local || column.name == block_column);
     let bounds = footer.block_bounds(&block_column).filter(|_| !is_local);
-    let held = survey.add(path, input.clone(), bounds, columns, &block_column).await;
+    let held = if block_column == NO_BLOCK_COLUMN {
+        let decoded = blocks::scan(input.clone(), columns, &block_column, None, |_, _| Ok(()));
+        if is_local { decoded.await.map(|()| None) } else { Ok(None) }
+    } else {
+        survey.add(path, input.clone(), bounds, columns, &block_column).await
+    };
     input.file.blocks = held.map_err(naming)?.unwrap_or(input.file.blocks);
     input.file.origin.name = is_local.then(|| path.clone());
     // The catalog shares the files of the store between workers for this.

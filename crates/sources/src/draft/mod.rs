@@ -14,14 +14,14 @@ use object_store::{ObjectMeta, ObjectStore};
 use rebundle_model::api::drafts::{Draft, DraftOptions, DraftRequest, StoredFile};
 use rebundle_model::api::tables::Import;
 use rebundle_model::census::Vouching;
-use rebundle_model::table::{Listing, SourceFile};
+use rebundle_model::table::{Listing, NO_BLOCK_COLUMN, SourceFile};
 use rebundle_model::{BlockRange, BlockSet, Coverage, DEFAULT_BLOCK_COLUMN, Problem, list_ranges};
 
 use crate::checksums::Recorded;
 use crate::steps::{Progress, for_each_file};
 use crate::stores::{Buckets, inputs};
 use crate::vouching::{self, Witness};
-use crate::{File, Survey, Version, columns, datasets, names};
+use crate::{File, Survey, Version, columns, datasets, lookups, names};
 
 pub struct Found {
     /// As the user would write it.
@@ -66,11 +66,19 @@ pub async fn begin(
     let block_column = (options.block_column.clone())
         .or_else(|| previous.as_ref().map(|previous| previous.block_column.clone()))
         .unwrap_or_else(|| DEFAULT_BLOCK_COLUMN.into());
+    let is_lookup = block_column == NO_BLOCK_COLUMN;
+    lookups::refuse_other_kind(is_lookup, previous.as_ref())?;
+    if is_lookup && !options.blocks.is_empty() {
+        return Err(Problem::invalid("a lookup has no blocks").hint("leave out `--blocks`").into());
+    }
 
     let listed = inputs(access, appended.iter().flat_map(|it| it.listing.files.clone()))?;
     let mut kept = Vec::new();
     if appended.is_some() {
         (found, kept) = append::only_new(found, listed, progress).await?;
+        if is_lookup && found.is_empty() && !flags.allow_duplicates {
+            return Err(lookups::repeats("the lookup has these files already").into());
+        }
     }
     let (kept, survey) = (kept.into_iter().map(File::kept).collect_vec(), Survey::default());
     let recorded = Recorded::of(previous.as_ref());
@@ -84,7 +92,9 @@ pub async fn begin(
     let files = for_each_file("inspecting", found, progress, inspect).await?;
     let (mut files, empty): (Vec<_>, Vec<_>) =
         files.into_iter().partition(|it| it.input.file.rows > 0);
-    crate::mark_counted(&mut files, &empty).await?;
+    if !is_lookup {
+        crate::mark_counted(&mut files, &empty).await?;
+    }
 
     // An empty file's columns count only if there is no other, since it gives them no values.
     let telling = if files.is_empty() && appended.is_none() { &empty } else { &files };
@@ -93,7 +103,7 @@ pub async fn begin(
             .await?;
     let (datasets, mut unplaced) = (datasets(files.iter().chain(&kept)), Vec::new());
     let mut witnesses = kept.iter().chain(&files).map(|it| Witness::of(it, flags)).collect_vec();
-    for file in &empty {
+    for file in empty.iter().filter(|_| !is_lookup) {
         match names::parse(&file.name).filter(|_| file.is_like(&datasets, &columns)) {
             Some(named) => {
                 survey.add_empty(named);
@@ -104,11 +114,13 @@ pub async fn begin(
     }
     let before = appended.map(|it| it.listing.coverage()).unwrap_or_default();
     let coverage = match &options.blocks[..] {
+        [] if is_lookup => Coverage::default(),
         [] => survey.coverage((&kept, &before), &columns, &block_column).await?,
         blocks => before.union(&declared(blocks, &before, &files)?),
     };
     let whole = options.blocks.iter().copied().collect();
-    let vouching = Some(vouching::of(witnesses).union(&Vouching { whole, ..Vouching::default() }));
+    let vouching = (!is_lookup)
+        .then(|| vouching::of(witnesses).union(&Vouching { whole, ..Vouching::default() }));
     if let Some(first) = unplaced.first().filter(|_| coverage.blocks.is_empty()) {
         let problem =
             Problem::invalid(format!("{first} has no rows, and names no blocks of this dataset"));

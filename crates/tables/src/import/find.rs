@@ -17,7 +17,7 @@ use reqwest::Url;
 use walkdir::WalkDir;
 
 use super::ImportOptions;
-use super::wanted::{Naming, Wanted};
+use super::wanted::{Naming, Wanted, is_named_parquet};
 use crate::steps::concurrently;
 use crate::stores::{Buckets, store_problem};
 
@@ -31,8 +31,9 @@ pub async fn find(
     access: &dyn Buckets,
     table: &TableName,
     options: &ImportOptions,
+    with_csv: bool,
 ) -> anyhow::Result<Vec<Found>> {
-    let wanted = Wanted::new(options.only.as_deref())?;
+    let wanted = Wanted::new(options.only.as_deref(), with_csv)?;
     let location = &options.location;
     let (scheme, rest) = location.split_once("://").unwrap_or(("", location));
     let mut found = match &*scheme.to_ascii_lowercase() {
@@ -53,7 +54,12 @@ pub async fn find(
             Some(pattern) => format!("no file's name or relative path matches `{pattern}`"),
             None => "names that start with `.` or `_`, or end like `.tmp`, are passed over".into(),
         };
-        return Err(Problem::invalid(format!("no Parquet file in {location}")).hint(hint).into());
+        let kinds = if with_csv { "Parquet or CSV" } else { "Parquet" };
+        return Err(Problem::invalid(format!("no {kinds} file in {location}")).hint(hint).into());
+    }
+    if !with_csv && location.to_ascii_lowercase().ends_with(".csv") && is_csv(&found[0]).await? {
+        let hint = "pass `--lookup` if it has no blocks; otherwise convert it to Parquet";
+        return Err(Problem::invalid("only a lookup can be CSV").hint(hint).into());
     }
     super::lakes::refuse(&found, options.only.as_deref()).await?;
     let is_own_upload = |file: &&Found| {
@@ -97,7 +103,7 @@ async fn in_folder(root: &std::path::Path, wanted: &Wanted) -> anyhow::Result<Ve
         let name = entry.path().display().to_string();
         let unreadable = |error: String| Problem::invalid(format!("cannot read {name}: {error}"));
         let counts = match wanted.judge(&entry.path().strip_prefix(root)?.to_string_lossy()) {
-            Naming::Parquet => true,
+            Naming::Data => true,
             Naming::Unsure => has_magic(entry.path()).map_err(|it| unreadable(it.to_string()))?,
             Naming::PassedOver => false,
         };
@@ -180,12 +186,17 @@ async fn in_store(access: &dyn Buckets, url: &str, wanted: &Wanted) -> anyhow::R
     Ok(found)
 }
 
+/// Takes a file that [`find`] has given.
+pub async fn is_csv(file: &Found) -> Result<bool, Problem> {
+    Ok(!is_named_parquet(&file.name) && !is_parquet(file, Naming::Unsure).await?)
+}
+
 async fn is_parquet(file: &Found, naming: Naming) -> Result<bool, Problem> {
     let ObjectMeta { location, size, .. } = &file.meta;
     match naming {
-        Naming::Parquet if *size > 0 => Ok(true),
+        Naming::Data if *size > 0 => Ok(true),
         // Spark marks its folder `logs.parquet/` with an empty object, listed without the slash.
-        Naming::Parquet => match file.store.head(location).await {
+        Naming::Data => match file.store.head(location).await {
             Ok(_) => Ok(true),
             Err(object_store::Error::NotFound { .. }) => Ok(false),
             Err(error) => Err(store_problem(error)),
@@ -210,8 +221,8 @@ mod tests {
         store.put(&empty, "".into()).await.unwrap();
         let meta = store.head(&empty).await.unwrap();
         let mut found = Found { name: String::new(), bucket: None, store, meta };
-        assert!(is_parquet(&found, Naming::Parquet).await.unwrap());
+        assert!(is_parquet(&found, Naming::Data).await.unwrap());
         found.meta.location = Path::parse("logs.parquet/").unwrap();
-        assert!(!is_parquet(&found, Naming::Parquet).await.unwrap());
+        assert!(!is_parquet(&found, Naming::Data).await.unwrap());
     }
 }

@@ -29,31 +29,41 @@ const OTHER: [&str; 15] = [
 /// As in `logs.parquet.gzip`, which is how pandas's manual names a file.
 const CODECS: [&str; 7] = ["gzip", "gz", "snappy", "zstd", "zst", "lz4", "brotli"];
 
+pub fn is_named_parquet(path: &str) -> bool {
+    let name = path.rsplit('/').next().unwrap_or_default().to_ascii_lowercase();
+    match name.split('.').skip(1).collect::<Vec<_>>()[..] {
+        [.., format, codec] if CODECS.contains(&codec) => PARQUET.contains(&format),
+        [.., last] => PARQUET.contains(&last),
+        [] => false,
+    }
+}
+
 /// What a path says of its file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Naming {
     /// It counts whatever it holds, so that a truncated file is refused and not skipped.
-    Parquet,
+    Data,
     Unsure,
     PassedOver,
 }
 
 pub struct Wanted {
     only: Option<Pattern>,
+    with_csv: bool,
 }
 
 impl Wanted {
-    pub fn new(only: Option<&str>) -> Result<Self, Problem> {
+    pub fn new(only: Option<&str>, with_csv: bool) -> Result<Self, Problem> {
         let only = only.map(Pattern::new).transpose();
         let only =
             only.map_err(|error| Problem::invalid(format!("`--only` is not valid: {error}")))?;
-        Ok(Self { only })
+        Ok(Self { only, with_csv })
     }
 
     /// An empty path is the location itself.
     pub fn judge(&self, relative: &str) -> Naming {
         if relative.is_empty() {
-            return Naming::Parquet;
+            return Naming::Data;
         }
         let name = relative.rsplit('/').next().unwrap_or_default();
         let is_chosen =
@@ -64,10 +74,8 @@ impl Wanted {
         let name = name.to_ascii_lowercase();
         let extensions: Vec<_> = name.split('.').skip(1).collect();
         match extensions[..] {
-            [.., last] if PARQUET.contains(&last) => Naming::Parquet,
-            [.., format, codec] if PARQUET.contains(&format) && CODECS.contains(&codec) => {
-                Naming::Parquet
-            }
+            _ if is_named_parquet(&name) => Naming::Data,
+            [.., "csv" | "tsv"] if self.with_csv => Naming::Data,
             [.., last] if OTHER.contains(&last) => Naming::PassedOver,
             _ => Naming::Unsure,
         }
@@ -80,9 +88,9 @@ mod tests {
 
     #[test]
     fn only_a_name_that_leaves_no_doubt_decides() {
-        let wanted = Wanted::new(None).unwrap();
+        let wanted = Wanted::new(None, false).unwrap();
         for (naming, paths) in [
-            (Naming::Parquet, ["", "a/B.PARQUET", "a.snappy.parquet", "a.parquet.gzip"]),
+            (Naming::Data, ["", "a/B.PARQUET", "a.snappy.parquet", "a.parquet.gzip"]),
             (Naming::Unsure, ["v1.2/part-0", "logs.000001", "part-0.c000", "_day=1/a.gz"]),
             (Naming::PassedOver, ["_SUCCESS", ".a/b.parquet", "a.parquet.tmp", "report.json"]),
         ] {

@@ -1,0 +1,148 @@
+//! Tables with no blocks, from Parquet or CSV.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, Int64Array, RecordBatch};
+use rebundle_model::api::tables::TableDetail;
+use rebundle_model::schema::Columns;
+use rebundle_testkit::{Cluster, write_parquet};
+
+fn rows(cluster: &Cluster, table: &str) -> serde_json::Value {
+    cluster.ok(&format!("query --json 'select * from {table} order by 1'")).json()
+}
+
+fn types(cluster: &Cluster, table: &str) -> Vec<String> {
+    let detail: TableDetail = cluster.json(&format!("table {table}"));
+    let Columns::Imported(columns) = detail.summary.pin.columns else { panic!("it is a target") };
+    columns.into_iter().map(|it| it.ty).collect()
+}
+
+#[test]
+fn a_csv_column_is_text_unless_all_its_values_are_plain_numbers_or_times() {
+    let cluster = Cluster::start("");
+    let long = "9".repeat(38);
+    cluster.write(
+        "a.csv",
+        format!(
+            "id,address,code,price,wide,wider,at,day,note\n\
+             1,0x1e5,007,1.5,{long},{long}9,2024-01-02T03:04:05+02:00,2024-02-29,\"a, \"\"b\"\"\nc\"\n\
+             2,0x00,7,-0.25,1,1,2024-01-02 03:04,,\"\"\n\
+             3,,,,,,,,NULL\n\
+             4,,,,,,,,\n"
+        ),
+    );
+    cluster.ok("import a a.csv --lookup");
+    let (text, time) = ("Utf8View", "Timestamp(µs, \"+00:00\")");
+    let (price, wide) = ("Decimal128(38, 2)", "Decimal128(38, 0)");
+    assert_eq!(
+        types(&cluster, "a"),
+        ["Int64", text, text, price, wide, text, time, "Date32", text]
+    );
+    let tests = format!(
+        "address = ''0x1e5'' and code = ''007'' and price = 1.5 and cast(wide as varchar) = ''{long}'' \
+         and to_unixtime(at) = 1704157445 and note = ''a, \"b\"'' || chr(10) || ''c''"
+    );
+    for (test, id) in [
+        (&*tests, 1),
+        ("note = '''' and day is null and to_unixtime(at) = 1704164640", 2),
+        ("note = ''NULL''", 3),
+        ("note is null", 4),
+    ] {
+        let sql = shlex::try_quote(&test.replace("''", "'")).unwrap().into_owned();
+        let found = cluster.ok(&format!("query --csv 'select id from a where '{sql}")).stdout;
+        assert_eq!(found, format!("id\n{id}\n"), "{test}");
+    }
+}
+
+#[test]
+fn csv_as_people_save_it_is_the_same_lookup_or_is_refused_with_the_cause() {
+    let cluster = Cluster::start("");
+    cluster.write("a.csv", "name,n\n\"Ltd, é\",1\nb,2\n");
+    cluster.ok("import a a.csv --lookup");
+    for same in [
+        "\u{feff}name,n\r\n\"Ltd, é\",1\r\nb,2",
+        "name;n\rLtd, é;1\r\r;\rb;2\r",
+        "\nname\tn\t\nLtd, é\t1\t\nb\t2\t\n \n",
+        "sep=;\n\"name\";\"n\"\n\"Ltd, é\";\"1\"\n\"b\";\"2\"\n",
+    ] {
+        cluster.write("a.csv", same);
+        cluster.ok("import a a.csv --lookup");
+        assert_eq!(crate::swaps(&cluster, "a"), 1, "{same:?}");
+    }
+    for (other, cause) in [
+        (&b"name,n\na,1\nb\n"[..], "line 3: the row has 1 fields"),
+        (b"name,n\r\na,1\r\nLtd, b,2\r\n", "line 3: the row has 3 fields"),
+        (b"Labels\nname;n\na;1\n", "line 2: the row has 2 fields"),
+        (b"name,n\n\"a,1\nb,2\n", "line 2: a quote is never closed"),
+        (b"name,n\n\"a\"b,1\n", "after its closing quote"),
+        (b"name,n\na,1\n\xe9,2\n", "line 3: it is not UTF-8"),
+        (b"n\0,\0", "not UTF-8"),
+        (b"name,n\na,1\nname,n\n", "the header is repeated"),
+        (b"0xab,spam\n0xcd,spam\n", "no column names"),
+        (b"name,Name\na,b\n", "is there twice"),
+        (b",name\n0,a\n", "column 1 has a value, but no name"),
+        (b"a,b;c\n1,2;3\n", "could be the delimiter"),
+        (b"", "it is empty"),
+    ] {
+        cluster.write("b.csv", other);
+        cluster.run("import b b.csv --lookup").exits(2).says("b.csv").says(cause);
+    }
+    cluster.run("import b a.csv").exits(2).says("--lookup");
+}
+
+#[test]
+fn a_lookup_keeps_its_types_and_loses_or_repeats_no_row_unasked() {
+    let cluster = Cluster::start("");
+    let import = |text: &str, options: &str| {
+        cluster.write("k.csv", format!("n,code,price\n{text}"));
+        cluster.run(&format!("import k k.csv {options}"))
+    };
+    import("1,007,1.5\n2,8,2\n", "--lookup").exits(0);
+    let first = rows(&cluster, "k");
+    import("1,7,1.5\n", "--lookup").exits(2).says("1 rows, where the lookup has 2");
+    import("1,007,1.5\n2,8,2\n", "--append").exits(2).says("has these files already");
+    import("3,9,1\n2,8,2.0\n", "--append").exits(2).says("the row (2, 8, 2.0)");
+    import("3,9,1\nx,8,2\n", "--append")
+        .exits(2)
+        .says("line 3: `n` is Int64, which cannot hold `x`");
+    import("3.5,9,1\n", "--append").exits(2).says("cannot hold `3.5`");
+    assert_eq!(rows(&cluster, "k"), first);
+
+    import("3,9,0.125\n", "--append").exits(0);
+    let sums = "query --csv 'select sum(n) n, max(code) c, sum(cast(price as double)) p from k'";
+    assert_eq!(cluster.ok(sums).stdout, "n,c,p\n6,9,3.625\n");
+    import("4,5,1\n", "--replace").exits(0);
+    assert_eq!(types(&cluster, "k")[..2], ["Int64", "Utf8View"]);
+    cluster.ok("restore k");
+    cluster.ok("restore k");
+    cluster.ok("drop k");
+    cluster.ok("restore k");
+    cluster.ok("gc");
+    assert_eq!(rows(&cluster, "k"), first);
+    assert!(cluster.ok("table k").stdout.contains("lookup"));
+    cluster.run("verify k").exits(2).says("imported source");
+}
+
+#[test]
+fn parquet_with_or_without_blocks_is_a_lookup_whose_export_imports_again() {
+    let cluster = crate::with_numbers("", 1);
+    for (file, values) in [("a", [1, 2]), ("b", [3, 3])] {
+        let n: ArrayRef = Arc::new(Int64Array::from(values.to_vec()));
+        let batch = RecordBatch::try_from_iter([("n", n)]).unwrap();
+        std::fs::create_dir_all(cluster.path("k")).unwrap();
+        write_parquet(&cluster.path(format!("k/{file}.parquet")), &batch);
+        cluster.ok("import k k --lookup --append");
+    }
+    assert_eq!(rows(&cluster, "k").as_array().unwrap().len(), 4);
+    cluster.ok("export k out");
+    cluster.ok("import again out --lookup");
+    assert_eq!(rows(&cluster, "again"), rows(&cluster, "k"));
+
+    cluster.run("import plain k").exits(2).says("--lookup");
+    cluster.run("import numbers k --lookup --replace").exits(2).says("no lookup");
+    cluster.run("import k k --block-column n --replace").exits(2).says("is a lookup");
+    cluster.run("run double.sql --into k").exits(2).says("imported source");
+    cluster.ok("export numbers blocks");
+    cluster.ok("import flat blocks --lookup");
+    assert_eq!(rows(&cluster, "flat"), rows(&cluster, "numbers"));
+}

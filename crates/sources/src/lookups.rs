@@ -1,0 +1,120 @@
+//! The checks of a lookup's next version. It has no blocks, so only its rows can show a mistake.
+
+use std::sync::Arc;
+
+use arrow::row::{RowConverter, SortField};
+use itertools::Itertools;
+use rebundle_columnar::{Input, Scan, ScanOptions, little_endian_columns, to_text};
+use rebundle_model::Problem;
+use rebundle_model::api::tables::{Import, ImportFlags};
+use rebundle_model::schema::{Columns, SourceColumn};
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::stores::read_problem;
+use crate::{File, Version, columns};
+
+/// The hashes that are held at once. More rows take more passes.
+const ROWS_PER_PASS: u64 = 4 << 20;
+const MAX_SHOWN_CHARS: usize = 200;
+
+/// Refuses to turn a lookup into a source with blocks, or the other way round.
+pub(crate) fn refuse_other_kind(is_lookup: bool, previous: Option<&Import>) -> Result<(), Problem> {
+    let message = match previous.map(Import::is_lookup) {
+        Some(true) if !is_lookup => "that table is a lookup, which has no block column",
+        Some(false) if is_lookup => "that table is a source with blocks, and no lookup",
+        Some(_) | None => return Ok(()),
+    };
+    Err(Problem::invalid(message).hint("import under another name, or drop the table first"))
+}
+
+pub(crate) async fn check(
+    version: &Version<'_>,
+    previous: Option<&Import>,
+    flags: ImportFlags,
+) -> anyhow::Result<()> {
+    if !flags.allow_missing_columns {
+        columns::refuse_renamed(version.files, previous)?;
+        columns::refuse_partition_keys(version.files, version.columns)?;
+    }
+    let Some(previous) = previous else { return Ok(()) };
+    let rows = rows(version.files);
+    let before: u64 = previous.listing.files.iter().map(|it| it.rows).sum();
+    if rows < before && !flags.replace {
+        let message = format!("the files have {rows} rows, where the lookup has {before}");
+        return Err(Problem::invalid(message)
+            .hint("pass `--append` to add them to it, or `--replace` if it is meant to shrink")
+            .into());
+    }
+    if flags.append && !flags.allow_duplicates {
+        let (kept, new): (Vec<_>, Vec<_>) =
+            version.files.iter().partition(|it| it.schema.is_none());
+        refuse_repeats(version.columns, &kept, &new).await?;
+    }
+    Ok(())
+}
+
+pub(crate) fn repeats(what: &str) -> Problem {
+    Problem::invalid(format!("{what}, so a join to it would double rows")).hint(
+        "append only new rows, or import all of them without `--append`; pass `--allow-duplicates` \
+         if twice is meant",
+    )
+}
+
+fn rows<'a>(files: impl IntoIterator<Item = &'a File>) -> u64 {
+    files.into_iter().map(|it| it.input.file.rows).sum()
+}
+
+async fn refuse_repeats(
+    columns: &[SourceColumn],
+    kept: &[&File],
+    new: &[&File],
+) -> Result<(), Problem> {
+    let mut both = [kept, new];
+    both.sort_by_key(|files| rows(files.iter().copied()));
+    let passes = rows(both[0].iter().copied()).div_ceil(ROWS_PER_PASS);
+    for pass in 0..passes {
+        let (is_due, mut seen) = (|hash: u128| hash as u64 % passes == pass, Vec::new());
+        let note = |hash| {
+            seen.extend(is_due(hash).then_some(hash));
+            false
+        };
+        find_row(columns, both[0], note).await?;
+        seen.sort_unstable();
+        let is_seen = |hash| is_due(hash) && seen.binary_search(&hash).is_ok();
+        if let Some(row) = find_row(columns, both[1], is_seen).await? {
+            return Err(repeats(&format!(
+                "the lookup has the row ({row:.MAX_SHOWN_CHARS$}) already"
+            )));
+        }
+    }
+    Ok(())
+}
+
+/// As text, the first row whose hash `is_it`.
+async fn find_row(
+    columns: &[SourceColumn],
+    files: &[&File],
+    mut is_it: impl FnMut(u128) -> bool,
+) -> Result<Option<String>, Problem> {
+    let invalid = |error: arrow::error::ArrowError| {
+        Problem::invalid(format!("the rows cannot be compared: {error}"))
+            .hint("pass `--allow-duplicates` to append them unchecked")
+    };
+    let schema = columns::schema(columns)?;
+    let fields = schema.fields().iter().map(|it| SortField::new(it.data_type().clone()));
+    let converter = RowConverter::new(fields.collect()).map_err(invalid)?;
+    let little_endian = little_endian_columns(&Columns::Imported(columns.to_vec()));
+    let inputs: Vec<Input> = files.iter().map(|it| it.input.clone()).collect();
+    let options = ScanOptions { little_endian, ..ScanOptions::new(Arc::clone(&schema)) };
+    let mut scan = Scan::start(inputs, options);
+    while let Some(read) = scan.next().await.map_err(read_problem)? {
+        let rows = converter.convert_columns(read.batch.columns()).map_err(invalid)?;
+        if let Some(row) = rows.iter().position(|it| is_it(xxh3_128(it.data()))) {
+            let cells =
+                read.batch.columns().iter().filter_map(|it| to_text(&it.slice(row, 1)).ok());
+            let mut cells = cells.map(|it| it.iter().flatten().next().unwrap_or("null").to_owned());
+            return Ok(Some(cells.join(", ")));
+        }
+    }
+    Ok(None)
+}

@@ -1,0 +1,197 @@
+//! Turns a lookup's CSV files into Parquet files, which are then imported as any others.
+
+mod records;
+mod types;
+
+use std::fs::File;
+use std::sync::Arc;
+
+use arrow::array::{RecordBatch, StringArray};
+use arrow::datatypes::{Field, Schema, SchemaRef};
+use itertools::Itertools;
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt};
+use parquet::arrow::ArrowWriter;
+use parquet::basic::Compression;
+use parquet::file::properties::WriterProperties;
+use rebundle_model::Problem;
+use rebundle_model::schema::{Columns, SourceColumn};
+use rebundle_sources::draft::Found;
+
+use self::records::{Flaw, Sheet};
+use self::types::Guess;
+use super::find::is_csv;
+use crate::stores::store_problem;
+
+/// They are held in memory.
+const MAX_BYTES: u64 = 1 << 30;
+const MAX_COLUMNS: usize = 10_000;
+const BATCH_ROWS: usize = 8192;
+const GROUP_ROWS: usize = 128 << 10;
+const MAX_SHOWN_CHARS: usize = 80;
+const NAMING: &str = "the first row must give each column a name of its own";
+
+/// Puts a file in `folder` in the place of each CSV file. Columns keep their `earlier` types.
+pub async fn convert(
+    found: &mut [Found],
+    earlier: &[SourceColumn],
+    folder: &std::path::Path,
+) -> anyhow::Result<()> {
+    let mut files = Vec::new();
+    for file in found {
+        if is_csv(file).await? {
+            files.push(file);
+        }
+    }
+    if files.iter().map(|it| it.meta.size).sum::<u64>() > MAX_BYTES {
+        let message = format!("the CSV is over the limit of {} GiB", MAX_BYTES >> 30);
+        return Err(Problem::invalid(message)
+            .hint("convert it to Parquet, or append it in parts")
+            .into());
+    }
+    let mut contents = Vec::new();
+    for Found { store, meta, .. } in files.iter().map(|it| &**it) {
+        let bytes = async { store.get(&meta.location).await?.bytes().await };
+        contents.push(bytes.await.map_err(store_problem)?);
+    }
+    let tables = files.iter().zip(&contents).map(|(file, bytes)| Table::new(&file.name, bytes));
+    let tables: Vec<_> = tables.try_collect()?;
+
+    let mut guesses = Vec::new();
+    tables.iter().try_for_each(|table| table.guess(&mut guesses))?;
+    let earlier = rebundle_columnar::scan_schema(&Columns::Imported(earlier.to_vec()))?;
+    let field = |(name, guess): &(String, Guess)| {
+        let earlier = earlier.field_with_name(name).ok().map(Field::data_type);
+        Field::new(name, guess.data_type(earlier), true)
+    };
+    let all = Schema::new(guesses.iter().map(field).collect_vec());
+    let store: Arc<dyn ObjectStore> = Arc::new(LocalFileSystem::new());
+    for (at, (table, file)) in tables.iter().zip(files).enumerate() {
+        let path = folder.join(format!("{at}.parquet"));
+        table.write(&all, File::create(&path)?)?;
+        let meta = store.head(&Path::from_filesystem_path(path)?).await?;
+        *file = Found { name: table.name.clone(), bucket: None, store: Arc::clone(&store), meta };
+    }
+    Ok(())
+}
+
+struct Table<'a> {
+    name: String,
+    text: &'a str,
+    sheet: Sheet<'a>,
+}
+
+fn refusal(name: &str, before: &str, cause: &str, hint: &str) -> Problem {
+    let line = 1 + before.matches(['\n', '\r']).count() - before.matches("\r\n").count();
+    Problem::invalid(format!("{name}, line {line}: {cause}")).hint(hint)
+}
+
+impl<'a> Table<'a> {
+    fn new(name: &str, bytes: &'a [u8]) -> Result<Self, Problem> {
+        let text = bytes.utf8_chunks().next().map_or("", |it| it.valid());
+        // UTF-16 without a mark has a zero in every other byte.
+        if let Some(end) = text.find('\0').or((text.len() < bytes.len()).then_some(text.len())) {
+            let hint = "a lookup is Parquet, or uncompressed CSV that is saved as UTF-8";
+            return Err(refusal(name, &text[..end], "it is not UTF-8 text", hint));
+        }
+        let text = text.trim_start_matches('\u{feff}');
+        let sheet =
+            Sheet::new(text).map_err(|it| refusal(name, &text[..it.at], &it.cause, it.hint))?;
+        let table = Self { name: name.to_owned(), text, sheet };
+        match table.flaw_of_header() {
+            Some(cause) => Err(Problem::invalid(format!("{name}: {cause}")).hint(NAMING)),
+            None => Ok(table),
+        }
+    }
+
+    /// Each with its place in a row.
+    fn columns(&self) -> impl Iterator<Item = (usize, &str)> {
+        let names = self.sheet.header.iter().enumerate();
+        names.filter_map(|(at, name)| Some((at, name.as_deref().filter(|it| !it.is_empty())?)))
+    }
+
+    fn flaw_of_header(&self) -> Option<String> {
+        let names = || self.columns().map(|(_, name)| name);
+        let is_hex = |name: &&str| name.starts_with("0x") && const_hex::check(name).is_ok();
+        let shown =
+            |name: &str, what| Some(format!("the column name `{name:.MAX_SHOWN_CHARS$}` {what}"));
+        if self.sheet.header.len() > MAX_COLUMNS {
+            Some(format!("it has over the limit of {MAX_COLUMNS} columns"))
+        } else if names().all(types::is_number) || names().any(|it| is_hex(&it)) {
+            Some("its first row holds values, and no column names".into())
+        } else if let Some(name) = names().duplicates_by(|it| it.to_lowercase()).next() {
+            shown(name, "is there twice")
+        } else if let Some(name) = names().find(|it| it.trim() != *it) {
+            shown(name, "starts or ends with a space, as the values may too")
+        } else {
+            let piped = names().exactly_one().ok().filter(|it| it.contains('|'))?;
+            shown(piped, "has a `|`, but only commas, semicolons and tabs divide columns")
+        }
+    }
+
+    fn refuse(&self, Flaw { at, cause, hint }: Flaw) -> Problem {
+        refusal(&self.name, &self.text[..at], &cause, hint)
+    }
+
+    fn guess(&self, guesses: &mut Vec<(String, Guess)>) -> Result<(), Problem> {
+        let mut places = vec![None; self.sheet.header.len()];
+        for (at, name) in self.columns() {
+            places[at] = guesses.iter().position(|(it, _)| it == name).or_else(|| {
+                guesses.push((name.to_owned(), Guess::default()));
+                Some(guesses.len() - 1)
+            });
+        }
+        for row in self.sheet.rows() {
+            let (at, row) = row.map_err(|it| self.refuse(it))?;
+            for (column, (value, place)) in row.iter().zip(&places).enumerate() {
+                match (value, place) {
+                    (Some(value), Some(place)) => guesses[*place].1.add(value),
+                    // A spreadsheet may add columns with neither a name nor values.
+                    (Some(value), None) if !value.is_empty() => {
+                        let cause = format!("column {} has a value, but no name", column + 1);
+                        return Err(self.refuse(Flaw { at, cause, hint: NAMING }));
+                    }
+                    _ => {}
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// `all` has the types of its columns.
+    fn write(&self, all: &Schema, file: File) -> anyhow::Result<()> {
+        let fields = self.columns().map(|(_, name)| all.field_with_name(name).cloned());
+        let schema: SchemaRef = Arc::new(Schema::new(fields.collect::<Result<Vec<_>, _>>()?));
+        let properties = WriterProperties::builder()
+            .set_compression(Compression::ZSTD(Default::default()))
+            .set_max_row_group_row_count(Some(GROUP_ROWS));
+        let mut writer = ArrowWriter::try_new(file, Arc::clone(&schema), Some(properties.build()))?;
+        for rows in &self.sheet.rows().chunks(BATCH_ROWS) {
+            let rows: Vec<_> = rows.try_collect().map_err(|it| self.refuse(it))?;
+            let column = |((column, name), field): ((usize, &str), &Arc<Field>)| {
+                let texts: StringArray =
+                    rows.iter().map(|(_, row)| row[column].as_deref()).collect();
+                let ty = field.data_type();
+                types::convert(&texts, ty).ok_or_else(|| {
+                    let is_unfit =
+                        |row: &usize| types::convert(&texts.slice(*row, 1), ty).is_none();
+                    let row = (0..rows.len()).find(is_unfit).unwrap_or(0);
+                    self.refuse(Flaw {
+                        at: rows[row].0,
+                        cause: format!(
+                            "`{name}` is {ty}, which cannot hold `{:.MAX_SHOWN_CHARS$}`",
+                            texts.value(row)
+                        ),
+                        hint: "a lookup's columns keep their types. Mend the value, or drop the \
+                               lookup and import it anew",
+                    })
+                })
+            };
+            let columns = self.columns().zip(schema.fields()).map(column).try_collect()?;
+            writer.write(&RecordBatch::try_new(Arc::clone(&schema), columns)?)?;
+        }
+        writer.close()?;
+        Ok(())
+    }
+}

@@ -1,0 +1,182 @@
+//! The type of a column of CSV. It is text unless every value is a plain number, or an ISO time.
+
+use std::sync::{Arc, LazyLock};
+
+use arrow::array::{ArrayRef, BinaryArray, Date32Array, Int64Array, StringArray, new_null_array};
+use arrow::compute::{CastOptions, cast, cast_with_options};
+use arrow::datatypes::{DataType, TimeUnit};
+use chrono::{DateTime, NaiveDate, NaiveDateTime, NaiveTime, TimeDelta};
+use regex::Regex;
+
+const MAX_DIGITS: usize = 38;
+
+/// What all values so far have been.
+#[derive(Clone, Copy, Default)]
+pub enum Guess {
+    #[default]
+    Nothing,
+    Numbers(Number),
+    Times(Form),
+    Text,
+}
+
+#[derive(Clone, Copy)]
+pub struct Number {
+    whole_digits: usize,
+    scale: usize,
+    is_long: bool,
+}
+
+#[derive(Clone, Copy)]
+pub struct Form {
+    has_time: bool,
+    has_zone: bool,
+    needs_nanoseconds: bool,
+}
+
+impl Guess {
+    pub fn add(&mut self, value: &str) {
+        let numbers = |a: Number| {
+            number(value).map(|b| {
+                Self::Numbers(Number {
+                    whole_digits: a.whole_digits.max(b.whole_digits),
+                    scale: a.scale.max(b.scale),
+                    is_long: a.is_long && b.is_long,
+                })
+            })
+        };
+        let times = |a: Form| {
+            time(value).map(|(_, b)| {
+                Self::Times(Form {
+                    has_time: a.has_time || b.has_time,
+                    has_zone: a.has_zone || b.has_zone,
+                    needs_nanoseconds: a.needs_nanoseconds || b.needs_nanoseconds,
+                })
+            })
+        };
+        let guess = match *self {
+            Self::Nothing => {
+                number(value).map(Self::Numbers).or_else(|| Some(Self::Times(time(value)?.1)))
+            }
+            Self::Numbers(so_far) => numbers(so_far),
+            Self::Times(so_far) => times(so_far),
+            Self::Text => None,
+        };
+        *self = guess.unwrap_or(Self::Text);
+    }
+
+    /// A column keeps its `earlier` type. A decimal may gain digits.
+    pub fn data_type(self, earlier: Option<&DataType>) -> DataType {
+        let decimal = |whole: usize, scale: usize| match whole + scale {
+            ..=MAX_DIGITS => DataType::Decimal128(MAX_DIGITS as u8, scale as i8),
+            _ => DataType::Decimal256(2 * MAX_DIGITS as u8, scale as i8),
+        };
+        match (earlier.filter(|it| !it.is_null()), self) {
+            (
+                Some(DataType::Decimal128(_, old) | DataType::Decimal256(_, old)),
+                Self::Numbers(new),
+            ) if new.scale as i8 > *old => decimal(new.whole_digits, new.scale),
+            (Some(DataType::Utf8View), _) | (None, Self::Nothing | Self::Text) => DataType::Utf8,
+            (Some(DataType::BinaryView), _) => DataType::Binary,
+            (Some(earlier), _) => earlier.clone(),
+            (None, Self::Numbers(Number { is_long: true, .. })) => DataType::Int64,
+            (None, Self::Numbers(it)) => decimal(it.whole_digits, it.scale),
+            (None, Self::Times(Form { has_time: false, .. })) => DataType::Date32,
+            (None, Self::Times(it)) => DataType::Timestamp(
+                if it.needs_nanoseconds { TimeUnit::Nanosecond } else { TimeUnit::Microsecond },
+                it.has_zone.then(|| "+00:00".into()),
+            ),
+        }
+    }
+}
+
+pub fn is_number(text: &str) -> bool {
+    number(text).is_some()
+}
+
+fn number(text: &str) -> Option<Number> {
+    let digits = text.strip_prefix('-').unwrap_or(text);
+    let (whole, fraction) = digits.split_once('.').map_or((digits, None), |(a, b)| (a, Some(b)));
+    let is_digits = |part: &str| !part.is_empty() && part.bytes().all(|it| it.is_ascii_digit());
+    let (whole_digits, scale) = (whole.trim_start_matches('0').len(), fraction.map_or(0, str::len));
+    let is_plain = is_digits(whole)
+        && fraction.is_none_or(is_digits)
+        && (whole == "0" || whole_digits == whole.len());
+    (is_plain && whole_digits + scale <= MAX_DIGITS).then(|| Number {
+        whole_digits,
+        scale,
+        is_long: text.parse::<i64>().is_ok(),
+    })
+}
+
+/// In UTC, as a time without a zone is taken to be.
+fn time(text: &str) -> Option<(NaiveDateTime, Form)> {
+    static ISO: LazyLock<Regex> = LazyLock::new(|| {
+        let zone = r"(Z|([+-])([01]\d|2[0-3])(?::?([0-5]\d))?)";
+        let time = format!(r"[T ](\d\d):(\d\d)(?::(\d\d)(?:\.(\d{{1,9}}))?)?{zone}?");
+        Regex::new(&format!(r"(?-u)^(\d{{4}})-(\d\d)-(\d\d)(?:{time})?$")).expect("it is valid")
+    });
+    let parts = ISO.captures(text)?;
+    let part = |at: usize| parts.get(at).map_or(0, |it| it.as_str().parse().expect("it is digits"));
+    let nanoseconds: u32 = part(7) * 10_u32.pow(9 - parts.get(7).map_or(0, |it| it.len() as u32));
+    let date = NaiveDate::from_ymd_opt(part(1).cast_signed(), part(2), part(3))?;
+    let local =
+        date.and_time(NaiveTime::from_hms_nano_opt(part(4), part(5), part(6), nanoseconds)?);
+    let offset = TimeDelta::minutes((part(10) * 60 + part(11)).into());
+    let is_west = parts.get(9).is_some_and(|it| it.as_str() == "-");
+    let form = Form {
+        has_time: parts.get(4).is_some(),
+        has_zone: parts.get(8).is_some(),
+        needs_nanoseconds: !nanoseconds.is_multiple_of(1000),
+    };
+    Some((if is_west { local + offset } else { local - offset }, form))
+}
+
+/// None unless `ty` holds every value exactly.
+pub fn convert(texts: &StringArray, ty: &DataType) -> Option<ArrayRef> {
+    fn each<'a, T, A: FromIterator<Option<T>>>(
+        texts: &'a StringArray,
+        read: impl Fn(&'a str) -> Option<T>,
+    ) -> Option<A> {
+        texts.iter().map(|text| text.map_or(Some(None), |it| read(it).map(Some))).collect()
+    }
+    let exactly = CastOptions { safe: false, ..CastOptions::default() };
+    let has_scale = |most: i8| {
+        let fits = |it: Number| it.scale as i8 <= most;
+        texts.iter().flatten().all(|text| number(text).is_some_and(fits))
+    };
+    Some(match ty {
+        DataType::Utf8 => Arc::new(texts.clone()),
+        DataType::Binary => {
+            let bytes = |text: &str| text.strip_prefix("0x").and(const_hex::decode(text).ok());
+            Arc::new(each::<_, BinaryArray>(texts, bytes)?)
+        }
+        DataType::Date32 => Arc::new(each::<_, Date32Array>(texts, |text| {
+            let (time, _) = time(text).filter(|(it, _)| it.time() == NaiveTime::MIN)?;
+            Some((time.date() - DateTime::UNIX_EPOCH.date_naive()).num_days() as i32)
+        })?),
+        DataType::Timestamp(unit, _) => {
+            let length = match unit {
+                TimeUnit::Second => 1_000_000_000,
+                TimeUnit::Millisecond => 1_000_000,
+                TimeUnit::Microsecond => 1_000,
+                TimeUnit::Nanosecond => 1,
+            };
+            let counts: Int64Array = each(texts, |text| {
+                let time = time(text)?.0.and_utc();
+                let nanoseconds = i128::from(time.timestamp()) * 1_000_000_000
+                    + i128::from(time.timestamp_subsec_nanos());
+                (nanoseconds % length == 0).then(|| i64::try_from(nanoseconds / length).ok())?
+            })?;
+            cast(&counts, ty).ok()?
+        }
+        DataType::Decimal128(_, scale) | DataType::Decimal256(_, scale) if has_scale(*scale) => {
+            cast_with_options(texts, ty, &exactly).ok()?
+        }
+        // A float or a boolean is the type of an earlier import from Parquet.
+        _ if ty.is_integer() && has_scale(0) || ty.is_floating() || *ty == DataType::Boolean => {
+            cast_with_options(texts, ty, &exactly).ok()?
+        }
+        _ => texts.iter().all(|it| it.is_none()).then(|| new_null_array(ty, texts.iter().len()))?,
+    })
+}
