@@ -9,6 +9,7 @@ use std::sync::Arc;
 use arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, ScalarValue, internal_err};
 use datafusion::error::Result;
+use datafusion::functions::string::octet_length;
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr, RawScalarExpr};
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ExprSchemable, Operator, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl,
@@ -169,6 +170,7 @@ impl ExprPlanner for WordPlanner {
             ("nullif", [value, other]) if let Some(exact) = types.nullif(value, other)? => {
                 return Ok(PlannerResult::Planned(exact));
             }
+            ("character_length", [_]) if has_bytes() => ScalarUDF::clone(&octet_length()),
             ("starts_with", _) if has_bytes() => Slice::StartsWith.function(),
             ("ends_with", _) if has_bytes() => Slice::EndsWith.function(),
             (name, _) => {

@@ -49,7 +49,7 @@ pub fn problem(error: DataFusionError) -> Problem {
             unsupported(
                 "a subquery that uses its outer row in this way",
                 "tie it to that row only with `=` in its WHERE, or write a join or a window; \
-                 `unnest` of a column goes in the SELECT list",
+                 `unnest` of a column goes in the same FROM as its table",
             )
         }
         DataFusionError::NotImplemented(cause) if cause.contains("<subquery>") => unsupported(

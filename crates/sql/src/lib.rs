@@ -5,6 +5,7 @@
 
 mod allowed;
 mod bind;
+mod borrowed;
 mod errors;
 mod exact;
 mod patch;

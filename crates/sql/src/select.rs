@@ -17,6 +17,7 @@ use datafusion::sql::parser::{DFParserBuilder, Statement};
 use datafusion::sql::resolve::resolve_table_references;
 use datafusion::sql::sqlparser::ast;
 use datafusion::sql::sqlparser::tokenizer::TokenWithSpan;
+use futures::FutureExt;
 use itertools::Itertools;
 use rebundle_abi::OutputKinds;
 use rebundle_model::schema::Columns;
@@ -26,7 +27,7 @@ use crate::errors::{FILES_HINT, only_select, problem};
 use crate::patch::{Patch, Patches};
 use crate::syntax::Types;
 use crate::visit::visit_expressions_mut;
-use crate::{allowed, bind, exact, size};
+use crate::{allowed, bind, borrowed, exact, size};
 
 const CATALOG: &str = "rebundle";
 
@@ -76,6 +77,7 @@ impl Select {
             }
         };
         size::check(&mut query)?;
+        borrowed::write_out(&mut query)?;
         let functions = allowed::check_syntax(&query)?;
         let _ = visit_expressions_mut(&mut query, rebundle_abi::keep_wide_numbers);
         exact::text(&mut query, &patches)?;
@@ -125,6 +127,7 @@ impl Select {
         let local_files = ObjectStoreUrl::local_filesystem();
         runtime.deregister_object_store(local_files.as_ref()).map_err(problem)?;
         let context = allowed::context(config, runtime);
+        context.register_udf(borrowed::date_diff());
         rebundle_abi::register(&context, abis)?;
         let mut state = exact::rules(&context, &self.patches).map_err(problem)?;
         let options = Arc::clone(state.config_options());
@@ -160,18 +163,7 @@ impl Select {
         session.register_catalog_list(catalogs);
 
         allowed::check_calls(&self.query, &session)?;
-        let mut query = self.query.clone();
-        let is_bound = self.patches.has(Patch::Binder);
-        if is_bound {
-            query = bind::bind(&query, &schemas, Types(&session)).map_err(problem)?;
-        }
-        if self.patches.has(Patch::CastNames) {
-            exact::name_casts(&mut query, Types(&session));
-        }
-        let simplify = if is_bound { bind::simplify_sorts } else { Ok };
-        let (plan, kinds) = rebundle_abi::plan(&session, statement_of(&query), columns, simplify)
-            .await
-            .map_err(problem)?;
+        let (plan, kinds) = self.bind_and_plan(&session, &schemas, &columns).map_err(problem)?;
         // No allowed syntax writes, but this does not depend on that list.
         SQLOptions::new()
             .with_allow_ddl(false)
@@ -180,6 +172,31 @@ impl Select {
             .verify_plan(&plan)
             .map_err(|_| only_select("the SQL writes a table"))?;
         Ok((exact::plan(plan, &self.patches)?, kinds))
+    }
+
+    fn bind_and_plan(
+        &self,
+        session: &SessionState,
+        schemas: &bind::Schemas,
+        columns: &rebundle_abi::TableColumns,
+    ) -> Result<(LogicalPlan, OutputKinds), DataFusionError> {
+        let is_bound = self.patches.has(Patch::Binder);
+        let simplify = match is_bound {
+            true => |plan| borrowed::unnest_in_place(bind::simplify_sorts(plan)?),
+            false => borrowed::unnest_in_place,
+        };
+        let plan = |mut query: ast::Statement| {
+            if self.patches.has(Patch::CastNames) {
+                exact::name_casts(&mut query, Types(session));
+            }
+            let query = Statement::Statement(Box::new(query));
+            let planning = rebundle_abi::plan(session, query, columns.clone(), simplify);
+            planning.now_or_never().expect("the catalog is in memory")
+        };
+        plan(match is_bound {
+            true => bind::bind(&self.query, schemas, Types(session), &|it| Ok(plan(it)?.0))?,
+            false => self.query.clone(),
+        })
     }
 }
 

@@ -17,6 +17,7 @@ use datafusion::sql::sqlparser::ast::{
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use rebundle_model::Problem;
 
+use crate::borrowed::PICKING_BY;
 use crate::visit::change;
 
 const MAX_TOKENS: usize = 1_000_000;
@@ -241,6 +242,8 @@ fn copied(expr: &Expr, first: u64, but_last: u64, all: u64) -> u64 {
             match ["coalesce", "ifnull", "nvl"].into_iter().any(is) {
                 true => but_last,
                 false if name.is_some_and(|name| picks(&name.value)) => first,
+                // These also test their key for null.
+                false if PICKING_BY.into_iter().any(is) => all - first,
                 // These see whether what they look for is hex.
                 false if SEARCHING.into_iter().any(is) => all - first,
                 false => 0,

@@ -6,6 +6,7 @@ rows that tie on the key could differ.
 
 from random import Random
 
+from borrowed import FIRST_BORROWED_SEED, Borrowed
 from forms import FIRST_WIDE_SEED, INT
 from merged_keys import FIRST_KEY_SEED, MergedKeys
 from queries import Queries
@@ -55,6 +56,8 @@ def generate(seed: int, number: int) -> Relation:
     rng = Random(f"query {seed} {number}")
     if seed >= FIRST_KEY_SEED and rng.random() < 0.25:
         return MergedKeys(rng).whole()
+    if seed >= FIRST_BORROWED_SEED and rng.random() < 0.3:
+        return Borrowed(rng, True).whole()
     kind = Tops if seed >= FIRST_TOP_SEED and rng.random() < 0.2 else Queries
     return kind(rng, seed >= FIRST_WIDE_SEED).whole()
 

@@ -44,6 +44,12 @@ fn keys_of_using_are_bound_as_in_duckdb() {
     assert!(right && report.contains("0 wrong of 400 queries"), "{report}");
 }
 
+#[test]
+fn what_is_borrowed_from_duckdb_gives_its_answers() {
+    let (right, report) = fuzz("--seed 90000 --queries 400 --per-seed 100 --by-commands 0");
+    assert!(right && report.contains("0 wrong of 400 queries"), "{report}");
+}
+
 /// `query` names a seed and a number that `scripts/fuzz --without PATCH` has printed. A change to the
 /// generator may call for new ones.
 fn is_found_only_without(patch: &str, query: &str) {

@@ -100,6 +100,32 @@ const NEVER: &[&str] = &[
      SELECT a.block_number, b.id FROM t a JOIN t b ON a.id = b.id + 1",
 ];
 
+/// What DataFusion alone cannot answer, each with its class and a spelling that it can.
+const BORROWED: &[(Splitting, &str, &str)] = &[
+    (
+        Splitting::Rows,
+        "SELECT block_number, i, j, nth FROM logs \
+         CROSS JOIN UNNEST(range(coalesce(n, 0)), [id]) WITH ORDINALITY AS u(i, j, nth)",
+        "SELECT block_number, unnest(range(coalesce(n, 0))), unnest([id]), \
+         unnest(generate_series(1, greatest(n, 1))) FROM logs",
+    ),
+    (
+        Splitting::Rows,
+        "SELECT block_number, i FROM logs LEFT JOIN unnest(range(n * 4000)) u(i) ON true WHERE id < 20",
+        "SELECT block_number, unnest_outer(range(n * 4000)) FROM logs WHERE id < 20",
+    ),
+    (
+        Splitting::Rows,
+        "SELECT block_number, e.* FROM (SELECT *, {id: id, size: if(n = 1, length(data))} AS e FROM logs)",
+        "SELECT block_number, id, CASE WHEN n = 1 THEN octet_length(data) END FROM logs",
+    ),
+    (
+        Splitting::Blocks,
+        "SELECT block_number, min_by(id, -id) AS last, count_if(id > 900) AS c FROM logs GROUP BY 1",
+        "SELECT block_number, max(id), count(*) FILTER (WHERE id > 900) FROM logs GROUP BY 1",
+    ),
+];
+
 /// DataFusion alone, on the bundle's rows in memory: no scans, pieces or plans of ours.
 pub async fn expected(text: &str, tables: &[(&str, &RecordBatch)]) -> Vec<String> {
     let context = SessionContext::new();
@@ -134,8 +160,8 @@ fn split_output_equals_unsplit(seed: u64, sorted: bool, width: usize) {
     let mut slot = world.slot_with(world.access(), 512 << 20, checkpoints);
 
     let classes = [(Splitting::Rows, ROWS), (Splitting::Blocks, BLOCKS), (Splitting::Never, NEVER)];
-    for (class, text) in classes.iter().flat_map(|(c, all)| all.iter().map(move |text| (*c, *text)))
-    {
+    let plain = classes.iter().flat_map(|(c, all)| all.iter().map(move |text| (*c, *text, *text)));
+    for (class, text, stock) in plain.chain(BORROWED.iter().copied()) {
         let run = slot.submit(text, &[&logs, &txs]);
         assert_eq!(run.plan.splitting, class, "{text}");
         let end = run.all().end;
@@ -147,7 +173,7 @@ fn split_output_equals_unsplit(seed: u64, sorted: bool, width: usize) {
 
         let mut got = world.rows(&results);
         let tables = [("logs", &logs_rows), ("chain.txs", &txs_rows)];
-        let mut wanted = world.runtime.block_on(expected(text, &tables));
+        let mut wanted = world.runtime.block_on(expected(stock, &tables));
         if !text.contains("FROM logs ORDER BY") {
             got.sort_unstable();
             wanted.sort_unstable();

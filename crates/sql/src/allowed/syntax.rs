@@ -112,11 +112,7 @@ impl Visitor for Syntax {
         none_of(select_modifiers)?;
         none_of(value_table_mode)?;
         refuse_if(top.is_some(), "TOP", "write `LIMIT n`")?;
-        refuse_if(
-            !lateral_views.is_empty(),
-            "LATERAL VIEW",
-            "put `unnest(...)` in the SELECT list",
-        )?;
+        refuse_if(!lateral_views.is_empty(), "LATERAL VIEW", "write `CROSS JOIN unnest(...)`")?;
         refuse_if(prewhere.is_some(), "PREWHERE", "put the condition in WHERE")?;
         refuse_if(!connect_by.is_empty(), "CONNECT BY", "use WITH RECURSIVE")?;
         refuse_if(exclude.is_some(), "EXCLUDE after a list", "write `* EXCLUDE (...)`")?;
@@ -203,7 +199,11 @@ impl Visitor for Syntax {
             _ => return unlisted(factor),
         };
         refuse_if(sample.is_some(), "TABLESAMPLE", "use a condition such as `random() < 0.1`")?;
-        refuse_if(with_ordinality, "WITH ORDINALITY and WITH OFFSET", "use `row_number()`")?;
+        refuse_if(
+            with_ordinality,
+            "WITH OFFSET, and WITH ORDINALITY after anything but `unnest`",
+            "write `unnest(list) WITH ORDINALITY`, which counts from 1",
+        )?;
         if let Some(name) = function.map(|name| name.to_string().to_lowercase()) {
             if !is_table_function(&name) {
                 let message = format!("there is no table function `{name}`");

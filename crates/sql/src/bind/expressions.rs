@@ -36,12 +36,17 @@ impl Binder<'_> {
     fn name(&mut self, expr: &mut Expr, shadowed: &[String]) -> Result<()> {
         let written = path(expr).to_vec();
         let names = written.iter().map(normal).collect_vec();
-        for scope in self.scopes.iter().rev() {
+        for (depth, scope) in self.scopes.iter().rev().enumerate() {
+            // DataFusion reads a field of an outer row only from a column in brackets.
+            let is_outer = depth > 0;
             if let Some((_, at)) = qualifier(scope, &names) {
                 // DataFusion would read the field `l.tx.value` from a table called `tx`.
                 if at == 2 && self.is_no_namespace(&names) {
                     *expr =
                         with_fields(Expr::CompoundIdentifier(written[..2].to_vec()), &written[2..]);
+                } else if is_outer {
+                    let (column, fields) = written.split_at(at + 1);
+                    *expr = with_fields(Expr::CompoundIdentifier(column.to_vec()), fields);
                 }
                 self.aliased.extend(unnamed(scope, &names[at..=at]));
                 return Ok(());
@@ -49,9 +54,13 @@ impl Binder<'_> {
             let column = &names[0];
             let namesakes = self.scopes.iter().flatten().filter(|it| it.has(column)).count();
             let own = scope.iter().filter(|it| it.has(column)).count();
+            // For a lateral `unnest`, DataFusion puts the tables of all outer queries in one list.
+            let is_mixed_up = |table: &Relation| {
+                depth == 1 && self.nearest().is_empty() && !table.name.is_empty()
+            };
             match owners(scope, column)[..] {
                 [] => {}
-                [table] if own > 1 || shadowed.contains(column) => {
+                [table] if own > 1 || shadowed.contains(column) || is_mixed_up(table) => {
                     *expr = with_fields(
                         self.qualified(&table.clone(), written[0].clone()),
                         &written[1..],
@@ -59,6 +68,10 @@ impl Binder<'_> {
                     return Ok(());
                 }
                 [_, _, ..] if namesakes > own => return owner(scope, column).map(drop),
+                [_] if is_outer => {
+                    *expr = with_fields(Expr::Identifier(written[0].clone()), &written[1..]);
+                    return Ok(());
+                }
                 _ => return Ok(()),
             }
             // The tables inside a subquery without an alias would show through it.
@@ -94,7 +107,7 @@ fn unnamed(scope: &[Relation], columns: &[String]) -> impl Iterator<Item = usize
     tables.map(|it| it.id)
 }
 
-fn with_fields(column: Expr, fields: &[Ident]) -> Expr {
+pub fn with_fields(column: Expr, fields: &[Ident]) -> Expr {
     let dot = |field| AccessExpr::Dot(Expr::value(Value::SingleQuotedString(normal(field))));
     if fields.is_empty() {
         return column;

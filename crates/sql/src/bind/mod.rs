@@ -13,14 +13,16 @@ mod scope;
 mod select;
 mod sort_plans;
 mod sorts;
+mod structs;
 
 use std::collections::{BTreeSet, HashMap};
 
 use arrow::datatypes::SchemaRef;
 use datafusion::common::TableReference;
 use datafusion::error::Result;
+use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::sqlparser::ast::{
-    PipeOperator, Query, SetExpr, SetQuantifier, Statement, TableAlias,
+    PipeOperator, Query, SetExpr, SetQuantifier, Statement, TableAlias, With,
 };
 
 use self::scope::{Names, Relation, Scope};
@@ -31,26 +33,34 @@ use crate::syntax::{Types, normal};
 /// Of the tables that a query reads, by the names that it gives them.
 pub type Schemas = HashMap<TableReference, SchemaRef>;
 
-pub fn bind(query: &Statement, tables: &Schemas, types: Types) -> Result<Statement> {
+/// Plans a query that is bound.
+type Planner<'a> = &'a dyn Fn(Statement) -> Result<LogicalPlan>;
+
+pub fn bind(query: &Statement, tables: &Schemas, types: Types, plan: Planner) -> Result<Statement> {
     let Statement::Query(query) = query else { unreachable!("only queries are parsed") };
-    let (ctes, scopes, aliased) = Default::default();
-    let mut binder = Binder { tables, types, ctes, scopes, relations: 0, aliased };
+    let mut aliased = BTreeSet::new();
     // That a table needs an alias shows only after it has been passed.
     loop {
-        let (mut bound, aliased) = (query.clone(), binder.aliased.len());
-        binder.relations = 0;
-        binder.query(&mut bound, None)?;
-        if binder.aliased.len() == aliased {
-            return Ok(Statement::Query(bound));
+        let (mut bound, known) = (query.clone(), aliased.len());
+        let (ctes, withs, scopes) = Default::default();
+        let mut binder = Binder { tables, types, plan, ctes, withs, scopes, relations: 0, aliased };
+        // A part that was planned on the way may have failed for want of that alias.
+        let outcome = binder.query(&mut bound, None);
+        if binder.aliased.len() == known {
+            return outcome.map(|_| Statement::Query(bound));
         }
+        aliased = binder.aliased;
     }
 }
 
 struct Binder<'a> {
     tables: &'a Schemas,
     types: Types<'a>,
-    /// The nearest comes last, in both.
+    plan: Planner<'a>,
+    /// The nearest comes last, in all three.
     ctes: Vec<(String, Names)>,
+    /// With the queries that have been bound so far.
+    withs: Vec<With>,
     scopes: Vec<Scope>,
     /// How many have been met.
     relations: usize,
@@ -63,11 +73,14 @@ impl Binder<'_> {
     /// `itself` is the name by which a recursive query reads its own rows.
     fn query(&mut self, query: &mut Query, itself: Option<&TableAlias>) -> Result<Vec<Output>> {
         strip_brackets(query);
-        let known = self.ctes.len();
+        let known = (self.ctes.len(), self.withs.len());
         if let Some(with) = &mut query.with {
+            let (with_token, recursive) = (with.with_token.clone(), with.recursive);
+            self.withs.push(With { with_token, recursive, cte_tables: Vec::new() });
             for cte in &mut with.cte_tables {
                 let outputs = self.query(&mut cte.query, with.recursive.then_some(&cte.alias))?;
                 self.define(&cte.alias, &outputs);
+                self.withs[known.1].cte_tables.push(cte.clone());
             }
         }
         self.bind(&mut query.limit_clause)?;
@@ -82,7 +95,8 @@ impl Binder<'_> {
             outputs = self.pipe(pipe, outputs)?;
         }
         sorts::write_as_pipes(query, hidden);
-        self.ctes.truncate(known);
+        self.ctes.truncate(known.0);
+        self.withs.truncate(known.1);
         Ok(outputs)
     }
 

@@ -68,6 +68,7 @@ impl Binder<'_> {
         let scope = self.tables(&mut select.from)?;
         self.within(scope, |binder| {
             binder.bind(&mut select.selection)?;
+            binder.open_structs(select)?;
             let outputs = binder.outputs(&mut select.projection)?;
             binder.check_row_names(select, sort, &outputs)?;
             binder.group_by(&mut select.group_by, &outputs)?;
@@ -275,7 +276,7 @@ fn members(key: &Expr) -> Vec<&Expr> {
     }
 }
 
-fn excluded(options: &WildcardAdditionalOptions) -> Vec<String> {
+pub fn excluded(options: &WildcardAdditionalOptions) -> Vec<String> {
     let names = match &options.opt_exclude {
         Some(ExcludeSelectItem::Single(name)) => std::slice::from_ref(name),
         Some(ExcludeSelectItem::Multiple(names)) => names,
@@ -288,7 +289,7 @@ fn excluded(options: &WildcardAdditionalOptions) -> Vec<String> {
     names.iter().map(|it| parts(it).join(".")).chain(excepted.map(normal)).collect()
 }
 
-fn with_options(mut outputs: Vec<Output>, options: &WildcardAdditionalOptions) -> Vec<Output> {
+pub fn with_options(mut outputs: Vec<Output>, options: &WildcardAdditionalOptions) -> Vec<Output> {
     let excluded = excluded(options);
     outputs.retain(|it| it.name.as_ref().is_none_or(|name| !excluded.contains(name)));
     for output in &mut outputs {

@@ -1,6 +1,7 @@
 //! The dialect, on small tables in memory.
 
 mod allowed;
+mod borrowed;
 mod coercion;
 mod doubles;
 mod generated;
