@@ -13,7 +13,8 @@ use rebundle_testkit::{Condition, Deployment, Layout, Proxy, Shell, USERS, event
 use reqwest::Method;
 use serde_json::{Value, json};
 
-use crate::http_api::{drive_run, request};
+use crate::http_api::request;
+use crate::python::client::drive_run;
 
 fn start() -> Deployment {
     let layout = Layout { schedulers: 1, catalogs: 1, workers: 1, ..Layout::default() };
@@ -98,7 +99,7 @@ fn a_refused_submit_never_runs_though_an_earlier_try_arrives_later() {
 }
 
 #[test]
-fn a_submit_of_the_python_example_stays_refused_though_an_earlier_try_arrives_later() {
+fn a_submit_of_the_python_client_stays_refused_though_an_earlier_try_arrives_later() {
     let cluster = start();
     cluster.until_whole();
     let link = link_to(&cluster, Role::Scheduler);

@@ -1,5 +1,7 @@
 //! Python functions: their forms, the check at submit, and their processes.
 
+pub mod client;
+
 use insta::assert_snapshot;
 use rebundle_corvid::{Chain, ERC20_TRANSFERS, digest_dir};
 use rebundle_model::api::nodes::Role;

@@ -3,8 +3,8 @@
 use rebundle_testkit::{Deployment, eventually};
 use serde_json::Value;
 
-use crate::http_api::drive_run;
 use crate::lost_files::{forgetful, go_back, go_back_stopping};
+use crate::python::client::drive_run;
 
 fn listed(cluster: &Deployment) -> Vec<String> {
     let row = |it: &Value| format!("{} {}", it["run"].as_str().unwrap(), it["undone"].is_object());

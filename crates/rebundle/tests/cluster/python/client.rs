@@ -1,0 +1,146 @@
+//! The Python package, driving the binary under test.
+
+use std::process::Command;
+
+use rebundle_model::api::nodes::Role;
+use rebundle_model::api::runs::{RunState, RunStatus};
+use rebundle_model::connection::Connection;
+use rebundle_testkit::{Cluster, Shell, Signal, eventually, numbers, python_script};
+
+const PRELUDE: &str = "
+import json, os, sys
+import rebundle
+from rebundle import connect
+cluster = connect('task.json', binary=os.environ['BINARY'])
+
+def raises(kind, words, method, *values, **options):
+    try:
+        method(*values, **options)
+    except rebundle.Error as error:
+        assert type(error) is kind and words in str(error), repr(error)
+        return error
+    raise AssertionError(f'no {kind}')
+";
+
+fn program(shell: &Shell, connection: &Connection, script: &str) -> Command {
+    shell.write("task.json", serde_json::to_vec(connection).unwrap());
+    let mut command = python_script(&format!("{PRELUDE}\n{script}"));
+    command.env("PYTHONPATH", concat!(env!("CARGO_MANIFEST_DIR"), "/../../python"));
+    command.env("BINARY", shell.command("").get_program());
+    command.current_dir(shell.path(".")).env("NO_PROXY", "127.0.0.1");
+    command
+}
+
+#[track_caller]
+fn passes(cluster: &Cluster, script: &str) {
+    let output = program(cluster, &cluster.connection(), script).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}
+
+/// An orchestrator's task, for the run `nightly` into `t`. It exits 2 if it is refused.
+pub fn drive_run(shell: &Shell, connection: &Connection, function: &str) -> Command {
+    let script = format!(
+        "
+try:
+    print(json.dumps(cluster.run('{function}', 't', id='nightly', blocks='1000:', resume_failed=True)))
+except rebundle.Refused:
+    sys.exit(2)"
+    );
+    program(shell, connection, &script)
+}
+
+#[test]
+fn a_task_rides_out_a_takeover_and_is_safe_to_retry() {
+    let cluster = Cluster::start("--schedulers 2");
+    cluster.import_numbers("numbers", 0..3);
+    cluster.write("f.sql", "select block_number, n * 2 as n from numbers");
+    cluster.write("other.sql", "select block_number, n from numbers");
+    cluster.ok("faults --drop-reply 1");
+    let drive = |function| drive_run(&cluster, &cluster.connection(), function);
+    let mut task = drive("f.sql").spawn().unwrap();
+    cluster.until("nightly", "commits are out", |status| status.counts.unresolved > 0);
+    cluster.signal(cluster.active(Role::Scheduler), Signal::KILL);
+    cluster.ok("faults --clear");
+    assert!(eventually("the task ends", || task.try_wait().unwrap().ok_or(())).success());
+
+    let retry = drive("f.sql").output().unwrap();
+    let status: RunStatus = serde_json::from_slice(&retry.stdout).unwrap();
+    assert_eq!((retry.status.code(), status.state), (Some(0), RunState::Done));
+    assert_eq!(cluster.json::<Vec<RunStatus>>("runs").len(), 1);
+    assert_eq!(drive("other.sql").output().unwrap().status.code(), Some(2));
+    assert_eq!(cluster.numbers("t"), numbers(1..3, |n| n * 2));
+
+    cluster.ok("rollback nightly");
+    let undone = drive("f.sql").output().unwrap();
+    assert!(String::from_utf8_lossy(&undone.stderr).contains("has ended already"));
+    assert_eq!(undone.status.code(), Some(1));
+}
+
+#[test]
+fn a_program_imports_runs_and_queries_to_arrow() {
+    let cluster = Cluster::start("");
+    cluster.write("-my f.sql", "select block_number, n * 2 as n, raw from src");
+    let script = "
+import datetime, decimal, pathlib, pyarrow as pa, pyarrow.parquet as pq
+rows = {'block_number': range(3000), 'n': range(3000), 'raw': [b'\\xff'] * 3000}
+pq.write_table(pa.table(rows), 'rows.parquet')
+table = cluster.import_table('src', pathlib.Path('rows.parquet'), blocks=range(3000))
+assert table['rows'] == 3000 and table.keys() >= rebundle.Table.__required_keys__, table
+
+run = cluster.run('-my f.sql', into='t', blocks=[range(1000), '2k:'], priority=-1,
+                  skip_gaps=False, rewrite=True, task_timeout=datetime.timedelta(minutes=5))
+assert run['rows'] == 2000 and run.keys() >= rebundle.Run.__required_keys__, run
+assert run['counts'].keys() == rebundle.Counts.__required_keys__
+raises(rebundle.Refused, 'is empty', cluster.run, '-my f.sql', 't', blocks=[])
+raises(rebundle.Refused, 'not a block range', cluster.run, '-my f.sql', 't', blocks=range(0, 3000, 2))
+
+got = cluster.query('''-- a comment
+  select n, raw, cast(n as decimal(38, 0)) as d, 'é' as s from t order by n desc''')
+assert got.num_rows == 2000
+assert got.to_pylist()[0] == {'n': 5998, 'raw': b'\\xff', 'd': decimal.Decimal(5998), 's': 'é'}
+assert cluster.query('select n from t where n < 0').schema.types == [pa.int64()]
+raises(rebundle.Refused, 'absent', cluster.query, 'select * from absent')";
+    passes(&cluster, script);
+}
+
+#[test]
+fn a_retry_resumes_a_failed_run_but_not_a_cancelled_one() {
+    let cluster = Cluster::start("");
+    cluster.import_numbers("numbers", 0..3);
+    cluster.write("f.sql", "select block_number, n from numbers");
+    cluster.write("bad.sql", "select block_number, 1 / (block_number / 1000 - 2) n from numbers");
+    cluster.with_workers_paused(|| {
+        passes(
+            &cluster,
+            "assert cluster.cancel(cluster.submit('f.sql', 't', id='r'))['run'] == 'r'",
+        );
+    });
+    let script = "
+import pickle
+raises(rebundle.RunFailed, 'was cancelled', cluster.wait, 'r')
+raises(rebundle.RunFailed, 'was cancelled', cluster.run, 'f.sql', 't', id='r', resume_failed=True)
+cluster.resume('r')
+assert cluster.wait('r')['state'] == 'done'
+
+def fail(**options):
+    error = raises(rebundle.RunFailed, 'hint: ', cluster.run, 'bad.sql', 'u', id='bad', **options)
+    return pickle.loads(pickle.dumps(error)).run
+first = fail()
+assert first['counts']['failed'] == 1
+assert fail()['revision'] == first['revision'] < fail(resume_failed=True)['revision']";
+    passes(&cluster, script);
+    assert_eq!(cluster.numbers("t"), numbers(0..3, |n| n));
+}
+
+#[test]
+fn every_typed_option_is_a_flag_of_its_command() {
+    let cluster = Cluster::start("--workers 0");
+    let script = "
+import re, subprocess
+from rebundle.command import flags
+for command, options in [('run', rebundle.RunOptions), ('import', rebundle.ImportOptions)]:
+    text = subprocess.check_output([os.environ['BINARY'], command, '-h'], text=True)
+    typed = set(flags(dict.fromkeys(options.__optional_keys__, True)))
+    assert typed <= set(re.findall(r'(?m)^ +(--[a-z-]+)', text)), text";
+    passes(&cluster, script);
+}

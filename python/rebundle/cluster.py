@@ -1,0 +1,91 @@
+"""A cluster's commands, as methods."""
+
+import os
+import tempfile
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, Unpack, cast
+
+from .command import call, find_binary, flags
+from .shapes import Duration, ImportOptions, Run, RunOptions, StrPath, Table
+
+if TYPE_CHECKING:
+    import pyarrow
+
+
+class Cluster:
+    """Made by `connect`. It holds nothing open, and threads may share it."""
+
+    def __init__(self, file: Path | None, binary: str) -> None:
+        self._file = file
+        self._binary = binary
+
+    def run(
+        self,
+        function: StrPath,
+        into: str,
+        *,
+        resume_failed: bool = False,
+        **options: Unpack[RunOptions],
+    ) -> Run:
+        """Applies a `.sql` or `.py` file, and returns once the run is done.
+
+        A known `id` attaches to its run. With `resume_failed`, that run is resumed if it has
+        failed; one that somebody cancelled stays cancelled.
+        """
+        if resume_failed:
+            run = self.status(self.submit(function, into, **options))
+            options["id"] = run["run"]
+            if run["state"] == "failed" and run["resumable"]:
+                self.resume(run["run"])
+        return cast(Run, self._call("run", function, into=into, **options))
+
+    def submit(self, function: StrPath, into: str, **options: Unpack[RunOptions]) -> str:
+        """Starts a run, and returns its ID once it is accepted."""
+        return str(self._call("run", function, into=into, detach=True, **options)["run"])
+
+    def status(self, run: str) -> Run:
+        """The run as it is now, whatever its state."""
+        return cast(Run, self._call("status", run))
+
+    def wait(self, run: str, *, give_up_after: Duration | None = None) -> Run:
+        """Returns once the run is done. `give_up_after` limits the cluster's silence."""
+        return cast(Run, self._call("wait", run, give_up_after=give_up_after))
+
+    def cancel(self, run: str) -> Run | None:
+        """Stops the run's new work. `None` means that its submit was withdrawn unaccepted."""
+        answer = self._call("cancel", run)
+        return None if answer.get("withdrawn") else cast(Run, answer)
+
+    def resume(self, run: str) -> Run:
+        """Goes on with a failed or cancelled run, and does not wait for its end."""
+        return cast(Run, self._call("resume", run))
+
+    def import_table(self, name: str, location: StrPath, **options: Unpack[ImportOptions]) -> Table:
+        """Registers a file, a folder or an `s3://` prefix as a source."""
+        return cast(Table, self._call("import", name, location, **options))
+
+    def query(self, sql: str) -> "pyarrow.Table":
+        """Runs one SELECT over whole tables on this machine, and returns all of its rows."""
+        # Orchestrators import a task's modules often, and pyarrow is slow to load.
+        import pyarrow.parquet
+
+        with tempfile.TemporaryDirectory(prefix="rebundle-") as folder:
+            out = Path(folder, "rows.parquet")
+            self._call("query", sql, out=out)
+            with pyarrow.parquet.ParquetFile(out) as file:
+                return file.read()
+
+    def _call(self, command: str, *values: StrPath, **options: object) -> Any:
+        options = {"cluster": self._file, "json": True, **options}
+        words = [os.fspath(value) for value in values]
+        # After `--`, a value that starts with a dash is no flag.
+        return call([self._binary, command, *flags(options), "--", *words])
+
+
+def connect(cluster: StrPath | None = None, *, binary: StrPath | None = None) -> Cluster:
+    """Takes a connection file or a local cluster's folder, by default `$REBUNDLE_CLUSTER`.
+
+    Nothing is sent yet. `binary` replaces the `rebundle` that came with this package.
+    """
+    file = None if cluster is None else Path(cluster).expanduser().absolute()
+    return Cluster(file, find_binary() if binary is None else os.fspath(binary))

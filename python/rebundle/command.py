@@ -1,0 +1,98 @@
+"""Runs the `rebundle` binary, which owns every retry and so keeps requests exactly once."""
+
+import json
+import logging
+import os
+import shutil
+import subprocess
+import tempfile
+from collections.abc import Iterator, Mapping, Sequence
+from datetime import timedelta
+from importlib import metadata
+from typing import Any
+
+from .errors import Error, OutcomeUnknown, Overloaded, Refused, RunFailed
+
+log = logging.getLogger("rebundle")
+
+ERRORS = {2: Refused, 3: Overloaded, 4: OutcomeUnknown, 130: OutcomeUnknown}
+
+
+def find_binary() -> str:
+    """Prefers this package's own, since a notebook's environment is often not on the PATH."""
+    for package in metadata.distributions(name="rebundle"):
+        for file in package.files or []:
+            if file.name == "rebundle" and os.path.isfile(path := str(file.locate())):
+                return path
+    if found := shutil.which("rebundle"):
+        return found
+    raise Error("the `rebundle` binary is not installed; name it with `connect(binary=...)`")
+
+
+def flags(options: Mapping[str, object]) -> Iterator[str]:
+    for name, given in options.items():
+        flag = "--from" if name == "sources" else "--" + name.replace("_", "-")
+        values = [given]
+        if isinstance(given, Sequence) and not isinstance(given, str | range):
+            values = list(given)
+        # Without the flag, a list that happened to be empty would overwrite the whole table.
+        if name == "blocks" and not values:
+            raise Refused("`blocks` is empty; leave it out to mean all blocks")
+        if given is True:
+            yield flag
+        elif given is not None and given is not False:
+            yield from (f"{flag}={spell(value)}" for value in values)
+
+
+def spell(value: object) -> str:
+    match value:
+        case range(step=1):
+            return f"{value.start}:{value.stop}"
+        case timedelta():
+            return f"{value // timedelta(milliseconds=1)}ms"
+        case os.PathLike():
+            return os.fsdecode(value)
+        case _:
+            return str(value)
+
+
+def call(arguments: Sequence[str]) -> Any:
+    """Returns what the command printed, and logs its progress as it comes."""
+    environment = {name: value for name, value in os.environ.items() if name != "CLICOLOR_FORCE"}
+    failure: list[str] = []
+    with (
+        # A second pipe could fill up while the first is read.
+        tempfile.TemporaryFile() as stdout,
+        subprocess.Popen(
+            arguments,
+            stdin=subprocess.DEVNULL,
+            stdout=stdout,
+            stderr=subprocess.PIPE,
+            env=environment,
+            encoding="utf-8",
+            errors="replace",
+        ) as child,
+    ):
+        assert child.stderr is not None
+        try:
+            for line in child.stderr:
+                if failure or line.startswith("error: "):
+                    failure.append(line)
+                else:
+                    log.info("%s", line.rstrip())
+            code = child.wait()
+        except BaseException:
+            # Such as a task's timeout. The run goes on.
+            child.kill()
+            raise
+        stdout.seek(0)
+        printed = stdout.read()
+
+    if code == 0:
+        return json.loads(printed) if printed else None
+    if not failure:
+        raise OutcomeUnknown(f"`rebundle` ended with code {code} before it gave an answer")
+    message = "".join(failure).removeprefix("error: ").rstrip()
+    if code == 1 and printed:
+        raise RunFailed(message, json.loads(printed))
+    raise ERRORS.get(code, Error)(message)

@@ -1,0 +1,31 @@
+"""One exception for each thing that a caller can do about a failure."""
+
+from .shapes import Run
+
+
+class Error(Exception):
+    """The base of the others. By itself: a run was undone, or something broke on this machine."""
+
+
+class RunFailed(Error):
+    """The run failed, was cancelled, or has lost its commits."""
+
+    def __init__(self, message: str, run: Run) -> None:
+        # With both in `args` it can be pickled, as task queues do.
+        super().__init__(message, run)
+        self.run = run
+
+    def __str__(self) -> str:
+        return str(self.args[0])
+
+
+class Refused(Error):
+    """The request is invalid or not permitted. Nothing has changed."""
+
+
+class Overloaded(Error):
+    """The cluster is full. Nothing has changed, so try again later."""
+
+
+class OutcomeUnknown(Error):
+    """The request may have taken effect. A run is safe to repeat under the same ID."""

@@ -1,0 +1,82 @@
+"""The types of options and results. Results also have the other fields of `--json`."""
+
+from collections.abc import Sequence
+from datetime import timedelta
+from os import PathLike
+from typing import Any, Literal, TypedDict
+
+StrPath = str | PathLike[str]
+Blocks = str | range | Sequence[str | range]
+Duration = str | timedelta
+
+
+class RunOptions(TypedDict, total=False):
+    """The flags of `rebundle run`. `sources` is its `--from`."""
+
+    id: str | None
+    sources: str | Sequence[str]
+    blocks: Blocks | None
+    abi: StrPath | Sequence[StrPath]
+    block_column: str
+    priority: int
+    task_timeout: Duration
+    give_up_after: Duration
+    skip_gaps: bool
+    allow_shrink: bool
+    allow_other_chain: bool
+    rewrite: bool
+    per_bundle: bool
+    evolve_schema: bool
+
+
+class ImportOptions(TypedDict, total=False):
+    """The flags of `rebundle import`."""
+
+    block_column: str
+    only: str
+    blocks: Blocks | None
+    append: bool
+    replace: bool
+    allow_duplicates: bool
+    allow_missing_columns: bool
+    allow_missing_shards: bool
+    little_endian: str | Sequence[str]
+    raw_bytes: str | Sequence[str]
+
+
+class Counts(TypedDict):
+    """A run's bundles, by state."""
+
+    total: int
+    pending: int
+    running: int
+    committing: int
+    unresolved: int
+    committed: int
+    superseded: int
+    failed: int
+
+
+class Run(TypedDict):
+    run: str
+    state: Literal["queued", "running", "done", "failed", "cancelled"]
+    table: str
+    user: str
+    counts: Counts
+    rows: int
+    rows_before: int | None
+    submitted_at: int
+    ended_at: int | None
+    resumable: bool
+    errors: list[dict[str, Any]]
+
+
+class Table(TypedDict):
+    name: str
+    version: int
+    columns: list[dict[str, Any]]
+    block_column: str
+    bundles: int
+    files: int
+    rows: int
+    bytes: int
