@@ -1,14 +1,11 @@
 //! The scheduler's HTTP API, as a program other than the command line uses it.
 
-use std::process::Command;
-
 use futures::{StreamExt, stream};
 use rebundle_model::api::nodes::Role;
 use rebundle_model::api::runs::{
     MAX_FUNCTION_BYTES, MAX_LISTED_RUNS, RunState, RunStatus, StatusQuery,
 };
-use rebundle_model::connection::Connection;
-use rebundle_testkit::{Cluster, Shell, Signal, eventually, numbers, python};
+use rebundle_testkit::{Cluster, Signal, eventually};
 use reqwest::{Method, StatusCode};
 use serde_json::{Value, json};
 
@@ -43,43 +40,6 @@ fn get(cluster: &Cluster, path: &str) -> String {
     let (status, body) = ask(cluster, Method::GET, path, &Value::Null);
     assert_eq!(status, StatusCode::OK, "{path}: {body}");
     body
-}
-
-/// `examples/drive_run.py`, for the run `nightly` into `t`.
-pub fn drive_run(shell: &Shell, connection: &Connection, function: &str) -> Command {
-    shell.write("task.json", serde_json::to_vec(connection).unwrap());
-    let mut command = Command::new(python());
-    command.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/drive_run.py"));
-    command.args(["task.json", "nightly", function, "t", "--blocks", "1000:"]);
-    command.current_dir(shell.path(".")).env("NO_PROXY", "127.0.0.1");
-    command
-}
-
-#[test]
-fn the_python_example_rides_out_a_takeover_and_is_safe_to_retry() {
-    let cluster = Cluster::start("--schedulers 2");
-    cluster.import_numbers("numbers", 0..3);
-    cluster.write("f.sql", "select block_number, n * 2 as n from numbers");
-    cluster.write("other.sql", "select block_number, n from numbers");
-    cluster.ok("faults --drop-reply 1");
-    let drive = |function| drive_run(&cluster, &cluster.connection(), function);
-    let mut task = drive("f.sql").spawn().unwrap();
-    cluster.until("nightly", "commits are out", |status| status.counts.unresolved > 0);
-    cluster.signal(cluster.active(Role::Scheduler), Signal::KILL);
-    cluster.ok("faults --clear");
-    assert!(eventually("the task ends", || task.try_wait().unwrap().ok_or(())).success());
-
-    let retry = drive("f.sql").output().unwrap();
-    let status: RunStatus = serde_json::from_slice(&retry.stdout).unwrap();
-    assert_eq!((retry.status.code(), status.state), (Some(0), RunState::Done));
-    assert_eq!(cluster.json::<Vec<RunStatus>>("runs").len(), 1);
-    assert_eq!(drive("other.sql").output().unwrap().status.code(), Some(2));
-    assert_eq!(cluster.numbers("t"), numbers(1..3, |n| n * 2));
-
-    cluster.ok("rollback nightly");
-    let undone = drive("f.sql").output().unwrap();
-    assert!(String::from_utf8_lossy(&undone.stderr).contains("has ended already"));
-    assert_eq!(undone.status.code(), Some(1));
 }
 
 #[test]

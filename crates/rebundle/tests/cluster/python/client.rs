@@ -91,6 +91,8 @@ run = cluster.run('-my f.sql', into='t', blocks=[range(1000), '2k:'], priority=-
                   skip_gaps=False, rewrite=True, task_timeout=datetime.timedelta(minutes=5))
 assert run['rows'] == 2000 and run.keys() >= rebundle.Run.__required_keys__, run
 assert run['counts'].keys() == rebundle.Counts.__required_keys__
+airflow = 'scheduled__2027-01-05T00:00:00+00:00'
+assert cluster.run('-my f.sql', 'u', id=airflow, resume_failed=True) == cluster.wait(airflow)
 raises(rebundle.Refused, 'is empty', cluster.run, '-my f.sql', 't', blocks=[])
 raises(rebundle.Refused, 'not a block range', cluster.run, '-my f.sql', 't', blocks=range(0, 3000, 2))
 
