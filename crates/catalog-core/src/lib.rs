@@ -24,7 +24,8 @@ pub use commands::requests::{Answer, Command, Edit};
 pub use commands::reservations::newest as newest_seq;
 pub use commands::tables::{PagedImport, refuse_if_written};
 pub use commands::{
-    backup_eras, block_hashes, censuses, checksums, collect, faults, kinds, late_counts, restore,
+    backup_eras, block_hashes, censuses, checksums, collect, faults, hash_keys, kinds, late_counts,
+    restore,
 };
 pub use guards::staged::{Lookup, Sighting};
 pub use guards::{chains, columns, erasure, redo};

@@ -19,7 +19,7 @@ use crate::commands::commit::CommitTxn;
 use crate::commands::config::Config;
 use crate::commands::faults::{Fate, FaultPlayer};
 use crate::commands::{
-    block_hashes, censuses, checksums, collect, expire, faults, kinds, late_counts,
+    block_hashes, censuses, checksums, collect, expire, faults, hash_keys, kinds, late_counts,
     pending_censuses, repair, reservations, restore, runs, tables, unchanged, uploads,
 };
 use crate::guards::staged::{Suspects, ToCheck};
@@ -339,6 +339,9 @@ impl Catalog {
                 Command::RecordHashes(new) => {
                     block_hashes::record(txn, &new)?;
                     Ok(Answer::Done)
+                }
+                Command::RecordHashKeys(record) => {
+                    hash_keys::record(txn, &record).map(|()| Answer::Done)
                 }
                 Command::Counted(counted) => {
                     late_counts::record(txn, &counted).map(|()| Answer::Done)

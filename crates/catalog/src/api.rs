@@ -42,6 +42,7 @@ const BYTES_PER_UPLOAD: u64 = 2 << 10;
     crate::verify::verify,
     job,
     replaced,
+    crate::hash_keys::hash_checks,
     draft,
     import,
     publish,
@@ -87,6 +88,7 @@ pub fn routes(shared: Shared, collector: Arc<Collector>) -> Router {
         )
         .route("/api/v1/jobs/{job}", get(job))
         .route("/api/v1/replaced/{run}", get(replaced))
+        .route("/api/v1/hash-checks", get(crate::hash_keys::hash_checks))
         .route("/api/v1/faults", get(faults).put(set_faults))
         .route("/api/v1/revisions/tables", get(tables_revision))
         .route("/api/v1/revisions/faults", get(faults_revision))

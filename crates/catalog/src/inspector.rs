@@ -95,7 +95,8 @@ impl Inspector {
         Ok(())
     }
 
-    async fn send<Q: Question>(
+    /// For the later questions of a request that [`Self::ask`] has let in.
+    pub async fn send<Q: Question>(
         &self,
         keys: Option<KeyPair>,
         asker: Asker,

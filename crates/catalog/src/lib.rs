@@ -10,6 +10,7 @@ mod collector;
 mod driver;
 mod erasure;
 mod file_checks;
+mod hash_keys;
 mod import;
 mod inspector;
 mod kinds;
@@ -104,6 +105,7 @@ pub async fn serve(node: Node) -> anyhow::Result<()> {
         inspector,
         file_checks,
         compared_hashes: Arc::default(),
+        hash_checks: Arc::default(),
         late_counts: late_counts::Rounds::builder().build(),
         metrics,
         warehouse: warehouse.clone(),
@@ -155,6 +157,7 @@ struct Shared {
     bucket: Arc<Bucket>,
     inspector: Inspector,
     file_checks: Arc<FileChecks>,
+    hash_checks: Arc<hash_keys::HashChecks>,
     late_counts: late_counts::Rounds,
     compared_hashes: Arc<rebundle_catalog_core::chains::Memo>,
     metrics: Metrics,

@@ -3,7 +3,7 @@
 use std::pin::pin;
 
 use axum::Router;
-use axum::extract::State;
+use axum::extract::{DefaultBodyLimit, State};
 use axum::response::Response;
 use axum::routing::{get, post};
 use futures::{StreamExt, stream};
@@ -26,6 +26,10 @@ pub fn routes(shared: Shared) -> Router {
         .route(&format!("{}/{{table}}", link::SHORTFALLS_PATH), post(erasure::of_submit))
         .route(&format!("{}/{{table}}", link::CHAINS_PATH), post(chains::of_submit))
         .route(&format!("{}/{{run}}", link::RESUMES_PATH), post(reservations::before_resume))
+        .route(
+            link::HASHES_PATH,
+            post(crate::hash_keys::of_submit).layer(DefaultBodyLimit::disable()),
+        )
         .route(link::REPAIRS_PATH, post(crate::verify::plan_repair))
         .with_state(shared)
 }

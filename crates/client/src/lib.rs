@@ -28,6 +28,7 @@ use rebundle_model::api::tables::{
 use rebundle_model::api::undo::{Fate, Restored, Undone, fates_path};
 use rebundle_model::api::users::{NewUser, NewUserFlags, User, WebSession};
 use rebundle_model::connection::Connection;
+use rebundle_model::hash_keys::HashCheck;
 use rebundle_model::schema::Column;
 use rebundle_model::{
     BlockRange, BundleId, JobId, ProblemKind, RunId, RunSeq, TableName, UserName,
@@ -227,6 +228,11 @@ impl Client {
     pub async fn workers(&self) -> Result<Vec<NodeStatus>> {
         self.require_up(Role::Scheduler)?;
         self.scheduler(Request::get("workers")).await
+    }
+
+    /// Those that this user's submits wait for.
+    pub async fn hash_checks(&self) -> Result<Vec<HashCheck>> {
+        self.catalog(Request::get("hash-checks")).await
     }
 
     pub async fn pressure(&self) -> Result<CatalogPressure> {

@@ -1,37 +1,31 @@
 //! The one place that knows which languages there are.
 
-use std::path::PathBuf;
 use std::sync::Arc;
 
-use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
+use datafusion::execution::runtime_env::RuntimeEnv;
+use rebundle_model::hash_keys::{HashUse, KeyedFunction, Tie};
 use rebundle_model::plan::{self, Language, RunPlan};
-use rebundle_model::slot_link::{Check, Checked, Hashes, SlotSetup};
+use rebundle_model::slot_link::{Check, Checked, SlotSetup};
 use rebundle_model::{Problem, TableName};
 use rebundle_sql::Select;
 
-use crate::budget::Budget;
 use crate::python::{self, PythonFunction};
-use crate::sql::{EvenPool, Repeats, SqlFunction};
+use crate::sql::{SqlFunction, Ties, is_hash};
 use crate::task::Stores;
-use crate::{Function, check};
+use crate::{Function, Room, check};
 
 pub struct Languages {
     /// Shared by all SQL in the slot, since only one call runs at a time.
     operators: Arc<RuntimeEnv>,
     python: rebundle_python::Host,
-    scratch: PathBuf,
-    budget: Budget,
 }
 
 impl Languages {
     pub fn new(setup: &SlotSetup) -> anyhow::Result<Self> {
-        let (budget, scratch) = (Budget::new(setup.memory), setup.scratch.clone());
-        let pool = EvenPool::new(budget.operators());
-        let operators = RuntimeEnvBuilder::new()
-            .with_memory_pool(Arc::new(pool))
-            .with_disk_manager_builder(rebundle_sql::spill_to(setup.scratch.clone()))
-            .build_arc()?;
-        Ok(Self { operators, python: rebundle_python::Host::new(setup), scratch, budget })
+        Ok(Self {
+            operators: Room::of(setup).operators()?,
+            python: rebundle_python::Host::new(setup),
+        })
     }
 
     /// The tables that a function names itself.
@@ -46,26 +40,29 @@ impl Languages {
         let Check { function, sources, submitted_at, per_bundle, .. } = check;
         match function.language {
             Language::Sql => {
-                let sql = SqlFunction::plan(
-                    function,
-                    sources,
-                    *submitted_at,
-                    *per_bundle,
-                    &self.operators,
-                );
+                let ties = if *per_bundle { Ties::PerBundle } else { Ties::Bundles };
+                let sql =
+                    SqlFunction::plan(function, sources, *submitted_at, ties, &self.operators);
                 check::sql(sql.await?, check, stores).await
             }
             Language::Python => python::check(&self.python, check, stores).await,
         }
     }
 
-    pub async fn check_hashes(&self, question: &Hashes, stores: &Stores) -> Result<(), Problem> {
-        let Hashes { function, sources, submitted_at, .. } = question;
+    pub async fn hash_use(&self, question: &KeyedFunction) -> Result<HashUse, Problem> {
+        let KeyedFunction { function, sources, submitted_at } = question;
         let sql =
-            SqlFunction::plan(function, sources, *submitted_at, false, &self.operators).await?;
-        let (reads, session) = (sql.reads(), &sql.session);
-        let (scratch, memory) = (&self.scratch, self.budget.operators());
-        Repeats { question, reads, session, stores, scratch, memory }.refuse(&sql.needs).await
+            SqlFunction::plan(function, sources, *submitted_at, Ties::Blocks, &self.operators)
+                .await?;
+        let columns = sources.iter().zip(sql.reads()).map(|(pin, read)| {
+            let names = read.fields().iter().map(|field| field.name().clone());
+            names.filter(|name| is_hash(&pin.name.to_string(), name)).collect()
+        });
+        let ties = sql.needs.iter().map(|need| Tie {
+            is_respelt: need.is_respelt,
+            list_may_have_null: need.list_may_have_null,
+        });
+        Ok(HashUse { columns: columns.collect(), ties: ties.collect(), splitting: sql.splitting })
     }
 
     /// Uses a moment without work to get ready for the next function.
@@ -77,13 +74,11 @@ impl Languages {
         let RunPlan { function, sources, submitted_at, .. } = plan;
         match function.language {
             Language::Sql => {
-                // The check has decided. Only a run with a lock has something left to prove.
-                let per_bundle = plan.lock.is_none();
                 let sql = SqlFunction::plan(
                     function,
                     sources,
                     *submitted_at,
-                    per_bundle,
+                    Ties::of(plan),
                     &self.operators,
                 );
                 Ok(Arc::new(sql.await?))

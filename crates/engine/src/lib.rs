@@ -18,5 +18,5 @@ mod task;
 
 pub use fault::Fault;
 pub use function::{Batches, Call, Function, Input, Printer};
-pub use inspect::inspect;
+pub use inspect::{Room, inspect};
 pub use slot::{CHECKPOINT_INTERVAL, run, serve};

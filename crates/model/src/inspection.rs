@@ -1,5 +1,5 @@
-//! Questions about files, which the catalog asks and workers answer. They write nothing, so any of
-//! them can be asked again.
+//! Questions about files, which the catalog asks and workers answer. They change no table, so any
+//! of them can be asked again.
 //!
 //! Each kind is a [`Question`], a variant of [`Inspection`], and an arm in the engine's `inspect`.
 
@@ -17,6 +17,7 @@ use crate::api::tables::{Import, ImportFlags};
 use crate::census::{BlockCounts, LateCount, Recount};
 use crate::chains::ChainsByBundle;
 use crate::digest::{DigestKey, RowDigest};
+use crate::hash_keys::HashInspection;
 use crate::job::DataFile;
 use crate::schema::{Column, Digits, SourceColumn};
 use crate::table::SourceFile;
@@ -47,6 +48,7 @@ pub enum Inspection {
     ReadChains(ReadChains),
     #[from]
     ReadDigits(ReadDigits),
+    Hashes(Box<HashInspection>),
 }
 
 /// Learns the columns, rows and blocks of files that are to be imported in place.

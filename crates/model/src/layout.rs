@@ -93,6 +93,11 @@ pub fn metadata(table_id: TableId) -> String {
     format!("{}/metadata", table(table_id))
 }
 
+/// The segments that index its hashes.
+pub fn hash_index(table_id: TableId) -> String {
+    format!("{}/hashes", table(table_id))
+}
+
 /// The object in [`metadata`] that names its newest version.
 pub const VERSION_HINT: &str = "version-hint.text";
 

@@ -13,6 +13,7 @@ pub mod digest;
 pub mod error;
 pub mod flow;
 pub mod format;
+pub mod hash_keys;
 pub mod ids;
 pub mod inspection;
 pub mod inspection_link;

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::connection::StoreAccess;
 use crate::flow::Flow;
+use crate::hash_keys::{HashUse, KeyedFunction};
 use crate::inspection_link::Encoded;
 use crate::plan::{Function, Language, RunPlan, Splitting};
 use crate::schema::Column;
@@ -48,8 +49,8 @@ pub enum ToSlot {
     Sources(Function),
     /// The answer is [`FromSlot::Checked`].
     Check(Box<Check>),
-    /// The answer is [`FromSlot::Hashes`].
-    Hashes(Box<Hashes>),
+    /// What does this SQL take from hashes? It reads no file. The answer is [`FromSlot::Hashes`].
+    Hashes(Box<KeyedFunction>),
     /// The answer is [`FromSlot::Inspected`].
     Inspect(Encoded),
     Plan(Arc<RunPlan>),
@@ -70,7 +71,7 @@ pub enum ToSlot {
 pub enum FromSlot {
     Sources(Result<Vec<TableName>, Problem>),
     Checked(Result<Checked, Problem>),
-    Hashes(Result<(), Problem>),
+    Hashes(Result<HashUse, Problem>),
     /// Sent every [`INSPECTION_PULSE`] until the answer.
     Inspecting,
     Inspected(Result<Encoded, Problem>),
@@ -112,30 +113,13 @@ pub struct Check {
     pub sample_time: Duration,
 }
 
-/// Refuses SQL in which a hash would tie rows of two bundles. It reads whole tables.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Hashes {
-    pub function: Function,
-    pub sources: Vec<TablePin>,
-    pub submitted_at: UnixMillis,
-    /// All of each source.
-    pub files: Vec<Vec<SourceFile>>,
-}
-
 impl Check {
     /// What is left to ask once this check has passed, if anything.
-    pub fn hashes(
-        &self,
-        checked: &Checked,
-        files: impl Iterator<Item = Vec<SourceFile>>,
-    ) -> Option<Box<Hashes>> {
-        (self.function.language == Language::Sql && checked.lock.is_some()).then(|| {
-            Box::new(Hashes {
-                function: self.function.clone(),
-                sources: self.sources.clone(),
-                submitted_at: self.submitted_at,
-                files: files.collect(),
-            })
+    pub fn hashes(&self, checked: &Checked) -> Option<KeyedFunction> {
+        (self.function.language == Language::Sql && checked.lock.is_some()).then(|| KeyedFunction {
+            function: self.function.clone(),
+            sources: self.sources.clone(),
+            submitted_at: self.submitted_at,
         })
     }
 }

@@ -84,7 +84,11 @@ fn step(
         bundles,
         function: spec.function.clone(),
         lock: spec.lock.clone(),
-        splitting: spec.splitting,
+        // That no hash lies in two blocks is known only of the input that the run itself read.
+        splitting: match (spec.function.language, &spec.lock) {
+            (rebundle_model::plan::Language::Sql, Some(_)) => Splitting::Never,
+            _ => spec.splitting,
+        },
         sources: spec.sources.iter().map(source).collect(),
         columns,
         block_column: spec.block_column.clone(),

@@ -11,6 +11,8 @@ use anyhow::{Context, Result, bail};
 use rebundle_engine::CHECKPOINT_INTERVAL;
 use rebundle_model::api::tables::TableFiles;
 use rebundle_model::connection::StoreAccess;
+use rebundle_model::hash_keys::HashQuestion;
+use rebundle_model::inspection_link::Encoded;
 use rebundle_model::plan::{Function, Language, RunPlan};
 use rebundle_model::slot_link::{Check, Checked, FromSlot, PythonSetup, SlotSetup, ToSlot};
 use rebundle_model::table::SourceFile;
@@ -84,12 +86,29 @@ impl Slot {
     ) -> Result<Result<Checked, Problem>> {
         self.send(&ToSlot::Check(Box::new(check.clone())))?;
         let FromSlot::Checked(checked) = self.next()? else { bail!("the slot gave no check") };
-        let Some(hashes) = checked.as_ref().ok().and_then(|it| check.hashes(it, files)) else {
+        let Some(function) = checked.as_ref().ok().and_then(|it| check.hashes(it)) else {
             return Ok(checked);
         };
-        self.send(&ToSlot::Hashes(hashes))?;
-        let FromSlot::Hashes(verdict) = self.next()? else { bail!("the slot gave no verdict") };
-        Ok(verdict.and(checked))
+        self.send(&ToSlot::Hashes(Box::new(function.clone())))?;
+        let FromSlot::Hashes(uses) = self.next()? else { bail!("the slot named no hashes") };
+        let question =
+            HashQuestion { user: "fuzz".parse()?, function: function.into(), uses: uses? };
+        let inspect =
+            |it| self.inspect(it).unwrap_or_else(|it| Err(Problem::unavailable(it.to_string())));
+        Ok(rebundle_hashes::check_alone(&question, files.collect(), inspect).and_then(|is_local| {
+            let checked = checked?;
+            let splitting = if is_local { question.uses.splitting } else { checked.splitting };
+            Ok(Checked { splitting, ..checked })
+        }))
+    }
+
+    fn inspect(&mut self, question: Encoded) -> Result<Result<Encoded, Problem>> {
+        self.send(&ToSlot::Inspect(question))?;
+        loop {
+            if let FromSlot::Inspected(facts) = self.next()? {
+                return Ok(facts);
+            }
+        }
     }
 
     /// Checks `text` over those of `tables` that it names, and tells the slot of the run.

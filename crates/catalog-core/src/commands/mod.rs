@@ -10,6 +10,7 @@ pub mod config;
 pub mod evolution;
 pub mod expire;
 pub mod faults;
+pub mod hash_keys;
 pub mod kinds;
 pub mod late_counts;
 pub mod pending_censuses;

@@ -13,6 +13,7 @@ use rebundle_model::{JobId, RunId, RunSeq, TableId, TableName, UserName};
 use crate::PagedImport;
 use crate::commands::block_hashes::NewHashes;
 use crate::commands::censuses::{NewCensus, Stamps};
+use crate::commands::hash_keys::HashRecord;
 use crate::commands::late_counts::Counted;
 use crate::state::censuses::CensusId;
 use crate::state::records::{Offer, Sweep};
@@ -49,6 +50,7 @@ pub enum Command {
     /// Stores censuses that a version of this import is about to name.
     RecordCensuses(TableId, Vec<NewCensus>),
     RecordHashes(NewHashes),
+    RecordHashKeys(HashRecord),
     /// Some bundles that were imported without censuses have them now.
     Counted(Counted),
     /// All such bundles of an import have had their turn.

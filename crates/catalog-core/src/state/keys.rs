@@ -8,6 +8,7 @@ use rebundle_model::catalog_link::RequestId;
 use rebundle_model::census::Census;
 use rebundle_model::chains::BundleChains;
 use rebundle_model::digest::DigestKey;
+use rebundle_model::hash_keys::{HashColumn, HashFact, IndexPart};
 use rebundle_model::layout::Digest;
 use rebundle_model::table::TableVersion;
 use rebundle_model::{
@@ -251,6 +252,24 @@ pub fn page_use(table: TableId, page: Digest) -> Key<PageUse> {
 
 pub fn page_uses(table: TableId) -> Keys<PageUse> {
     under(&format!("in/{table}/page-use"))
+}
+
+pub fn index_part(column: &HashColumn, part: &IndexPart) -> Key<IndexPart> {
+    key(format!("in/{}/hash-index/{}/{:016x}", column.table, column.name, part.files[0]))
+}
+
+pub fn hash_index(column: &HashColumn) -> Keys<IndexPart> {
+    under(&format!("in/{}/hash-index/{}", column.table, column.name))
+}
+
+pub fn hash_indexes(table: TableId) -> Keys<IndexPart> {
+    under(&format!("in/{table}/hash-index"))
+}
+
+/// It is kept with the first column's table.
+pub fn hash_fact(columns: &[HashColumn]) -> Key<HashFact> {
+    let names = Vec::from_iter(columns.iter().map(|it| format!("{}.{}", it.table, it.name)));
+    key(format!("in/{}/hash-fact/{}", columns[0].table, names.join(",")))
 }
 
 pub fn import_marks(table: TableId, version: TableVersion) -> Key<Marks> {

@@ -12,6 +12,7 @@ mod tables;
 use rebundle_model::census::Census;
 use rebundle_model::chains::BundleChains;
 use rebundle_model::digest::DigestKey;
+use rebundle_model::hash_keys::{HashFact, IndexPart};
 use rebundle_model::{BundleSet, RunId, RunSeq, TableId, UnixMillis, stored_records};
 
 use crate::state::censuses::{PendingCensus, Stamps, Uncounted};
@@ -42,8 +43,10 @@ stored_records![
     DigestKey,
     FaultsRecord,
     FinishedRun,
+    HashFact,
     Held,
     Holes,
+    IndexPart,
     Inherited,
     Jobs,
     LoggedEdit,

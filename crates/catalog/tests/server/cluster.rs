@@ -36,7 +36,12 @@ async fn answer_inspections(dialer: Dialer, store: StoreAccess) {
         if let InspectRequest::Ask(InspectJob { id, keys, question, .. }) = request {
             let (tx, store) = (tx.clone(), keys.map_or(store.clone(), |keys| keys.to(&store)));
             tokio::spawn(async move {
-                tx.send(InspectReply::Facts(id, rebundle_engine::inspect(store, question).await))
+                let room =
+                    rebundle_engine::Room { memory: 512 << 20, scratch: std::env::temp_dir() };
+                tx.send(InspectReply::Facts(
+                    id,
+                    rebundle_engine::inspect(store, room, question).await,
+                ))
             });
         }
     }

@@ -3,16 +3,55 @@
 mod counts;
 mod digests;
 mod files;
+mod hashes;
 mod import;
+mod segments;
+mod sightings;
 
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
 use rebundle_model::Problem;
 use rebundle_model::connection::StoreAccess;
 use rebundle_model::inspection::{Inspection, Question};
 use rebundle_model::inspection_link::Encoded;
+use rebundle_model::slot_link::SlotSetup;
 use rebundle_sources::{chains, digits};
 
+use crate::budget::Budget;
+use crate::sql::EvenPool;
+
+/// The memory of a process, and where it spills.
+#[derive(Clone)]
+pub struct Room {
+    pub memory: u64,
+    pub scratch: PathBuf,
+}
+
+impl Room {
+    pub(crate) fn of(setup: &SlotSetup) -> Self {
+        Self { memory: setup.memory, scratch: setup.scratch.clone() }
+    }
+
+    fn budget(&self) -> Budget {
+        Budget::new(self.memory)
+    }
+
+    pub(crate) fn operators(&self) -> anyhow::Result<Arc<RuntimeEnv>> {
+        Ok(RuntimeEnvBuilder::new()
+            .with_memory_pool(Arc::new(EvenPool::new(self.budget().operators())))
+            .with_disk_manager_builder(rebundle_sql::spill_to(self.scratch.clone()))
+            .build_arc()?)
+    }
+}
+
 /// The facts that `question` asks for, read with no more rights than `store` has.
-pub async fn inspect(store: StoreAccess, question: Encoded) -> Result<Encoded, Problem> {
+pub async fn inspect(
+    store: StoreAccess,
+    room: Room,
+    question: Encoded,
+) -> Result<Encoded, Problem> {
     match question.decode()? {
         Inspection::DraftImport(it) => answer(*it, |it| import::draft(&store, it)).await,
         Inspection::CheckImport(it) => answer(*it, |it| import::check(&store, it)).await,
@@ -24,6 +63,7 @@ pub async fn inspect(store: StoreAccess, question: Encoded) -> Result<Encoded, P
         Inspection::FindChecksums(it) => answer(it, |it| counts::checksums(&store, it)).await,
         Inspection::DigestRows(it) => answer(it, |it| digests::of_bundles(&store, it)).await,
         Inspection::ReadChains(it) => answer(it, |it| chains::read(&store, it)).await,
+        Inspection::Hashes(it) => hashes::inspect(store, room, *it).await,
         Inspection::CheckFiles(it) => answer(it, |it| files::check(&store, it)).await,
         Inspection::CheckFooters(it) => answer(it, |it| import::footers(&store, it)).await,
     }

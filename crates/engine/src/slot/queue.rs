@@ -8,22 +8,23 @@ use std::time::Duration;
 use anyhow::Context;
 use futures::FutureExt;
 use rebundle_columnar::Io;
+use rebundle_model::hash_keys::KeyedFunction;
 use rebundle_model::inspection_link::Encoded;
 use rebundle_model::plan::{self, RunPlan};
-use rebundle_model::slot_link::{Check, FromSlot, Hashes, SlotSetup};
+use rebundle_model::slot_link::{Check, FromSlot, SlotSetup};
 use rebundle_model::worker_link::Ending;
 use rebundle_model::{Problem, RunId};
 use tokio::sync::mpsc::{self, UnboundedReceiver};
 
 use super::{Outbox, inspecting};
-use crate::Fault;
 use crate::language::Languages;
 use crate::task::{LeasedTask, Loaded, Prepared, Runner, ending};
+use crate::{Fault, Room};
 
 pub enum Request {
     Sources(plan::Function),
     Check(Box<Check>),
-    Hashes(Box<Hashes>),
+    Hashes(Box<KeyedFunction>),
     Inspect(Encoded),
     Plan(Arc<RunPlan>),
     Forget(RunId),
@@ -46,6 +47,7 @@ pub async fn work(
     io: Io,
 ) -> anyhow::Result<()> {
     let (languages, store) = (Languages::new(&setup)?, setup.store.clone());
+    let room = Room::of(&setup);
     let runner = Runner::new(setup, checkpoint_interval, io);
     // `Runner::prepare` waits for memory, which bounds this queue.
     let (ready, mut waiting) = mpsc::unbounded_channel();
@@ -64,11 +66,10 @@ pub async fn work(
                     outbox.send(&FromSlot::Checked(checked));
                 }
                 Request::Hashes(question) => {
-                    let checked = planning(languages.check_hashes(&question, runner.stores()));
-                    outbox.send(&FromSlot::Hashes(checked.await));
+                    outbox.send(&FromSlot::Hashes(planning(languages.hash_use(&question)).await));
                 }
                 Request::Inspect(question) => {
-                    inspecting::answer(store.clone(), question, &outbox).await?;
+                    inspecting::answer(store.clone(), room.clone(), question, &outbox).await?;
                 }
                 Request::Plan(plan) => runs.add(plan),
                 Request::Forget(run) => drop(runs.0.remove(&run)),

@@ -45,18 +45,39 @@ pub struct SqlFunction {
     executor: Executor,
 }
 
+/// What is known of the rows that only a hash ties together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ties {
+    /// Nothing, and the function's rows need not be those of one query.
+    PerBundle,
+    /// They are of one bundle.
+    Bundles,
+    /// They are of one block.
+    Blocks,
+}
+
+impl Ties {
+    /// The check has decided. Only a run with a lock has something left to prove.
+    pub fn of(run: &plan::RunPlan) -> Self {
+        match (&run.lock, run.splitting) {
+            (None, _) => Self::PerBundle,
+            (Some(_), Splitting::Never) => Self::Bundles,
+            (Some(_), Splitting::Rows | Splitting::Blocks) => Self::Blocks,
+        }
+    }
+}
+
 enum Executor {
     Direct(Arc<Direct>),
     Operators(Arc<Operators>),
 }
 
 impl SqlFunction {
-    /// With `per_bundle`, the rows need not be those of one query.
     pub async fn plan(
         function: &plan::Function,
         sources: &[TablePin],
         now: UnixMillis,
-        per_bundle: bool,
+        ties: Ties,
         runtime: &RuntimeEnv,
     ) -> Result<Self, Problem> {
         let select = Select::parse(&function.text)?;
@@ -81,8 +102,10 @@ impl SqlFunction {
 
         let pushdown = Pushdown::of_plan(&plan, &session).map_err(problem)?;
         let pushdown = Some(pushdown).filter(|_| sources.len() == 1);
-        let splitting = classify(&plan, sources.len());
-        let needs = if per_bundle { Ok(Vec::new()) } else { cross_bundle::prove(&plan) };
+        let needs =
+            if ties == Ties::PerBundle { Ok(Vec::new()) } else { cross_bundle::prove(&plan) };
+        let in_one_block = needs.as_deref().ok().filter(|_| ties == Ties::Blocks);
+        let splitting = classify(&plan, sources.len(), in_one_block.unwrap_or_default());
         let plan = cross_bundle::with_checks(plan, needs.as_deref().unwrap_or_default())
             .map_err(problem)?;
         let lock = needs.as_ref().map(|it| (!it.is_empty()).then(|| CHECKS_HASHES.to_owned()));

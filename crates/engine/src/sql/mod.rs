@@ -19,7 +19,7 @@ mod pushdown;
 mod routed;
 mod table;
 
-pub use cross_bundle::Repeats;
-pub use function::SqlFunction;
+pub use cross_bundle::{TieInputs, Unknown, block_first, is_hash};
+pub use function::{SqlFunction, Ties};
 pub use operators::EvenPool;
 pub use pushdown::Pushdown;

@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::{ArrayRef, BinaryArray, Int64Array, RecordBatch, StringArray};
-use rebundle_model::Problem;
+use rebundle_model::plan::Splitting;
 use rebundle_model::worker_link::Ending;
+use rebundle_model::{Problem, Span};
 use rebundle_testkit::Condition;
 
 use crate::data::{Shape, logs};
@@ -218,6 +219,56 @@ fn a_hash_that_would_tie_rows_of_two_bundles_is_refused() {
         let drawn = "SELECT min(block_number) AS block_number FROM twice WHERE random() < 1e-9 GROUP BY tx_hash";
         assert!(slot.check(drawn, &tables, None, 0).is_err());
         slot.submit("SELECT min(block_number) AS block_number FROM txs GROUP BY tx_hash", &tables);
+    }
+}
+
+#[test]
+fn hashes_that_lie_in_one_block_each_let_a_function_be_split() {
+    let world = World::new();
+    let mut slot = world.slot();
+    slot.per_bundle = false;
+    let rows =
+        [(1000, Some(1)), (1000, Some(1)), (1001, Some(2)), (1700, Some(3)), (1700, Some(4))];
+    let txs = hashed(&world, "txs", &rows, false);
+    let near = hashed(&world, "fees", &[(1000, Some(1)), (1700, Some(3)), (1800, None)], true);
+    let apart = hashed(&world, "fees", &[(1000, Some(1)), (1001, Some(3))], true);
+    let join = "FROM txs t LEFT JOIN fees f ON hex(t.tx_hash) = hex(f.tx_hash)";
+    let grouped = "SELECT min(block_number) AS block_number, count(*) AS n FROM txs GROUP BY";
+    let windows = "SELECT block_number, count(*) OVER (PARTITION BY tx_hash) AS n";
+    for (sql, fees, splitting) in [
+        (format!("SELECT t.block_number, f.block_number AS n {join}"), &near, Splitting::Blocks),
+        (format!("SELECT t.block_number, f.block_number AS n {join}"), &apart, Splitting::Never),
+        (format!("{grouped} tx_hash"), &near, Splitting::Blocks),
+        (
+            format!("SELECT block_number, max(n) AS n FROM ({grouped} tx_hash) GROUP BY 1"),
+            &near,
+            Splitting::Blocks,
+        ),
+        (format!("{grouped} 'tx ' || hex(tx_hash)"), &near, Splitting::Never),
+        (format!("{windows} FROM txs"), &near, Splitting::Blocks),
+        (
+            format!("{windows}, count(*) OVER (PARTITION BY block_number / 100) AS m FROM txs"),
+            &near,
+            Splitting::Never,
+        ),
+        (format!("{windows} FROM txs ORDER BY n"), &near, Splitting::Never),
+    ] {
+        let run = slot.submit(&sql, &[&txs, fees]);
+        assert_eq!(run.plan.splitting, splitting, "{sql}");
+        let spans = match splitting {
+            Splitting::Blocks => {
+                [(0, 1), (1, 701), (701, 1000)].map(|(start, end)| Span { start, end }).to_vec()
+            }
+            Splitting::Rows | Splitting::Never => vec![run.all()],
+        };
+        let results = spans.into_iter().flat_map(|span| slot.complete(&run, span).results);
+        let mut rows = world.rows(&Vec::from_iter(results));
+        let mut whole = run.clone();
+        whole.plan.splitting = Splitting::Never;
+        let mut expected = world.rows(&slot.complete(&whole, whole.all()).results);
+        rows.sort();
+        expected.sort();
+        assert!(!rows.is_empty() && rows == expected, "{sql}: {rows:?} for {expected:?}");
     }
 }
 

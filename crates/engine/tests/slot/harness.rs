@@ -14,6 +14,7 @@ use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use parquet::file::properties::WriterProperties;
 use rebundle_columnar::Footer;
 use rebundle_model::connection::StoreAccess;
+use rebundle_model::hash_keys::HashQuestion;
 use rebundle_model::plan::{Function, Language, RunPlan};
 use rebundle_model::schema::{Column, Columns};
 use rebundle_model::slot_link::{Check, Checked, FromSlot, PythonSetup, SlotSetup, ToSlot};
@@ -130,7 +131,7 @@ impl World {
     /// Sets up the slot at the far end of two pipes.
     pub fn link(
         &self,
-        mut input: impl Write + 'static,
+        mut input: impl Write + Send + 'static,
         output: impl Read + Send + 'static,
         store: StoreAccess,
         memory: u64,
@@ -185,7 +186,7 @@ pub fn sql(text: &str) -> Function {
 }
 
 pub struct Slot {
-    input: Box<dyn Write>,
+    input: Box<dyn Write + Send>,
     messages: mpsc::Receiver<FromSlot>,
     pub thread: Option<JoinHandle<()>>,
     /// What its checks say. Most tests are of one bundle by itself.
@@ -268,11 +269,24 @@ impl Slot {
         };
         self.send(ToSlot::Check(Box::new(check.clone())));
         let FromSlot::Checked(checked) = self.next() else { panic!("the slot gave no check") };
-        let checked = checked?;
-        if let Some(hashes) = check.hashes(&checked, used.iter().map(|it| it.files.clone())) {
-            self.send(ToSlot::Hashes(hashes));
-            let FromSlot::Hashes(verdict) = self.next() else { panic!("the slot gave no verdict") };
-            verdict?;
+        let mut checked = checked?;
+        if let Some(function) = check.hashes(&checked) {
+            self.send(ToSlot::Hashes(Box::new(function.clone())));
+            let FromSlot::Hashes(uses) = self.next() else { panic!("the slot named no hashes") };
+            let question =
+                HashQuestion { user: "ann".parse()?, function: function.into(), uses: uses? };
+            let files = used.iter().map(|it| it.files.clone()).collect();
+            let inspect = |question| {
+                self.send(ToSlot::Inspect(question));
+                loop {
+                    if let FromSlot::Inspected(facts) = self.next() {
+                        return facts;
+                    }
+                }
+            };
+            if rebundle_hashes::check_alone(&question, files, inspect)? {
+                checked.splitting = question.uses.splitting;
+            }
         }
         Ok(checked)
     }

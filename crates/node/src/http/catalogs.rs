@@ -20,6 +20,7 @@ use rebundle_model::api::undo::{Fate, fates_path};
 use rebundle_model::census::{Shortfall, ShortfallQuestion};
 use rebundle_model::chains::{ChainCheck, ChainQuestion};
 use rebundle_model::connection::Secret;
+use rebundle_model::hash_keys::HashQuestion;
 use rebundle_model::replay::ReplayPlan;
 use rebundle_model::table::{Listing, TableVersion};
 use rebundle_model::{Coverage, Problem, ProblemKind, RunId, RunSeq, TableId, TableName};
@@ -29,11 +30,15 @@ use url::Url;
 
 use super::peer::{PROBE_DEADLINE, Peer, bearer, only};
 use crate::Settings;
-use crate::link::{CHAINS_PATH, LISTINGS_PATH, REPAIRS_PATH, RESUMES_PATH, SHORTFALLS_PATH};
+use crate::link::{
+    CHAINS_PATH, HASHES_PATH, LISTINGS_PATH, REPAIRS_PATH, RESUMES_PATH, SHORTFALLS_PATH,
+};
 
 const CALL_DEADLINE: Duration = Duration::from_secs(30);
 /// For half a million files, behind other large answers.
 const LISTING_DEADLINE: Duration = Duration::from_secs(90);
+/// Workers may have to read whole tables.
+const HASHES_DEADLINE: Duration = Duration::from_hours(7 * 24);
 /// Collection may walk the whole store.
 const FORWARD_DEADLINE: Duration = Duration::from_secs(15 * 60);
 
@@ -133,9 +138,32 @@ impl Catalogs {
         version: TableVersion,
         token: &Secret,
     ) -> Result<Listing, Problem> {
-        let (caller, path) = (bearer(token), format!("{LISTINGS_PATH}/{table}/{}", version.0));
+        let path = format!("{LISTINGS_PATH}/{table}/{}", version.0);
+        let request = |peer: &Peer, caller: &_| peer.request(Method::GET, &path, caller);
+        self.until_replaced(request, token, LISTING_DEADLINE).await
+    }
+
+    /// Whether each hash lies in one block. Refused if one would tie rows of two bundles.
+    pub async fn check_hashes(
+        &self,
+        question: &HashQuestion,
+        token: &Secret,
+    ) -> Result<bool, Problem> {
+        let request = |peer: &Peer, caller: &_| {
+            peer.request(Method::POST, HASHES_PATH, caller).json(question)
+        };
+        self.until_replaced(request, token, HASHES_DEADLINE).await
+    }
+
+    /// Runs wait for this, so a catalog that is paused meanwhile is not waited out.
+    async fn until_replaced<T: DeserializeOwned>(
+        &self,
+        request: impl FnOnce(&Peer, &HeaderMap) -> reqwest::RequestBuilder,
+        token: &Secret,
+        deadline: Duration,
+    ) -> Result<T, Problem> {
+        let caller = bearer(token);
         let asked = self.active(&caller).await?;
-        // Runs wait for this, so a catalog that is paused meanwhile is not waited out.
         let replaced = async {
             loop {
                 tokio::time::sleep(PROBE_DEADLINE).await;
@@ -145,7 +173,7 @@ impl Catalogs {
             }
         };
         tokio::select! {
-            answer = send(asked.request(Method::GET, &path, &caller), LISTING_DEADLINE) => answer,
+            answer = send(request(asked, &caller), deadline) => answer,
             problem = replaced => Err(problem),
         }
     }

@@ -32,6 +32,8 @@ pub const SHORTFALLS_PATH: &str = "/link/v1/shortfalls";
 pub const CHAINS_PATH: &str = "/link/v1/chains";
 /// A `POST` to `/{run}` below this tells the catalog that the run is about to be resumed.
 pub const RESUMES_PATH: &str = "/link/v1/resumes";
+/// Whether hashes can serve as a function's keys.
+pub const HASHES_PATH: &str = "/link/v1/hashes";
 pub const REPAIRS_PATH: &str = "/link/v1/repairs";
 /// Where the scheduler accepts workers.
 pub const WORKER_PATH: &str = "/link/v1/worker";

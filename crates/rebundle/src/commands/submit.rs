@@ -173,7 +173,9 @@ pub async fn run(global: &Global, args: RunArgs) -> anyhow::Result<()> {
         redo: None,
     };
     if args.dry_run {
-        return global.show(&global.client()?.dry_run(&run).await?, describe_dry_run);
+        let client = global.client()?;
+        let dry_run = super::waiting::on_submit(&client, client.dry_run(&run)).await?;
+        return global.show(&dry_run, describe_dry_run);
     }
     start(global, new_id(run.into.name()), Submit::Function(run), args.start).await
 }

@@ -17,9 +17,26 @@ pub async fn on_workers<T>(client: &Client, command: impl Future<Output = T>) ->
     explaining(client, Duration::ZERO, command).await
 }
 
-/// Awaits a submit, which needs a worker only to count an import after an upgrade.
+/// Awaits a submit or a dry run. It needs workers only to check hashes, or to count an import after
+/// an upgrade.
 pub async fn on_submit<T>(client: &Client, submit: impl Future<Output = T>) -> T {
-    explaining(client, USUAL_SUBMIT, submit).await
+    let watch = async {
+        let (mut pause, longest) = PAUSES;
+        loop {
+            sleep(pause).await;
+            pause = longest.min(pause * 2);
+            if let Some(check) = client.hash_checks().await.ok().and_then(|mut it| it.pop()) {
+                let tables =
+                    Vec::from_iter(check.tables.iter().map(|it| format!("`{it}`"))).join(", ");
+                note(format_args!("Waiting for workers to check the hashes of {tables}"));
+                return std::future::pending().await;
+            }
+        }
+    };
+    tokio::select! {
+        outcome = explaining(client, USUAL_SUBMIT, submit) => outcome,
+        never = watch => never,
+    }
 }
 
 async fn explaining<T>(client: &Client, after: Duration, command: impl Future<Output = T>) -> T {

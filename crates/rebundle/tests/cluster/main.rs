@@ -12,6 +12,7 @@ mod copies;
 mod dry_runs;
 mod durability;
 mod exactness;
+mod hash_keys;
 mod http_api;
 mod iceberg_catalog;
 mod iceberg_readers;

@@ -1,13 +1,12 @@
 //! Asks slot children about submitted functions, so that none is ever parsed or run in this process.
 
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use parking_lot::Mutex;
+use rebundle_model::hash_keys::{HashUse, KeyedFunction};
 use rebundle_model::plan::{Function, Language};
-use rebundle_model::slot_link::{Check, Checked, FromSlot, Hashes, ToSlot};
-use rebundle_model::table::Listing;
+use rebundle_model::slot_link::{Check, Checked, FromSlot, ToSlot};
 use rebundle_model::{Problem, TableName, UserName};
 use rebundle_node::{FairPermit, FairSemaphore};
 use rebundle_slot::{Exit, Launcher, Slot};
@@ -21,11 +20,6 @@ const FURTHER_CHECKS: (u32, u32) = (3, 2);
 const PATIENCE: Duration = Duration::from_secs(30);
 const SQL_DEADLINE: Duration = Duration::from_secs(2 * 60);
 const PYTHON_DEADLINE: Duration = Duration::from_secs(10 * 60);
-/// A check of hashes reads whole tables, so each file and each byte add to its deadline.
-const TIME_PER_FILE: Duration = Duration::from_secs(1);
-const SLOWEST_BYTES_PER_SECOND: u64 = 5 << 20;
-const SHORTER_CHECK: &str = "add the block column to the keys of each join, group and window that \
-    has only a hash: the tables' hashes then need no check";
 
 pub struct Checker {
     launcher: Launcher,
@@ -35,8 +29,6 @@ pub struct Checker {
     /// Python's checks may wait minutes for dependencies, and SQL's should not wait behind them.
     sql: Places,
     python: Places,
-    /// Nor should any wait behind those that read whole tables.
-    hashes: Places,
 }
 
 struct Places {
@@ -65,14 +57,7 @@ impl Checker {
     pub fn new(launcher: Launcher, sample_time: Duration) -> Self {
         // If it cannot start now, the first check says why.
         let warm = Mutex::new(launcher.start().into_iter().collect());
-        Self {
-            launcher,
-            sample_time,
-            warm,
-            sql: Places::new(),
-            python: Places::new(),
-            hashes: Places::new(),
-        }
+        Self { launcher, sample_time, warm, sql: Places::new(), python: Places::new() }
     }
 
     pub async fn sources(
@@ -86,37 +71,23 @@ impl Checker {
         }
     }
 
-    pub async fn check(
-        &self,
-        user: &UserName,
-        check: Check,
-        listings: &[Arc<Listing>],
-    ) -> Result<Checked, Problem> {
+    pub async fn check(&self, user: &UserName, check: &Check) -> Result<Checked, Problem> {
         let question = ToSlot::Check(Box::new(check.clone()));
-        let checked = match self.ask(user, check.function.language, question).await? {
-            FromSlot::Checked(checked) => checked?,
-            other => return Err(unexpected(&other)),
-        };
-        if let Some(hashes) = check.hashes(&checked, listings.iter().map(|it| it.files.clone())) {
-            self.check_hashes(user, hashes).await?;
+        match self.ask(user, check.function.language, question).await? {
+            FromSlot::Checked(checked) => checked,
+            other => Err(unexpected(&other)),
         }
-        Ok(checked)
     }
 
-    async fn check_hashes(&self, user: &UserName, hashes: Box<Hashes>) -> Result<(), Problem> {
-        let time = |bytes| TIME_PER_FILE + Duration::from_secs(bytes / SLOWEST_BYTES_PER_SECOND);
-        let times = hashes.files.iter().flatten().map(|file| time(file.bytes));
-        let deadline = SQL_DEADLINE + times.sum::<Duration>();
-        let cause =
-            match self.exchange(user, &self.hashes, ToSlot::Hashes(hashes), deadline).await? {
-                Some(Ok(FromSlot::Hashes(verdict))) => return verdict,
-                Some(Ok(other)) => return Err(unexpected(&other)),
-                Some(Err(exit)) => exit.failure().ok_or_else(|| died(exit))?.cause,
-                None => format!("it did not finish in {}", humantime::format_duration(deadline)),
-            };
-        let message =
-            format!("the scheduler cannot check that each hash is in one bundle: {cause}");
-        Err(Problem::invalid(message).hint(SHORTER_CHECK))
+    pub async fn hash_use(
+        &self,
+        user: &UserName,
+        function: &KeyedFunction,
+    ) -> Result<HashUse, Problem> {
+        match self.ask(user, Language::Sql, ToSlot::Hashes(Box::new(function.clone()))).await? {
+            FromSlot::Hashes(uses) => uses,
+            other => Err(unexpected(&other)),
+        }
     }
 
     async fn ask(
@@ -129,18 +100,6 @@ impl Checker {
             Language::Sql => (&self.sql, SQL_DEADLINE),
             Language::Python => (&self.python, PYTHON_DEADLINE),
         };
-        let answer = self.exchange(user, turns, question, deadline).await?;
-        answer.ok_or_else(|| too_slow(language, deadline))?.map_err(died)
-    }
-
-    /// None once the deadline has passed.
-    async fn exchange(
-        &self,
-        user: &UserName,
-        turns: &Places,
-        question: ToSlot,
-        deadline: Duration,
-    ) -> Result<Option<Result<FromSlot, Exit>>, Problem> {
         let _turn = turns.take(user).await?;
         let mut slot = self.slot()?;
         let asked = Instant::now();
@@ -150,7 +109,7 @@ impl Checker {
         if matches!(answer, Some(Ok(_))) && asked.elapsed() < self.sample_time {
             self.warm.lock().push(slot);
         }
-        Ok(answer)
+        answer.ok_or_else(|| too_slow(language, deadline))?.map_err(died)
     }
 
     fn slot(&self) -> Result<Slot, Problem> {

@@ -22,6 +22,7 @@ use rebundle_model::api::repair::Repair;
 use rebundle_model::api::runs::{DryRun, FunctionRun, RunStatus, Submit};
 use rebundle_model::chains::{ChainCheck, Clearance};
 use rebundle_model::flow::Flow;
+use rebundle_model::hash_keys::HashQuestion;
 use rebundle_model::plan::Language;
 use rebundle_model::schema::{Column, Columns};
 use rebundle_model::slot_link::{Check, Checked};
@@ -283,7 +284,7 @@ impl Submitter {
             sample_time: self.checker.sample_time,
         };
         tracing::info!(table = %request.into, "trying a function");
-        let checked = self.checker.check(user, check, &listings).await?;
+        let mut checked = self.checker.check(user, &check).await?;
         let flow = Flow::or_unknown(checked.flow.as_ref(), &checked.columns, pins.len());
         let shortfalls = self.targets.shortfalls(target, pins, wanted, flow).await?;
         let chosen = choose(&shortfalls)?;
@@ -294,6 +295,14 @@ impl Submitter {
         if let Some(Clearance { supplanted, .. }) = &mut clearance {
             let changed = pins.iter().filter(|pin| !checked.extends.contains(&pin.name));
             *supplanted = changed.map(|pin| pin.id).filter(|it| supplanted.contains(it)).collect();
+        }
+        // Last, since it may have to wait for whole tables to be read.
+        if let Some(function) = check.hashes(&checked) {
+            let uses = self.checker.hash_use(user, &function).await?;
+            let question = HashQuestion { user: user.clone(), function: function.into(), uses };
+            if self.targets.check_hashes(&question).await? {
+                checked.splitting = question.uses.splitting;
+            }
         }
         Ok(Examined {
             clearance,

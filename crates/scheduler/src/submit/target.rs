@@ -6,6 +6,7 @@ use rebundle_model::census::{Reads, Shortfall, ShortfallQuestion};
 use rebundle_model::chains::{ChainCheck, ChainQuestion};
 use rebundle_model::connection::Secret;
 use rebundle_model::flow::Flow;
+use rebundle_model::hash_keys::HashQuestion;
 use rebundle_model::replay::ReplayPlan;
 use rebundle_model::table::TablePin;
 use rebundle_model::{BundleSet, Coverage, Problem};
@@ -26,6 +27,10 @@ impl Targets {
 
     pub async fn plan_repair(&self, repair: &Repair) -> Result<ReplayPlan, Problem> {
         self.catalogs.plan_repair(repair, &self.token).await
+    }
+
+    pub async fn check_hashes(&self, question: &HashQuestion) -> Result<bool, Problem> {
+        self.catalogs.check_hashes(question, &self.token).await
     }
 
     /// Nothing, if there is no table.

@@ -1,14 +1,13 @@
 //! Proves that a plan, run on each bundle alone, gives the rows of one query over whole tables.
 //!
 //! It does if every join, group and window brings together only rows that have a bundle
-//! [key](keys) in common. That is weaker than what [`class`](super::class) asks for: a hash will do,
-//! though input cannot be cut by one. Only its name says that a column is a hash, so [`repeats`]
-//! checks that against the tables.
+//! [key](keys) in common. A hash will do. Only its name says that a column is one, so
+//! [`rebundle_hashes`] checks that against the tables. If no hash lies in two blocks,
+//! [`class`](super::class) counts those places as local to a block too.
 
 mod keys;
 mod null_hashes;
-mod repeats;
-mod sightings;
+mod tie_keys;
 mod walk;
 mod words;
 
@@ -18,17 +17,19 @@ use datafusion::logical_expr::{
     Aggregate, Expr, GroupingSet, LogicalPlan, RecursiveQuery, TableScan,
 };
 use itertools::Itertools;
+use rebundle_hashes::words::refusal;
 use rebundle_model::Problem;
 
 use self::keys::{BLOCK, Key, Keys, Kind, joined};
 pub use self::null_hashes::{NeedsHash, REQUIRE_HASH, with_checks};
 use self::null_hashes::{is_only_tested, list_may_have_null};
-pub use self::repeats::Repeats;
-use self::words::{limit, refusal, untied};
+pub use self::tie_keys::{TieInputs, Unknown};
+pub use self::walk::block_first;
+use self::words::{limit, untied};
 use super::table::SourceTable;
 
 /// Each gives the value of one of its rows.
-const PICKING: [&str; 5] = ["any_value", "first_value", "last_value", "max", "min"];
+pub const PICKING: [&str; 5] = ["any_value", "first_value", "last_value", "max", "min"];
 
 /// Takes an optimised plan. Gives the places where the proof holds only for hashes that lie in one bundle.
 pub fn prove(plan: &LogicalPlan) -> Result<Vec<NeedsHash>, Problem> {
@@ -36,6 +37,10 @@ pub fn prove(plan: &LogicalPlan) -> Result<Vec<NeedsHash>, Problem> {
         Proof { whole: plan, needs: Vec::new(), work_tables: Vec::new(), is_respelt: false };
     proof.rows(plan)?;
     Ok(proof.needs)
+}
+
+pub fn is_hash(table: &str, column: &str) -> bool {
+    Kind::of_hash(table, column).is_some()
 }
 
 /// `None` for rows that come from no source, and so are the same in every bundle.
@@ -194,27 +199,31 @@ impl Proof<'_> {
         };
         let blocks = keys.iter().copied().filter(|(_, key)| key.kind != Kind::Hash).collect_vec();
         if covers(&keys) && !covers(&blocks) {
-            self.need_hash(node, [keys.iter().map(|(expr, _)| *expr).collect()], true, false);
+            let need = self.need(node, [keys.iter().map(|(expr, _)| *expr).collect()], true);
+            // Where a hash is null, a stretch of blocks would be all that ties a row.
+            let is_narrow = keys.iter().all(|(_, key)| [Kind::Hash, BLOCK].contains(&key.kind));
+            self.needs
+                .push(NeedsHash { is_of_one_block: need.is_of_one_block && is_narrow, ..need });
         }
         covers(&keys)
     }
 
-    fn need_hash<const INPUTS: usize>(
-        &mut self,
+    fn need<const INPUTS: usize>(
+        &self,
         node: &LogicalPlan,
         hashes: [Vec<&Expr>; INPUTS],
         nulls_count: bool,
-        list_may_have_null: bool,
-    ) {
+    ) -> NeedsHash {
         let bare = |hashes: Vec<&Expr>| hashes.into_iter().cloned().map(Expr::unalias).collect();
-        self.needs.push(NeedsHash {
+        NeedsHash {
             node: node.clone(),
             hashes: hashes.map(bare).into(),
             nulls_count,
-            list_may_have_null,
+            list_may_have_null: false,
             is_in_recursion: !self.work_tables.is_empty(),
             is_respelt: self.is_respelt,
-        });
+            is_of_one_block: !self.is_respelt,
+        }
     }
 
     /// With `nulls_count`, a null key is not simply a row without a match.
@@ -262,7 +271,8 @@ impl Proof<'_> {
                     let is_doubted = nulls_count
                         && matches!(plan, LogicalPlan::Join(join) if list_may_have_null(join, &ties));
                     let (ours, theirs) = ties.iter().map(|(l, r)| (l, r)).unzip();
-                    self.need_hash(plan, [ours, theirs], nulls_count, is_doubted);
+                    let need = self.need(plan, [ours, theirs], nulls_count);
+                    self.needs.push(NeedsHash { list_may_have_null: is_doubted, ..need });
                 }
                 (left, right)
             }

@@ -33,6 +33,8 @@ pub struct NeedsHash {
     pub is_in_recursion: bool,
     /// Hashes that differ in their tables may be equal here.
     pub is_respelt: bool,
+    /// Whether the rows that it ties are of one block, given that no hash lies in two.
+    pub is_of_one_block: bool,
 }
 
 /// One null in the list of a `NOT IN` changes the answer in every bundle, so no bundle can check that

@@ -8,7 +8,7 @@ use arrow::compute::{cast, concat_batches, take_record_batch};
 use arrow::datatypes::{DataType, Fields, Schema, SchemaRef, UInt64Type};
 use futures::TryStreamExt;
 use itertools::Itertools;
-use rebundle_model::slot_link::Hashes;
+use rebundle_model::hash_keys::TieKeys;
 use rebundle_model::table::{SourceFile, TablePin};
 use rebundle_model::{BlockRange, BundleId, Problem};
 
@@ -21,7 +21,7 @@ const HELD_BYTES: usize = 16 << 20;
 const BATCH_BYTES: usize = 1 << 20;
 
 pub struct Walk<'a> {
-    question: &'a Hashes,
+    question: &'a TieKeys,
     reads: &'a [SchemaRef],
     stores: &'a Stores,
     /// The most bundles to read at once. It shrinks whenever they do not fit.
@@ -45,7 +45,7 @@ struct Held {
 }
 
 impl<'a> Walk<'a> {
-    pub fn new(question: &'a Hashes, reads: &'a [SchemaRef], stores: &'a Stores) -> Self {
+    pub fn new(question: &'a TieKeys, reads: &'a [SchemaRef], stores: &'a Stores) -> Self {
         Self { question, reads, stores, width: u64::MAX, held: None }
     }
 
@@ -58,7 +58,7 @@ impl<'a> Walk<'a> {
         let Some((_, held)) = &self.held else {
             let files = self.files(bundle.blocks());
             let rows = files.iter().map(|files| files.iter().map(|it| it.rows).sum()).collect();
-            let sources = &self.question.sources;
+            let sources = &self.question.function.sources;
             let tables = Sample::new(sources, self.reads, &(bundle, files), self.stores)?;
             let inputs = tables.inputs(bundle.blocks());
             return Ok(Some(Step { inputs, rows, tables: Some(tables) }));
@@ -85,7 +85,7 @@ impl<'a> Walk<'a> {
         &mut self,
         first: BundleId,
     ) -> Result<Option<(BlockRange, Vec<Held>)>, Problem> {
-        let sources = &self.question.sources;
+        let sources = &self.question.function.sources;
         let ends = self.files(first.blocks()).into_iter().flatten().map(|file| file.blocks.end);
         let last = ends.max().map_or(first, |end| BundleId::of_block(end - 1));
         while let width @ 2.. = self.width.min(last.0 - first.0 + 1) {

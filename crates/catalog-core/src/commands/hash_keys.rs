@@ -1,0 +1,47 @@
+//! Records the indexes of hash columns, and what they show. All of it goes when its table is purged.
+
+use rebundle_model::TableId;
+use rebundle_model::hash_keys::{HashColumn, HashFact, IndexPart};
+
+use crate::state::keys;
+use crate::state::store::Typed;
+use crate::state::txn::Txn;
+use crate::{Records, Result};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum HashRecord {
+    AddPart(HashColumn, IndexPart),
+    RemovePart(HashColumn, IndexPart),
+    /// Replaces what was known of these columns, which are sorted.
+    Fact(Vec<HashColumn>, HashFact),
+}
+
+pub fn fact(records: &dyn Records, columns: &[HashColumn]) -> Result<Option<HashFact>> {
+    records.find(&keys::hash_fact(columns))
+}
+
+pub fn index(records: &dyn Records, column: &HashColumn) -> Result<Vec<IndexPart>> {
+    records.all(keys::hash_index(column))
+}
+
+/// Of all its columns.
+pub fn indexes(records: &dyn Records, table: TableId) -> Result<Vec<IndexPart>> {
+    records.all(keys::hash_indexes(table))
+}
+
+pub(crate) fn record(txn: &mut Txn, record: &HashRecord) -> Result<()> {
+    let table = match record {
+        HashRecord::AddPart(column, _) | HashRecord::RemovePart(column, _) => column.table,
+        HashRecord::Fact(columns, _) => columns[0].table,
+    };
+    // A purge does not look again at the keys that it has passed.
+    if txn.find(&keys::purged(table))?.is_some() {
+        return Ok(());
+    }
+    match record {
+        HashRecord::AddPart(column, part) => txn.put(keys::index_part(column, part), part),
+        HashRecord::RemovePart(column, part) => txn.delete(keys::index_part(column, part)),
+        HashRecord::Fact(columns, fact) => txn.put(keys::hash_fact(columns), fact),
+    }
+    Ok(())
+}

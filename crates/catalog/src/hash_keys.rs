@@ -1,0 +1,179 @@
+//! Answers a submit's question about hashes from what is recorded, and has workers find out the rest.
+
+use std::collections::HashSet;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
+use std::time::{Duration, SystemTime};
+
+use async_trait::async_trait;
+use axum::extract::State;
+use futures::TryStreamExt;
+use object_store::ObjectMeta;
+use parking_lot::Mutex;
+use rebundle_catalog_core::hash_keys::{self, HashRecord};
+use rebundle_catalog_core::{Command, Result, read};
+use rebundle_model::hash_keys::{
+    HashCheck, HashColumn, HashFact, HashQuestion, IndexPart, Repeats, Segment,
+};
+use rebundle_model::inspection::Question;
+use rebundle_model::inspection_link::Asker;
+use rebundle_model::table::{SourceFile, TablePin};
+use rebundle_model::{Problem, ProblemKind, TableId, layout};
+use rebundle_node::http::Json;
+use rebundle_node::{ApiResult, Caller, Turns};
+
+use crate::{Shared, listings, stored};
+
+/// A segment that no record names after this long was left by an attempt that failed.
+const STRAY_AFTER: Duration = Duration::from_hours(24);
+
+#[derive(Default)]
+pub struct HashChecks {
+    /// Submits that need the same column wait for one indexing of it.
+    columns: Turns<HashColumn>,
+    under_way: Mutex<Vec<Weak<HashQuestion>>>,
+}
+
+/// Whether each hash lies in one block, unless the function is refused.
+pub async fn of_submit(
+    State(shared): State<Shared>,
+    caller: Caller,
+    Json(question): Json<HashQuestion>,
+) -> ApiResult<bool> {
+    caller.require_scheduler()?;
+    let question = Arc::new(question);
+    {
+        let mut under_way = shared.hash_checks.under_way.lock();
+        under_way.retain(|it| it.strong_count() > 0);
+        under_way.push(Arc::downgrade(&question));
+    }
+    let desk = Desk { shared: &shared, question: &question, has_asked: AtomicBool::new(false) };
+    let verdict = async { rebundle_hashes::judge(&desk, &question, &desk.repeats().await?).await };
+    let verdict = verdict.await;
+    if desk.has_asked.into_inner() {
+        for source in &question.function.sources {
+            tokio::spawn(delete_strays(shared.clone(), source.id));
+        }
+    }
+    Ok(Json(verdict?))
+}
+
+/// List the checks of hashes that the caller's submits and dry runs wait for
+#[utoipa::path(get, path = "/api/v1/hash-checks",
+    responses((status = OK, body = [HashCheck]), (status = "default", body = Problem)))]
+pub async fn hash_checks(
+    State(shared): State<Shared>,
+    caller: Caller,
+) -> ApiResult<Vec<HashCheck>> {
+    caller.require_user()?;
+    let under_way = shared.hash_checks.under_way.lock();
+    let own = under_way.iter().filter_map(Weak::upgrade).filter(|it| it.user == caller.name());
+    let check = |question: Arc<HashQuestion>| HashCheck {
+        tables: question.function.sources.iter().map(|pin| pin.name.clone()).collect(),
+    };
+    Ok(Json(own.map(check).collect()))
+}
+
+struct Desk<'a> {
+    shared: &'a Shared,
+    question: &'a HashQuestion,
+    has_asked: AtomicBool,
+}
+
+impl Desk<'_> {
+    async fn repeats(&self) -> Result<Repeats> {
+        let pinned = rebundle_hashes::columns(self.question);
+        let (columns, versions): (Vec<_>, Vec<_>) =
+            pinned.iter().map(|(column, pin)| (column.clone(), pin.version)).unzip();
+        if columns.is_empty() {
+            return Ok(Repeats::default());
+        }
+        let recorded = || {
+            let (columns, versions) = (columns.clone(), versions.clone());
+            stored::read(&self.shared.state, move |records| {
+                Ok(hash_keys::fact(records, &columns)?.filter(|fact| fact.versions == versions))
+            })
+        };
+        if let Some(fact) = recorded().await? {
+            return Ok(fact.repeats);
+        }
+        // The columns are sorted, so no two checks can wait for each other.
+        let mut turns = Vec::new();
+        for column in &columns {
+            turns.push(self.shared.hash_checks.columns.take(column).await);
+        }
+        if let Some(fact) = recorded().await? {
+            return Ok(fact.repeats);
+        }
+        let repeats = rebundle_hashes::compare_columns(self, &pinned).await?;
+        let fact = HashFact { versions, repeats: repeats.clone() };
+        self.record(HashRecord::Fact(columns, fact)).await?;
+        Ok(repeats)
+    }
+
+    async fn record(&self, record: HashRecord) -> Result<()> {
+        self.shared.inbox.command(Command::RecordHashKeys(record)).await.map(drop)
+    }
+}
+
+#[async_trait]
+impl rebundle_hashes::Desk for Desk<'_> {
+    async fn ask<Q: Question>(&self, question: Q) -> Result<Q::Facts> {
+        let asker = Asker::User(self.question.user.clone());
+        if self.has_asked.load(Ordering::Relaxed) {
+            return self.shared.inspector.send(None, asker, question).await;
+        }
+        let facts = self.shared.inspector.ask(asker, question).await?;
+        self.has_asked.store(true, Ordering::Relaxed);
+        Ok(facts)
+    }
+
+    async fn files(&self, source: &TablePin) -> Result<Vec<SourceFile>> {
+        let _credit = listings::credit(self.shared, &self.question.user, &source.name).await?;
+        let (id, version, bucket) = (source.id, source.version, self.shared.bucket.name.clone());
+        let listing = move |records: &dyn rebundle_catalog_core::Records| {
+            read::listing(records, id, version, &bucket)
+        };
+        match stored::read(&self.shared.state, listing).await {
+            Ok(listing) => Ok(listing.files),
+            Err(gone) if gone.kind == ProblemKind::Conflict => Err(Problem::outdated(&source.name)),
+            Err(problem) => Err(problem),
+        }
+    }
+
+    async fn index(&self, column: &HashColumn) -> Result<Vec<IndexPart>> {
+        let column = column.clone();
+        stored::read(&self.shared.state, move |records| hash_keys::index(records, &column)).await
+    }
+
+    async fn add(&self, column: &HashColumn, part: &IndexPart) -> Result<()> {
+        self.record(HashRecord::AddPart(column.clone(), part.clone())).await
+    }
+
+    async fn remove(&self, column: &HashColumn, part: &IndexPart) -> Result<()> {
+        self.record(HashRecord::RemovePart(column.clone(), part.clone())).await
+    }
+
+    async fn delete(&self, segments: &[Segment]) -> Result<()> {
+        self.shared.bucket.delete(segments.iter().map(|it| it.key.as_str().into()).collect()).await
+    }
+}
+
+async fn delete_strays(shared: Shared, table: TableId) {
+    let delete = async {
+        let prefix = format!("{}/", layout::hash_index(table));
+        let mut found: Vec<ObjectMeta> = shared.bucket.list(prefix).try_collect().await?;
+        found.retain(|it| SystemTime::from(it.last_modified) + STRAY_AFTER < SystemTime::now());
+        if found.is_empty() {
+            return Ok(());
+        }
+        let parts = stored::read(&shared.state, move |it| hash_keys::indexes(it, table)).await?;
+        let named: HashSet<_> =
+            parts.into_iter().flat_map(|part| part.segments).map(|it| it.key).collect();
+        found.retain(|object| !named.contains(object.location.as_ref()));
+        shared.bucket.delete(found.into_iter().map(|object| object.location).collect()).await
+    };
+    if let Err(problem) = delete.await {
+        tracing::warn!(%table, %problem, "cannot delete stray parts of an index of hashes");
+    }
+}

@@ -1,0 +1,120 @@
+//! The objects that hold sorted [`Sighting`]s.
+//!
+//! A directory comes first, with each bucket's start, end and checksum. So any buckets can be read
+//! and checked in two requests.
+
+use std::iter::repeat_with;
+use std::ops::Range;
+use std::sync::Arc;
+
+use object_store::ObjectStore;
+use object_store::path::Path;
+use rebundle_model::hash_keys::{BUCKETS, Segment};
+use rebundle_model::{TableId, layout};
+use rebundle_s3::{ErrorKind, Missing};
+use uuid::Uuid;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::sightings::{Sighting, condense};
+
+const LINE_BYTES: usize = 3 * size_of::<u64>();
+const DIRECTORY_BYTES: usize = BUCKETS as usize * LINE_BYTES;
+/// A segment is one PUT, and a comparison may fetch several whole.
+const MAX_ENTRIES: usize = 2 << 20;
+
+pub struct SegmentWriter {
+    store: Arc<dyn ObjectStore>,
+    table: TableId,
+    room: usize,
+    held: Vec<Sighting>,
+    written: Vec<Segment>,
+}
+
+impl SegmentWriter {
+    pub fn new(store: Arc<dyn ObjectStore>, table: TableId, memory: usize) -> Self {
+        let room = (memory / (size_of::<Sighting>() + Sighting::BYTES)).clamp(1, MAX_ENTRIES);
+        Self { store, table, room, held: Vec::with_capacity(room), written: Vec::new() }
+    }
+
+    pub async fn add(&mut self, sightings: Vec<Sighting>) -> object_store::Result<()> {
+        for sighting in sightings {
+            if self.held.last_mut().is_some_and(|last| last.absorb(sighting)) {
+                continue;
+            }
+            if self.held.len() == self.room {
+                self.write().await?;
+            }
+            self.held.push(sighting);
+        }
+        Ok(())
+    }
+
+    pub async fn finish(mut self) -> object_store::Result<Vec<Segment>> {
+        if !self.held.is_empty() {
+            self.write().await?;
+        }
+        Ok(self.written)
+    }
+
+    async fn write(&mut self) -> object_store::Result<()> {
+        condense(&mut self.held);
+        let (body, entries) = (encode(&self.held), self.held.len() as u64);
+        self.held.clear();
+        let folder = layout::hash_index(self.table);
+        let keys = repeat_with(|| Path::from(format!("{folder}/{}", Uuid::new_v4())));
+        let (key, stored) = rebundle_s3::create_anew(&*self.store, keys, body.into()).await?;
+        let etag = stored.e_tag.unwrap_or_default();
+        self.written.push(Segment { key: key.into(), etag, entries });
+        Ok(())
+    }
+}
+
+fn encode(mut sorted: &[Sighting]) -> Vec<u8> {
+    let mut body = Vec::with_capacity(DIRECTORY_BYTES + sorted.len() * Sighting::BYTES);
+    body.resize(DIRECTORY_BYTES, 0);
+    for bucket in 0..BUCKETS {
+        let (own, rest) = sorted.split_at(sorted.partition_point(|it| it.bucket() == bucket));
+        let start = body.len();
+        own.iter().for_each(|it| body.extend_from_slice(&it.encode()));
+        let line = [start as u64, body.len() as u64, xxh3_64_with_seed(&body[start..], bucket)];
+        body[bucket as usize * LINE_BYTES..][..LINE_BYTES]
+            .copy_from_slice(line.map(u64::to_le_bytes).as_flattened());
+        sorted = rest;
+    }
+    body
+}
+
+/// The encoded sightings of those buckets. None if the segment is missing or damaged.
+pub async fn read(
+    store: &dyn ObjectStore,
+    segment: &Segment,
+    buckets: Range<u64>,
+) -> object_store::Result<Option<Vec<u8>>> {
+    let size = (DIRECTORY_BYTES as u64) + segment.entries * Sighting::BYTES as u64;
+    let fetch = async |range: Range<u64>| {
+        if range.is_empty() {
+            return Ok(Some(Vec::new()));
+        }
+        let path = Path::from(&*segment.key);
+        match rebundle_s3::read_range(store, &path, &segment.etag, range).await {
+            Ok((bytes, found)) => Ok((found == size).then(|| bytes.into())),
+            Err(error) => match ErrorKind::of(&error) {
+                ErrorKind::Missing(Missing::Object) | ErrorKind::Changed => Ok(None),
+                _ => Err(error),
+            },
+        }
+    };
+    let Some(directory) = fetch(0..DIRECTORY_BYTES as u64).await? else { return Ok(None) };
+    let words = Vec::from_iter(directory.as_chunks().0.iter().map(|it| u64::from_le_bytes(*it)));
+    let lines = &words.as_chunks::<3>().0[buckets.start as usize..buckets.end as usize];
+    let (first, last) = (lines[0][0], lines[lines.len() - 1][1]);
+    if last > size || !lines.windows(2).all(|pair| pair[0][1] == pair[1][0]) {
+        return Ok(None);
+    }
+    let Some(bytes) = fetch(first..last).await? else { return Ok(None) };
+    let is_sound = |(bucket, [start, end, checksum]): (u64, &[u64; 3])| {
+        let own = bytes.get(start.wrapping_sub(first) as usize..end.wrapping_sub(first) as usize);
+        own.is_some_and(|own| xxh3_64_with_seed(own, bucket) == *checksum)
+    };
+    Ok(buckets.zip(lines).all(is_sound).then_some(bytes))
+}

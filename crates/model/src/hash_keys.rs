@@ -1,0 +1,185 @@
+//! Whether a hash can stand for a block as a key. Only whole tables show it, so workers index their
+//! hashes, and the catalog records what the index shows.
+//!
+//! These inspections alone write to the store. What they write can be computed again, so it may be
+//! deleted at any time.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+
+use derive_more::From;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::inspection::{Inspection, Question};
+use crate::layout::Digest;
+use crate::plan::{Function, Splitting};
+use crate::table::{SourceFile, TablePin, TableVersion};
+use crate::{BundleId, BundleSet, TableId, TableName, UnixMillis, UserName};
+
+/// Fingerprints fall evenly into this many buckets, which can be compared apart.
+pub const BUCKETS: u64 = 256;
+
+/// SQL in which only hashes keep the rows of some join, group or window together.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KeyedFunction {
+    pub function: Function,
+    pub sources: Vec<TablePin>,
+    pub submitted_at: UnixMillis,
+}
+
+/// What its plan takes from hashes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HashUse {
+    /// For each source, the hash columns that it reads.
+    pub columns: Vec<Vec<String>>,
+    pub ties: Vec<Tie>,
+    /// Its class, if no hash of those columns lies in two blocks.
+    pub splitting: Splitting,
+}
+
+/// One such join, group or window.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Tie {
+    /// Hashes that differ in their tables may be equal here.
+    pub is_respelt: bool,
+    pub list_may_have_null: bool,
+}
+
+/// What a submit asks the catalog. The answer is a refusal, or whether each hash lies in one block.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HashQuestion {
+    pub user: UserName,
+    pub function: Arc<KeyedFunction>,
+    pub uses: HashUse,
+}
+
+/// A check that one of the caller's submits waits for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct HashCheck {
+    pub tables: Vec<TableName>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct HashColumn {
+    pub table: TableId,
+    pub name: String,
+}
+
+/// An object in the data bucket with sorted fingerprints, and the bundles that have each.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Segment {
+    pub key: String,
+    pub etag: String,
+    pub entries: u64,
+}
+
+/// One column's hashes in some files. It serves every version that has all of those.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct IndexPart {
+    /// A digest of each file's identity. There is at least one, and no other part has it.
+    pub files: Vec<u64>,
+    pub rows: u64,
+    pub segments: Vec<Segment>,
+}
+
+/// The hashes that lie in several places.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Repeats {
+    pub is_any_in_two_blocks: bool,
+    /// Those that share a hash with another.
+    pub bundles: BundleSet,
+    pub example: Option<Repeat>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Repeat {
+    pub fingerprint: Digest,
+    pub bundles: [BundleId; 2],
+}
+
+/// What some columns show when they are taken together.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct HashFact {
+    /// Of each column's table.
+    pub versions: Vec<TableVersion>,
+    pub repeats: Repeats,
+}
+
+#[derive(Clone, Debug, From, Serialize, Deserialize)]
+pub enum HashInspection {
+    IndexColumn(IndexColumn),
+    Compare(Compare),
+    IndexKeys(IndexKeys),
+    FindNull(FindNull),
+    ShowKey(ShowKey),
+}
+
+macro_rules! questions {
+    ($($question:ty => $facts:ty,)*) => {$(
+        impl From<$question> for Inspection {
+            fn from(question: $question) -> Self {
+                Self::Hashes(Box::new(question.into()))
+            }
+        }
+
+        impl Question for $question {
+            type Facts = $facts;
+        }
+    )*};
+}
+
+questions! {
+    IndexColumn => Vec<Segment>,
+    Compare => Compared,
+    IndexKeys => Computed<Vec<Segment>>,
+    FindNull => Computed<bool>,
+    ShowKey => Computed<Option<String>>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IndexColumn {
+    pub source: TablePin,
+    pub column: String,
+    pub files: Vec<SourceFile>,
+}
+
+/// Merges some buckets of all these segments.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Compare {
+    pub segments: Arc<Vec<Segment>>,
+    pub buckets: Range<u64>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Compared {
+    pub repeats: Repeats,
+    /// The keys of missing or damaged segments. If there are any, `repeats` says nothing.
+    pub lost: BTreeSet<String>,
+}
+
+/// The keys that really reach one tie in some bundles, after the function's filters.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TieKeys {
+    pub function: Arc<KeyedFunction>,
+    /// A place in [`HashUse::ties`].
+    pub tie: usize,
+    pub bundles: BundleSet,
+    /// For each source, those that overlap the bundles.
+    pub files: Vec<Vec<SourceFile>>,
+}
+
+/// The error says what in the function keeps its keys from being known.
+pub type Computed<T> = Result<T, String>;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IndexKeys(pub TieKeys);
+
+/// Whether the list of an `IN` has a null.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindNull(pub TieKeys);
+
+/// The key with this fingerprint, as text.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ShowKey(pub TieKeys, pub Digest);

@@ -1,0 +1,138 @@
+//! That a hash can serve as a key is found out by workers, once, and kept by the catalog.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, BinaryArray, Int64Array, RecordBatch};
+use futures::TryStreamExt;
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt};
+use rebundle_model::api::nodes::Role;
+use rebundle_model::api::runs::DryRun;
+use rebundle_model::plan::Splitting;
+use rebundle_testkit::{Condition, Deployment, Layout, Link, Shell, write_parquet};
+
+const JOIN: &str = "select l.block_number, t.n from logs l join txs t on l.tx_hash = t.tx_hash";
+
+/// It has `logs` and `txs`, of two bundles each.
+fn deployment() -> Deployment {
+    let layout = Layout {
+        schedulers: 1,
+        catalogs: 1,
+        workers: 1,
+        slots: 1,
+        private_state: true,
+        store: None,
+    };
+    let cluster = Deployment::start(Shell::default(), layout, |_| {});
+    for table in ["logs", "txs"] {
+        (0..2).for_each(|bundle| write(&cluster, table, bundle, |block| block));
+        cluster.ok(&format!("import {table} {table}"));
+    }
+    cluster.write("join.sql", JOIN);
+    cluster
+}
+
+/// One row for each block, with the hash of the block that `hash_of` gives.
+fn write(cluster: &Deployment, table: &str, bundle: i64, hash_of: impl Fn(i64) -> i64) {
+    let blocks = bundle * 1000..(bundle + 1) * 1000;
+    let hashes =
+        blocks.clone().map(|block| [[0xff; 8], hash_of(block).to_be_bytes()].concat().repeat(2));
+    let hashes: ArrayRef = Arc::new(BinaryArray::from_iter_values(hashes));
+    let numbers: ArrayRef = Arc::new(Int64Array::from_iter_values(blocks.clone()));
+    let columns = [("block_number", numbers.clone()), ("n", numbers), ("tx_hash", hashes)];
+    let name = format!("{table}/{}_to_{}.parquet", blocks.start, blocks.end - 1);
+    write_parquet(&cluster.path(name), &RecordBatch::try_from_iter(columns).unwrap());
+}
+
+fn class(cluster: &Deployment) -> Splitting {
+    cluster.json::<DryRun>("run join.sql --into new --dry-run").splitting
+}
+
+fn store(cluster: &Deployment) -> impl ObjectStore + use<> {
+    rebundle_s3::connect(&cluster.client().connection().store).unwrap()
+}
+
+fn objects(cluster: &Deployment, part: &str) -> Vec<Path> {
+    let all: Vec<_> = cluster.block_on(store(cluster).list(None).try_collect()).unwrap();
+    all.into_iter().map(|it| it.location).filter(|it| it.as_ref().contains(part)).collect()
+}
+
+#[test]
+fn hashes_are_read_by_workers_once_and_the_fact_outlasts_every_node() {
+    let cluster = deployment();
+    let is_control = |link: &Link| link.to == "store" && link.from != "worker-1";
+    let refusal = Condition::Refuses(("GET", ".parquet"), ("403 Forbidden", "AccessDenied"));
+    cluster.spoil(refusal, is_control);
+    cluster.node("worker-1").kill();
+    let run = cluster.spawn("run join.sql --into out");
+    run.until_it_says("Waiting for workers to check the hashes of `logs`, `txs`");
+    cluster.node("worker-1").start();
+    run.finish().exits(0);
+    assert_eq!(cluster.links.iter().map(|link| link.proxy.spoiled()).sum::<u64>(), 0);
+    cluster.spoil(Condition::Healthy, |_| true);
+    assert_eq!(cluster.numbers("out"), Vec::from_iter((0..2000).map(|block| (block, block))));
+
+    cluster.node("worker-1").kill();
+    for role in [Role::Catalog, Role::Scheduler] {
+        let node = cluster.active(role);
+        node.kill();
+        node.start();
+    }
+    assert_eq!(class(&cluster), Splitting::Blocks);
+}
+
+#[test]
+fn only_new_files_are_read_and_they_are_compared_with_the_old() {
+    let cluster = deployment();
+    assert_eq!(class(&cluster), Splitting::Blocks);
+    let (old_files, old_segments) = (objects(&cluster, "uploads/"), objects(&cluster, "/hashes/"));
+    write(&cluster, "logs", 2, |block| block);
+    cluster.ok("import logs logs");
+    write(&cluster, "txs", 2, |block| block.min(2998));
+    cluster.ok("import txs txs");
+
+    let hide = |from: &str, to: &str| {
+        for file in &old_files {
+            let [from, to] = [from, to].map(|suffix| Path::from(format!("{file}{suffix}")));
+            let moved = async {
+                let store = store(&cluster);
+                store.put(&to, store.get(&from).await?.bytes().await?.into()).await?;
+                store.delete(&from).await
+            };
+            cluster.block_on(moved).unwrap();
+        }
+    };
+    hide("", ".hidden");
+    let dry_run: DryRun = cluster.json("run join.sql --into out --blocks 2000:3000 --dry-run");
+    assert_eq!(dry_run.splitting, Splitting::Never);
+    hide(".hidden", "");
+    assert_eq!(objects(&cluster, "/hashes/").len(), old_segments.len() + 2);
+    cluster.ok("run join.sql --into out");
+    let rows = cluster.numbers("out");
+    assert_eq!((rows.len(), &rows[2998..]), (3000, &[(2998, 2998), (2998, 2999)][..]));
+
+    write(&cluster, "logs", 3, |block| if block == 3500 { 7 } else { block });
+    cluster.ok("import logs logs");
+    let refused = cluster.run("run join.sql --into out --blocks 0:1000").exits(2);
+    refused.says("0000000000000007 is in blocks 0:1000 and in 3000:4000");
+
+    // The fact follows the version: the same names, without the files that repeated a hash.
+    for table in ["logs", "txs"] {
+        cluster.ok(&format!("import {table} {table} --only '0_*' --replace"));
+    }
+    assert_eq!(class(&cluster), Splitting::Blocks);
+    assert_eq!(objects(&cluster, "/hashes/").len(), 2);
+}
+
+#[test]
+fn a_lost_or_changed_segment_is_made_again() {
+    let cluster = deployment();
+    assert_eq!(class(&cluster), Splitting::Blocks);
+    let [lost, changed] = &objects(&cluster, "/hashes/")[..] else { panic!("one for each table") };
+    cluster.block_on(store(&cluster).delete(lost)).unwrap();
+    cluster.block_on(store(&cluster).put(changed, vec![0; 50_000].into())).unwrap();
+    write(&cluster, "logs", 2, |block| if block == 2500 { 7 } else { block });
+    cluster.ok("import logs logs");
+    let refused = cluster.run("run join.sql --into out --blocks 0:1000").exits(2);
+    refused.says("is in blocks 0:1000 and in 2000:3000");
+}
