@@ -31,6 +31,8 @@ A key that is written as neither bytes nor hex [skips the first pass](respelt-ha
 
 **Test:** `a_hash_that_would_tie_rows_of_two_bundles_is_refused`, and `repeats_are_found_across_scratch_files`.
 
-**Cost:** Each submit and dry run of such a function reads all hashes of its sources on one core, even for one bundle, and nothing is
+The check has since [moved to workers, and is recorded](../hash-keys.md).
+
+**Cost, until then:** Each submit and dry run of such a function reads all hashes of its sources on one core, even for one bundle, and nothing is
 remembered. That is unmeasured at the size of a whole chain, and will take many minutes there. Past about four billion hashes the
 default scratch limit refuses it. A source that changes meanwhile starts the check again. The block among the keys avoids all of it.
