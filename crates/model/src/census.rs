@@ -112,23 +112,32 @@ pub struct Vouching {
     /// Only those of these in which it has rows.
     #[serde(skip_serializing_if = "BlockSet::is_empty")]
     pub where_rows: BlockSet,
+    /// As `whole`, but only files' names say so, which are the same for one partition of an export.
+    #[serde(skip_serializing_if = "BlockSet::is_empty")]
+    pub named: BlockSet,
 }
 
 impl Vouching {
     pub fn covers(&self, block: u64, rows: u64) -> bool {
+        self.named.contains(block) || self.covers_without_names(block, rows)
+    }
+
+    pub fn covers_without_names(&self, block: u64, rows: u64) -> bool {
         self.whole.contains(block) || rows > 0 && self.where_rows.contains(block)
     }
 
     #[must_use]
     pub fn within(&self, blocks: &BlockSet) -> Self {
-        let [whole, where_rows] = [&self.whole, &self.where_rows].map(|it| blocks.intersection(it));
-        Self { whole, where_rows }
+        let [whole, where_rows, named] =
+            [&self.whole, &self.where_rows, &self.named].map(|it| blocks.intersection(it));
+        Self { whole, where_rows, named }
     }
 
     #[must_use]
     pub fn union(&self, other: &Self) -> Self {
         let whole = self.whole.union(&other.whole);
-        Self { where_rows: self.where_rows.union(&other.where_rows).difference(&whole), whole }
+        let where_rows = self.where_rows.union(&other.where_rows).difference(&whole);
+        Self { where_rows, named: self.named.union(&other.named).difference(&whole), whole }
     }
 }
 

@@ -51,7 +51,7 @@ pub fn plan(
         stamps = Stamps::load(records, table.id, table.version)?.within(&covered);
         was_known = coverage::of(records, table)?.known;
     }
-    let claimed = vouching.whole.union(&vouching.where_rows).bundles();
+    let claimed = vouching.whole.union(&vouching.where_rows).union(&vouching.named).bundles();
     let touched = [
         rows.0.keys().copied().collect(),
         afresh.union(&rehashed),

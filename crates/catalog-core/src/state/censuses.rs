@@ -43,7 +43,7 @@ impl Trust {
         let mut blocks = (bundle.first_block()..).zip(census.rows.unpack());
         if !census.unsure.is_empty() {
             Self::Unsure
-        } else if blocks.all(|(block, rows)| census.vouching.covers(block, rows)) {
+        } else if blocks.all(|(block, rows)| census.vouching.covers_without_names(block, rows)) {
             Self::Vouched
         } else {
             Self::Sure

@@ -67,13 +67,14 @@ pub fn of<'a>(files: impl IntoIterator<Item = Witness<'a>>) -> Vouching {
             None => open.extend(file.rows),
         }
     }
-    let whole: BlockSet = named.iter().map(|(_, blocks)| *blocks).collect();
+    let claimed: BlockSet = named.iter().map(|(_, blocks)| *blocks).collect();
     // One partition's file does not stand in for another's.
     for series in named.into_iter().into_group_map().into_values() {
         open.extend(BlockSet::from(series).gaps().ranges());
     }
-    let where_rows = BlockSet::from(counted).difference(&whole);
-    Vouching { whole, where_rows }.within(&BlockSet::from(added).difference(&open.into()))
+    let where_rows = BlockSet::from(counted).difference(&claimed);
+    Vouching { named: claimed, where_rows, ..Vouching::default() }
+        .within(&BlockSet::from(added).difference(&open.into()))
 }
 
 /// The blocks that the kept files' names vouched for, if the new ones show those files to be parts.
@@ -117,7 +118,7 @@ mod tests {
             is_new: true,
         });
         let found = of(files);
-        [found.whole, found.where_rows].map(|it| list_ranges(it.ranges()))
+        [found.named, found.where_rows].map(|it| list_ranges(it.ranges()))
     }
 
     #[test]

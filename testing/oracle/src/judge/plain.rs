@@ -35,7 +35,16 @@ pub fn replacement(tables: &[Table], table: usize, new: &Content, bundle: usize)
         version.blocks(blocks.clone()).iter().all(|it| it.is_vouched)
             && version.compares(version.present(tables), blocks.clone(), |own, its| own >= its)
     };
-    if new.reads.iter().all(|it| vouches(it)) {
+    // One partition of a fuller export that was read before would have the same names and columns.
+    let may_be_a_partition = |now: &Version| {
+        let is_fuller = |was: &Version| {
+            was.is_keyed == now.is_keyed && !now.compares(was, all.clone(), |now, was| now >= was)
+        };
+        now.blocks(all.clone()).iter().any(|it| it.is_vouched_by_name)
+            && !old.reads_table(now.table)
+            && old.reads.iter().any(|was| is_fuller(was))
+    };
+    if new.reads.iter().all(|it| vouches(it) && !may_be_a_partition(it)) {
         return Some(Scene::PlainFromVouchedInput);
     }
     if std::ptr::eq(old.root(), new.root()) {

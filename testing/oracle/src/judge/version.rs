@@ -36,6 +36,8 @@ pub struct Block {
     pub is_exported: bool,
     /// The user has said of these very files that they have all its rows.
     pub is_vouched: bool,
+    /// Only by a file's name.
+    pub is_vouched_by_name: bool,
     /// Or of an earlier version, from which no row was taken.
     was_vouched: bool,
     /// The names of numbered parts include it, so rows can be missing only with a whole part.
@@ -83,6 +85,7 @@ impl Version {
         let mut blocks = vec![Block::default(); BLOCKS as usize];
         for (block, before) in blocks.iter_mut().zip(previous.iter().flat_map(|it| &it.blocks)) {
             block.is_vouched = before.is_vouched && kept.is_some();
+            block.is_vouched_by_name = before.is_vouched_by_name && kept.is_some();
             block.is_exported = before.is_exported && kept.is_some();
             block.is_named = before.is_named && import.mode != Mode::Replace;
             block.was_vouched =
@@ -99,6 +102,9 @@ impl Version {
         }
         if import.export.layout.has_parts_that_name_blocks() {
             import.export.blocks.clone().for_each(|it| blocks[it as usize].is_named = true);
+        }
+        for block in new.iter().filter_map(|file| file.named.clone()).flatten() {
+            blocks[block as usize].is_vouched_by_name = !import.declares_blocks;
         }
         let declared = import.declares_blocks.then(|| import.export.blocks.clone());
         let ranges = new.iter().filter_map(|file| file.named.clone()).chain(declared);

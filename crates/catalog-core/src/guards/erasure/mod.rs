@@ -4,6 +4,7 @@
 //! from a snapshot beside the catalog's loop. Each swap asks again, since the bundle may have changed.
 
 mod input;
+mod names;
 mod output;
 mod rivals;
 mod rule;
@@ -142,7 +143,8 @@ fn judge(
     let mut censuses = records.find_many(replacements.iter().flat_map(census_keys))?.into_iter();
     let each = replacements.iter().map(|replacement| {
         let needs = replacement.needs();
-        let found = censuses.by_ref().take(needs.len()).collect_vec();
+        let mut found = censuses.by_ref().take(needs.len()).collect_vec();
+        names::discount(replacement, &mut found);
         let lacking = needs.iter().zip(&found).filter(|(_, census)| census.is_none());
         uncounted.extend(lacking.map(|(reading, _)| reading.import));
         let mut finding = replacement.judge(&found, &[]);

@@ -320,3 +320,32 @@ fn a_second_partition_withdraws_what_the_first_ones_names_vouched_for() {
     }
     assert_eq!(cluster.numbers("t").len(), 4000);
 }
+
+#[test]
+fn a_lone_partition_does_not_take_the_place_of_its_export() {
+    let cluster = Cluster::start("--workers 1");
+    for (part, folder) in (0..).zip(["usdc", "dai"]) {
+        for start in [0, 1000] {
+            let rows = Vec::from_iter((start..start + 1000).map(|block| (block, part)));
+            let file = format!("export/{folder}/logs__{start}_to_{}", start + 999);
+            write_logs(&cluster, &file, &rows, &[INDEX, N]);
+        }
+    }
+    cluster.ok("import whole export");
+    cluster.write("f.sql", "select block_number, n from whole");
+    cluster.ok("run f.sql --into t");
+    cluster.write("f.sql", "select block_number, n from short");
+    for location in both_ways(&cluster, "export/usdc") {
+        cluster.ok(&format!("import short {location}"));
+        cluster.run("run f.sql --into t").exits(2).says("was made from `whole`");
+        cluster.ok("run f.sql --into copy");
+        cluster.run("publish copy --as t").exits(2).says("was made from `whole`");
+        cluster.ok("drop copy");
+        cluster.ok("drop short");
+    }
+    assert_eq!(cluster.numbers("t").len(), 4000);
+
+    cluster.ok("import short export/usdc --blocks 0:2000");
+    cluster.ok("run f.sql --into t");
+    assert_eq!(cluster.numbers("t").len(), 2000);
+}
