@@ -37,9 +37,17 @@ A range in a name first vouched unless a part's number followed it. But `shard=0
 | Vouch where all partitions have a file | A whole partition can be missing |
 | **No name vouches if any named range overlaps another file** | Chosen. Files that share blocks are parts, whatever they are called |
 
-Words are left only for a lone part: a partition's folder, a word such as `shard`, the number 0, or a numbered letter such as `w1` (but not `l1` or `v1`). A lone `usdc/` still vouches. The price is `import --blocks` to move a table to a partitioned export with other counts.
+Words are left only for a lone part: a partition's folder, a word such as `shard`, the number 0, or a numbered letter such as `w1` (but not `l1` or `v1`). The price is `import --blocks` to move a table to a partitioned export with other counts.
 
 Partitions that came one at a time got round this: `usdc/` vouched alone, a short `dai/` was appended, and a table's 4,000 rows became 3,000. So the import that first overlaps a named range withdraws the vouching of all the named ranges that it keeps. A census does not say what vouched, so an earlier `--blocks` goes too in those ranges. It said nothing of the new partition either. Those bundles get new censuses, and their hashes are read again, once.
+
+A lone `usdc/` has no such word, and in the place of its whole export it turned 4,000 rows into 2,000. No import can tell: a whole export of that one contract has the same names and bytes. But a name only says which blocks a file has, so a census now keeps the names' word apart from the user's.
+
+| Option | Finding |
+|---|---|
+| Look for folders beside it | Not built. A copy has none, and `v1/` beside `v2/` looks the same |
+| No name vouches | Not built. Every move to another dataset would need `--blocks` |
+| **Names do not vouch for a new import, if the bundle has read a fuller one with its column names** | Chosen. A move to a filtered export needs `--blocks` once, and a bundle whose imports change reads their censuses |
 
 ## What stays
 

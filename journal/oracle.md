@@ -74,10 +74,10 @@ Its judge took an update's old imports as still read, and a dropped source as me
 | 14,000 from 5,000,000 | ce3ac358 without 0655297e | None | |
 | 48,000 from 6,000,000 | ce3ac358 | 6016245 | The judge's: the new export was whole, and equal to the fuller of two versions that had been read |
 | | | 6024846 | The judge's: a look-alike stood for the export that gave way, and it asked for one for another too |
-| | | 6029767 | A short export took the place of an import that the function still read through a table |
+| | | 6029767 | A short export took the place of an import that the function still read through a table. Fixed |
 | | | 6046474 | The judge's: its only sign against a new export was the fall of another source in that block, which `--replace` had vouched for. That is no sign while the function itself still reads that source |
-| 100,000 from 9,000,000 | 706d649e | 9032500, 9042219, 9050951, 9099359 | `--blocks` had vouched for a hole, a table between kept it, and the import then filled it. A new join dropped rows there, since only unsure blocks had their output compared |
-| | | 9081479 | A short export had the counts of a dropped, sparse source with the same columns. So it did not count as new, though it had many more rows |
+| 100,000 from 9,000,000 | 706d649e | 9032500, 9042219, 9050951, 9099359 | `--blocks` had vouched for a hole, a table between kept it, and the import then filled it. A new join dropped rows there, since only unsure blocks had their output compared. Fixed |
+| | | 9081479 | A short export had the counts of a dropped, sparse source with the same columns. So it did not count as new, though it had many more rows. Fixed |
 | | | 9019258, 9095327 | The repair of an update read the table that had since taken its table's name, where it should have made those rows again. Fixed |
 | | | 9072221, 9097114 | The judge's: an append without rows or ranges cannot show that a source goes on beyond its `--blocks` |
 | | | 9087240 | The judge's: two imports of one dataset gave way to one, and it let that one follow both. To drop a source is not plain work |
