@@ -44,6 +44,17 @@ pub fn read_function(path: &Path, abi_files: &[PathBuf]) -> Result<Function, Pro
         }
     };
     let text = read_text(path, MAX_FUNCTION_BYTES)?;
+    let abis = read_abis(abi_files)?;
+    if text.len() + abis.values().map(String::len).sum::<usize>() > MAX_FUNCTION_BYTES {
+        let limit = size(MAX_FUNCTION_BYTES as u64);
+        return Err(Problem::invalid(format!("the function and its ABI files exceed {limit}"))
+            .hint("keep only the `abi` array of a compiler's output"));
+    }
+    Ok(Function { language, text, abis })
+}
+
+/// The text of each, by the name that SQL knows it by.
+pub fn read_abis(abi_files: &[PathBuf]) -> Result<BTreeMap<String, String>, Problem> {
     let mut abis = BTreeMap::new();
     for file in abi_files {
         let name = file.file_stem().unwrap_or_default().to_string_lossy().into_owned();
@@ -52,12 +63,7 @@ pub fn read_function(path: &Path, abi_files: &[PathBuf]) -> Result<Function, Pro
                 .hint("SQL refers to an ABI by its file's name, so rename one"));
         }
     }
-    if text.len() + abis.values().map(String::len).sum::<usize>() > MAX_FUNCTION_BYTES {
-        let limit = size(MAX_FUNCTION_BYTES as u64);
-        return Err(Problem::invalid(format!("the function and its ABI files exceed {limit}"))
-            .hint("keep only the `abi` array of a compiler's output"));
-    }
-    Ok(Function { language, text, abis })
+    Ok(abis)
 }
 
 #[cfg(test)]

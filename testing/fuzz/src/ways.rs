@@ -111,7 +111,8 @@ impl Driver {
 
     fn query(&self, text: &str) -> Answer {
         let answer = async {
-            let answer = rebundle_tables::query(&self.client, text, NOW).await?;
+            let answer =
+                rebundle_tables::query(&self.client, text, &Default::default(), NOW).await?;
             anyhow::Ok(answer.preview(usize::MAX - 1).await?.rows)
         };
         let answer = catch_unwind(AssertUnwindSafe(|| self.runtime.block_on(answer)));

@@ -7,6 +7,7 @@ use rebundle_model::Problem;
 
 use crate::global::Global;
 use crate::output::{self, note};
+use crate::text_file::read_abis;
 
 /// The most rows that are shown as a table.
 const ROWS_SHOWN: usize = 100;
@@ -21,6 +22,9 @@ pub struct QueryArgs {
     /// One SELECT over whole tables. It runs on this machine
     #[arg(allow_hyphen_values = true)]
     sql: String,
+    /// An ABI JSON file, which SQL refers to by its name without the extension; repeat for several
+    #[arg(long, value_name = "FILE")]
+    abi: Vec<PathBuf>,
     /// Print every row as CSV
     #[arg(long, conflicts_with = "json")]
     csv: bool,
@@ -41,8 +45,9 @@ pub async fn query(global: &Global, args: QueryArgs) -> anyhow::Result<()> {
         return Err(problem.hint("end the name in `.parquet`, or write `--csv > FILE`").into());
     }
     let now = rebundle_node::now().wall;
-    let answer =
-        rebundle_tables::query(&global.client()?.with_live_store().await?, &args.sql, now).await?;
+    let abis = read_abis(&args.abi)?;
+    let client = global.client()?.with_live_store().await?;
+    let answer = rebundle_tables::query(&client, &args.sql, &abis, now).await?;
     if let Some(path) = &args.out {
         let rows = answer.write_parquet(path).await?;
         if global.json {

@@ -157,6 +157,19 @@ fn bytes_are_not_taken_for_text_in_a_union_or_a_tuple() {
 }
 
 #[test]
+fn a_query_decodes_by_an_abi_file() {
+    let cluster = Cluster::start("");
+    let paid =
+        json!({ "type": "event", "name": "Paid", "inputs": [{ "name": "fee", "type": "int32" }] });
+    cluster.write("pool.json", json!([paid]).to_string());
+    let decoded =
+        "decode_event('pool.Paid', event_topic('Paid(int32)'), null, null, null, to_int256(-7))";
+    let query = format!("query \"select e.* from (select {decoded} as e)\" --csv");
+    assert_eq!(cluster.run(&format!("{query} --abi pool.json")).exits(0).stdout, "fee\n-7\n");
+    cluster.run(&query).exits(2);
+}
+
+#[test]
 fn a_query_on_blocks_opens_only_their_files() {
     let cluster = with_table();
     let store = rebundle_s3::connect(&cluster.connection().store).unwrap();

@@ -26,8 +26,13 @@ const PLANNING_DEADLINE: Duration = Duration::from_mins(2);
 /// A query's rows, computed as they are taken.
 pub struct Answer(SendableRecordBatchStream);
 
-/// Reads one version of each table that `sql` names.
-pub async fn query(client: &Client, sql: &str, now: UnixMillis) -> anyhow::Result<Answer> {
+/// Reads one version of each table that `sql` names. `abis` has the text of each ABI file, by name.
+pub async fn query(
+    client: &Client,
+    sql: &str,
+    abis: &BTreeMap<String, String>,
+    now: UnixMillis,
+) -> anyhow::Result<Answer> {
     let select = Select::parse(sql)?;
     let mut tables = BTreeMap::new();
     for name in select.tables() {
@@ -40,7 +45,7 @@ pub async fn query(client: &Client, sql: &str, now: UnixMillis) -> anyhow::Resul
         .with_memory_limit(QUERY_MEMORY_BYTES, 1.0)
         .with_disk_manager_builder(rebundle_sql::spill_to(std::env::temp_dir()))
         .build()?;
-    let state = select.session(SessionConfig::new(), &runtime, &BTreeMap::new(), now)?;
+    let state = select.session(SessionConfig::new(), &runtime, abis, now)?;
     // A task of its own, since planning never yields to a timer.
     let planning = tokio::spawn(async move {
         let (plan, _) = select.plan(&state, &tables).await?;
