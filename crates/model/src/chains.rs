@@ -12,6 +12,7 @@ use serde_with::{DeserializeFromStr, SerializeDisplay};
 use utoipa::ToSchema;
 
 use crate::census::Reads;
+use crate::flow::Flow;
 use crate::{BUNDLE_BLOCKS, BlockSet, BundleId, Problem, TableId, TableName, list_ranges};
 
 /// 32 bits of a block's hash. 0 stands for none.
@@ -131,6 +132,10 @@ pub type ChainsByBundle = BTreeMap<BundleId, BundleChains>;
 pub struct ChainQuestion {
     pub reads: Reads,
     pub allow_other_chain: bool,
+    /// Until it is known, the function is taken to overwrite all that it can.
+    pub flow: Option<Flow>,
+    /// The sources to which the function is proved only to add.
+    pub extends: Vec<TableId>,
 }
 
 /// The answer, unless it is that the run would replace another chain's rows.
@@ -139,8 +144,15 @@ pub struct ChainCheck {
     pub forks: Vec<Fork>,
     /// None if the run may replace any chain's rows.
     pub clearance: Option<Clearance>,
-    /// Refuses an update that brings a new chain, unless its function only adds to its table.
-    pub unless_extended: Option<Problem>,
+    /// Refuses an update that may overwrite one chain's values with another's.
+    pub overwrite: Option<Problem>,
+}
+
+impl ChainCheck {
+    /// Whether the function's plan may give a milder answer.
+    pub fn depends_on_plan(&self) -> bool {
+        self.clearance.as_ref().is_some_and(|it| !it.supplanted.is_empty())
+    }
 }
 
 /// What the check of a run's chains leaves for its open.

@@ -15,7 +15,7 @@ use crate::commands::undo::Plan;
 use crate::commands::{collect, evolution, recheck, repair, reservations, unchanged, undo};
 use crate::guards::redo::Newcomer;
 use crate::guards::{chains, columns, overwrites, redo, redo_sources, revisions, shrink};
-use crate::lineage::{coverage, inputs, provenance};
+use crate::lineage::{coverage, givers, inputs, provenance};
 use crate::state::records::{
     Area, FinishedRun, Guard, Progress, Run, Schema, Table, TableKind, Target, Totals, Use,
 };
@@ -176,6 +176,8 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
             let mut behind = provenance::of_run(txn, &read, table.id, &request.bundles)?;
             let flow = Flow::or_unknown(flow.as_deref(), columns, sources.len());
             behind.roles = provenance::roles(txn, &read, &flow, block_column, &request.bundles)?;
+            behind.givers =
+                givers::of_run(txn, (&read, table.id), (&flow, &behind), &request.bundles)?;
             if let Some(cleared) = clearance {
                 chains::refuse_if_outdated(txn, cleared, &table, &behind, &request.bundles)?;
                 behind.supplanted.extend(chains::supplanted(cleared, &recipe.inputs));

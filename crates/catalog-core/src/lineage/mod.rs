@@ -3,6 +3,7 @@
 pub mod ancestry;
 pub mod copies;
 pub mod coverage;
+pub mod givers;
 pub mod half_rewritten;
 pub mod history;
 pub mod inputs;

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
+use rebundle_model::flow::Part;
 use rebundle_model::{BlockRange, BlockSet, BundleId, BundleSet, RunId, TableId, TableName};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -56,6 +57,18 @@ pub struct Provenance {
     /// The targets behind it whose rows may have given way to a new chain's, here or in a table between.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub supplanted: BTreeSet<TableId>,
+    /// Without any, no more is known than that some import gave each column.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub givers: Vec<Giver>,
+}
+
+/// At least one of these `imports` fed each of these `parts` of a run's output. There are several only
+/// behind a function whose plan is not known.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Giver {
+    pub imports: BTreeSet<TableId>,
+    pub bundles: BundleSet,
+    pub parts: BTreeSet<Part>,
 }
 
 impl Provenance {

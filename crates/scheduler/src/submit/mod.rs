@@ -20,7 +20,7 @@ use itertools::Itertools;
 use rebundle_catalog_core::columns;
 use rebundle_model::api::repair::Repair;
 use rebundle_model::api::runs::{DryRun, FunctionRun, RunStatus, Submit};
-use rebundle_model::chains::{ChainCheck, Clearance};
+use rebundle_model::chains::Clearance;
 use rebundle_model::flow::Flow;
 use rebundle_model::hash_keys::HashQuestion;
 use rebundle_model::plan::Language;
@@ -260,8 +260,8 @@ impl Submitter {
         let relevant = target.filter(|_| bundles::needs_target(&request.blocks, &sources));
         let held = self.targets.coverage(relevant).await?;
         let wanted = bundles::wanted(request, &sources)?;
-        let ChainCheck { forks, mut clearance, unless_extended } =
-            self.targets.check_chains(request, pins, wanted.clone()).await?;
+        let mut chains = self.targets.check_chains(request, pins, wanted.clone(), None).await?;
+        let forks = std::mem::take(&mut chains.forks);
         let choose = |shortfalls| bundles::choose(request, &sources, &held, shortfalls, &forks);
         // Shortfalls may leave fewer, but they depend on the function's plan.
         let chosen = choose(&[])?;
@@ -286,15 +286,13 @@ impl Submitter {
         tracing::info!(table = %request.into, "trying a function");
         let mut checked = self.checker.check(user, &check).await?;
         let flow = Flow::or_unknown(checked.flow.as_ref(), &checked.columns, pins.len());
-        let shortfalls = self.targets.shortfalls(target, pins, wanted, flow).await?;
+        let shortfalls = self.targets.shortfalls(target, pins, wanted.clone(), flow).await?;
         let chosen = choose(&shortfalls)?;
-        if let Some(refusal) = unless_extended.filter(|_| !checked.extends.contains(&request.into))
-        {
-            return Err(refusal);
+        if chains.depends_on_plan() {
+            chains = self.targets.check_chains(request, pins, wanted, Some(&checked)).await?;
         }
-        if let Some(Clearance { supplanted, .. }) = &mut clearance {
-            let changed = pins.iter().filter(|pin| !checked.extends.contains(&pin.name));
-            *supplanted = changed.map(|pin| pin.id).filter(|it| supplanted.contains(it)).collect();
+        if let Some(refusal) = chains.overwrite {
+            return Err(refusal);
         }
         // Last, since it may have to wait for whole tables to be read.
         if let Some(function) = check.hashes(&checked) {
@@ -305,7 +303,7 @@ impl Submitter {
             }
         }
         Ok(Examined {
-            clearance,
+            clearance: chains.clearance,
             described,
             listings,
             chosen,

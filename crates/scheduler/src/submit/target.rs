@@ -8,6 +8,7 @@ use rebundle_model::connection::Secret;
 use rebundle_model::flow::Flow;
 use rebundle_model::hash_keys::HashQuestion;
 use rebundle_model::replay::ReplayPlan;
+use rebundle_model::slot_link::Checked;
 use rebundle_model::table::TablePin;
 use rebundle_model::{BundleSet, Coverage, Problem};
 use rebundle_node::Settings;
@@ -59,10 +60,16 @@ impl Targets {
         request: &FunctionRun,
         sources: &[TablePin],
         bundles: BundleSet,
+        checked: Option<&Checked>,
     ) -> Result<ChainCheck, Problem> {
         let reads =
             Reads { sources: sources.iter().map(|it| (it.id, it.version)).collect(), bundles };
-        let question = ChainQuestion { reads, allow_other_chain: request.allow_other_chain };
+        let is_extended =
+            |pin: &&TablePin| checked.is_some_and(|it| it.extends.contains(&pin.name));
+        let extends = sources.iter().filter(is_extended).map(|it| it.id).collect();
+        let flow = checked.and_then(|it| it.flow.clone());
+        let question =
+            ChainQuestion { reads, allow_other_chain: request.allow_other_chain, flow, extends };
         self.catalogs.check_chains(&request.into, &question, &self.token).await
     }
 }

@@ -92,6 +92,15 @@ impl Input {
         Ok(inputs.collect())
     }
 
+    pub fn within(&self, bundles: &BundleSet) -> Self {
+        Self {
+            stamps: self.stamps.within(bundles),
+            with_rows: self.with_rows.intersection(bundles),
+            with_hashes: self.with_hashes.intersection(bundles),
+            ..self.clone()
+        }
+    }
+
     /// As its import is now. None if that is gone, or no longer has this chain.
     pub fn present(&self, records: &dyn Records) -> Result<Option<Self>> {
         let table = records.find(&keys::table(self.import))?;

@@ -10,6 +10,7 @@ mod compare;
 mod continuity;
 mod input;
 mod orphans;
+mod overwrites;
 mod succession;
 
 use std::collections::BTreeSet;
@@ -24,6 +25,7 @@ pub use self::compare::Memo;
 use self::compare::Tally;
 pub use self::continuity::refuse_broken_links;
 use self::input::Input;
+use self::overwrites::Update;
 use crate::lineage::{coverage, provenance};
 use crate::state::provenance::{Imports, Provenance};
 use crate::state::records::{Table, TableKind};
@@ -47,6 +49,7 @@ enum Kinship {
 /// A table that is read, and what is behind it.
 struct Source {
     table: Table,
+    version: TableVersion,
     inputs: Vec<Input>,
     supplanted: BTreeSet<TableId>,
 }
@@ -73,42 +76,45 @@ impl<'a> Check<'a> {
         question: &ChainQuestion,
         target: Option<&Table>,
     ) -> Result<ChainCheck> {
-        let ChainQuestion { reads: Reads { sources, bundles }, allow_other_chain } = question;
-        let mut clearance = (!allow_other_chain).then(Clearance::default);
+        let ChainQuestion { reads: Reads { sources, bundles }, allow_other_chain, flow, extends } =
+            question;
+        let mut clearance = Clearance::default();
         let target = target.filter(|_| !allow_other_chain);
         if sources.len() < 2 && target.is_none() {
+            let clearance = (!allow_other_chain).then_some(clearance);
             return Ok(ChainCheck { clearance, ..ChainCheck::default() });
         }
-        let own = sources.iter().position(|(id, _)| target.is_some_and(|it| it.id == *id));
         let sources: Vec<_> = sources.iter().map(|it| self.source(*it)).try_collect()?;
-        let meets_new_chain = |check: &Self, at: usize| {
-            let others = sources[..at].iter().chain(&sources[at + 1..]);
-            check.update(&sources[at], &inputs_of(others), &[], bundles)
-        };
         let mut forks = self.forks(&sources, bundles)?;
         forks.retain(|it| !(it.is_presumed && *allow_other_chain));
-        let mut unless_extended = None;
+        let refusal = |cause| {
+            Problem::conflict(cause).hint(
+                "write each chain `--into` a table of its own, or pass `--allow-other-chain` if \
+                 those rows are meant to be replaced",
+            )
+        };
         if let Some(target) = target {
-            let refusal = |cause| {
-                Problem::conflict(cause).hint(
-                    "write each chain `--into` a table of its own, or pass `--allow-other-chain` if \
-                     those rows are meant to be replaced",
-                )
-            };
             let gaps = BundleSet::covering(forks.iter().flat_map(|it| it.blocks.ranges()).copied());
-            clearance = Some(self.replace(target, &sources, bundles, &gaps)?.map_err(refusal)?);
-            if let Some(own) = own {
-                unless_extended = meets_new_chain(self, own)?.map(refusal);
+            clearance = self.replace(target, &sources, bundles, &gaps)?.map_err(refusal)?;
+        }
+        let (mut overwrite, mut supplanted) = (None, Vec::new());
+        let is_judged = |(_, it): &(usize, &Source)| {
+            matches!(it.table.kind, TableKind::Target(_)) && !extends.contains(&it.table.id)
+        };
+        for (at, own) in sources.iter().enumerate().filter(is_judged).filter(|_| !allow_other_chain)
+        {
+            let read = sources.iter().enumerate().filter(|it| it.0 != at).collect();
+            let update =
+                Update { read, intact: Vec::new(), flow: flow.as_ref().map(|it| (it, at)) };
+            if let Some(cause) = self.update(own, &update, bundles)? {
+                supplanted.push(own.table.id);
+                if target.is_some_and(|it| it.id == own.table.id) {
+                    overwrite = Some(refusal(cause));
+                }
             }
         }
-        if let Some(clearance) = &mut clearance {
-            let mut supplanted = Vec::new();
-            for at in sources.iter().positions(|it| matches!(it.table.kind, TableKind::Target(_))) {
-                supplanted.extend(meets_new_chain(self, at)?.map(|_| sources[at].table.id));
-            }
-            clearance.supplanted = supplanted.into();
-        }
-        Ok(ChainCheck { forks, clearance, unless_extended })
+        clearance.supplanted = supplanted.into();
+        Ok(ChainCheck { forks, clearance: (!allow_other_chain).then_some(clearance), overwrite })
     }
 
     fn forks(&self, sources: &[Source], bundles: &BundleSet) -> Result<Vec<Fork>> {
@@ -146,7 +152,7 @@ impl<'a> Check<'a> {
         let table = coverage::retained(self.records, id, version)?;
         let behind = provenance::of_run(self.records, &[(id, version)], id, &every_bundle())?;
         let inputs = self.load(&table.name, &behind.kept)?;
-        Ok(Source { table, inputs, supplanted: behind.supplanted })
+        Ok(Source { table, version, inputs, supplanted: behind.supplanted })
     }
 
     fn load(&mut self, table: &TableName, imports: &Imports) -> Result<Vec<Input>> {
@@ -231,34 +237,14 @@ impl<'a> Check<'a> {
         if cause.is_none() && sources.iter().any(is_staged) {
             let intact = inputs_of(sources.iter().filter(|it| !is_staged(it)));
             let own = self.source((target.id, target.version))?;
-            cause = self.update(&own, new, &intact, &bundles)?;
+            let update = Update { read: sources.iter().enumerate().collect(), intact, flow: None };
+            cause = self.update(&own, &update, &bundles)?;
         }
         if let Some(cause) = cause {
             return Ok(Err(cause));
         }
         self.refuse_orphans(&old, new, &bundles.difference(gaps))?;
         Ok(Ok(clearance(&old, new, &bundles)))
-    }
-
-    /// Why the inputs that an update has `read` may not overwrite the rows of its `own` table. It
-    /// may overwrite those whose inputs it also reads `intact`.
-    fn update(
-        &self,
-        own: &Source,
-        read: &[Input],
-        intact: &[Input],
-        bundles: &BundleSet,
-    ) -> Result<Option<String>> {
-        if read.is_empty() {
-            return Ok(None);
-        }
-        let (_, with_rows) = occupants(self.records, &own.table, bundles)?;
-        let (had, read) = (own.inputs.iter().collect_vec(), read.iter().collect_vec());
-        let causes = had.iter().map(|old| {
-            let bundles = at_stake(old, intact, &bundles.intersection(&with_rows));
-            self.newcomer(old, &had, &read, &bundles)
-        });
-        causes.flatten_ok().next().transpose()
     }
 }
 

@@ -1,5 +1,7 @@
 //! No run mixes two forks, and one chain's rows replace another's only if that is meant.
 
+mod updates;
+
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -218,8 +220,12 @@ fn needs_the_option(cluster: &Cluster, sql: &str, into: &str) {
 }
 
 /// Each has `logs`, `more` of those, `wide` ones with another column, and `blocks`.
-pub fn two_chains() -> Cluster {
-    let cluster = Cluster::start("");
+fn two_chains() -> Cluster {
+    with_two_chains("")
+}
+
+fn with_two_chains(options: &str) -> Cluster {
+    let cluster = Cluster::start(options);
     let ids: [Column; 2] = [("chain_id", |_, _| 1), ("chain_id", |_, _| 8453)];
     for (chain, id) in ["eth", "base"].into_iter().zip(ids) {
         let time = ("time", N.1);
@@ -235,13 +241,13 @@ pub fn two_chains() -> Cluster {
     cluster
 }
 
-pub fn union(tables: &[&str]) -> String {
+fn union(tables: &[&str]) -> String {
     let arms = tables.iter().map(|it| format!("select block_number, chain_id, n from {it}"));
     Vec::from_iter(arms).join(" union all ")
 }
 
 /// Into `t`, by block.
-pub fn upsert(from: &str) -> String {
+fn upsert(from: &str) -> String {
     format!(
         "select * from {from} union all select * from t where not exists \
          (select 1 from {from} p where p.block_number = t.block_number)"

@@ -1,0 +1,137 @@
+//! An update overwrites a column only from a chain that has given values to that column.
+//!
+//! So a union takes upserts from each of its chains, and a join may compute its own columns again, but
+//! the chain that it joined replaces no rows.
+
+use std::collections::BTreeSet;
+
+use itertools::Itertools;
+use rebundle_model::flow::{Flow, Origin, Part};
+use rebundle_model::schema::Columns;
+use rebundle_model::{BundleSet, TableId};
+
+use super::input::Input;
+use super::{Check, Kinship, Source, at_stake, inputs_of, occupants};
+use crate::Result;
+use crate::lineage::givers::{Givers, Groups};
+
+/// What a function reads beside the table that it updates.
+pub(super) struct Update<'a> {
+    /// Each with its place among the run's sources.
+    pub read: Vec<(usize, &'a Source)>,
+    /// The inputs that it also reads unchanged. It may overwrite their rows.
+    pub intact: Vec<Input>,
+    /// With the table's own place. Without it, any input may overwrite any column.
+    pub flow: Option<(&'a Flow, usize)>,
+}
+
+impl Check<'_> {
+    /// Why the `update` may not overwrite the rows of its `own` table.
+    pub(super) fn update(
+        &self,
+        own: &Source,
+        update: &Update,
+        bundles: &BundleSet,
+    ) -> Result<Option<String>> {
+        let read = inputs_of(update.read.iter().map(|it| it.1));
+        if read.is_empty() {
+            return Ok(None);
+        }
+        let (_, with_rows) = occupants(self.records, &own.table, bundles)?;
+        let bundles = bundles.intersection(&with_rows);
+        let (had, new) = (own.inputs.iter().collect_vec(), read.iter().collect_vec());
+        let causes = had
+            .iter()
+            .map(|old| self.newcomer(old, &had, &new, &at_stake(old, &update.intact, &bundles)));
+        match causes.flatten_ok().next().transpose()? {
+            None if had.len() > 1 => self.columns(own, update, &bundles),
+            cause => Ok(cause),
+        }
+    }
+
+    /// For a table that has met each of the update's chains before.
+    fn columns(
+        &self,
+        own: &Source,
+        update: &Update,
+        bundles: &BundleSet,
+    ) -> Result<Option<String>> {
+        let Columns::Target(columns) = own.table.pin().columns else { return Ok(None) };
+        let block_column = own.table.pin().block_column;
+        let load = |it: &Source| Givers::load(self.records, (it.table.id, it.version), bundles);
+        let had = load(own)?;
+        let read: Vec<_> = update.read.iter().map(|it| load(it.1)).try_collect()?;
+        let mut judged = Vec::new();
+        for column in columns.into_iter().map(|it| it.name).filter(|it| *it != block_column) {
+            let groups = had.of(&Part::Column(column.clone()));
+            for (&(at, source), givers) in update.read.iter().zip(&read) {
+                let new: Vec<Groups> = match update.flow {
+                    Some((flow, own)) => successors(flow, own, &column)
+                        .filter(|it| it.source == at)
+                        .map(|it| givers.of(&it.part))
+                        .collect(),
+                    None => vec![givers.of(&Part::Any)],
+                };
+                let case = (at, groups.clone(), new);
+                if judged.contains(&case) {
+                    continue;
+                }
+                for new in case.2.iter().flatten().flat_map(|it| members(source, it)) {
+                    if let Some(cause) = self.stranger(own, &groups, &new, update, bundles)? {
+                        return Ok(Some(format!(
+                            "{cause}, and that chain is not known to have given any value of \
+                             `{column}`"
+                        )));
+                    }
+                }
+                judged.push(case);
+            }
+        }
+        Ok(None)
+    }
+
+    /// Whether the `new` input is of another chain than the `groups` that gave a column its values.
+    fn stranger(
+        &self,
+        own: &Source,
+        groups: &Groups,
+        new: &Input,
+        update: &Update,
+        bundles: &BundleSet,
+    ) -> Result<Option<String>> {
+        let (mut old, mut had) = (Vec::new(), Vec::new());
+        for group in groups {
+            let members = members(own, group);
+            // A group speaks for a chain only if each of its imports may have rows of that chain.
+            let mut others = BTreeSet::from_iter(members.iter().map(|it| it.import));
+            for it in &members {
+                if !matches!(self.kinship([it, new], group.1)?, Kinship::TwoChains(_)) {
+                    others.remove(&it.import);
+                }
+            }
+            had.extend(members.iter().filter(|_| others.is_empty()).cloned());
+            old.extend(members);
+        }
+        let had = had.iter().collect_vec();
+        let causes = old
+            .iter()
+            .map(|old| self.newcomer(old, &had, &[new], &at_stake(old, &update.intact, bundles)));
+        causes.flatten_ok().next().transpose()
+    }
+}
+
+/// The origins of what takes the place of a `column` of the `table`: the output of that name, or else
+/// those that are computed from it.
+fn successors<'a>(flow: &'a Flow, table: usize, column: &str) -> impl Iterator<Item = &'a Origin> {
+    let origin = Origin { source: table, part: Part::Column(column.into()) };
+    let heirs = match flow.columns.get(column) {
+        Some(namesake) => vec![namesake],
+        None => flow.columns.values().filter(|it| it.from.contains(&origin)).collect(),
+    };
+    heirs.into_iter().flat_map(|it| &it.from)
+}
+
+fn members(source: &Source, (imports, bundles): (&BTreeSet<TableId>, &BundleSet)) -> Vec<Input> {
+    let own = source.inputs.iter().filter(|it| imports.contains(&it.import));
+    own.map(|it| it.within(bundles)).collect()
+}
