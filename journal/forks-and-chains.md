@@ -51,7 +51,7 @@ Each was run, and ended with exit 0.
 |---|---|---|
 | An upsert from Base is staged, then published | It takes the table's place | Fixed |
 | Base's logs, with other columns, are joined to Ethereum's blocks | 2,000 rows give way to 3,000 | Fixed |
-| An update joins a column from Base, and a later one upserts from Base | 0 of Ethereum's 1,000 rows stay | A known issue |
+| An update joins a column from Base, and a later one upserts from Base | 0 of Ethereum's 1,000 rows stay | Fixed |
 | A union of both chains is upserted from Base, by block alone | 2,000 rows become 1,000 | An assumption |
 | Two forks that name no chain, and share only forked blocks, are joined | 0 of 5 rows | A stated limit |
 
@@ -59,7 +59,11 @@ Each was run, and ended with exit 0.
 
 **The join** passed because any input of the old chain counted as a successor. Asking for the old columns would refuse a union that also moves to a wider export. So equal counts in a bundle will do too, or the newcomer's columns. A move that shows none of the three has the half-edited join's records, and needs the option once. An input with exactly one row in each block of a bundle cannot be told from the blocks by its counts.
 
-**The upsert after a join** is a real loss, since the table had no row of Base's. But its records equal a union's, whose daily upserts are plain work. Nor can every update that overwrites be refused: a bridge's rerun overwrites its own column. A fix has to record which columns each chain gave, and was not built.
+**The upsert after a join** was a real loss, since the table had no row of Base's. But its inputs equal a union's, whose daily upserts are plain work. Nor can every update that overwrites be refused: a bridge's rerun overwrites its own column. A record of which chains gave rows would pass a `coalesce` of Base's values into Ethereum's column. So a run records from its plan which imports gave each column, through any tables, and an update overwrites a column only from a chain that is among them. The catalog is asked before the plan exists, assumes the worst, and is asked again only if that would refuse.
+
+Python has no plan. Counting each of its inputs as a giver would keep the loss, and counting none would refuse upserts into a union of two chains' Python tables. So it records a group, of which some import gave the values. The group speaks for a chain if none of its imports is of another. A Python update of a table that Python made from two chains therefore needs the option each time.
+
+A total over an inner join of two chains is given by both. A table with no other columns takes an upsert from either, as a union does.
 
 **The union's upsert** differs from a sound one only in its key, and a sound key need not name the chain: a transaction's hash will do. Both chains were meant to be there, so it falls under "a function means the rows that it returns". So does an upsert that is written over two imports, which is a union with a filter.
 
