@@ -47,3 +47,13 @@ so that the process's memory can grow with the number of files.
 A request that only waits cannot say why, and holds its user's share of imports. A 503 would mean that the outcome is unknown.
 So it gets a 429 after 10 s, and the commands ask again under a new key. Only a request that has not begun is refused, or else
 a scheduler's takeover would throw away hours of a publish's reading.
+
+## What still passes through a control node
+
+| Bytes | Through | Why they stay |
+|---|---|---|
+| An analyst's `query`, `export` and Iceberg reads, unless she was added with `--direct` | A catalog's gateway | Her keys must end with her token. A redirect to a signed address would do that, but was not tried with the S3 clients of other engines |
+| The sample of a dry run, or of a Python function | A child of the scheduler | It is cut off after a few seconds, and works with no worker |
+| Uploads of the day before an upgrade from 0.1.0 | The catalog | It happens once, and writes, which inspections do not |
+
+The check that [a hash is a key](hash-keys.md) has moved to workers.
