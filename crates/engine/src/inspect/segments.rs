@@ -118,3 +118,44 @@ pub async fn read(
     };
     Ok(buckets.zip(lines).all(is_sound).then_some(bytes))
 }
+
+#[cfg(test)]
+mod tests {
+    use object_store::ObjectStoreExt;
+    use object_store::memory::InMemory;
+    use xxhash_rust::xxh3::xxh3_128;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn shares_of_the_buckets_have_each_sighting_once_and_show_damage() {
+        let store = Arc::new(InMemory::new());
+        let sighting = |n: u64| Sighting::new(xxh3_128(&n.to_le_bytes()), n, 1);
+        let mut all = Vec::from_iter((0..700).map(sighting));
+        let mut writer = SegmentWriter::new(store.clone(), TableId(Uuid::nil()), 45 * 300);
+        writer.add(all.clone()).await.unwrap();
+        let mut segments = writer.finish().await.unwrap();
+        assert_eq!(segments.len(), 3);
+
+        let mut found = Vec::new();
+        for buckets in [0..1, 1..2, 2..100, 100..BUCKETS] {
+            for segment in &segments {
+                let bytes = read(&*store, segment, buckets.clone()).await.unwrap().unwrap();
+                found.extend(bytes.as_chunks().0.iter().map(Sighting::decode));
+            }
+        }
+        all.sort();
+        found.sort();
+        assert_eq!(found, all);
+
+        // As on a store's disk, where damage changes no ETag.
+        let path = Path::from(&*segments[0].key);
+        let sound = store.get(&path).await.unwrap().bytes().await.unwrap();
+        for at in (0..2 * LINE_BYTES).chain([DIRECTORY_BYTES, sound.len() - 1]) {
+            let mut damaged = sound.to_vec();
+            damaged[at] ^= 1;
+            segments[0].etag = store.put(&path, damaged.into()).await.unwrap().e_tag.unwrap();
+            assert_eq!(read(&*store, &segments[0], 0..BUCKETS).await.unwrap(), None, "byte {at}");
+        }
+    }
+}

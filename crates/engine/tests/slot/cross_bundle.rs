@@ -315,6 +315,25 @@ fn a_hash_in_two_bundles_is_found_in_any_spelling() {
 }
 
 #[test]
+fn a_hash_is_found_in_files_that_different_inspections_read() {
+    let world = World::new();
+    let file = |bundle: i64| {
+        let blocks: ArrayRef = Arc::new(Int64Array::from(vec![bundle * 1000]));
+        let hashes: ArrayRef =
+            Arc::new(StringArray::from(vec![format!("0x{:064x}", bundle % 519)]));
+        RecordBatch::try_from_iter([("block_number", blocks), ("tx_hash", hashes)]).unwrap()
+    };
+    let txs = world.table("txs", &Vec::from_iter((1..=520).map(file)), 500);
+    let mut slot = world.slot();
+    slot.per_bundle = false;
+    for key in ["tx_hash", "'tx ' || tx_hash"] {
+        let sql = format!("SELECT min(block_number) AS block_number FROM txs GROUP BY {key}");
+        let message = slot.check(&sql, &[&txs], None, 0).err().expect(key).message;
+        assert!(message.contains("blocks 1000:2000 and in 520000:521000"), "{message}");
+    }
+}
+
+#[test]
 fn a_file_of_many_bundles_is_not_read_again_for_each() {
     let world = World::new();
     let rows: Vec<_> = (1..=2000).rev().map(|bundle| (bundle * 1000, Some(0))).collect();
