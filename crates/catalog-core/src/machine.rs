@@ -16,6 +16,7 @@ use rebundle_model::time::{Now, millis};
 use rebundle_model::{JobId, Problem, Tick, size};
 
 use crate::commands::commit::CommitTxn;
+use crate::commands::commit::trials::{Counting, Trials};
 use crate::commands::config::Config;
 use crate::commands::faults::{Fate, FaultPlayer};
 use crate::commands::{
@@ -42,6 +43,8 @@ pub struct Catalog {
     faults: FaultPlayer,
     suspects: Suspects,
     long_reads: LongReads,
+    trials: Trials,
+    counting: BTreeMap<CheckId, Counting>,
     last_ticket: Ticket,
     /// Batches that the records may not show yet, oldest first.
     in_flight: VecDeque<(Ticket, Batch)>,
@@ -88,6 +91,8 @@ impl Catalog {
             faults: FaultPlayer::new(faults),
             suspects: Suspects::default(),
             long_reads: LongReads::default(),
+            trials: Trials::default(),
+            counting: BTreeMap::new(),
             last_ticket: Ticket::default(),
             in_flight: VecDeque::new(),
             held: VecDeque::new(),
@@ -107,6 +112,8 @@ impl Catalog {
             Event::FilesChecked(check, sightings) => {
                 if let Some((began, request)) = self.checking.remove(&check) {
                     self.decide(at, request, sightings, millis(now.tick - began));
+                } else if let Some(counting) = self.counting.remove(&check) {
+                    self.trials.counted(now.tick, &mut self.suspects, counting, sightings);
                 }
             }
             Event::LongReadEnded(found) => self.long_reads.finish(now.tick, found),
@@ -194,6 +201,7 @@ impl Catalog {
 
     fn control(&mut self, at: Moment, peer: Peer, id: RequestId, calls: &[Call]) {
         let (config, mut long_reads) = (self.config, std::mem::take(&mut self.long_reads));
+        let mut trials = std::mem::take(&mut self.trials);
         long_reads.begin_turn(at.now.tick, config.records_per_turn.unwrap_or(RECORDS_PER_TURN));
         self.reply_after(at, peer, id, 0, |txn| {
             let mut bytes = 0;
@@ -201,7 +209,12 @@ impl Catalog {
                 if bytes >= CONTROL_BYTES {
                     return Ok(Err(Problem::unavailable("the reply is full")));
                 }
-                let answer = long_reads.attempt(txn, |txn| runs::call(txn, call, config));
+                let answer = match call {
+                    Call::Try(commits) => {
+                        trials.answer(at.now.tick, txn, config.sabotaged, commits)
+                    }
+                    _ => long_reads.attempt(txn, |txn| runs::call(txn, call, config)),
+                };
                 answer.inspect(|answer| bytes += size::bytes(answer))
             });
             answers.collect::<Result<_>>().map(ReplyBody::Control)
@@ -212,7 +225,12 @@ impl Catalog {
             let when_durable = self.held.back_mut().map_or(&mut self.actions, |it| &mut it.1);
             when_durable.push(Action::LongRead(read));
         }
-        self.long_reads = long_reads;
+        if let Some(counting) = trials.take_due(at.now.tick) {
+            self.serial += 1;
+            self.actions.push(Action::CheckFiles(CheckId(self.serial), counting.lookups()));
+            self.counting.insert(CheckId(self.serial), counting);
+        }
+        (self.long_reads, self.trials) = (long_reads, trials);
     }
 
     fn admit(&mut self, at: Moment, mut request: JobsRequest) {

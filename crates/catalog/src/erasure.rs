@@ -6,7 +6,7 @@ use rebundle_catalog_core::erasure::{self, Comparison, Findings};
 use rebundle_catalog_core::records::{Table, TableKind};
 use rebundle_catalog_core::{Records, Result, read};
 use rebundle_model::TableName;
-use rebundle_model::census::{BlockCounts, Shortfall, ShortfallQuestion};
+use rebundle_model::census::{BlockCounts, Forecast, Shortfall, ShortfallQuestion};
 use rebundle_model::inspection::CountRows;
 use rebundle_model::inspection_link::Asker;
 use rebundle_model::job::DataFile;
@@ -24,10 +24,11 @@ pub async fn of_submit(
     caller: Caller,
     Path(name): Path<TableName>,
     Json(question): Json<ShortfallQuestion>,
-) -> ApiResult<Vec<Shortfall>> {
+) -> ApiResult<Forecast> {
     caller.require_scheduler()?;
     let find = move |it: &dyn Records| erasure::of_submit(it, &question, &read::table(it, &name)?);
-    Ok(Json(once_counted(&shared, find).await?.shortfalls))
+    let Findings { shortfalls, watched, .. } = once_counted(&shared, find).await?;
+    Ok(Json(Forecast { shortfalls, watched }))
 }
 
 /// Passes whatever the edit itself will refuse for its names.

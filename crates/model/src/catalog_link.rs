@@ -72,6 +72,9 @@ pub enum Call {
         run: RunId,
         made: Vec<(BundleId, u64)>,
     },
+    /// Changes nothing. Asks which of these commits of one run would lose rows where an input may have
+    /// a hole. It is put off while their files are counted.
+    Try(Vec<Commit>),
     /// Changes nothing. What the run's bundles hold now, from that one on.
     Digests {
         run: RunId,
@@ -198,6 +201,8 @@ pub enum CallAnswer {
     Opened(Opened),
     /// The run is released, unless this count shrinks.
     Counted(RowCount),
+    /// The bundles that would be refused, and why.
+    Tried(Vec<(BundleId, String)>),
     Digests(DigestPage),
     Committed(CommittedPage),
     MeaningTaken,

@@ -177,11 +177,18 @@ pub struct LateCount {
     pub unread: BundleSet,
 }
 
-/// What a submit asks of the catalog, which answers with its [`Shortfall`]s.
+/// What a submit asks of the catalog, which answers with a [`Forecast`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ShortfallQuestion {
     pub reads: Reads,
     pub flow: Flow,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Forecast {
+    pub shortfalls: Vec<Shortfall>,
+    /// The bundles in which only the run's output can show one.
+    pub watched: BundleSet,
 }
 
 /// What a run would read.

@@ -11,6 +11,8 @@ use crate::schema::Column;
 pub struct Flow {
     /// What gives it rows, or decides which of them stay.
     pub rows: BTreeSet<Origin>,
+    /// What can only make a row come more than once, as the right side of a `LEFT JOIN` does.
+    pub repeats: BTreeSet<Origin>,
     pub columns: BTreeMap<String, ColumnFlow>,
 }
 
@@ -32,8 +34,10 @@ pub struct Origin {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Part {
-    /// Which rows it has, as for a count.
+    /// Which rows it has.
     Rows,
+    /// How often it has each.
+    Repeats,
     Column(String),
     Any,
 }
@@ -49,6 +53,7 @@ impl Flow {
         let column = || ColumnFlow { from: all(), builds_on: BTreeSet::new() };
         Self {
             rows: all(),
+            repeats: BTreeSet::new(),
             columns: columns.iter().map(|it| (it.name.clone(), column())).collect(),
         }
     }

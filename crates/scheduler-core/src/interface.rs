@@ -171,6 +171,8 @@ pub struct CheckedRun {
     pub bundles: BundleSet,
     /// How many more it would have had, but for gaps.
     pub skipped: u64,
+    /// As in a [`Forecast`](rebundle_model::census::Forecast).
+    pub watched: BundleSet,
     pub clearance: Option<Clearance>,
     pub block_column: String,
     /// The target's identity, should this run create it.

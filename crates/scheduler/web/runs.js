@@ -123,7 +123,7 @@ export async function runView(id, block, act) {
       Rows: rowChange(run),
       Unchanged: ifAny(run.unchanged, "kept the old files"),
       Skipped: ifAny(run.skipped, "with gaps"),
-      "Held back": ifAny(run.held_back, "until it has made a tenth of the old rows"),
+      "Held back": ifAny(run.held_back, "until it is known to keep the old rows"),
       Rate: rate(run),
       Left: left(run),
       // Each restore of the state moves revisions up by 1e11.

@@ -4,6 +4,7 @@
 //! then the files to swap in, and the swap is in the same transaction as all three.
 
 mod ruling;
+pub mod trials;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 

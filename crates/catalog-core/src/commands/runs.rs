@@ -31,6 +31,7 @@ pub fn call(txn: &mut Txn, call: &Call, config: Config) -> Result<Result<CallAns
         Call::Describe { sources, target, redo } => describe(txn, sources, target, redo.as_ref()),
         Call::Open(request) => open(txn, request, config).map(CallAnswer::Opened),
         Call::Release { run, made } => shrink::release(txn, run, made).map(CallAnswer::Counted),
+        Call::Try(_) => unreachable!("the machine keeps the trials"),
         Call::Digests { run, from } => unchanged::page(txn, run, *from).map(CallAnswer::Digests),
         Call::Committed { run, from } => {
             recheck::committed(txn, run, *from, config.fresh_key).map(CallAnswer::Committed)

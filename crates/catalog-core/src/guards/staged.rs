@@ -134,6 +134,9 @@ impl Suspects {
                 {
                     return Verdict::Suspect;
                 }
+                Sighting::NotFound if comparison.held.contains(file) && comparison.is_replay => {
+                    return Verdict::Sound;
+                }
                 Sighting::NotFound if comparison.held.contains(file) => {
                     return Verdict::Short(comparison.unreadable(file));
                 }

@@ -15,19 +15,33 @@ pub struct Role {
     pub paths: u64,
     /// It gave rows, or decided which of them stay.
     pub shapes_rows: bool,
-    /// Those that it feeds, each with how often other values may since have taken the place of its own.
-    /// The block column is not among them.
-    pub columns: BTreeMap<String, u32>,
+    /// It may have made a row come more than once.
+    pub repeats_rows: bool,
+    /// Those that it feeds. The block column is not among them.
+    pub columns: BTreeMap<String, Share>,
+}
+
+/// An import's part in one column. The lesser is the surer.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema,
+)]
+pub struct Share {
+    /// The column is a total over a table whose rows the import may have repeated, and no more.
+    pub is_by_repeats: bool,
+    /// How often other values may since have taken the place of its own.
+    pub overridden: u32,
 }
 
 impl Role {
     /// None unless it feeds this `part` of its table.
-    fn times_overridden(&self, part: &Part) -> Option<u32> {
-        let through_rows = self.shapes_rows.then_some(0);
+    fn share_in(&self, part: &Part) -> Option<Share> {
+        let rows = self.shapes_rows.then(Share::default);
+        let repeats = self.repeats_rows.then_some(Share { is_by_repeats: true, overridden: 0 });
         match part {
-            Part::Rows => through_rows,
+            Part::Rows => rows,
+            Part::Repeats => repeats,
             Part::Column(name) => self.columns.get(name).copied(),
-            Part::Any => self.columns.values().copied().min().or(through_rows),
+            Part::Any => self.columns.values().copied().min().or(rows).or(repeats),
         }
     }
 }
@@ -108,13 +122,21 @@ fn through(flow: &Flow, block_column: &str, sources: &[Read<&Cast>]) -> Cast {
         }
     }
     let behind = |Origin { source, part }: &Origin| match sources[*source] {
-        Read::Import(id) => vec![(id, 0)],
+        Read::Import(id) => vec![(id, Share::default())],
         Read::Target(cast) => {
-            cast.iter().filter_map(|(id, role)| Some((*id, role.times_overridden(part)?))).collect()
+            cast.iter().filter_map(|(id, role)| Some((*id, role.share_in(part)?))).collect()
         }
     };
     for (id, _) in flow.rows.iter().flat_map(behind) {
         all.entry(id).or_default().shapes_rows = true;
+    }
+    for origin in &flow.repeats {
+        // An import repeats none of its own rows.
+        if origin.part != Part::Repeats || matches!(sources[origin.source], Read::Target(_)) {
+            behind(origin)
+                .iter()
+                .for_each(|(id, _)| all.entry(*id).or_default().repeats_rows = true);
+        }
     }
     for (name, ColumnFlow { from, builds_on }) in
         flow.columns.iter().filter(|it| it.0 != block_column)
@@ -123,10 +145,10 @@ fn through(flow: &Flow, block_column: &str, sources: &[Read<&Cast>]) -> Cast {
             let may_give_way = matches!(sources[origin.source], Read::Target(_))
                 && !builds_on.contains(&origin.source)
                 && from.iter().any(|it| it.source != origin.source);
-            for (id, times) in behind(origin) {
-                let times = times + u32::from(may_give_way);
-                let least = all.entry(id).or_default().columns.entry(name.clone()).or_insert(times);
-                *least = times.min(*least);
+            for (id, mut share) in behind(origin) {
+                share.overridden += u32::from(may_give_way);
+                let least = all.entry(id).or_default().columns.entry(name.clone()).or_insert(share);
+                *least = share.min(*least);
             }
         }
     }

@@ -1,7 +1,7 @@
 //! Reads a function's [`Flow`] from its plan.
 //!
 //! A value is made from whatever its expression names. A total is also made from whatever decides
-//! which rows it counts, and so is a value that an outer join may leave null.
+//! which rows it counts and how often, and so is a value that an outer join may leave null.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::zip;
@@ -27,6 +27,7 @@ type Origins = BTreeSet<Origin>;
 /// The output of one node.
 struct Traced {
     rows: Origins,
+    repeats: Origins,
     columns: Vec<Values>,
 }
 
@@ -46,7 +47,7 @@ struct Rows {
 
 /// Takes an optimised plan.
 pub fn of(plan: &LogicalPlan) -> Option<Flow> {
-    let Traced { rows, columns } = trace(plan);
+    let Traced { rows, repeats, columns } = trace(plan);
     if columns.iter().map(|it| it.from.len()).sum::<usize>() > MAX_ORIGINS {
         return None;
     }
@@ -58,7 +59,7 @@ pub fn of(plan: &LogicalPlan) -> Option<Flow> {
                 kept.filter(|(it, _)| it.part == namesake).map(|it| it.0.source).collect();
             (field.name().clone(), ColumnFlow { from, builds_on })
         });
-    Some(Flow { rows, columns: columns.collect() })
+    Some(Flow { rows, repeats, columns: columns.collect() })
 }
 
 fn trace(plan: &LogicalPlan) -> Traced {
@@ -86,9 +87,9 @@ fn trace(plan: &LogicalPlan) -> Traced {
             let keys = it.group_expr.iter().map(|key| input.values(key, schema)).collect_vec();
             input.rows.extend(keys.iter().flat_map(|key| key.from.clone()));
             let totals = it.aggr_expr.iter().map(|total| input.total(total, schema));
+            let columns = keys.into_iter().chain(totals).collect();
             let is_plain = !matches!(it.group_expr[..], [Expr::GroupingSet(_)]);
-            Some(Traced { columns: keys.into_iter().chain(totals).collect(), ..input })
-                .filter(|_| is_plain)
+            Some(Traced { columns, repeats: Origins::new(), ..input }).filter(|_| is_plain)
         }
         LogicalPlan::Window(it) => {
             let mut input = trace(&it.input);
@@ -111,7 +112,8 @@ fn trace(plan: &LogicalPlan) -> Traced {
     let width = plan.schema().fields().len();
     traced.filter(|it| it.columns.len() == width).unwrap_or_else(|| {
         let from = sources_of(plan);
-        Traced { rows: from.clone(), columns: vec![Values { from, ..Values::default() }; width] }
+        let columns = vec![Values { from: from.clone(), ..Values::default() }; width];
+        Traced { rows: from, repeats: Origins::new(), columns }
     })
 }
 
@@ -133,8 +135,15 @@ fn join(join: &Join) -> Traced {
             }
         }
     }
+    let mut repeats = &left.repeats | &right.repeats;
+    match join.join_type {
+        Left => repeats.extend(right.rows.clone()),
+        Right => repeats.extend(left.rows.clone()),
+        _ => {}
+    }
     let beside = |rows, left: Traced, right: Traced| Traced {
         rows,
+        repeats,
         columns: [left.columns, right.columns].concat(),
     };
     let optional = |mut side: Traced, keeps_all| {
@@ -164,7 +173,9 @@ impl Traced {
             let rows = Rows { has_all: true, has_no_others: true };
             Values { from: [origin.clone()].into(), builds_on: [(origin, rows)].into() }
         });
-        Self { rows: [Origin { source, part: Part::Rows }].into(), columns: columns.collect() }
+        let [rows, repeats] =
+            [Part::Rows, Part::Repeats].map(|part| [Origin { source, part }].into());
+        Self { rows, repeats, columns: columns.collect() }
     }
 
     fn with_rows(mut self, keeps_all: bool, adds_none: bool) -> Self {
@@ -185,7 +196,11 @@ impl Traced {
             });
             Values { builds_on: builds_on.collect(), from: &a.from | &b.from }
         });
-        Self { columns: columns.collect(), rows: &self.rows | &other.rows }
+        Self {
+            columns: columns.collect(),
+            rows: &self.rows | &other.rows,
+            repeats: &self.repeats | &other.repeats,
+        }
     }
 
     /// Of an expression over this node's output. It skips columns that are not in that `schema`.
@@ -217,7 +232,7 @@ impl Traced {
 
     fn total(&self, expr: &Expr, schema: &DFSchema) -> Values {
         let mut values = self.values(expr, schema);
-        values.from.extend(self.rows.clone());
+        values.from.extend(&self.rows | &self.repeats);
         values
     }
 }

@@ -17,7 +17,7 @@ use rebundle_model::api::repair::Repair;
 use rebundle_model::api::reservations::Withdrawal;
 use rebundle_model::api::tables::Written;
 use rebundle_model::api::undo::{Fate, fates_path};
-use rebundle_model::census::{Shortfall, ShortfallQuestion};
+use rebundle_model::census::{Forecast, ShortfallQuestion};
 use rebundle_model::chains::{ChainCheck, ChainQuestion};
 use rebundle_model::connection::Secret;
 use rebundle_model::hash_keys::HashQuestion;
@@ -104,7 +104,7 @@ impl Catalogs {
         table: &TableName,
         question: &ShortfallQuestion,
         token: &Secret,
-    ) -> Result<Vec<Shortfall>, Problem> {
+    ) -> Result<Forecast, Problem> {
         self.ask_about(SHORTFALLS_PATH, table, question, token).await
     }
 

@@ -201,10 +201,7 @@ pub fn describe_progress(status: &RunStatus) -> String {
         left.map(|left| format!("{} left", output::duration(left))),
         waiting.map(str::to_owned),
         (status.held_back > 0).then(|| {
-            format!(
-                "{} held back until it has made a tenth of the old rows",
-                number(status.held_back)
-            )
+            format!("{} held back until it is known to keep the old rows", number(status.held_back))
         }),
         (unresolved > 0).then(|| format!("{} unresolved", number(unresolved))),
         (failed > 0).then(|| format!("{} failed", number(failed))),

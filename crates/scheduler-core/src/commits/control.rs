@@ -1,4 +1,4 @@
-//! Describes, opens, releases, closes, rechecks and pages of digests. Each is sent again until it is answered.
+//! Describes, opens, trials, releases, closes, rechecks and pages of digests. Each is sent again until it is answered.
 //!
 //! A table's opens go one at a time, in recorded order, so that each finds the table as the one
 //! before left it. A run that has reserved no sequence number takes its place by that order.
@@ -83,6 +83,7 @@ enum Subject {
     Describe(CallId),
     Open(RunId, RequestId),
     Release(RunId, Offer),
+    Trial(RunId, Offer, Vec<BundleId>),
     Digests(RunId, BundleId),
     Recheck(RunId, Call),
     Close(RunId),
@@ -198,6 +199,10 @@ impl Scheduler {
             });
         let releases = control.releases.iter().map(|run| {
             let held_back = &self.runs[run].held_back;
+            if self.runs[run].header.awaits_trial {
+                let (bundles, call) = self.runs[run].trial_call();
+                return (Subject::Trial(run.clone(), held_back.offer(), bundles), call);
+            }
             let call = Call::Release { run: run.clone(), made: held_back.rows_by_bundle() };
             (Subject::Release(run.clone(), held_back.offer()), call)
         });
@@ -291,6 +296,11 @@ impl Scheduler {
                 }
                 (Subject::Open(run, submit), Err(problem)) => {
                     self.on_opened(&run, submit, Err(problem));
+                }
+                (Subject::Trial(run, offer, bundles), Ok(CallAnswer::Tried(refused))) => {
+                    if control.releases.remove(&run) {
+                        self.on_tried(&run, (offer, bundles), refused);
+                    }
                 }
                 (Subject::Release(run, offer), Ok(CallAnswer::Counted(count))) => {
                     if control.releases.remove(&run) {

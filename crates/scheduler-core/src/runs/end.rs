@@ -90,11 +90,11 @@ impl Scheduler {
         let summary = summarise(run, self.now.wall);
         run.phase = Phase::Ending;
         // Resuming would only make the same rows again.
-        let shrinks = matches!(run.header.stop, Some(Stop::Shrinks { .. }));
+        let is_final = run.header.stop.is_some_and(Stop::is_final);
         let can_try = |it: &Verdict| matches!(it, Verdict::GaveUp(_) | Verdict::Unswapped(_));
         let is_spent =
             run.unsealed() == 0 && !run.jobs.values().filter_map(Job::verdict).any(can_try);
-        run.header.closing = is_spent || shrinks;
+        run.header.closing = is_spent || is_final;
         run.header.summary = Some(summary);
         run.save_cost(&mut self.out, self.now.tick);
         self.out.when_durable(Then::ShowEnd(id.clone()));
@@ -146,7 +146,7 @@ impl Scheduler {
     fn resume(&mut self, call: CallId, id: &RunId) {
         if let Some(run) = self.runs.get_mut(id) {
             // It is still settling what it sealed, so it has lost nothing yet.
-            let can_go_on = |stop: &mut Stop| !matches!(stop, Stop::Shrinks { .. });
+            let can_go_on = |stop: &mut Stop| !stop.is_final();
             let was_stopped = run.header.stop.take_if(can_go_on).is_some();
             self.out.write(run.header.record(Order::Resume));
             if was_stopped {

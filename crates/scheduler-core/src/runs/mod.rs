@@ -8,6 +8,7 @@ mod recheck;
 mod shrink;
 mod start;
 mod submit;
+mod trial;
 mod unchanged;
 
 pub(crate) use calls::Calls;

@@ -4,7 +4,7 @@
 //! They keep their results and stay unsealed, so the table is as it was, and a takeover or a resume
 //! finds them like any other results. The scheduler only chooses when to ask.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use rebundle_model::catalog_link::RowCount;
@@ -22,6 +22,8 @@ use crate::{Rare, Scheduler};
 #[derive(Default)]
 pub(crate) struct HeldBack {
     jobs: BTreeMap<BundleId, u64>,
+    /// Those of them that have yet to pass their [trial](super::trial).
+    pub(super) untried: BTreeSet<BundleId>,
     rows: u64,
     /// Of those, the rows that the catalog last found to be in newer runs' bundles.
     overtaken_rows: u64,
@@ -46,6 +48,7 @@ impl HeldBack {
 
     pub fn remove(&mut self, bundle: BundleId) {
         if let Some(rows) = self.jobs.remove(&bundle) {
+            self.untried.remove(&bundle);
             self.rows -= rows;
             self.departures += 1;
         }
@@ -62,13 +65,29 @@ impl HeldBack {
         Offer { jobs: self.len(), rows: self.rows, departures: self.departures }
     }
 
+    /// Whether every job of that offer is still here, with the same results.
+    pub(super) fn still_has(&self, offer: Offer) -> bool {
+        self.departures == offer.departures
+    }
+
     pub fn rows_by_bundle(&self) -> Vec<(BundleId, u64)> {
         self.jobs.iter().map(|(bundle, rows)| (*bundle, *rows)).filter(|it| it.1 > 0).collect()
     }
 }
 
 impl Run {
-    fn has_held_back_all_it_has_left(&self) -> bool {
+    fn holds_back(&self) -> bool {
+        self.header.guarded || self.header.awaits_trial
+    }
+
+    fn hold_back(&mut self, bundle: BundleId) {
+        self.held_back.insert(bundle, self.jobs[&bundle].working().expect("it is not sealed"));
+        if self.needs_trial(bundle) {
+            self.held_back.untried.insert(bundle);
+        }
+    }
+
+    pub(super) fn has_held_back_all_it_has_left(&self) -> bool {
         self.held_back.len() == self.unsealed()
     }
 
@@ -86,10 +105,10 @@ impl Run {
 impl Scheduler {
     pub(crate) fn seal_or_hold_back(&mut self, id: &RunId, bundle: BundleId) {
         let run = self.runs.get_mut(id).expect("only an unfinished run's jobs change");
-        if !run.header.guarded {
+        if !run.holds_back() {
             return self.seal_results(id, bundle);
         }
-        run.held_back.insert(bundle, run.jobs[&bundle].working().expect("it is not sealed"));
+        run.hold_back(bundle);
         if self.has_nothing_to_replace(id) || sabotaged!(self.config, NoHoldBack) {
             return self.lift_guard(id);
         }
@@ -103,13 +122,14 @@ impl Scheduler {
     /// For a run that has just been given its inputs, after a takeover or a resume.
     pub(super) fn recover_held_back(&mut self, id: &RunId) {
         let run = self.runs.get_mut(id).expect("only an unfinished run starts");
-        let Some(inputs) = run.inputs.as_ref().filter(|_| run.header.guarded) else { return };
+        let Some(inputs) = run.inputs.as_ref().filter(|_| run.holds_back()) else { return };
         let working = run.jobs.iter().filter_map(|(bundle, job)| Some((*bundle, job.working()?)));
-        for (bundle, job) in working.filter(|(bundle, job)| job.is_tiled(inputs.extent(*bundle))) {
+        let tiled = working.filter(|(bundle, job)| job.is_tiled(inputs.extent(*bundle)));
+        for (bundle, has_rows) in tiled.map(|it| (it.0, inputs.has_rows(it.0))).collect_vec() {
             self.out.count(Rare::HeldBackRecovered);
-            run.held_back.insert(bundle, job);
+            run.hold_back(bundle);
             // Or it could be chosen as a probe, which would never be leased.
-            run.record.proven |= inputs.has_rows(bundle);
+            run.record.proven |= has_rows;
         }
         if sabotaged!(self.config, GuardLostOnRecovery) && run.held_back.len() > 0 {
             self.lift_guard(id);
@@ -152,7 +172,9 @@ impl Scheduler {
         if !run.is_working() || run.held_back.len() == 0 {
             return;
         }
-        if run.has_held_back_all_it_has_left()
+        if run.header.awaits_trial {
+            self.ask_for_trial(id);
+        } else if run.has_held_back_all_it_has_left()
             || !(run.seems_to_shrink() || self.has_older_run_at_work(run))
         {
             self.catalog.control.release(id.clone());
@@ -190,9 +212,9 @@ impl Scheduler {
     }
 
     /// In one write with the seals, so no run is ever guarded with a manifest of files.
-    fn lift_guard(&mut self, id: &RunId) {
+    pub(super) fn lift_guard(&mut self, id: &RunId) {
         let run = self.runs.get_mut(id).expect("only an unfinished run seals");
-        run.header.guarded = false;
+        (run.header.guarded, run.header.awaits_trial) = (false, false);
         self.out.write(run.header.save());
         for bundle in std::mem::take(&mut run.held_back).jobs.into_keys() {
             self.seal_results(id, bundle);

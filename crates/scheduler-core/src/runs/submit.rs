@@ -55,6 +55,9 @@ impl Scheduler {
     ) -> Result<(), Problem> {
         let Submission { run: id, seq, user, submitted_at, work } = submission;
         let guarded = matches!(&work, Submitted::Function(run) if !run.request.allow_shrink);
+        // With `--skip-gaps`, the user has asked for whichever bundles can be written.
+        let awaits_trial = matches!(&work, Submitted::Function(run)
+            if !run.request.skip_gaps && run.watched.intersects(&run.bundles));
         let repairs =
             if let Submitted::Repair(it) = &work { Some(it.request.run.clone()) } else { None };
         let Particulars { target, digest, priority, skipped, spec } = match work {
@@ -94,6 +97,7 @@ impl Scheduler {
             last_order: None,
             overtaken: BundleSet::default(),
             guarded,
+            awaits_trial,
             cost: Cost::default(),
             summary: None,
             closing: false,
@@ -120,6 +124,7 @@ impl Scheduler {
             block_column,
             new_table,
             skipped,
+            watched,
             clearance,
         } = run;
         if !(1..=MAX_RUN_BUNDLES).contains(&bundles.len()) {
@@ -154,6 +159,7 @@ impl Scheduler {
             rewrite: request.rewrite,
             evolve_schema: request.evolve_schema,
             clearance,
+            watched,
             new_table,
             redo: request.redo.map(Into::into),
             replay: Vec::new(),

@@ -100,6 +100,28 @@ impl Run {
         self.comparison.held.get(&job.bundle).filter(|_| job.generation == 0)
     }
 
+    /// For a job whose results tile its input.
+    pub(super) fn is_unchanged(&self, bundle: BundleId) -> bool {
+        let job = self.jobs[&bundle].working().expect("it is not sealed");
+        job.digest().is_some_and(|digest| {
+            job.accepted.iter().any(Accepted::lacks_files)
+                || self
+                    .held_for(&self.job_id(bundle))
+                    .is_some_and(|it| it.digest.is_identical(digest))
+        })
+    }
+
+    /// Likewise.
+    pub(super) fn manifest(&self, bundle: BundleId) -> Manifest {
+        let job = self.jobs[&bundle].working().expect("it is not sealed");
+        let files = || job.accepted.iter().flat_map(|it| it.files.clone()).collect();
+        match job.digest() {
+            Some(digest) if self.is_unchanged(bundle) => Manifest::Unchanged(digest),
+            Some(digest) => Manifest::Digested { files: files(), digest },
+            None => Manifest::Files(files()),
+        }
+    }
+
     pub fn only_digests(&self, job: &JobId, config: &Config) -> bool {
         if self.recheck.is_some() {
             return true;
@@ -189,19 +211,10 @@ impl Scheduler {
 
     /// For a job that [`Self::compare`] has passed, under this scheduler or an earlier one.
     pub(crate) fn take_manifest(&mut self, id: &RunId, bundle: BundleId) -> Manifest {
-        let run = self.runs.get_mut(id).expect("only an unfinished run seals");
-        let held = run.held_for(&run.job_id(bundle)).map(|held| held.digest);
-        let job = run.job_mut(bundle).working_mut().expect("a job is sealed once");
-        let (digest, accepted) = (job.digest(), mem::take(&mut job.accepted));
-        let lacks_files = accepted.iter().any(Accepted::lacks_files);
-        let files = accepted.into_iter().flat_map(|accepted| accepted.files).collect();
-        match digest {
-            Some(digest) if lacks_files || held.is_some_and(|it| it.is_identical(digest)) => {
-                self.out.count(Rare::SealedUnchanged);
-                Manifest::Unchanged(digest)
-            }
-            Some(digest) => Manifest::Digested { files, digest },
-            None => Manifest::Files(files),
+        let manifest = self.runs[id].manifest(bundle);
+        if matches!(manifest, Manifest::Unchanged(_)) {
+            self.out.count(Rare::SealedUnchanged);
         }
+        manifest
     }
 }

@@ -59,6 +59,9 @@ pub(crate) struct Header {
     /// It may seal no files until the catalog has released it.
     #[serde(default)]
     pub guarded: bool,
+    /// Nor until its watched bundles have passed their trial.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub awaits_trial: bool,
     pub cost: Cost,
     pub summary: Option<Summary>,
     /// Forbids resuming. Durable before the close is sent.
@@ -75,6 +78,15 @@ pub(crate) enum Stop {
     Shrinks {
         rows: u64,
     },
+    /// It would have lost rows where an input may have a hole.
+    LosesRows,
+}
+
+impl Stop {
+    /// Resuming would only make the same rows again.
+    pub fn is_final(self) -> bool {
+        matches!(self, Self::Shrinks { .. } | Self::LosesRows)
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -171,6 +183,8 @@ pub(crate) struct FunctionSpec {
     pub evolve_schema: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub clearance: Option<Clearance>,
+    #[serde(default, skip_serializing_if = "BundleSet::is_empty")]
+    pub watched: BundleSet,
     pub new_table: TableId,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub redo: Option<RedoRecord>,

@@ -81,6 +81,7 @@ fn opens_on_one_table_keep_their_recorded_order_across_a_takeover() {
             let opens = calls.iter().filter_map(|call| match call {
                 Call::Open(open) => Some(open.run.to_string()),
                 Call::Describe { .. }
+                | Call::Try(_)
                 | Call::Release { .. }
                 | Call::Digests { .. }
                 | Call::Committed { .. }

@@ -20,6 +20,7 @@ use itertools::Itertools;
 use rebundle_catalog_core::columns;
 use rebundle_model::api::repair::Repair;
 use rebundle_model::api::runs::{DryRun, FunctionRun, RunStatus, Submit};
+use rebundle_model::census::Forecast;
 use rebundle_model::chains::Clearance;
 use rebundle_model::flow::Flow;
 use rebundle_model::hash_keys::HashQuestion;
@@ -28,8 +29,8 @@ use rebundle_model::schema::{Column, Columns};
 use rebundle_model::slot_link::{Check, Checked};
 use rebundle_model::table::{Listing, TablePin};
 use rebundle_model::{
-    DEFAULT_BLOCK_COLUMN, Problem, ProblemKind, RunId, RunSeq, TableId, TableName, UnixMillis,
-    UserName,
+    BundleSet, DEFAULT_BLOCK_COLUMN, Problem, ProblemKind, RunId, RunSeq, TableId, TableName,
+    UnixMillis, UserName,
 };
 use rebundle_node::http::BodyCredit;
 use rebundle_node::users::Bearer;
@@ -70,6 +71,7 @@ struct Examined {
     described: Described,
     listings: Vec<Arc<Listing>>,
     chosen: Chosen,
+    watched: BundleSet,
     block_column: String,
     checked: Checked,
     other_digests: Vec<String>,
@@ -184,6 +186,7 @@ impl Submitter {
                 let Examined {
                     described,
                     chosen,
+                    watched,
                     clearance,
                     block_column,
                     checked,
@@ -198,6 +201,7 @@ impl Submitter {
                     described,
                     bundles: chosen.bundles,
                     skipped: chosen.skipped_gaps.len(),
+                    watched,
                     clearance,
                     block_column,
                     new_table: TableId(Uuid::new_v4()),
@@ -286,7 +290,8 @@ impl Submitter {
         tracing::info!(table = %request.into, "trying a function");
         let mut checked = self.checker.check(user, &check).await?;
         let flow = Flow::or_unknown(checked.flow.as_ref(), &checked.columns, pins.len());
-        let shortfalls = self.targets.shortfalls(target, pins, wanted.clone(), flow).await?;
+        let Forecast { shortfalls, watched } =
+            self.targets.shortfalls(target, pins, wanted.clone(), flow).await?;
         let chosen = choose(&shortfalls)?;
         if chains.depends_on_plan() {
             chains = self.targets.check_chains(request, pins, wanted, Some(&checked)).await?;
@@ -307,6 +312,7 @@ impl Submitter {
             described,
             listings,
             chosen,
+            watched,
             block_column,
             checked,
             other_digests,

@@ -2,7 +2,7 @@
 
 use rebundle_model::api::repair::Repair;
 use rebundle_model::api::runs::FunctionRun;
-use rebundle_model::census::{Reads, Shortfall, ShortfallQuestion};
+use rebundle_model::census::{Forecast, Reads, ShortfallQuestion};
 use rebundle_model::chains::{ChainCheck, ChainQuestion};
 use rebundle_model::connection::Secret;
 use rebundle_model::flow::Flow;
@@ -48,8 +48,8 @@ impl Targets {
         sources: &[TablePin],
         bundles: BundleSet,
         flow: Flow,
-    ) -> Result<Vec<Shortfall>, Problem> {
-        let Some(target) = target else { return Ok(Vec::new()) };
+    ) -> Result<Forecast, Problem> {
+        let Some(target) = target else { return Ok(Forecast::default()) };
         let sources = sources.iter().map(|it| (it.id, it.version)).collect();
         let question = ShortfallQuestion { reads: Reads { sources, bundles }, flow };
         self.catalogs.shortfalls(&target.name, &question, &self.token).await

@@ -53,11 +53,23 @@ impl Shape {
         let [x, y] = [0, 1].map(|it| vec![rows(it)]);
         let [xk, yk] = [0, 1].map(|it| vec![column(it, "k")]);
         let [xv, yv] = [0, 1].map(|it| vec![column(it, "v")]);
-        let sums = [&y[..], &yk, &yv].concat();
+        let repeats = |source| Origin { source, part: Part::Repeats };
+        let sums = [&y[..], &yk, &yv, &[repeats(1)]].concat();
+        let repeated = match self {
+            Self::Copy | Self::Filter(_) => vec![repeats(0)],
+            Self::BlockTotals | Self::BundleTotal => vec![],
+            Self::Union | Self::Patch => vec![repeats(0), repeats(1)],
+            Self::Join => vec![repeats(0)],
+            Self::LeftJoin | Self::Lookup | Self::Enrich => {
+                vec![repeats(0), rows(1), column(1, "k")]
+            }
+        };
         let (rows, k, v) = match self {
             Self::Copy | Self::Enrich => (vec![x], vec![xk], vec![xv]),
             Self::Filter(_) => (vec![x, xk.clone()], vec![xk], vec![xv]),
-            Self::BlockTotals | Self::BundleTotal => (vec![x.clone()], vec![], vec![x, xv]),
+            Self::BlockTotals | Self::BundleTotal => {
+                (vec![x.clone()], vec![], vec![x, xv, vec![repeats(0)]])
+            }
             Self::Union => (vec![x, y], vec![xk, yk], vec![xv, yv]),
             Self::Patch => (vec![x, y, xk.clone(), yk.clone()], vec![xk, yk], vec![xv, yv]),
             Self::Join => (vec![x, y, xk, yk], vec![], vec![xv, sums]),
@@ -71,7 +83,11 @@ impl Shape {
             let builds_on = (0..2).filter(is_kept).collect();
             (name.into(), ColumnFlow { from: from.into_iter().collect(), builds_on })
         });
-        Flow { rows: rows.into_iter().flatten().collect(), columns: columns.into() }
+        Flow {
+            rows: rows.into_iter().flatten().collect(),
+            repeats: repeated.into_iter().collect(),
+            columns: columns.into(),
+        }
     }
 
     /// The rows of each source that reach the output, under the keys that they have there.

@@ -167,6 +167,7 @@ impl Server {
         let wanted = request.bundles.clone().map(BundleId);
         let bundles: BundleSet = wanted.filter(|it| listing.covered.contains(*it)).collect();
         let checked = CheckedRun {
+            watched: Default::default(),
             clearance: None,
             other_digests: Vec::new(),
             request: as_sent(request),

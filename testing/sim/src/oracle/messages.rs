@@ -71,6 +71,7 @@ impl Oracle {
             }
             RequestBody::Control(calls) => calls.iter().try_for_each(|call| match call {
                 Call::Describe { .. }
+                | Call::Try(_)
                 | Call::Release { .. }
                 | Call::Digests { .. }
                 | Call::Committed { .. }

@@ -16,9 +16,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use rebundle_model::census::{Census, Reads, Shortfall, ShortfallQuestion};
-use rebundle_model::{BundleId, Problem, RunId, TableId, TableName};
+use rebundle_model::{BundleId, BundleSet, Problem, RunId, TableId, TableName};
 
 pub use self::output::Comparison;
+use self::rivals::Changes;
 use self::rule::{Finding, Replacement};
 pub(crate) use self::swaps::{Objection, Swaps};
 use crate::lineage::provenance;
@@ -39,6 +40,8 @@ pub struct Findings {
     pub shortfalls: Vec<Shortfall>,
     /// Only a publish knows its output beforehand.
     pub comparisons: Vec<Comparison>,
+    /// The bundles for which a run will need one.
+    pub watched: BundleSet,
     /// The imports that lack a census which it asked for.
     pub uncounted: BTreeSet<TableId>,
 }
@@ -87,16 +90,13 @@ fn examine(
     let mut held = summaries::at(records, target, target.version, &new.unvouched())?;
     held.retain(|it| it.rows > 0);
     let (mut found, mut short) = (Findings::default(), BTreeMap::<_, Vec<_>>::new());
+    let mut unknown = Vec::new();
     for (maker, bundles) in summaries::by_maker(&held) {
         let maker = Behind::load(records, maker)?;
         for bundles in &bundles.iter().chunks(BUNDLES_PER_READ) {
             let each = bundles.map(|it| maker.replaced_by(new, is_update, it)).collect_vec();
             let mut findings = judge(records, &each, &mut found.uncounted)?;
-            findings.retain(|(_, it)| match it {
-                Finding::Safe => false,
-                Finding::Short(_) => true,
-                Finding::DependsOnOutput(_) => output.is_some(),
-            });
+            findings.retain(|(_, it)| *it != Finding::Safe);
             let bundles = || findings.iter().map(|(bundle, _)| *bundle);
             let old = contents(records, target.id, bundles())?;
             let made = output.map(|it| contents(records, it, bundles())).transpose()?;
@@ -105,20 +105,21 @@ fn examine(
                     (Finding::Short(Shortfall { import, sign, blocks }), _) => {
                         short.entry((sign, import)).or_default().extend(blocks.ranges());
                     }
-                    (Finding::DependsOnOutput(watched), Some(made))
-                        if !maker.has_root_of(new, &old[&bundle]) =>
-                    {
+                    (Finding::DependsOnOutput(_), _) if maker.has_root_of(new, &old[&bundle]) => {}
+                    (Finding::DependsOnOutput(_), None) => unknown.push(bundle),
+                    (Finding::DependsOnOutput(watched), Some(made)) => {
                         found.comparisons.extend(Comparison::of(
                             target,
                             [&old[&bundle], &made[&bundle]],
                             watched,
                         ));
                     }
-                    (Finding::DependsOnOutput(_) | Finding::Safe, _) => {}
+                    (Finding::Safe, _) => {}
                 }
             }
         }
     }
+    found.watched = unknown.into_iter().collect();
     for ((sign, import), blocks) in short {
         found.shortfalls.push(Shortfall { import, sign, blocks: blocks.into() });
     }
@@ -184,19 +185,9 @@ impl Behind {
     fn replaced_by(&self, new: &Provenance, is_update: bool, bundle: BundleId) -> Replacement {
         let (before, now) = (self.provenance.at(bundle), new.read.at(bundle));
         let (missing, latest) = (self.holes_in(bundle).missing, new.latest.at(bundle));
-        let roles = self.provenance.roles.at(bundle);
-        let rivalries = roles.zip(new.roles.at(bundle)).map(|(was, is)| rivals::find(was, is));
-        let only_in_columns = roles.into_iter().flatten().filter(|(_, role)| !role.shapes_rows);
-        Replacement {
-            bundle,
-            before,
-            missing,
-            now,
-            latest,
-            is_update,
-            rivalries: rivalries.unwrap_or_default(),
-            only_in_columns: only_in_columns.map(|(import, _)| *import).collect(),
-        }
+        let roles = self.provenance.roles.at(bundle).zip(new.roles.at(bundle));
+        let roles = roles.map(|(was, is)| Changes::between(was, is)).unwrap_or_default();
+        Replacement { bundle, before, missing, now, latest, is_update, roles }
     }
 
     /// Whether the `new` rows follow from the very rows that the `held` ones do, and from no others.

@@ -17,6 +17,9 @@ pub struct Comparison {
     pub held: Vec<DataFile>,
     pub new: Vec<DataFile>,
     watched: Vec<Shortfall>,
+    /// The held rows were made by the same function from the same files. If they are lost, the new ones
+    /// are what they had been.
+    pub(crate) is_replay: bool,
 }
 
 impl Comparison {
@@ -40,6 +43,7 @@ impl Comparison {
             held,
             new,
             watched,
+            is_replay: false,
         })
     }
 

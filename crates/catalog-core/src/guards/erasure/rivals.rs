@@ -15,7 +15,24 @@ pub struct Rivalry {
     pub has_peer: bool,
 }
 
-pub fn find(before: &Cast, now: &Cast) -> Vec<Rivalry> {
+#[derive(Default)]
+pub struct Changes {
+    pub rivalries: Vec<Rivalry>,
+    /// The imports that have had no part in which rows there are.
+    pub were_only_joined: Vec<TableId>,
+    /// Those that would have none. However short they are, the target loses no row by them.
+    pub are_only_joined: Vec<TableId>,
+}
+
+impl Changes {
+    pub fn between(before: &Cast, now: &Cast) -> Self {
+        let [were_only_joined, are_only_joined] = [before, now]
+            .map(|it| it.iter().filter(|it| !it.1.shapes_rows).map(|it| *it.0).collect());
+        Self { rivalries: rivalries(before, now), were_only_joined, are_only_joined }
+    }
+}
+
+fn rivalries(before: &Cast, now: &Cast) -> Vec<Rivalry> {
     if before == now {
         return Vec::new();
     }
@@ -33,11 +50,13 @@ pub fn find(before: &Cast, now: &Cast) -> Vec<Rivalry> {
                 && !feeds(now, column)
                 && role.columns.keys().any(|it| !feeds(before, it))
         };
-        let lost = was.columns.keys().filter(|it| gives_way(was, now.get(&old), it));
+        // A table's totals may be made again after it has given up what an update had joined to it.
+        let fed = was.columns.iter().filter(|(_, share)| is_added || !share.is_by_repeats);
+        let lost = fed.map(|it| it.0).filter(|it| gives_way(was, now.get(&old), it));
         let taken = lost.filter(|it| role.columns.contains_key(*it) || may_rename(it));
         let has_peer = |column: &String| {
-            let times = was.columns.get(column);
-            before.values().filter(|it| it.columns.get(column) == times).count() > 1
+            let share = was.columns.get(column);
+            before.values().filter(|it| it.columns.get(column) == share).count() > 1
         };
         Some(Rivalry { old, new, has_peer: taken.map(has_peer).max()? })
     });
@@ -47,7 +66,7 @@ pub fn find(before: &Cast, now: &Cast) -> Vec<Rivalry> {
 /// Whether an import has less of a part in this `column` than it had. One that is read afresh for it
 /// has not.
 fn gives_way(was: &Role, now: Option<&Role>, column: &str) -> bool {
-    now.and_then(|it| Some((it.paths, it.columns.get(column)?))).is_none_or(|(paths, times)| {
-        paths < was.paths || paths == was.paths && *times > was.columns[column]
+    now.and_then(|it| Some((it.paths, it.columns.get(column)?))).is_none_or(|(paths, share)| {
+        paths < was.paths || paths == was.paths && share.overridden > was.columns[column].overridden
     })
 }

@@ -4,23 +4,19 @@
 //! vouch for them.
 //!
 //! 1. **Input.** Such an import may have no fewer rows than it had, and may not be both new and
-//!    unsure. One that is no longer read counts as zero, unless another has just its counts.
-//! 2. **Output.** Where it is new or unsure, or another has gone, the target may not get fewer rows.
-//!    Beside a new import, that holds in blocks without old input too.
-//!
-//! An update is not expected to read what its table was made from, nor a later run what the update
-//! read. Such an import counts only against one that [takes its place in a column](super::rivals). So
-//! does one that is still read.
+//!    unsure. Nor may it [displace](super::succession) another, unless it has just that one's counts.
+//! 2. **Output.** Where one that shapes the rows is new or unsure, or another has gone, the target may
+//!    not get fewer rows. Beside a new import, that holds in blocks without old input too.
 
 use std::iter::zip;
 
 use itertools::Itertools;
 use rebundle_model::census::{Census, Shortfall};
 use rebundle_model::chains::BundleChains;
-use rebundle_model::{BlockSet, BundleId, TableId};
+use rebundle_model::{BlockSet, BundleId};
 
 use super::input::{BLOCKS, Block, Input};
-use super::rivals::Rivalry;
+use super::rivals::Changes;
 use super::signs::Case;
 use super::succession::{Heir, Succession};
 use crate::state::censuses::Trust;
@@ -37,9 +33,7 @@ pub struct Replacement {
     /// What has become of those of `now` that come through an older table.
     pub latest: Vec<Reading>,
     pub is_update: bool,
-    pub rivalries: Vec<Rivalry>,
-    /// Those of `before` that have had no part in which rows there are.
-    pub only_in_columns: Vec<TableId>,
+    pub roles: Changes,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -55,7 +49,7 @@ impl Replacement {
     pub fn needs(&self) -> Vec<&Reading> {
         let Self { before, now, latest, .. } = self;
         let stays = |it: &Reading| it.is_among(now) || self.is_update && !it.is_patch;
-        let is_as_before = self.rivalries.is_empty()
+        let is_as_before = self.roles.rivalries.is_empty()
             && now.iter().all(|it| it.is_among(before))
             && before.iter().all(stays);
         let trust = now.iter().map(|it| it.stamp.trust).min().unwrap_or(Trust::Vouched);
@@ -64,6 +58,12 @@ impl Replacement {
             || before.is_empty()
             || is_as_before && (trust >= Trust::Sure && latest.is_empty() || before.len() == 1);
         if is_safe { Vec::new() } else { before.iter().chain(now).chain(latest).collect() }
+    }
+
+    /// Whether it reads just what the old rows were made from.
+    pub fn has_same_input(&self) -> bool {
+        let Self { before, now, .. } = self;
+        now.iter().all(|it| it.is_among(before)) && before.iter().all(|it| it.is_among(now))
     }
 
     /// With what was found for each of [`Self::needs`]. Their `hashes` can only excuse, and may be left
@@ -88,9 +88,8 @@ impl Replacement {
     }
 
     fn compare(&self, before: &[Input], now: &[Input]) -> Finding {
-        let Succession { heirs, mut given_up } =
-            Succession::of(before, now, &self.rivalries, self.is_update);
-        given_up.retain(|it| !self.only_in_columns.contains(&it.reading.import));
+        let Succession { heirs, given_up } =
+            Succession::of(before, now, &self.roles, self.is_update);
         let cases = heirs.into_iter().map(|heir| self.case(heir, before)).collect_vec();
         let short = cases.iter().flat_map(Case::shortfalls).filter(|it| !it.blocks.is_empty());
         // Of two imports with one sign, a new one is the likelier cause.
@@ -98,8 +97,11 @@ impl Replacement {
         if let Some(shortfall) = short.min_by_key(|it| (it.sign.clone(), was_read(it))) {
             return Finding::Short(shortfall);
         }
-        let has_new = cases.iter().any(|it| it.is_new);
-        let watched = cases.iter().map(|it| it.watched(&given_up, has_new));
+        let is_joined =
+            |it: &Case| self.roles.are_only_joined.contains(&it.heir.input.reading.import);
+        let shaping = cases.iter().filter(|it| !is_joined(it));
+        let has_new = shaping.clone().any(|it| it.is_new);
+        let watched = shaping.map(|it| it.watched(&given_up, has_new));
         let watched = watched.filter(|it| !it.blocks.is_empty()).collect_vec();
         if watched.is_empty() { Finding::Safe } else { Finding::DependsOnOutput(watched) }
     }

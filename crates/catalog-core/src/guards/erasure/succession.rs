@@ -3,7 +3,7 @@
 use itertools::Itertools;
 
 use super::input::{BLOCKS, Block, Input, has_counts, states};
-use super::rivals::Rivalry;
+use super::rivals::Changes;
 
 /// The states in which the old rows had read one import.
 type States<'a> = Vec<&'a Input<'a>>;
@@ -21,7 +21,7 @@ pub struct Heir<'a> {
 
 pub struct Succession<'a> {
     pub heirs: Vec<Heir<'a>>,
-    /// What only updates had read, and a rerun leaves out.
+    /// Those that had shaped the rows, and that a rerun leaves out.
     pub given_up: Vec<&'a Input<'a>>,
 }
 
@@ -29,12 +29,13 @@ impl<'a> Succession<'a> {
     pub fn of(
         before: &'a [Input<'a>],
         now: &'a [Input<'a>],
-        rivalries: &[Rivalry],
+        Changes { rivalries, were_only_joined, .. }: &Changes,
         is_update: bool,
     ) -> Self {
         let imports = before.iter().unique_by(|it| it.reading.import);
         let imports = imports.map(|it| states(before, it)).collect_vec();
         let is_unread = |its: &States| states(now, its[0]).is_empty();
+        let had_shaped_rows = |its: &States| !were_only_joined.contains(&its[0].reading.import);
         // An update need not read what its table was made from, nor a rerun what an update read.
         let is_dropped = |its: &States| {
             is_unread(its) && !is_update && !its.iter().all(|it| it.reading.is_patch)
@@ -64,11 +65,15 @@ impl<'a> Succession<'a> {
             }
             // Then the function has the inputs that it had, one of them under another name.
             let is_stand_in = !is_update && formers.iter().any(|it| states(now, it).is_empty());
-            let rivals = unplaced.iter().filter(|its| {
+            let gives_up_a_column = |its: &States| {
                 rivalry(its, input).is_some_and(|it| it.has_peer || !input.is_export_of(its))
                     && (is_unread(its) || !is_stand_in)
-            });
-            let displaced = rivals.chain(&dropped).copied().flatten().copied().collect();
+            };
+            let gives_up_rows =
+                |its: &States| is_first_read && is_dropped(its) && had_shaped_rows(its);
+            let displaced = dropped.iter().chain(&unplaced).copied();
+            let displaced = displaced.filter(|its| gives_up_a_column(its) || gives_up_rows(its));
+            let displaced = displaced.flatten().copied().collect();
             Heir { input, is_first_read, formers, displaced }
         });
         // An import that had those counts all along has taken over nothing.
@@ -77,7 +82,8 @@ impl<'a> Succession<'a> {
         };
         let given_up =
             set_aside.iter().filter(|its| !is_update && !now.iter().any(|it| takes_over(it, its)));
-        Self { heirs: heirs.collect(), given_up: given_up.copied().flatten().copied().collect() }
+        let given_up = given_up.chain(&dropped).copied().filter(|its| had_shaped_rows(its));
+        Self { heirs: heirs.collect(), given_up: given_up.flatten().copied().collect() }
     }
 }
 

@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
+use std::slice::from_ref;
 
 use rebundle_model::{JobId, RunId, list_ranges};
 
@@ -74,7 +75,7 @@ impl Swaps {
         }
         let (replacement, mut uncounted) =
             (self.replacement(records, run, job, held)?, BTreeSet::new());
-        let (_, finding) = judge(records, &[replacement], &mut uncounted)?.remove(0);
+        let (_, finding) = judge(records, from_ref(&replacement), &mut uncounted)?.remove(0);
         for import in uncounted {
             if records.find(&keys::uncounted(import))?.is_some_and(|it| !it.was_tried) {
                 return Ok(Some(Objection::Uncounted));
@@ -87,7 +88,11 @@ impl Swaps {
                 Some(Objection::Refused(reason(&it, &target.name)))
             }
             Finding::DependsOnOutput(watched) if !sabotaged.by(Sabotage::NoOutputRule) => {
-                Comparison::of(target, [held, new], watched).map(Objection::Uncompared)
+                let is_replay = is_replay(records, run, held, &replacement)?;
+                Comparison::of(target, [held, new], watched).map(|mut it| {
+                    it.is_replay = is_replay;
+                    Objection::Uncompared(it)
+                })
             }
             Finding::Safe | Finding::Short(_) | Finding::DependsOnOutput(_) => None,
         })
@@ -111,4 +116,14 @@ impl Swaps {
         }
         Ok(known[&job.run].clone())
     }
+}
+
+/// Its sources must be imports, since a table between may have been made in another way.
+fn is_replay(records: &dyn Records, run: &Run, held: &Content, it: &Replacement) -> Result<bool> {
+    let is_import = |source| it.now.iter().any(|it| it.import == source);
+    Ok(it.has_same_input()
+        && run.sources.iter().copied().all(is_import)
+        && records
+            .find(&keys::run(&held.made_by().run))?
+            .is_some_and(|maker| (&maker.digest, &maker.sources) == (&run.digest, &run.sources)))
 }

@@ -10,6 +10,8 @@ pub struct Function {
     /// Those that it makes of a block, from the block's number and its rows in each source.
     pub rows: fn(u64, &[u64]) -> u64,
     plan: Plan,
+    /// Without one, each run counts as another function's.
+    pub digest: Option<&'static str>,
 }
 
 /// A table that comes first has its other columns passed on.
@@ -30,16 +32,17 @@ enum Plan {
 }
 
 /// Or a `LEFT JOIN`.
-pub const COPY: Function = Function { rows: |_, rows| rows[0], plan: Plan::LeftJoin };
+pub const COPY: Function = Function { rows: |_, rows| rows[0], plan: Plan::LeftJoin, digest: None };
 pub const JOIN: Function =
-    Function { rows: |_, rows| *rows.iter().min().unwrap(), plan: Plan::InnerJoin };
-pub const UNION: Function = Function { rows: |_, rows| rows.iter().sum(), plan: Plan::Union };
+    Function { rows: |_, rows| *rows.iter().min().unwrap(), plan: Plan::InnerJoin, ..COPY };
+pub const UNION: Function =
+    Function { rows: |_, rows| rows.iter().sum(), plan: Plan::Union, ..COPY };
 /// Takes the rows of its second source where its first has none.
 pub const FILL: Function =
     Function { rows: |_, rows| if rows[0] > 0 { rows[0] } else { rows[1] }, ..UNION };
 pub const FILTER: Function = Function { rows: |_, rows| rows[0] / 2, ..JOIN };
 pub const TOTAL: Function =
-    Function { rows: |block, _| (block % 1000 == 0).into(), plan: Plan::Total };
+    Function { rows: |block, _| (block % 1000 == 0).into(), plan: Plan::Total, ..COPY };
 pub const ADD_TO_TOTAL: Function = Function { plan: Plan::Sum, ..TOTAL };
 pub const UPSERT_TOTAL: Function = Function { plan: Plan::Upsert, ..TOTAL };
 pub const PYTHON_TOTAL: Function = Function { plan: Plan::Unknown, ..TOTAL };

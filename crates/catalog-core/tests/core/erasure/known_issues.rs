@@ -22,20 +22,29 @@ impl Harness {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_sparse_join_whose_file_is_lost_is_made_again() {
+fn a_sparse_join_whose_file_is_lost_is_made_again() {
     let mut catalog = joined();
     let held = read::files(&catalog.state, &id("joined")).unwrap().content.source_files("");
     catalog.counts.remove(&held[1].key);
-    assert!(catalog.lets_through(COPY, &["logs", "rare"], "joined"), "known issue");
+    assert!(catalog.lets_through(COPY, &["logs", "rare"], "joined"));
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_fix_may_filter_a_sparse_join_that_has_changed() {
+fn a_sparse_inner_join_whose_file_is_lost_is_made_again_by_its_own_function() {
+    let mut catalog = joined();
+    let mut join = JOIN;
+    join.digest = Some("inner join");
+    catalog.accepts(join, &["logs", "rare"], "inner");
+    let held = read::files(&catalog.state, &id("inner")).unwrap().content.source_files("");
+    catalog.counts.remove(&held[1].key);
+    assert!(catalog.lets_through(join, &["logs", "rare"], "inner"));
+}
+
+#[test]
+fn a_fix_may_filter_a_sparse_join_that_has_changed() {
     let mut catalog = joined();
     catalog.accepts(COPY, &["logs", "rare"], "joined");
-    assert!(catalog.lets_through(FILTER, &["joined"], "copy"), "known issue");
+    assert!(catalog.lets_through(FILTER, &["joined"], "copy"));
 }
 
 /// 0.1.0 made `t` up to block 1500, from a version of `logs` that has expired since an append.

@@ -8,6 +8,7 @@ mod joins;
 mod known_issues;
 mod older_tables;
 mod totals;
+mod trials;
 mod updates;
 mod upgrades;
 
@@ -151,6 +152,7 @@ impl Harness {
     fn begin(&mut self, function: Function, sources: &[&str], into: &str) -> [Commit; 2] {
         let run = format!("run-{}", self.fresh().0.serial);
         let mut open = self.submit(&run, into, 0..2, columns(), sources);
+        open.digest = function.digest.map_or(open.digest, Into::into);
         let OpenKind::Function { flow, .. } = &mut open.kind else { panic!() };
         *flow = Some(self.flow(function, sources).into());
         self.try_open(&open).unwrap();
@@ -175,15 +177,19 @@ impl Harness {
 
     /// What a submit is told.
     fn shortfalls(&self, function: Function, sources: &[&str], into: &str) -> Vec<String> {
+        let found = self.findings(function, sources, into).shortfalls;
+        found.iter().map(|it| it.message(&id(into))).collect()
+    }
+
+    fn findings(&self, function: Function, sources: &[&str], into: &str) -> erasure::Findings {
         let Some(target) = read::find_table(&self.state, &id(into)).unwrap() else {
-            return Vec::new();
+            return erasure::Findings::default();
         };
         let flow = self.flow(function, sources);
         let sources: Vec<_> =
             sources.iter().map(|it| self.table(it)).map(|it| (it.id, it.version)).collect();
         let reads = Reads { sources, bundles: ALL.bundles().collect() };
-        let found = erasure::of_submit(&self.state, &ShortfallQuestion { reads, flow }, &target);
-        found.unwrap().shortfalls.iter().map(|it| it.message(&target.name)).collect()
+        erasure::of_submit(&self.state, &ShortfallQuestion { reads, flow }, &target).unwrap()
     }
 
     #[track_caller]

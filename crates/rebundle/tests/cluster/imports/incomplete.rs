@@ -351,3 +351,48 @@ fn an_update_that_builds_on_its_tables_values_may_read_any_export_and_a_rerun_ke
     assert_eq!(cluster.numbers("totals"), [0, 1000, 2000].map(|it| (it, 11_000)));
     spares(&cluster, &format!("{TOTAL} logs group by 1"), "totals", 2, "was made from `other`");
 }
+
+#[test]
+fn a_count_over_a_left_join_is_made_from_its_right_side_too() {
+    let cluster = decoded();
+    import(&cluster, "blocks", &logs(0..3000, 1), "--blocks 0:3000");
+    import(&cluster, "short", &logs(0..3000, 4), "");
+    let joined =
+        |source| format!("select block_number from blocks left join {source} using (block_number)");
+    runs(&cluster, &joined("logs"), "all_logs");
+    runs(&cluster, &joined("short"), "some_logs");
+    for [all, some] in [
+        ["logs", "short"].map(|it| format!("({})", joined(it))),
+        ["all_logs", "some_logs"].map(String::from),
+    ] {
+        cluster.ok("drop totals");
+        runs(&cluster, &format!("{TOTAL} {all} group by 1"), "totals");
+        keeps_totals(&cluster, &recomputations(&some)[0], "`totals` was made from `logs`");
+    }
+}
+
+#[test]
+fn a_run_whose_output_shows_a_hole_changes_no_bundle_unless_it_may_skip_gaps() {
+    let cluster = decoded();
+    import(
+        &cluster,
+        "txs",
+        &[logs(0..1000, 5), logs(1000..2000, 4), logs(2000..3000, 5)].concat(),
+        "",
+    );
+    let join =
+        "select block_number, logs.n + 1 as n from logs join txs using (block_number, log_index)";
+    let before = cluster.numbers("t");
+    spares(&cluster, join, "t", 1, "blocks 1000:2000, where `t` would lose rows");
+    cluster.run("run f.sql --into t --allow-shrink").exits(1).says("has changed nothing");
+    assert!(cluster.numbers("t") == before);
+
+    cluster.run("run f.sql --into t --skip-gaps").exits(1).says("would lose rows");
+    let spared = before.iter().map(|&(block, n)| (block, n + i64::from(block / 1000 != 1)));
+    assert!(cluster.numbers("t") == Vec::from_iter(spared));
+
+    import(&cluster, "all_txs", &whole(), "");
+    runs(&cluster, &format!("{COPY} logs"), "fresh");
+    runs(&cluster, &join.replace("txs", "all_txs"), "fresh");
+    assert!(cluster.numbers("fresh") == Vec::from_iter(before.iter().map(|it| (it.0, it.1 + 1))));
+}

@@ -300,8 +300,7 @@ fn known_issue_the_first_block_of_a_fork_may_be_empty() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_table_is_made_again_after_the_join_above_it_was_rolled_back() {
+fn a_table_is_made_again_after_the_join_above_it_was_rolled_back() {
     let cluster = copied("data", &[N]);
     write_logs(&cluster, "txs/x__0_to_499", &logs(0..500, 1), &[INDEX]);
     cluster.ok("import txs txs");
@@ -311,8 +310,6 @@ fn known_issue_a_table_is_made_again_after_the_join_above_it_was_rolled_back() {
     cluster.ok("run join.sql --into t --id joined");
     cluster.ok("run below.sql --into below");
     cluster.ok("rollback joined");
-    let is_refused = one_is_refused(&cluster, &["run below.sql --into below"]);
-    cluster.ok("run below.sql --into fresh");
-    cluster.ok("publish fresh --as below --allow-shrink");
-    assert!(!is_refused, "known issue");
+    cluster.ok("run below.sql --into below");
+    assert_eq!(cluster.numbers("below"), cluster.numbers("t"));
 }

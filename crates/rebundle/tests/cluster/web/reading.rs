@@ -191,7 +191,7 @@ fn a_browser_shows_bundles_that_are_held_back() {
     let browser = signed_in(&cluster);
     browser.until_it_shows("1 held back");
     browser.click("a[href='#/runs/r']");
-    browser.until_it_shows("1 bundle until it has made a tenth of the old rows");
+    browser.until_it_shows("1 bundle until it is known to keep the old rows");
 }
 
 #[test]

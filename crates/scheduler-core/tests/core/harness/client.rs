@@ -222,6 +222,7 @@ impl World {
             described,
             bundles: bundles.map(BundleId).collect(),
             skipped: 0,
+            watched: Default::default(),
             block_column: "block_number".into(),
             new_table: TableId(Uuid::from_u128(call.0.into())),
         };

@@ -71,7 +71,7 @@ impl Cluster {
         let listings = pins.iter().map(|it| read::listing(records, it.id, it.version, DATA_BUCKET));
         let coverages: Vec<_> = listings.map_ok(|it| it.coverage()).try_collect()?;
         let sources = pins.iter().map(|it| &it.name).zip(&coverages).collect_vec();
-        let (mut held, mut shortfalls) = Default::default();
+        let (mut held, mut found) = (Default::default(), erasure::Findings::default());
         if let Some(target) = read::find_table(records, &request.into)? {
             if bundles::needs_target(&request.blocks, &sources) {
                 held = coverage::of(records, &target)?;
@@ -79,9 +79,9 @@ impl Cluster {
             let versions = pins.iter().map(|it| (it.id, it.version)).collect_vec();
             let reads = Reads { sources: versions, bundles: bundles::wanted(&request, &sources)? };
             let question = ShortfallQuestion { reads, flow: flow.clone() };
-            shortfalls = erasure::of_submit(records, &question, &target)?.shortfalls;
+            found = erasure::of_submit(records, &question, &target)?;
         }
-        let chosen = bundles::choose(&request, &sources, &held, &shortfalls, &[])?;
+        let chosen = bundles::choose(&request, &sources, &held, &found.shortfalls, &[])?;
         let checked = Checked {
             columns: [DEFAULT_BLOCK_COLUMN, "k", "v"]
                 .map(|it| Column::new(it, ColumnType::Long))
@@ -102,6 +102,7 @@ impl Cluster {
             described,
             bundles: chosen.bundles,
             skipped: chosen.skipped_gaps.len(),
+            watched: found.watched,
             clearance: None,
             block_column: DEFAULT_BLOCK_COLUMN.into(),
             new_table: self.new_table(),
