@@ -19,7 +19,7 @@ pub use read::{
     ColumnPredicate, Footer, Input, Keep, Prune, Route, Scan, ScanBatch, ScanOptions, chunk_crcs,
     is_true,
 };
-pub use scratch::{ScratchFile, ScratchReader, ScratchWriter};
+pub use scratch::{Frame, OpenScratch, ScratchFile, ScratchReader, ScratchWriter};
 pub use types::{
     Content, LITTLE_ENDIAN, WORD, check_fits, conform, conform_keeping_layouts, dense_type,
     little_endian_columns, output_columns, output_columns_with_block, scan_schema, target_schema,

@@ -25,7 +25,7 @@ struct Shared {
 }
 
 #[derive(Clone, Copy)]
-pub(crate) struct Frame {
+pub struct Frame {
     start: u64,
     len: usize,
     crc: u32,
@@ -51,7 +51,8 @@ impl ScratchFile {
         Ok(ScratchReader { open: self.open()?, next: 0, rest: Cursor::default() })
     }
 
-    pub(crate) fn open(&self) -> io::Result<OpenScratch> {
+    /// For frames that are read in any order.
+    pub fn open(&self) -> io::Result<OpenScratch> {
         let file = File::options().read(true).write(true).open(&self.0.path)?;
         Ok(OpenScratch { file, shared: Arc::clone(&self.0) })
     }
@@ -61,7 +62,7 @@ fn end(frames: &[Frame]) -> u64 {
     frames.last().map_or(0, |last| last.start + last.len as u64)
 }
 
-pub(crate) struct OpenScratch {
+pub struct OpenScratch {
     file: File,
     shared: Arc<Shared>,
 }

@@ -76,6 +76,7 @@ impl From<Problem> for Fault {
     fn from(Problem { kind, message, hint, .. }: Problem) -> Self {
         let text = hint.map_or(message.clone(), |hint| format!("{message}\nhint: {hint}"));
         match kind {
+            ProblemKind::Overloaded => Self::Store(text),
             ProblemKind::Unavailable => Self::node(message.lines().next().unwrap_or(""), &text),
             _ => Self::failed(text),
         }

@@ -1,16 +1,18 @@
 //! The one place that knows which languages there are.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use datafusion::execution::runtime_env::RuntimeEnv;
 use rebundle_model::hash_keys::{HashUse, KeyedFunction, Tie};
 use rebundle_model::plan::{self, Language, RunPlan};
-use rebundle_model::slot_link::{Check, Checked, SlotSetup};
+use rebundle_model::slot_link::{Check, Checked, FootprintQuestion, Footprints, SlotSetup};
+use rebundle_model::table::WholeInput;
 use rebundle_model::{Problem, TableName};
 use rebundle_sql::Select;
 
 use crate::python::{self, PythonFunction};
-use crate::sql::{SqlFunction, Ties, is_hash};
+use crate::sql::{SqlFunction, Ties, Whole, is_hash};
 use crate::task::Stores;
 use crate::{Function, Room, check};
 
@@ -18,6 +20,7 @@ pub struct Languages {
     /// Shared by all SQL in the slot, since only one call runs at a time.
     operators: Arc<RuntimeEnv>,
     python: rebundle_python::Host,
+    scratch: PathBuf,
 }
 
 impl Languages {
@@ -25,6 +28,7 @@ impl Languages {
         Ok(Self {
             operators: Room::of(setup).operators()?,
             python: rebundle_python::Host::new(setup),
+            scratch: setup.scratch.clone(),
         })
     }
 
@@ -36,24 +40,54 @@ impl Languages {
         }
     }
 
+    pub async fn footprints(
+        &self,
+        question: &FootprintQuestion,
+        stores: &Stores,
+    ) -> Result<Footprints, Problem> {
+        let FootprintQuestion { function, tables, block_column, submitted_at } = question;
+        let all = tables.iter().map(|pin| WholeInput { pin: pin.clone(), files: Vec::new() });
+        let whole = Whole::new(&all.collect::<Vec<_>>(), block_column, stores, &self.scratch)?;
+        let sources: Vec<_> = tables.iter().filter(|it| !it.is_lookup()).cloned().collect();
+        SqlFunction::footprints(function, &sources, &whole, *submitted_at, &self.operators).await
+    }
+
     pub async fn check(&self, check: &Check, stores: &Stores) -> Result<Checked, Problem> {
         let Check { function, sources, submitted_at, per_bundle, .. } = check;
+        let whole = &Whole::new(&[], &check.block_column, stores, &self.scratch)?;
         match function.language {
             Language::Sql => {
                 let ties = if *per_bundle { Ties::PerBundle } else { Ties::Bundles };
-                let sql =
-                    SqlFunction::plan(function, sources, *submitted_at, ties, &self.operators);
+                let sql = SqlFunction::plan(
+                    function,
+                    sources,
+                    whole,
+                    *submitted_at,
+                    ties,
+                    &self.operators,
+                );
                 check::sql(sql.await?, check, stores).await
             }
             Language::Python => python::check(&self.python, check, stores).await,
         }
     }
 
-    pub async fn hash_use(&self, question: &KeyedFunction) -> Result<HashUse, Problem> {
-        let KeyedFunction { function, sources, submitted_at } = question;
-        let sql =
-            SqlFunction::plan(function, sources, *submitted_at, Ties::Blocks, &self.operators)
-                .await?;
+    pub async fn hash_use(
+        &self,
+        question: &KeyedFunction,
+        stores: &Stores,
+    ) -> Result<HashUse, Problem> {
+        let KeyedFunction { function, sources, whole, block_column, submitted_at } = question;
+        let whole = &Whole::new(whole, block_column, stores, &self.scratch)?;
+        let sql = SqlFunction::plan(
+            function,
+            sources,
+            whole,
+            *submitted_at,
+            Ties::Blocks,
+            &self.operators,
+        )
+        .await?;
         let columns = sources.iter().zip(sql.reads()).map(|(pin, read)| {
             let names = read.fields().iter().map(|field| field.name().clone());
             names.filter(|name| is_hash(&pin.name.to_string(), name)).collect()
@@ -70,13 +104,19 @@ impl Languages {
         self.python.start_ahead();
     }
 
-    pub async fn load(&self, plan: &RunPlan) -> Result<Arc<dyn Function>, Problem> {
+    pub async fn load(
+        &self,
+        plan: &RunPlan,
+        stores: &Stores,
+    ) -> Result<Arc<dyn Function>, Problem> {
         let RunPlan { function, sources, submitted_at, .. } = plan;
         match function.language {
             Language::Sql => {
+                let whole = &Whole::new(&plan.whole, &plan.block_column, stores, &self.scratch)?;
                 let sql = SqlFunction::plan(
                     function,
                     sources,
+                    whole,
                     *submitted_at,
                     Ties::of(plan),
                     &self.operators,

@@ -15,7 +15,7 @@ use utoipa::ToSchema;
 use crate::inspection::{Inspection, Question};
 use crate::layout::Digest;
 use crate::plan::{Function, Splitting};
-use crate::table::{SourceFile, TablePin, TableVersion};
+use crate::table::{SourceFile, TablePin, TableVersion, WholeInput};
 use crate::{BundleId, BundleSet, TableId, TableName, UnixMillis, UserName};
 
 /// Fingerprints fall evenly into this many buckets, which can be compared apart.
@@ -26,6 +26,9 @@ pub const BUCKETS: u64 = 256;
 pub struct KeyedFunction {
     pub function: Function,
     pub sources: Vec<TablePin>,
+    pub whole: Vec<WholeInput>,
+    /// The output's.
+    pub block_column: String,
     pub submitted_at: UnixMillis,
 }
 

@@ -8,7 +8,7 @@ use utoipa::ToSchema;
 
 use crate::replay::ReplayStep;
 use crate::schema::Column;
-use crate::table::{SourceFile, TablePin};
+use crate::table::{SourceFile, TablePin, WholeInput};
 use crate::{BUNDLE_BLOCKS, RunId, TableId, UnixMillis};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -79,7 +79,9 @@ pub struct RunPlan {
     /// What the check fixed for a Python function: its dependencies and the columns that it reads.
     pub lock: Option<String>,
     pub splitting: Splitting,
+    /// The tables that a job reads its own bundle of.
     pub sources: Vec<TablePin>,
+    pub whole: Vec<WholeInput>,
     pub target: TableId,
     /// The output's columns, in the target's order and with its field IDs.
     pub columns: Vec<Column>,
@@ -89,6 +91,6 @@ pub struct RunPlan {
     /// How long a function may go without taking input or giving output.
     #[serde(with = "humantime_serde")]
     pub task_timeout: Duration,
-    /// If there are any, a job runs these in the place of `function`, and `sources` are all of theirs.
+    /// If there are any, a job runs these in the place of `function`, and the tables are all of theirs.
     pub replay: Vec<ReplayStep>,
 }

@@ -47,6 +47,8 @@ pub struct PythonSetup {
 pub enum ToSlot {
     /// Which tables does this SQL read? The answer is [`FromSlot::Sources`].
     Sources(Function),
+    /// The answer is [`FromSlot::Footprints`].
+    Footprints(Box<FootprintQuestion>),
     /// The answer is [`FromSlot::Checked`].
     Check(Box<Check>),
     /// What does this SQL take from hashes? It reads no file. The answer is [`FromSlot::Hashes`].
@@ -70,6 +72,7 @@ pub enum ToSlot {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum FromSlot {
     Sources(Result<Vec<TableName>, Problem>),
+    Footprints(Result<Footprints, Problem>),
     Checked(Result<Checked, Problem>),
     Hashes(Result<HashUse, Problem>),
     /// Sent every [`INSPECTION_PULSE`] until the answer.
@@ -89,6 +92,24 @@ pub const INSPECTION_PULSE: Duration = Duration::from_secs(1);
 
 /// The default of [`Check::sample_time`].
 pub const SAMPLE_TIME: Duration = Duration::from_secs(3);
+
+/// How much of each table must a job of this SQL read? It reads no file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FootprintQuestion {
+    pub function: Function,
+    pub tables: Vec<TablePin>,
+    /// The output's.
+    pub block_column: String,
+    pub submitted_at: UnixMillis,
+}
+
+/// A table may be read in both ways.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Footprints {
+    /// Those of which a job reads its own bundle.
+    pub own: Vec<TableName>,
+    pub whole: Vec<TableName>,
+}
 
 /// Plans a function and tries it on a small sample. Writes nothing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -119,6 +140,8 @@ impl Check {
         (self.function.language == Language::Sql && checked.lock.is_some()).then(|| KeyedFunction {
             function: self.function.clone(),
             sources: self.sources.clone(),
+            whole: Vec::new(),
+            block_column: self.block_column.clone(),
             submitted_at: self.submitted_at,
         })
     }

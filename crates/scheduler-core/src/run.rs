@@ -178,6 +178,7 @@ impl Run {
                 lock: spec.lock.clone(),
                 splitting: spec.splitting,
                 sources: spec.sources.clone(),
+                whole: Vec::new(),
                 target: opened.table,
                 columns: opened.columns.iter().filter(|it| spec.writes(it)).cloned().collect(),
                 block_column: spec.block_column.clone(),

@@ -158,6 +158,7 @@ impl Slot {
             lock: checked.lock,
             splitting: checked.splitting,
             sources,
+            whole: Vec::new(),
             target: TableId(Uuid::nil()),
             columns: checked.columns,
             block_column: BLOCK_COLUMN.into(),

@@ -28,7 +28,7 @@ use super::{Room, answer};
 use crate::Fault;
 use crate::check::cells;
 use crate::sample::Sample;
-use crate::sql::{SqlFunction, TieInputs, Ties, Unknown, block_first};
+use crate::sql::{SqlFunction, TieInputs, Ties, Unknown, Whole, block_first};
 use crate::task::Stores;
 
 const READERS: usize = 4;
@@ -203,8 +203,12 @@ async fn with_keys<T: Send + 'static>(
     let runtime = room.operators()?;
     let computing = spawn_blocking(move || {
         Handle::current().block_on(async {
-            let KeyedFunction { function, sources, submitted_at } = &*keys.function;
-            let sql = SqlFunction::plan(function, sources, *submitted_at, Ties::Bundles, &runtime);
+            let KeyedFunction { function, sources, whole, block_column, submitted_at } =
+                &*keys.function;
+            let whole = &Whole::new(whole, block_column, &stores, &room.scratch)
+                .map_err(Unknown::Unread)?;
+            let sql =
+                SqlFunction::plan(function, sources, whole, *submitted_at, Ties::Bundles, &runtime);
             let sql = sql.await.map_err(Unknown::Unread)?;
             work(TieInputs::new(&keys, &sql, &stores)).await
         })

@@ -11,18 +11,19 @@ use rebundle_columnar::Io;
 use rebundle_model::hash_keys::KeyedFunction;
 use rebundle_model::inspection_link::Encoded;
 use rebundle_model::plan::{self, RunPlan};
-use rebundle_model::slot_link::{Check, FromSlot, SlotSetup};
+use rebundle_model::slot_link::{Check, FootprintQuestion, FromSlot, SlotSetup};
 use rebundle_model::worker_link::Ending;
 use rebundle_model::{Problem, RunId};
 use tokio::sync::mpsc::{self, UnboundedReceiver};
 
 use super::{Outbox, inspecting};
 use crate::language::Languages;
-use crate::task::{LeasedTask, Loaded, Prepared, Runner, ending};
+use crate::task::{LeasedTask, Loaded, Prepared, Runner, Stores, ending};
 use crate::{Fault, Room};
 
 pub enum Request {
     Sources(plan::Function),
+    Footprints(Box<FootprintQuestion>),
     Check(Box<Check>),
     Hashes(Box<KeyedFunction>),
     Inspect(Encoded),
@@ -61,12 +62,17 @@ pub async fn work(
                     let sources = planning(async { languages.sources(&function) }).await;
                     outbox.send(&FromSlot::Sources(sources));
                 }
+                Request::Footprints(question) => {
+                    let found = planning(languages.footprints(&question, runner.stores())).await;
+                    outbox.send(&FromSlot::Footprints(found));
+                }
                 Request::Check(check) => {
                     let checked = planning(languages.check(&check, runner.stores())).await;
                     outbox.send(&FromSlot::Checked(checked));
                 }
                 Request::Hashes(question) => {
-                    outbox.send(&FromSlot::Hashes(planning(languages.hash_use(&question)).await));
+                    let uses = planning(languages.hash_use(&question, runner.stores())).await;
+                    outbox.send(&FromSlot::Hashes(uses));
                 }
                 Request::Inspect(question) => {
                     inspecting::answer(store.clone(), room.clone(), question, &outbox).await?;
@@ -77,7 +83,7 @@ pub async fn work(
                     let task = match runs.replay_for(&lease) {
                         Some(plan) => Some(Ready::Replay(lease, plan)),
                         None => {
-                            let consumers = runs.load(&lease, &languages).await;
+                            let consumers = runs.load(&lease, &languages, runner.stores()).await;
                             runner
                                 .prepare(lease, consumers)
                                 .await
@@ -103,7 +109,8 @@ pub async fn work(
             match task {
                 Ready::Prepared(task) => runner.run(*task).await,
                 Ready::Replay(lease, plan) => {
-                    runner.replay(&lease, &plan, async |step| load(&languages, step).await).await
+                    let load = async |step: &_| load(&languages, step, runner.stores()).await;
+                    runner.replay(&lease, &plan, load).await
                 }
             }
         }
@@ -136,6 +143,7 @@ impl Runs {
         &mut self,
         lease: &LeasedTask,
         languages: &Languages,
+        stores: &Stores,
     ) -> Vec<(usize, Arc<Loaded>)> {
         let mut consumers = Vec::new();
         for (at, job) in lease.task.jobs.iter().enumerate() {
@@ -144,7 +152,7 @@ impl Runs {
                 continue;
             };
             if loaded.is_none() {
-                match load(languages, plan).await {
+                match load(languages, plan, stores).await {
                     Ok(run) => *loaded = Some(Arc::new(run)),
                     Err(problem) => lease.end(at, ending(problem.into(), false)),
                 }
@@ -155,8 +163,12 @@ impl Runs {
     }
 }
 
-async fn load(languages: &Languages, plan: &Arc<RunPlan>) -> Result<Loaded, Problem> {
-    planning(async { Loaded::new(plan, languages.load(plan).await?) }).await
+async fn load(
+    languages: &Languages,
+    plan: &Arc<RunPlan>,
+    stores: &Stores,
+) -> Result<Loaded, Problem> {
+    planning(async { Loaded::new(plan, languages.load(plan, stores).await?) }).await
 }
 
 /// Planning evaluates the function's constants, so it can panic as the function can.

@@ -12,6 +12,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use rebundle_model::flow::Flow;
 use rebundle_model::plan::{self, Splitting};
+use rebundle_model::slot_link::Footprints;
 use rebundle_model::table::TablePin;
 use rebundle_model::{Problem, UnixMillis};
 use rebundle_sql::{OutputKinds, Select, Table, any_node, duplicate, problem};
@@ -22,6 +23,7 @@ use super::direct::Direct;
 use super::operators::Operators;
 use super::routed::Routed;
 use super::table::SourceTable;
+use super::whole::{PerBundle, Whole, footprints};
 use super::{Pushdown, cross_bundle, extension, flow};
 use crate::{Batches, Call, Function};
 
@@ -38,6 +40,7 @@ pub struct SqlFunction {
     /// What that lock stands for.
     pub needs: Vec<NeedsHash>,
     pub session: SessionState,
+    /// It still has its joins to the tables that it reads whole.
     plan: LogicalPlan,
     reads: Vec<SchemaRef>,
     pushdown: Option<Pushdown>,
@@ -70,20 +73,30 @@ impl Ties {
 enum Executor {
     Direct(Arc<Direct>),
     Operators(Arc<Operators>),
+    PerBundle(Arc<PerBundle>),
 }
 
-impl SqlFunction {
-    pub async fn plan(
+/// Optimised, and with a footprint for each scan.
+struct Planned {
+    plan: LogicalPlan,
+    kinds: OutputKinds,
+    session: SessionState,
+    /// Of the sources.
+    schemas: Vec<SchemaRef>,
+}
+
+impl Planned {
+    async fn new(
         function: &plan::Function,
         sources: &[TablePin],
+        whole: &Whole,
         now: UnixMillis,
-        ties: Ties,
         runtime: &RuntimeEnv,
     ) -> Result<Self, Problem> {
         let select = Select::parse(&function.text)?;
         select.sources()?;
         let mut schemas = Vec::new();
-        let mut tables = BTreeMap::new();
+        let mut tables: BTreeMap<_, _> = whole.tables().collect();
         for (index, pin) in sources.iter().enumerate() {
             let schema = rebundle_columnar::scan_schema(&pin.columns)?;
             schemas.push(Arc::clone(&schema));
@@ -95,17 +108,53 @@ impl SqlFunction {
         }
         let session = select.session(config(), runtime, &function.abis, now)?;
         let (plan, kinds) = select.plan(&session, &tables).await?;
-        let plan = session.optimize(&plan).map_err(problem)?;
+        let plan = whole.assign(session.optimize(&plan).map_err(problem)?, sources)?;
+        Ok(Self { plan, kinds, session, schemas })
+    }
+}
+
+impl SqlFunction {
+    /// Any of the `sources` that `whole` has too may turn out to be read whole.
+    pub async fn footprints(
+        function: &plan::Function,
+        sources: &[TablePin],
+        whole: &Whole,
+        now: UnixMillis,
+        runtime: &RuntimeEnv,
+    ) -> Result<Footprints, Problem> {
+        Ok(footprints(&Planned::new(function, sources, whole, now, runtime).await?.plan, sources))
+    }
+
+    /// Also computes what it needs of the tables that it reads `whole`.
+    pub async fn plan(
+        function: &plan::Function,
+        sources: &[TablePin],
+        whole: &Whole,
+        now: UnixMillis,
+        ties: Ties,
+        runtime: &RuntimeEnv,
+    ) -> Result<Self, Problem> {
+        let Planned { plan, kinds, session, schemas } =
+            Planned::new(function, sources, whole, now, runtime).await?;
         rebundle_sql::try_calls(&plan, &session).map_err(problem)?;
         let output = Arc::clone(plan.schema().inner());
-        check_names(&output, &function.text, &schemas)?;
+        let all = whole.tables().map(|(_, table)| table.rows.schema()).chain(schemas.clone());
+        check_names(&output, &function.text, &all.collect_vec())?;
+        if ties != Ties::PerBundle {
+            whole.check(&plan)?;
+        }
+        let unbound = whole.is_read_by(&plan).then(|| plan.clone());
+        let plan = whole.bind(plan, &session).await?;
 
         let pushdown = Pushdown::of_plan(&plan, &session).map_err(problem)?;
         let pushdown = Some(pushdown).filter(|_| sources.len() == 1);
         let needs =
             if ties == Ties::PerBundle { Ok(Vec::new()) } else { cross_bundle::prove(&plan) };
         let in_one_block = needs.as_deref().ok().filter(|_| ties == Ties::Blocks);
-        let splitting = classify(&plan, sources.len(), in_one_block.unwrap_or_default());
+        let splitting = match whole.is_read_by(&plan) {
+            true => Splitting::Never,
+            false => classify(&plan, sources.len(), in_one_block.unwrap_or_default()),
+        };
         let plan = cross_bundle::with_checks(plan, needs.as_deref().unwrap_or_default())
             .map_err(problem)?;
         let lock = needs.as_ref().map(|it| (!it.is_empty()).then(|| CHECKS_HASHES.to_owned()));
@@ -116,6 +165,9 @@ impl SqlFunction {
         };
         let executor = match Direct::compile(&plan, &session).map_err(problem)? {
             Some(direct) if sources.len() == 1 => Executor::Direct(Arc::new(direct)),
+            _ if whole.is_read_by(&plan) => {
+                Executor::PerBundle(Arc::new(PerBundle::new(plan.clone(), whole, &session)))
+            }
             _ => {
                 let operators = Operators::compile(plan.clone(), &session, splitting).await;
                 Executor::Operators(Arc::new(operators.map_err(problem)?))
@@ -129,7 +181,7 @@ impl SqlFunction {
             needs: needs.unwrap_or_default(),
             session,
             reads: columns_read(&plan, &schemas),
-            plan,
+            plan: unbound.unwrap_or(plan),
             pushdown,
             routed: routed.map(|routed| Arc::new(routed) as _),
             executor,
@@ -172,6 +224,7 @@ impl Function for SqlFunction {
     fn call(self: Arc<Self>, call: Call) -> Batches {
         match &self.executor {
             Executor::Direct(direct) => Arc::clone(direct).run(call.inputs[0].open()),
+            Executor::PerBundle(plan) => Arc::clone(plan).run(call),
             Executor::Operators(operators) => {
                 let operators = Arc::clone(operators);
                 let start = async move { operators.execute(call).await };

@@ -18,6 +18,7 @@ use itertools::Itertools;
 use rebundle_abi::ORDER_GUARD;
 use rebundle_columnar::{Scale, weight};
 
+use super::whole::MATCHES;
 use crate::batches::BATCH_BYTES;
 
 /// A whole batch of these is small.
@@ -114,6 +115,7 @@ impl Value {
             "repeat" | "array_repeat" => Self::Repeated { item: argument(0)?, count: argument(1)? },
             "lpad" | "rpad" => Self::Padded { item_bytes: 1.0, count: argument(1)? },
             "array_resize" => Self::Padded { item_bytes: 16.0, count: argument(1)? },
+            MATCHES => Self::Padded { item_bytes: 1.0, count: argument(0)? },
             _ => return None,
         })
     }

@@ -1,13 +1,14 @@
 //! Skips row groups whose statistics show that no row passes the filters on a scan.
 //!
-//! Only bounds of integers, text and bytes are trusted, and only where a file stores the column as
+//! Only bounds of integers, times, text and bytes are trusted, and only where a file stores the column as
 //! the function sees it. Bounds of floats leave out NaN, and old writers ordered bytes as signed.
 
 use std::collections::HashSet;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, BooleanArray, UInt64Array};
-use arrow::datatypes::{DataType, SchemaRef};
+use arrow::compute::concat;
+use arrow::datatypes::{DataType, FieldRef, Schema, SchemaRef};
 use datafusion::common::pruning::PruningStatistics;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Column, DFSchema, ScalarValue};
@@ -15,7 +16,7 @@ use datafusion::execution::SessionState;
 use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{Cast, Expr, TryCast};
 use datafusion::physical_optimizer::pruning::PruningPredicateBuilder;
-use parquet::basic::{ConvertedType, SortOrder};
+use parquet::basic::{ConvertedType, LogicalType, SortOrder, TimeUnit};
 use parquet::file::metadata::{ColumnChunkMetaData, RowGroupMetaData};
 use parquet::file::statistics::{Statistics, ValueStatistics};
 use rebundle_columnar::Prune;
@@ -36,6 +37,14 @@ pub fn row_groups(conditions: &[Expr], scan: &SchemaRef, session: &SessionState)
         let may_match = predicate.prune(&Group { group, schema: predicate.schema() });
         may_match.is_ok_and(|answers| answers == [false])
     }))
+}
+
+/// The lowest value of a column in a row group, and the highest.
+pub fn bounds(group: &RowGroupMetaData, field: &FieldRef) -> Option<ArrayRef> {
+    let (schema, column) =
+        (Arc::new(Schema::new([Arc::clone(field)])), Column::from_name(field.name()));
+    let group = Group { group, schema: &schema };
+    concat(&[&*group.bound(&column, false)?, &*group.bound(&column, true)?]).ok()
 }
 
 /// DataFusion casts a group's bounds as it would cast its values. But -1 and 1 are both true, and
@@ -87,6 +96,22 @@ impl Group<'_> {
             Statistics::Int32(s) if integer => pick(s, highest)?.cast_unsigned().into(),
             Statistics::Int64(s) if integer && signed => (*pick(s, highest)?).into(),
             Statistics::Int64(s) if integer => pick(s, highest)?.cast_unsigned().into(),
+            Statistics::Int32(s)
+                if leaf.converted_type() == DATE && *seen_as == DataType::Date32 =>
+            {
+                ScalarValue::Date32(Some(*pick(s, highest)?))
+            }
+            Statistics::Int64(s) if let DataType::Timestamp(_, zone) = seen_as => {
+                let (time, zone) = (Some(*pick(s, highest)?), zone.clone());
+                match (leaf.converted_type(), leaf.logical_type_ref()) {
+                    (TIMESTAMP_MILLIS, _) => ScalarValue::TimestampMillisecond(time, zone),
+                    (TIMESTAMP_MICROS, _) => ScalarValue::TimestampMicrosecond(time, zone),
+                    (NONE, Some(LogicalType::Timestamp(it))) if it.unit == TimeUnit::NANOS => {
+                        ScalarValue::TimestampNanosecond(time, zone)
+                    }
+                    _ => return None,
+                }
+            }
             Statistics::ByteArray(s) if text => pick(s, highest)?.as_utf8().ok()?.into(),
             Statistics::ByteArray(s) if bytes => {
                 ScalarValue::BinaryView(Some(pick(s, highest)?.data().to_vec()))

@@ -150,6 +150,7 @@ impl<L: AsyncFn(&Arc<RunPlan>) -> Result<Loaded, Problem>> Replay<'_, L> {
             lock: step.lock.clone(),
             splitting: step.splitting,
             sources,
+            whole: Vec::new(),
             target: self.plan.target,
             columns: step.columns.clone(),
             block_column: step.block_column.clone(),

@@ -33,6 +33,7 @@ fn consumer(at: usize, script: fn() -> Batches) -> (usize, Arc<Loaded>) {
         lock: None,
         splitting: Splitting::Never,
         sources: Vec::new(),
+        whole: Vec::new(),
         target: TableId(uuid::Uuid::nil()),
         columns: Vec::new(),
         block_column: "block_number".into(),

@@ -312,6 +312,7 @@ impl Slot {
             lock: checked.lock,
             splitting: checked.splitting,
             sources: used.iter().map(|table| table.pin.clone()).collect(),
+            whole: Vec::new(),
             target: TableId(Uuid::new_v4()),
             columns: checked.columns,
             block_column: "block_number".into(),

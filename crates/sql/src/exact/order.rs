@@ -129,7 +129,8 @@ impl QueryPlanner for OneOrder {
     }
 }
 
-fn canonical_keys(mut node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+/// Physical planning does this to each node. So must whatever puts another in a join's place.
+pub fn canonical_keys(mut node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     match &mut node {
         LogicalPlan::Aggregate(aggregate) => {
             let schema = aggregate.input.schema();

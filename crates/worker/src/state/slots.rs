@@ -167,7 +167,10 @@ impl WorkerState {
             }
             FromSlot::Report(Report::Output { job, text }) => self.printed(slot, job, text),
             // Answers to questions that only a scheduler asks.
-            FromSlot::Sources(_) | FromSlot::Checked(_) | FromSlot::Hashes(_) => {}
+            FromSlot::Sources(_)
+            | FromSlot::Footprints(_)
+            | FromSlot::Checked(_)
+            | FromSlot::Hashes(_) => {}
             // An inspection has a process of its own.
             FromSlot::Inspecting | FromSlot::Inspected(_) => {}
         }

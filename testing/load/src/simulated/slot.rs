@@ -85,6 +85,7 @@ impl Slot {
                 }
             }
             ToSlot::Sources(_)
+            | ToSlot::Footprints(_)
             | ToSlot::Check(_)
             | ToSlot::Hashes(_)
             | ToSlot::Inspect(_)

@@ -119,7 +119,11 @@ impl Slot {
                 self.release(|_| true);
                 self.exit = Some(Exit::Drained);
             }
-            ToSlot::Sources(_) | ToSlot::Check(_) | ToSlot::Hashes(_) | ToSlot::Inspect(_) => {
+            ToSlot::Sources(_)
+            | ToSlot::Footprints(_)
+            | ToSlot::Check(_)
+            | ToSlot::Hashes(_)
+            | ToSlot::Inspect(_) => {
                 unreachable!("a worker checks no submit")
             }
         }

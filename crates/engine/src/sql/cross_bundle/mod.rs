@@ -33,17 +33,30 @@ pub const PICKING: [&str; 5] = ["any_value", "first_value", "last_value", "max",
 
 /// Takes an optimised plan. Gives the places where the proof holds only for hashes that lie in one bundle.
 pub fn prove(plan: &LogicalPlan) -> Result<Vec<NeedsHash>, Problem> {
-    let mut proof =
-        Proof { whole: plan, needs: Vec::new(), work_tables: Vec::new(), is_respelt: false };
+    let mut proof = Proof::of(plan);
     proof.rows(plan)?;
     Ok(proof.needs)
+}
+
+/// Whether the rows of `plan` that agree in `expr` are all of one bundle.
+pub fn is_key(plan: &LogicalPlan, expr: &Expr) -> bool {
+    kind_of(plan, expr).is_some()
+}
+
+/// Whether `expr` is a block of the bundle that its row comes from.
+pub fn is_block(plan: &LogicalPlan, expr: &Expr) -> bool {
+    matches!(kind_of(plan, expr), Some(Kind::Block { divisor, factor }) if divisor == factor)
+}
+
+fn kind_of(plan: &LogicalPlan, expr: &Expr) -> Option<Kind> {
+    Some(Proof::of(plan).rows(plan).ok()??.of(expr, plan.schema())?.kind)
 }
 
 pub fn is_hash(table: &str, column: &str) -> bool {
     Kind::of_hash(table, column).is_some()
 }
 
-/// `None` for rows that come from no source, and so are the same in every bundle.
+/// `None` for constants and the rows of tables that are read whole, which are the same in every bundle.
 type Rows = Option<Keys>;
 
 struct Proof<'a> {
@@ -54,7 +67,11 @@ struct Proof<'a> {
     is_respelt: bool,
 }
 
-impl Proof<'_> {
+impl<'a> Proof<'a> {
+    fn of(whole: &'a LogicalPlan) -> Self {
+        Self { whole, needs: Vec::new(), work_tables: Vec::new(), is_respelt: false }
+    }
+
     fn rows(&mut self, plan: &LogicalPlan) -> Result<Rows, Problem> {
         let mut subqueries = Vec::new();
         let found = plan.apply_subqueries(|subquery| {
@@ -278,9 +295,9 @@ impl Proof<'_> {
             }
             _ => {
                 return Err(refusal(
-                    "a join or a subquery keeps constant rows, by whether a table has a match for them",
+                    "a join or a subquery keeps constant rows or a lookup's, by whether a table has a match for them",
                     "each bundle would give them again, by its own matches",
-                    "start from the table, and join the constants to it",
+                    "start from the table, and join the constants or the lookup to it",
                 ));
             }
         };
@@ -318,7 +335,7 @@ fn united(a: &Rows, b: &Rows) -> Result<Rows, Problem> {
         (Some(a), Some(b)) => Ok(Some(a.union(b))),
         (None, None) => Ok(None),
         _ => Err(refusal(
-            "a UNION adds constant rows to a table's",
+            "a UNION adds constant rows or a lookup's to a table's",
             "each bundle would give them again",
             "leave them out, or join them to the table",
         )),

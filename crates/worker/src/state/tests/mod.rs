@@ -104,6 +104,7 @@ impl Rig {
                 lock: None,
                 splitting: Splitting::Rows,
                 sources: Vec::new(),
+                whole: Vec::new(),
                 target: TableId(Uuid::nil()),
                 columns: Vec::new(),
                 block_column: "block_number".into(),

@@ -1,0 +1,89 @@
+//! The decoded rows of the keys that have been looked for, misses included. Most of a chain's rows
+//! have one of a few keys, so most probes are one search of a hash table.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, UInt64Array, new_empty_array, new_null_array};
+use arrow::compute::{concat, interleave, take_arrays};
+use arrow::datatypes::{Field, Schema};
+use datafusion::error::Result;
+use datafusion::physical_plan::aggregates::group_values::{GroupValues, new_group_values};
+use datafusion::physical_plan::aggregates::order::GroupClustering;
+use itertools::{Itertools, izip};
+use rebundle_columnar::unpinned;
+
+use super::side::Side;
+
+pub struct Cache {
+    keys: Box<dyn GroupValues>,
+    /// By a key's number: its rows, which count through `old` and then `recent`.
+    found: Vec<Range<usize>>,
+    /// Two sets of columns, so that adding a few rows does not copy all.
+    old: Vec<ArrayRef>,
+    recent: Vec<ArrayRef>,
+}
+
+/// Gives each distinct row of such `columns` a number, from zero up.
+pub fn numbering(columns: &[ArrayRef]) -> Result<Box<dyn GroupValues>> {
+    let fields = columns.iter().map(|it| Field::new("", it.data_type().clone(), true));
+    new_group_values(Arc::new(Schema::new(fields.collect_vec())), &GroupClustering::None)
+}
+
+impl Cache {
+    pub fn new(side: &Side, keys: &[ArrayRef]) -> Result<Self> {
+        let old = side.fields.iter().map(|it| new_empty_array(it.data_type())).collect_vec();
+        Ok(Self { keys: numbering(keys)?, found: Vec::new(), recent: old.clone(), old })
+    }
+
+    pub fn bytes(&self) -> usize {
+        let rows = self.old.iter().chain(&self.recent).map(|it| it.get_array_memory_size());
+        self.keys.size() + self.found.capacity() * size_of::<Range<usize>>() + rows.sum::<usize>()
+    }
+
+    /// For each row of `keys`, the numbers of the rows that match it.
+    pub fn find(&mut self, side: &Side, keys: &[ArrayRef]) -> Result<Vec<Range<usize>>> {
+        let (mut numbers, known) = (Vec::new(), self.found.len());
+        self.keys.intern(keys, &mut numbers)?;
+        if self.keys.len() > known {
+            let mut examples = vec![0; self.keys.len() - known];
+            for (row, number) in (0..).zip(&numbers).filter(|(_, it)| **it >= known) {
+                examples[number - known] = row;
+            }
+            self.add(side, &take_arrays(keys, &UInt64Array::from(examples), None)?)?;
+        }
+        Ok(numbers.into_iter().map(|number| self.found[number].clone()).collect())
+    }
+
+    fn add(&mut self, side: &Side, keys: &[ArrayRef]) -> Result<()> {
+        let (found, rows) = side.search(keys)?;
+        let held = self.old[0].len() + self.recent[0].len();
+        self.found.extend(found.into_iter().map(|it| held + it.start..held + it.end));
+        let is_due = self.recent[0].len() + rows[0].len() > self.old[0].len() / 16;
+        for (old, recent, new) in izip!(&mut self.old, &mut self.recent, rows) {
+            if is_due {
+                *old = concat(&[&**old, &**recent, &*new])?;
+                *recent = new_empty_array(old.data_type());
+            } else if !new.is_empty() {
+                *recent = concat(&[&**recent, &*new])?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The columns of the rows with these numbers, and nulls for none.
+    pub fn gather(&self, rows: impl Iterator<Item = Option<usize>>) -> Result<Vec<ArrayRef>> {
+        let in_old = self.old[0].len();
+        let place = |row| match row {
+            Some(row) if row < in_old => (0, row),
+            Some(row) => (1, row - in_old),
+            None => (2, 0),
+        };
+        let places = rows.map(place).collect_vec();
+        let column = |(old, recent): (&ArrayRef, &ArrayRef)| {
+            let null = new_null_array(old.data_type(), 1);
+            Ok(unpinned(&interleave(&[&**old, &**recent, &*null], &places)?))
+        };
+        self.old.iter().zip(&self.recent).map(column).collect()
+    }
+}

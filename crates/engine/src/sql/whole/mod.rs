@@ -1,0 +1,375 @@
+//! Tables that a function reads whole: lookups, and the bundled tables that [`footprints`] picks.
+//!
+//! A join's [`side`] that reads only such tables is computed when the function is loaded, and kept
+//! in an [`index`]. The join becomes a [`probe`] of that, so the plan which is left reads nothing
+//! but its bundle. A side that is too large stays in the plan, and is cut down to each bundle's
+//! [`reach`].
+
+mod cache;
+mod footprints;
+mod index;
+mod joins;
+mod per_bundle;
+mod probe;
+mod reach;
+mod side;
+mod table;
+
+use std::collections::HashSet;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::common::{Column, DFSchema, ScalarValue};
+use datafusion::error::DataFusionError;
+use datafusion::execution::SessionState;
+use datafusion::execution::memory_pool::{MemoryLimit, MemoryPool};
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::logical_expr::{Expr, LogicalPlan, lit};
+use futures::future::BoxFuture;
+use futures::{FutureExt, TryStreamExt};
+use itertools::Itertools;
+use rebundle_model::slot_link::Footprints;
+use rebundle_model::table::{TablePin, WholeInput};
+use rebundle_model::{Problem, ProblemKind, TableName};
+use rebundle_sql::{Table, any_node, problem};
+
+use self::footprints::{Candidates, reads_a_bundle, with_inputs};
+use self::joins::LookupJoin;
+use self::per_bundle::Bundle;
+pub use self::per_bundle::PerBundle;
+pub use self::probe::MATCHES;
+use self::reach::Reach;
+use self::table::WholeTable;
+use super::cross_bundle::{REQUIRE_HASH, is_block, prove};
+use super::table::SourceTable;
+use crate::Fault;
+use crate::task::Stores;
+
+/// What every slot may read to compute one side.
+const MAX_SIDE_ROWS: u64 = 200_000_000;
+/// What every bundle may read again. A side with more is cut down by its time, if it has one.
+const MAX_REREAD_ROWS: u64 = 10_000_000;
+const SMALLER_SIDE: &str = "if matching rows are always in one block, add `a.block_number = \
+    b.block_number`. Otherwise write just the rows and columns that the join needs to a table, with \
+    a run of its own, and join that. Only a join on a time takes a table of any size";
+
+/// What one function may read whole.
+pub struct Whole {
+    tables: Vec<WholeTable>,
+    /// The output's.
+    block_column: String,
+    scratch: PathBuf,
+}
+
+/// Where sides are computed.
+#[derive(Clone)]
+struct Sides {
+    session: SessionState,
+    scratch: PathBuf,
+}
+
+enum Unbound {
+    /// Says which limit the side is past.
+    TooLarge(String),
+    Fault(Fault),
+}
+
+impl From<Fault> for Unbound {
+    fn from(fault: Fault) -> Self {
+        Self::Fault(fault)
+    }
+}
+
+impl From<DataFusionError> for Unbound {
+    fn from(error: DataFusionError) -> Self {
+        Self::Fault(error.into())
+    }
+}
+
+impl Whole {
+    pub fn new(
+        inputs: &[WholeInput],
+        block_column: &str,
+        stores: &Stores,
+        scratch: &Path,
+    ) -> Result<Self, Problem> {
+        let tables = inputs.iter().map(|it| WholeTable::new(it, stores)).try_collect()?;
+        Ok(Self { tables, block_column: block_column.to_owned(), scratch: scratch.to_owned() })
+    }
+
+    /// For the planner. A source of the same name takes the place of one.
+    pub fn tables(&self) -> impl Iterator<Item = (TableName, Table)> {
+        self.tables.iter().map(|table| {
+            let TablePin { name, columns, .. } = table.version.pin.clone();
+            (name, Table { rows: Arc::new(table.clone()), columns })
+        })
+    }
+
+    /// Gives each scan of one of the `sources` its footprint.
+    pub fn assign(&self, plan: LogicalPlan, sources: &[TablePin]) -> Result<LogicalPlan, Problem> {
+        if self.tables.is_empty() {
+            return Ok(plan);
+        }
+        let whole = |pin: &TablePin| self.tables.iter().find(|it| it.version.pin.name == pin.name);
+        let candidates = Candidates(sources.iter().map(|it| whole(it).cloned()).collect());
+        let anchors = self.block_of(&plan).into_iter().collect();
+        let named =
+            plan.transform_up_with_subqueries(|node| match (WholeTable::of(&node), &node) {
+                (Some(table), LogicalPlan::TableScan(scan)) => {
+                    Ok(Transformed::yes(table.in_place_of(scan)))
+                }
+                _ => Ok(Transformed::no(node)),
+            });
+        named.data().and_then(|plan| candidates.assign(plan, &anchors)).map_err(problem)
+    }
+
+    pub fn is_read_by(&self, plan: &LogicalPlan) -> bool {
+        !self.tables.is_empty() && any_node(plan, |node| WholeTable::of(node).is_some())
+    }
+
+    fn block_of(&self, plan: &LogicalPlan) -> Option<usize> {
+        plan.schema().fields().iter().position(|it| *it.name() == self.block_column)
+    }
+
+    /// Refuses an assigned plan whose rows would not be those of one query, before any side is read.
+    pub fn check(&self, plan: &LogicalPlan) -> Result<(), Problem> {
+        let tables = WholeTable::all_in(plan);
+        if tables.is_empty() {
+            return Ok(());
+        }
+        prove(plan)?;
+        let block = self.block_of(plan).map(|at| Expr::from(plan.schema().qualified_field(at)));
+        if block.is_some_and(|it| !is_block(plan, &it)) {
+            return Err(Problem::invalid(format!(
+                "the function reads {} whole, and `{}` is not the block of the rows that it joins to \
+                 that, so a row could belong to another bundle",
+                names(&tables),
+                self.block_column
+            ))
+            .hint("output the block column of the table whose rows the join keeps, unchanged"));
+        }
+        Ok(())
+    }
+
+    /// Computes each side that it can, and puts probes in the place of its join. If any table is
+    /// still read whole after that, the plan needs [`PerBundle`].
+    pub async fn bind(
+        &self,
+        plan: LogicalPlan,
+        session: &SessionState,
+    ) -> Result<LogicalPlan, Problem> {
+        let tables = WholeTable::all_in(&plan);
+        if tables.is_empty() {
+            return Ok(plan);
+        }
+        if any_node(&plan, |node| is_side(node) && draws(node)) {
+            return Err(Problem::invalid(format!(
+                "`random()` or the like is applied to {}, which each slot reads whole, so each would \
+                 draw other rows",
+                names(&tables)
+            ))
+            .hint("choose the rows by a hash of their key, or draw after the join"));
+        }
+        let bound = self.sides(session).bind(plan, None, None).await.and_then(|plan| {
+            let rows = rows_read_whole(&plan);
+            let excess = format!(
+                "this kind of join or subquery reads {rows} rows again for each bundle, and the limit \
+                 is {MAX_REREAD_ROWS}"
+            );
+            if rows > MAX_REREAD_ROWS { Err(Unbound::TooLarge(excess)) } else { Ok(plan) }
+        });
+        bound.map_err(|unbound| {
+            let said = |cause: &dyn ToString| {
+                format!("the function cannot read {} whole: {}", names(&tables), cause.to_string())
+            };
+            let kind = match &unbound {
+                _ if tables.iter().any(|it| *it.version.is_collected.lock()) => {
+                    ProblemKind::Outdated
+                }
+                Unbound::Fault(Fault::Store(_)) => ProblemKind::Overloaded,
+                Unbound::Fault(Fault::Node(_)) => ProblemKind::Unavailable,
+                Unbound::Fault(_) | Unbound::TooLarge(_) => ProblemKind::Invalid,
+            };
+            match unbound {
+                Unbound::TooLarge(cause) | Unbound::Fault(Fault::Memory(cause)) => {
+                    Problem::new(kind, said(&cause)).hint(SMALLER_SIDE)
+                }
+                Unbound::Fault(fault) => Problem::new(kind, said(&fault)),
+            }
+        })
+    }
+
+    fn sides(&self, session: &SessionState) -> Sides {
+        Sides { session: session.clone(), scratch: self.scratch.clone() }
+    }
+}
+
+/// Of an assigned plan. A source that the optimiser has found no use for still gives its bundles.
+pub fn footprints(plan: &LogicalPlan, sources: &[TablePin]) -> Footprints {
+    let whole = WholeTable::all_in(plan).into_iter().map(|it| it.version.pin.name.clone());
+    let whole = whole.sorted().dedup().collect_vec();
+    let is_own = |(at, pin): &(usize, &TablePin)| {
+        let reads_it = |node: &LogicalPlan| matches!(node, LogicalPlan::TableScan(it) if SourceTable::of(it).is_some_and(|it| it.index == *at));
+        !whole.contains(&pin.name) || any_node(plan, reads_it)
+    };
+    let own = sources.iter().enumerate().filter(is_own).map(|(_, pin)| pin.name.clone()).collect();
+    Footprints { own, whole }
+}
+
+impl Sides {
+    fn pool(&self) -> &Arc<dyn MemoryPool> {
+        &self.session.runtime_env().memory_pool
+    }
+
+    fn memory(&self) -> usize {
+        match self.pool().memory_limit() {
+            MemoryLimit::Finite(bytes) => bytes,
+            MemoryLimit::Infinite | MemoryLimit::Unknown => usize::MAX,
+        }
+    }
+
+    /// The parent of `plan` uses only the `wanted` columns. With a `bundle`, it binds the joins that
+    /// were left for that.
+    fn bind<'a>(
+        &'a self,
+        plan: LogicalPlan,
+        wanted: Option<HashSet<Column>>,
+        bundle: Option<&'a Bundle<'a>>,
+    ) -> BoxFuture<'a, Result<LogicalPlan, Unbound>> {
+        // Their inputs read rows that exist only while they run.
+        let is_closed =
+            matches!(plan, LogicalPlan::RecursiveQuery(_) | LogicalPlan::MaterializedCte(_));
+        let bound = async move {
+            if is_closed || is_side(&plan) || WholeTable::all_in(&plan).is_empty() {
+                return Ok(plan);
+            }
+            let plan = self.with_scalars(plan).await?;
+            let mut used = HashSet::new();
+            plan.expressions()
+                .iter()
+                .for_each(|it| used.extend(it.column_refs().into_iter().cloned()));
+            let beneath = match &plan {
+                LogicalPlan::Projection(_) => Some(used),
+                LogicalPlan::Filter(_) => wanted.as_ref().map(|it| it | &used),
+                _ => None,
+            };
+            let mut inputs = Vec::new();
+            for input in plan.inputs() {
+                inputs.push(self.bind(input.clone(), beneath.clone(), bundle).await?);
+            }
+            let plan = with_inputs(plan, inputs)?;
+            match (LookupJoin::of(&plan)?, bundle) {
+                (None, _) => Ok(plan),
+                (Some(join), None) => self.bind_for_all(plan, join, wanted.as_ref()).await,
+                (Some(join), Some(bundle)) => bundle.bind(join, wanted.as_ref(), self).await,
+            }
+        };
+        bound.boxed()
+    }
+
+    async fn bind_for_all(
+        &self,
+        plan: LogicalPlan,
+        join: LookupJoin,
+        wanted: Option<&HashSet<Column>>,
+    ) -> Result<LogicalPlan, Unbound> {
+        let (rows, reach) = (rows_read_whole(&join.side), Reach::of(&join));
+        let reach = reach.filter(|(_, side)| rows_read_whole(side) <= MAX_REREAD_ROWS);
+        let has_time = reach.as_ref().is_some_and(|(it, _)| it.is_time);
+        let bound = match if has_time { MAX_REREAD_ROWS } else { MAX_SIDE_ROWS } {
+            most if rows <= most => join.bind(wanted, self).await,
+            most => Err(too_many(rows, most)),
+        };
+        match (bound, reach) {
+            (Err(Unbound::TooLarge(_)), Some((_, side))) if has_time || rows > MAX_REREAD_ROWS => {
+                let place = |it: &LogicalPlan| if is_side(it) { side.clone() } else { it.clone() };
+                let inputs = plan.inputs().into_iter().map(place).collect();
+                Ok(with_inputs(plan, inputs)?)
+            }
+            (bound, _) => bound,
+        }
+    }
+
+    /// Puts its value in the place of each scalar subquery that reads only whole tables.
+    async fn with_scalars(&self, node: LogicalPlan) -> Result<LogicalPlan, Unbound> {
+        let mut found = Vec::new();
+        node.apply_expressions(|expr| {
+            expr.apply(|expr| {
+                if let Expr::ScalarSubquery(it) = expr
+                    && it.outer_ref_columns.is_empty()
+                    && is_side(&it.subquery)
+                {
+                    found.push((expr.clone(), LogicalPlan::clone(&it.subquery)));
+                }
+                Ok(TreeNodeRecursion::Continue)
+            })
+        })?;
+        let mut values = Vec::new();
+        for (subquery, plan) in found {
+            values.push((subquery, lit(self.scalar(plan).await?)));
+        }
+        let names = NamePreserver::new(&node);
+        let replace = |expr: Expr| match values.iter().find(|(subquery, _)| *subquery == expr) {
+            Some((_, value)) => Ok(Transformed::yes(value.clone())),
+            None => Ok(Transformed::no(expr)),
+        };
+        let replaced = node.map_expressions(|expr| {
+            let name = names.save(&expr);
+            Ok(expr.transform_down(replace)?.update_data(|it| name.restore(it)))
+        });
+        Ok(replaced.data()?)
+    }
+
+    async fn scalar(&self, plan: LogicalPlan) -> Result<ScalarValue, Unbound> {
+        if let rows @ MAX_SIDE_ROWS.. = rows_read_whole(&plan) {
+            return Err(too_many(rows, MAX_SIDE_ROWS));
+        }
+        let mut value = ScalarValue::try_from(plan.schema().field(0).data_type())?;
+        let (mut batches, mut rows) = (self.run_alone(plan, true).await?, 0);
+        while let Some(batch) = batches.try_next().await? {
+            rows += batch.num_rows();
+            if rows > 1 {
+                return Err(
+                    Fault::failed("a subquery that is used as a value gives several rows").into()
+                );
+            } else if batch.num_rows() == 1 {
+                value = ScalarValue::try_from_array(batch.column(0), 0)?;
+            }
+        }
+        Ok(value)
+    }
+}
+
+fn too_many(rows: u64, most: u64) -> Unbound {
+    Unbound::TooLarge(format!("each slot would read {rows} rows, and the limit is {most}"))
+}
+
+/// Whether it reads some table whole, and none by the bundle.
+fn is_side(plan: &LogicalPlan) -> bool {
+    !reads_a_bundle(plan) && any_node(plan, |node| WholeTable::of(node).is_some())
+}
+
+/// Leaves out the tables that are cut down to a bundle's reach.
+fn rows_read_whole(plan: &LogicalPlan) -> u64 {
+    let tables = WholeTable::all_in(plan).into_iter();
+    tables.filter(|it| it.reach.is_none()).map(|it| it.version.rows).sum()
+}
+
+fn draws(plan: &LogicalPlan) -> bool {
+    let draws = |expr: &Expr| {
+        expr.is_volatile() && !matches!(expr, Expr::ScalarFunction(it) if it.name() == REQUIRE_HASH)
+    };
+    any_node(plan, |node| node.expressions().iter().any(draws))
+}
+
+/// Unlike the schema's own search, this takes a column without a table for just that.
+fn place(schema: &DFSchema, column: &Column) -> Option<usize> {
+    schema
+        .iter()
+        .position(|(table, it)| (table, it.name()) == (column.relation.as_ref(), &column.name))
+}
+
+fn names(tables: &[WholeTable]) -> String {
+    tables.iter().map(|it| format!("`{it:?}`")).unique().join(" and ")
+}

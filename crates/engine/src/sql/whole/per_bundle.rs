@@ -1,0 +1,135 @@
+//! Runs plans that still read tables whole: sides, and functions whose joins each bundle binds anew.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNodeRecursion};
+use datafusion::common::{Column, TableReference};
+use datafusion::datasource::provider_as_source;
+use datafusion::execution::SessionState;
+use datafusion::logical_expr::{Expr, LogicalPlan, TableScan};
+use futures::{StreamExt, TryStreamExt, stream};
+use rebundle_model::plan::Splitting;
+use tokio::sync::Mutex;
+
+use super::joins::LookupJoin;
+use super::reach::Reach;
+use super::table::WholeTable;
+use super::{Sides, Unbound, Whole};
+use crate::sql::Pushdown;
+use crate::sql::operators::Operators;
+use crate::sql::pipeline::Pipeline;
+use crate::sql::table::SourceTable;
+use crate::{Batches, Call, Fault};
+
+/// Each call has a fixed cost, so it must be given a whole bundle.
+pub struct PerBundle {
+    plan: LogicalPlan,
+    sides: Sides,
+    /// By their joins' places in the plan. The first call makes them.
+    summaries: Mutex<Vec<Option<Expr>>>,
+}
+
+/// One call, while its joins are bound.
+pub(super) struct Bundle<'a> {
+    call: &'a Call,
+    /// With how many joins have been bound.
+    summaries: Mutex<(&'a mut Vec<Option<Expr>>, usize)>,
+}
+
+impl PerBundle {
+    pub fn new(plan: LogicalPlan, whole: &Whole, session: &SessionState) -> Self {
+        Self { plan, sides: whole.sides(session), summaries: Mutex::default() }
+    }
+
+    pub fn run(self: Arc<Self>, call: Call) -> Batches {
+        let start = async move {
+            let mut summaries = self.summaries.lock().await;
+            let bundle = Bundle { call: &call, summaries: Mutex::new((&mut summaries, 0)) };
+            match self.sides.bind(self.plan.clone(), None, Some(&bundle)).await {
+                Ok(plan) => self.sides.run(plan, &call).await,
+                Err(Unbound::TooLarge(cause)) => {
+                    Err(Fault::failed(format!("one bundle reaches too much of a table: {cause}")))
+                }
+                Err(Unbound::Fault(fault)) => Err(fault),
+            }
+        };
+        stream::once(start).try_flatten().boxed()
+    }
+}
+
+impl Bundle<'_> {
+    pub(super) async fn bind(
+        &self,
+        mut join: LookupJoin,
+        wanted: Option<&HashSet<Column>>,
+        sides: &Sides,
+    ) -> Result<LogicalPlan, Unbound> {
+        if let Some((reach, _)) = Reach::of(&join) {
+            let (summaries, bound) = &mut *self.summaries.lock().await;
+            if summaries.len() == *bound {
+                summaries.push(reach.summary(&join, sides).await?);
+            }
+            join.side = reach.side(&join, summaries[*bound].clone(), self.call, sides).await?;
+            *bound += 1;
+        }
+        join.bind(wanted, sides).await
+    }
+}
+
+impl Sides {
+    pub(super) async fn run_alone(
+        &self,
+        side: LogicalPlan,
+        frugal: bool,
+    ) -> Result<Batches, Fault> {
+        let call = Call { inputs: Vec::new(), rows: Vec::new(), frugal, print: Arc::new(drop) };
+        self.run(side, &call).await
+    }
+
+    /// Each scan of a whole table becomes one more input of the call.
+    pub(super) async fn run(&self, plan: LogicalPlan, call: &Call) -> Result<Batches, Fault> {
+        let (own, mut scans) = (call.inputs.len(), Vec::new());
+        let as_source = |node: LogicalPlan| {
+            let (Some(table), LogicalPlan::TableScan(scan)) = (WholeTable::of(&node), &node) else {
+                return Ok(Transformed::no(node));
+            };
+            let (index, name) = (own + scans.len(), &scan.table_name);
+            scans.push((table, Arc::clone(scan.projected_schema.inner()), Pushdown::default()));
+            Ok(Transformed::yes(LogicalPlan::TableScan(TableScan {
+                table_name: TableReference::bare(format!("{name} {index}")),
+                source: provider_as_source(Arc::new(SourceTable::new(
+                    index,
+                    scan.source.schema(),
+                    "",
+                ))),
+                ..scan.clone()
+            })))
+        };
+        let plan = plan.transform_up_with_subqueries(as_source).data()?;
+        plan.apply_with_subqueries(|node| {
+            let Some(pipeline) = Pipeline::of(node)? else {
+                return Ok(TreeNodeRecursion::Continue);
+            };
+            let mut leaf = node;
+            while let Some(input) = leaf.inputs().pop() {
+                leaf = input;
+            }
+            if let LogicalPlan::TableScan(scan) = leaf
+                && let Some(at) = SourceTable::of(scan).and_then(|it| it.index.checked_sub(own))
+            {
+                scans[at].2 = Pushdown::of(&pipeline, &self.session)?;
+            }
+            Ok(TreeNodeRecursion::Jump)
+        })?;
+
+        let (mut inputs, mut rows) = (call.inputs.clone(), call.rows.clone());
+        for (table, columns, pushdown) in scans {
+            inputs.push(table.input(&columns, pushdown));
+            rows.push(table.version.rows);
+        }
+        let call = Call { inputs, rows, frugal: call.frugal, print: Arc::clone(&call.print) };
+        let operators = Operators::compile(plan, &self.session, Splitting::Never).await?;
+        Ok(operators.execute(call).await?.err_into().boxed())
+    }
+}

@@ -1,0 +1,184 @@
+//! The side of a join that is read whole: computed once, and kept in an [`Index`] by its keys.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::ArrayRef;
+use arrow::compute::SortOptions;
+use arrow::datatypes::{Field, Fields};
+use arrow::row::{RowConverter, Rows, SortField};
+use datafusion::error::Result;
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
+use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Operator, ident};
+use futures::TryStreamExt;
+use itertools::Itertools;
+
+use super::Sides;
+use super::index::{Index, Writer};
+use crate::Fault;
+
+/// Each slot writes its own.
+const MAX_INDEX_BYTES: u64 = 2 << 30;
+/// The rows of one key are decoded together.
+const MAX_KEY_BYTES: usize = 32 << 20;
+
+/// What a [`Side`] is made of.
+#[derive(Clone)]
+pub struct Shape {
+    pub plan: LogicalPlan,
+    /// At least one. A probe's must equal them, and a null equals a null.
+    pub keys: Vec<Expr>,
+    /// For an as-of join: how a probe's time stands to that of its match, and the latter.
+    pub as_of: Option<(Operator, Expr)>,
+    /// At least one.
+    pub values: Vec<Expr>,
+    /// Any one row of a key will do.
+    pub is_distinct: bool,
+}
+
+pub struct Side {
+    pub index: Index,
+    /// Of the values. All may be null.
+    pub fields: Fields,
+    codec: Codec,
+    _memory: MemoryReservation,
+}
+
+/// Arrow's row format, whose bytes sort as the values do.
+struct Codec {
+    keys: RowConverter,
+    /// With whether an equal time matches. Times sort so that the match comes before the probe.
+    time: Option<(RowConverter, bool)>,
+    values: RowConverter,
+}
+
+impl Codec {
+    /// Takes the keys, and then any time.
+    fn encode(&self, columns: &[ArrayRef]) -> Result<Keys> {
+        let (keys, time) = columns.split_at(columns.len() - usize::from(self.time.is_some()));
+        let times = self.time.as_ref().map(|(it, _)| it.convert_columns(time)).transpose()?;
+        Ok(Keys { equal: self.keys.convert_columns(keys)?, times })
+    }
+}
+
+struct Keys {
+    equal: Rows,
+    times: Option<Rows>,
+}
+
+impl Keys {
+    fn write(&self, row: usize, key: &mut Vec<u8>) {
+        self.equal.row(row).data().clone_into(key);
+        key.extend_from_slice(self.times.as_ref().map_or(&[], |it| it.row(row).data()));
+    }
+}
+
+impl Side {
+    /// The inner error says which limit it is past.
+    pub async fn build(shape: &Shape, sides: &Sides) -> Result<Result<Self, String>, Fault> {
+        let Shape { plan, keys, as_of, values, is_distinct } = shape.clone();
+        let (op, time) = as_of.unzip();
+        let (equal, sorted) = (keys.len(), keys.len() + usize::from(time.is_some()));
+        let descending = matches!(op, Some(Operator::Lt | Operator::LtEq));
+        let columns = keys.into_iter().chain(time).chain(values).enumerate();
+        let order = (0..sorted).map(|at| name(at).sort(at < equal || !descending, true));
+        let plan = LogicalPlanBuilder::from(plan)
+            .project(columns.map(|(at, it)| it.unalias().alias(format!("#{at}"))))?
+            .sort(order)?
+            .build()?;
+
+        let fields = plan.schema().fields();
+        let converter = |columns: Range<usize>, descending| {
+            let options = SortOptions { descending, nulls_first: true };
+            let types = fields[columns].iter().map(|it| it.data_type().clone());
+            RowConverter::new(types.map(|it| SortField::new_with_options(it, options)).collect())
+        };
+        let or_at = matches!(op, Some(Operator::GtEq | Operator::LtEq));
+        let codec = Codec {
+            keys: converter(0..equal, false)?,
+            time: op
+                .map(|_| converter(equal..sorted, descending).map(|it| (it, or_at)))
+                .transpose()?,
+            values: converter(sorted..fields.len(), false)?,
+        };
+        let write = async |frugal| {
+            let writer = Writer::new(&sides.scratch, is_distinct);
+            let mut writer = writer.map_err(Fault::scratch)?;
+            let (mut batches, mut key) = (sides.run_alone(plan.clone(), frugal).await?, Vec::new());
+            while let Some(batch) = batches.try_next().await? {
+                let (keys, values) = batch.columns().split_at(sorted);
+                let keys = codec.encode(keys)?;
+                for (row, value) in codec.values.convert_columns(values)?.iter().enumerate() {
+                    keys.write(row, &mut key);
+                    writer.add(&key, value.data()).map_err(Fault::scratch)?;
+                }
+                if let Some(excess) = excess(&writer.index, sides.memory() / 3) {
+                    return Ok(Err(excess));
+                }
+            }
+            Ok(Ok(writer.finish().map_err(Fault::scratch)?))
+        };
+        let written = match write(false).await {
+            Err(Fault::Memory(_)) => write(true).await,
+            outcome => outcome,
+        };
+        Ok(written?.map(|index| {
+            let memory = MemoryConsumer::new("an index").register(sides.pool());
+            memory.grow(index.memory);
+            let field = |it: &Arc<Field>| Field::new(it.name(), it.data_type().clone(), true);
+            let fields = fields[sorted..].iter().map(field).collect();
+            Self { index, fields, codec, _memory: memory }
+        }))
+    }
+
+    /// The columns of the matching rows, and for each row of `keys`, which of those are its own.
+    pub fn search(&self, keys: &[ArrayRef]) -> Result<(Vec<Range<usize>>, Vec<ArrayRef>)> {
+        let (count, keys) = (keys[0].len(), self.codec.encode(keys)?);
+        let (parser, mut rows) = (self.codec.values.parser(), self.codec.values.empty_rows(0, 0));
+        let (mut cursor, mut key, mut found) = (self.index.cursor(), Vec::new(), vec![0..0; count]);
+        for row in (0..count).sorted_by_key(|row| keys.equal.row(*row)) {
+            keys.write(row, &mut key);
+            let start = rows.num_rows();
+            match self.codec.time {
+                None => cursor.equal(&key, |value| rows.push(parser.parse(value)))?,
+                Some((_, or_at)) => {
+                    if let Some((its, value)) = cursor.before(&key, or_at)?
+                        && its.starts_with(keys.equal.row(row).data())
+                    {
+                        rows.push(parser.parse(value));
+                    }
+                }
+            }
+            found[row] = start..rows.num_rows();
+        }
+        Ok((found, self.codec.values.convert_rows(&rows)?))
+    }
+
+    /// For each row of `keys`, at least the bytes that its matches take.
+    pub fn weights(&self, keys: &[ArrayRef]) -> Result<Vec<u64>> {
+        let (count, keys, mut key) = (keys[0].len(), self.codec.encode(keys)?, Vec::new());
+        let weight = |row| {
+            keys.write(row, &mut key);
+            self.index.weight_of(&key) as u64
+        };
+        Ok((0..count).map(weight).collect())
+    }
+}
+
+fn name(at: usize) -> Expr {
+    ident(format!("#{at}"))
+}
+
+fn excess(index: &Index, memory: usize) -> Option<String> {
+    if index.file_bytes > MAX_INDEX_BYTES {
+        Some(format!("its index is over the limit of {} GiB", MAX_INDEX_BYTES >> 30))
+    } else if index.heaviest > MAX_KEY_BYTES {
+        let limit = MAX_KEY_BYTES >> 20;
+        Some(format!("the rows that one row is compared with are over the limit of {limit} MiB"))
+    } else {
+        let limit = memory >> 20;
+        (index.memory > memory).then(|| {
+            format!("its index needs over the {limit} MiB of memory that `--slot-memory` leaves it")
+        })
+    }
+}
