@@ -54,7 +54,7 @@ impl Languages {
 
     pub async fn check(&self, check: &Check, stores: &Stores) -> Result<Checked, Problem> {
         let Check { function, sources, submitted_at, per_bundle, .. } = check;
-        let whole = &Whole::new(&[], &check.block_column, stores, &self.scratch)?;
+        let whole = &Whole::new(&check.whole, &check.block_column, stores, &self.scratch)?;
         match function.language {
             Language::Sql => {
                 let ties = if *per_bundle { Ties::PerBundle } else { Ties::Bundles };

@@ -132,6 +132,8 @@ impl Open {
 pub enum OpenKind {
     Function {
         sources: Vec<TablePin>,
+        /// The tables that every job reads all of.
+        whole: Vec<TablePin>,
         /// The function's output, without field IDs.
         columns: Vec<Column>,
         /// None if it is not known.

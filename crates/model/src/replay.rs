@@ -34,6 +34,8 @@ pub struct PlannedStep {
     pub columns: Vec<Column>,
     /// By the tables that it read.
     pub sources: Vec<(TableId, Readable)>,
+    /// What is left of the tables that it read whole, under their names then.
+    pub whole: Vec<TablePin>,
 }
 
 /// The bundles in which `steps` would surely read the rows that their runs read.
@@ -83,6 +85,8 @@ pub struct ReplayStep {
     pub splitting: Splitting,
     /// In the function's order.
     pub sources: Vec<StepSource>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub whole: Vec<TablePin>,
     pub columns: Vec<Column>,
     pub block_column: String,
     pub submitted_at: UnixMillis,

@@ -16,7 +16,7 @@ use crate::hash_keys::{HashUse, KeyedFunction};
 use crate::inspection_link::Encoded;
 use crate::plan::{Function, Language, RunPlan, Splitting};
 use crate::schema::Column;
-use crate::table::{SourceFile, TablePin};
+use crate::table::{SourceFile, TablePin, WholeInput};
 use crate::worker_link::{Progress, Report, Task};
 use crate::{AttemptId, BundleId, Problem, RunId, TableName, TaskId, UnixMillis};
 
@@ -116,6 +116,7 @@ pub struct Footprints {
 pub struct Check {
     pub function: Function,
     pub sources: Vec<TablePin>,
+    pub whole: Vec<WholeInput>,
     /// The target's columns, if it exists. Output is cast to them where nothing is lost.
     pub target: Option<Vec<Column>>,
     /// The output's block column.
@@ -140,7 +141,7 @@ impl Check {
         (self.function.language == Language::Sql && checked.lock.is_some()).then(|| KeyedFunction {
             function: self.function.clone(),
             sources: self.sources.clone(),
-            whole: Vec::new(),
+            whole: self.whole.clone(),
             block_column: self.block_column.clone(),
             submitted_at: self.submitted_at,
         })

@@ -134,6 +134,8 @@ pub enum Answer {
 #[derive(Clone, Debug)]
 pub struct Described {
     pub sources: Vec<TablePin>,
+    /// The check moves here the tables that are read whole. One may be a source as well.
+    pub whole: Vec<TablePin>,
     pub target: Option<TablePin>,
     /// The versions are no older than this.
     pub asked_at: Tick,

@@ -36,7 +36,7 @@ impl CheckedRepair {
             let Purpose::Function(spec) = spec.0.purpose else {
                 panic!("{} made rows without a function", planned.run)
             };
-            replay.push(step(planned, table, &spec, status));
+            replay.push(step(planned, table, &spec, status)?);
             last = Some((spec, status.digest.clone()));
         }
         let (last, digest) = last.expect("a replay has a step");
@@ -48,6 +48,12 @@ impl CheckedRepair {
             meaning: last.function.language.meaning(),
             splitting: Splitting::Never,
             sources: sources.cloned().collect(),
+            whole: replay
+                .iter()
+                .flat_map(|it| &it.whole)
+                .unique_by(|it| (it.id, it.version))
+                .cloned()
+                .collect(),
             rewrite: true,
             redo: None,
             replay,
@@ -67,19 +73,29 @@ impl CheckedRepair {
 }
 
 fn step(
-    PlannedStep { run, bundles, mut columns, sources }: PlannedStep,
+    PlannedStep { run, bundles, mut columns, sources, whole }: PlannedStep,
     table: TableId,
     spec: &FunctionSpec,
     status: &RunStatus,
-) -> ReplayStep {
+) -> Result<ReplayStep, Problem> {
     let source = |pin: &TablePin| {
         let planned = sources.iter().find(|(id, _)| *id == pin.id);
         let mut readable = planned.map(|(_, it)| it.clone()).unwrap_or_default();
         readable.versions.iter_mut().for_each(|it| show_as(&mut it.pin, pin));
         StepSource { pin: pin.clone(), is_own: pin.id == table, readable }
     };
+    let readable = |read: &TablePin| {
+        let mut pin = whole.iter().find(|it| it.name == read.name).cloned().ok_or_else(|| {
+            let name = &read.name;
+            Problem::conflict(format!("the `{name}` that run `{run}` read whole is no longer retained"))
+                .hint("make that table again and repeat this command, or make new rows with `rebundle run`")
+        })?;
+        show_as(&mut pin, read);
+        Ok::<_, Problem>(pin)
+    };
     columns.retain(|column| spec.writes(column));
-    ReplayStep {
+    Ok(ReplayStep {
+        whole: spec.whole.iter().map(readable).try_collect()?,
         run,
         bundles,
         function: spec.function.clone(),
@@ -94,7 +110,7 @@ fn step(
         block_column: spec.block_column.clone(),
         submitted_at: status.submitted_at,
         task_timeout: spec.task_timeout,
-    }
+    })
 }
 
 /// A function must find a source under the name that it `read`, and a `*` must stand for the same

@@ -178,7 +178,7 @@ impl Run {
                 lock: spec.lock.clone(),
                 splitting: spec.splitting,
                 sources: spec.sources.clone(),
-                whole: Vec::new(),
+                whole: self.inputs.as_ref().expect("a run at work has its inputs").whole(spec),
                 target: opened.table,
                 columns: opened.columns.iter().filter(|it| spec.writes(it)).cloned().collect(),
                 block_column: spec.block_column.clone(),

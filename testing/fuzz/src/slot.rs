@@ -130,6 +130,7 @@ impl Slot {
             sample_time: rebundle_model::slot_link::SAMPLE_TIME,
             function: function.clone(),
             sources: sources.clone(),
+            whole: Vec::new(),
             target: None,
             block_column: BLOCK_COLUMN.into(),
             submitted_at: NOW,

@@ -15,6 +15,7 @@ use crate::commands::undo::Plan;
 use crate::commands::{collect, evolution, recheck, repair, reservations, unchanged, undo};
 use crate::guards::redo::Newcomer;
 use crate::guards::{chains, columns, overwrites, redo, redo_sources, revisions, shrink};
+use crate::lineage::whole;
 use crate::lineage::{coverage, givers, inputs, provenance};
 use crate::state::records::{
     Area, FinishedRun, Guard, Progress, Run, Schema, Table, TableKind, Target, Totals, Use,
@@ -109,6 +110,7 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
     let (mut table, act, rolls_back, undoing) = match &request.kind {
         OpenKind::Function {
             sources,
+            whole: whole_pins,
             columns,
             flow,
             left_null,
@@ -120,15 +122,29 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
             meaning,
             new_table,
         } => {
-            let (mut inputs, redo) = (Vec::new(), redo.as_ref());
+            let redo = redo.as_ref();
             let other_digests = &redo::digests(txn, redo, request, other_digests)?;
+            let input = |pin, request: &Open| match redo {
+                Some(redo) => redo_sources::input(txn, redo, other_digests, pin, request),
+                None => inputs::input(txn, pin, &request.bundles, &request.target),
+            };
+            let (mut inputs, mut whole) = (Vec::new(), Vec::new());
             for source in sources {
                 check_pin(txn, source, false)?;
-                inputs.push(match redo {
-                    Some(redo) => redo_sources::input(txn, redo, other_digests, source, request)?,
-                    None => inputs::input(txn, source, &request.bundles, &request.target)?,
-                });
+                inputs.push(input(source, request)?);
                 pins.insert(source.id, source.version);
+            }
+            for pin in whole_pins {
+                check_pin(txn, pin, false)?;
+                // It has been published as the target since the check, which would have refused that.
+                if existing.as_ref().is_some_and(|it| it.id == pin.id) {
+                    return Err(Problem::outdated(&pin.name));
+                }
+                whole.push(input(
+                    pin,
+                    &Open { bundles: whole::bundles(txn, pin)?, ..request.clone() },
+                )?);
+                pins.insert(pin.id, pin.version);
             }
             columns::check(columns, block_column)?;
             let is_update = existing.as_ref().is_some_and(|it| pins.contains_key(&it.id));
@@ -139,6 +155,7 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
                 digest: request.digest.clone(),
                 is_update,
                 inputs,
+                whole,
                 redo_of,
                 redo_from: redo.filter(|_| redo_of.is_none()).map(|it| it.run.clone()),
                 is_repair: false,

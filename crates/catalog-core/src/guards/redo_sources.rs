@@ -67,5 +67,5 @@ pub(crate) fn input(
 /// What a run read under this name.
 fn input_of(records: &dyn Records, run: &Run, name: &TableName) -> Result<Option<Input>> {
     let writer = records.find(&keys::writer(run.opened.table, run.opened.seq))?;
-    Ok(writer.and_then(|it| it.recipe()?.inputs.iter().find(|it| it.name == *name).cloned()))
+    Ok(writer.and_then(|it| it.recipe()?.tables().find(|it| it.name == *name).cloned()))
 }

@@ -13,3 +13,4 @@ pub mod provenance;
 pub mod reach;
 pub mod replay;
 pub mod stale;
+pub mod whole;

@@ -1,13 +1,14 @@
 //! Plans a [replay](rebundle_model::replay): which runs lie behind some rows, and what is left of
 //! all that they read.
 
+use itertools::Itertools;
 use rebundle_model::job::DataFile;
 use rebundle_model::replay::{PlannedStep, Readable, ReadableVersion};
 use rebundle_model::table::{TablePin, TableVersion};
 use rebundle_model::{BundleSet, TableId};
 
 use crate::lineage::history::{Bases, History};
-use crate::lineage::inputs;
+use crate::lineage::{inputs, whole};
 use crate::state::marks::{Input, Marks};
 use crate::state::records::{Table, TableKind};
 use crate::state::store::Typed;
@@ -27,7 +28,9 @@ pub(crate) fn steps(
             sources.push((then.id, readable(records, history.table, then, &bundles)?));
         }
         let columns = records.require(&keys::run(&writer.run))?.opened.columns;
-        steps.push(PlannedStep { run: writer.run.clone(), bundles, columns, sources });
+        let whole = history.recipe(seq).whole.iter().map(|then| whole::readable(records, then));
+        let whole = whole.flatten_ok().try_collect()?;
+        steps.push(PlannedStep { run: writer.run.clone(), bundles, columns, sources, whole });
     }
     Ok(steps)
 }

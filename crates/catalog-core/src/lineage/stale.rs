@@ -16,7 +16,7 @@ use crate::state::marks::{Input, MarkMap, Marks};
 use crate::state::records::{Dependence, Inherited, Table, TableKind};
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
-use crate::state::writers::Writer;
+use crate::state::writers::{Recipe, Writer};
 use crate::state::{keys, load, summaries};
 use crate::{Records, Result};
 
@@ -24,9 +24,16 @@ use crate::{Records, Result};
 fn direct(history: &History, bases: &Bases) -> Vec<Dependence> {
     let mut all = Vec::new();
     for (run, bundles) in bases.by_run() {
-        let others = history.recipe(run).inputs.iter().filter(|it| it.id != history.table);
-        let others = others.map(|it| Input { ancestry: Ancestry::default(), ..it.clone() });
-        all.extend(others.map(|input| Dependence { bundles: bundles.clone(), input }));
+        let recipe = history.recipe(run);
+        for (inputs, is_whole) in [(&recipe.inputs, false), (&recipe.whole, true)] {
+            let others = inputs.iter().filter(|it| it.id != history.table);
+            let others = others.map(|it| Input { ancestry: Ancestry::default(), ..it.clone() });
+            all.extend(others.map(|input| Dependence {
+                bundles: bundles.clone(),
+                input,
+                is_whole,
+            }));
+        }
     }
     all
 }
@@ -42,9 +49,9 @@ fn direct_of(records: &dyn Records, table: &Table) -> Result<Vec<Dependence>> {
 
 /// What `dependence` comes to, once the table that it names has given way to its heir.
 fn through(dependence: &Dependence, inherited: &Inherited) -> impl Iterator<Item = Dependence> {
-    let clipped = inherited.inputs.iter().map(|Dependence { bundles, input }| Dependence {
-        bundles: bundles.intersection(&dependence.bundles),
-        input: input.clone(),
+    let clipped = inherited.inputs.iter().map(|it| match dependence.is_whole {
+        true => Dependence { input: it.input.clone(), ..dependence.clone() },
+        false => Dependence { bundles: it.bundles.intersection(&dependence.bundles), ..it.clone() },
     });
     clipped.filter(|it| !it.bundles.is_empty())
 }
@@ -81,7 +88,7 @@ pub(crate) fn inherit(txn: &mut Txn, heir: &Table) -> Result<()> {
     // An undo may bring back the rows of any run.
     let writers = txn.all(keys::writers_after(heir.id, RunSeq(0)))?;
     let mut seen = BTreeMap::from([(heir.id, None)]);
-    for input in writers.iter().filter_map(Writer::recipe).flat_map(|it| &it.inputs) {
+    for input in writers.iter().filter_map(Writer::recipe).flat_map(Recipe::tables) {
         if let Some(inherited) = legacy(txn, heir, input, &mut seen)? {
             txn.put(keys::inherited(heir.id, input.id), &inherited);
         }
@@ -178,7 +185,7 @@ pub(crate) fn stale(
     let (mut sources, mut pending) = (Sources::new(records), direct(history, bases));
     let mut own = pending.len();
     while let Some(dependence) = pending.pop() {
-        let Dependence { bundles, input } = &dependence;
+        let Dependence { bundles, input, .. } = &dependence;
         let reason = |change| format!("the source `{}` {change}", input.name);
         let now = sources.table(input)?;
         // What was inherited has been followed to its end already.
@@ -197,7 +204,7 @@ pub(crate) fn stale(
                 // Bundles that were made from other rows of that table owe nothing to these.
                 let changed = dependence.changed(&old.marks.map());
                 let same =
-                    Dependence { bundles: bundles.difference(&changed), input: input.clone() };
+                    Dependence { bundles: bundles.difference(&changed), ..dependence.clone() };
                 pending.extend(through(&same, old));
                 if !old.is_between {
                     let changed = match load::whole_table(records, input.id)?

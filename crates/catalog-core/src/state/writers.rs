@@ -35,6 +35,9 @@ pub struct Recipe {
     /// It reads its own target, so its rows rest on those that they replace.
     pub is_update: bool,
     pub inputs: Vec<Input>,
+    /// The tables that it read whole, with the marks of all their rows.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub whole: Vec<Input>,
     /// The run of this table whose function it applies again.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub redo_of: Option<RunSeq>,
@@ -82,6 +85,13 @@ pub(crate) fn is_one_function(digest: &str, other: &str) -> bool {
 /// Whether they also got the same columns and packages, and so make the same rows.
 pub(crate) fn is_one_build(digest: &str, other: &str) -> bool {
     hashes(digest).next() == hashes(other).next()
+}
+
+impl Recipe {
+    /// However it read them. A table that it read in both ways comes twice.
+    pub fn tables(&self) -> impl Iterator<Item = &Input> {
+        self.inputs.iter().chain(&self.whole)
+    }
 }
 
 impl Writer {

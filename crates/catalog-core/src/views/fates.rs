@@ -79,7 +79,7 @@ pub fn remains(records: &dyn Records, id: &RunId) -> Result<Option<Remains>> {
 
     let recipe = history.get(seq).recipe();
     let mut has_its_sources = true;
-    for input in recipe.iter().flat_map(|it| &it.inputs) {
+    for input in recipe.iter().flat_map(|it| it.tables()) {
         let named = load::find_table(records, &input.name)?;
         has_its_sources &= named.is_some_and(|it| it.id == input.id);
     }

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use itertools::Itertools;
 use rangemap::RangeMap;
 use rebundle_model::api::tables::{
     JobState, JobStatus, Partition, TableContent, TableDetail, TableFiles, Written,
@@ -21,7 +22,7 @@ use crate::state::records::{FinishedRun, Held, Run, Standing, StepKind, Table, T
 use crate::state::store::Typed;
 use crate::state::summaries::Extent;
 use crate::state::versions::expired;
-use crate::state::writers::Writer;
+use crate::state::writers::{Recipe, Writer};
 use crate::state::{keys, load, summaries};
 use crate::{Records, Result};
 
@@ -212,13 +213,13 @@ fn written(
     }
     let ranges = ranges.into_iter().map(|(Range { start, end }, ((holder, maker), beneath))| {
         let (run, _) = &runs[maker];
-        let inputs = history.find(run.opened.seq).and_then(Writer::recipe).map(|it| &it.inputs);
+        let inputs = history.find(run.opened.seq).and_then(Writer::recipe).map(Recipe::tables);
         Written {
             blocks: BlockRange { start, end },
             run: maker.clone(),
             user: run.user.clone(),
             digest: run.digest.clone(),
-            inputs: inputs.into_iter().flatten().map(Input::shown).collect(),
+            inputs: inputs.into_iter().flatten().unique_by(|it| it.id).map(Input::shown).collect(),
             restored_by: (holder != maker).then(|| holder.clone()),
             beneath: beneath.iter().map(|it| history.get(*it).run.clone()).collect(),
         }

@@ -281,6 +281,7 @@ impl Harness {
                 clearance: None,
                 flow: None,
                 sources: sources.iter().map(|source| self.table(source).pin()).collect(),
+                whole: Vec::new(),
                 columns: output,
                 block_column: "block_number".into(),
                 evolve_schema: false,

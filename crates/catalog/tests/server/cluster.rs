@@ -145,6 +145,7 @@ impl Cluster {
                 clearance: None,
                 flow: None,
                 sources: Vec::new(),
+                whole: Vec::new(),
                 columns: vec![Column::new("block_number", ColumnType::Long)],
                 block_column: "block_number".into(),
                 evolve_schema: false,

@@ -12,7 +12,7 @@ use rebundle_model::Span;
 use rebundle_model::job::DataFile;
 use rebundle_model::plan::RunPlan;
 use rebundle_model::replay::{ReplayStep, StepInput};
-use rebundle_model::table::{SourceFile, TablePin};
+use rebundle_model::table::{SourceFile, TablePin, WholeInput};
 use rebundle_model::worker_link::{Ending, Report, SpanResult, Task};
 use tokio::sync::mpsc;
 
@@ -144,13 +144,18 @@ impl<L: AsyncFn(&Arc<RunPlan>) -> Result<Loaded, Problem>> Replay<'_, L> {
     }
 
     fn plan_of(&self, step: &ReplayStep, sources: Vec<TablePin>) -> RunPlan {
+        let whole = |pin: &TablePin| {
+            let is_it = |it: &&WholeInput| (it.pin.id, it.pin.version) == (pin.id, pin.version);
+            let listed = self.plan.whole.iter().find(is_it).expect("a replay pins what it reads");
+            WholeInput { pin: pin.clone(), files: listed.files.clone() }
+        };
         RunPlan {
             run: step.run.clone(),
             function: step.function.clone(),
             lock: step.lock.clone(),
             splitting: step.splitting,
             sources,
-            whole: Vec::new(),
+            whole: step.whole.iter().map(whole).collect(),
             target: self.plan.target,
             columns: step.columns.clone(),
             block_column: step.block_column.clone(),

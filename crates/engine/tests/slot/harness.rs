@@ -258,6 +258,7 @@ impl Slot {
         let check = Check {
             function,
             sources: used.iter().map(|table| table.pin.clone()).collect(),
+            whole: Vec::new(),
             target,
             block_column: "block_number".into(),
             submitted_at: SUBMITTED_AT,

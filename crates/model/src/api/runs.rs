@@ -148,6 +148,9 @@ pub struct DryRun {
     pub skipped_gaps: BundleSet,
     /// An estimate, from the sample.
     pub bytes_to_read: u64,
+    /// The tables that are read whole, and not by the bundle. Their bytes are not in that estimate.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub read_whole: Vec<TableName>,
     pub splitting: Splitting,
     pub plan: String,
     pub columns: Vec<Column>,

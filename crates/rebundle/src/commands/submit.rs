@@ -298,6 +298,10 @@ fn describe_dry_run(dry: &DryRun) -> String {
         ("reads", format!("about {}", output::size(dry.bytes_to_read))),
         ("splits", splitting.to_owned()),
     ];
+    if !dry.read_whole.is_empty() {
+        let names: Vec<_> = dry.read_whole.iter().map(ToString::to_string).collect();
+        facts.push(("reads whole", names.join(", ")));
+    }
     if !dry.skipped_gaps.is_empty() {
         facts.push(("skips", list_ranges(dry.skipped_gaps.ranges())));
     }

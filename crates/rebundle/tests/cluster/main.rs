@@ -61,6 +61,7 @@ mod uneven_restores;
 mod up;
 mod upgrades;
 mod web;
+mod whole_tables;
 mod workers;
 
 use rebundle_model::api::tables::TableDetail;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use rebundle_model::job::Manifest;
-use rebundle_model::table::{Listing, TableVersion};
+use rebundle_model::table::{Listing, TablePin, TableVersion};
 use rebundle_model::worker_link::Failure;
 use rebundle_model::{BundleId, RunId, TableId};
 
@@ -93,10 +93,8 @@ impl Scheduler {
         for id in self.active.clone() {
             let run = &self.runs[&id];
             let waiting = run.function().filter(|_| run.is_working() && run.inputs.is_none());
-            let mut pins = waiting.iter().flat_map(|function| &function.sources);
-            let Some(pin) = pins.find(|pin| (pin.id, pin.version) == (table, version)) else {
-                continue;
-            };
+            let is_it = |pin: &&TablePin| (pin.id, pin.version) == (table, version);
+            let Some(pin) = waiting.and_then(|it| it.pins().find(is_it)) else { continue };
             let cause = format!(
                 "the catalog has lost the list of the files of `{}` that this run pinned; \
                  submit the function again",

@@ -10,7 +10,7 @@ use rebundle_model::catalog_link::{Open, OpenKind, Opened, RequestId, Undoing};
 use rebundle_model::schema::Columns;
 use rebundle_model::state::Change;
 use rebundle_model::table::TablePin;
-use rebundle_model::{BundleSet, Problem, RunId, TableId, TableName, Tick, size};
+use rebundle_model::{BlockRange, BundleSet, Problem, RunId, TableId, TableName, Tick, size};
 
 use crate::outbox::Then;
 use crate::run::{Phase, Run};
@@ -134,8 +134,10 @@ impl Scheduler {
             ))
             .hint("choose other `--blocks`"));
         }
-        for source in &described.sources {
-            self.check_source(source, &bundles, described.asked_at)
+        let all = BundleSet::covering([BlockRange { start: 0, end: u64::MAX }]);
+        let whole = described.whole.iter().map(|pin| (pin, &all));
+        for (source, read) in described.sources.iter().map(|pin| (pin, &bundles)).chain(whole) {
+            self.check_source(source, read, described.asked_at)
                 .inspect_err(|_| self.out.count(Rare::RefusedForRewrite))?;
         }
         let left_null = match described.target.map(|target| target.columns) {
@@ -151,6 +153,7 @@ impl Scheduler {
             other_digests,
             splitting: checked.splitting,
             sources: described.sources,
+            whole: described.whole,
             columns: checked.columns,
             flow: checked.flow,
             left_null,
@@ -269,10 +272,11 @@ impl Scheduler {
             guarded: header.guarded,
             kind: match (&spec.purpose, header.repairs.clone()) {
                 (Purpose::Function(function), Some(of)) => {
-                    OpenKind::Repair { of, sources: function.sources.clone() }
+                    OpenKind::Repair { of, sources: function.pins().cloned().collect() }
                 }
                 (Purpose::Function(function), None) => OpenKind::Function {
                     sources: function.sources.clone(),
+                    whole: function.whole.clone(),
                     columns: function.columns.clone(),
                     flow: function.flow.clone().map(Box::new),
                     left_null: function.left_null.iter().map(|it| it.name.clone()).collect(),

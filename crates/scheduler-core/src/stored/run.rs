@@ -168,6 +168,9 @@ pub(crate) struct FunctionSpec {
     pub lock: Option<String>,
     pub splitting: Splitting,
     pub sources: Vec<TablePin>,
+    /// The tables that every job reads all of.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub whole: Vec<TablePin>,
     pub columns: Vec<Column>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub flow: Option<Flow>,
@@ -199,6 +202,11 @@ pub(crate) struct FunctionSpec {
 }
 
 impl FunctionSpec {
+    /// Every version that it reads.
+    pub fn pins(&self) -> impl Iterator<Item = &TablePin> {
+        self.sources.iter().chain(&self.whole)
+    }
+
     /// A run may have been opened with the columns that it leaves null, too.
     pub fn writes(&self, column: &Column) -> bool {
         self.left_null.iter().all(|it| it.name != column.name)

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use rebundle_model::plan::Splitting;
-use rebundle_model::table::{Listing, SourceFile, TableVersion};
+use rebundle_model::table::{Listing, SourceFile, TableVersion, WholeInput};
 use rebundle_model::{BUNDLE_BLOCKS, BundleId, Span, TableId};
 
 use crate::Action;
@@ -36,20 +36,24 @@ pub(crate) struct Inputs {
     versions: Vec<Version>,
     pub splitting: Splitting,
     sources: Vec<Arc<Source>>,
+    whole: Vec<Arc<Source>>,
 }
 
 impl Sources {
     /// Asks for the listings that are missing.
     pub fn inputs(&mut self, function: &FunctionSpec, out: &mut Outbox) -> Option<Inputs> {
-        let versions = function.sources.iter().map(|pin| (pin.id, pin.version)).collect_vec();
+        let mut versions = function.pins().map(|pin| (pin.id, pin.version)).collect_vec();
         for &(table, version) in &versions {
             self.0.entry((table, version)).or_insert_with(|| {
                 out.act(Action::FetchListing { table, version });
                 None
             });
         }
-        let sources = versions.iter().map(|key| self.0[key].clone()).collect::<Option<_>>()?;
-        Some(Inputs { versions, splitting: function.splitting, sources })
+        let mut sources: Vec<_> =
+            versions.iter().map(|key| self.0[key].clone()).collect::<Option<_>>()?;
+        let whole = sources.split_off(function.sources.len());
+        versions.truncate(sources.len());
+        Some(Inputs { versions, splitting: function.splitting, sources, whole })
     }
 
     pub fn arrived(&mut self, table: TableId, version: TableVersion, listing: Arc<Listing>) {
@@ -65,7 +69,7 @@ impl Sources {
     }
 
     pub fn keep_only_for<'a>(&mut self, runs: impl Iterator<Item = &'a Run>) {
-        let pins = runs.filter_map(Run::function).flat_map(|function| &function.sources);
+        let pins = runs.filter_map(Run::function).flat_map(FunctionSpec::pins);
         let pinned = pins.map(|pin| (pin.id, pin.version)).collect_vec();
         self.0.retain(|version, _| pinned.contains(version));
     }
@@ -95,6 +99,13 @@ impl Inputs {
     /// In the order that defines positions.
     pub fn files(&self, bundle: BundleId) -> Vec<Vec<SourceFile>> {
         self.sources.iter().map(|source| source.files(bundle).cloned().collect()).collect()
+    }
+
+    /// They go to a worker once, with the run's plan.
+    pub fn whole(&self, function: &FunctionSpec) -> Vec<WholeInput> {
+        let both = function.whole.iter().zip_eq(&self.whole);
+        both.map(|(pin, it)| WholeInput { pin: pin.clone(), files: it.listing.files.clone() })
+            .collect()
     }
 
     /// Whether both read the very same files for this bundle, whatever else their versions hold.

@@ -6,7 +6,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use rebundle_model::hash_keys::{HashUse, KeyedFunction};
 use rebundle_model::plan::{Function, Language};
-use rebundle_model::slot_link::{Check, Checked, FromSlot, ToSlot};
+use rebundle_model::slot_link::{Check, Checked, FootprintQuestion, Footprints, FromSlot, ToSlot};
 use rebundle_model::{Problem, TableName, UserName};
 use rebundle_node::{FairPermit, FairSemaphore};
 use rebundle_slot::{Exit, Launcher, Slot};
@@ -67,6 +67,18 @@ impl Checker {
     ) -> Result<Vec<TableName>, Problem> {
         match self.ask(user, function.language, ToSlot::Sources(function.clone())).await? {
             FromSlot::Sources(sources) => sources,
+            other => Err(unexpected(&other)),
+        }
+    }
+
+    /// None for a function that cannot be planned. Its check says why, in its turn.
+    pub async fn footprints(
+        &self,
+        user: &UserName,
+        question: FootprintQuestion,
+    ) -> Result<Option<Footprints>, Problem> {
+        match self.ask(user, Language::Sql, ToSlot::Footprints(Box::new(question))).await? {
+            FromSlot::Footprints(footprints) => Ok(footprints.ok()),
             other => Err(unexpected(&other)),
         }
     }

@@ -10,6 +10,7 @@ mod checker;
 mod limits;
 mod sample;
 mod target;
+mod whole;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,7 +27,7 @@ use rebundle_model::flow::Flow;
 use rebundle_model::hash_keys::HashQuestion;
 use rebundle_model::plan::Language;
 use rebundle_model::schema::{Column, Columns};
-use rebundle_model::slot_link::{Check, Checked};
+use rebundle_model::slot_link::{Check, Checked, FootprintQuestion};
 use rebundle_model::table::{Listing, TablePin};
 use rebundle_model::{
     BundleSet, DEFAULT_BLOCK_COLUMN, Problem, ProblemKind, RunId, RunSeq, TableId, TableName,
@@ -149,6 +150,7 @@ impl Submitter {
             bundles: chosen.bundles,
             skipped_gaps: chosen.skipped_gaps,
             bytes_to_read: (bytes as f64 * checked.read_share) as u64,
+            read_whole: described.whole.into_iter().map(|it| it.name).collect(),
             splitting: checked.splitting,
             plan: checked.explain,
             columns: checked.columns,
@@ -243,7 +245,7 @@ impl Submitter {
         })?;
         let (sources, other_digests) =
             (self.sources(user, request).await?, self.other_digests(request).await?);
-        let described = self.core.describe(sources, request).await?;
+        let mut described = self.core.describe(sources, request).await?;
         let target = described.target.as_ref();
         let mut target_columns = target.map(target_columns).transpose()?;
         // A Python function that gives no sample rows is taken to return just these.
@@ -257,7 +259,19 @@ impl Submitter {
             .unwrap_or(DEFAULT_BLOCK_COLUMN)
             .to_owned();
 
-        let pins = &described.sources;
+        let mut footprints = None;
+        if request.function.language == Language::Sql && !request.per_bundle {
+            let question = FootprintQuestion {
+                function: request.function.clone(),
+                tables: described.sources.clone(),
+                block_column: block_column.clone(),
+                submitted_at,
+            };
+            footprints = self.checker.footprints(user, question).await?;
+        }
+        whole::divide(&mut described, footprints, request.function.language)?;
+
+        let (pins, target) = (&described.sources, described.target.as_ref());
         let listings = try_join_all(pins.iter().map(|pin| self.listings.of(pin))).await?;
         let coverages = listings.iter().map(|listing| listing.coverage()).collect_vec();
         let sources = pins.iter().map(|pin| &pin.name).zip(&coverages).collect_vec();
@@ -270,6 +284,11 @@ impl Submitter {
         // Shortfalls may leave fewer, but they depend on the function's plan.
         let chosen = choose(&[])?;
         limits::check_leases(listings.iter().flat_map(|listing| &listing.files), &chosen.bundles)?;
+        let mut whole = Vec::new();
+        for pin in &described.whole {
+            let listing = self.listings.of(pin).await?;
+            whole.push(whole::input(pin, &listing, &listings, &chosen.bundles)?);
+        }
 
         let earlier_lock = match (&request.redo, request.function.language) {
             (Some(redo), Language::Python) => self.runs.lock(&redo.run, &request.function).await?,
@@ -278,6 +297,7 @@ impl Submitter {
         let check = Check {
             function: request.function.clone(),
             sources: pins.clone(),
+            whole,
             target: target_columns,
             block_column: block_column.clone(),
             submitted_at,

@@ -11,6 +11,9 @@ use crate::state::marks::{Input, MarkMap, Marks};
 pub struct Dependence {
     pub(crate) bundles: BundleSet,
     pub(crate) input: Input,
+    /// Each bundle was made from all of that table.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) is_whole: bool,
 }
 
 /// What a published table keeps of one that it was made from, and whose name it took.
@@ -28,6 +31,10 @@ pub struct Inherited {
 impl Dependence {
     /// Those of its bundles whose input no longer has the marks that were read.
     pub(crate) fn changed(&self, now: &MarkMap) -> BundleSet {
+        if self.is_whole {
+            let is_same = *now == self.input.marks.map();
+            return if is_same { BundleSet::default() } else { self.bundles.clone() };
+        }
         let differs =
             |it: &BundleId| now.get(&it.first_block()).copied() != self.input.mark_of(*it);
         self.bundles.iter().filter(differs).collect()

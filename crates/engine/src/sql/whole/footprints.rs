@@ -72,8 +72,10 @@ impl Candidates {
                 return Ok(tied);
             }
         }
-        // A full join keeps the rows of both sides, so neither can be read whole.
-        joined(if kind == Full { other.clone() } else { self.whole(other.clone())? })
+        // A side whose rows the join keeps, or that the block comes from, cannot be read whole.
+        let has_the_block = anchors[own].is_empty() && !anchors[1 - own].is_empty();
+        let stays = kind == Full || has_the_block && kind != Inner || !reads_a_bundle(&kept);
+        joined(if stays { other.clone() } else { self.whole(other.clone())? })
     }
 
     fn whole(&self, plan: LogicalPlan) -> Result<LogicalPlan> {

@@ -1,0 +1,35 @@
+//! The tables that a run reads whole. Each of its bundles rests on all of their rows.
+//!
+//! They give a run no blocks, so the rules on gaps, chains and erasure pass them over.
+
+use rebundle_model::table::TablePin;
+use rebundle_model::{BundleId, BundleSet};
+
+use crate::lineage::{coverage, inputs};
+use crate::state::marks::Input;
+use crate::state::store::Typed;
+use crate::state::{keys, summaries};
+use crate::{Records, Result};
+
+/// The bundles whose marks stand for all rows of that version.
+pub(crate) fn bundles(records: &dyn Records, pin: &TablePin) -> Result<BundleSet> {
+    if pin.is_lookup() {
+        return Ok([BundleId(0)].into_iter().collect());
+    }
+    let table = coverage::retained(records, pin.id, pin.version)?;
+    Ok(coverage::at(records, &table, pin.version, &summaries::every_bundle())?.blocks.bundles())
+}
+
+/// What a replay reads in the place of a table that was read whole, under the name that it had. If
+/// that has other rows, the replay's digests show whether it matters.
+pub(crate) fn readable(records: &dyn Records, then: &Input) -> Result<Option<TablePin>> {
+    let pin = match records.find(&keys::table(then.id))?.filter(|it| it.retains(it.version)) {
+        // The present version has the repaired files.
+        Some(table) if inputs::marks(records, &table)? == then.marks.map() => Some(table.pin()),
+        Some(table) if table.retains(then.version) => {
+            Some(TablePin { version: then.version, ..table.pin() })
+        }
+        Some(_) | None => then.table_now(records)?.map(|it| it.pin()),
+    };
+    Ok(pin.map(|pin| TablePin { name: then.name.clone(), ..pin }))
+}

@@ -1,0 +1,73 @@
+//! The tables that a function reads whole, and the refusals of those that are not whole.
+
+use std::sync::Arc;
+
+use rebundle_model::plan::Language;
+use rebundle_model::slot_link::Footprints;
+use rebundle_model::table::{Listing, TablePin, WholeInput};
+use rebundle_model::{BlockSet, BundleSet, Problem, list_ranges};
+use rebundle_scheduler_core::Described;
+
+/// Leaves as `described`'s sources those that are read by the bundle. Without `footprints`, only
+/// lookups are read whole.
+pub fn divide(
+    described: &mut Described,
+    footprints: Option<Footprints>,
+    language: Language,
+) -> Result<(), Problem> {
+    let Described { sources, whole, target, .. } = described;
+    let is_whole = |pin: &&TablePin| {
+        pin.is_lookup() || footprints.as_ref().is_some_and(|it| it.whole.contains(&pin.name))
+    };
+    *whole = sources.iter().filter(is_whole).cloned().collect();
+    sources.retain(|pin| {
+        !pin.is_lookup() && footprints.as_ref().is_none_or(|it| it.own.contains(&pin.name))
+    });
+    let Some(TablePin { name, .. }) = whole.first() else { return Ok(()) };
+    if language == Language::Python {
+        return Err(Problem::invalid(format!("`{name}` is a lookup, which only SQL can read"))
+            .hint("join it in SQL, in a run before or after this one"));
+    } else if sources.is_empty() {
+        return Err(Problem::invalid(format!(
+            "the function reads `{name}` whole, and no table that would give its rows a block"
+        ))
+        .hint("join it to a table that has blocks; `rebundle query` reads it alone"));
+    }
+    match target.as_ref().filter(|target| whole.iter().any(|it| it.id == target.id)) {
+        Some(TablePin { name, .. }) => Err(Problem::invalid(format!(
+            "the function reads `{name}` whole, and overwrites it. Once some bundles were \
+             rewritten, no redo or repair could read what it did"
+        ))
+        .hint(format!("write another table, and then `rebundle publish` that as `{name}`"))),
+        None => Ok(()),
+    }
+}
+
+/// Refuses a table that has a hole, or ends before what the `sources` have of the `bundles` to write.
+pub fn input(
+    pin: &TablePin,
+    listing: &Listing,
+    sources: &[Arc<Listing>],
+    bundles: &BundleSet,
+) -> Result<WholeInput, Problem> {
+    let (name, blocks, written) = (&pin.name, listing.coverage().blocks, BlockSet::from(bundles));
+    let end_of = |blocks: &BlockSet| blocks.hull().map_or(0, |it| it.end);
+    let ends = sources.iter().map(|it| end_of(&it.coverage().known.intersection(&written)));
+    let (end, needed) = (end_of(&blocks), ends.max().unwrap_or(0));
+    if !blocks.gaps().is_empty() {
+        return Err(Problem::invalid(format!(
+            "the function reads `{name}` whole, and that has a gap: it lacks blocks {}, whose rows \
+             any bundle may need",
+            list_ranges(blocks.gaps().ranges())
+        ))
+        .hint("import the missing files, or run its function over those `--blocks`"));
+    } else if end < needed && !pin.is_lookup() {
+        let covered = end - end % rebundle_model::BUNDLE_BLOCKS;
+        return Err(Problem::invalid(format!(
+            "the function reads `{name}` whole, and that ends at block {end}, while the blocks to \
+             write go on to {needed}"
+        ))
+        .hint(format!("bring `{name}` up to date first, or pass `--blocks :{covered}`")));
+    }
+    Ok(WholeInput { pin: pin.clone(), files: listing.files.clone() })
+}
