@@ -36,7 +36,7 @@ pub async fn sql(sql: SqlFunction, check: &Check, stores: &Stores) -> Result<Che
     let (splitting, flow, mut explain) = (sql.splitting, sql.flow(), sql.explain());
     let extends = check.sources.iter().enumerate().filter(|(at, pin)| sql.extends(*at, pin));
     let extends = extends.map(|(_, pin)| pin.name.clone()).collect();
-    let function: Arc<dyn Function> = Arc::new(sql);
+    let function = Arc::new(sql);
 
     let deadline = Instant::now() + check.sample_time;
     let (mut preview, mut coverage) = (Vec::new(), Coverage::default());
@@ -86,7 +86,7 @@ fn fitted(output: &SchemaRef, target: &[Column]) -> Result<Vec<Column>, Problem>
 
 /// Fills `preview` as rows come, so that a deadline keeps what there is.
 async fn try_out(
-    function: &Arc<dyn Function>,
+    function: &Arc<SqlFunction>,
     splitting: Splitting,
     check: &Check,
     stores: &Stores,
@@ -105,7 +105,8 @@ async fn try_out(
         let earlier = preview.len();
         for blocks in ranges {
             let gather = async |rows: &mut Vec<Row>, most| {
-                let gathered = gather(function, splitting, sample.inputs(blocks), rows, most).await;
+                let inputs = sample.routed(function.routes(), blocks);
+                let gathered = gather(function, splitting, inputs, rows, most).await;
                 gathered.map_err(|it| sample.unread().unwrap_or(Problem::invalid(it.to_string())))
             };
             if splitting == Splitting::Never {
@@ -128,7 +129,7 @@ async fn try_out(
 
 /// Adds one call's output to `rows`, until there are `most`.
 async fn gather(
-    function: &Arc<dyn Function>,
+    function: &Arc<SqlFunction>,
     splitting: Splitting,
     inputs: Vec<Input>,
     rows: &mut Vec<Row>,
@@ -151,15 +152,14 @@ async fn gather(
 
 /// Sends the function's output as text, until nobody listens.
 async fn emit(
-    function: Arc<dyn Function>,
+    function: Arc<SqlFunction>,
     splitting: Splitting,
     inputs: Vec<Input>,
     rows: mpsc::Sender<Row>,
 ) -> Result<(), Fault> {
     let attempt = async |inputs: Vec<Input>, frugal, has_sent: &mut bool| {
-        let counts = vec![SAMPLE_ROWS as u64; inputs.len()];
-        let call = Call { rows: counts, inputs, frugal, print: Arc::new(drop) };
-        let mut output = Arc::clone(&function).call(call);
+        let counts = vec![SAMPLE_ROWS as u64; function.reads().len()];
+        let mut output = Arc::clone(&function).call(Call::alone(inputs, counts, frugal));
         while let Some(batch) = output.try_next().await? {
             for row in 0..batch.num_rows() {
                 *has_sent = true;
@@ -182,17 +182,21 @@ async fn emit(
     }
     // From one row up, since each may give millions.
     let mut pace = Pace::default();
-    let mut batches = inputs[0].open();
-    while !rows.is_closed()
-        && let Some(batch) = batches.try_next().await?
-    {
-        let mut fed = 0;
-        while fed < batch.num_rows() && !rows.is_closed() {
-            let count = (batch.num_rows() - fed).min(pace.rows() as usize);
-            let started = Instant::now();
-            call(vec![Input::of(vec![batch.slice(fed, count)])]).await?;
-            pace.observe(count as u64, started.elapsed(), 0.0, 1);
-            fed += count;
+    for (at, input) in inputs.iter().enumerate() {
+        let mut batches = input.open();
+        while !rows.is_closed()
+            && let Some(batch) = batches.try_next().await?
+        {
+            let mut fed = 0;
+            while fed < batch.num_rows() && !rows.is_closed() {
+                let count = (batch.num_rows() - fed).min(pace.rows() as usize);
+                let mut piece = vec![Input::of(Vec::new()); inputs.len()];
+                piece[at] = Input::of(vec![batch.slice(fed, count)]);
+                let started = Instant::now();
+                call(piece).await?;
+                pace.observe(count as u64, started.elapsed(), 0.0, 1);
+                fed += count;
+            }
         }
     }
     Ok(())

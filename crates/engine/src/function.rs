@@ -7,8 +7,8 @@ use arrow::datatypes::SchemaRef;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt, future};
 
-use crate::Fault;
 use crate::sql::Pushdown;
+use crate::{Fault, StepCache};
 
 /// Nothing is computed until it is polled, so a reader that waits suspends the whole chain.
 pub type Batches = BoxStream<'static, Result<RecordBatch, Fault>>;
@@ -21,8 +21,8 @@ pub type Printer = Arc<dyn Fn(String) + Send + Sync>;
 /// It is loaded once for each run and slot, and then called for one piece of input at a time: some
 /// rows, some whole blocks or a whole bundle, as the run's splitting allows.
 pub trait Function: Send + Sync {
-    /// The columns to read, for each input. Unless it is [`Self::routed`], those are the run's sources.
-    fn reads(&self) -> &[SchemaRef];
+    /// One for each input. If the function is row-wise, a call may have any rows of each.
+    fn routes(&self) -> &[Route];
 
     /// Dropping the stream abandons the call.
     fn call(self: Arc<Self>, call: Call) -> Batches;
@@ -49,16 +49,29 @@ pub trait Function: Send + Sync {
     fn batch_rows(&self) -> usize {
         8192
     }
+}
 
-    /// What the scan may leave out of one input, if there is only one source.
-    fn pushdown(&self, _input: usize) -> Option<&Pushdown> {
-        None
+/// The rows and columns of one source that make one input of a function.
+#[derive(Clone)]
+pub struct Route {
+    /// Its place among the run's sources.
+    pub source: usize,
+    /// The columns, each in the layout that is wanted.
+    pub schema: SchemaRef,
+    /// The input has exactly the rows that pass its predicates.
+    pub pushdown: Pushdown,
+}
+
+impl Route {
+    /// All rows of each source, with these columns.
+    pub fn each(schemas: &[SchemaRef]) -> Vec<Self> {
+        let route = |(source, schema)| Self { source, schema, pushdown: Pushdown::default() };
+        schemas.iter().cloned().enumerate().map(route).collect()
     }
 
-    /// The same function with an input for each of its routes through the only source. Those must
-    /// hold no row that fails their [`Self::pushdown`].
-    fn routed(&self) -> Option<Arc<dyn Function>> {
-        None
+    pub(crate) fn in_scan(&self) -> rebundle_columnar::Route {
+        let (schema, predicates) = (Arc::clone(&self.schema), self.pushdown.predicates.clone());
+        rebundle_columnar::Route { schema, predicates }
     }
 }
 
@@ -73,16 +86,24 @@ pub struct Batching {
 }
 
 pub struct Call {
-    /// One for each input, with exactly the columns of [`Function::reads`].
+    /// One for each input, with exactly the rows and columns of its [`Route`].
     pub inputs: Vec<Input>,
     /// How many rows each source's files have. It says only which sources are the larger.
     pub rows: Vec<u64>,
     /// An earlier call ended in [`Fault::Memory`], so trade speed for memory if that is possible.
     pub frugal: bool,
     pub print: Printer,
+    pub cache: StepCache,
 }
 
-/// One source's part of a call. It can be read any number of times, as a self-join must.
+impl Call {
+    /// One outside any task, whose prints nobody reads.
+    pub fn alone(inputs: Vec<Input>, rows: Vec<u64>, frugal: bool) -> Self {
+        Self { inputs, rows, frugal, print: Arc::new(drop), cache: StepCache::default() }
+    }
+}
+
+/// One route's part of a call. It can be read any number of times, as a self-join must.
 #[derive(Clone)]
 pub struct Input(Arc<dyn Fn() -> Batches + Send + Sync>);
 

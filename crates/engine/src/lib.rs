@@ -14,9 +14,11 @@ mod python;
 mod sample;
 mod slot;
 mod sql;
+mod step_cache;
 mod task;
 
 pub use fault::Fault;
-pub use function::{Batches, Call, Function, Input, Printer};
+pub use function::{Batches, Call, Function, Input, Printer, Route};
 pub use inspect::{Room, inspect};
 pub use slot::{CHECKPOINT_INTERVAL, run, serve};
+pub use step_cache::StepCache;

@@ -13,7 +13,7 @@ use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BundleId, Problem, list_ranges};
 
 use crate::batches::{unpin, visible_bytes};
 use crate::task::{Source, Stores, by_block};
-use crate::{Fault, Input};
+use crate::{Fault, Input, Route};
 
 /// About what the first range of a bundle has of its largest source.
 pub const SAMPLE_ROWS: usize = 8192;
@@ -94,6 +94,15 @@ impl Sample {
     pub fn inputs(&self, blocks: BlockRange) -> Vec<Input> {
         let input = |(pin, source, read): &(_, _, _)| self.input(pin, source, blocks).select(read);
         self.sources.iter().map(input).collect()
+    }
+
+    /// The same for each route, whose columns are among those that the sample reads.
+    pub fn routed(&self, routes: &[Route], blocks: BlockRange) -> Vec<Input> {
+        let input = |route: &Route| {
+            let (pin, source, _) = &self.sources[route.source];
+            self.input(pin, &source.only(route), blocks)
+        };
+        routes.iter().map(input).collect()
     }
 
     /// The next range of the only source that has rows and fits in one batch.

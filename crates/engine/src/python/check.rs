@@ -18,9 +18,9 @@ use tokio::time::timeout;
 
 use super::trials::{Findings, NamedRow, Trials, is_untyped};
 use super::{BATCH_ROWS, Lock, Program, PythonFunction, sources};
+use crate::Printer;
 use crate::check::{Row, columns, read_share};
 use crate::task::Stores;
-use crate::{Function, Printer};
 
 const IMPORT_TIME: Duration = Duration::from_secs(120);
 
@@ -88,7 +88,7 @@ pub async fn check(host: &Host, check: &Check, stores: &Stores) -> Result<Checke
     let known = declared.as_ref().or(check.target.as_ref()).map(Vec::as_slice);
     let trials =
         Trials::new(Arc::clone(&function), check, stores, known, description.rows == Some(1));
-    let share = timeout(check.sample_time, read_share(check, function.reads(), stores));
+    let share = timeout(check.sample_time, read_share(check, &function.reads, stores));
     let (share, found) = tokio::join!(share, trials.run());
     let mut found = found?;
     let splitting = if lock.is_stateless { Splitting::Blocks } else { Splitting::Never };

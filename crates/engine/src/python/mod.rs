@@ -27,7 +27,7 @@ use serde::{Deserialize, Serialize};
 pub use self::check::check;
 use crate::function::Batching;
 use crate::task::light_slices;
-use crate::{Batches, Call, Fault, Function, Input, Printer};
+use crate::{Batches, Call, Fault, Function, Input, Printer, Route};
 
 /// A call costs about a millisecond in the interpreter, whatever its size.
 const BATCH_ROWS: usize = 16384;
@@ -83,6 +83,7 @@ pub struct PythonFunction {
     entry: Entry,
     batching: Option<Batching>,
     reads: Vec<SchemaRef>,
+    routes: Vec<Route>,
     idle: Mutex<Option<Session>>,
     /// There has been a call since [`Function::forget`].
     is_under_way: AtomicBool,
@@ -128,7 +129,7 @@ impl PythonFunction {
         reads: Vec<SchemaRef>,
     ) -> Self {
         let (idle, is_under_way) = Default::default();
-        Self { program, entry, batching, reads, idle, is_under_way }
+        Self { program, entry, batching, routes: Route::each(&reads), reads, idle, is_under_way }
     }
 
     async fn take_session(&self, print: &Printer) -> Result<Session, Fault> {
@@ -206,8 +207,8 @@ impl Running {
 }
 
 impl Function for PythonFunction {
-    fn reads(&self) -> &[SchemaRef] {
-        &self.reads
+    fn routes(&self) -> &[Route] {
+        &self.routes
     }
 
     fn call(self: Arc<Self>, Call { inputs, print, .. }: Call) -> Batches {

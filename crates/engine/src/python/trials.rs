@@ -137,7 +137,7 @@ impl<'a> Trials<'a> {
             if count >= USUAL_BUNDLES && !(needs_rows && is_silent) {
                 break;
             }
-            let (sources, reads) = (&self.check.sources, self.function.reads());
+            let (sources, reads) = (&self.check.sources, &self.function.reads);
             let mut sample = Sample::new(sources, reads, bundle, self.stores)?;
             let outcome = match is_transform {
                 true => self.try_batches(&mut sample).await,

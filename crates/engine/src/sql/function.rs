@@ -25,7 +25,7 @@ use super::routed::Routed;
 use super::table::SourceTable;
 use super::whole::{PerBundle, Whole, footprints};
 use super::{Pushdown, cross_bundle, extension, flow};
-use crate::{Batches, Call, Function};
+use crate::{Batches, Call, Function, Route};
 
 /// The lock of a run that is right only while certain hashes are not null, and lie in one bundle.
 const CHECKS_HASHES: &str = "checks hashes";
@@ -43,8 +43,7 @@ pub struct SqlFunction {
     /// It still has its joins to the tables that it reads whole.
     plan: LogicalPlan,
     reads: Vec<SchemaRef>,
-    pushdown: Option<Pushdown>,
-    routed: Option<Arc<dyn Function>>,
+    routes: Vec<Route>,
     executor: Executor,
 }
 
@@ -71,6 +70,7 @@ impl Ties {
 }
 
 enum Executor {
+    Routed(Arc<Routed>),
     Direct(Arc<Direct>),
     Operators(Arc<Operators>),
     PerBundle(Arc<PerBundle>),
@@ -147,7 +147,11 @@ impl SqlFunction {
         let plan = whole.bind(plan, &session).await?;
 
         let pushdown = Pushdown::of_plan(&plan, &session).map_err(problem)?;
-        let pushdown = Some(pushdown).filter(|_| sources.len() == 1);
+        let reads = columns_read(&plan, &schemas);
+        let mut routes = Route::each(&reads);
+        if let [route] = &mut routes[..] {
+            route.pushdown = pushdown;
+        }
         let needs =
             if ties == Ties::PerBundle { Ok(Vec::new()) } else { cross_bundle::prove(&plan) };
         let in_one_block = needs.as_deref().ok().filter(|_| ties == Ties::Blocks);
@@ -164,6 +168,10 @@ impl SqlFunction {
             Splitting::Blocks | Splitting::Never => None,
         };
         let executor = match Direct::compile(&plan, &session).map_err(problem)? {
+            _ if let Some(routed) = routed => {
+                routes = routed.routes().to_vec();
+                Executor::Routed(Arc::new(routed))
+            }
             Some(direct) if sources.len() == 1 => Executor::Direct(Arc::new(direct)),
             _ if whole.is_read_by(&plan) => {
                 Executor::PerBundle(Arc::new(PerBundle::new(plan.clone(), whole, &session)))
@@ -180,10 +188,9 @@ impl SqlFunction {
             lock,
             needs: needs.unwrap_or_default(),
             session,
-            reads: columns_read(&plan, &schemas),
+            reads,
             plan: unbound.unwrap_or(plan),
-            pushdown,
-            routed: routed.map(|routed| Arc::new(routed) as _),
+            routes,
             executor,
         })
     }
@@ -191,6 +198,11 @@ impl SqlFunction {
     /// Whether it puts nothing in the place of the rows of the source with this `index`.
     pub fn extends(&self, index: usize, source: &TablePin) -> bool {
         extension::extends(&self.plan, index, source)
+    }
+
+    /// For each source, the columns that it reads or tests, as they were planned.
+    pub fn reads(&self) -> &[SchemaRef] {
+        &self.reads
     }
 
     pub fn flow(&self) -> Option<Flow> {
@@ -205,24 +217,17 @@ impl SqlFunction {
 }
 
 impl Function for SqlFunction {
-    fn reads(&self) -> &[SchemaRef] {
-        &self.reads
-    }
-
-    fn pushdown(&self, _: usize) -> Option<&Pushdown> {
-        self.pushdown.as_ref()
+    fn routes(&self) -> &[Route] {
+        &self.routes
     }
 
     fn orders_rows(&self) -> bool {
         any_node(&self.plan, |node| matches!(node, LogicalPlan::Sort(_)))
     }
 
-    fn routed(&self) -> Option<Arc<dyn Function>> {
-        self.routed.clone()
-    }
-
     fn call(self: Arc<Self>, call: Call) -> Batches {
         match &self.executor {
+            Executor::Routed(routed) => Arc::clone(routed).call(call),
             Executor::Direct(direct) => Arc::clone(direct).run(call.inputs[0].open()),
             Executor::PerBundle(plan) => Arc::clone(plan).run(call),
             Executor::Operators(operators) => {

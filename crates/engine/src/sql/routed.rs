@@ -7,7 +7,7 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use arrow::datatypes::{DataType, Field, Schema};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::error::Result;
 use datafusion::execution::SessionState;
@@ -20,14 +20,13 @@ use rebundle_columnar::dense_type;
 use super::direct::Direct;
 use super::pipeline::{Pipeline, Step, column, position};
 use super::pushdown::{Pushdown, named};
-use crate::{Batches, Call, Function};
+use crate::{Batches, Call, Function, Route};
 
 /// Each route costs the scan a little for every page, whether or not it has rows there.
 const MAX_BRANCHES: usize = 64;
 
 pub struct Routed {
-    reads: Vec<SchemaRef>,
-    pushdowns: Vec<Pushdown>,
+    routes: Vec<Route>,
     branches: Vec<Arc<Direct>>,
 }
 
@@ -38,7 +37,7 @@ impl Routed {
         else {
             return Ok(None);
         };
-        let mut routed = Self { reads: Vec::new(), pushdowns: Vec::new(), branches: Vec::new() };
+        let mut routed = Self { routes: Vec::new(), branches: Vec::new() };
         for pipeline in pipelines {
             let pushdown = Pushdown::of(&pipeline, session)?;
             let mut steps = pipeline.steps.into_iter();
@@ -56,20 +55,15 @@ impl Routed {
                 }
             }
             routed.branches.push(Arc::new(direct.named_as(plan.schema().inner())));
-            routed.pushdowns.push(pushdown);
-            routed.reads.push(read);
+            routed.routes.push(Route { source: 0, schema: read, pushdown });
         }
         Ok(Some(routed))
     }
 }
 
 impl Function for Routed {
-    fn reads(&self) -> &[SchemaRef] {
-        &self.reads
-    }
-
-    fn pushdown(&self, input: usize) -> Option<&Pushdown> {
-        self.pushdowns.get(input)
+    fn routes(&self) -> &[Route] {
+        &self.routes
     }
 
     fn call(self: Arc<Self>, call: Call) -> Batches {

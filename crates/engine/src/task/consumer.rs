@@ -12,7 +12,7 @@ use object_store::ObjectStore;
 use parking_lot::Mutex;
 use rebundle_columnar::{FileWriter, Io, WriteOptions, scan_schema};
 use rebundle_digest::Digester;
-use rebundle_model::plan::{RunPlan, Splitting};
+use rebundle_model::plan::RunPlan;
 use rebundle_model::worker_link::{Ending, Failure};
 use rebundle_model::{Problem, layout};
 use tokio_util::task::TaskTracker;
@@ -20,7 +20,7 @@ use tokio_util::task::TaskTracker;
 use super::lease::{Checkpoint, LeasedTask};
 use super::pace::Pace;
 use crate::batches::visible_bytes;
-use crate::{Call, Fault, Function, Input, Printer};
+use crate::{Call, Fault, Function, Input, Printer, StepCache};
 
 /// A run's function, and what this slot has learnt about it.
 pub struct Loaded {
@@ -37,8 +37,6 @@ impl Loaded {
         let schemas = plan.sources.iter().map(|pin| scan_schema(&pin.columns));
         let schemas = schemas.collect::<Result<_, _>>()?;
         let orders_rows = function.orders_rows();
-        let routed = function.routed().filter(|_| plan.splitting == Splitting::Rows);
-        let function = routed.unwrap_or(function);
         Ok(Self { plan: Arc::clone(plan), function, schemas, pace: Mutex::default(), orders_rows })
     }
 }
@@ -97,7 +95,7 @@ impl Consumer {
             }
         });
         let (spent, charged) = (Duration::ZERO, Duration::ZERO);
-        let inputs = (0..run.function.reads().len()).collect();
+        let inputs = run.function.routes().iter().map(|route| route.source).collect();
         let ordered_by = run.orders_rows.then_some(run.plan.block_column.as_str());
         let digester = (lease.task.digests.as_ref())
             .map(|digests| Digester::new(digests.key, &run.plan.columns, ordered_by));
@@ -128,8 +126,11 @@ impl Consumer {
 
     async fn call(&mut self, inputs: &[Input], terms: Terms) -> Result<usize, Fault> {
         let function = Arc::clone(&self.run.function);
-        let inputs =
-            self.inputs.iter().zip(function.reads()).map(|(at, read)| inputs[*at].select(read));
+        let inputs = self
+            .inputs
+            .iter()
+            .zip(function.routes())
+            .map(|(at, it)| inputs[*at].select(&it.schema));
         let files = self.lease.task.inputs.iter();
         let rows = files.map(|files| files.iter().map(|file| file.rows).sum()).collect();
         let call = Call {
@@ -137,6 +138,7 @@ impl Consumer {
             rows,
             frugal: terms.frugal,
             print: Arc::clone(&self.print),
+            cache: StepCache::default().for_inputs(&self.inputs),
         };
         self.digester.iter_mut().for_each(Digester::begin_call);
         let mut output = function.call(call);

@@ -159,10 +159,18 @@ impl Runner {
                 .iter_mut()
                 .for_each(|consumer| consumer.inputs = routes.add(&*consumer.run.function));
             sources[0].options.routes = routes.finish();
-        } else if let [consumer] = &consumers[..]
-            && let Some(pushdown) = consumer.run.function.pushdown(0)
+        } else if let [consumer] = &mut consumers[..]
+            && run.plan.splitting == Splitting::Never
+            && run.function.whole_blocks().is_none()
         {
-            let (options, predicates) = (&mut sources[0].options, pushdown.predicates.clone());
+            let routes = run.function.routes();
+            sources = routes.iter().map(|route| sources[route.source].only(route)).collect();
+            consumer.inputs = (0..routes.len()).collect();
+        } else if let [consumer] = &consumers[..]
+            && let [route] = consumer.run.function.routes()
+        {
+            let (options, predicates) =
+                (&mut sources[0].options, route.pushdown.predicates.clone());
             options.routes = vec![Route { schema: Arc::clone(&options.schema), predicates }];
         }
         let scans = first_scans(&run, &sources, &lease);
@@ -177,9 +185,8 @@ impl Runner {
     ) -> Result<Vec<Source>, Problem> {
         let plan = &runs[0].1.plan;
         let functions = || runs.iter().map(|(_, run)| &run.function);
-        let inputs = || functions().flat_map(|f| (0..f.reads().len()).map(move |input| (f, input)));
-        let skips: Option<Vec<Prune>> =
-            inputs().map(|(function, input)| function.pushdown(input)?.prune.clone()).collect();
+        let inputs = || functions().flat_map(|function| function.routes());
+        let skips: Option<Vec<Prune>> = inputs().map(|it| it.pushdown.prune.clone()).collect();
         let prune = skips.map(|all| -> Prune { Arc::new(move |g| all.iter().all(|skip| skip(g))) });
         let by_block = plan.splitting == Splitting::Blocks
             || functions().any(|function| function.whole_blocks().is_some());
@@ -188,9 +195,9 @@ impl Runner {
                 (&runs[0].1.schemas[index], &plan.sources[index].block_column);
             let wanted = |field: &&FieldRef| {
                 (by_block && field.name() == block_column)
-                    || inputs()
-                        .filter(|(_, input)| *input == index || plan.sources.len() == 1)
-                        .any(|(f, input)| f.reads()[input].fields().find(field.name()).is_some())
+                    || inputs().any(|it| {
+                        it.source == index && it.schema.fields().find(field.name()).is_some()
+                    })
             };
             let columns: Fields = all.fields().iter().filter(wanted).cloned().collect();
             let mut options = ScanOptions::new(Arc::new(Schema::new(columns)));

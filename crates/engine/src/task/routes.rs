@@ -15,8 +15,8 @@ pub struct Routes(Vec<(Pushdown, Vec<FieldRef>)>);
 impl Routes {
     /// Returns the route of each of the function's inputs.
     pub fn add(&mut self, function: &dyn Function) -> Vec<usize> {
-        let route = |(input, read): (usize, &Arc<Schema>)| {
-            let pushdown = function.pushdown(input).cloned().unwrap_or_default();
+        let route = |route: &crate::Route| {
+            let (read, pushdown) = (&route.schema, route.pushdown.clone());
             let clashes = |field: &FieldRef| {
                 read.column_with_name(field.name()).is_some_and(|(_, own)| *own != **field)
             };
@@ -32,7 +32,7 @@ impl Routes {
             fields.extend(new.into_iter().cloned());
             route
         };
-        function.reads().iter().enumerate().map(route).collect()
+        function.routes().iter().map(route).collect()
     }
 
     pub fn finish(self) -> Vec<Route> {

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use arrow::datatypes::{Fields, Schema};
 use futures::{StreamExt, stream};
 use object_store::ObjectStore;
 use parking_lot::Mutex;
@@ -12,7 +13,7 @@ use rebundle_model::table::SourceFile;
 use rebundle_model::{BlockRange, Problem, layout};
 
 use super::LeasedTask;
-use crate::{Batches, Fault};
+use crate::{Batches, Fault, Route};
 
 /// One client for each bucket, so that connections outlive tasks.
 pub struct Stores {
@@ -75,6 +76,17 @@ impl Source {
 
     pub fn files(&self) -> impl Iterator<Item = &SourceFile> {
         self.files.iter().map(|(_, file)| file)
+    }
+
+    /// The same files, read for one route alone.
+    pub fn only(&self, route: &Route) -> Self {
+        let mut only = self.clone();
+        let fields = self.options.schema.fields().iter();
+        let fields = fields.filter(|field| route.schema.fields().find(field.name()).is_some());
+        only.options.schema = Arc::new(Schema::new(fields.cloned().collect::<Fields>()));
+        only.options.routes = vec![route.in_scan()];
+        only.options.prune = route.pushdown.prune.clone();
+        only
     }
 
     /// Starts to fetch the rows of `blocks`, with these options unless `adjust` changes them.

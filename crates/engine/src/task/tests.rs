@@ -2,7 +2,6 @@
 
 use std::io::{BufRead, BufReader};
 
-use arrow::datatypes::SchemaRef;
 use futures::{StreamExt, stream};
 use rebundle_model::connection::StoreAccess;
 use rebundle_model::plan::{self, Language, RunPlan};
@@ -17,7 +16,7 @@ use crate::{Batches, Call, Function};
 struct Scripted(fn() -> Batches);
 
 impl Function for Scripted {
-    fn reads(&self) -> &[SchemaRef] {
+    fn routes(&self) -> &[crate::Route] {
         &[]
     }
 

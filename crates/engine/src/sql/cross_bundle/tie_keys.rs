@@ -1,7 +1,5 @@
 //! Computes the keys that really reach a join, a group or a window that only hashes tie.
 
-use std::sync::Arc;
-
 use arrow::array::RecordBatch;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
 use futures::TryStreamExt;
@@ -15,7 +13,7 @@ use super::walk::{Step, Walk};
 use crate::sql::SqlFunction;
 use crate::sql::operators::Operators;
 use crate::task::Stores;
-use crate::{Call, Fault, Function};
+use crate::{Call, Fault};
 
 /// Why the keys of a bundle are not known.
 pub enum Unknown {
@@ -79,9 +77,7 @@ async fn scan(
     let step = walk.step(bundle).await.map_err(Unknown::Unread)?;
     let Some(Step { inputs, rows, tables }) = step else { return Ok(()) };
     let mut attempt = async |frugal| {
-        let call =
-            Call { inputs: inputs.clone(), rows: rows.clone(), frugal, print: Arc::new(drop) };
-        let mut batches = keys.execute(call).await?;
+        let mut batches = keys.execute(Call::alone(inputs.clone(), rows.clone(), frugal)).await?;
         while let Some(batch) = batches.try_next().await? {
             visit(&batch).await?;
         }

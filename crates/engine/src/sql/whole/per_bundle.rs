@@ -83,7 +83,7 @@ impl Sides {
         side: LogicalPlan,
         frugal: bool,
     ) -> Result<Batches, Fault> {
-        let call = Call { inputs: Vec::new(), rows: Vec::new(), frugal, print: Arc::new(drop) };
+        let call = Call::alone(Vec::new(), Vec::new(), frugal);
         self.run(side, &call).await
     }
 
@@ -128,7 +128,7 @@ impl Sides {
             inputs.push(table.input(&columns, pushdown));
             rows.push(table.version.rows);
         }
-        let call = Call { inputs, rows, frugal: call.frugal, print: Arc::clone(&call.print) };
+        let call = Call::alone(inputs, rows, call.frugal);
         let operators = Operators::compile(plan, &self.session, Splitting::Never).await?;
         Ok(operators.execute(call).await?.err_into().boxed())
     }
