@@ -11,6 +11,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use procfs::process::{MMapPath, Process, StatFlags};
+use rebundle_footprint::Footprint;
 use tokio::task::spawn_blocking;
 use walkdir::WalkDir;
 
@@ -37,6 +38,7 @@ const FEW_INODES: Range<u64> = 16..10_000;
 /// Returns once the family of `pid` holds more than `limit` bytes, or has too many threads.
 pub async fn memory_and_threads(pid: i32, limit: u64) -> ExitCause {
     let (mut processes, mut listed) = (family(pid), Instant::now());
+    let mut footprint = Footprint::default();
     loop {
         // Listing reads a file for each thread, so it is done less often than measuring.
         if listed.elapsed() >= LONGEST_PAUSE {
@@ -46,14 +48,26 @@ pub async fn memory_and_threads(pid: i32, limit: u64) -> ExitCause {
                 return ExitCause::TooManyThreads { limit: MAX_THREADS };
             }
         }
-        let pages: u64 =
-            processes.iter().flat_map(Process::statm).map(|statm| statm.resident).sum();
-        let Some(headroom) = limit.checked_sub(pages * procfs::page_size()) else {
+        add_forks(&mut processes);
+        let used = processes.split_first().map_or(0, |(slot, descendants)| {
+            footprint.bytes(slot, &Vec::from_iter(descendants), limit)
+        });
+        let Some(headroom) = limit.checked_sub(used) else {
             return ExitCause::OutOfMemory { limit };
         };
         let pause = Duration::from_secs_f64(headroom as f64 / BYTES_PER_SECOND);
         tokio::time::sleep(pause.clamp(SHORTEST_PAUSE, LONGEST_PAUSE)).await;
     }
+}
+
+/// A fork needs no time to start, so it could use up the headroom before the next listing.
+fn add_forks(family: &mut Vec<Process>) {
+    let threads = family.iter().skip(1).flat_map(Process::task_main_thread);
+    let children = threads.flat_map(|thread| thread.children()).flatten().map(u32::cast_signed);
+    let new = children.filter(|pid| family.iter().all(|known| known.pid != *pid));
+    // One whose first thread has ended may be there already, by another thread.
+    let new: Vec<_> = new.flat_map(Process::new).filter(Process::is_alive).collect();
+    family.extend(new);
 }
 
 /// Returns once the files of the family of `pid` take more than `limit` bytes, or more than their
