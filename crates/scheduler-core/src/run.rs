@@ -166,11 +166,17 @@ impl Run {
         }
     }
 
+    /// A lease that outlived a takeover is taken up before the listings are here. Its worker has the plan.
+    pub fn has_plan(&self) -> bool {
+        self.inputs.is_some() || self.function().is_some_and(|it| it.whole.is_empty())
+    }
+
     pub fn plan(&mut self) -> Arc<RunPlan> {
         let (Purpose::Function(spec), Some(opened)) = (&self.spec.purpose, &self.header.opened)
         else {
             panic!("{} was leased, but has no open function", self.id());
         };
+        assert!(self.has_plan(), "{} has no listings yet", self.id());
         Arc::clone(self.plan.get_or_insert_with(|| {
             Arc::new(RunPlan {
                 run: self.header.run.clone(),
@@ -178,7 +184,7 @@ impl Run {
                 lock: spec.lock.clone(),
                 splitting: spec.splitting,
                 sources: spec.sources.clone(),
-                whole: self.inputs.as_ref().expect("a run at work has its inputs").whole(spec),
+                whole: self.inputs.as_ref().map(|it| it.whole(spec)).unwrap_or_default(),
                 target: opened.table,
                 columns: opened.columns.iter().filter(|it| spec.writes(it)).cloned().collect(),
                 block_column: spec.block_column.clone(),

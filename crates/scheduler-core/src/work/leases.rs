@@ -42,6 +42,7 @@ impl Scheduler {
         leases.push(Lease { task: id, span, share, since: self.now.tick });
         run.held += share;
         if let Some(link) = self.fleet.workers[&task.worker].link
+            && run.has_plan()
             && run.told.insert(link)
         {
             self.out.act(Action::ToWorker { link, message: ToWorker::Plan(run.plan()) });
