@@ -16,8 +16,8 @@ mod write;
 pub use error::Error;
 pub use io::{Io, Limits};
 pub use read::{
-    ColumnPredicate, Footer, Input, Keep, Prune, Route, Scan, ScanBatch, ScanOptions, chunk_crcs,
-    is_true,
+    ColumnPredicate, Footer, Footers, Input, Keep, Prune, Route, Scan, ScanBatch, ScanOptions,
+    chunk_crcs, is_true,
 };
 pub use scratch::{Frame, OpenScratch, ScratchFile, ScratchReader, ScratchWriter};
 pub use types::{

@@ -91,7 +91,10 @@ pub async fn hold(input: &Input) -> Result<bool, Problem> {
     let (footer, SourceFile { footer_crc, origin, .. }) = (footer(input).await?, &input.file);
     let has_its_chunks = match origin.chunk_crcs.is_empty() {
         true => !is_spoilt_upload(input).await?,
-        false => origin.chunk_crcs == chunk_crcs(input, &footer).await.map_err(read_problem)?,
+        // Releases before 0.6.0 recorded none for windows, which come last.
+        false => {
+            chunk_crcs(input, &footer).await.map_err(read_problem)?.starts_with(&origin.chunk_crcs)
+        }
     };
     Ok(has_its_chunks && footer_crc.is_none_or(|crc| crc == footer.crc()))
 }

@@ -34,7 +34,8 @@ pub fn likeness(file: &SourceFile) -> (BlockRange, u64, u64) {
 pub(crate) fn have_same_checksums(a: &SourceFile, b: &SourceFile) -> bool {
     let (ours, theirs) = (&a.origin.chunk_crcs, &b.origin.chunk_crcs);
     a.footer_crc.zip(b.footer_crc).is_none_or(|(a, b)| a == b)
-        && (ours.is_empty() || theirs.is_empty() || ours == theirs)
+        // Earlier releases recorded fewer, or none.
+        && ours.iter().zip(theirs).all(|(ours, theirs)| ours == theirs)
 }
 
 pub(crate) async fn refuse(

@@ -9,56 +9,79 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::checksums::{WINDOW_BYTES, check_windows};
 use super::object::Object;
 use crate::io::Use;
 use crate::{Error, Io};
 
-/// The requests that a chunk read in windows keeps on their way.
-pub(super) const WINDOWS: u64 = 3;
+/// The most requests that a chunk read in windows keeps on their way.
+const REQUESTS: u64 = 3;
+const MIN_REQUEST_BYTES: u64 = 4 << 10;
 
 pub(super) type Fetch = BoxFuture<'static, Result<Bytes, Error>>;
 
-/// Starts a read that goes on whether or not it is awaited, and ends when dropped.
-pub(super) fn fetch(io: &Io, object: &Arc<Object>, range: Range<u64>) -> Fetch {
+/// Starts a read that goes on whether or not it is awaited, and ends when dropped. `crcs` are those
+/// of its windows, or none.
+pub(super) fn fetch(io: &Io, object: &Arc<Object>, range: Range<u64>, crcs: Vec<u32>) -> Fetch {
     let (timer, object, key) = (io.clone(), object.clone(), object.key.clone());
-    let bytes = (range.end - range.start) as usize;
-    let read = async move { timer.timed(Use::Input, bytes, object.read(range)).await };
+    let size = (range.end - range.start) as usize;
+    let read = async move {
+        let bytes = timer.timed(Use::Input, size, object.read(range)).await?;
+        check_windows(&object.key, &bytes, &crcs).map(|()| bytes)
+    };
     let task = AbortOnDropHandle::new(io.spawn(read));
     async move { task.await.map_err(|error| Error::store(key, error))? }.boxed()
 }
 
 /// Dropping one of its futures loses nothing.
 pub(super) struct ChunkBytes {
-    object: Arc<Object>,
+    pub object: Arc<Object>,
     arrived: VecDeque<Bytes>,
     requested: VecDeque<Fetch>,
-    unrequested: Range<u64>,
-    /// The size of each further request, and where it runs.
-    window: Option<(u64, Io)>,
+    unrequested: Option<Unrequested>,
     remaining: u64,
+}
+
+struct Unrequested {
+    range: Range<u64>,
+    crcs: std::vec::IntoIter<u32>,
+    io: Io,
+    request_bytes: u64,
+    at_once: u64,
 }
 
 impl ChunkBytes {
     /// A chunk that one request brings.
     pub fn whole(object: Arc<Object>, bytes: u64, fetch: Fetch) -> Self {
         let (arrived, requested) = (VecDeque::new(), [fetch].into());
-        Self { object, arrived, requested, unrequested: 0..0, window: None, remaining: bytes }
+        Self { object, arrived, requested, unrequested: None, remaining: bytes }
     }
 
-    /// A chunk that is too large to hold at once. Nothing is fetched until it is needed.
-    pub fn in_windows(io: &Io, object: Arc<Object>, range: Range<u64>, window: u64) -> Self {
-        let (arrived, requested, remaining) =
-            (VecDeque::new(), VecDeque::new(), range.end - range.start);
-        let window = Some((window, io.clone()));
-        Self { object, arrived, requested, unrequested: range, window, remaining }
+    /// A chunk of which only about `memory` is held at once, or else two of the windows that `crcs`
+    /// are for. Nothing is fetched until it is needed.
+    pub fn in_windows(
+        io: &Io,
+        object: Arc<Object>,
+        range: Range<u64>,
+        crcs: Vec<u32>,
+        memory: u64,
+    ) -> Self {
+        let unit = if crcs.is_empty() { MIN_REQUEST_BYTES } else { WINDOW_BYTES };
+        let request_bytes = (memory / (REQUESTS + 1) / unit).max(1) * unit;
+        let at_once = (memory / request_bytes).clamp(2, REQUESTS + 1) - 1;
+        let (remaining, crcs, io) = (range.end - range.start, crcs.into_iter(), io.clone());
+        let unrequested = Some(Unrequested { range, crcs, io, request_bytes, at_once });
+        let (arrived, requested) = (VecDeque::new(), VecDeque::new());
+        Self { object, arrived, requested, unrequested, remaining }
     }
 
     pub fn request(&mut self) {
-        let Some((window, io)) = &self.window else { return };
-        while (self.requested.len() as u64) < WINDOWS && !self.unrequested.is_empty() {
-            let start = self.unrequested.start;
-            self.unrequested.start = self.unrequested.end.min(start + window);
-            self.requested.push_back(fetch(io, &self.object, start..self.unrequested.start));
+        let Some(rest) = &mut self.unrequested else { return };
+        while (self.requested.len() as u64) < rest.at_once && !rest.range.is_empty() {
+            let range = rest.range.start..rest.range.end.min(rest.range.start + rest.request_bytes);
+            rest.range.start = range.end;
+            let crcs = rest.crcs.by_ref().take((rest.request_bytes / WINDOW_BYTES) as usize);
+            self.requested.push_back(fetch(&rest.io, &self.object, range, crcs.collect()));
         }
     }
 

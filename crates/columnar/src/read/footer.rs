@@ -39,7 +39,7 @@ impl Footer {
         etag: &str,
     ) -> Result<Self, Error> {
         let (store, key, etag) = (store.clone(), key.to_owned(), etag.to_owned());
-        let object = Object { store, key, bytes, etag, fetched: Arc::default() };
+        let object = Object { store, key, bytes, etag, counts: Arc::default() };
         Ok(Self::fetch(&object, TAIL_BYTES).await?.0)
     }
 

@@ -1,12 +1,10 @@
 //! Copies chosen values out of pages, end to end, into one dense array.
 
-use std::sync::Arc;
-
-use arrow::array::{ArrayRef, BinaryArray, NullBufferBuilder, StringArray};
+use arrow::array::{BinaryArray, NullBufferBuilder};
 use arrow::buffer::{BooleanBuffer, NullBuffer, OffsetBuffer};
-use arrow::datatypes::DataType;
 use parquet::errors::Result;
 
+use super::hex;
 use super::plain::{NULL, Plain};
 
 pub(super) struct Gather {
@@ -50,24 +48,18 @@ impl Gather {
         }
         // Addresses and words, as bytes and as hex. At a known width a copy is a move or two.
         match values.width().filter(|_| nulls == 0) {
-            Some(20) => self.extend_even::<20, 24>(values, indices),
-            Some(32) => self.extend_even::<32, 36>(values, indices),
-            Some(42) => self.extend_even::<42, 46>(values, indices),
-            Some(66) => self.extend_even::<66, 70>(values, indices),
+            Some(20) => self.extend_even::<20>(values, indices),
+            Some(32) => self.extend_even::<32>(values, indices),
+            Some(42) => self.extend_even::<42>(values, indices),
+            Some(66) => self.extend_even::<66>(values, indices),
             _ => self.extend_uneven(values, indices),
         }
     }
 
-    fn extend_even<const WIDTH: usize, const STRIDE: usize>(
-        &mut self,
-        values: &Plain,
-        indices: &[u32],
-    ) {
-        let (start, (entries, _)) = (self.bytes.len(), values.bytes().as_chunks::<STRIDE>());
+    fn extend_even<const WIDTH: usize>(&mut self, values: &Plain, indices: &[u32]) {
+        let start = self.bytes.len();
         self.offsets.extend((1..indices.len() + 1).map(|count| (start + count * WIDTH) as i32));
-        let value =
-            |index: &u32| *entries[*index as usize].last_chunk::<WIDTH>().expect("it is shorter");
-        self.bytes.extend(indices.iter().flat_map(value));
+        self.bytes.extend(indices.iter().flat_map(values.even::<WIDTH>()));
     }
 
     fn extend_uneven(&mut self, values: &Plain, indices: &[u32]) {
@@ -82,13 +74,28 @@ impl Gather {
         }));
     }
 
-    /// Binary, or text if `ty` is text of any kind.
-    pub fn finish(&mut self, ty: &DataType) -> Result<ArrayRef> {
+    /// Adds the bytes that each of `texts` spells. They have `size` characters together.
+    pub fn extend_parsed<'a>(
+        &mut self,
+        texts: impl ExactSizeIterator<Item = Option<&'a [u8]>>,
+        size: usize,
+    ) -> Result<()> {
+        let mut end = self.bytes.len();
+        self.bytes.resize(end + size / 2 + texts.len(), 0);
+        self.offsets.reserve(texts.len());
+        for text in texts {
+            self.valid.append(text.is_some());
+            if let Some(text) = text {
+                end += hex::parse(text, &mut self.bytes[end..])?;
+            }
+            self.offsets.push(end as i32);
+        }
+        self.bytes.truncate(end);
+        Ok(())
+    }
+
+    pub fn finish(&mut self) -> Result<BinaryArray> {
         let Self { bytes, offsets, mut valid } = std::mem::take(self);
-        let (offsets, nulls) = (OffsetBuffer::new(offsets.into()), valid.finish());
-        Ok(match ty.is_string() {
-            true => Arc::new(StringArray::try_new(offsets, bytes.into(), nulls)?),
-            false => Arc::new(BinaryArray::try_new(offsets, bytes.into(), nulls)?),
-        })
+        Ok(BinaryArray::try_new(OffsetBuffer::new(offsets.into()), bytes.into(), valid.finish())?)
     }
 }

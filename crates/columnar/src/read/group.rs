@@ -1,28 +1,30 @@
 //! Turns one row group into batches, one for each route at a time.
+//!
+//! All columns of a batch share half of the scan's memory, by what each is expected to take.
 
+use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions, new_null_array};
+use arrow::array::{RecordBatch, RecordBatchOptions, new_null_array};
 use arrow::buffer::BooleanBuffer;
-use arrow::compute::cast;
-use arrow::datatypes::{DataType, Field};
 use futures::future::try_join_all;
 use rebundle_model::Span;
 
 use super::column::{ColumnReader, Limits};
-use super::plan::{Held, OpenFile, Planned, SPILLED_AT_ONCE, Tests};
+use super::demand::{Demand, RouteDemand};
+use super::file::OpenFile;
+use super::plan::{Held, Planned, SPILLED_AT_ONCE};
 use super::selection::Selection;
 use super::spill::SpillFile;
 use super::stock::unspilled;
 use super::{Route, ScanBatch, ScanOptions};
 use crate::Error;
-use crate::types::{cast_stored, scan_type};
 
-/// Rows are tested this far ahead, so that a page is done with while it is still in the cache.
+/// The most rows that are tested at a time, unless a batch has more.
 const TESTED_ROWS: usize = 128 << 10;
 const STEP_ROWS: usize = 8192;
 /// Keeps a dense array's offsets far below 2^31.
-const MAX_LEAF_BYTES: usize = 64 << 20;
+const MAX_BATCH_BYTES: usize = 256 << 20;
 
 pub(super) struct GroupReader {
     /// The positions that have yet to be read.
@@ -30,59 +32,55 @@ pub(super) struct GroupReader {
     /// The position of the row group's first row.
     first_row: u64,
     file: Arc<OpenFile>,
-    tests: Vec<(Tests, ColumnReader)>,
-    /// For each route, whether any row could take it.
-    open_routes: Vec<bool>,
+    demand: Arc<Demand>,
+    /// One for each of its columns.
+    readers: Vec<ColumnReader>,
+    /// The columns that have tests, the cheapest first.
+    tested: Vec<usize>,
     selection: Selection,
+    /// For the pages that tests have opened, and the batch.
+    memory: usize,
     /// Set until the readers have spilled.
     must_spill: bool,
-    /// The scan's columns that the file has. The one that last cut a batch short is first.
-    readers: Vec<ColumnReader>,
     _credit: Arc<Held>,
 }
 
 impl GroupReader {
     pub fn new(Planned { file, group, chunks, credit }: Planned, options: &ScanOptions) -> Self {
-        let leaf_bytes = (options.memory / 4 / chunks.len().max(1)).min(MAX_LEAF_BYTES);
+        let memory = (options.memory / 2).min(MAX_BATCH_BYTES);
         let limits = Limits {
             step_rows: options.batch_rows.clamp(1, STEP_ROWS),
-            leaf_bytes,
+            leaf_bytes: memory / 2 / chunks.len().max(1),
             spills: group.spills,
         };
-        let mut chunks = chunks.into_iter();
-        let reader = |leaves| {
-            let reader = ColumnReader::new(&file, group.index, leaves, &mut chunks, limits);
+        let (mut chunks, demand) = (chunks.into_iter(), group.demand);
+        let reader = |column| {
+            let reader = ColumnReader::new(&file, group.index, column, &mut chunks, limits);
             reader.reversing(&options.little_endian)
         };
-        let mut readers = group.columns.into_iter().map(reader);
-        let tests = group.tests.into_iter().zip(&mut readers).collect();
-        let mut readers: Vec<_> = readers.collect();
-        for reader in &mut readers {
-            for (route, Route { schema, .. }) in options.routes.iter().enumerate() {
-                if let Some((_, field)) = schema.column_with_name(reader.name()) {
-                    reader.serve(route, field.data_type());
-                }
-            }
-        }
-        let (rows, first_row, open_routes) = (group.rows, group.first_row, group.open_routes);
-        let selection = Selection::default();
+        let readers: Vec<_> = demand.columns.iter().map(reader).collect();
+        let has_tests = |at: &usize| !demand.columns[*at].tests.is_empty();
+        let mut tested: Vec<_> = (0..readers.len()).filter(has_tests).collect();
+        tested.sort_by_key(|at| readers[*at].cost);
         Self {
-            rows,
-            first_row,
+            rows: group.rows,
+            first_row: group.first_row,
             file,
-            tests,
-            open_routes,
-            selection,
-            must_spill: limits.spills,
+            demand,
             readers,
+            tested,
+            selection: Selection::default(),
+            memory,
+            must_spill: limits.spills,
             _credit: credit,
         }
     }
 
     /// Passes at least one position, and none from `end` on.
     pub async fn next(&mut self, end: u64, options: &ScanOptions) -> Result<Vec<ScanBatch>, Error> {
-        let (start, most) =
-            ((self.rows.start - self.first_row) as usize, options.batch_rows.max(1));
+        let [start, end] =
+            [self.rows.start, end.min(self.rows.end)].map(|it| (it - self.first_row) as usize);
+        let most = options.batch_rows.max(1);
         if self.must_spill {
             let file = SpillFile::create().map_err(|error| unspilled(&self.file, error))?;
             for readers in self.readers.chunks_mut(SPILLED_AT_ONCE) {
@@ -91,70 +89,82 @@ impl GroupReader {
             self.must_spill = false;
         }
         if start >= self.selection.rows.end {
-            self.selection = self.select(start, most).await?;
+            let count = (end - start).min(TESTED_ROWS.next_multiple_of(most));
+            self.selection = self.select(start..start + count).await?;
         }
-        let until = self.selection.end_after(start, most) as u64;
-        let mut until = until.min(end - self.first_row) as usize;
-        for place in 0..self.readers.len() {
-            let reached = self.readers[place].read(&self.selection, until).await?;
-            if reached < until {
-                // It will then set the next batch's length before the others decode too much.
-                self.readers[..=place].rotate_right(1);
-                until = reached;
-            }
-        }
-        self.rows.start = self.first_row + until as u64;
-        let routes = options.routes.iter().enumerate();
-        let batch = |(index, route)| {
-            let kept = self.selection.mask(index, start..until);
-            let batch = self.assemble(index, route, kept.count_set_bits())?;
+        let rows = self.read(start..self.selection.end_after(start, most).min(end)).await?;
+        self.rows.start = self.first_row + rows.end as u64;
+        let take = |reader: &mut ColumnReader| reader.take(&self.selection, &rows);
+        let arrays = self.readers.iter_mut().map(take).collect::<Result<Vec<_>, _>>()?;
+        let batch = |(Route { schema, .. }, RouteDemand { lane, fields }): (&Route, &_)| {
+            let kept = self.selection.mask(*lane, rows.clone());
+            let count = kept.count_set_bits();
+            let columns = fields.iter().zip(schema.fields()).map(|(place, field)| {
+                let array = place.and_then(|(column, output)| arrays[column][output].clone());
+                array.unwrap_or_else(|| new_null_array(field.data_type(), count))
+            });
+            let count = RecordBatchOptions::new().with_row_count(Some(count));
+            let batch =
+                RecordBatch::try_new_with_options(schema.clone(), columns.collect(), &count)
+                    .map_err(|error| Error::corrupt(&self.file.object.key, error))?;
             Ok(ScanBatch { batch, position: self.rows.start, kept })
         };
-        routes.map(batch).collect()
+        options.routes.iter().zip(&self.demand.routes).map(batch).collect()
     }
 
-    async fn select(&mut self, start: usize, batch_rows: usize) -> Result<Selection, Error> {
-        let count = self.rows.len().min(TESTED_ROWS.next_multiple_of(batch_rows) as u64) as usize;
-        for (tests, reader) in &mut self.tests {
-            reader.test(start..start + count, &tests.predicates).await?;
-        }
+    /// Tests `rows`, or the first of them if the pages of all do not fit.
+    async fn select(&mut self, mut rows: Range<usize>) -> Result<Selection, Error> {
         let every = |is_open: &bool| match is_open {
-            true => BooleanBuffer::new_set(count),
-            false => BooleanBuffer::new_unset(count),
+            true => BooleanBuffer::new_set(rows.len()),
+            false => BooleanBuffer::new_unset(rows.len()),
         };
-        let mut masks: Vec<_> = self.open_routes.iter().map(every).collect();
-        for (tests, reader) in &mut self.tests {
-            for (routes, passed) in tests.routes.iter().zip(reader.passed()) {
-                masks[routes.clone()].iter_mut().for_each(|mask| *mask &= &passed);
+        let mut masks: Vec<_> = self.demand.open_lanes.iter().map(every).collect();
+        let mut room = self.memory / 2;
+        for at in &self.tested {
+            let (reader, column) = (&mut self.readers[*at], &self.demand.columns[*at]);
+            let testers = column.tests.iter().flat_map(|test| &test.lanes);
+            let wanted = any(&masks, testers.chain(column.outputs.iter().map(|it| &it.lane)));
+            rows.end = reader.hold(rows.start, &wanted, room).await?;
+            room = room.saturating_sub(reader.held_memory());
+            masks.iter_mut().for_each(|mask| *mask = mask.slice(0, rows.len()));
+            let left: Vec<_> = column.tests.iter().map(|it| any(&masks, it.lanes.iter())).collect();
+            let passed = reader.test(rows.clone(), &column.tests, &left)?;
+            for (test, passed) in column.tests.iter().zip(passed) {
+                test.lanes.iter().for_each(|lane| masks[*lane] = &masks[*lane] & &passed);
             }
         }
-        Ok(Selection::new(start..start + count, masks))
+        for at in self.tested.iter().filter(|at| self.demand.columns[**at].outputs.is_empty()) {
+            self.readers[*at].release(rows.end);
+        }
+        Ok(Selection::new(rows, masks))
     }
 
-    fn assemble(&mut self, index: usize, route: &Route, rows: usize) -> Result<RecordBatch, Error> {
-        let key = &self.file.object.key;
-        let mut columns = Vec::with_capacity(route.schema.fields().len());
-        for field in route.schema.fields() {
-            let reader = self.readers.iter_mut().find(|reader| reader.name() == field.name());
-            columns.push(match reader.filter(|_| rows > 0) {
-                Some(reader) => deliver(reader.take(index, rows)?, field, key)?,
-                None => new_null_array(field.data_type(), rows),
-            });
+    /// Reads `rows` of every column, or the first of them if not all fit.
+    async fn read(&mut self, mut rows: Range<usize>) -> Result<Range<usize>, Error> {
+        let held: usize = self.readers.iter().map(ColumnReader::held_memory).sum();
+        let memory = self.memory - held.min(self.memory / 2);
+        // A column that cuts the batch short leaves the earlier ones with rows to copy again.
+        let (mut shares, aim) = (self.expected_memory(&rows), memory / 8 * 7);
+        let all: usize = shares.iter().sum();
+        if all > aim {
+            rows.end = rows.start + (rows.len() * aim / all).max(1);
+            shares = self.expected_memory(&rows);
         }
-        let count = RecordBatchOptions::new().with_row_count(Some(rows));
-        RecordBatch::try_new_with_options(route.schema.clone(), columns, &count)
-            .map_err(|error| Error::corrupt(key, error))
+        let mut spare = memory.saturating_sub(shares.iter().sum());
+        let least = memory / 4 / self.readers.len().max(1);
+        for (reader, share) in self.readers.iter_mut().zip(shares) {
+            rows.end = reader.read(&self.selection, rows.end, (share + spare).max(least)).await?;
+            spare = (share + spare).saturating_sub(reader.output_memory());
+        }
+        Ok(rows)
+    }
+
+    fn expected_memory(&self, rows: &Range<usize>) -> Vec<usize> {
+        self.readers.iter().map(|reader| reader.expected_memory(&self.selection, rows)).collect()
     }
 }
 
-/// From a file's own type to the one that a route wants.
-fn deliver(stored: ArrayRef, field: &Field, key: &str) -> Result<ArrayRef, Error> {
-    let inexact = |loss| Error::corrupt(key, format!("column `{}` {loss}", field.name()));
-    match field.data_type() {
-        dense @ (DataType::Binary | DataType::Utf8) if dense != stored.data_type() => {
-            let views = cast_stored(&stored, &scan_type(dense)).map_err(inexact)?;
-            cast(&views, dense).map_err(|error| Error::corrupt(key, error))
-        }
-        ty => cast_stored(&stored, ty).map_err(inexact),
-    }
+/// The rows that are left in any of `lanes`.
+fn any<'a>(masks: &[BooleanBuffer], lanes: impl Iterator<Item = &'a usize>) -> BooleanBuffer {
+    lanes.map(|lane| masks[*lane].clone()).reduce(|a, b| &a | &b).expect("a test has a lane")
 }

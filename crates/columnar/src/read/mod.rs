@@ -1,22 +1,28 @@
 //! Streams the rows of source files, in order and in bounded memory.
 //!
 //! A planner task requests bytes ahead of their use. Each column's pages are decompressed as its
-//! rows are needed, so memory follows the size of pages, not of row groups or files. Predicates
-//! are evaluated first, and say which routes each row takes. The other columns are decoded only
-//! where a row takes one, and are copied straight into that route's arrays.
+//! rows are needed, and only once, so memory follows the size of pages, not of row groups or files.
+//! Predicates are evaluated first, from the smallest column to the largest and each in the rows that
+//! are left, and say which routes each row takes. The other columns are decoded only where a row
+//! takes one, and are copied straight into that route's arrays.
 
-mod byte_array;
-mod byte_page;
 mod checksums;
 mod chunk;
 mod column;
+mod demand;
+mod file;
+mod flat;
+mod flat_page;
 mod footer;
 mod gather;
 mod group;
+mod hex;
 mod leaf;
 mod object;
+mod output;
 mod page;
 mod pages;
+mod piece;
 mod plain;
 mod plan;
 mod predicate;
@@ -26,7 +32,7 @@ mod spill;
 mod stock;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::Ordering;
 
 use arrow::array::RecordBatch;
 use arrow::buffer::BooleanBuffer;
@@ -40,8 +46,10 @@ use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
 pub use self::checksums::chunk_crcs;
+pub use self::file::Footers;
 pub use self::footer::Footer;
 use self::group::GroupReader;
+use self::object::Counts;
 use self::plan::{Planned, Planner};
 pub use self::predicate::{ColumnPredicate, Keep, is_true};
 use self::selection::extent;
@@ -61,8 +69,11 @@ pub type Prune = Arc<dyn Fn(&RowGroupMetaData) -> bool + Send + Sync>;
 #[derive(Clone)]
 pub struct Route {
     /// Some of the scan's columns, each as the scan has it or as its [`crate::dense_type`].
+    ///
+    /// Text may also be asked for as `Binary`, beside or in place of itself, and is then parsed as
+    /// hex of either case, with or without `0x`. Any other text gives one zero byte.
     pub schema: SchemaRef,
-    /// A row takes the route if it passes them all.
+    /// A row takes the route if it passes them all. Routes with equal ones share their arrays.
     pub predicates: Vec<ColumnPredicate>,
 }
 
@@ -78,8 +89,9 @@ pub struct ScanOptions {
     pub prune: Option<Prune>,
     /// Whom rows are for. Without any, there is one for all rows and columns.
     pub routes: Vec<Route>,
-    /// Bytes for fetched data and decompressed pages.
+    /// Bytes for fetched data, decompressed pages and the batch that is being made.
     pub memory: usize,
+    pub footers: Footers,
     /// Where its requests run. It may borrow there until this much input is held, its own included.
     pub io: Io,
     pub read_ahead: usize,
@@ -97,6 +109,7 @@ impl ScanOptions {
             prune: None,
             routes: Vec::new(),
             memory: 64 << 20,
+            footers: Footers::none(),
             io: Io::default(),
             read_ahead: 0,
             batch_rows: 8192,
@@ -134,8 +147,10 @@ pub struct Scan {
     span: Span,
     group: Option<Box<GroupReader>>,
     planned: mpsc::UnboundedReceiver<Result<Option<Planned>, Error>>,
+    /// Set once the last row group has been received.
+    is_planned: bool,
     failed: Option<Error>,
-    fetched: Arc<AtomicU64>,
+    counts: Arc<Counts>,
     _planner: AbortOnDropHandle<()>,
 }
 
@@ -148,13 +163,22 @@ impl Scan {
         let rows = inputs.iter().map(|input| input.file.rows).sum();
         let span = options.span.unwrap_or(Span { start: 0, end: rows });
         let span = Span { start: span.start, end: span.end.min(rows) };
-        let (options, fetched) = (Arc::new(options), Arc::<AtomicU64>::default());
+        let (options, counts) = (Arc::new(options), Arc::<Counts>::default());
         let (groups, planned) = mpsc::unbounded_channel();
         let borrower = options.io.borrower(options.read_ahead);
         let planner =
-            Planner { options: options.clone(), span, fetched: fetched.clone(), groups, borrower };
+            Planner { options: options.clone(), span, counts: counts.clone(), groups, borrower };
         let _planner = AbortOnDropHandle::new(options.io.spawn(planner.run(inputs)));
-        Self { options, span, group: None, planned, failed: None, fetched, _planner }
+        Self {
+            options,
+            span,
+            group: None,
+            planned,
+            is_planned: false,
+            failed: None,
+            counts,
+            _planner,
+        }
     }
 
     /// The next rows of the first route.
@@ -167,33 +191,39 @@ impl Scan {
     ///
     /// Dropping the future loses nothing. After an error, every call gives that error again.
     pub async fn next_routed(&mut self) -> Result<Option<Vec<ScanBatch>>, Error> {
+        self.next_until(u64::MAX).await
+    }
+
+    /// As [`Self::next_routed`], but it does not pass `position`, and gives nothing once it is there.
+    pub async fn next_until(&mut self, position: u64) -> Result<Option<Vec<ScanBatch>>, Error> {
         if let Some(error) = &self.failed {
             return Err(error.clone());
         }
-        if self.span.is_empty() {
+        let end = self.span.end.min(position);
+        if self.span.start >= end {
             return Ok(None);
         }
-        let read = self.read().await.inspect_err(|error| self.failed = Some(error.clone()))?;
+        let read = self.read(end).await.inspect_err(|error| self.failed = Some(error.clone()))?;
         self.span.start = read[0].position;
         Ok(Some(read))
     }
 
-    async fn read(&mut self) -> Result<Vec<ScanBatch>, Error> {
-        if self.group.is_none() {
+    async fn read(&mut self, end: u64) -> Result<Vec<ScanBatch>, Error> {
+        if self.group.is_none() && !self.is_planned {
             let planned =
                 self.planned.recv().await.expect("the planner ends with a last message")?;
+            self.is_planned = planned.is_none();
             self.group = planned.map(|planned| Box::new(GroupReader::new(planned, &self.options)));
         }
-        let Some(group) = self.group.as_mut().filter(|group| group.rows.start < self.span.end)
-        else {
+        let Some(group) = self.group.as_mut().filter(|group| group.rows.start < end) else {
             let nothing = |route: &Route| ScanBatch {
                 batch: RecordBatch::new_empty(route.schema.clone()),
-                position: self.span.end,
+                position: end,
                 kept: BooleanBuffer::new_set(0),
             };
             return Ok(self.options.routes.iter().map(nothing).collect());
         };
-        let batch = group.next(self.span.end, &self.options).await?;
+        let batch = group.next(end, &self.options).await?;
         self.group.take_if(|group| group.rows.is_empty());
         Ok(batch)
     }
@@ -204,7 +234,12 @@ impl Scan {
     }
 
     pub fn fetched_bytes(&self) -> u64 {
-        self.fetched.load(Ordering::Relaxed)
+        self.counts.fetched.load(Ordering::Relaxed)
+    }
+
+    /// Of the pages that have been opened.
+    pub fn decompressed_bytes(&self) -> u64 {
+        self.counts.decompressed.load(Ordering::Relaxed)
     }
 
     pub fn into_stream(self) -> impl Stream<Item = Result<ScanBatch, Error>> + Send + 'static {

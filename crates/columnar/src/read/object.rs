@@ -19,8 +19,14 @@ pub(super) struct Object {
     pub key: String,
     pub bytes: u64,
     pub etag: String,
-    /// Counts the bytes received, for all objects of a scan.
-    pub fetched: Arc<AtomicU64>,
+    pub counts: Arc<Counts>,
+}
+
+/// Bytes, of all objects of a scan.
+#[derive(Default)]
+pub(super) struct Counts {
+    pub fetched: AtomicU64,
+    pub decompressed: AtomicU64,
 }
 
 impl Object {
@@ -48,7 +54,7 @@ impl Object {
             let source = "the reply was cut short".into();
             return Err(failed(object_store::Error::Generic { store: "data", source }));
         }
-        self.fetched.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+        self.counts.fetched.fetch_add(bytes.len() as u64, Ordering::Relaxed);
         Ok(bytes)
     }
 }

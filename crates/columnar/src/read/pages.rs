@@ -1,5 +1,8 @@
 //! Cuts one column chunk into pages, as they are stored. A page costs nothing until it is opened.
 
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
 use bytes::Bytes;
 use parquet::basic::{Compression, Encoding};
 use parquet::column::page::Page;
@@ -8,6 +11,7 @@ use parquet::file::metadata::ColumnChunkMetaData;
 use parquet::schema::types::ColumnDescPtr;
 
 use super::chunk::ChunkBytes;
+use super::object::Counts;
 use super::page;
 use crate::Error;
 use crate::page_header::{PageHeader, PageKind, Unreadable};
@@ -29,6 +33,7 @@ pub(super) struct StoredPage {
     header: PageHeader,
     body: Bytes,
     codec: Compression,
+    counts: Arc<Counts>,
 }
 
 impl StoredPage {
@@ -47,6 +52,9 @@ impl StoredPage {
 
     /// Only once: it lets go of the stored bytes, which keep all that was fetched with them alive.
     pub fn open(&mut self, column: &ColumnDescPtr) -> ParquetResult<Page> {
+        self.counts
+            .decompressed
+            .fetch_add(self.header.uncompressed_bytes.into(), Ordering::Relaxed);
         page::decode(&self.header, std::mem::take(&mut self.body), self.codec, column)
     }
 }
@@ -75,7 +83,8 @@ impl Pages {
                 _ if header.values == 0 => continue,
                 _ => self.values_left -= u64::from(header.values),
             }
-            return Ok(StoredPage { header, body, codec: self.codec });
+            let counts = self.bytes.object.counts.clone();
+            return Ok(StoredPage { header, body, codec: self.codec, counts });
         }
     }
 

@@ -1,16 +1,19 @@
-//! Byte strings as a dictionary or a plain page holds them: each after its length.
+//! Values as a dictionary or a plain page holds them: end to end, and each byte string after its
+//! length.
 
-use std::cell::OnceCell;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
-use arrow::array::{ArrayRef, BinaryViewArray, ByteView, StringViewArray, make_view};
+use arrow::array::{
+    Array, ArrayData, ArrayRef, BinaryViewArray, ByteView, StringViewArray, make_array, make_view,
+};
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
 use arrow::datatypes::DataType;
 use bytes::Bytes;
 use parquet::errors::Result;
 use prefetch_index::prefetch_index;
 
+use super::gather::Gather;
 use super::page::invalid;
 
 const LENGTH_BYTES: usize = 4;
@@ -20,34 +23,50 @@ pub(super) const NULL: u32 = u32::MAX;
 
 pub(super) struct Plain {
     bytes: Buffer,
+    /// Views of binary or text, or a number of four or eight bytes.
+    ty: DataType,
     count: usize,
+    /// The bytes before each value, which hold its length.
+    gap: usize,
     layout: Layout,
-    is_ascii: OnceCell<bool>,
+    is_ascii: OnceLock<bool>,
 }
 
 enum Layout {
     /// Hashes, addresses and words. Checking that is much quicker than following the lengths.
     Even { stride: usize },
-    /// Where each value's length is, and then where the last value ends.
+    /// Where each value's gap is, and then where the last value ends.
     Uneven(Vec<u32>),
 }
 
 impl Plain {
-    pub fn parse(bytes: Bytes, count: usize) -> Result<Self> {
+    pub fn parse(bytes: Bytes, count: usize, ty: &DataType) -> Result<Self> {
+        let (gap, layout) = match ty.primitive_width() {
+            Some(stride) if bytes.len() < count * stride => {
+                return Err(invalid("a page ends inside a value"));
+            }
+            Some(stride) => (0, Layout::Even { stride }),
+            None => (LENGTH_BYTES, Self::follow_lengths(&bytes, count)?),
+        };
+        let (bytes, ty) = (bytes.into(), ty.clone());
+        Ok(Self { bytes, ty, count, gap, layout, is_ascii: OnceLock::new() })
+    }
+
+    fn follow_lengths(bytes: &[u8], count: usize) -> Result<Layout> {
         let length =
             |at: &[u8]| at.first_chunk().map(|length| u32::from_le_bytes(*length) as usize);
-        let width = length(&bytes).unwrap_or(0);
+        let width = length(bytes).unwrap_or(0);
         let stride = LENGTH_BYTES + width;
         let is_even = bytes.get(..count * stride).is_some_and(|values| {
             values.chunks_exact(stride).all(|value| length(value) == Some(width))
         });
-        let layout = if is_even {
+        Ok(if is_even {
             Layout::Even { stride }
         } else {
             let (mut starts, mut at) = (Vec::with_capacity(count.min(bytes.len()) + 1), 0);
             for _ in 0..count {
                 // Each length says where the next is, so the processor cannot look ahead itself.
-                prefetch_index(&bytes, at + LOOK_AHEAD_BYTES);
+                prefetch_index(bytes, at + LOOK_AHEAD_BYTES);
                 starts.push(at as u32);
                 let next = length(&bytes[at..]).map(|length| at + LENGTH_BYTES + length);
                 at = next
@@ -56,8 +75,25 @@ impl Plain {
             }
             starts.push(at as u32);
             Layout::Uneven(starts)
+        })
+    }
+
+    /// The bytes that the texts at `indices` spell, in that order. A null's are empty.
+    pub fn parsed(&self, indices: &[u32]) -> Result<Self> {
+        let mut parsed = Gather::default();
+        parsed.extend_parsed(self.each(indices), self.size_of(indices))?;
+        let parsed = parsed.finish()?;
+        let stride = parsed.offsets().lengths().next().unwrap_or(0);
+        let layout = match parsed.offsets().lengths().all(|length| length == stride) {
+            true => Layout::Even { stride },
+            false => Layout::Uneven(parsed.offsets().iter().map(|at| *at as u32).collect()),
         };
-        Ok(Self { bytes: bytes.into(), count, layout, is_ascii: OnceCell::new() })
+        let (bytes, ty, count) = (parsed.values().clone(), DataType::BinaryView, parsed.len());
+        Ok(Self { bytes, ty, count, gap: 0, layout, is_ascii: OnceLock::new() })
+    }
+
+    pub fn holds_numbers(&self) -> bool {
+        self.ty.is_primitive()
     }
 
     pub fn count(&self) -> usize {
@@ -72,7 +108,7 @@ impl Plain {
     /// That of every value, if they have the same.
     pub fn width(&self) -> Option<usize> {
         match self.layout {
-            Layout::Even { stride } => Some(stride - LENGTH_BYTES),
+            Layout::Even { stride } => Some(stride - self.gap),
             Layout::Uneven(_) => None,
         }
     }
@@ -82,8 +118,8 @@ impl Plain {
         let at = index as usize;
         match &self.layout {
             _ if index == NULL => 0..0,
-            Layout::Even { stride } => at * stride + LENGTH_BYTES..(at + 1) * stride,
-            Layout::Uneven(starts) => starts[at] as usize + LENGTH_BYTES..starts[at + 1] as usize,
+            Layout::Even { stride } => at * stride + self.gap..(at + 1) * stride,
+            Layout::Uneven(starts) => starts[at] as usize + self.gap..starts[at + 1] as usize,
         }
     }
 
@@ -91,6 +127,17 @@ impl Plain {
     #[inline(always)]
     pub fn get(&self, index: u32) -> &[u8] {
         &self.bytes[self.place(index)]
+    }
+
+    pub fn each(&self, indices: &[u32]) -> impl ExactSizeIterator<Item = Option<&[u8]>> {
+        indices.iter().map(|index| (*index != NULL).then(|| self.get(*index)))
+    }
+
+    /// Finds values, which must all have this width.
+    #[inline(always)]
+    pub fn even<const WIDTH: usize>(&self) -> impl Fn(&u32) -> [u8; WIDTH] {
+        let (bytes, stride) = (&self.bytes[self.gap..], WIDTH + self.gap);
+        move |index| *bytes[*index as usize * stride..].first_chunk().expect("it was checked")
     }
 
     /// The bytes of the values at `indices` together.
@@ -101,8 +148,31 @@ impl Plain {
         }
     }
 
-    /// Views of the values at `indices`, which keep all of these bytes alive.
-    pub fn view(&self, indices: &[u32], ty: &DataType) -> Result<ArrayRef> {
+    /// The values at `indices`. Views keep all of these bytes alive.
+    pub fn array(&self, indices: &[u32]) -> Result<ArrayRef> {
+        let valid = || BooleanBuffer::collect_bool(indices.len(), |row| indices[row] != NULL);
+        let nulls = indices.contains(&NULL).then(|| NullBuffer::new(valid()));
+        let numbers = match self.ty.primitive_width() {
+            Some(4) => Buffer::from_vec(self.numbers(indices, u32::from_le_bytes)),
+            Some(_) => Buffer::from_vec(self.numbers(indices, u64::from_le_bytes)),
+            None => return self.views_array(self.views(indices), nulls),
+        };
+        let data = ArrayData::builder(self.ty.clone()).len(indices.len()).add_buffer(numbers);
+        Ok(make_array(data.nulls(nulls).build()?))
+    }
+
+    fn numbers<const WIDTH: usize, T: Default>(
+        &self,
+        indices: &[u32],
+        number: impl Fn([u8; WIDTH]) -> T,
+    ) -> Vec<T> {
+        let (values, _) = self.bytes.as_chunks();
+        let value =
+            |index: &u32| values.get(*index as usize).map_or(T::default(), |it| number(*it));
+        indices.iter().map(value).collect()
+    }
+
+    fn views(&self, indices: &[u32]) -> Vec<u128> {
         let bytes = &self.bytes[..];
         let view = |index: &u32| {
             let place = self.place(*index);
@@ -115,22 +185,15 @@ impl Plain {
                 _ => make_view(value, 0, 0),
             }
         };
-        let valid = || BooleanBuffer::collect_bool(indices.len(), |row| indices[row] != NULL);
-        let nulls = indices.contains(&NULL).then(|| NullBuffer::new(valid()));
-        self.array(indices.iter().map(view).collect(), nulls, ty)
+        indices.iter().map(view).collect()
     }
 
     #[expect(unsafe_code, reason = "validating the views would read every value a second time")]
-    fn array(
-        &self,
-        views: Vec<u128>,
-        nulls: Option<NullBuffer>,
-        ty: &DataType,
-    ) -> Result<ArrayRef> {
+    fn views_array(&self, views: Vec<u128>, nulls: Option<NullBuffer>) -> Result<ArrayRef> {
         let buffers = vec![self.bytes.clone()];
-        // SAFETY: `view` made each view from a slice of this buffer, and one for each null bit.
+        // SAFETY: `views` made each view from a slice of this buffer, and one for each null bit.
         let array = unsafe { BinaryViewArray::new_unchecked(views.into(), buffers.into(), nulls) };
-        if *ty == DataType::BinaryView {
+        if self.ty == DataType::BinaryView {
             return Ok(Arc::new(array));
         }
         let text: StringViewArray = if *self.is_ascii.get_or_init(|| self.bytes.is_ascii()) {

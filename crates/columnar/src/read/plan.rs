@@ -1,28 +1,27 @@
 //! Runs ahead of the decoder: reads footers, picks row groups, and starts their requests.
 //!
-//! Of a scan's memory, half is for requested row groups, an eighth for the ends of the next files,
-//! and the rest for pages. Credit is taken before a request starts, and given back once its row
-//! groups have been decoded. When its half is used up, a scan borrows what its pool can spare.
+//! Half of a scan's memory is for requested row groups and the ends of the next files. Credit is
+//! taken before a request starts, and given back once its row groups have been decoded. When its
+//! half is used up, a scan borrows what its pool can spare.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryFutureExt, future};
-use rebundle_model::table::SourceFile;
-use rebundle_model::{BlockRange, Span};
+use rebundle_model::Span;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::checksums::{crc_of, damaged};
-use super::chunk::{ChunkBytes, WINDOWS, fetch};
-use super::footer::{Footer, TAIL_BYTES, chunk_range};
-use super::object::{BY_DIGEST, Object};
-use super::{ColumnPredicate, Input, ScanOptions};
+use super::checksums::{Chunk, WINDOW_BYTES, check};
+use super::chunk::{ChunkBytes, fetch};
+use super::demand::Demand;
+use super::file::OpenFile;
+use super::footer::TAIL_BYTES;
+use super::object::Counts;
+use super::{Input, ScanOptions};
+use crate::Error;
 use crate::io::{Borrower, Credit, Use};
-use crate::{Content, Error};
 
 const FILES_AHEAD: usize = 4;
 /// Fetching a gap this wide costs about as much as another request.
@@ -31,25 +30,11 @@ const MAX_GAP_BYTES: u64 = 128 << 10;
 const MAX_JOINED_BYTES: u64 = 4 << 20;
 /// Credit for even the smallest request, which bounds how many are open.
 const MIN_CREDIT_BYTES: u64 = 256 << 10;
-const MIN_WINDOW_BYTES: u64 = 4 << 10;
 /// What an open column is taken to hold: writers aim at 1 MiB for a dictionary, and for a page.
 const OPEN_COLUMN_BYTES: u64 = 2 << 20;
 /// The columns that are decoded side by side for spilling, and the fewest that are worth it.
 pub(super) const SPILLED_AT_ONCE: usize = 4;
 const MIN_SPILLED_COLUMNS: usize = 32;
-
-/// A file whose footer has been read.
-pub(super) struct OpenFile {
-    pub object: Arc<Object>,
-    pub footer: Footer,
-    /// For each of the scan's columns, the Parquet columns under it.
-    pub leaves: Vec<Range<usize>>,
-    blocks: BlockRange,
-    first_row: u64,
-    tail: Bytes,
-    /// Of each chunk, if its import recorded them.
-    crcs: Vec<u32>,
-}
 
 /// A row group that has rows to read.
 pub(super) struct Selected {
@@ -57,23 +42,11 @@ pub(super) struct Selected {
     /// The position of its first row.
     pub first_row: u64,
     pub rows: Span,
-    pub tests: Vec<Tests>,
-    /// For each route, whether any row could take it.
-    pub open_routes: Vec<bool>,
-    /// The leaves of each tested column, and then those of the scan's columns that the file has.
-    pub columns: Vec<Range<usize>>,
+    pub demand: Arc<Demand>,
     /// Whether its columns are too many to decode side by side.
     pub spills: bool,
-    /// Where each of those leaves lies in the file.
-    chunks: Vec<Range<u64>>,
-    crcs: Vec<Option<u32>>,
-}
-
-/// The predicates on one column, each with the routes whose rows must pass it.
-#[derive(Default)]
-pub(super) struct Tests {
-    pub predicates: Vec<ColumnPredicate>,
-    pub routes: Vec<Range<usize>>,
+    /// One for each leaf of those columns.
+    chunks: Vec<Chunk>,
 }
 
 pub(super) struct Planned {
@@ -89,7 +62,7 @@ pub(super) type Held = (Credit, Option<OwnedSemaphorePermit>);
 pub(super) struct Planner {
     pub options: Arc<ScanOptions>,
     pub span: Span,
-    pub fetched: Arc<AtomicU64>,
+    pub counts: Arc<Counts>,
     /// `None` follows the last row group.
     pub groups: mpsc::UnboundedSender<Result<Option<Planned>, Error>>,
     pub borrower: Borrower,
@@ -145,75 +118,25 @@ impl Planner {
 
     fn open(
         &self,
-        Input { store, file }: Input,
+        input: Input,
         first_row: u64,
     ) -> impl Future<Output = Result<OpenFile, Error>> + use<> {
-        let etag = if file.is_unchecked_upload() { BY_DIGEST.into() } else { file.etag };
-        let SourceFile { key, bytes, rows, footer_crc, blocks, origin, .. } = file;
+        let (key, bytes) = (input.file.key.clone(), input.file.bytes);
         let small = self.share(8) / FILES_AHEAD as u64;
         // Footers grow with their files. A guess that is too small costs one more request.
         let tail_bytes =
             if bytes <= small { bytes } else { TAIL_BYTES.max(small.min(bytes >> 11)) };
-        let (options, fetched) = (self.options.clone(), self.fetched.clone());
-        let object = Arc::new(Object { store, key: key.clone(), bytes, etag, fetched });
+        let (options, counts) = (self.options.clone(), self.counts.clone());
         let task = AbortOnDropHandle::new(tokio::spawn(async move {
-            let fetch = Footer::fetch(&object, tail_bytes);
-            let (footer, tail) = options.io.timed(Use::Input, tail_bytes as usize, fetch).await?;
-            let is_damaged = match footer_crc {
-                Some(crc) => crc != footer.crc(),
-                None => {
-                    let length = Footer::length(&object.key, &tail, bytes)? as usize;
-                    let tested = options.routes.iter().flat_map(|route| &route.predicates);
-                    (options.schema.fields().iter().map(|field| field.name()))
-                        .chain(tested.map(|predicate| &predicate.column))
-                        .any(|name| footer.misspells(name, &tail[tail.len() - length..]))
-                }
-            };
-            if is_damaged {
-                return Err(Error::corrupt(&object.key, "its footer is damaged"));
-            }
-            if footer.rows() != rows {
-                let reason = format!("it has {} rows, not {rows}", footer.rows());
-                return Err(Error::Changed { key: object.key.clone(), reason });
-            }
-            let is_undecided = |name: &&String| {
-                footer.content(name).0 == Content::Ambiguous
-                    && !options.little_endian.contains(name)
-            };
-            let tested = options.routes.iter().flat_map(|route| &route.predicates);
-            let read = options.schema.fields().iter().map(|field| field.name());
-            if origin.is_unchecked
-                && let Some(name) = read.chain(tested.map(|it| &it.column)).find(is_undecided)
-            {
-                let reason = format!(
-                    "ClickHouse wrote it, and its import did not ask whether `{name}` holds backward \
-                     integers. Import it again, with `--little-endian` or `--raw-bytes`"
-                );
-                return Err(Error::corrupt(&object.key, reason));
-            }
-            let leaves = options.schema.fields().iter().map(|field| footer.leaves(field.name()));
-            let leaves = leaves.collect();
-            Ok(OpenFile {
-                object,
-                footer,
-                leaves,
-                blocks,
-                first_row,
-                tail,
-                crcs: origin.chunk_crcs,
-            })
+            OpenFile::open(input, first_row, tail_bytes, &options, counts).await
         }));
         async move { task.await.map_err(|error| Error::store(key, error))? }
     }
 
     fn select(&self, file: &OpenFile) -> Result<Vec<Selected>, Error> {
         let (mut next_row, mut selected) = (file.first_row, Vec::new());
-        let routes = &self.options.routes;
-        // A column that the file lacks is null, which passes no predicate.
-        let is_present = |it: &ColumnPredicate| !file.footer.leaves(&it.column).is_empty();
-        let open_routes: Vec<_> =
-            routes.iter().map(|route| route.predicates.iter().all(is_present)).collect();
-        if !open_routes.contains(&true) {
+        let demand = Arc::new(Demand::new(&self.options, &file.footer));
+        if !demand.open_lanes.contains(&true) {
             return Ok(selected);
         }
         for (index, group) in file.footer.metadata().row_groups().iter().enumerate() {
@@ -226,51 +149,32 @@ impl Planner {
             if rows.is_empty() || prune.is_some_and(|prune| prune(group)) {
                 continue;
             }
-            let mut tests = BTreeMap::<String, Tests>::new();
-            let mut add = |predicate: ColumnPredicate, routes| {
-                let column = tests.entry(predicate.column.clone()).or_default();
-                column.predicates.push(predicate);
-                column.routes.push(routes);
-            };
+            let mut demand = demand.clone();
             if let Some(keep) = &self.options.keep {
                 let blocks = file.footer.group_bounds(index, &keep.column).unwrap_or(file.blocks);
                 if !keep.blocks.overlaps(blocks) {
                     continue;
                 }
                 if blocks.start < keep.blocks.start || keep.blocks.end < blocks.end {
-                    if file.footer.leaves(&keep.column).len() != 1 {
+                    let (leaves, lanes) =
+                        (file.footer.leaves(&keep.column), demand.open_lanes.len());
+                    if leaves.len() != 1 {
                         let reason = format!("it has no block column `{}`", keep.column);
                         return Err(Error::corrupt(&file.object.key, reason));
                     }
-                    add(keep.predicate(), 0..routes.len());
+                    Arc::make_mut(&mut demand).add_test(leaves, &keep.predicate(), 0..lanes);
                 }
             }
-            for (at, route) in routes.iter().enumerate().filter(|(at, _)| open_routes[*at]) {
-                route.predicates.iter().for_each(|predicate| add(predicate.clone(), at..at + 1));
-            }
-            let present = file.leaves.iter().filter(|leaves| !leaves.is_empty()).cloned();
-            let tested = tests.keys().map(|column| file.footer.leaves(column));
-            let columns: Vec<_> = tested.chain(present).collect();
-            let leaves = columns.iter().cloned().flatten();
-            let open =
+            let leaves = demand.columns.iter().flat_map(|column| column.leaves.clone());
+            let chunks: Vec<_> = leaves
+                .clone()
+                .map(|leaf| file.checksums.chunk(&file.footer, index, leaf))
+                .collect();
+            let pages =
                 |leaf| (group.column(leaf).uncompressed_size() as u64).min(OPEN_COLUMN_BYTES);
-            let spills = columns.len() >= MIN_SPILLED_COLUMNS
-                && leaves.clone().map(open).sum::<u64>() > 2 * self.share(1);
-            let crc = |leaf| file.crcs.get(index * group.num_columns() + leaf).copied();
-            let crcs = leaves.clone().map(crc).collect();
-            let chunks = leaves.map(|leaf| chunk_range(group.column(leaf))).collect();
-            let (tests, open_routes) = (tests.into_values().collect(), open_routes.clone());
-            selected.push(Selected {
-                index,
-                first_row,
-                rows,
-                tests,
-                open_routes,
-                columns,
-                spills,
-                chunks,
-                crcs,
-            });
+            let open: u64 = leaves.map(pages).chain(chunks.iter().map(least_windows)).sum();
+            let spills = demand.columns.len() >= MIN_SPILLED_COLUMNS && open > 2 * self.share(1);
+            selected.push(Selected { index, first_row, rows, demand, spills, chunks });
         }
         Ok(selected)
     }
@@ -282,12 +186,17 @@ impl Planner {
         credits: &Arc<Semaphore>,
     ) -> Result<(), Error> {
         let tail_start = file.object.bytes - file.tail.len() as u64;
-        let chunks = groups.iter().flat_map(|group| &group.chunks);
-        let ranges = joined(chunks.filter(|chunk| chunk.start < tail_start).cloned().collect());
+        let chunks = || groups.iter().flat_map(|group| &group.chunks);
+        let ranges = chunks().map(|chunk| chunk.range.clone()).filter(|it| it.start < tail_start);
+        let ranges = joined(ranges.collect());
         let bytes: u64 = ranges.iter().map(length).sum();
-        let in_windows = bytes > self.share(4) || groups.iter().any(|group| group.spills);
+        // A quarter leaves room to fetch the next while this is decoded, which is worth less than
+        // fetching this once.
+        let most = self.share(if chunks().any(Chunk::is_checked_only_whole) { 2 } else { 4 });
+        let in_windows = bytes > most || groups.iter().any(|group| group.spills);
         let credit = bytes.max(MIN_CREDIT_BYTES * ranges.len() as u64) + file.tail.len() as u64;
-        let (credit, io) = (credit.min(self.share(4)) as usize, &self.options.io);
+        let credit = credit.min(if in_windows { self.share(4) } else { self.share(4).max(bytes) });
+        let (credit, io) = (credit as usize, &self.options.io);
         let credit = Arc::new(tokio::select! {
             biased;
             own = credits.clone().acquire_many_owned(credit as u32) => {
@@ -296,58 +205,48 @@ impl Planner {
             borrowed = self.borrower.borrow(credit) => (borrowed, None),
         });
 
-        // A decoder may stop before a chunk's last window, so such chunks are read twice.
-        for (chunk, crc) in groups.iter().filter(|_| in_windows).flat_map(Selected::checked_chunks)
-        {
-            let piece = self.share(4).max(MIN_WINDOW_BYTES);
-            if let Some(crc) = crc
-                && crc != crc_of(&file.object, chunk.clone(), piece).await?
-            {
-                return Err(damaged(&file.object.key));
-            }
+        // Rows would be delivered before the last of such a chunk had come, so it is read twice.
+        for chunk in chunks().filter(|chunk| in_windows && chunk.is_checked_only_whole()) {
+            chunk.check(&file.object, self.share(4).max(WINDOW_BYTES)).await?;
         }
 
         let whole = ranges.into_iter().filter(|_| !in_windows);
-        let fetches: Vec<_> =
-            whole.map(|range| (range.start, fetch(io, &file.object, range).shared())).collect();
-        let chunk_bytes = |(chunk, crc): (&Range<u64>, Option<u32>)| {
-            let (object, size) = (file.object.clone(), length(chunk));
+        let start =
+            |range: Range<u64>| (range.start, fetch(io, &file.object, range, vec![]).shared());
+        let fetches: Vec<_> = whole.map(start).collect();
+        let windows = |Chunk { range, window_crcs, .. }, memory| {
+            ChunkBytes::in_windows(io, file.object.clone(), range, window_crcs, memory)
+        };
+        let chunk_bytes = |chunk: Chunk| {
+            let (object, size, crc) = (file.object.clone(), length(&chunk.range), chunk.crc);
             let named = object.clone();
             let part = move |bytes: Bytes, offset: u64| {
                 let bytes = bytes.slice(offset as usize..(offset + size) as usize);
-                let is_sound = crc.is_none_or(|crc| crc == crc32fast::hash(&bytes));
-                future::ready(if is_sound { Ok(bytes) } else { Err(damaged(&named.key)) })
+                future::ready(check(&named.key, crc, || crc32fast::hash(&bytes)).map(|()| bytes))
             };
-            if let Some(offset) = chunk.start.checked_sub(tail_start) {
+            if let Some(offset) = chunk.range.start.checked_sub(tail_start) {
                 ChunkBytes::whole(object, size, part(file.tail.clone(), offset).boxed())
             } else if in_windows {
-                // Each column's windows last for about the same number of rows.
-                let share = (self.share(4) as f64 * size as f64 / bytes as f64) as u64;
-                let window = (share / (WINDOWS + 1)).max(MIN_WINDOW_BYTES);
-                let mut chunk = ChunkBytes::in_windows(io, object, chunk.clone(), window);
+                // Each column's share lasts for about the same number of rows.
+                let share = self.share(4) as f64 * size as f64 / bytes as f64;
+                let mut chunk = windows(chunk, share as u64);
                 chunk.request();
                 chunk
             } else {
                 let (start, fetch) =
-                    &fetches[fetches.partition_point(|(at, _)| *at <= chunk.start) - 1];
-                let offset = chunk.start - start;
-                ChunkBytes::whole(
-                    object,
-                    size,
-                    fetch.clone().and_then(move |bytes| part(bytes, offset)).boxed(),
-                )
+                    &fetches[fetches.partition_point(|(at, _)| *at <= chunk.range.start) - 1];
+                let offset = chunk.range.start - start;
+                let fetch = fetch.clone().and_then(move |bytes| part(bytes, offset));
+                ChunkBytes::whole(object, size, fetch.boxed())
             }
         };
-        for group in groups {
-            let leaves = group.columns.iter().map(Range::len).max().unwrap_or(1);
-            let open = ((SPILLED_AT_ONCE + group.tests.len()) * leaves) as u64;
-            let window = (self.share(4) / open / (WINDOWS + 1)).max(MIN_WINDOW_BYTES);
-            let later = |chunk: &Range<u64>| {
-                ChunkBytes::in_windows(io, file.object.clone(), chunk.clone(), window)
-            };
+        for mut group in groups {
+            let leaves = group.demand.columns.iter().map(|it| it.leaves.len()).max().unwrap_or(1);
+            let later = |chunk| windows(chunk, self.share(4) / (SPILLED_AT_ONCE * leaves) as u64);
+            let chunks = std::mem::take(&mut group.chunks).into_iter();
             let chunks = match group.spills {
-                true => group.chunks.iter().map(later).collect(),
-                false => group.checked_chunks().map(chunk_bytes).collect(),
+                true => chunks.map(later).collect(),
+                false => chunks.map(chunk_bytes).collect(),
             };
             let planned = Planned { file: file.clone(), group, chunks, credit: credit.clone() };
             let _ = self.groups.send(Ok(Some(planned)));
@@ -357,13 +256,14 @@ impl Planner {
 }
 
 impl Selected {
-    fn checked_chunks(&self) -> impl Iterator<Item = (&Range<u64>, Option<u32>)> {
-        self.chunks.iter().zip(self.crcs.iter().copied())
-    }
-
     fn extent(&self) -> Range<u64> {
-        self.chunks.iter().cloned().reduce(hull).unwrap_or(0..0)
+        self.chunks.iter().map(|chunk| chunk.range.clone()).reduce(hull).unwrap_or(0..0)
     }
+}
+
+/// What a chunk holds at least, since only whole windows can be checked.
+fn least_windows(chunk: &Chunk) -> u64 {
+    length(&chunk.range).min(chunk.window_crcs.len().min(2) as u64 * WINDOW_BYTES)
 }
 
 /// Sorted ranges that do not overlap, with each given range inside one of them.

@@ -1,44 +1,129 @@
 //! Tests of one column that rule rows out before their other columns are decoded.
 
+use std::cell::OnceCell;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray};
 use arrow::buffer::BooleanBuffer;
-use arrow::compute::cast;
+use arrow::compute::{cast, filter};
 use arrow::datatypes::{DataType, FieldRef, UInt64Type};
 use rebundle_model::BlockRange;
 
+use super::hex;
 use super::page::invalid;
+use super::selection::{from_places, set_places};
 use crate::types::cast_stored;
 
-type Test = dyn Fn(&ArrayRef) -> Result<BooleanBuffer, String> + Send + Sync;
+type Verdicts = Result<BooleanBuffer, String>;
+type Test = dyn Fn(&Tested) -> Verdicts + Send + Sync;
 
 /// A test that depends on nothing but one value, so a dictionary's entries can stand for the rows.
-/// Null never passes.
+/// Its clones are equal, and a scan evaluates them once.
 #[derive(Clone)]
 pub struct ColumnPredicate {
     pub column: String,
-    /// Takes values in a file's own type.
+    pub(super) passes_null: bool,
     test: Arc<Test>,
 }
 
+impl PartialEq for ColumnPredicate {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.test, &other.test) && self.passes_null == other.passes_null
+    }
+}
+
 impl ColumnPredicate {
-    /// `test` gets values as a scan delivers `field`.
+    /// `test` gets values as a scan delivers `field`. Null fails, whatever it says.
     pub fn new(
         field: FieldRef,
-        test: impl Fn(ArrayRef) -> Result<BooleanBuffer, String> + Send + Sync + 'static,
+        test: impl Fn(ArrayRef) -> Verdicts + Send + Sync + 'static,
     ) -> Self {
-        let column = field.name().clone();
-        let test = move |values: &ArrayRef| {
-            test(cast_stored(values, field.data_type()).map_err(|loss| loss.to_string())?)
-        };
-        Self { column, test: Arc::new(test) }
+        Self::of(field.name().clone(), move |values| test(values.as_type(field.data_type())?))
     }
 
-    pub(super) fn evaluate(&self, values: &ArrayRef) -> parquet::errors::Result<BooleanBuffer> {
+    /// `test` gets a column of text as a [`super::Route`] gets it parsed.
+    pub fn parsed(
+        column: &str,
+        test: impl Fn(ArrayRef) -> Verdicts + Send + Sync + 'static,
+    ) -> Self {
+        Self::of(column.to_owned(), move |values| test(values.parsed()?))
+    }
+
+    /// Text that is `0x` and pairs of lower-case digits is judged by its bytes, as `Binary`. Any other
+    /// is judged as `Utf8View`.
+    pub fn hex(
+        column: &str,
+        on_bytes: impl Fn(ArrayRef) -> Verdicts + Send + Sync + 'static,
+        on_text: impl Fn(ArrayRef) -> Verdicts + Send + Sync + 'static,
+    ) -> Self {
+        Self::of(column.to_owned(), move |values| {
+            let (texts, bytes) = (values.as_type(&DataType::Utf8View)?, values.parsed()?);
+            let irregular = hex::irregular(texts.as_string_view(), bytes.as_binary());
+            let passed = on_bytes(bytes)?;
+            let places = set_places(&irregular);
+            if places.is_empty() {
+                return Ok(passed);
+            }
+            let others = filter(&texts, &irregular.clone().into()).map_err(|it| it.to_string())?;
+            Ok(&(&passed & &!&irregular) | &from_places(&places, &on_text(others)?, passed.len()))
+        })
+    }
+
+    /// Passes binary of this length, or text that is parsed to that. Null counts as empty.
+    pub fn length(field: &FieldRef, length: usize) -> Self {
+        let test = move |values: ArrayRef| {
+            Ok(match values.as_binary_opt::<i32>() {
+                Some(dense) => dense.offsets().lengths().map(|it| it == length).collect(),
+                None => values.as_binary_view().lengths().map(|it| it as usize == length).collect(),
+            })
+        };
+        let predicate = match field.data_type().is_string() {
+            true => Self::parsed(field.name(), test),
+            false => {
+                Self::new(field.as_ref().clone().with_data_type(DataType::BinaryView).into(), test)
+            }
+        };
+        Self { passes_null: length == 0, ..predicate }
+    }
+
+    /// Null passes too, and so does every row of a file that lacks the column.
+    pub fn passing_null(self) -> Self {
+        Self { passes_null: true, ..self }
+    }
+
+    fn of(column: String, test: impl Fn(&Tested) -> Verdicts + Send + Sync + 'static) -> Self {
+        Self { column, passes_null: false, test: Arc::new(test) }
+    }
+
+    pub(super) fn evaluate(&self, values: &Tested) -> parquet::errors::Result<BooleanBuffer> {
         let failed = |why| invalid(&format!("column `{}` {why}", self.column));
         let passing = (self.test)(values).map_err(failed)?;
-        Ok(values.logical_nulls().map_or(passing.clone(), |valid| valid.inner() & &passing))
+        Ok(match values.stored.logical_nulls() {
+            None => passing,
+            Some(valid) if self.passes_null => &!valid.inner() | &passing,
+            Some(valid) => valid.inner() & &passing,
+        })
+    }
+}
+
+/// Values in a file's own type. They are parsed at most once for all tests.
+pub(super) struct Tested {
+    stored: ArrayRef,
+    parsed: OnceCell<Result<ArrayRef, String>>,
+}
+
+impl Tested {
+    pub fn new(stored: ArrayRef) -> Self {
+        Self { stored, parsed: OnceCell::new() }
+    }
+
+    fn as_type(&self, ty: &DataType) -> Result<ArrayRef, String> {
+        cast_stored(&self.stored, ty).map_err(|loss| loss.to_string())
+    }
+
+    fn parsed(&self) -> Result<ArrayRef, String> {
+        let parse = || hex::parse_array(&self.stored).map_err(|error| error.to_string());
+        self.parsed.get_or_init(parse).clone()
     }
 }
 
@@ -52,14 +137,12 @@ pub struct Keep {
 impl Keep {
     pub(super) fn predicate(&self) -> ColumnPredicate {
         let blocks = self.blocks.start..self.blocks.end;
-        let test = move |column: &ArrayRef| {
+        ColumnPredicate::of(self.column.clone(), move |values| {
             // A negative block casts to null, and so is in no range.
-            let column = cast(column, &DataType::UInt64).map_err(|error| error.to_string())?;
+            let column = cast(&values.stored, &DataType::UInt64).map_err(|it| it.to_string())?;
             let inside = |block| blocks.contains(&block);
-            let inside = BooleanArray::from_unary(column.as_primitive::<UInt64Type>(), inside);
-            Ok(is_true(&inside))
-        };
-        ColumnPredicate { column: self.column.clone(), test: Arc::new(test) }
+            Ok(is_true(&BooleanArray::from_unary(column.as_primitive::<UInt64Type>(), inside)))
+        })
     }
 }
 

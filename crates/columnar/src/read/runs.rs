@@ -7,6 +7,7 @@ use arrow::array::BooleanBufferBuilder;
 use arrow::buffer::BooleanBuffer;
 use bytes::Bytes;
 use parquet::errors::Result;
+use parquet::util::bit_util::BitPacking;
 
 use super::page::invalid;
 
@@ -37,7 +38,7 @@ impl Runs {
     }
 
     /// Moves on to the run that holds the number at `ordinal`, which must not be in an earlier one.
-    pub fn seek(&mut self, ordinal: usize) -> Result<()> {
+    fn seek(&mut self, ordinal: usize) -> Result<()> {
         while ordinal >= self.end {
             self.advance()?;
         }
@@ -52,11 +53,8 @@ impl Runs {
             match self.run {
                 Run::Repeated(number) => these.fill(number),
                 Run::Packed { first_bit } => {
-                    let (bytes, width) = (&self.bytes[..], self.width);
-                    let mut bit = first_bit + (ordinal - self.start) * width;
-                    for number in these.iter_mut() {
-                        (*number, bit) = (unpack(bytes, bit, width), bit + width);
-                    }
+                    let bit = first_bit + (ordinal - self.start) * self.width;
+                    unpack_all(&self.bytes, bit, self.width, these);
                 }
             }
             (ordinal, numbers) = (ordinal + these.len(), rest);
@@ -117,6 +115,19 @@ impl Runs {
         self.run = Run::Packed { first_bit: self.next * 8 };
         self.end += (bytes * 8).checked_div(self.width).unwrap_or(count);
         self.next += bytes;
+    }
+}
+
+fn unpack_all(bytes: &[u8], mut bit: usize, width: usize, mut numbers: &mut [u32]) {
+    while !numbers.is_empty() {
+        let count = if bit.is_multiple_of(8) && numbers.len() >= u32::BATCH_SIZE {
+            u32::unpack_batch(&bytes[bit / 8..], numbers, width);
+            u32::BATCH_SIZE
+        } else {
+            numbers[0] = unpack(bytes, bit, width);
+            1
+        };
+        (bit, numbers) = (bit + count * width, &mut numbers[count..]);
     }
 }
 

@@ -1,14 +1,16 @@
-//! Which rows of a stretch of a row group each route takes.
+//! Which rows of a stretch of a row group each lane takes. A lane is the routes that have the same
+//! predicates.
 
 use std::ops::Range;
 
+use arrow::array::BooleanBufferBuilder;
 use arrow::buffer::BooleanBuffer;
 
 /// Rows are numbered within the row group.
 #[derive(Default)]
 pub(super) struct Selection {
     pub rows: Range<usize>,
-    /// For each route, a bit for each of `rows`.
+    /// For each lane, a bit for each of `rows`.
     masks: Vec<BooleanBuffer>,
     /// The same as selection vectors, counted from the start of `rows`.
     vectors: Vec<Vec<u32>>,
@@ -28,18 +30,18 @@ impl Selection {
         self.any.as_ref().map_or(self.rows.end, |any| start + rest(any))
     }
 
-    pub fn mask(&self, route: usize, rows: Range<usize>) -> BooleanBuffer {
-        self.slice(&self.masks[route], rows)
+    pub fn mask(&self, lane: usize, rows: Range<usize>) -> BooleanBuffer {
+        self.slice(&self.masks[lane], rows)
     }
 
-    /// Those of `rows` that a route takes, counted from the first of them.
+    /// Those of `rows` that a lane takes, counted from the first of them.
     pub fn within(
         &self,
-        route: usize,
+        lane: usize,
         rows: Range<usize>,
     ) -> impl ExactSizeIterator<Item = u32> + Clone {
         let [start, end] = [rows.start, rows.end].map(|row| (row - self.rows.start) as u32);
-        let vector = &self.vectors[route];
+        let vector = &self.vectors[lane];
         let [from, to] = [start, end].map(|bound| vector.partition_point(|row| *row < bound));
         vector[from..to].iter().map(move |row| row - start)
     }
@@ -61,7 +63,18 @@ pub(super) fn extent(bits: &BooleanBuffer, count: usize) -> usize {
     bits.len()
 }
 
-fn set_places(bits: &BooleanBuffer) -> Vec<u32> {
+/// Of `len` bits, sets those of `places` that are `chosen`.
+pub(super) fn from_places(places: &[u32], chosen: &BooleanBuffer, len: usize) -> BooleanBuffer {
+    if places.len() == len {
+        return chosen.clone();
+    }
+    let mut bits = BooleanBufferBuilder::new(len);
+    bits.append_n(len, false);
+    chosen.set_indices().for_each(|at| bits.set_bit(places[at] as usize, true));
+    bits.build()
+}
+
+pub(super) fn set_places(bits: &BooleanBuffer) -> Vec<u32> {
     let count = bits.count_set_bits();
     if count == bits.len() {
         return (0..count as u32).collect();

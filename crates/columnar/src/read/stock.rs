@@ -20,10 +20,10 @@ use parquet::errors::Result as ParquetResult;
 use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaData, RowGroupMetaData};
 
 use super::column::Limits;
+use super::file::OpenFile;
 use super::footer::guarded;
 use super::leaf::Leaf;
 use super::page::invalid;
-use super::plan::OpenFile;
 use super::spill::{SpillFile, Spilled};
 use crate::Error;
 use crate::weight::{Scale, unpinned, weight};

@@ -1,13 +1,17 @@
-//! One data page of flat binary or text: finds each row's value, among its nulls.
+//! One data page of flat binary, text or numbers: finds each row's value, among its nulls.
 
 use std::iter::zip;
 use std::ops::Range;
+use std::sync::Arc;
 
 use arrow::array::ArrayRef;
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::DataType;
-use parquet::arrow::array_reader::{ArrayReader, make_byte_view_array_reader};
-use parquet::basic::Encoding;
+use parquet::arrow::array_reader::{
+    ArrayReader, PrimitiveArrayReader, make_byte_view_array_reader,
+};
+use parquet::basic::{Encoding, Type};
+use parquet::data_type::{DoubleType, FloatType, Int32Type, Int64Type};
 use parquet::errors::Result;
 use parquet::schema::types::ColumnDescPtr;
 
@@ -17,7 +21,7 @@ use super::pages::StoredPage;
 use super::plain::{NULL, Plain};
 use super::runs::Runs;
 
-pub(super) struct BytePage {
+pub(super) struct FlatPage {
     stored: StoredPage,
     column: ColumnDescPtr,
     ty: DataType,
@@ -29,22 +33,21 @@ pub(super) struct BytePage {
 }
 
 enum Open {
-    Values(Cursor, Plain),
+    Values(Cursor, Arc<Plain>),
     Codes(Cursor, Runs),
-    /// The delta encodings are left to the `parquet` crate, which has read this many rows.
+    /// The other encodings are left to the `parquet` crate, which has read this many rows.
     Stock(Box<dyn ArrayReader>, usize),
 }
 
 /// Some rows. A null's index or code is [`NULL`].
-pub(super) enum Decoded<'a> {
-    Values(&'a Plain, Vec<u32>),
+pub(super) enum Decoded {
+    Values(Arc<Plain>, Vec<u32>),
     /// Entries of the dictionary, which may have no such entry.
     Codes(Vec<u32>),
-    /// These cannot be decoded again, so all must be passed over next.
     Array(ArrayRef),
 }
 
-impl BytePage {
+impl FlatPage {
     pub fn new(stored: StoredPage, column: ColumnDescPtr, ty: DataType, batch_rows: usize) -> Self {
         Self { stored, column, ty, batch_rows, done: 0, open: None }
     }
@@ -55,28 +58,29 @@ impl BytePage {
         (*skip, self.done) = (*skip - skipped, self.done + skipped);
         let rows = self.stored.values() - self.done;
         // Deltas may expand to far more than their page.
-        if self.has_views() { rows } else { rows.min(self.batch_rows) }
+        if self.is_indexed() { rows } else { rows.min(self.batch_rows) }
     }
 
-    /// Decodes the next `count` rows. [`Self::ready`] then passes over those that were used.
-    pub fn decode(&mut self, count: usize) -> Result<Decoded<'_>> {
+    pub fn is_done(&self) -> bool {
+        self.done == self.stored.values()
+    }
+
+    pub fn take(&mut self, count: usize) -> Result<Decoded> {
         if self.open.is_none() {
             self.open = Some(self.decompress()?);
         }
         let start = self.done;
+        self.done += count;
         Ok(match self.open.as_mut().expect("it was just opened") {
             Open::Values(cursor, values) => {
                 let ordinals = cursor.ordinals(start, count);
                 let ordinals = (ordinals.start as u32..ordinals.end as u32).collect();
-                Decoded::Values(values, cursor.spread(ordinals, count))
+                Decoded::Values(values.clone(), cursor.spread(ordinals, count))
             }
             Open::Codes(cursor, runs) => {
                 let ordinals = cursor.ordinals(start, count);
                 let mut codes = vec![0; ordinals.len()];
-                if !codes.is_empty() {
-                    runs.seek(ordinals.start)?;
-                    runs.clone().read(ordinals.start, &mut codes)?;
-                }
+                runs.read(ordinals.start, &mut codes)?;
                 if codes.contains(&NULL) {
                     return Err(invalid("a value is not in its dictionary"));
                 }
@@ -97,20 +101,17 @@ impl BytePage {
         })
     }
 
-    fn has_views(&self) -> bool {
+    fn is_indexed(&self) -> bool {
         use Encoding::*;
         matches!(self.stored.encoding(), PLAIN | PLAIN_DICTIONARY | RLE_DICTIONARY)
     }
 
     fn decompress(&mut self) -> Result<Open> {
         let (page, rows) = (self.stored.open(&self.column)?, self.stored.values());
-        if !self.has_views() {
+        if !self.is_indexed() {
             let queue = PageQueue::default();
             queue.push(page, true);
-            let (column, ty) = (self.column.clone(), Some(self.ty.clone()));
-            let reader =
-                make_byte_view_array_reader(queue.as_chunks(), column, ty, self.batch_rows, None);
-            return Ok(Open::Stock(reader?, 0));
+            return Ok(Open::Stock(self.stock_reader(&queue)?, 0));
         }
         let Sections { definition, values, .. } = Sections::of(&page, &self.column)?;
         let valid = (self.column.max_def_level() > 0).then(|| definition.into_bits(rows));
@@ -118,9 +119,28 @@ impl BytePage {
         let count = valid.as_ref().map_or(rows, BooleanBuffer::count_set_bits);
         let cursor = Cursor { valid: valid.filter(|_| count < rows), row: 0, value: 0 };
         Ok(match (page.encoding(), values.first()) {
-            (Encoding::PLAIN, _) => Open::Values(cursor, Plain::parse(values, count)?),
+            (Encoding::PLAIN, _) => {
+                Open::Values(cursor, Plain::parse(values, count, &self.ty)?.into())
+            }
             (_, Some(width)) => Open::Codes(cursor, Runs::new(values.slice(1..), *width)?),
             (_, None) => Open::Codes(cursor, Runs::new(values, 0)?),
+        })
+    }
+
+    fn stock_reader(&self, queue: &PageQueue) -> Result<Box<dyn ArrayReader>> {
+        let (pages, column) = (queue.as_chunks(), self.column.clone());
+        let (ty, rows) = (Some(self.ty.clone()), self.batch_rows);
+        macro_rules! numbers {
+            ($ty:ty) => {
+                Box::new(PrimitiveArrayReader::<$ty>::new(pages, column, ty, rows, None)?)
+            };
+        }
+        Ok(match column.physical_type() {
+            Type::INT32 => numbers!(Int32Type),
+            Type::INT64 => numbers!(Int64Type),
+            Type::FLOAT => numbers!(FloatType),
+            Type::DOUBLE => numbers!(DoubleType),
+            _ => make_byte_view_array_reader(pages, column, ty, rows, None)?,
         })
     }
 }

@@ -1,0 +1,111 @@
+//! Opens a file for a scan: reads its footer, and checks that it is what was imported.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rebundle_model::BlockRange;
+use rebundle_model::table::SourceFile;
+use tokio::sync::OnceCell;
+
+use super::checksums::Checksums;
+use super::footer::Footer;
+use super::object::{BY_DIGEST, Counts, Object};
+use super::{Input, ScanOptions};
+use crate::io::Use;
+use crate::{Content, Error};
+
+/// Of the ends of files that one [`Footers`] keeps. Each scan reads any others itself.
+const MAX_KEPT_BYTES: u64 = 4 << 20;
+
+/// Scans that share this fetch the end of each file once.
+#[derive(Clone, Default)]
+pub struct Footers(Arc<Mutex<Kept>>);
+
+#[derive(Default)]
+struct Kept {
+    /// By bucket, key and ETag.
+    files: HashMap<[String; 3], Arc<OnceCell<(Footer, Bytes)>>>,
+    bytes: u64,
+}
+
+impl Footers {
+    /// Keeps nothing.
+    pub(super) fn none() -> Self {
+        Self(Arc::new(Mutex::new(Kept { files: HashMap::new(), bytes: MAX_KEPT_BYTES })))
+    }
+
+    fn place(&self, file: &SourceFile, tail_bytes: u64) -> Arc<OnceCell<(Footer, Bytes)>> {
+        let (mut kept, name) =
+            (self.0.lock(), [&file.bucket, &file.key, &file.etag].map(Clone::clone));
+        if !kept.files.contains_key(&name) {
+            if kept.bytes + tail_bytes > MAX_KEPT_BYTES {
+                return Arc::default();
+            }
+            kept.bytes += tail_bytes;
+        }
+        kept.files.entry(name).or_default().clone()
+    }
+}
+
+/// A file whose footer has been read.
+pub(super) struct OpenFile {
+    pub object: Arc<Object>,
+    pub footer: Footer,
+    pub blocks: BlockRange,
+    /// The position of its first row.
+    pub first_row: u64,
+    pub tail: Bytes,
+    pub checksums: Checksums,
+}
+
+impl OpenFile {
+    pub async fn open(
+        Input { store, file }: Input,
+        first_row: u64,
+        tail_bytes: u64,
+        options: &ScanOptions,
+        counts: Arc<Counts>,
+    ) -> Result<Self, Error> {
+        let place = options.footers.place(&file, tail_bytes);
+        let etag = if file.is_unchecked_upload() { BY_DIGEST.into() } else { file.etag };
+        let SourceFile { key, bytes, rows, footer_crc, blocks, origin, .. } = file;
+        let object = Arc::new(Object { store, key, bytes, etag, counts });
+        let fetch = || {
+            options.io.timed(Use::Input, tail_bytes as usize, Footer::fetch(&object, tail_bytes))
+        };
+        let (footer, tail) = place.get_or_try_init(fetch).await?.clone();
+        let tested = options.routes.iter().flat_map(|route| &route.predicates);
+        let read = options.schema.fields().iter().map(|field| field.name());
+        let mut columns = read.chain(tested.map(|predicate| &predicate.column));
+        let is_damaged = match footer_crc {
+            Some(crc) => crc != footer.crc(),
+            None => {
+                let length = Footer::length(&object.key, &tail, bytes)? as usize;
+                columns.clone().any(|name| footer.misspells(name, &tail[tail.len() - length..]))
+            }
+        };
+        if is_damaged {
+            return Err(Error::corrupt(&object.key, "its footer is damaged"));
+        }
+        if footer.rows() != rows {
+            let reason = format!("it has {} rows, not {rows}", footer.rows());
+            return Err(Error::Changed { key: object.key.clone(), reason });
+        }
+        let is_undecided = |name: &&String| {
+            footer.content(name).0 == Content::Ambiguous && !options.little_endian.contains(name)
+        };
+        if origin.is_unchecked
+            && let Some(name) = columns.find(is_undecided)
+        {
+            let reason = format!(
+                "ClickHouse wrote it, and its import did not ask whether `{name}` holds backward \
+                 integers. Import it again, with `--little-endian` or `--raw-bytes`"
+            );
+            return Err(Error::corrupt(&object.key, reason));
+        }
+        let checksums = Checksums::new(origin.chunk_crcs, &footer);
+        Ok(Self { object, footer, blocks, first_row, tail, checksums })
+    }
+}

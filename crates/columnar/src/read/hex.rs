@@ -1,0 +1,53 @@
+//! Hex text as a storage format: the scan gives the bytes that it spells.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, StringViewArray};
+use arrow::buffer::BooleanBuffer;
+use arrow::datatypes::DataType;
+use parquet::errors::Result;
+
+use super::gather::Gather;
+use super::page::invalid;
+use crate::types::cast_stored;
+
+/// Writes the bytes that `text` spells at the start of `out`, and says how many they are. Any text
+/// but pairs of digits, perhaps after `0x`, gives one zero, which is no topic, word or encoding.
+///
+/// `out` must be longer than half of `text`.
+#[inline]
+pub(super) fn parse(text: &[u8], out: &mut [u8]) -> Result<usize> {
+    let ([b'0', b'x' | b'X', digits @ ..] | digits) = text;
+    match const_hex::decode_to_slice(digits, &mut out[..digits.len() / 2]) {
+        Ok(()) => Ok(digits.len() / 2),
+        Err(_) => {
+            str::from_utf8(text).map_err(|_| invalid("its text is not UTF-8"))?;
+            out[0] = 0;
+            Ok(1)
+        }
+    }
+}
+
+/// Parses a column that is text to a scan, given in a file's own type.
+pub(super) fn parse_array(stored: &ArrayRef) -> Result<ArrayRef> {
+    let texts = cast_stored(stored, &DataType::Utf8View).map_err(|it| invalid(&it.to_string()))?;
+    let (texts, mut parsed) = (texts.as_string_view(), Gather::default());
+    let size = texts.lengths().map(|length| length as usize).sum();
+    let each = (0..texts.len()).map(|row| texts.is_valid(row).then(|| texts.value(row).as_bytes()));
+    parsed.extend_parsed(each, size)?;
+    Ok(Arc::new(parsed.finish()?))
+}
+
+/// Which of `texts` are not what writing their `parsed` bytes would give: `0x` and lower case.
+pub(super) fn irregular(texts: &StringViewArray, parsed: &BinaryArray) -> BooleanBuffer {
+    // Of the characters that parse, only capitals lack this bit.
+    let is_lower = |text: &[u8]| text.iter().fold(0x20, |all, byte| all & byte) != 0;
+    BooleanBuffer::collect_bool(texts.len(), |row| {
+        let (text, bytes) = (texts.value(row).as_bytes(), parsed.value(row));
+        let is_regular = match bytes {
+            [0] => text == b"0x00",
+            _ => text.len() == 2 + 2 * bytes.len() && is_lower(text),
+        };
+        texts.is_valid(row) && !is_regular
+    })
+}

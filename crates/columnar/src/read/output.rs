@@ -1,0 +1,248 @@
+//! Collects one lane's rows of one column, in the layout that its routes want.
+//!
+//! Values are copied while their page is in the cache, so that all later work reads memory in order.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, StringArray};
+use arrow::compute::{cast, concat};
+use arrow::datatypes::DataType;
+use parquet::errors::Result;
+
+use super::demand::Wanted;
+use super::gather::Gather;
+use super::hex;
+use super::piece::{Piece, Values};
+use super::plain::{NULL, Plain};
+use super::selection::Selection;
+use crate::types::dense_type;
+use crate::weight::{Scale, weight};
+
+/// A dictionary of up to this size stays in the cache.
+const SMALL_DICTIONARY_BYTES: usize = 256 << 10;
+const VIEW_BYTES: usize = size_of::<u128>();
+const OFFSET_BYTES: usize = size_of::<i32>();
+
+pub(super) struct Output {
+    pub wanted: Wanted,
+    /// Of `arrays`, if they are made here and not by the `parquet` crate.
+    ty: Option<DataType>,
+    /// Each with the memory that it keeps alive.
+    arrays: VecDeque<(ArrayRef, usize)>,
+    /// The rows after those.
+    open: Gather,
+    /// The bytes of a row, as far as is known.
+    pub width: usize,
+    /// The rows and bytes that have come since that was worked out.
+    seen: (usize, usize),
+}
+
+/// How far the outputs of a column are to go.
+#[derive(Clone, Copy)]
+pub(super) struct Goal<'a> {
+    pub selection: &'a Selection,
+    pub until: usize,
+    /// The bytes that they may yet take together.
+    pub room: usize,
+}
+
+impl Output {
+    /// `flat` is the type of the column's pieces, unless they are arrays.
+    pub fn new(wanted: Wanted, flat: Option<&DataType>, stored_width: usize) -> Self {
+        let ty = match (flat, &wanted.ty) {
+            _ if wanted.is_parsed => Some(DataType::Binary),
+            (Some(flat), DataType::Binary | DataType::Utf8) => Some(dense_type(flat)),
+            _ => flat.cloned(),
+        };
+        let width = stored_width >> usize::from(wanted.is_parsed);
+        Self { wanted, ty, arrays: VecDeque::new(), open: Gather::default(), width, seen: (0, 0) }
+    }
+
+    fn is_dense(&self) -> bool {
+        matches!(self.ty, Some(DataType::Binary | DataType::Utf8))
+    }
+
+    pub fn memory(&self) -> usize {
+        self.arrays.iter().map(|(_, bytes)| bytes).sum::<usize>() + self.open.memory()
+    }
+
+    /// An array of views may be the end of a large page, and must not cut a batch short.
+    pub fn views_one_page(&self) -> bool {
+        matches!(self.ty, Some(DataType::BinaryView | DataType::Utf8View)) && self.arrays.len() <= 1
+    }
+
+    /// Its next rows, in the file's own type unless they are parsed. There must be this many, and
+    /// at least one.
+    pub fn take(&mut self, mut rows: usize) -> Result<ArrayRef> {
+        self.close()?;
+        let (count, bytes) = std::mem::take(&mut self.seen);
+        self.width = (bytes + self.width).div_ceil(count + 1);
+        let mut parts = Vec::new();
+        while rows > 0 {
+            let array = &mut self.arrays[0].0;
+            let count = rows.min(array.len());
+            parts.push(array.slice(0, count));
+            (*array, rows) = (array.slice(count, array.len() - count), rows - count);
+            self.arrays.pop_front_if(|(array, _)| array.is_empty());
+        }
+        Ok(concat(&parts.iter().map(|part| part.as_ref()).collect::<Vec<_>>())?)
+    }
+
+    fn close(&mut self) -> Result<()> {
+        if let Some(ty) = self.ty.as_ref().filter(|_| !self.open.is_empty()) {
+            let (bytes, dense) = (self.open.memory(), self.open.finish()?);
+            let dense: ArrayRef = match ty.is_string() {
+                true => Arc::new(StringArray::try_from_binary(dense)?),
+                false => Arc::new(dense),
+            };
+            self.arrays.push_back((cast(&dense, ty)?, bytes));
+        }
+        Ok(())
+    }
+
+    /// `pinned` is the memory that it keeps alive, but for views themselves.
+    fn push(&mut self, array: ArrayRef, pinned: usize) -> Result<()> {
+        self.close()?;
+        let is_viewed = matches!(array.data_type(), DataType::BinaryView | DataType::Utf8View);
+        let bytes = pinned + usize::from(is_viewed) * VIEW_BYTES * array.len();
+        self.arrays.push_back((array, bytes));
+        Ok(())
+    }
+
+    fn note(&mut self, rows: usize, bytes: usize) {
+        self.seen = (self.seen.0 + rows, self.seen.1 + bytes);
+    }
+
+    fn add_array(&mut self, stored: ArrayRef) -> Result<()> {
+        let array = match &self.ty {
+            _ if self.wanted.is_parsed => hex::parse_array(&stored)?,
+            Some(ty) => cast(&stored, ty)?,
+            None => stored,
+        };
+        self.note(array.len(), weight(std::slice::from_ref(&array), 0..array.len(), Scale::Memory));
+        let pinned = array.get_buffer_memory_size();
+        self.push(array, pinned)
+    }
+
+    /// Makes room for all the rows up to the goal, of which `rows` take `bytes`.
+    fn reserve(&mut self, first: usize, rows: usize, bytes: usize, goal: Goal) {
+        if self.open.is_empty() {
+            let until = if self.is_dense() { goal.until } else { first };
+            let all = goal.selection.within(self.wanted.lane, first..until).len().max(rows);
+            let rest = (all - rows) * self.width.max(bytes / rows);
+            self.open
+                .reserve(all, bytes + rows + goal.room.saturating_sub(bytes).min(rest + rest / 8));
+        }
+    }
+}
+
+/// One output's part of a piece.
+struct Part {
+    indices: Vec<u32>,
+    /// Of the values, as they will be.
+    bytes: usize,
+    is_copied: bool,
+}
+
+/// Gives each output its part of `rows`, or of as many as fit but at least one, and says how many.
+pub(super) fn share_out(
+    piece: &Piece,
+    mut rows: Range<usize>,
+    goal: Goal,
+    outputs: &mut [Output],
+) -> Result<usize> {
+    let (values, indices, dictionary) = match &piece.values {
+        Values::Plain(values, indices) => (&**values, indices, None),
+        Values::Coded(dictionary, codes) => (&dictionary.entries, codes, Some(dictionary)),
+        Values::Array(_) => {
+            for output in outputs {
+                let taken = Vec::from_iter(goal.selection.within(output.wanted.lane, rows.clone()));
+                if !taken.is_empty() {
+                    output.add_array(piece.array(rows.start, &taken)?)?;
+                }
+            }
+            return Ok(rows.len());
+        }
+    };
+    let indices = &indices[rows.start - piece.rows.start..];
+    let parts = loop {
+        let part = |output: &Output| {
+            let taken = goal.selection.within(output.wanted.lane, rows.clone());
+            let indices: Vec<_> = taken.map(|row| indices[row as usize]).collect();
+            // Views of values that lie in order, or that stay in the cache, are as good as a copy.
+            let is_viewed = match dictionary {
+                Some(_) => values.bytes().len() <= SMALL_DICTIONARY_BYTES,
+                None => indices.len() == rows.len(),
+            };
+            let is_copied = !values.holds_numbers() && (output.is_dense() || !is_viewed);
+            let bytes = values.size_of(&indices) >> usize::from(output.wanted.is_parsed);
+            Part { indices, bytes, is_copied }
+        };
+        let parts: Vec<_> = outputs.iter().map(part).collect();
+        let bytes: usize = parts.iter().filter(|it| it.is_copied).map(|it| it.bytes).sum();
+        if bytes <= goal.room || rows.len() == 1 {
+            break parts;
+        }
+        rows.end = rows.start + (rows.len() * goal.room / bytes * 7 / 8).max(1);
+    };
+    let parts = outputs.iter_mut().zip(parts).filter(|(_, part)| !part.indices.is_empty());
+    let mut to_parse = Vec::new();
+    for (output, Part { indices, bytes, is_copied }) in parts {
+        if !is_copied {
+            let (own, pinned) = match (values.holds_numbers(), dictionary) {
+                (true, _) => (bytes, bytes),
+                (false, Some(_)) => (VIEW_BYTES * indices.len(), 0),
+                (false, None) => (VIEW_BYTES * indices.len() + bytes, values.bytes().len()),
+            };
+            output.note(indices.len(), own);
+            output.push(values.array(&indices)?, pinned)?;
+            continue;
+        }
+        output.reserve(rows.start, indices.len(), bytes, goal);
+        output.note(indices.len(), bytes + OFFSET_BYTES * indices.len());
+        match (output.wanted.is_parsed, dictionary) {
+            (false, _) => output.open.extend(values, &indices),
+            (true, Some(dictionary)) => output.open.extend(dictionary.parsed()?, &indices),
+            (true, None) => {
+                to_parse.push((output, indices));
+                continue;
+            }
+        }
+        if !output.is_dense() {
+            output.close()?;
+        }
+    }
+    parse_once(values, to_parse)?;
+    Ok(rows.len())
+}
+
+/// Gives each output the bytes of the texts at its indices, which ascend.
+fn parse_once(texts: &Plain, mut outputs: Vec<(&mut Output, Vec<u32>)>) -> Result<()> {
+    let present = || outputs.iter().flat_map(|(_, indices)| indices).filter(|it| **it != NULL);
+    let (first, last) = (present().min().copied(), present().max().copied());
+    let (first, last) = first.zip(last).filter(|_| outputs.len() > 1).unwrap_or_default();
+    let mut ranks = vec![0_u32; (last - first + 1) as usize];
+    let mut uses = 0;
+    for index in present().filter(|_| first < last) {
+        (ranks[(index - first) as usize], uses) = (1, uses + 1);
+    }
+    let mut distinct = Vec::with_capacity(ranks.len());
+    for (index, rank) in (first..).zip(&mut ranks).filter(|(_, rank)| **rank == 1) {
+        *rank = distinct.len() as u32;
+        distinct.push(index);
+    }
+    if uses == distinct.len() {
+        return outputs.iter_mut().try_for_each(|(output, indices)| {
+            output.open.extend_parsed(texts.each(indices), texts.size_of(indices))
+        });
+    }
+    let parsed = texts.parsed(&distinct)?;
+    for (output, mut indices) in outputs {
+        let rank = |index: u32| ranks.get(index.wrapping_sub(first) as usize).copied();
+        indices.iter_mut().for_each(|index| *index = rank(*index).unwrap_or(NULL));
+        output.open.extend(&parsed, &indices);
+    }
+    Ok(())
+}
