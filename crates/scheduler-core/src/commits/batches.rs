@@ -84,7 +84,8 @@ impl Scheduler {
     /// Whether this run may join a task that is leased for another. Its limit is looser, so that a
     /// passing backlog does not make runs read the same bundle apart.
     pub(crate) fn may_ride_along(&self, run: &Run) -> bool {
-        self.catalog.queue.backlog() < 2 * self.backlog_limit() || run.sealed < 2 * OWN_BACKLOG
+        (self.catalog.queue.backlog() < 2 * self.backlog_limit() || run.sealed < 2 * OWN_BACKLOG)
+            && self.knows_all_leases(run)
     }
 
     fn backlog_limit(&self) -> u64 {

@@ -31,16 +31,12 @@ const RECONSIDER_PREFETCH: Duration = Duration::from_millis(20);
 
 impl Scheduler {
     pub(crate) fn dispatch(&mut self) {
-        // Until they are back, what looks free may be in their hands.
-        if !self.fleet.expected.is_empty() {
-            return;
-        }
         for _ in 0..MAX_LEASES_PER_STEP {
             if self.fleet.by_load().next().is_none() {
                 return;
             }
             let Some((worker, piece)) = self.next_lease() else {
-                if self.fleet.has_slots_to_lend() {
+                if self.fleet.expected.is_empty() && self.fleet.has_slots_to_lend() {
                     self.lend_slots();
                 }
                 return;
@@ -94,7 +90,13 @@ impl Scheduler {
             (lends || !run.borrows_slots)
                 && self.scans.needed_by(run) > 0
                 && self.backlog_has_room(run)
+                && self.knows_all_leases(run)
         })
+    }
+
+    /// Until an earlier scheduler's workers are back, what looks free of its runs may be in their hands.
+    pub(crate) fn knows_all_leases(&self, run: &Run) -> bool {
+        self.fleet.expected.is_empty() || run.header.submit.epoch == self.epoch
     }
 
     fn neediest_run(&self, worker: WorkerId, leaving: &[JobId]) -> Option<&Run> {
