@@ -5,8 +5,11 @@
 //! refusal any answer shortens the gap by much. A lost reply, or a single late one, is a fault of the
 //! link and changes neither.
 //!
-//! The time for which the catalog waited on the store makes no answer late. It limits only how many
-//! requests are in flight, so that a queue of lookups never outlasts the wait for a reply.
+//! The time for which the catalog waited on the store makes no answer late.
+//!
+//! Full batches go as soon as there is room in a window. It narrows while answers are late or lookups
+//! slow, and widens otherwise. So the catalog's queue stays short, but does not run empty while some
+//! requests wait for the store or for a lost reply.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -61,7 +64,7 @@ pub(crate) struct Pace {
     answered_at: VecDeque<Tick>,
     waits: VecDeque<Duration>,
     quickest: Option<Duration>,
-    /// How many more requests may be in flight than under pressure, going by the lookups.
+    /// How many more requests may be in flight than under pressure, going by the latest answers.
     extra: usize,
     late_in_a_row: u32,
     timeouts_in_a_row: u32,
@@ -79,7 +82,7 @@ impl Pace {
     }
 
     pub(super) fn full_batches_at_once(&self) -> usize {
-        AT_ONCE_UNDER_PRESSURE + if self.gap.or(self.linger).is_some() { 0 } else { self.extra }
+        AT_ONCE_UNDER_PRESSURE + if self.gap.is_some() { 0 } else { self.extra }
     }
 
     pub fn requests_per_minute(&self) -> Option<f64> {
@@ -127,25 +130,26 @@ impl Pace {
         let wait = now - sent;
         self.timeouts_in_a_row = 0;
         remember(&mut self.answered_at, now);
+        let own_wait = wait.saturating_sub(lookups);
+        let quickest = self.quickest.map_or(own_wait, |quickest| quickest.min(own_wait));
+        self.quickest = Some(quickest);
+        let is_late = own_wait > quickest + LATE_BY + PER_COMMIT * commits.unwrap_or(0) as u32;
         if commits.is_some() {
             remember(&mut self.waits, wait);
             if lookups > SLOW_LOOKUPS {
                 self.extra /= 2;
-            } else if lookups < SLOW_LOOKUPS * 3 / 4 {
+            } else if lookups < SLOW_LOOKUPS * 3 / 4 && !is_late {
                 self.extra = (self.extra + 1).min(AT_ONCE - AT_ONCE_UNDER_PRESSURE);
             } else {
                 self.extra = self.extra.saturating_sub(1);
             }
         }
-        let wait = wait.saturating_sub(lookups);
-        let quickest = self.quickest.map_or(wait, |quickest| quickest.min(wait));
-        self.quickest = Some(quickest);
         if now - self.last_refused > CALM {
             self.ease_gap(EASE_GAP_WHEN_CALM);
         }
         if swaps_are_limited {
             self.linger = None;
-        } else if wait <= quickest + LATE_BY + PER_COMMIT * commits.unwrap_or(0) as u32 {
+        } else if !is_late {
             self.late_in_a_row = 0;
             self.ease_gap(EASE_GAP);
             let eased = self.linger.map(|linger| linger.mul_f64(EASE_LINGER));
@@ -155,7 +159,7 @@ impl Pace {
             self.late_in_a_row += 1;
             if self.late_in_a_row >= 2 {
                 // A catalog that is merely slow is late at any pace, so this must have an end.
-                let longest = (wait * 2).clamp(LEAST_LINGER, LONGEST_LINGER);
+                let longest = (own_wait * 2).clamp(LEAST_LINGER, LONGEST_LINGER);
                 let linger = self.linger.unwrap_or(LEAST_LINGER);
                 self.linger = Some(linger.mul_f64(BACK_OFF).min(longest).max(linger));
             }

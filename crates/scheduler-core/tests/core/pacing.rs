@@ -21,6 +21,17 @@ fn the_standard_catalog_settles_far_more_bundles_than_it_takes_requests() {
 }
 
 #[test]
+fn the_standard_catalog_is_kept_at_its_limit_while_requests_wait_for_the_store() {
+    let mut world = many_commits(Faults { seed: 1, ..Faults::STANDARD }, 15_000, 8000);
+    world.lookup_ms = Box::new(|_, _| 400);
+    world.pass(10_000);
+    let before = committed(&world);
+    world.pass(30_000);
+    let per_second = (committed(&world) - before) / 30;
+    assert!(per_second >= 2600, "{per_second}");
+}
+
+#[test]
 fn an_unknown_limit_is_found_and_hardly_passed() {
     for limit in [20, 60, 100, 150] {
         let faults = Faults { requests_per_minute: Some(limit), seed: 1, ..Faults::STANDARD };
