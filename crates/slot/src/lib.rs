@@ -13,6 +13,7 @@ mod tether;
 mod watchdog;
 
 pub use exit::{Exit, ExitCause};
+pub use inspect::Inspectors;
 pub use launch::Launcher;
 pub use supervise::{Slot, SlotControl};
 pub use tether::{Tether, tether};

@@ -10,7 +10,7 @@ use rebundle_model::worker_link::{Ending, Report, ToScheduler, ToWorker};
 use rebundle_model::{TaskId, WorkerId};
 use rebundle_node::link::{Dialer, Link, Sender};
 use rebundle_node::{NodeArgs, checks, host_name, logs, now};
-use rebundle_slot::{Launcher, SlotControl};
+use rebundle_slot::{Inspectors, Launcher, SlotControl};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
@@ -54,10 +54,12 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     };
     tracing::info!(worker = %identity.worker, slots = identity.slots, "started");
     let (post, mut inbox) = mpsc::channel(INBOX);
+    let launcher = Launcher::from_settings(&settings)?;
     let mut worker = Worker {
         slots: vec![None; identity.slots as usize],
         state: WorkerState::new(identity),
-        launcher: Launcher::from_settings(&settings)?,
+        inspectors: Inspectors::new(launcher.clone()),
+        launcher,
         inspections: HashMap::new(),
         scheduler: None,
         post: post.clone(),
@@ -86,6 +88,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 struct Worker {
     state: WorkerState,
     launcher: Launcher,
+    inspectors: Inspectors,
     slots: Vec<Option<SlotControl>>,
     inspections: HashMap<TaskId, AbortHandle>,
     scheduler: Option<Sender<ToScheduler>>,
@@ -131,9 +134,9 @@ impl Worker {
     }
 
     fn inspect(&mut self, task: TaskId, job: InspectJob) {
-        let (id, launcher, post) = (job.id, self.launcher.clone(), self.post.clone());
+        let (id, inspectors, post) = (job.id, self.inspectors.clone(), self.post.clone());
         let inspection = tokio::spawn(async move {
-            let inspected = launcher.inspect(job).await;
+            let inspected = inspectors.inspect(job).await;
             if let Inspected::Crashed(problem) = &inspected {
                 tracing::warn!(inspection = %id, %task, %problem, "an inspection failed");
             }

@@ -7,23 +7,25 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use object_store::ObjectStore;
 use rebundle_columnar::Footer;
-use rebundle_model::connection::StoreAccess;
 use rebundle_model::inspection::{CheckFiles, Condition};
 use rebundle_model::job::DataFile;
 use rebundle_model::{Problem, ProblemKind};
 use rebundle_sources::steps::FILES_AT_ONCE;
 use rebundle_sources::stores::{Content, WITNESS, read_problem};
 use tokio::time::timeout;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::task::Stores;
 
 pub async fn check(
-    store: &StoreAccess,
+    stores: &Stores,
     CheckFiles { files, counts_rows, patience }: CheckFiles,
 ) -> anyhow::Result<BTreeMap<String, Condition>> {
-    let store: Arc<dyn ObjectStore> = Arc::new(rebundle_s3::connect(store)?);
+    let store = stores.data()?;
     by_key(files, patience, |file| condition(store.clone(), file, counts_rows)).await
 }
 
-/// Stops once no file has been finished for `patience`. The other reads end with the process.
+/// Stops once no file has been finished for `patience`.
 pub async fn by_key<T: Send + 'static, F: Future<Output = anyhow::Result<T>> + Send + 'static>(
     files: Vec<DataFile>,
     patience: Option<Duration>,
@@ -31,7 +33,7 @@ pub async fn by_key<T: Send + 'static, F: Future<Output = anyhow::Result<T>> + S
 ) -> anyhow::Result<BTreeMap<String, T>> {
     let begin = |file: DataFile| {
         let (key, read) = (file.key.clone(), read(file));
-        tokio::spawn(async { read.await.map(|fact| (key, fact)) })
+        AbortOnDropHandle::new(tokio::spawn(async { read.await.map(|fact| (key, fact)) }))
     };
     let mut reads = stream::iter(files).map(begin).buffer_unordered(FILES_AT_ONCE);
     let mut facts = BTreeMap::new();

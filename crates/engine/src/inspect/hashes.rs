@@ -8,8 +8,7 @@ use arrow::array::{AsArray, RecordBatch};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Schema, UInt64Type};
 use futures::{StreamExt, TryStreamExt, stream};
-use rebundle_columnar::{Io, scan_schema};
-use rebundle_model::connection::StoreAccess;
+use rebundle_columnar::scan_schema;
 use rebundle_model::hash_keys::{
     BUCKETS, Compare, Compared, Computed, FindNull, HashInspection, IndexColumn, IndexKeys,
     KeyedFunction, Segment, ShowKey, TieKeys,
@@ -39,11 +38,10 @@ const TIME_PER_FILE: Duration = Duration::from_secs(1);
 const SLOWEST_BYTES_PER_SECOND: u64 = 5 << 20;
 
 pub async fn inspect(
-    store: StoreAccess,
+    stores: Arc<Stores>,
     room: Room,
     question: HashInspection,
 ) -> Result<Encoded, Problem> {
-    let stores = Arc::new(Stores::new(store, Io::on(Handle::current())));
     match question {
         HashInspection::IndexColumn(it) => answer(it, |it| index_column(stores, room, it)).await,
         HashInspection::Compare(it) => answer(it, |it| compare(stores, room, it)).await,

@@ -12,15 +12,18 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
+use rebundle_columnar::Io;
 use rebundle_model::Problem;
 use rebundle_model::connection::StoreAccess;
 use rebundle_model::inspection::{Inspection, Question};
 use rebundle_model::inspection_link::Encoded;
 use rebundle_model::slot_link::SlotSetup;
 use rebundle_sources::{chains, digits};
+use tokio::runtime::Handle;
 
 use crate::budget::Budget;
 use crate::sql::EvenPool;
+use crate::task::Stores;
 
 /// The memory of a process, and where it spills.
 #[derive(Clone)]
@@ -52,6 +55,17 @@ pub async fn inspect(
     room: Room,
     question: Encoded,
 ) -> Result<Encoded, Problem> {
+    let stores = Arc::new(Stores::new(store.clone(), Io::on(Handle::current())));
+    inspect_with(store, stores, room, question).await
+}
+
+/// `stores` has the clients of `store` that earlier inspections have used.
+pub(crate) async fn inspect_with(
+    store: StoreAccess,
+    stores: Arc<Stores>,
+    room: Room,
+    question: Encoded,
+) -> Result<Encoded, Problem> {
     match question.decode()? {
         Inspection::DraftImport(it) => answer(*it, |it| import::draft(&store, it)).await,
         Inspection::CheckImport(it) => answer(*it, |it| import::check(&store, it)).await,
@@ -63,8 +77,8 @@ pub async fn inspect(
         Inspection::FindChecksums(it) => answer(it, |it| counts::checksums(&store, it)).await,
         Inspection::DigestRows(it) => answer(it, |it| digests::of_bundles(&store, it)).await,
         Inspection::ReadChains(it) => answer(it, |it| chains::read(&store, it)).await,
-        Inspection::Hashes(it) => hashes::inspect(store, room, *it).await,
-        Inspection::CheckFiles(it) => answer(it, |it| files::check(&store, it)).await,
+        Inspection::Hashes(it) => hashes::inspect(stores, room, *it).await,
+        Inspection::CheckFiles(it) => answer(it, |it| files::check(&stores, it)).await,
         Inspection::CheckFooters(it) => answer(it, |it| import::footers(&store, it)).await,
     }
 }

@@ -16,7 +16,8 @@ use rebundle_model::worker_link::Ending;
 use rebundle_model::{Problem, RunId};
 use tokio::sync::mpsc::{self, UnboundedReceiver};
 
-use super::{Outbox, inspecting};
+use super::Outbox;
+use super::inspecting::Inspecting;
 use crate::language::Languages;
 use crate::task::{LeasedTask, Loaded, Prepared, Runner, Stores, ending};
 use crate::{Fault, Room};
@@ -47,8 +48,8 @@ pub async fn work(
     checkpoint_interval: Duration,
     io: Io,
 ) -> anyhow::Result<()> {
-    let (languages, store) = (Languages::new(&setup)?, setup.store.clone());
-    let room = Room::of(&setup);
+    let languages = Languages::new(&setup)?;
+    let mut inspecting = Inspecting::new(setup.store.clone(), Room::of(&setup));
     let runner = Runner::new(setup, checkpoint_interval, io);
     // `Runner::prepare` waits for memory, which bounds this queue.
     let (ready, mut waiting) = mpsc::unbounded_channel();
@@ -74,9 +75,7 @@ pub async fn work(
                     let uses = planning(languages.hash_use(&question, runner.stores())).await;
                     outbox.send(&FromSlot::Hashes(uses));
                 }
-                Request::Inspect(question) => {
-                    inspecting::answer(store.clone(), room.clone(), question, &outbox).await?;
-                }
+                Request::Inspect(question) => inspecting.answer(question, &outbox).await?,
                 Request::Plan(plan) => runs.add(plan),
                 Request::Forget(run) => drop(runs.0.remove(&run)),
                 Request::Run(lease) => {

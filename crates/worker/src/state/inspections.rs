@@ -1,4 +1,4 @@
-//! The inspections that a worker is on. Each has a process of its own, and none outlasts the
+//! The inspections that a worker is on. Each has a process to itself, and none outlasts the
 //! connection that it was leased on.
 
 use rebundle_model::TaskId;
