@@ -30,7 +30,7 @@ pub use commands::{
 pub use guards::staged::{Lookup, Sighting};
 pub use guards::{chains, columns, erasure, redo};
 pub use lineage::{coverage, inputs};
-pub use machine::Catalog;
+pub use machine::{Catalog, rehearse};
 pub use messages::{Action, CheckId, Event, Peer};
 pub use state::long_reads::{LongRead, LongReadResult, RECORDS_PER_TURN};
 pub use state::notes::{Note, Rare};

@@ -13,7 +13,7 @@ use rebundle_model::catalog_link::{
 };
 use rebundle_model::state::{Change, Ticket};
 use rebundle_model::time::{Now, millis};
-use rebundle_model::{JobId, Problem, Tick, size};
+use rebundle_model::{JobId, Problem, Tick, UnixMillis, size};
 
 use crate::commands::commit::CommitTxn;
 use crate::commands::commit::trials::{Counting, Trials};
@@ -451,6 +451,13 @@ impl Catalog {
     fn rare(&mut self, path: Rare) {
         self.actions.push(Action::Note(Note::Rare(path)));
     }
+}
+
+/// Reads the records that a call will read, but for its long reads, so that a store's cache has them.
+pub fn rehearse(records: &dyn Records, now: UnixMillis, call: &Call) -> Result<()> {
+    let in_flight = VecDeque::new();
+    let mut txn = Txn::new(now, records, &in_flight);
+    LongReads::default().attempt(&mut txn, |txn| runs::call(txn, call, Config::default())).map(drop)
 }
 
 /// A rollback's commits list no files, so the scheduler cannot bound them. The rest stay open.

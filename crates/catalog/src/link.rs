@@ -6,17 +6,19 @@ use axum::Router;
 use axum::extract::{DefaultBodyLimit, State};
 use axum::response::Response;
 use axum::routing::{get, post};
+use futures::future::join_all;
 use futures::{StreamExt, stream};
-use rebundle_model::catalog_link::{MAX_CALLS_PER_REQUEST, Reply, Request, RequestBody};
+use rebundle_model::catalog_link::{Call, MAX_CALLS_PER_REQUEST, Reply, Request, RequestBody};
 use rebundle_node::link::{self, Link};
 use rebundle_node::{ApiError, Caller};
 use tokio::sync::mpsc;
 use tokio::task::JoinError;
 
-use crate::{Shared, chains, erasure, listings, reservations};
+use crate::{Shared, chains, erasure, listings, reservations, stored};
 
-/// Requests whose records are being read before the core sees them.
-const READ_AHEAD: usize = 4;
+/// Requests whose records are being read before the core sees them. One may overtake another.
+const READ_AHEAD: usize = 16;
+const REHEARSALS_AT_ONCE: usize = 32;
 
 pub fn routes(shared: Shared) -> Router {
     Router::new()
@@ -57,7 +59,8 @@ async fn converse(shared: Shared, Link { tx, rx }: Link<Reply, Request>) {
     let (replies, mut released) = mpsc::unbounded_channel();
     let listen = async {
         let received = stream::unfold(rx, |mut rx| async { Some((rx.recv().await?, rx)) });
-        let mut ready = pin!(received.map(|it| read_ahead(&shared, it)).buffered(READ_AHEAD));
+        let mut ready =
+            pin!(received.map(|it| read_ahead(&shared, it)).buffer_unordered(READ_AHEAD));
         while let Some(Ok(request)) = ready.next().await
             && shared.inbox.request(peer, request, replies.clone()).await.is_ok()
         {}
@@ -75,6 +78,10 @@ async fn converse(shared: Shared, Link { tx, rx }: Link<Reply, Request>) {
 
 /// The core waits for its reads one request at a time. These overlap, and leave it a warm cache.
 async fn read_ahead(shared: &Shared, request: Request) -> Result<Request, JoinError> {
+    if let RequestBody::Control(calls) = &request.body {
+        rehearse(shared, calls).await;
+        return Ok(request);
+    }
     let records = shared.recent.clone();
     let read = move || {
         if let RequestBody::Jobs { commits, asks } = &request.body
@@ -85,4 +92,17 @@ async fn read_ahead(shared: &Shared, request: Request) -> Result<Request, JoinEr
         request
     };
     tokio::task::spawn_blocking(read).await
+}
+
+/// Each of these calls reads many records one after another, and the core would take them in turn.
+async fn rehearse(shared: &Shared, calls: &[Call]) {
+    let is_costly = |call: &&Call| matches!(call, Call::Open(_) | Call::Describe { .. });
+    let calls = Vec::from_iter(calls.iter().filter(is_costly).take(REHEARSALS_AT_ONCE).cloned());
+    if calls.len() > 1 {
+        let now = rebundle_node::now().wall;
+        let rehearse = |call: Call| {
+            stored::read(&shared.state, move |it| rebundle_catalog_core::rehearse(it, now, &call))
+        };
+        join_all(calls.into_iter().map(rehearse)).await;
+    }
 }

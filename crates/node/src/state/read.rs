@@ -128,7 +128,7 @@ impl Reader {
 
 /// Reads every table to its end, and keeps nothing.
 pub(super) async fn everything(db: &Db) -> Result<(), Error> {
-    let mut entries = db.scan_with_options(.., &scan_options()).await?;
+    let mut entries = db.scan_with_options(.., &scan_options().with_cache_blocks(false)).await?;
     while entries.next().await?.is_some() {}
     Ok(())
 }
@@ -138,6 +138,8 @@ fn scan_options() -> ScanOptions {
         .with_durability_filter(DurabilityLevel::Remote)
         .with_read_ahead_bytes(READ_AHEAD_BYTES)
         .with_max_fetch_tasks(4)
+        // Each submit scans the same few small ranges, and a rerun commits what its digests scanned.
+        .with_cache_blocks(true)
 }
 
 /// For a scan that stops early. It reads ahead in every table that its range touches, and what it
