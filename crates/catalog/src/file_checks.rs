@@ -7,8 +7,9 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
-use futures::future::{BoxFuture, Shared, join_all, lazy};
+use futures::future::{BoxFuture, Shared, lazy};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use itertools::Itertools;
 use moka::future::Cache;
 use object_store::{GetOptions, ObjectStore};
@@ -29,8 +30,13 @@ use crate::row_counts::RowCounter;
 pub const LOOKUPS_AT_ONCE: usize = 512;
 /// A look that takes longer leaves its job open, so that the rest of its request is answered.
 const ROUND: Duration = Duration::from_secs(5);
+/// Once some job's looks have all ended, a request waits only this long for each further look. So a
+/// slow prefix or file holds up no other job, while a queue of lookups is waited for.
+const LULL: Duration = Duration::from_millis(500);
 /// A result that nobody has asked for in this long is dropped.
 const KEPT_FOR: Duration = Duration::from_hours(1);
+
+pub type Look = Shared<BoxFuture<'static, Sighting>>;
 
 pub struct FileChecks {
     store: Arc<dyn ObjectStore>,
@@ -38,7 +44,7 @@ pub struct FileChecks {
     inspector: Inspector,
     counter: RowCounter,
     /// By job and key. Each job has its files looked at anew.
-    begun: Cache<(JobId, String), Shared<BoxFuture<'static, Sighting>>>,
+    begun: Cache<(JobId, String), Look>,
 }
 
 impl FileChecks {
@@ -54,46 +60,56 @@ impl FileChecks {
 
     /// One sighting for each file, in order.
     pub async fn for_commits(self: Arc<Self>, lookups: Vec<Lookup>) -> Vec<Sighting> {
-        let (deadline, is_count) = (Instant::now() + ROUND, |it: &Lookup| it.count_by.is_some());
-        let to_check = lookups.iter().filter(|it| !is_count(it)).cloned().collect();
-        let (checked, counted) = tokio::join!(
-            self.check(to_check, deadline),
-            self.counter.for_commits(&lookups, deadline)
-        );
-        let (mut checked, mut counted) = (checked.into_iter(), counted.into_iter());
-        lookups
-            .iter()
-            .filter_map(|it| if is_count(it) { counted.next() } else { checked.next() })
-            .collect()
+        let deadline = Instant::now() + ROUND;
+        let mut counts = self.counter.looks(&lookups).await.into_iter();
+        let (mut looks, mut readings) = (Vec::new(), self.readings(&lookups));
+        for lookup in &lookups {
+            looks.push(match lookup.count_by {
+                Some(_) => counts.next().expect("each count has a look"),
+                None => self.look(lookup, readings.remove(&subject(lookup))).await,
+            });
+        }
+        let found = until_lull(&lookups, looks, deadline).await;
+        self.forget_used(&lookups, &found).await;
+        let otherwise =
+            if Instant::now() < deadline { Sighting::Pending } else { Sighting::StoreError };
+        found.into_iter().map(|it| it.unwrap_or(otherwise.clone())).collect()
     }
 
-    async fn check(self: &Arc<Self>, lookups: Vec<Lookup>, deadline: Instant) -> Vec<Sighting> {
-        let mut looks = Vec::new();
-        let mut readings = self.readings(&lookups);
-        for lookup in &lookups {
-            let (this, owned) = (self.clone(), lookup.clone());
-            let reading = readings.remove(&subject(lookup));
-            let begin = lazy(|_| {
-                let look = tokio::spawn(async move { this.examine(&owned, reading).await });
-                look.map(|it| it.unwrap_or(Sighting::StoreError)).boxed().shared()
-            });
-            looks.push(timeout_at(deadline, self.begun.get_with(subject(lookup), begin).await));
-        }
-        let found: Vec<_> = join_all(looks).await.into_iter().map(|it| it.ok()).collect();
-        let is_final = |it: &Sighting| matches!(it, Sighting::Found { .. } | Sighting::Damaged(_));
-        let unknown = lookups.iter().zip(&found).filter(|it| !it.1.as_ref().is_some_and(is_final));
+    async fn look(self: &Arc<Self>, lookup: &Lookup, reading: Option<Reading<Condition>>) -> Look {
+        let (this, owned) = (self.clone(), lookup.clone());
+        let begin = lazy(|_| {
+            let look = tokio::spawn(async move { this.examine(&owned, reading).await });
+            look.map(|it| it.unwrap_or(Sighting::StoreError)).boxed().shared()
+        });
+        self.begun.get_with(subject(lookup), begin).await
+    }
+
+    /// And what has failed, so that it is tried anew.
+    async fn forget_used(&self, lookups: &[Lookup], found: &[Option<Sighting>]) {
+        let is_final = |it: &Sighting| {
+            matches!(it, Sighting::Found { .. } | Sighting::Damaged(_) | Sighting::Counted(_))
+        };
+        let unknown = lookups.iter().zip(found).filter(|it| !it.1.as_ref().is_some_and(is_final));
+        let unknown =
+            unknown.filter(|(lookup, found)| lookup.count_by.is_none() || found.is_none());
         let undecided: HashSet<_> = unknown.map(|(lookup, _)| &lookup.job).collect();
-        for (lookup, found) in lookups.iter().zip(&found) {
-            if found.as_ref().is_some_and(|it| !is_final(it) || !undecided.contains(&lookup.job)) {
-                self.begun.invalidate(&subject(lookup)).await;
+        for (lookup, found) in lookups.iter().zip(found) {
+            let Some(found) = found else { continue };
+            match lookup.count_by {
+                Some(_) if !is_final(found) => self.counter.forget(&lookup.file.key).await,
+                None if !is_final(found) || !undecided.contains(&lookup.job) => {
+                    self.begun.invalidate(&subject(lookup)).await;
+                }
+                Some(_) | None => {}
             }
         }
-        found.into_iter().map(|it| it.unwrap_or(Sighting::StoreError)).collect()
     }
 
     /// For each file that has to be read. Runs share none, so that they take turns on the workers.
     fn readings(&self, lookups: &[Lookup]) -> HashMap<(JobId, String), Reading<Condition>> {
-        let due = lookups.iter().filter(|it| it.is_read && !self.begun.contains_key(&subject(it)));
+        let due = lookups.iter().filter(|it| it.is_read && it.count_by.is_none());
+        let due = due.filter(|it| !self.begun.contains_key(&subject(it)));
         let mut readings = HashMap::new();
         for (run, due) in due.into_group_map_by(|lookup| &lookup.job.run) {
             for batch in batches(due, |it| it.file.bytes) {
@@ -113,6 +129,13 @@ impl FileChecks {
     /// Right bytes are reported under the recorded ETag, whatever ETag they have now.
     async fn examine(&self, lookup: &Lookup, reading: Option<Reading<Condition>>) -> Sighting {
         let Lookup { job, file, is_read, .. } = lookup;
+        let sound = Sighting::Found { bytes: file.bytes, etag: file.etag.clone() };
+        // A file that has been read whole needs no lookup. Of any other, that tells what is wrong.
+        if let Some(reading) = reading.clone()
+            && reading.of(&file.key).await == Ok(Condition::Sound)
+        {
+            return sound;
+        }
         match self.sight(&file.key).await {
             Sighting::Found { bytes, etag }
                 if bytes == file.bytes && (*is_read || !has_etag(file, &etag)) => {}
@@ -120,7 +143,7 @@ impl FileChecks {
         }
         let alone = || self.reading(&job.run, vec![file.clone()]);
         match reading.unwrap_or_else(alone).of(&file.key).await {
-            Ok(Condition::Sound) => Sighting::Found { bytes: file.bytes, etag: file.etag.clone() },
+            Ok(Condition::Sound) => sound,
             Ok(Condition::Damaged(cause)) => Sighting::Damaged(cause),
             // A rerun has the rows to upload in its place.
             Ok(Condition::Refused(problem)) => {
@@ -155,6 +178,30 @@ impl FileChecks {
     }
 }
 
+/// What each look has found by then.
+async fn until_lull(
+    lookups: &[Lookup],
+    looks: Vec<Look>,
+    deadline: Instant,
+) -> Vec<Option<Sighting>> {
+    let mut found = vec![None; looks.len()];
+    let mut open = lookups.iter().counts_by(|lookup| &lookup.job);
+    let mut looks = FuturesUnordered::from_iter(
+        looks.into_iter().enumerate().map(|(at, look)| look.map(move |it| (at, it))),
+    );
+    let (mut until, mut has_a_job_ended) = (deadline, false);
+    while let Ok(Some((at, sighting))) = timeout_at(until, looks.next()).await {
+        let left = open.get_mut(&lookups[at].job).expect("all were counted");
+        *left -= 1;
+        has_a_job_ended |= *left == 0 && sighting != Sighting::StoreError;
+        found[at] = Some(sighting);
+        if has_a_job_ended {
+            until = deadline.min(Instant::now() + LULL);
+        }
+    }
+    found
+}
+
 fn subject(lookup: &Lookup) -> (JobId, String) {
     (lookup.job.clone(), lookup.file.key.clone())
 }
@@ -186,6 +233,23 @@ mod tests {
             lookups.push(Lookup { file, job: job.clone(), is_read: false, count_by: None });
         }
         (Arc::new(FileChecks::new(Arc::new(store), Inspector::default())), lookups)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_file_holds_up_only_its_own_job() {
+        let (checks, mut lookups) = staged(3, 0).await;
+        lookups[2].job = "slow.0.0".parse().unwrap();
+        let (release, slow) = tokio::sync::oneshot::channel();
+        checks.begun.insert(subject(&lookups[2]), slow.map(Result::unwrap).boxed().shared()).await;
+        let began = Instant::now();
+        let found = checks.clone().for_commits(lookups.clone()).await;
+        assert!(matches!(
+            found[..],
+            [Sighting::Found { .. }, Sighting::Found { .. }, Sighting::Pending]
+        ));
+        assert_eq!(began.elapsed(), LULL);
+        release.send(found[0].clone()).unwrap();
+        assert_eq!(checks.for_commits(lookups.split_off(2)).await, found[..1]);
     }
 
     #[tokio::test(start_paused = true)]

@@ -6,15 +6,14 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{BoxFuture, Shared};
 use itertools::Itertools;
 use moka::future::Cache;
 use rebundle_catalog_core::{Lookup, Sighting};
 use rebundle_model::RunId;
 use rebundle_model::inspection::CountRows;
 use rebundle_model::job::DataFile;
-use tokio::time::{Instant, timeout_at};
 
+use crate::file_checks::Look;
 use crate::inspector::{Inspector, batches};
 use crate::reading::Reading;
 
@@ -22,12 +21,10 @@ use crate::reading::Reading;
 const MAX_KEPT: u64 = 60_000;
 const KEPT_FOR: Duration = Duration::from_mins(10);
 
-type Count = Shared<BoxFuture<'static, Sighting>>;
-
 pub struct RowCounter {
     inspector: Inspector,
     /// By the file's key.
-    begun: Cache<String, Count>,
+    begun: Cache<String, Look>,
 }
 
 impl RowCounter {
@@ -38,8 +35,8 @@ impl RowCounter {
         }
     }
 
-    /// One sighting for each of those `lookups` that ask for a count, in order.
-    pub async fn for_commits(&self, lookups: &[Lookup], deadline: Instant) -> Vec<Sighting> {
+    /// One look for each of those `lookups` that ask for a count, in order.
+    pub async fn looks(&self, lookups: &[Lookup]) -> Vec<Look> {
         let wanted = Vec::from_iter(
             lookups.iter().filter_map(|it| Some(((&it.job.run, it.count_by.as_ref()?), &it.file))),
         );
@@ -58,18 +55,15 @@ impl RowCounter {
                 }
             }
         }
-        let mut sightings = Vec::new();
-        for (_, DataFile { key, .. }) in wanted {
-            let found = timeout_at(deadline, counts[key].clone()).await;
-            if found.as_ref().is_ok_and(|it| !matches!(it, Sighting::Counted(_))) {
-                self.begun.invalidate(key).await;
-            }
-            sightings.push(found.unwrap_or(Sighting::StoreError));
-        }
-        sightings
+        wanted.iter().map(|(_, file)| counts[&file.key].clone()).collect()
     }
 
-    fn begin(&self, run: &RunId, block_column: &str, files: Vec<DataFile>) -> Vec<(String, Count)> {
+    /// For a count that has failed.
+    pub async fn forget(&self, key: &str) {
+        self.begun.invalidate(key).await;
+    }
+
+    fn begin(&self, run: &RunId, block_column: &str, files: Vec<DataFile>) -> Vec<(String, Look)> {
         let (keys, column) =
             (files.iter().map(|it| it.key.clone()).collect_vec(), block_column.to_owned());
         let question =

@@ -43,6 +43,8 @@ pub enum Sighting {
     /// The store will say nothing of it until someone sees to this.
     Refused(String),
     StoreError,
+    /// The look goes on. Those of other jobs have ended, so the store is not the trouble.
+    Pending,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -53,7 +55,7 @@ pub enum Verdict {
     Hidden(String),
     /// They are sound, but may lack rows of those that they would replace.
     Short(String),
-    /// Not found or not shown, but not yet for long enough.
+    /// Not found or not shown, but not yet for long enough. Or slower than the others.
     Suspect,
     Unchecked,
 }
@@ -143,6 +145,7 @@ impl Suspects {
                 Sighting::NotFound => {
                     return Verdict::Bad(format!("file {} cannot be read", file.key));
                 }
+                Sighting::Pending => return Verdict::Suspect,
                 _ => return Verdict::Unchecked,
             }
         }
@@ -196,7 +199,7 @@ impl Suspects {
             Sighting::Refused(why) if self.has_missed(now, key, Miss::Refused, REFUSED_FOR) => {
                 Verdict::Hidden(format!("the store refuses to show the catalog {key}: {why}"))
             }
-            Sighting::NotFound | Sighting::Refused(_) => Verdict::Suspect,
+            Sighting::NotFound | Sighting::Refused(_) | Sighting::Pending => Verdict::Suspect,
         }
     }
 
