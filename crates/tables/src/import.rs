@@ -60,7 +60,9 @@ pub async fn import(
     let mut found = find::find(cluster.buckets(), table, options, is_lookup).await?;
     let converted = is_lookup.then(tempfile::tempdir).transpose()?;
     if let Some(folder) = &converted {
-        let earlier = previous.as_ref().map_or(&[][..], |it| &it.columns);
+        // A version without rows has shown no types.
+        let earlier = previous.as_ref().filter(|it| !it.listing.files.is_empty());
+        let earlier = earlier.map_or(&[][..], |it| &it.columns);
         csv::convert(&mut found, earlier, folder.path()).await?;
     }
     let (mut flags, options) = (options.draft.flags, options.draft.clone());

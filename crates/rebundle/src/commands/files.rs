@@ -7,6 +7,7 @@ use rebundle_model::api::drafts::DraftOptions;
 use rebundle_model::api::repair::Repair;
 use rebundle_model::api::runs::BlockBounds;
 use rebundle_model::api::tables::ImportFlags;
+use rebundle_model::schema::Columns;
 use rebundle_model::table::NO_BLOCK_COLUMN;
 use rebundle_model::{BlockRange, BundleSet, Problem, TableName, list_ranges};
 use rebundle_tables::{Damage, ImportOptions, Progress, Verified};
@@ -178,6 +179,13 @@ pub async fn import(global: &Global, args: ImportArgs) -> anyhow::Result<()> {
              import one with `--only`",
             printable(&imported.partial_columns.join("`, `"))
         ));
+    }
+    if let Columns::Imported(columns) = &imported.table.pin.columns
+        && imported.table.pin.is_lookup()
+    {
+        // One stray value makes a column of CSV text, which should not come as a surprise later.
+        let columns: Vec<_> = columns.iter().map(|it| format!("{} {}", it.name, it.ty)).collect();
+        note(format_args!("Its columns are {}", printable(&columns.join(", "))));
     }
     if imported.bundles_dropped > 0 {
         let bundles = counted(imported.bundles_dropped, "bundle");

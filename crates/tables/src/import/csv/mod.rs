@@ -123,7 +123,10 @@ impl<'a> Table<'a> {
         } else if let Some(name) = names().duplicates_by(|it| it.to_lowercase()).next() {
             shown(name, "is there twice")
         } else if let Some(name) = names().find(|it| it.trim() != *it) {
-            shown(name, "starts or ends with a space, as the values may too")
+            shown(
+                name,
+                "has a space around it. Spaces beside a delimiter would be part of each value",
+            )
         } else {
             let piped = names().exactly_one().ok().filter(|it| it.contains('|'))?;
             shown(piped, "has a `|`, but only commas, semicolons and tabs divide columns")
