@@ -1,5 +1,7 @@
+mod counts;
 mod damage;
 mod heap;
+mod hex;
 mod memory;
 mod other_tools;
 mod pool;

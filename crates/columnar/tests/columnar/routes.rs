@@ -17,15 +17,16 @@ use crate::support::{Watched, import, read_all, stock_file};
 /// Which columns a route reads, and which it tests.
 struct Wish {
     columns: Vec<usize>,
-    tests: Vec<(usize, u64)>,
+    /// Each passes one in so many values, and perhaps null.
+    tests: Vec<(usize, u64, bool)>,
     is_dense: bool,
 }
 
 impl Wish {
     fn new(random: &mut Random, width: usize) -> Self {
         let columns = (0..width).filter(|_| random.up_to(3) > 0).collect();
-        let tests =
-            (0..random.up_to(2)).map(|_| (random.up_to(width - 1), random.pick(&[1, 2, 9])));
+        let tests = (0..random.up_to(2))
+            .map(|_| (random.up_to(width - 1), random.pick(&[1, 2, 9]), random.up_to(3) == 0));
         Self { tests: tests.collect(), columns, is_dense: random.up_to(3) > 0 }
     }
 
@@ -34,15 +35,21 @@ impl Wish {
             let (field, ty) = (schema.field(*at).clone(), schema.field(*at).data_type());
             if self.is_dense { field.with_data_type(dense_type(ty)) } else { field }
         };
-        let predicate = |&(at, one_in): &(usize, u64)| {
-            ColumnPredicate::new(schema.fields()[at].clone(), move |all| Ok(lot(&all, one_in)))
+        let predicate = |&(at, one_in, passes_null): &(usize, u64, bool)| {
+            let test =
+                ColumnPredicate::new(schema.fields()[at].clone(), move |all| Ok(lot(&all, one_in)));
+            if passes_null { test.passing_null() } else { test }
         };
         let schema = Arc::new(Schema::new(self.columns.iter().map(field).collect::<Vec<_>>()));
         Route { schema, predicates: self.tests.iter().map(predicate).collect() }
     }
 
     fn expected(&self, all: &RecordBatch) -> RecordBatch {
-        let passed = self.tests.iter().map(|(at, one_in)| lot(all.column(*at), *one_in));
+        let passed = self.tests.iter().map(|&(at, one_in, passes_null)| {
+            let nulls = all.column(at).logical_nulls().filter(|_| passes_null);
+            let drawn = lot(all.column(at), one_in);
+            nulls.map_or(drawn.clone(), |valid| &!valid.inner() | &drawn)
+        });
         let passed = passed.fold(BooleanBuffer::new_set(all.num_rows()), |a, b| &a & &b);
         let columns = all.project(&self.columns).unwrap();
         filter_record_batch(&columns, &BooleanArray::new(passed, None)).unwrap()
@@ -50,13 +57,18 @@ impl Wish {
 }
 
 /// Each route's batches, and the most bytes that all held at once.
-async fn read_routes(
+pub async fn read_routes(
     input: &Input,
     options: ScanOptions,
 ) -> Result<(Vec<Vec<RecordBatch>>, usize), Error> {
     let (mut routes, mut most) = (vec![Vec::new(); options.routes.len()], 0);
     let mut scan = Scan::start(vec![input.clone()], options);
-    while let Some(next) = scan.next_routed().await? {
+    // Steps of all lengths, each of which must end where it was told to.
+    let (mut position, mut end) = (0, 1);
+    while let Some(next) = scan.next_until(end).await? {
+        assert!((position + 1..=end).contains(&next[0].position));
+        position = next[0].position;
+        end = if position == end { 5 * end } else { end };
         most = most.max(next.iter().map(|read| read.batch.get_array_memory_size()).sum());
         for (route, read) in routes.iter_mut().zip(next) {
             read.batch.columns().iter().for_each(|it| it.to_data().validate_full().unwrap());
@@ -145,8 +157,10 @@ async fn a_dictionary_of_large_values_is_copied_only_as_far_as_memory_allows() {
     let file = stock_file(&batch, Default::default());
     let (input, options) = import(Arc::new(Watched::default()), "file", file).await;
     let all = read_all(vec![input.clone()], options.clone()).await.unwrap();
-    let route = Wish { columns: vec![0], tests: Vec::new(), is_dense: true }.route(&options.schema);
-    let options = ScanOptions { routes: vec![route; 4], memory: 4 << 20, ..options };
+    // With predicates of their own, they share no arrays.
+    let wish = Wish { columns: vec![0], tests: vec![(0, 1, false)], is_dense: true };
+    let routes = (0..4).map(|_| wish.route(&options.schema)).collect();
+    let options = ScanOptions { routes, memory: 4 << 20, ..options };
     let (routes, most) = read_routes(&input, options).await.unwrap();
     routes.iter().for_each(|batches| assert_equal(batches, &all, 1));
     assert!(most < 12 << 20, "{most}");
