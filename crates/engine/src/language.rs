@@ -99,10 +99,7 @@ impl Languages {
         Ok(HashUse { columns: columns.collect(), ties: ties.collect(), splitting: sql.splitting })
     }
 
-    /// Uses a moment without work to get ready for the next function.
-    pub fn idle(&self) {
-        self.python.start_ahead();
-    }
+    pub fn idle(&self) {}
 
     pub async fn load(
         &self,

@@ -1,16 +1,22 @@
-//! The Python processes of one slot. One that no running task [`Hold`]s, as a spare or a check's,
-//! lives only as long as the slot has memory for it.
+//! The Python processes of one slot. One that no running task [`Hold`]s, as a template or a
+//! check's, lives only as long as the slot has memory for it.
 
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::io;
-use std::process::{self, Command, ExitStatus};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::unix::process::ExitStatusExt;
+use std::process::{Command, ExitStatus};
 use std::sync::{Arc, Once, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use procfs::process::Process;
-use rustix::process::{Pid, Signal, kill_process};
+use rebundle_footprint::Footprint;
+use rustix::process::{
+    Pid, PidfdFlags, Signal, WaitId, WaitIdOptions, pidfd_open, pidfd_send_signal, waitid,
+};
 
 use crate::shared::Shared;
 
@@ -20,48 +26,84 @@ const CROWDED: f64 = 0.75;
 /// About what an interpreter takes once it has imported pyarrow and numpy.
 const NEWCOMER_BYTES: u64 = 100 << 20;
 const WATCH_PAUSE: Duration = Duration::from_millis(10);
+const FREEZE_PAUSE: Duration = Duration::from_micros(50);
+const FOREVER: i32 = -1;
+/// A template that has not forked for so long is the first to go.
+const STALE: Duration = Duration::from_secs(30);
+/// Long enough for an analyst's next edit.
+const TEMPLATE_LIFE: Duration = Duration::from_secs(5 * 60);
 
-/// While a clone of it exists, the children that were started with it are not evicted.
+/// While a clone of it exists, the children that work for it are not evicted.
 #[derive(Clone, Default)]
 pub struct Hold(Arc<()>);
+
+/// How far a template has got. Those that serve the fewest come first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Stage {
+    File,
+    Imports,
+    Interpreter,
+}
 
 pub struct Children {
     crowded: u64,
     all: Mutex<Vec<Weak<Child>>>,
+    footprint: Mutex<Footprint>,
+    /// They have ended. Each is its template's to wait for, or the slot's once that is gone.
+    zombies: Mutex<Vec<(OwnedFd, Process)>>,
     watching: Once,
 }
 
 /// Killed when dropped.
 pub struct Child {
-    process: Mutex<process::Child>,
-    usage: Process,
-    shared: Arc<Shared>,
+    /// Unlike its number, this never comes to mean another process.
+    handle: OwnedFd,
+    process: Process,
+    born: Instant,
+    state: Mutex<State>,
+    children: Arc<Children>,
+}
+
+struct State {
     hold: Weak<()>,
-    used: Mutex<Instant>,
-    evicted: AtomicBool,
+    /// Set once it is a template, with the time of its last fork.
+    template: Option<(Stage, Instant)>,
+    shared: Option<Arc<Shared>>,
+    is_protected: bool,
+    evicted: bool,
 }
 
 impl Children {
     pub fn new(slot_memory: u64) -> Self {
         let crowded = (slot_memory as f64 * CROWDED) as u64;
-        Self { crowded, all: Mutex::default(), watching: Once::new() }
+        let (all, footprint, zombies) = Default::default();
+        Self { crowded, all, footprint, zombies, watching: Once::new() }
     }
 
-    pub fn start(
-        self: &Arc<Self>,
-        mut command: Command,
-        shared: Arc<Shared>,
-        hold: &Hold,
-    ) -> io::Result<Arc<Child>> {
+    pub fn start(self: &Arc<Self>, mut command: Command, hold: &Hold) -> io::Result<Arc<Child>> {
         self.make_room(NEWCOMER_BYTES);
-        let process = command.spawn()?;
+        let mut process = command.spawn()?;
+        self.adopt(process.id(), hold).inspect_err(|_| {
+            let _ = process.kill().and_then(|()| process.wait());
+        })
+    }
+
+    /// Nobody must have waited for it yet.
+    fn adopt(self: &Arc<Self>, pid: u32, hold: &Hold) -> io::Result<Arc<Child>> {
+        let pid = Pid::from_raw(pid.cast_signed()).ok_or(io::ErrorKind::InvalidInput)?;
+        let hold = Arc::downgrade(&hold.0);
         let child = Arc::new(Child {
-            usage: Process::new(process.id().cast_signed()).map_err(io::Error::other)?,
-            process: Mutex::new(process),
-            shared,
-            hold: Arc::downgrade(&hold.0),
-            used: Mutex::new(Instant::now()),
-            evicted: AtomicBool::new(false),
+            handle: pidfd_open(pid, PidfdFlags::empty())?,
+            process: Process::new(pid.as_raw_pid()).map_err(io::Error::other)?,
+            born: Instant::now(),
+            state: Mutex::new(State {
+                hold,
+                template: None,
+                shared: None,
+                is_protected: false,
+                evicted: false,
+            }),
+            children: Arc::clone(self),
         });
         self.all.lock().push(Arc::downgrade(&child));
         // A thread, since the memory may be going to SQL that does not yield.
@@ -77,80 +119,156 @@ impl Children {
     }
 
     fn make_room(&self, wanted: u64) {
-        let mut all = self.all.lock();
-        all.retain(|child| child.upgrade().is_some_and(|child| !child.was_evicted()));
-        let mut living: Vec<_> = all.iter().filter_map(Weak::upgrade).collect();
-        if living.iter().all(|child| child.is_held()) {
-            return;
-        }
-        let slot = Process::myself().map_or(0, |myself| resident(&myself));
-        let mut total = wanted + slot + living.iter().map(|c| resident(&c.usage)).sum::<u64>();
-        living.sort_by_cached_key(|child| *child.used.lock());
-        for child in &living {
-            if total > self.crowded {
-                total = total.saturating_sub(child.evict());
+        self.reap();
+        let mut footprint = self.footprint.lock();
+        let mut living: Vec<_> = {
+            let mut all = self.all.lock();
+            all.retain(|child| child.upgrade().is_some_and(|child| !child.was_evicted()));
+            all.iter().filter_map(Weak::upgrade).collect()
+        };
+        // Runs take turns, so to evict the template that was used longest ago would evict the one
+        // that is needed next. The youngest goes, and the others stay.
+        living.sort_by_cached_key(|child| {
+            let template = child.state.lock().template;
+            let worth = template.map(|(stage, used)| (used.elapsed() < STALE, stage));
+            (worth.is_none(), worth, Reverse(child.born))
+        });
+        let Ok(slot) = Process::myself() else { return };
+        let (processes, most) = (living.iter().map(|it| &it.process), self.crowded);
+        let (processes, most) = (Vec::from_iter(processes), most.saturating_sub(wanted));
+        let mut may_be_crowded = true;
+        for child in living.iter().filter(|child| !child.state.lock().is_held()) {
+            may_be_crowded = may_be_crowded && footprint.bytes(&slot, &processes, most) > most;
+            let template = child.state.lock().template;
+            if may_be_crowded || template.is_some_and(|(_, used)| used.elapsed() > TEMPLATE_LIFE) {
+                child.evict();
             }
         }
+    }
+
+    fn reap(&self) {
+        self.zombies.lock().retain(|(handle, process)| {
+            let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG;
+            let is_reaped = matches!(waitid(WaitId::PidFd(handle.as_fd()), options), Ok(Some(_)));
+            // Any file in its folder can be opened until somebody has waited for it.
+            !is_reaped && process.open_relative("comm").is_ok()
+        });
+    }
+}
+
+impl State {
+    /// One of the references is the function's own.
+    fn is_held(&self) -> bool {
+        self.is_protected || self.template.is_none() && self.hold.strong_count() > 1
     }
 }
 
 impl Child {
-    /// One of the references is the function's own.
-    fn is_held(&self) -> bool {
-        self.hold.strong_count() > 1
+    pub fn id(&self) -> u32 {
+        self.process.pid.cast_unsigned()
     }
 
-    /// The bytes that it freed.
-    fn evict(&self) -> u64 {
+    pub fn process(&self) -> &Process {
+        &self.process
+    }
+
+    /// The number and the starting time of each child of its own.
+    pub fn forks(&self) -> BTreeSet<(u32, u64)> {
+        let pids = self.process.task_main_thread().and_then(|thread| thread.children());
+        let start =
+            |pid: u32| Process::new(pid.cast_signed())?.stat().map(|it| (pid, it.starttime));
+        pids.into_iter().flatten().flat_map(start).collect()
+    }
+
+    pub fn adopt(&self, fork: u32, hold: &Hold) -> io::Result<Arc<Self>> {
+        self.children.adopt(fork, hold)
+    }
+
+    pub fn keep_as(&self, stage: Stage) {
+        let mut state = self.state.lock();
+        (state.template, state.is_protected) = (Some((stage, Instant::now())), false);
+    }
+
+    /// Keeps a template from being evicted, until [`Self::keep_as`].
+    pub fn protect(&self) {
+        self.state.lock().is_protected = true;
+    }
+
+    /// Has this memory freed if it is evicted.
+    pub fn shares(&self, shared: Arc<Shared>) {
+        self.state.lock().shared = Some(shared);
+    }
+
+    fn evict(&self) {
         // Locked first, so that a task that takes a hold and then resumes it knows which won.
-        let mut process = self.process.lock();
-        if self.is_held() {
-            return 0;
+        let mut state = self.state.lock();
+        if !state.is_held() {
+            state.evicted = true;
+            let _ = self.end();
+            // Its session lasts until the function is next called.
+            let _ = state.shared.as_ref().map(|shared| shared.release());
         }
-        let freed = resident(&self.usage);
-        self.evicted.store(true, Relaxed);
-        let _ = process.kill().and_then(|()| process.wait());
-        // Its session lasts until the function is next called.
-        let _ = self.shared.release();
-        freed
     }
 
     pub fn was_evicted(&self) -> bool {
-        self.evicted.load(Relaxed)
+        self.state.lock().evicted
     }
 
     /// Stops its threads too, so that it takes no time or memory from another run's task.
     pub fn suspend(&self) {
-        *self.used.lock() = Instant::now();
-        self.signal(Signal::STOP);
+        let _ = pidfd_send_signal(&self.handle, Signal::STOP);
+    }
+
+    /// Returns once it has stopped. False if it has ended instead.
+    pub fn freeze(&self) -> bool {
+        loop {
+            self.suspend();
+            match self.process.stat().map(|stat| stat.state) {
+                Ok('T' | 't') => return true,
+                Ok('Z' | 'X') | Err(_) => return false,
+                Ok(_) => thread::sleep(FREEZE_PAUSE),
+            }
+        }
     }
 
     /// False if it has ended meanwhile.
     pub fn resume(&self) -> bool {
-        self.signal(Signal::CONT)
+        !self.was_evicted()
+            && pidfd_send_signal(&self.handle, Signal::CONT).is_ok()
+            && !self.has_ended()
     }
 
-    fn signal(&self, signal: Signal) -> bool {
-        let mut process = self.process.lock();
-        // Once it has been waited for, its number may be another process's.
-        matches!(process.try_wait(), Ok(None))
-            && kill_process(Pid::from_child(&process), signal).is_ok()
+    pub fn has_ended(&self) -> bool {
+        self.wait(0)
+    }
+
+    #[allow(unsafe_code)]
+    fn wait(&self, timeout_ms: i32) -> bool {
+        let mut end =
+            libc::pollfd { fd: self.handle.as_raw_fd(), events: libc::POLLIN, revents: 0 };
+        // SAFETY: the pointer is to one live `pollfd`, and the count is one.
+        while unsafe { libc::poll(&raw mut end, 1, timeout_ms) } < 0 {}
+        end.revents != 0
     }
 
     /// Returns once its memory is free. One that was already exiting keeps its own status.
     pub fn end(&self) -> io::Result<ExitStatus> {
-        let mut process = self.process.lock();
-        process.kill()?;
-        process.wait()
+        pidfd_send_signal(&self.handle, Signal::KILL)?;
+        self.wait(FOREVER);
+        // Only its parent could wait for it.
+        let code = self.process.stat().map_err(io::Error::other)?.exit_code;
+        code.map(ExitStatus::from_raw).ok_or_else(|| io::ErrorKind::Unsupported.into())
     }
 }
 
 impl Drop for Child {
     fn drop(&mut self) {
-        let _ = self.end();
+        if self.end().is_ok()
+            && let (Ok(handle), Ok(process)) =
+                (self.handle.try_clone(), Process::new(self.process.pid))
+        {
+            self.children.zombies.lock().push((handle, process));
+            self.children.reap();
+        }
     }
-}
-
-fn resident(process: &Process) -> u64 {
-    process.statm().map_or(0, |statm| statm.resident * procfs::page_size())
 }

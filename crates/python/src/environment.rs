@@ -1,5 +1,6 @@
 //! Where a function's interpreter and packages come from: the operator's own, or `uv`.
 
+use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
@@ -12,10 +13,11 @@ use crate::children::Children;
 use crate::installation::Installation;
 use crate::interpreter::{Interpreter, Versions};
 use crate::metadata::Metadata;
+use crate::starter::Common;
 use crate::uv::{Packages, Uv};
 use crate::{Starter, sandbox};
 
-/// A function's whole environment, but for its scratch folder.
+/// A function's whole environment, but for its scratch folder and its memory. DuckDB reads Slurm's.
 const VARIABLES: &[(&str, &str)] = &[
     // The same answer on every worker.
     ("PYTHONHASHSEED", "0"),
@@ -28,6 +30,10 @@ const VARIABLES: &[(&str, &str)] = &[
     ("POLARS_MAX_THREADS", "1"),
     ("RAYON_NUM_THREADS", "1"),
     ("ARROW_IO_THREADS", "1"),
+    ("SLURM_CPUS_ON_NODE", "1"),
+    // A template must have no thread but its first.
+    ("JE_ARROW_MALLOC_CONF", "background_thread:false"),
+    ("_RJEM_MALLOC_CONF", "background_thread:false"),
     // Arrow's aligned buffers fragment glibc's heap, which then grows with the output.
     ("ARROW_DEFAULT_MEMORY_POOL", "jemalloc"),
     // Keeps about one call's other buffers for the next call, and gives the rest back.
@@ -40,10 +46,9 @@ const VARIABLES: &[(&str, &str)] = &[
 pub struct Host {
     setup: PythonSetup,
     scratch: PathBuf,
+    memory: u64,
     children: Arc<Children>,
-    /// The last function's, unless a spare has been started since.
-    last_used: Mutex<Option<Arc<Environment>>>,
-    ahead: Mutex<Option<Starter>>,
+    commons: Mutex<Vec<Arc<Common>>>,
 }
 
 /// All that is needed to start a function's process.
@@ -52,6 +57,8 @@ pub struct Environment {
     packages: Option<Packages>,
     installation: Option<Installation>,
     sandboxed: bool,
+    is_gated: bool,
+    memory: u64,
     pub(crate) scratch: PathBuf,
     pub(crate) children: Arc<Children>,
 }
@@ -62,8 +69,8 @@ impl Host {
             setup: slot.python.clone(),
             scratch: slot.scratch.clone(),
             children: Arc::new(Children::new(slot.memory)),
-            last_used: Mutex::default(),
-            ahead: Mutex::default(),
+            memory: slot.memory,
+            commons: Mutex::default(),
         }
     }
 
@@ -76,22 +83,31 @@ impl Host {
         }
     }
 
-    pub async fn starter(&self, packages: Option<&Packages>) -> Result<Starter, Problem> {
-        let ahead = self.ahead.lock().take();
-        let starter = match ahead.filter(|it| it.has_spare() && it.environment.has(packages)) {
-            Some(starter) => starter,
-            None => Starter::new(Arc::new(self.environment(packages).await?)),
+    pub async fn starter(
+        &self,
+        function: &str,
+        packages: Option<&Packages>,
+    ) -> Result<Starter, Problem> {
+        let find = |suits: &dyn Fn(&Environment) -> bool| {
+            let mut commons = self.commons.lock();
+            commons.retain(|it| Arc::strong_count(it) > 1 || it.has_templates());
+            commons
+                .iter()
+                .find(|it| it.environment.has(packages) && suits(&it.environment))
+                .cloned()
         };
-        *self.last_used.lock() = Some(Arc::clone(&starter.environment));
-        Ok(starter)
-    }
-
-    /// Starts a spare, in the hope that the next function has the same packages as the last.
-    /// It takes a core for a moment, so call it only when the slot has nothing to do.
-    pub fn start_ahead(&self) {
-        if let Some(environment) = self.last_used.lock().take() {
-            *self.ahead.lock() = Some(Starter::with_spare(environment));
+        // A prepared interpreter is asked again, since its operator may have changed its packages.
+        if let Some(common) = find(&|_| packages.is_some()) {
+            return Ok(Starter::new(common, function));
         }
+        let environment = self.environment(packages).await?;
+        let common = find(&|known| known.interpreter == environment.interpreter);
+        let common = common.unwrap_or_else(|| {
+            let common = Arc::new(Common::new(environment));
+            self.commons.lock().push(Arc::clone(&common));
+            common
+        });
+        Ok(Starter::new(common, function))
     }
 
     async fn environment(&self, packages: Option<&Packages>) -> Result<Environment, Problem> {
@@ -112,9 +128,16 @@ impl Host {
                 ));
             }
         };
-        let (scratch, children) = (self.scratch.clone(), Arc::clone(&self.children));
-        let packages = packages.cloned();
-        Ok(Environment { interpreter, packages, installation, sandboxed, scratch, children })
+        Ok(Environment {
+            interpreter,
+            packages: packages.cloned(),
+            installation,
+            sandboxed,
+            is_gated: sandboxed && sandbox::gate::is_possible(),
+            memory: self.memory,
+            scratch: self.scratch.clone(),
+            children: Arc::clone(&self.children),
+        })
     }
 }
 
@@ -133,6 +156,11 @@ impl Environment {
         self.packages.as_ref() == packages
             && self.interpreter.executable.exists()
             && self.is_intact()
+    }
+
+    /// Otherwise each task starts an interpreter.
+    pub(crate) fn can_fork(&self) -> bool {
+        self.is_gated
     }
 
     pub(crate) fn is_intact(&self) -> bool {
@@ -167,17 +195,23 @@ impl Environment {
     }
 
     /// Runs `script`, which is in `home`, the only folder that it can write.
-    pub(crate) fn command(&self, script: &Path, home: &Path) -> std::io::Result<Command> {
+    pub(crate) fn command(
+        &self,
+        script: &Path,
+        home: &Path,
+        to_gate: Option<UnixStream>,
+    ) -> std::io::Result<Command> {
         let packages = self.installation.as_ref().map(|installation| &installation.folder);
         let mut command = Command::new(&self.interpreter.executable);
         command.env_clear().envs(VARIABLES.iter().copied()).env("HOME", home).env("TMPDIR", home);
+        command.env("SLURM_MEM_PER_NODE", (self.memory >> 20).to_string());
         // With locked packages, -S hides whatever else the interpreter happens to have.
         command.current_dir(home).arg("-Bsu").args(packages.map(|_| "-S"));
         command.arg(script).args(packages);
         if self.sandboxed {
             let mut readable = self.interpreter.files();
             readable.extend(packages.cloned());
-            sandbox::confine(&mut command, &readable, home)?;
+            sandbox::confine(&mut command, &readable, home, to_gate)?;
         }
         Ok(command)
     }

@@ -15,7 +15,7 @@ use crate::metadata::Metadata;
 /// By each package's normalised name.
 pub type Versions = BTreeMap<String, String>;
 
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Deserialize)]
 pub struct Interpreter {
     /// The interpreter itself, even if it was reached through a script such as pyenv's shim.
     pub executable: PathBuf,

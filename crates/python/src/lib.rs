@@ -6,6 +6,8 @@
 mod children;
 mod environment;
 mod failure;
+mod fitness;
+mod home;
 mod installation;
 mod interpreter;
 mod link;
@@ -17,6 +19,7 @@ mod sandbox;
 mod session;
 mod shared;
 mod starter;
+mod template;
 mod uv;
 
 pub use children::Hold;

@@ -6,7 +6,9 @@
 //! waits for the slot to read.
 //! What the process sends is untrusted, so its size is bounded and its Arrow data validated.
 
-use std::io;
+use std::io::{self, IoSlice};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
@@ -14,6 +16,7 @@ use arrow::buffer::Buffer;
 use arrow::error::ArrowError;
 use arrow::ipc::reader::StreamDecoder;
 use arrow::ipc::writer::StreamEncoder;
+use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufStream};
 use tokio::net::UnixStream;
 
@@ -25,6 +28,14 @@ const MAX_FRAME_BYTES: u32 = 64 << 20;
 
 /// The kinds of frame. runner.py has the same list.
 pub mod kind {
+    /// To the process: a function's text. It answers with the modules to import for that.
+    pub const MODULES: u8 = b'M';
+    /// To the process: import these modules. It answers whether it may be a template.
+    pub const IMPORT: u8 = b'I';
+    /// To the process: fork. The fork waits on this socket for a link and a pipe of its own.
+    pub const FORK: u8 = b'K';
+    /// To the process: answer, wait for the memory to share, and answer again.
+    pub const MEMORY: u8 = b'H';
     /// To the process: the function's text and its sources' names, as JSON.
     pub const LOAD: u8 = b'L';
     /// To the process: call `transform_bundle`. An empty batch of each source follows.
@@ -36,8 +47,8 @@ pub mod kind {
     pub const SHARED: u8 = b'S';
     /// From the process: nothing refers to the input in shared memory any more.
     pub const VACANT: u8 = b'V';
-    /// To the process: the source has no more batches. From it: its start, the load or the call is
-    /// over.
+    /// To the process: the source has no more batches. From it: its start or a request is over,
+    /// with the answer as JSON.
     pub const END: u8 = b'E';
     /// From the process: it wants the next batch of the source with this number.
     pub const NEED: u8 = b'N';
@@ -49,15 +60,28 @@ pub mod kind {
 
 pub struct Link {
     socket: BufStream<UnixStream>,
-    shared: Arc<Shared>,
+    /// None until the process is to get rows.
+    shared: Option<Arc<Shared>>,
     /// The process reads a shared batch in place, and may keep it for as long as it likes.
     is_vacant: bool,
 }
 
 impl Link {
-    pub fn new(socket: std::os::unix::net::UnixStream, shared: Arc<Shared>) -> io::Result<Self> {
+    pub fn new(socket: std::os::unix::net::UnixStream) -> io::Result<Self> {
         socket.set_nonblocking(true)?;
-        Ok(Self { socket: BufStream::new(UnixStream::from_std(socket)?), shared, is_vacant: true })
+        let socket = BufStream::new(UnixStream::from_std(socket)?);
+        Ok(Self { socket, shared: None, is_vacant: true })
+    }
+
+    /// The process must be waiting for them, or it would take their byte for a frame's.
+    pub fn send_files(&self, files: &[BorrowedFd]) -> io::Result<()> {
+        send_files(self.socket.get_ref().as_fd(), files)
+    }
+
+    pub fn share(&mut self, shared: Arc<Shared>) -> io::Result<()> {
+        self.send_files(&[shared.file()])?;
+        self.shared = Some(shared);
+        Ok(())
     }
 
     pub async fn send(&mut self, kind: u8, payload: &[u8]) -> io::Result<()> {
@@ -67,13 +91,14 @@ impl Link {
     pub async fn send_batches(&mut self, batches: &[RecordBatch]) -> io::Result<()> {
         let parts = encode(batches).map_err(invalid)?;
         let parts: Vec<_> = parts.iter().map(Buffer::as_slice).collect();
-        if !self.is_vacant || length_of(&parts) > INPUT_BYTES {
+        let fits = self.is_vacant && length_of(&parts) <= INPUT_BYTES;
+        let Some(shared) = self.shared.as_ref().filter(|_| fits) else {
             return self.write(kind::BATCH, &parts).await;
-        }
+        };
         self.is_vacant = false;
         let mut length = 0;
         for part in parts {
-            self.shared.write(length, part);
+            shared.write(length, part);
             length += part.len();
         }
         self.send(kind::SHARED, [0, length as u32].map(u32::to_le_bytes).as_flattened()).await
@@ -86,8 +111,10 @@ impl Link {
                 (kind::VACANT, _) => self.is_vacant = true,
                 (kind::SHARED, place) => {
                     let number = |bytes: &[u8; 4]| u32::from_le_bytes(*bytes) as usize;
-                    let payload = match place.as_chunks() {
-                        ([at, length], []) => self.shared.read(number(at), number(length)),
+                    let payload = match (&self.shared, place.as_chunks()) {
+                        (Some(shared), ([at, length], [])) => {
+                            shared.read(number(at), number(length))
+                        }
                         _ => None,
                     };
                     return Ok((kind::BATCH, payload.ok_or_else(|| invalid("no such memory"))?));
@@ -121,6 +148,17 @@ impl Link {
         }
         self.socket.flush().await
     }
+}
+
+/// Sends two at most, with one byte. It does not allocate.
+pub fn send_files(socket: BorrowedFd, files: &[BorrowedFd]) -> io::Result<()> {
+    let mut room = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))];
+    let mut attached = SendAncillaryBuffer::new(&mut room);
+    if !attached.push(SendAncillaryMessage::ScmRights(files)) {
+        return Err(io::ErrorKind::InvalidInput.into());
+    }
+    rustix::net::sendmsg(socket, &[IoSlice::new(&[0])], &mut attached, SendFlags::NOSIGNAL)?;
+    Ok(())
 }
 
 fn length_of(parts: &[&[u8]]) -> usize {

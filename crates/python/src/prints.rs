@@ -41,6 +41,11 @@ impl Prints {
         })
     }
 
+    /// Keeps the process's forks from opening the pipe by way of `/proc`, which Landlock allows.
+    pub fn close_to_others(&self) -> io::Result<()> {
+        Ok(rustix::fs::fchmod(&self.pipe, rustix::fs::Mode::empty())?)
+    }
+
     /// Passes lines on, and returns only if there is no end to them. Safe to cancel.
     pub async fn follow(&mut self, print: Print<'_>) -> Failure {
         let (mut bytes, mut lines, mut due) = (0, 0, Instant::now() + DELAY);

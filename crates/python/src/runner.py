@@ -26,18 +26,19 @@ from collections.abc import Iterator, Mapping
 from typing import Any
 
 gc.disable()  # Imports leave hardly any garbage, and would be searched for it many times.
-for locked_packages in sys.argv[1:-1]:
+for locked_packages in sys.argv[1:]:
     site.addsitedir(locked_packages)
 
 import pyarrow as pa
-import pyarrow.compute  # Few functions do without it, and a spare process has the time.
 import rebundle_conversions
 import rebundle_output
+import rebundle_template
 from rebundle_conversions import Misuse, check_conversions
 from rebundle_output import SLICE_BYTES, SLICE_ROWS, batches_of, no_rows, slices_of
 
 LOAD, BUNDLE, BATCH, END, NEED, FAILED = b"L", b"W", b"B", b"E", b"N", b"F"
 SHARED, VACANT, PULSE = b"S", b"V", b"P"
+MODULES, IMPORT, FORK, MEMORY = b"M", b"I", b"K", b"H"
 INPUT_BYTES, OUTPUT_BYTES = 16 << 20, 4 << 20
 HEADER = struct.Struct("<cI")
 PLACE = struct.Struct("<II")
@@ -46,7 +47,8 @@ PULSE_SECONDS = 0.1
 BATCH_ROWS = 16384
 TRACEBACK_CHARS = 3000
 FILE_NAME = "function.py"
-OWN_FILES = (__file__, rebundle_conversions.__file__, rebundle_output.__file__)
+OWN_MODULES = (rebundle_conversions, rebundle_output, rebundle_template)
+OWN_FILES = (__file__, *(str(module.__file__) for module in OWN_MODULES))
 
 
 class Link:
@@ -55,18 +57,39 @@ class Link:
     Libraries read their input from other threads, hence the lock.
     """
 
-    def __init__(self, shared: int) -> None:
-        connection = socket.socket(fileno=os.dup(0))
-        os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
-        self.incoming = connection.makefile("rb")
-        self.outgoing = connection.makefile("wb")
+    def __init__(self) -> None:
+        self.socket = socket.socket(fileno=os.dup(0))
+        nothing = os.open(os.devnull, os.O_RDONLY)
+        os.dup2(nothing, 0)
+        os.close(nothing)
+        self.incoming = self.socket.makefile("rb")
+        self.outgoing = self.socket.makefile("wb")
         self.lock = threading.RLock()
-        self.inputs = memoryview(mmap.mmap(shared, INPUT_BYTES, access=mmap.ACCESS_READ))
-        self.outputs = memoryview(mmap.mmap(shared, OUTPUT_BYTES, offset=INPUT_BYTES))
-        os.close(shared)
+        self.inputs = self.outputs = memoryview(bytearray())
         # The shared batch's bytes. Whatever is made of them without a copy keeps them alive.
         self.lent: weakref.ref[memoryview] | None = None
         self.unread_bytes = 0
+
+    def receive_files(self, count: int) -> list[int]:
+        files = socket.recv_fds(self.socket, 1, count)[1]
+        if len(files) < count:
+            os._exit(0)
+        return files
+
+    def move_to_fork(self) -> None:
+        """Leaves the template's socket and pipe for those of this process."""
+        link, prints = self.receive_files(2)
+        for ours, number in ((link, self.socket.fileno()), (prints, 1), (prints, 2)):
+            os.dup2(ours, number)
+        os.close(link)
+        os.close(prints)
+
+    def map_memory(self) -> None:
+        self.send(END)
+        [shared] = self.receive_files(1)
+        self.inputs = memoryview(mmap.mmap(shared, INPUT_BYTES, access=mmap.ACCESS_READ))
+        self.outputs = memoryview(mmap.mmap(shared, OUTPUT_BYTES, offset=INPUT_BYTES))
+        os.close(shared)
 
     def receive(self) -> tuple[bytes, Any]:
         kind, length = HEADER.unpack(self.read(HEADER.size))
@@ -90,8 +113,7 @@ class Link:
         return payload
 
     def send(self, kind: bytes, value: object = None) -> None:
-        text = "" if value is None else json.dumps(value, ensure_ascii=False)
-        self.write(kind, text.encode(errors="replace"))
+        self.write(kind, json.dumps(value, ensure_ascii=False).encode(errors="replace"))
 
     def write(self, kind: bytes, payload: bytes) -> None:
         with self.lock:
@@ -202,10 +224,9 @@ class Function:
         text = text.removeprefix("\ufeff")
         lines = [line + "\n" for line in re.split(r"\r\n?|\n", text)]
         linecache.cache[FILE_NAME] = (len(text), None, lines, FILE_NAME)
-        for file in OWN_FILES:
-            os.remove(file)
         module = sys.modules["function"] = types.ModuleType("function")
         module.__file__ = FILE_NAME
+        is_unchanged = rebundle_template.unforked_state()
         exec(compile(text, FILE_NAME, "exec"), vars(module))  # noqa: S102
         self.module, self.sources = module, sources
         self.entry = entry_of(module, sources)
@@ -215,6 +236,7 @@ class Function:
             "columns": columns_of(module),
             "rows": batch_rows_of(module),
             "is_stateless": getattr(module, "STATEFUL", None) is False,
+            "is_repeatable": is_unchanged(),
         }
 
     def call(self, *batch: pa.RecordBatch, **sources: pa.RecordBatchReader) -> object:
@@ -359,7 +381,17 @@ def serve(link: Link) -> None:
         kind, request = link.receive()
         answer: tuple[bytes, object] = (END, None)
         try:
-            if kind == LOAD:
+            if kind == MODULES:
+                answer = (END, rebundle_template.leading_modules(request))
+            elif kind == IMPORT:
+                is_unchanged = rebundle_template.unforked_state()
+                answer = (END, rebundle_template.import_all(request) and is_unchanged())
+            elif kind == FORK:
+                if rebundle_template.fork():
+                    link.move_to_fork()
+            elif kind == MEMORY:
+                link.map_memory()
+            elif kind == LOAD:
                 function = Function(**request)
                 if function.schema is not None:
                     link.send_batch(no_rows(function.schema))
@@ -379,11 +411,13 @@ def serve(link: Link) -> None:
 
 
 if __name__ == "__main__":
-    shared_memory = int(sys.argv[-1])
     del sys.argv[1:]
     faulthandler.enable()
     sys.stdout = open(1, "w", buffering=1, errors="backslashreplace", closefd=False)  # noqa: SIM115
     check_conversions()
+    for own_file in OWN_FILES:
+        os.remove(own_file)
+    rebundle_template.warm_up()
     gc.freeze()
     gc.enable()
-    serve(Link(shared_memory))
+    serve(Link())

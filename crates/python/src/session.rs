@@ -1,9 +1,10 @@
-//! A conversation with one function's process. It belongs to one task, and ends when dropped.
+//! A conversation with one process, which ends when this is dropped. One that is given rows belongs
+//! to one task.
 //!
 //! After a [`Failure`], or a call that was left unfinished, drop it: its state is unknown.
 
 use std::collections::BTreeMap;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::ExitStatusExt;
 use std::sync::Arc;
@@ -11,19 +12,27 @@ use std::{fs, io};
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
-use serde::Deserialize;
-use tempfile::TempDir;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 use crate::Failure;
 use crate::children::{Child, Hold};
 use crate::environment::Environment;
+use crate::fitness::{Given, name_of};
+use crate::home::{Home, Turn};
 use crate::link::{Link, decode, invalid, kind};
 use crate::prints::Prints;
+use crate::sandbox::Gate;
 use crate::shared::Shared;
 
 const RUNNER: &str = "rebundle_runner.py";
-const CONVERSIONS: &str = "rebundle_conversions.py";
 const OUTPUT: &str = "rebundle_output.py";
+const SCRIPTS: [(&str, &str); 4] = [
+    (RUNNER, include_str!("runner.py")),
+    (OUTPUT, include_str!("rebundle_output.py")),
+    ("rebundle_conversions.py", include_str!("rebundle_conversions.py")),
+    ("rebundle_template.py", include_str!("rebundle_template.py")),
+];
 /// The bytes that either side may be ahead of the other. The kernel may grant fewer.
 const CREDIT_BYTES: usize = 1 << 20;
 const LAST_WORDS_BYTES: usize = 2048;
@@ -39,7 +48,7 @@ pub enum Entry {
 }
 
 /// A function's `COLUMNS`.
-#[derive(Debug, Deserialize)]
+#[derive(Clone, Debug, Deserialize)]
 #[serde(untagged)]
 pub enum Columns {
     Same(Vec<String>),
@@ -47,7 +56,7 @@ pub enum Columns {
 }
 
 /// What a function's file defines.
-#[derive(Debug, Deserialize)]
+#[derive(Clone, Debug, Deserialize)]
 pub struct Description {
     pub entry: Entry,
     pub columns: Option<Columns>,
@@ -55,6 +64,8 @@ pub struct Description {
     pub rows: Option<u64>,
     /// It says `STATEFUL = False`.
     pub is_stateless: bool,
+    /// Running it touched no generator of random numbers, and set no timer.
+    pub(crate) is_repeatable: bool,
     #[serde(skip)]
     pub schema: Option<SchemaRef>,
 }
@@ -70,61 +81,111 @@ pub enum Event {
 }
 
 pub struct Session {
-    // Declared first, so that the process is gone before its folder is removed.
-    child: Arc<Child>,
+    pub(crate) child: Arc<Child>,
     link: Link,
-    prints: Prints,
+    pub(crate) prints: Prints,
+    pub(crate) given: Given,
     environment: Arc<Environment>,
-    _home: TempDir,
+    /// None in a template.
+    pub(crate) turn: Option<Turn>,
+}
+
+/// A process's ends of its link and of the pipe for its prints.
+struct Ends {
+    link: UnixStream,
+    prints: io::PipeWriter,
+}
+
+fn connect() -> io::Result<(Link, Prints, Given, Ends)> {
+    let (ours, link) = UnixStream::pair()?;
+    for socket in [&ours, &link] {
+        rustix::net::sockopt::set_socket_send_buffer_size(socket, CREDIT_BYTES)?;
+    }
+    let (printed, prints) = io::pipe()?;
+    let given = [name_of(&link)?, name_of(&prints)?].into();
+    Ok((Link::new(ours)?, Prints::new(printed)?, given, Ends { link, prints }))
+}
+
+fn cannot_start(error: io::Error) -> Failure {
+    Failure::of_node(format!("cannot start Python: {error}"))
 }
 
 impl Session {
+    /// A new interpreter, in a sandbox of its own. It answers once it has started.
     pub(crate) fn start(environment: &Arc<Environment>, hold: &Hold) -> Result<Self, Failure> {
         let start = || {
             let home =
                 tempfile::Builder::new().prefix("python-").tempdir_in(&environment.scratch)?;
-            let script = home.path().join(RUNNER);
-            fs::write(&script, include_str!("runner.py"))?;
-            fs::write(home.path().join(CONVERSIONS), include_str!("rebundle_conversions.py"))?;
-            fs::write(home.path().join(OUTPUT), include_str!("rebundle_output.py"))?;
-            let (ours, theirs) = UnixStream::pair()?;
-            for socket in [&ours, &theirs] {
-                rustix::net::sockopt::set_socket_send_buffer_size(socket, CREDIT_BYTES)?;
+            for (name, text) in SCRIPTS {
+                fs::write(home.path().join(name), text)?;
             }
-            let (printed, printing) = io::pipe()?;
-            let mut command = environment.command(&script, home.path())?;
-            let shared = Arc::new(Shared::new()?);
-            shared.pass_to(&mut command)?;
-            command.stdin(OwnedFd::from(theirs)).stdout(printing.try_clone()?).stderr(printing);
-            io::Result::Ok(Self {
-                child: environment.children.start(command, Arc::clone(&shared), hold)?,
-                link: Link::new(ours, shared)?,
-                prints: Prints::new(printed)?,
-                environment: Arc::clone(environment),
-                _home: home,
-            })
+            let (link, prints, given, ends) = connect()?;
+            let (gate, its_gate) =
+                environment.can_fork().then(UnixStream::pair).transpose()?.unzip();
+            let mut command =
+                environment.command(&home.path().join(RUNNER), home.path(), its_gate)?;
+            command
+                .stdin(OwnedFd::from(ends.link))
+                .stdout(ends.prints.try_clone()?)
+                .stderr(ends.prints);
+            let child = environment.children.start(command, hold)?;
+            let gate = gate.map(|it| Gate::open(it.as_fd())).transpose()?;
+            let (environment, turn) = (Arc::clone(environment), Some(Home::first_turn(home, gate)));
+            Ok(Self { child, link, prints, given, environment, turn })
         };
-        start().map_err(|error| Failure::of_node(format!("cannot start Python: {error}")))
+        start().map_err(cannot_start)
     }
 
-    /// Runs the function's file, once. `sources` are `transform_bundle`'s keywords.
-    pub async fn load(
+    /// Connects a fork of this process, which must be frozen. The fork then answers.
+    pub(crate) fn introduce(&self, child: Arc<Child>, turn: Turn) -> Result<Self, Failure> {
+        let (link, prints, given, ends) = connect().map_err(cannot_start)?;
+        self.link.send_files(&[ends.link.as_fd(), ends.prints.as_fd()]).map_err(cannot_start)?;
+        let environment = Arc::clone(&self.environment);
+        Ok(Self { child, link, prints, given, environment, turn: Some(turn) })
+    }
+
+    pub(crate) fn home(&self) -> Option<&Arc<Home>> {
+        self.turn.as_ref().map(Turn::home)
+    }
+
+    /// Grows whenever the process asks the kernel for random bytes.
+    pub(crate) fn draws(&self) -> Option<u64> {
+        Some(self.home()?.gate.as_ref()?.draws())
+    }
+
+    pub(crate) async fn ask<T: DeserializeOwned>(
         &mut self,
-        text: &str,
-        sources: &[String],
+        kind: u8,
+        request: &impl Serialize,
         print: Print<'_>,
-    ) -> Result<Description, Failure> {
-        // None of the function's code has run yet.
-        self.receive(print).await.map_err(|failure| Failure { is_nodes: true, ..failure })?;
-        let described = self.describe(text, sources, print).await;
-        // Asked last, since the file's imports may have missed what was deleted meanwhile.
-        if !self.environment.is_intact() {
-            return Err(Failure::of_node("files of the function's packages have been deleted"));
-        }
-        described
+    ) -> Result<T, Failure> {
+        let request = serde_json::to_vec(request).expect("a request is only text");
+        self.exchange(print, async |link| link.send(kind, &request).await).await?;
+        self.answer(print).await
     }
 
-    async fn describe(
+    pub(crate) async fn answer<T: DeserializeOwned>(
+        &mut self,
+        print: Print<'_>,
+    ) -> Result<T, Failure> {
+        let answer = match self.receive(print).await? {
+            (kind::END, json) => serde_json::from_slice(&json).map_err(invalid),
+            _ => Err(invalid("a frame is out of turn")),
+        };
+        answer.map_err(|error| self.lost(&error))
+    }
+
+    /// Makes it ready for rows. No template ever gets this memory.
+    pub(crate) async fn share_memory(&mut self, print: Print<'_>) -> Result<(), Failure> {
+        let shared = Arc::new(Shared::new().map_err(cannot_start)?);
+        self.ask::<()>(kind::MEMORY, &(), print).await?;
+        self.child.shares(Arc::clone(&shared));
+        self.link.share(shared).map_err(|error| self.lost(&error))?;
+        self.answer(print).await
+    }
+
+    /// Runs the function's file, once.
+    pub(crate) async fn load(
         &mut self,
         text: &str,
         sources: &[String],
@@ -247,5 +308,12 @@ impl Session {
             last_words.ceil_char_boundary(last_words.len().saturating_sub(LAST_WORDS_BYTES));
         let detail = Some(last_words[first..].trim().to_owned()).filter(|words| !words.is_empty());
         Failure { detail, crashed: true, ..Failure::new(format!("the function's process {what}")) }
+    }
+}
+
+impl Drop for Session {
+    /// The process must be gone before its turn ends, whoever else still looks at it.
+    fn drop(&mut self) {
+        let _ = self.child.end();
     }
 }

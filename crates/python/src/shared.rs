@@ -5,13 +5,10 @@
 //! it, and validates its own copy. Its size is sealed, so no page can be taken from under the slot.
 
 use std::io;
-use std::os::fd::{AsRawFd, OwnedFd};
-use std::os::unix::process::CommandExt;
-use std::process::Command;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
 use memmap2::{MmapOptions, MmapRaw};
 use rustix::fs::{FallocateFlags, MemfdFlags, SealFlags};
-use rustix::io::{FdFlags, fcntl_setfd};
 
 /// runner.py has the same two. Only the pages that have been used take memory.
 pub const INPUT_BYTES: usize = 16 << 20;
@@ -33,13 +30,8 @@ impl Shared {
         Ok(Self { map: MmapOptions::new().len(BYTES).map_raw(&file)?, file })
     }
 
-    /// Lets this one command inherit it, under the number that is its next argument.
-    pub fn pass_to(&self, command: &mut Command) -> io::Result<()> {
-        let file = self.file.try_clone()?;
-        command.arg(file.as_raw_fd().to_string());
-        // SAFETY: between `fork` and `exec` this makes one system call, and allocates nothing.
-        unsafe { command.pre_exec(move || Ok(fcntl_setfd(&file, FdFlags::empty())?)) };
-        Ok(())
+    pub fn file(&self) -> BorrowedFd<'_> {
+        self.file.as_fd()
     }
 
     /// Puts `bytes` in the input's part, where they must fit.

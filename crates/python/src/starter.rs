@@ -1,68 +1,157 @@
-//! Starts one function's processes. The first may be a spare: one that was started ahead of time,
-//! in a sandbox of its own, and has only imported pyarrow. It too serves one function and no other.
+//! Starts one function's processes, each as a fork of the furthest [`Template`] that it can have.
+//!
+//! | Template | Has run | Serves |
+//! |---|---|---|
+//! | The interpreter | The imports of pyarrow | Every function with the same packages |
+//! | The imports | The imports that a file begins with | Every file that begins with the same |
+//! | The file | The function's file | One run |
+//!
+//! Each is a fork of the one above, so a dozen functions share most of their pages. The first two
+//! never get a function's text. A process that is unfit to be a template goes on by itself.
 
-use std::sync::Arc;
-use std::time::Duration;
+use std::collections::HashMap;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use rebundle_model::Problem;
-use tokio::time::sleep;
 
+use crate::children::Stage;
 use crate::environment::Environment;
-use crate::{Failure, Hold, Session, Versions};
+use crate::link::kind;
+use crate::template::Template;
+use crate::{Description, Failure, Hold, Print, Session, Versions};
 
-/// A spare is frozen after this long, since a package's start-up hook may never end.
-const HEAD_START: Duration = Duration::from_secs(2);
-/// Long enough for an analyst's next edit.
-const SPARE_LIFE: Duration = Duration::from_secs(5 * 60);
+/// The templates that functions with the same packages share.
+pub struct Common {
+    pub environment: Arc<Environment>,
+    interpreter: Template,
+    imports: Mutex<HashMap<Vec<String>, Arc<Template>>>,
+}
+
+impl Common {
+    pub fn new(environment: Environment) -> Self {
+        let (interpreter, imports) = Default::default();
+        Self { environment: Arc::new(environment), interpreter, imports }
+    }
+
+    pub fn has_templates(&self) -> bool {
+        self.interpreter.is_alive() || self.imports.lock().values().any(|it| it.is_alive())
+    }
+
+    async fn interpreter(&self, hold: &Hold, print: Print<'_>) -> Result<Session, Failure> {
+        if let Some(fork) = self.interpreter.fork(hold, print).await {
+            return Ok(fork);
+        }
+        let start = async {
+            let mut session = Session::start(&self.environment, hold)?;
+            session.answer::<()>(print).await?;
+            self.interpreter.make(session, Stage::Interpreter, hold, print).await
+        };
+        // None of the function's code has run yet.
+        start.await.map_err(|failure| Failure { is_nodes: true, ..failure })
+    }
+
+    async fn importing(
+        &self,
+        modules: &[String],
+        hold: &Hold,
+        print: Print<'_>,
+    ) -> Result<Session, Failure> {
+        if modules.is_empty() {
+            return self.interpreter(hold, print).await;
+        }
+        let template = {
+            let mut all = self.imports.lock();
+            all.retain(|_, template| template.is_alive());
+            Arc::clone(all.entry(modules.to_vec()).or_default())
+        };
+        if let Some(fork) = template.fork(hold, print).await {
+            return Ok(fork);
+        }
+        let mut session = self.interpreter(hold, print).await?;
+        match session.ask(kind::IMPORT, &modules, print).await? {
+            true => template.make(session, Stage::Imports, hold, print).await,
+            false => Ok(session),
+        }
+    }
+}
 
 pub struct Starter {
-    pub(crate) environment: Arc<Environment>,
+    common: Arc<Common>,
+    text: String,
     hold: Hold,
-    spare: Arc<Mutex<Option<Session>>>,
+    modules: OnceLock<Vec<String>>,
+    file: Template,
+    /// What the file defined in that template.
+    description: Mutex<Option<Description>>,
 }
 
 impl Starter {
-    pub(crate) fn new(environment: Arc<Environment>) -> Self {
-        Self { environment, hold: Hold::default(), spare: Arc::default() }
+    pub(crate) fn new(common: Arc<Common>, text: &str) -> Self {
+        let (hold, modules, file, description) = Default::default();
+        Self { common, text: text.to_owned(), hold, modules, file, description }
     }
 
-    pub(crate) fn with_spare(environment: Arc<Environment>) -> Self {
-        let starter = Self::new(environment);
-        // If it cannot start now, the next function is told why.
-        *starter.spare.lock() = Session::start(&starter.environment, &starter.hold).ok();
-        let spare = Arc::downgrade(&starter.spare);
-        tokio::spawn(async move {
-            sleep(HEAD_START).await;
-            spare.upgrade()?.lock().as_mut()?.suspend();
-            sleep(SPARE_LIFE).await;
-            spare.upgrade()?.lock().take().map(drop)
-        });
-        starter
+    /// A process that has run the function's file, and no call. `sources` are `transform_bundle`'s
+    /// keywords, and are the same each time.
+    pub async fn start(
+        &self,
+        sources: &[String],
+        print: Print<'_>,
+    ) -> Result<(Session, Description), Failure> {
+        let known = self.description.lock().clone();
+        let started = match self.file.fork(&self.hold, print).await.zip(known) {
+            Some(started) => Ok(started),
+            None => self.load(sources, print).await,
+        };
+        // Asked last, since the file's imports may have missed what was deleted meanwhile.
+        if !self.common.environment.is_intact() {
+            return Err(Failure::of_node("files of the function's packages have been deleted"));
+        }
+        let (mut session, description) = started?;
+        session.share_memory(print).await?;
+        Ok((session, description))
     }
 
-    pub(crate) fn has_spare(&self) -> bool {
-        self.spare.lock().is_some()
+    async fn load(
+        &self,
+        sources: &[String],
+        print: Print<'_>,
+    ) -> Result<(Session, Description), Failure> {
+        let modules = self.modules(print).await?;
+        let mut session = self.common.importing(modules, &self.hold, print).await?;
+        let draws = session.draws();
+        let description = session.load(&self.text, sources, print).await?;
+        // Otherwise every fork would have the same random numbers.
+        if description.is_repeatable && session.draws() == draws {
+            *self.description.lock() = Some(description.clone());
+            session = self.file.make(session, Stage::File, &self.hold, print).await?;
+        }
+        Ok((session, description))
     }
 
-    pub fn start(&self) -> Result<Session, Failure> {
-        let spare = self.spare.lock().take().filter(Session::resume);
-        spare.map_or_else(|| Session::start(&self.environment, &self.hold), Ok)
+    /// Those that the file begins by importing. A process of its own reads the text.
+    async fn modules(&self, print: Print<'_>) -> Result<&[String], Failure> {
+        if self.modules.get().is_none() && self.common.environment.can_fork() {
+            let mut reader = self.common.interpreter(&self.hold, print).await?;
+            let _ = self.modules.set(reader.ask(kind::MODULES, &self.text, print).await?);
+        }
+        Ok(self.modules.get().map_or(&[], Vec::as_slice))
     }
 
-    /// Keeps the function's processes from being evicted.
+    /// Keeps the function's processes from being evicted, but not its templates.
     pub fn hold(&self) -> Hold {
         self.hold.clone()
     }
 
-    /// What a prepared interpreter has of the packages that `function` asks for. It is an error
+    /// What a prepared interpreter has of the packages that the function asks for. It is an error
     /// if the function rules one of those versions out.
-    pub fn versions_for(&self, function: &str) -> Result<Versions, Problem> {
-        self.environment.versions_for(function)
+    pub fn versions(&self) -> Result<Versions, Problem> {
+        self.common.environment.versions_for(&self.text)
     }
 
     /// Such as `Python 3.12, sandboxed`.
     pub fn describe(&self) -> String {
-        self.environment.describe()
+        self.common.environment.describe()
     }
 }

@@ -39,17 +39,16 @@ pub async fn check(host: &Host, check: &Check, stores: &Stores) -> Result<Checke
         }
         None => {
             let packages = host.resolve(&check.function.text).await?;
-            let starter = host.starter(packages.as_ref()).await?;
+            let starter = host.starter(&check.function.text, packages.as_ref()).await?;
             (packages, starter)
         }
     };
     let program = Program {
         // Its hold is never taken, so a sample that hoards memory is evicted, and the check goes on.
         starter,
-        text: check.function.text.clone(),
         keywords: sources::keywords(&check.sources)?,
     };
-    let prepared = program.starter.versions_for(&program.text)?;
+    let prepared = program.starter.versions()?;
     let print: Printer = Arc::new(drop);
     let (session, description) = timeout(IMPORT_TIME, program.start(&print))
         .await

@@ -2,7 +2,7 @@
 //!
 //! A function has at most one process in a slot. A call takes it, and gives it back only if it
 //! ends cleanly, so that a call that fails or is abandoned leaves nothing for the next one.
-//! Every task gets a new process and a new folder, and all of its calls go to that process.
+//! Every task gets a new process and an empty folder, and all of its calls go to that process.
 
 mod check;
 mod cuts;
@@ -65,9 +65,9 @@ impl Lock {
 
     /// For processes with just these packages.
     async fn starter(&self, host: &Host, function: &str) -> Result<Starter, Problem> {
-        let starter = host.starter(self.packages.as_ref()).await?;
+        let starter = host.starter(function, self.packages.as_ref()).await?;
         if let Some(pinned) = &self.prepared {
-            let own = starter.versions_for(function)?;
+            let own = starter.versions()?;
             if let Some((name, version)) = pinned.iter().find(|it| own.get(it.0) != Some(it.1)) {
                 return Err(Problem::invalid(format!(
                     "the prepared interpreter lacks {name} {version}, which the run began with"
@@ -92,7 +92,6 @@ pub struct PythonFunction {
 /// All that a new process needs.
 struct Program {
     starter: Starter,
-    text: String,
     keywords: Vec<String>,
 }
 
@@ -100,9 +99,7 @@ impl Program {
     async fn start(&self, print: &Printer) -> Result<(Session, Description), Failure> {
         // What earlier tasks have freed would count towards this function's memory.
         mimalloc::collect(true);
-        let mut session = self.starter.start()?;
-        let description = session.load(&self.text, &self.keywords, &**print).await?;
-        Ok((session, description))
+        self.starter.start(&self.keywords, &**print).await
     }
 }
 
@@ -113,7 +110,6 @@ impl PythonFunction {
         let starter = lock.starter(host, &plan.function.text).await;
         let program = Program {
             starter: starter.map_err(|it| Problem { kind: ProblemKind::Unavailable, ..it })?,
-            text: plan.function.text.clone(),
             keywords: sources::keywords(&plan.sources)?,
         };
         let reads = sources::schemas(&plan.sources, &lock.reads)?;

@@ -16,5 +16,6 @@ mod parts;
 mod samples;
 mod sharing;
 mod splitting;
+mod templates;
 mod times;
 mod transforms;

@@ -31,7 +31,8 @@ const SYSTEM: &[&str] = &[
     "/sys/fs/cgroup",
 ];
 
-/// They exist only once the process does. DuckDB does not start without the first.
+/// They exist only once the process does, and its forks cannot read their own. Unless it is told
+/// its memory and cores, DuckDB does not start without the first.
 const OWN: &[&CStr] = &[c"/proc/self/cgroup", c"/proc/self/statm"];
 
 pub struct Rules(RulesetCreated);

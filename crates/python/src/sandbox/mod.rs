@@ -1,12 +1,15 @@
 //! Confines a process before its first instruction. It needs no privileges and no namespaces.
 //!
 //! Landlock decides which [`files`] it can open, and keeps it out of other processes' memory.
-//! seccomp decides which system [`calls`] it can make. Neither can be undone.
+//! seccomp decides which system [`calls`] it can make, and has the slot's [`gate`] judge a few.
+//! None of it can be undone, and forks inherit it all.
 
 mod calls;
 mod files;
+pub mod gate;
 
 use std::io;
+use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -14,6 +17,8 @@ use std::process::Command;
 use rebundle_model::Problem;
 use rustix::process::{Resource, Rlimit, setrlimit};
 use rustix::thread::{CapabilitySet, CapabilitySets, set_capabilities};
+
+pub use self::gate::Gate;
 
 /// Also bounds the kernel's buffers for pipes, which no watchdog sees.
 const OPEN_FILES: u64 = 256;
@@ -30,11 +35,16 @@ pub fn decide(allow_unsandboxed: bool) -> Result<bool, Problem> {
     }
 }
 
-/// If any step fails, the command does not start.
+/// If any step fails, the command does not start. It can fork only if it has a socket `to_gate`.
 #[allow(unsafe_code)]
-pub fn confine(command: &mut Command, readable: &[PathBuf], writable: &Path) -> io::Result<()> {
+pub fn confine(
+    command: &mut Command,
+    readable: &[PathBuf],
+    writable: &Path,
+    to_gate: Option<UnixStream>,
+) -> io::Result<()> {
     let mut files = Some(files::Rules::new(readable, writable).map_err(io::Error::other)?);
-    let mut calls = calls::Filter::new().map_err(io::Error::other)?;
+    let mut calls = calls::Filter::new(to_gate.is_some()).map_err(io::Error::other)?;
     let enter = move || {
         // Landlock judges only the opening of a file, so none that the node was started with stays.
         // SAFETY: it takes no pointer, and closes nothing before `exec`.
@@ -53,6 +63,7 @@ pub fn confine(command: &mut Command, readable: &[PathBuf], writable: &Path) -> 
             None,
             CapabilitySets { effective: none, permitted: none, inheritable: none },
         )?;
+        to_gate.as_ref().map(gate::enforce).transpose()?;
         calls.enforce()
     };
     // SAFETY: between `fork` and `exec`, `enter` only makes system calls on what was built above.

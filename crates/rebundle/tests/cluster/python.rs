@@ -6,7 +6,7 @@ use insta::assert_snapshot;
 use rebundle_corvid::{Chain, ERC20_TRANSFERS, digest_dir};
 use rebundle_model::api::nodes::Role;
 use rebundle_model::api::runs::{DryRun, RunLogs};
-use rebundle_testkit::processes::{family, own_memory};
+use rebundle_testkit::processes::{family, is_alive, own_memory};
 use rebundle_testkit::{Cluster, Output, eventually, numbers, python};
 
 use crate::with_numbers;
@@ -339,17 +339,41 @@ fn a_process_serves_one_bundle() {
 }
 
 #[test]
-fn a_run_takes_over_the_process_that_an_idle_slot_started_ahead() {
+fn a_run_is_forked_from_the_interpreter_that_the_last_one_was() {
     let cluster = with_python("--workers 1 --slots 1", 1);
     let worker = cluster.node(Role::Worker, |_| true).pid;
     run(&cluster, "a", &format!("pa.trace = 1; open('trace', 'w')\n{}", marking(0)), "").exits(0);
-    let spare = eventually("a spare starts", || {
-        let child = family(worker).get(2).map(|pid| i64::from(*pid));
-        child.filter(|pid| !processes(&cluster, "a").contains(pid)).ok_or(())
+    let interpreter = family(worker)[2];
+    // A file that draws a random number is run by its task's own process.
+    let code = "assert not hasattr(pa, 'trace') and not os.path.exists('trace') and os.urandom(1)";
+    run(&cluster, "b", &format!("{code}\n{}", marking(0).replace("getpid", "getppid")), "")
+        .exits(0);
+    assert_eq!(processes(&cluster, "b"), [interpreter.into()].into());
+}
+
+#[test]
+fn a_dozen_runs_on_one_slot_each_load_their_file_once() {
+    let cluster = with_python("--workers 1 --slots 1 --max-active 12 --lease 5m", 4);
+    let names = || (0..12).map(|run| format!("r{run}"));
+    let code = format!("import polars\n{}", marking(1).replace("getpid", "getppid"));
+    cluster.with_workers_paused(|| {
+        names().for_each(|name| drop(run(&cluster, &name, &code, "--detach").exits(0)));
     });
-    let untouched = "assert not hasattr(pa, 'trace') and not os.path.exists('trace')";
-    run(&cluster, "b", &format!("{untouched}\n{}", marking(0)), "").exits(0);
-    assert_eq!(processes(&cluster, "b"), [spare].into());
+    for name in names() {
+        cluster.ok(&format!("wait {name}"));
+        assert_eq!(processes(&cluster, &name).len(), 1, "{name}");
+    }
+}
+
+#[test]
+fn pages_that_a_process_shares_with_its_template_count_once() {
+    let cluster = with_python("--workers 1 --slots 1", 3);
+    // Twice its size is more than the slot has.
+    let code = marking(220).replace("    return", "    time.sleep(0.03)\n    return");
+    let code = code.replace("ballast = ", "ballast = '/scratch/worker-' in os.getcwd() and ");
+    run(&cluster, "t", &code, "").exits(0);
+    let attempts = cluster.status("t").bundles.unwrap().into_iter().map(|it| it.attempts);
+    assert_eq!(Vec::from_iter(attempts), [1; 3]);
 }
 
 #[test]
@@ -382,8 +406,13 @@ fn a_slot_keeps_nothing_of_the_bundles_that_it_has_served() {
     let most = before + BUNDLES * (512 << 10);
     eventually("the slot is as small as it was", || {
         let (memory, processes) = (own_memory(slot), family(slot).len());
-        // It may have started one process ahead.
-        if memory <= most && processes <= 2 { Ok(()) } else { Err((before, memory, processes)) }
+        // It keeps the interpreter, which waits for its last fork only as it makes the next.
+        let living = family(slot).into_iter().filter(|pid| is_alive(*pid)).count();
+        if memory <= most && living <= 2 && processes <= 3 {
+            Ok(())
+        } else {
+            Err((before, memory, processes))
+        }
     });
 }
 

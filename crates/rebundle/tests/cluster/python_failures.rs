@@ -2,7 +2,7 @@
 
 mod nodes;
 
-use rebundle_model::api::nodes::{NodeStatus, Role};
+use rebundle_model::api::nodes::Role;
 use rebundle_model::api::runs::{BundleState, RunStatus};
 use rebundle_testkit::processes::{family, is_alive};
 use rebundle_testkit::{Cluster, Shell, Signal, eventually, numbers, python};
@@ -183,19 +183,10 @@ fn scribbling(frame: &str) {
 #[test]
 fn a_function_that_fails_everywhere_stops_early_with_one_error() {
     let cluster = with_python("--workers 2", 400);
-    let slots = eventually("every slot starts", || {
-        let workers = cluster.nodes(Role::Worker).into_iter();
-        let slots = |worker: NodeStatus| {
-            let slots = family(worker.pid).split_off(1);
-            if slots.len() == worker.slots as usize { Ok(slots) } else { Err(slots) }
-        };
-        let slots = workers.map(slots).collect::<Result<Vec<_>, _>>()?;
-        if slots.len() == 2 { Ok(slots.concat()) } else { Err(Vec::new()) }
-    });
     // Only on workers, since the check at submit refuses one that raises on all of its sample.
     let code = format!(
         "{SCHEMA}def transform(b):
-    if os.getppid() in {slots:?}: raise ValueError(f'bad row {{b[0][0]}}')"
+    if '/scratch/worker-' in os.getcwd(): raise ValueError(f'bad row {{b[0][0]}}')"
     );
     let status: RunStatus = run(&cluster, "t", &code, "--json").exits(1).json();
     assert_eq!(status.errors.len(), 1, "{:?}", status.errors);

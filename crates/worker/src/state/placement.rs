@@ -59,10 +59,13 @@ impl WorkerState {
         self.warmest(task, self.slots_holding(0))
     }
 
-    /// Prefers a slot that last ran the same run, and so has its function planned.
+    /// Prefers a slot that last ran the same run, and then one that has its function loaded.
     fn warmest(&self, task: TaskId, slots: impl Iterator<Item = usize>) -> Option<usize> {
         let run = &self.held[&task].task.jobs[0].run;
-        slots.min_by_key(|&slot| self.slots[slot].last_run.as_ref() != Some(run))
+        slots.min_by_key(|&slot| {
+            let state = &self.slots[slot];
+            (state.last_run.as_ref() != Some(run), !state.plans.contains(run))
+        })
     }
 
     fn hand(&mut self, slot: usize, task: TaskId) {

@@ -1,0 +1,229 @@
+//! Each task's process is a fork. Whatever its file does, that must be as good as a new process.
+
+use std::time::Duration;
+
+use itertools::Itertools;
+use rebundle_model::slot_link::FromSlot;
+use rebundle_model::worker_link::Report;
+
+use crate::data::{Shape, logs};
+use crate::harness::{Run, Slot, Table, World};
+use crate::transforms::python;
+
+const TASKS: usize = 3;
+
+struct Bench {
+    slot: Slot,
+    table: Table,
+    world: World,
+}
+
+/// What each task made of an expression.
+struct Seen {
+    values: Vec<String>,
+    /// How many times the file was run for them.
+    loads: usize,
+}
+
+impl Bench {
+    fn new() -> Self {
+        let world = World::new();
+        let table = world.table("logs", &[logs(&Shape { rows: 10, ..Shape::default() })], 500);
+        Self { slot: world.slot_with(world.access(), 4 << 30, Duration::MAX), table, world }
+    }
+
+    fn submit(&mut self, top: &str, value: &str) -> Run {
+        let code = format!(
+            "{top}
+loader = os.getpid()
+def transform_bundle(logs):
+    return pa.table({{'block_number': [1000], 'loader': [loader], 'value': [str({value})]}})"
+        );
+        self.slot.submit_function(python(&code), std::slice::from_ref(&self.table))
+    }
+
+    /// The process that ran the file, and the value.
+    fn task(&mut self, run: &Run) -> (String, String) {
+        let rows = self.world.rows(&self.slot.complete(run, run.all()).results);
+        let (_, loader, value) = rows[0].splitn(3, '|').collect_tuple().unwrap();
+        (loader.to_owned(), value.to_owned())
+    }
+
+    fn see(&mut self, top: &str, value: &str) -> Seen {
+        let run = self.submit(top, value);
+        let (loaders, values): (Vec<_>, _) = (0..TASKS).map(|_| self.task(&run)).unzip();
+        Seen { values, loads: loaders.iter().unique().count() }
+    }
+}
+
+#[test]
+fn an_ordinary_file_is_run_once_and_no_task_sees_what_another_did() {
+    let mut bench = Bench::new();
+    let seen = "seen = []
+def step():
+    seen.append(1); os.environ['N'] = os.environ.get('N', '') + 'x'; pa.n = getattr(pa, 'n', 0) + 1
+    os.mkdir(f'part-{os.getpid()}'); folders = len(os.listdir()); os.chdir(os.listdir()[0])
+    return len(seen), os.environ['N'], pa.n, folders";
+    for imports in ["", "import numpy, pandas", "import polars as pl", "import duckdb"] {
+        let Seen { values, loads } = bench.see(&format!("{imports}\n{seen}"), "step()");
+        assert_eq!((values, loads), (vec!["(1, 'x', 1, 1)".to_owned(); TASKS], 1), "{imports}");
+    }
+}
+
+#[test]
+fn threads_that_the_file_has_started_work_in_every_task() {
+    let mut bench = Bench::new();
+    let polars =
+        "pl.LazyFrame({'n': range(8)}).group_by(pl.col('n') % 2).len().collect()['len'].sum()";
+    let arrow = "pa.table({'n': range(8)}).group_by([]).aggregate([('n', 'count')])[0][0]";
+    for (top, value) in [
+        (format!("import polars as pl\n{polars}"), polars),
+        (arrow.to_owned(), arrow),
+        (
+            "import concurrent.futures as f\npool = f.ThreadPoolExecutor(1); pool.submit(int).result()".into(),
+            "pool.submit(int, 8).result()",
+        ),
+        (
+            "import duckdb\ndb = duckdb.connect(config={'threads': 3})".into(),
+            "db.execute('SET threads = 2; SELECT count(*) FROM range(8)').fetchone()[0]",
+        ),
+        (
+            "import duckdb\ndb = duckdb.connect()".into(),
+            "db.execute('SET threads = 2; SELECT count(*) FROM range(8)').fetchone()[0]",
+        ),
+        ("import duckdb".into(), "duckdb.connect().execute('SELECT 8').fetchone()[0]"),
+        (
+            "import ctypes, queue, threading
+asked, answers = queue.Queue(), queue.Queue()
+def work():
+    ctypes.CDLL(None).prctl(15, b'polars-ooc-clea'); answers.put(0)
+    while True: answers.put(asked.get())
+threading.Thread(target=work, daemon=True).start(); answers.get()"
+                .into(),
+            "asked.put(8) or answers.get()",
+        ),
+    ] {
+        assert_eq!(bench.see(&top, value).values, ["8"; TASKS], "{top}");
+    }
+}
+
+#[test]
+fn files_that_the_file_has_made_are_new_in_every_task() {
+    let mut bench = Bench::new();
+    let nameless =
+        "import ctypes, tempfile\nf = tempfile.TemporaryFile(buffering=0); f.write(b'abcd')";
+    for (top, value, wanted) in [
+        ("f = open(os.__file__, 'rb', buffering=0)".to_owned(), "f.read(5) and f.tell()", "5"),
+        (format!("{nameless}; f.seek(0)"), "f.read(1)", "b'a'"),
+        (
+            "r, w = os.pipe()".into(),
+            "os.write(w, b'ab') and len(os.read(r, 1) + os.read(r, 9)) + os.write(w, b'c')",
+            "3",
+        ),
+        (
+            format!(
+                "{nameless}
+mmap = ctypes.CDLL(None).mmap; mmap.restype = ctypes.c_void_p
+count = ctypes.c_char.from_address(mmap(None, 4096, 3, 1, f.fileno(), None)); f.close()"
+            ),
+            "[count.value, setattr(count, 'value', b'z')][0]",
+            "b'a'",
+        ),
+        ("with open('table', 'w') as f: f.write('x')".into(), "open('table').read()", "x"),
+        ("os.mkdir('empty')".into(), "os.listdir()", "['empty']"),
+    ] {
+        assert_eq!(bench.see(&top, value).values, [wanted; TASKS], "{top}");
+    }
+}
+
+#[test]
+fn no_two_tasks_get_the_same_random_numbers() {
+    let mut bench = Bench::new();
+    let sample = "pl.Series(range(99)).shuffle().to_list()";
+    for (top, value) in [
+        ("", "random.random()"),
+        ("random.random()", "random.random()"),
+        ("salt = random.random()", "salt"),
+        ("own = random.Random()", "own.random()"),
+        ("import uuid", "uuid.uuid4()"),
+        ("import uuid\nsalt = uuid.uuid4()", "salt"),
+        ("salt = os.urandom(8).hex()", "salt"),
+        ("import numpy as np", "np.random.rand()"),
+        ("import numpy as np\nsalt = np.random.rand()", "salt"),
+        ("import numpy as np\nown = np.random.default_rng()", "own.random()"),
+        ("import pandas as pd", "list(pd.Series(range(99)).sample(frac=1))"),
+        ("import pyarrow.compute as pc", "pc.random(1)[0]"),
+        ("import pyarrow.compute as pc\npc.random(1)", "pc.random(1)[0]"),
+        ("import polars as pl", sample),
+        (&format!("import polars as pl\n{sample}"), sample),
+        ("import duckdb", "duckdb.sql('SELECT random()').fetchall()"),
+        ("import duckdb\ndb = duckdb.connect()", "db.sql('SELECT random()').fetchall()"),
+        ("import duckdb\ndb = duckdb.connect()", "db.sql('SELECT uuid()').fetchall()"),
+    ] {
+        let values = bench.see(top, value).values;
+        assert!(values.iter().all_unique(), "{top}: {value}: {values:?}");
+    }
+}
+
+#[test]
+fn a_seed_or_a_timer_that_the_file_has_set_holds_in_every_task() {
+    let mut bench = Bench::new();
+    for (top, value, wanted) in [
+        ("random.seed(1)", "random.random()", "0.13436424411240122"),
+        ("own = random.Random(1)", "own.random()", "0.13436424411240122"),
+        ("import numpy as np\nnp.random.seed(1)", "np.random.rand()", "0.417022004702574"),
+        ("import signal\nsignal.alarm(1000)", "signal.alarm(0) > 0", "True"),
+    ] {
+        assert_eq!(bench.see(top, value).values, [wanted; TASKS], "{top}");
+    }
+}
+
+#[test]
+fn an_import_sees_what_the_file_did_before_it() {
+    let top = "os.environ['POLARS_MAX_THREADS'] = '3'\nimport polars as pl";
+    assert_eq!(Bench::new().see(top, "pl.thread_pool_size()").values, ["3"; TASKS]);
+}
+
+#[test]
+fn a_hook_that_runs_at_a_fork_gains_the_function_nothing() {
+    let mut bench = Bench::new();
+    let opening = "kept = []\nos.register_at_fork(before=lambda: kept.append(os.pipe()))";
+    assert_eq!(bench.see(opening, "len(kept)").values, ["1"; TASKS]);
+    let forking = "import ctypes\nforks = []
+os.register_at_fork(after_in_child=lambda: forks.append(ctypes.CDLL(None).fork()))";
+    assert_eq!(bench.see(forking, "forks").values, ["[-1]"; TASKS]);
+}
+
+#[test]
+fn runs_that_take_turns_keep_their_templates_and_see_nothing_of_each_other() {
+    let mut bench = Bench::new();
+    let look = "def look(n):
+    found = pa.owner, os.listdir(), hasattr(pa, 'called')
+    pa.called = True; open(f'file-{n}', 'w').close()
+    return found";
+    let submit = |n| {
+        bench.submit(
+            &format!("assert not hasattr(pa, 'owner')\npa.owner = {n}\n{look}"),
+            "look(pa.owner)",
+        )
+    };
+    let runs = (0..12).map(submit).collect_vec();
+    let rounds = [(); TASKS].map(|()| runs.iter().map(|run| bench.task(run)).collect_vec());
+    assert!(rounds.iter().all_equal(), "{rounds:?}");
+    assert!(
+        rounds[0].iter().map(|it| it.1.clone()).eq((0..12).map(|n| format!("({n}, [], False)")))
+    );
+}
+
+#[test]
+fn what_a_file_prints_as_it_loads_is_passed_on() {
+    let mut bench = Bench::new();
+    let run = bench.submit("print('loading')", "print('called')");
+    let (task, mut printed) = (bench.slot.start(&[&run], run.all()), String::new());
+    bench.slot.follow(&task, |_, message| {
+        if let FromSlot::Report(Report::Output { text, .. }) = message {
+            printed.push_str(text);
+        }
+    });
+    assert_eq!(printed, "loading\ncalled\n");
+}
