@@ -99,8 +99,6 @@ impl Languages {
         Ok(HashUse { columns: columns.collect(), ties: ties.collect(), splitting: sql.splitting })
     }
 
-    pub fn idle(&self) {}
-
     pub async fn load(
         &self,
         plan: &RunPlan,

@@ -79,7 +79,8 @@ def import_all(modules: list[str]) -> bool:
                 importlib.import_module(name)
         except Exception:  # noqa: BLE001
             return False
-        for name in (name for it, late in LATE_IMPORTS.items() if it in sys.modules for name in late):
+        wanted = [name for it, late in LATE_IMPORTS.items() if it in sys.modules for name in late]
+        for name in wanted:
             with contextlib.suppress(ImportError):
                 importlib.import_module(name)
     return True
@@ -108,7 +109,8 @@ def unforked_state() -> Callable[[], bool]:
     numpy, known = sys.modules.get("numpy.random"), list(generators)
 
     def state() -> bytes:
-        chance = [it.getstate() for it in (random, *known)], numpy and numpy.get_state(legacy=False)
+        chance = [random.getstate(), *(it.getstate() for it in known)]
+        chance += [numpy.get_state(legacy=False)] if numpy else []
         return pickle.dumps((chance, [signal.getitimer(timer) for timer in TIMERS]))
 
     before = state()

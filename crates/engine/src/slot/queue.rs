@@ -97,9 +97,6 @@ pub async fn work(
                 Request::Drain => break,
                 Request::Unreadable(error) => return Err(error).context("cannot read a request"),
             }
-            if runs.0.is_empty() && requests.is_empty() {
-                languages.idle();
-            }
         }
         anyhow::Ok(())
     };
