@@ -96,7 +96,8 @@ impl Survey {
         self.findings().infer(kept, first_of(columns, &LOG_INDEX).is_some())
     }
 
-    /// For an empty file, whose name counts only once it is known to be of this dataset.
+    /// For an empty file, whose name counts only once it is known to be of this dataset, or one that
+    /// adds no rows since the source has them.
     pub fn add_empty(&self, named: Named) {
         self.findings().claim(named, None);
     }

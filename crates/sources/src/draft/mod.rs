@@ -73,14 +73,14 @@ pub async fn begin(
     }
 
     let listed = inputs(access, appended.iter().flat_map(|it| it.listing.files.clone()))?;
-    let mut kept = Vec::new();
+    let (mut kept, survey) = (Vec::new(), Survey::default());
     if appended.is_some() {
-        (found, kept) = append::only_new(found, listed, progress).await?;
+        (found, kept) = append::only_new(found, listed, &survey, progress).await?;
         if is_lookup && found.is_empty() && !flags.allow_duplicates {
             return Err(lookups::repeats("the lookup has these files already").into());
         }
     }
-    let (kept, survey) = (kept.into_iter().map(File::kept).collect_vec(), Survey::default());
+    let kept = kept.into_iter().map(File::kept).collect_vec();
     let recorded = Recorded::of(previous.as_ref());
     let inspect = |found: Found| {
         let (bucket, etag) = (found.bucket.as_deref(), found.meta.e_tag.as_deref());

@@ -197,3 +197,22 @@ fn a_union_of_sources_with_different_blocks_is_told_how_to_keep_both_arms() {
     cluster.ok("run union.sql --into t");
     assert_eq!(cluster.numbers("t").len(), 2500);
 }
+
+#[test]
+fn an_appended_file_that_the_source_has_already_covers_the_blocks_of_its_new_name() {
+    let cluster = cluster();
+    write(&cluster, "monday/x__0_to_999", [800, 900]);
+    write(&cluster, "tuesday/x__700_to_1132", [800, 900]);
+    write(&cluster, "tuesday/x__1133_to_1999", [1500]);
+    write(&cluster, "misnamed/x__2000_to_2999", [1500]);
+    write(&cluster, "wednesday/x__1133_to_2499", [1500]);
+    cluster.ok("import logs monday");
+    for (folder, covered) in
+        [("tuesday", "0:2000"), ("misnamed", "0:2000"), ("wednesday", "0:2500")]
+    {
+        cluster.ok(&format!("import logs {folder} --append"));
+        cluster.ok("run f.sql --into t");
+        assert_eq!(blocks(&cluster, "t")[0], covered, "{folder}");
+        assert_eq!(cluster.numbers("t"), rows([800, 900, 1500], 1));
+    }
+}
