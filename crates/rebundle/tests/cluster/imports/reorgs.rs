@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use rebundle_model::api::tables::TableDetail;
+use rebundle_model::api::tables::{TableDetail, TableSummary};
 use rebundle_testkit::Cluster;
 
 use super::chains::runs;
@@ -162,4 +162,30 @@ fn a_row_that_a_reorg_took_from_a_sparse_source_does_not_come_back() {
         runs(&cluster, "select * from logs", table);
     }
     refuses_orphans(&cluster, "t", "blocks 495:496");
+}
+
+/// The source ends with block 499, and the append is of another history from there on.
+fn assert_does_not_follow(columns: [&[Column]; 2]) {
+    let cluster = copied("x__0_to_499", columns[0]);
+    write(&cluster, "later", 500..1000, columns[1]);
+    cluster.run("import logs later --append");
+    let source: TableSummary = cluster.json::<TableDetail>("table logs").summary;
+    assert_eq!(source.rows, 500, "known issue: the source has rows of both histories");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_an_append_without_parent_hash_does_not_follow_orphaned_blocks() {
+    assert_does_not_follow([&OLD, &NEW]);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_an_append_that_names_no_chain_is_of_the_sources() {
+    assert_does_not_follow([&[HASH], &[("block_hash", |it, _| 3_000_000 + it)]]);
+}
+
+#[test]
+fn with_parent_hash_that_append_is_refused() {
+    assert_does_not_follow([&[HASH, PARENT], &[REORGED, NEW_PARENT]]);
 }
