@@ -63,7 +63,9 @@ async fn upgraded(cluster: Cluster) -> Cluster {
     let state = node.take_over().await.unwrap();
     let keys = state.scan("").await.unwrap().into_iter().map(|(key, _)| key);
     let unknown_then = keys.filter(|key| {
-        ["/stamps", "census/", "chains/", "hashes/"].iter().any(|it| key.contains(it))
+        ["/stamps", "census/", "chains/", "last-chains", "hashes/"]
+            .iter()
+            .any(|it| key.contains(it))
     });
     state.commit(unknown_then.map(|key| Change { key, value: None }).collect()).await.unwrap();
     node.stop();

@@ -411,7 +411,7 @@ fn inputs_that_name_no_chain_and_agree_on_no_block_may_be_united() {
     import_logs(&cluster, "logs", 0..3000, &[N, ("block_hash", |it, _| MAIN(it))]);
     let columns = [N, ("block_hash", |it, _| REORGED(it))];
     write_logs(&cluster, "rare/x__0_to_2999", &logs(2985..2990, 1), &columns);
-    cluster.ok("import rare rare");
+    cluster.ok("import rare rare --blocks 0:3000");
     runs(&cluster, "select * from logs", "t");
     needs_the_option(&cluster, "select * from rare", "t");
     runs(&cluster, "select * from logs union all select * from rare", "t");
