@@ -184,6 +184,8 @@ fn drive(slot: &mut Slot, runs: &[Run], logs: &Table, case: &Case) -> String {
         let job = |run: &Run| JobId { run: run.plan.run.clone(), bundle, generation: 0 };
         Task {
             id: TaskId { epoch: Epoch(1), serial },
+            by_blocks: false,
+            tables: Vec::new(),
             digests: Some(Digests { key: DigestKey(Digest(1)), only: Vec::new() }),
             bundle,
             span: Span { start: 0, end: runs[0].plan.splitting.extent(&files) },

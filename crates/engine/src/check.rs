@@ -22,7 +22,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::sample::{Coverage, SAMPLE_ROWS, Sample};
 use crate::sql::SqlFunction;
-use crate::task::{Pace, Stores};
+use crate::task::{Pace, Pieces, Stores};
 use crate::{Call, Fault, Function, Input};
 
 const MAX_CELL_CHARS: usize = 200;
@@ -181,23 +181,13 @@ async fn emit(
         return call(inputs).await;
     }
     // From one row up, since each may give millions.
-    let mut pace = Pace::default();
-    for (at, input) in inputs.iter().enumerate() {
-        let mut batches = input.open();
-        while !rows.is_closed()
-            && let Some(batch) = batches.try_next().await?
-        {
-            let mut fed = 0;
-            while fed < batch.num_rows() && !rows.is_closed() {
-                let count = (batch.num_rows() - fed).min(pace.rows() as usize);
-                let mut piece = vec![Input::of(Vec::new()); inputs.len()];
-                piece[at] = Input::of(vec![batch.slice(fed, count)]);
-                let started = Instant::now();
-                call(piece).await?;
-                pace.observe(count as u64, started.elapsed(), 0.0, 1);
-                fed += count;
-            }
-        }
+    let (mut pace, mut pieces) = (Pace::default(), Pieces::new(inputs));
+    while !rows.is_closed()
+        && let Some((piece, count)) = pieces.next(pace.rows()).await?
+    {
+        let started = Instant::now();
+        call(piece).await?;
+        pace.observe(count, started.elapsed(), 0.0, 1);
     }
     Ok(())
 }

@@ -7,6 +7,7 @@ use arrow::datatypes::SchemaRef;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt, future};
 
+use crate::batches::slices;
 use crate::sql::Pushdown;
 use crate::{Fault, StepCache};
 
@@ -125,9 +126,19 @@ impl Input {
         let schema = Arc::clone(schema);
         self.map(move |batch| {
             let have = batch.schema_ref();
-            let columns = schema.fields().iter().map(|field| have.index_of(field.name()));
+            let columns = schema.fields().iter().map(|field| {
+                // A route may have one column in two layouts.
+                let same = have.fields().iter().position(|other| other == field);
+                same.map_or_else(|| have.index_of(field.name()), Ok)
+            });
             Ok(batch.project(&columns.collect::<Result<Vec<_>, _>>()?)?)
         })
+    }
+
+    pub(crate) fn in_slices(&self, rows: usize) -> Self {
+        let input = self.clone();
+        let cut = move |batch| stream::iter(slices(batch, rows)).map(Ok);
+        Self::new(move || input.open().map_ok(cut).try_flatten().boxed())
     }
 
     pub(crate) fn map(

@@ -61,6 +61,11 @@ pub enum Splitting {
 }
 
 impl Splitting {
+    /// What its positions count in a task that is, or is not, cut [by blocks](crate::worker_link::Task::by_blocks).
+    pub fn in_task(self, by_blocks: bool) -> Self {
+        if by_blocks && self == Self::Rows { Self::Blocks } else { self }
+    }
+
     /// The length of a bundle's input. Never zero, so that an empty input has a result too.
     pub fn extent<'a>(self, files: impl IntoIterator<Item = &'a SourceFile>) -> u64 {
         match self {

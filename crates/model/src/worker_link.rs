@@ -13,8 +13,8 @@ use crate::digest::{DigestKey, RowDigest};
 use crate::inspection_link::{InspectJob, Inspected};
 use crate::job::DataFile;
 use crate::plan::RunPlan;
-use crate::table::SourceFile;
-use crate::{AttemptId, BundleId, Epoch, JobId, RunId, Span, TaskId, WorkerId};
+use crate::table::{SourceFile, TablePin};
+use crate::{AttemptId, BundleId, Epoch, JobId, RunId, Span, TableId, TaskId, WorkerId};
 
 /// One span of one bundle, read once for every job in it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,15 +22,28 @@ pub struct Task {
     pub id: TaskId,
     pub bundle: BundleId,
     pub span: Span,
-    /// Several only when their runs have the same pinned sources and splitting.
+    /// Its positions are blocks for row-wise jobs too, which can then share it with block-local ones.
+    pub by_blocks: bool,
+    /// Several only when their positions count the same, and they agree on each table's files.
     pub jobs: Vec<JobId>,
-    /// The files that overlap the bundle, for each of [`RunPlan::sources`] in order.
+    /// The files that overlap the bundle, for each of `tables`.
     pub inputs: Vec<Vec<SourceFile>>,
+    /// The sources of all its jobs. Without any, they are each job's [`RunPlan::sources`], in order.
+    pub tables: Vec<TableId>,
     #[serde(default)]
     pub digests: Option<Digests>,
 }
 
 impl Task {
+    /// For each source of one of its runs, the place of that source's files in `inputs`.
+    pub fn inputs_of(&self, plan: &RunPlan) -> Vec<usize> {
+        let place = |(at, pin): (usize, &TablePin)| match &self.tables[..] {
+            [] => at,
+            tables => tables.iter().position(|it| *it == pin.id).expect("a task has each source"),
+        };
+        plan.sources.iter().enumerate().map(place).collect()
+    }
+
     pub fn only_digests(&self, job: &JobId) -> bool {
         self.digests.as_ref().is_some_and(|digests| digests.only.contains(job))
     }
@@ -109,6 +122,7 @@ pub struct Holding {
     pub task: TaskId,
     /// The attempts that have not ended, each with the span that it has not reported.
     pub jobs: Vec<(JobId, Span)>,
+    pub by_blocks: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -155,6 +169,8 @@ pub enum Report {
 pub struct SpanResult {
     pub attempt: AttemptId,
     pub span: Span,
+    /// As its task was.
+    pub by_blocks: bool,
     pub files: Vec<DataFile>,
     /// Of that output. If it counts rows and there are no files, they were only digested.
     #[serde(default)]

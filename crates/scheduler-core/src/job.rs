@@ -39,6 +39,8 @@ impl Default for Stage {
 pub(crate) struct Working {
     /// In input order. No two overlap.
     pub accepted: Vec<Accepted>,
+    /// Its run is row-wise, but the positions of its results and leases are blocks.
+    pub by_blocks: bool,
     pub failures: u32,
     pub last_failure: Option<Failure>,
     /// It may not share a task with other runs.
@@ -218,6 +220,11 @@ impl Job {
 }
 
 impl Working {
+    /// Nothing fixes what its positions count.
+    pub fn is_blank(&self) -> bool {
+        self.accepted.is_empty() && self.leases.is_empty()
+    }
+
     pub fn has_accepted_any_of(&self, span: Span) -> bool {
         self.accepted.iter().any(|accepted| overlap(accepted.span, span))
     }

@@ -13,7 +13,7 @@ use rebundle_model::api::tables::TableFiles;
 use rebundle_model::connection::StoreAccess;
 use rebundle_model::hash_keys::HashQuestion;
 use rebundle_model::inspection_link::Encoded;
-use rebundle_model::plan::{Function, Language, RunPlan};
+use rebundle_model::plan::{Function, Language, RunPlan, Splitting};
 use rebundle_model::slot_link::{Check, Checked, FromSlot, PythonSetup, SlotSetup, ToSlot};
 use rebundle_model::table::SourceFile;
 use rebundle_model::worker_link::{Ending, Report, SpanResult, Task};
@@ -177,13 +177,18 @@ impl Slot {
         let job = |run: &&Run| JobId { run: run.plan.run.clone(), bundle, generation: 0 };
         let jobs: Vec<_> = runs.iter().map(job).collect();
         let id = TaskId { epoch: Epoch(1), serial: self.serial };
-        let inputs = runs[0].inputs(bundle);
+        let by_blocks = runs.iter().any(|run| run.plan.splitting == Splitting::Blocks);
+        let sources = runs.iter().flat_map(|run| run.plan.sources.iter().zip(run.inputs(bundle)));
+        let sources: BTreeMap<_, _> = sources.map(|(pin, files)| (pin.id, files)).collect();
+        let (tables, inputs) = sources.into_iter().unzip();
         self.send(&ToSlot::Run(Task {
             id,
             bundle,
             span,
             jobs: jobs.clone(),
             inputs,
+            by_blocks,
+            tables,
             digests: None,
         }))?;
 

@@ -89,19 +89,29 @@ impl Driver {
             }
             outcomes.push(outcome);
         }
-        // A scheduler would let these share.
-        let kind = |run: &Run| {
-            let sources: Vec<_> = run.plan.sources.iter().map(|pin| pin.name.clone()).collect();
-            (sources, run.plan.splitting as u8)
+        // Row-wise runs share a task by its rows if they have one source, and with any others by
+        // its blocks.
+        let crew = |belongs: &dyn Fn(&Run) -> bool| -> Vec<_> {
+            runs.iter().filter(|(.., run)| belongs(run)).collect()
         };
-        runs.sort_by_key(|(.., run)| kind(run));
-        for crew in runs.chunk_by(|a, b| kind(&a.2) == kind(&b.2)).filter(|crew| crew.len() > 1) {
+        let is = |run: &Run, splitting| run.plan.splitting == splitting;
+        let mut crews = vec![
+            ("shared", crew(&|run| is(run, Splitting::Never))),
+            ("mixed", crew(&|run| !is(run, Splitting::Never))),
+        ];
+        crews[1].1.sort_by_key(|(.., run)| is(run, Splitting::Rows));
+        crews.retain(|(_, crew)| crew.first().is_some_and(|(.., run)| !is(run, Splitting::Rows)));
+        let mut row_wise = crew(&|run| is(run, Splitting::Rows));
+        row_wise.sort_by_key(|(.., run)| run.plan.sources[0].id);
+        let alike = row_wise.chunk_by(|a, b| a.2.plan.sources[0].id == b.2.plan.sources[0].id);
+        crews.extend(alike.map(|crew| ("shared", crew.to_vec())));
+        for (way, crew) in crews.into_iter().filter(|(_, crew)| crew.len() > 1) {
             let members: Vec<_> = crew.iter().map(|(.., run)| run).collect();
             let attempts = self.slot.run(&members, BUSY, members[0].whole(BUSY))?;
             for ((at, alone, _), attempt) in crew.iter().zip(attempts) {
                 if attempt.ending != Some(Ending::Unshared) {
                     let shared = with_busy(alone, self.rows(attempt)?);
-                    outcomes[*at].answers.insert("shared", shared);
+                    outcomes[*at].answers.insert(way, shared);
                 }
             }
         }

@@ -21,7 +21,7 @@ fn fuzz(options: &str) -> (bool, String) {
 fn generated_queries_get_duckdbs_answers() {
     let (right, report) = fuzz("--seed 1 --queries 800 --per-seed 100 --by-commands 1");
     assert!(right && report.contains("0 wrong of 800 queries"), "{report}");
-    for way in ["alone", "split", "shared", "query", "cluster"] {
+    for way in ["alone", "split", "shared", "mixed", "query", "cluster"] {
         assert!(report.contains(&format!(" {way}\n")), "{report}");
     }
 }

@@ -17,10 +17,10 @@ use rebundle_model::BlockRange;
 use rebundle_model::plan::Splitting;
 
 use super::by_block::{Histogram, block_numbers, cut, divide, leading, only, sorted};
+use super::gather::Step;
 use super::shared_scan::{Load, OUTPUT_BYTES, SharedScan};
 use super::shelves::{Scans, Shelves};
 use super::source::{Reader, Source};
-use super::spool::Spool;
 use super::{Halt, LeasedTask};
 use crate::function::Batching;
 use crate::{Fault, Input};
@@ -94,9 +94,8 @@ async fn open(
         let rows = histogram.rows(bundle).div_ceil(MIN_SECTIONS).max(MIN_SECTION_ROWS);
         divide(bundle, rows.min(batching.rows), |block| histogram.rows_in(block))
     };
-    let shelve = |scans, blocks| {
-        Shelves::open(source, scans, blocks, lease, &runner.scratch, runner.budget.spool())
-    };
+    let spool = runner.spool();
+    let shelve = |scans, blocks| Shelves::open(source, scans, blocks, lease, &spool);
     match first {
         First::Bundle(scans) => {
             let shelves = shelve(scans, bundle).await?;
@@ -176,7 +175,7 @@ impl Feeder<'_, '_> {
         let mut most_rows = 0;
         for (mut rest, input) in parts? {
             let batches: Vec<RecordBatch> = input.open().try_collect().await?;
-            let all = concat_batches(&self.source.options.schema, &batches);
+            let all = concat_batches(&self.source.options.routes[0].schema, &batches);
             drop((batches, input));
             let (all, mut fed) = (sorted(all.map_err(Fault::from)?, column)?, 0);
             while fed < all.num_rows() {
@@ -184,8 +183,8 @@ impl Feeder<'_, '_> {
                 let call = leading(rest, most_rows, |block| histogram.rows_in(block));
                 let rows = histogram.rows(call);
                 let most = if self.by_block { 1 } else { usize::MAX };
-                let inputs = [Input::of(cut(&all.slice(fed, rows as usize), column, most)?)];
-                self.shared_scan.feed(&inputs, Load::Fixed).await?;
+                let input = Input::of(cut(&all.slice(fed, rows as usize), column, most)?);
+                self.shared_scan.feed(&Step::of(vec![input]), Load::Fixed).await?;
                 if lease.ended(0).is_cancelled() {
                     return Ok(false);
                 }
@@ -199,8 +198,8 @@ impl Feeder<'_, '_> {
 
     /// A section's rows, in parts that fit in memory unless they are one block.
     async fn parts(&mut self, blocks: BlockRange) -> Result<Vec<(BlockRange, Input)>, Fault> {
-        let (input, _) = self.shelves.take(blocks).await?;
         let (column, runner) = (&self.source.block_column, self.shared_scan.runner);
+        let input = self.shelves.take(blocks, &runner.spool()).await?.inputs.remove(0);
         let (mut held, mut bytes, mut batches) = (Vec::new(), 0, input.open());
         while bytes <= INPUT_BYTES {
             let Some(batch) = batches.try_next().await? else {
@@ -224,7 +223,7 @@ impl Feeder<'_, '_> {
         if parts.len() == 1 {
             return Ok(vec![(blocks, input)]);
         }
-        let spool = |_| Spool::new(&runner.scratch, runner.budget.spool() / parts.len());
+        let spool = |_| runner.spool().part(parts.len());
         let (mut spools, mut batches) = (parts.iter().map(spool).collect::<Vec<_>>(), input.open());
         while let Some(batch) = batches.try_next().await? {
             for (part, spool) in parts.iter().zip(&mut spools) {

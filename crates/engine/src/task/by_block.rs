@@ -23,9 +23,10 @@ impl Histogram {
     }
 
     pub fn add(&mut self, numbers: &UInt64Array) -> Result<(), Fault> {
-        for &block in numbers.values() {
+        for alike in numbers.values().chunk_by(|a, b| a == b) {
+            let (block, rows) = (alike[0], alike.len() as u64);
             let offset = block.wrapping_sub(self.blocks.start) as usize;
-            *self.counts.get_mut(offset).ok_or_else(inconsistent)? += 1;
+            *self.counts.get_mut(offset).ok_or_else(inconsistent)? += rows;
             self.sorted &= block >= self.last;
             self.last = block;
         }

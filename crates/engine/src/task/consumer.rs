@@ -12,7 +12,7 @@ use object_store::ObjectStore;
 use parking_lot::Mutex;
 use rebundle_columnar::{FileWriter, Io, WriteOptions, scan_schema};
 use rebundle_digest::Digester;
-use rebundle_model::plan::RunPlan;
+use rebundle_model::plan::{RunPlan, Splitting};
 use rebundle_model::worker_link::{Ending, Failure};
 use rebundle_model::{Problem, layout};
 use tokio_util::task::TaskTracker;
@@ -20,7 +20,7 @@ use tokio_util::task::TaskTracker;
 use super::lease::{Checkpoint, LeasedTask};
 use super::pace::Pace;
 use crate::batches::visible_bytes;
-use crate::{Call, Fault, Function, Input, Printer, StepCache};
+use crate::{Call, Fault, Function, Input, Printer, Route, StepCache};
 
 /// A run's function, and what this slot has learnt about it.
 pub struct Loaded {
@@ -28,7 +28,10 @@ pub struct Loaded {
     pub function: Arc<dyn Function>,
     /// All columns of each source.
     pub schemas: Vec<SchemaRef>,
-    pub pace: Mutex<Pace>,
+    /// In its routes' rows, for a call of a row-wise function.
+    pub calls: Mutex<Pace>,
+    /// In the rows of the largest source, for a step of whole blocks.
+    pub steps: Mutex<Pace>,
     orders_rows: bool,
 }
 
@@ -37,7 +40,12 @@ impl Loaded {
         let schemas = plan.sources.iter().map(|pin| scan_schema(&pin.columns));
         let schemas = schemas.collect::<Result<_, _>>()?;
         let orders_rows = function.orders_rows();
-        Ok(Self { plan: Arc::clone(plan), function, schemas, pace: Mutex::default(), orders_rows })
+        let (calls, steps) = Default::default();
+        Ok(Self { plan: Arc::clone(plan), function, schemas, calls, steps, orders_rows })
+    }
+
+    pub fn is_row_wise(&self) -> bool {
+        self.plan.splitting == Splitting::Rows
     }
 }
 
@@ -45,8 +53,10 @@ pub struct Consumer {
     /// The job's place in the task.
     pub at: usize,
     pub run: Arc<Loaded>,
-    /// For each of its function's inputs, which of the task's inputs that is.
+    /// For each of its function's inputs, which of the task's routes that is.
     pub inputs: Vec<usize>,
+    /// The rows in the files of each of its run's sources.
+    source_rows: Vec<u64>,
     /// The slot's time that it has used, in all and when it last reported.
     pub spent: Duration,
     pub charged: Duration,
@@ -75,8 +85,10 @@ pub struct Terms {
     /// The position at which the consumer's next result starts. It names the file.
     pub since: u64,
     pub frugal: bool,
-    /// In a shared scan: the time that the call may take, and the size of an output batch.
-    pub limits: Option<(Duration, usize)>,
+    /// After this long, the function had better be leased again, alone.
+    pub time: Option<Duration>,
+    /// In a shared scan, the most bytes in a batch of output.
+    pub batch_bytes: Option<usize>,
 }
 
 /// What one call took in the function itself, and gave.
@@ -87,7 +99,13 @@ pub struct Usage {
 }
 
 impl Consumer {
-    pub fn new(lease: &Arc<LeasedTask>, at: usize, run: Arc<Loaded>, output: Output) -> Self {
+    pub fn new(
+        lease: &Arc<LeasedTask>,
+        at: usize,
+        run: Arc<Loaded>,
+        inputs: Vec<usize>,
+        output: Output,
+    ) -> Self {
         let printing = Arc::downgrade(lease);
         let print = Arc::new(move |text| {
             if let Some(lease) = printing.upgrade() {
@@ -95,7 +113,8 @@ impl Consumer {
             }
         });
         let (spent, charged) = (Duration::ZERO, Duration::ZERO);
-        let inputs = run.function.routes().iter().map(|route| route.source).collect();
+        let rows = |at: usize| lease.task.inputs[at].iter().map(|file| file.rows).sum();
+        let source_rows = lease.task.inputs_of(&run.plan).into_iter().map(rows).collect();
         let ordered_by = run.orders_rows.then_some(run.plan.block_column.as_str());
         let digester = (lease.task.digests.as_ref())
             .map(|digests| Digester::new(digests.key, &run.plan.columns, ordered_by));
@@ -103,6 +122,7 @@ impl Consumer {
             at,
             run,
             inputs,
+            source_rows,
             spent,
             charged,
             lease: Arc::clone(lease),
@@ -114,35 +134,37 @@ impl Consumer {
         }
     }
 
+    /// Its own columns of its own routes.
+    pub fn select(&self, routes: &[Input]) -> Vec<Input> {
+        let (function, is_row_wise) = (&self.run.function, self.run.is_row_wise());
+        let input = |(at, route): (&usize, &Route)| match routes[*at].select(&route.schema) {
+            input if is_row_wise => input.in_slices(function.batch_rows()),
+            input => input,
+        };
+        self.inputs.iter().zip(function.routes()).map(input).collect()
+    }
+
     /// Calls the function and writes its output. After a fault the open file is worthless.
-    pub async fn feed(&mut self, inputs: &[Input], terms: Terms) -> Result<Usage, Fault> {
+    pub async fn feed(
+        &mut self,
+        inputs: Vec<Input>,
+        cache: StepCache,
+        terms: Terms,
+    ) -> Result<Usage, Fault> {
+        let (rows, print) = (self.source_rows.clone(), Arc::clone(&self.print));
+        let call = Call { inputs, rows, frugal: terms.frugal, print, cache };
         let (started, waited) = (Instant::now(), self.lease.store_wait());
-        let outcome = AssertUnwindSafe(self.call(inputs, terms)).catch_unwind().await;
+        let outcome = AssertUnwindSafe(self.call(call, terms)).catch_unwind().await;
         let outcome = outcome.unwrap_or_else(|panic| Err(Fault::panicked(&*panic)));
         let time = started.elapsed().saturating_sub(self.lease.store_wait() - waited);
         self.spent += time;
         outcome.map(|output_bytes| Usage { time, output_bytes })
     }
 
-    async fn call(&mut self, inputs: &[Input], terms: Terms) -> Result<usize, Fault> {
-        let function = Arc::clone(&self.run.function);
-        let inputs = self
-            .inputs
-            .iter()
-            .zip(function.routes())
-            .map(|(at, it)| inputs[*at].select(&it.schema));
-        let files = self.lease.task.inputs.iter();
-        let rows = files.map(|files| files.iter().map(|file| file.rows).sum()).collect();
-        let call = Call {
-            inputs: inputs.collect(),
-            rows,
-            frugal: terms.frugal,
-            print: Arc::clone(&self.print),
-            cache: StepCache::default().for_inputs(&self.inputs),
-        };
+    async fn call(&mut self, call: Call, terms: Terms) -> Result<usize, Fault> {
         self.digester.iter_mut().for_each(Digester::begin_call);
-        let mut output = function.call(call);
-        let mut time_left = terms.limits.map(|(time, _)| time);
+        let mut output = Arc::clone(&self.run.function).call(call);
+        let mut time_left = terms.time;
         let mut output_bytes = 0;
         loop {
             let asked = Instant::now();
@@ -157,7 +179,7 @@ impl Consumer {
             let Some(batch) = next? else { return Ok(output_bytes) };
             time_left = time_left.map(|left| left.saturating_sub(asked.elapsed()));
             let bytes = visible_bytes(&batch);
-            if terms.limits.is_some_and(|(_, most)| bytes > most) {
+            if terms.batch_bytes.is_some_and(|most| bytes > most) {
                 return Err(Fault::Memory(format!("one batch of output took {bytes} bytes")));
             }
             output_bytes += bytes;

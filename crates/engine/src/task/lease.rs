@@ -174,6 +174,7 @@ impl LeasedTask {
             Report::Result(SpanResult {
                 attempt: self.attempt(at),
                 span: piece.span,
+                by_blocks: self.task.by_blocks,
                 files: files.into_iter().collect(),
                 digest,
                 cost_ms: millis(piece.cost),

@@ -3,6 +3,11 @@
 
 use std::time::Duration;
 
+use arrow::array::RecordBatch;
+use futures::TryStreamExt;
+
+use crate::{Batches, Fault, Input};
+
 /// Short enough that a split or a checkpoint never waits long. Functions that share a task are
 /// called in turn, so they share this too.
 const CALL_TIME: Duration = Duration::from_millis(200);
@@ -30,25 +35,66 @@ impl Pace {
         self.rows
     }
 
-    pub fn begin_task(&mut self) {
-        self.rows = self.rows.min(self.first_rows);
+    pub fn first_rows(&self) -> u64 {
+        self.rows.min(self.first_rows)
     }
 
-    /// A call on `rows` took `time`, and `fullness` times the memory that a call should.
+    pub fn begin_task(&mut self) {
+        self.rows = self.first_rows();
+    }
+
+    /// A call on `rows` took `time`, and `fullness` times the memory that a call should. It took no
+    /// time if it was not made, as none of the rows were for the function.
     pub fn observe(&mut self, rows: u64, time: Duration, fullness: f64, sharers: u32) {
         if rows == 0 {
             return;
         }
         // Without the floor, a function with a high fixed cost would be driven down to single rows.
-        self.floor = self.floor.min(time);
+        if !time.is_zero() {
+            self.floor = self.floor.min(time);
+        }
         let fit = |before: u64, target: Duration| {
-            let load = time.div_duration_f64(target.max(self.floor * 4)).max(fullness);
+            let load =
+                time.div_duration_f64(target.max(self.floor.saturating_mul(4))).max(fullness);
             let fitting = (rows as f64 / load.max(1.0 / MAX_GROWTH)) as u64;
             // A light call on a short remainder says nothing against the pace.
             if load > 1.0 { fitting.max(1) } else { fitting.max(before) }
         };
         self.rows = fit(self.rows, CALL_TIME / sharers);
         self.first_rows = fit(self.first_rows, FIRST_CALL_TIME);
+    }
+}
+
+/// Cuts the inputs of a row-wise function into those of several calls.
+pub struct Pieces {
+    inputs: Vec<Input>,
+    /// The input that is being read, its batches, and what is left of the latest.
+    at: usize,
+    batches: Option<Batches>,
+    rest: Option<RecordBatch>,
+}
+
+impl Pieces {
+    pub fn new(inputs: Vec<Input>) -> Self {
+        Self { inputs, at: 0, batches: None, rest: None }
+    }
+
+    /// The inputs of a call on at most so many rows, and how many it has.
+    pub async fn next(&mut self, most: u64) -> Result<Option<(Vec<Input>, u64)>, Fault> {
+        while let Some(input) = self.inputs.get(self.at) {
+            if let Some(batch) = self.rest.take().filter(|batch| batch.num_rows() > 0) {
+                let rows = batch.num_rows().min(most as usize);
+                let mut piece = vec![Input::of(Vec::new()); self.inputs.len()];
+                piece[self.at] = Input::of(vec![batch.slice(0, rows)]);
+                self.rest = Some(batch.slice(rows, batch.num_rows() - rows));
+                return Ok(Some((piece, rows as u64)));
+            }
+            self.rest = self.batches.get_or_insert_with(|| input.open()).try_next().await?;
+            if self.rest.is_none() {
+                (self.at, self.batches) = (self.at + 1, None);
+            }
+        }
+        Ok(None)
     }
 }
 

@@ -100,7 +100,7 @@ impl<L: AsyncFn(&Arc<RunPlan>) -> Result<Loaded, Problem>> Replay<'_, L> {
         let span = Span { start: 0, end: step.splitting.extent(inputs.iter().flatten()) };
         let (reports, mut heard) = mpsc::unbounded_channel();
         self.tasks += 1;
-        let mut task = Task { span, inputs, ..outer.task.clone() };
+        let mut task = Task { span, inputs, by_blocks: false, ..outer.task.clone() };
         // The next step reads this one's files.
         task.digests.iter_mut().for_each(|it| it.only.clear());
         let inner = Arc::new(outer.inner(task, self.tasks, reports));

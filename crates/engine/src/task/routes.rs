@@ -1,45 +1,122 @@
-//! Gives the row-wise functions of a task their routes through one scan.
+//! Merges the routes of a task's functions, so that each source is read once for them all.
 
 use std::sync::Arc;
 
-use arrow::datatypes::{FieldRef, Schema};
-use rebundle_columnar::Route;
+use arrow::datatypes::{FieldRef, Fields, Schema};
+use itertools::Itertools;
+use rebundle_columnar::{Prune, ScanOptions, little_endian_columns};
+use rebundle_model::Problem;
+use rebundle_model::table::SourceFile;
+use rebundle_model::worker_link::Task;
 
-use crate::Function;
-use crate::sql::Pushdown;
+use super::Loaded;
+use super::source::{Source, Stores};
+use crate::Route;
 
-/// Inputs that want the same rows in the same layout share a route, with the columns of all.
-#[derive(Default)]
-pub struct Routes(Vec<(Pushdown, Vec<FieldRef>)>);
+/// Even a source of a few bytes needs room for its pages.
+const MIN_SCAN_BYTES: usize = 4 << 20;
 
-impl Routes {
-    /// Returns the route of each of the function's inputs.
-    pub fn add(&mut self, function: &dyn Function) -> Vec<usize> {
-        let route = |route: &crate::Route| {
-            let (read, pushdown) = (&route.schema, route.pushdown.clone());
-            let clashes = |field: &FieldRef| {
-                read.column_with_name(field.name()).is_some_and(|(_, own)| *own != **field)
+/// What a task reads. Its routes are numbered source by source.
+pub struct Reads {
+    pub sources: Vec<Source>,
+    /// For each source, how many inputs of functions it feeds.
+    pub uses: Vec<usize>,
+    /// For each run, the task's route for each input of its function.
+    pub inputs: Vec<Vec<usize>>,
+}
+
+/// One input of one run.
+#[derive(Clone, Copy)]
+struct Want<'a> {
+    run: usize,
+    input: usize,
+    route: &'a Route,
+}
+
+impl Reads {
+    /// With `by_block`, every route has the block column. The scans share `memory` by their bytes.
+    pub fn plan(
+        stores: &Stores,
+        task: &Task,
+        runs: &[&Loaded],
+        by_block: bool,
+        memory: usize,
+    ) -> Result<Self, Problem> {
+        let mut wants = vec![Vec::new(); task.inputs.len()];
+        for (run, Loaded { plan, function, .. }) in runs.iter().enumerate() {
+            let places = task.inputs_of(plan);
+            for (input, route) in function.routes().iter().enumerate() {
+                wants[places[route.source]].push(Want { run, input, route });
+            }
+        }
+        let read = task.inputs.iter().zip(wants).filter(|(_, wants)| !wants.is_empty());
+        let read = read.collect_vec();
+        let bytes = |files: &[SourceFile]| files.iter().map(|file| file.bytes).sum::<u64>() as f64;
+        let all_bytes = read.iter().map(|(files, _)| bytes(files)).sum::<f64>().max(1.0);
+        let least = MIN_SCAN_BYTES.min(memory / read.len().max(1));
+        let spare = (memory - least * read.len()) as f64;
+
+        let inputs = runs.iter().map(|run| vec![0; run.function.routes().len()]).collect();
+        let (mut reads, mut numbered) = (Self { sources: Vec::new(), uses: Vec::new(), inputs }, 0);
+        for (files, wants) in read {
+            let (run, index) = (runs[wants[0].run], wants[0].route.source);
+            let (pin, all) = (&run.plan.sources[index], run.schemas[index].fields());
+            let block = all.find(&pin.block_column).filter(|_| by_block).map(|(_, it)| it);
+            let mut routes = Vec::new();
+            for want in &wants {
+                reads.inputs[want.run][want.input] = numbered + merge(&mut routes, want.route);
+            }
+            numbered += routes.len();
+            for route in &mut routes {
+                add_columns(route, block);
+            }
+
+            let is_read = |field: &&FieldRef| {
+                routes.iter().any(|route| route.schema.fields().find(field.name()).is_some())
             };
-            let shared = self.0.iter().position(|(other, fields)| {
-                other.tests == pushdown.tests && !fields.iter().any(clashes)
-            });
-            let route = shared.unwrap_or_else(|| {
-                self.0.push((pushdown, Vec::new()));
-                self.0.len() - 1
-            });
-            let fields = &mut self.0[route].1;
-            let new: Vec<_> = read.fields().iter().filter(|it| !fields.contains(it)).collect();
-            fields.extend(new.into_iter().cloned());
-            route
-        };
-        function.routes().iter().map(route).collect()
+            let columns: Fields = all.iter().filter(is_read).cloned().collect();
+            let mut options = ScanOptions::new(Arc::new(Schema::new(columns)));
+            options.routes = routes.iter().map(Route::in_scan).collect();
+            options.little_endian = little_endian_columns(&pin.columns);
+            options.memory = least + (spare * bytes(files) / all_bytes) as usize;
+            options.batch_rows = runs.iter().map(|it| it.function.batch_rows()).min().unwrap_or(1);
+            options.prune = prune_for_all(&wants);
+            reads.sources.push(Source::new(stores, files, &pin.block_column, options)?);
+            reads.uses.push(wants.len());
+        }
+        Ok(reads)
     }
+}
 
-    pub fn finish(self) -> Vec<Route> {
-        let route = |(pushdown, fields): (Pushdown, Vec<FieldRef>)| Route {
-            schema: Arc::new(Schema::new(fields)),
-            predicates: pushdown.predicates,
-        };
-        self.0.into_iter().map(route).collect()
-    }
+/// Inputs that want the same rows share a route, with the columns of all.
+fn merge(routes: &mut Vec<Route>, wanted: &Route) -> usize {
+    let suits = |route: &Route| route.pushdown.tests == wanted.pushdown.tests;
+    let at = routes.iter().position(suits).unwrap_or_else(|| {
+        let mut new = wanted.clone();
+        // The scan evaluates clones of a predicate once.
+        let known =
+            routes.iter().flat_map(|it| it.pushdown.tests.iter().zip(&it.pushdown.predicates));
+        for (test, predicate) in known {
+            if let Some(at) = new.pushdown.tests.iter().position(|own| own == test) {
+                new.pushdown.predicates[at] = predicate.clone();
+            }
+        }
+        routes.push(new);
+        routes.len() - 1
+    });
+    add_columns(&mut routes[at], wanted.schema.fields());
+    at
+}
+
+fn add_columns<'a>(route: &mut Route, columns: impl IntoIterator<Item = &'a FieldRef>) {
+    let fields = route.schema.fields().iter().cloned();
+    let all: Fields = fields.chain(columns.into_iter().cloned()).unique().collect();
+    route.schema = Arc::new(Schema::new(all));
+}
+
+/// Skips the row groups that no input has a use for.
+fn prune_for_all(wants: &[Want]) -> Option<Prune> {
+    let all = wants.iter().map(|want| want.route.pushdown.prune.clone());
+    let all: Vec<Prune> = all.collect::<Option<_>>()?;
+    Some(Arc::new(move |group| all.iter().all(|skips| skips(group))))
 }

@@ -1,4 +1,4 @@
-//! The functions that share a task's scan. Each gets every piece of input, and fails alone.
+//! The functions that share a task's scan. Each gets every step, and fails alone.
 //!
 //! All live consumers stand at the same position, so a checkpoint is one result from each.
 
@@ -7,13 +7,16 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use futures::future::join_all;
+use itertools::Itertools;
 use rebundle_model::Span;
 use rebundle_model::worker_link::Ending;
 
 use super::Runner;
-use super::consumer::{Consumer, Terms, ending};
+use super::consumer::{Consumer, Terms, Usage, ending};
+use super::gather::{Size, Step};
 use super::lease::{Checkpoint, LeasedTask};
-use crate::{Fault, Input};
+use super::pace::Pieces;
+use crate::{Fault, Input, StepCache};
 
 /// A consumer leaves the scan once it has cost this many times what the scan and an average other
 /// consumer have. By then sharing saves it little, and it holds up the rest.
@@ -38,14 +41,15 @@ pub struct SharedScan<'a> {
     pub output_bytes: usize,
 }
 
-/// The size of one piece of input.
+/// What decided the size of a step.
 #[derive(Clone, Copy)]
-pub enum Load<'a> {
-    /// The rows of each input.
-    Rows(&'a [usize]),
-    /// `fullness` is its bytes over those that a piece should have.
-    Blocks { rows: u64, fullness: f64 },
-    /// One whose size does not follow the pace.
+pub enum Load {
+    /// The rows that each function can take in one call.
+    Rows,
+    /// The pace of steps. Its blocks have so many rows of the largest source.
+    Blocks {
+        rows: u64,
+    },
     Fixed,
 }
 
@@ -54,7 +58,10 @@ pub struct Again;
 
 impl<'a> SharedScan<'a> {
     pub fn new(runner: &'a Runner, lease: &'a Arc<LeasedTask>, consumers: Vec<Consumer>) -> Self {
-        consumers.iter().for_each(|consumer| consumer.run.pace.lock().begin_task());
+        for Consumer { run, .. } in &consumers {
+            run.calls.lock().begin_task();
+            run.steps.lock().begin_task();
+        }
         let (start, now) = (lease.task.span.start, Instant::now());
         Self {
             runner,
@@ -73,50 +80,27 @@ impl<'a> SharedScan<'a> {
         self.consumers.len() > 1
     }
 
-    /// The rows that every consumer can take in one call.
+    /// The rows that every consumer can take in one step of blocks.
     pub fn pace(&self) -> u64 {
-        self.consumers.iter().map(|consumer| consumer.run.pace.lock().rows()).min().unwrap_or(1)
+        self.consumers.iter().map(|consumer| consumer.run.steps.lock().rows()).min().unwrap_or(1)
     }
 
     /// Each input of each consumer, with the rows of it that the consumer can take in one call.
     pub fn paces(&self) -> impl Iterator<Item = (usize, usize)> {
         self.consumers.iter().flat_map(|consumer| {
-            let rows = (consumer.run.pace.lock().rows() as usize).div_ceil(consumer.inputs.len());
+            let rows =
+                (consumer.run.calls.lock().rows() as usize).div_ceil(consumer.inputs.len().max(1));
             consumer.inputs.iter().map(move |input| (*input, rows))
         })
     }
 
-    /// Gives every consumer its part of the input, one after the other.
-    pub async fn feed(&mut self, inputs: &[Input], load: Load<'_>) -> Result<(), Again> {
-        let sharers = self.consumers.len() as u32;
+    /// Gives every consumer its part of the step, one after the other.
+    pub async fn feed(&mut self, step: &Step, load: Load) -> Result<(), Again> {
+        let (lease, cache) = (self.lease, StepCache::default());
         for turn in 0..self.consumers.len() {
-            let rows_of = |all: &[usize], consumer: &Consumer| -> u64 {
-                consumer.inputs.iter().map(|input| all[*input] as u64).sum()
-            };
-            if matches!(load, Load::Rows(all) if rows_of(all, &self.consumers[turn]) == 0) {
-                continue;
-            }
-            let (at, spent) = (self.consumers[turn].at, self.consumers[turn].spent);
-            let shared = self.live().any(|other| other.at != at);
-            let limits =
-                shared.then(|| (self.time_left(at, spent), self.runner.budget.operators() / 2));
-            let terms = Terms { since: self.done.start, frugal: self.frugal, limits };
-            let consumer = &mut self.consumers[turn];
-            let call = self.lease.ended(at).run_until_cancelled(consumer.feed(inputs, terms)).await;
-            self.in_consumers += consumer.spent - spent;
-            match call {
-                Some(Ok(usage)) => {
-                    self.output_bytes = usage.output_bytes;
-                    let (rows, fullness) = match load {
-                        Load::Rows(all) => (
-                            rows_of(all, consumer),
-                            usage.output_bytes as f64 / OUTPUT_BYTES as f64,
-                        ),
-                        Load::Blocks { rows, fullness } => (rows, fullness),
-                        Load::Fixed => continue,
-                    };
-                    consumer.run.pace.lock().observe(rows, usage.time, fullness, sharers);
-                }
+            let at = self.consumers[turn].at;
+            match lease.ended(at).run_until_cancelled(self.serve(turn, step, load, &cache)).await {
+                Some(Ok(())) => {}
                 Some(Err(Fault::Memory(_))) if !self.frugal && self.consumers.len() == 1 => {
                     return Err(self.start_again());
                 }
@@ -130,6 +114,73 @@ impl<'a> SharedScan<'a> {
         }
         self.drop_ended();
         Ok(())
+    }
+
+    /// One consumer's turn, from which it learns its pace.
+    async fn serve(
+        &mut self,
+        turn: usize,
+        step: &Step,
+        load: Load,
+        cache: &StepCache,
+    ) -> Result<(), Fault> {
+        let (consumer, sharers) = (&self.consumers[turn], self.consumers.len() as u32);
+        let (run, before) = (Arc::clone(&consumer.run), consumer.spent);
+        let own: Size = consumer.inputs.iter().filter_map(|at| step.sizes.get(*at)).copied().sum();
+        // Only a huge or costly block exceeds the pace. Leased by its rows, it could be split.
+        let is_stuck = matches!(load, Load::Blocks { rows } if rows > run.steps.lock().rows());
+        let until = (is_stuck && run.is_row_wise()).then_some(before + SLOW_FLOOR);
+        let note_call = |rows, usage: Usage| {
+            let fullness = usage.output_bytes as f64 / OUTPUT_BYTES as f64;
+            run.calls.lock().observe(rows, usage.time, fullness, sharers);
+        };
+        let inputs = || (consumer.select(&step.inputs), cache.for_inputs(&consumer.inputs));
+        match load {
+            Load::Rows | Load::Blocks { .. } if own.rows == 0 => {}
+            Load::Blocks { .. } if run.is_row_wise() && own.rows > run.calls.lock().rows() => {
+                let mut pieces = Pieces::new(inputs().0);
+                while let most = { run.calls.lock().rows() }
+                    && let Some((piece, rows)) = pieces.next(most).await?
+                {
+                    note_call(rows, self.call(turn, (piece, StepCache::default()), until).await?);
+                }
+            }
+            Load::Rows | Load::Blocks { .. } | Load::Fixed => {
+                note_call(own.rows, self.call(turn, inputs(), until).await?);
+            }
+        }
+        if let Load::Blocks { rows } = load {
+            let (consumer, budget) = (&self.consumers[turn], self.runner.budget);
+            let bytes = |size: Size, most: usize| size.bytes as f64 / most as f64;
+            let own = consumer.inputs.iter().unique().map(|at| step.sizes[*at]).sum();
+            // Operators hold several copies of their input.
+            let own = bytes(own, budget.operators() / if self.frugal { 32 } else { 8 });
+            let all = bytes(step.sizes.iter().copied().sum(), budget.spool() * 3 / 4);
+            run.steps.lock().observe(rows, consumer.spent - before, own.max(all), sharers);
+        }
+        Ok(())
+    }
+
+    /// The consumer may not have spent more than `until` in all when the call ends.
+    async fn call(
+        &mut self,
+        turn: usize,
+        (inputs, cache): (Vec<Input>, StepCache),
+        until: Option<Duration>,
+    ) -> Result<Usage, Fault> {
+        let (at, spent) = (self.consumers[turn].at, self.consumers[turn].spent);
+        let shared = self.live().any(|other| other.at != at);
+        let times =
+            [shared.then(|| self.time_left(at, spent)), until.map(|it| it.saturating_sub(spent))];
+        let terms = Terms {
+            since: self.done.start,
+            frugal: self.frugal,
+            time: times.into_iter().flatten().min(),
+            batch_bytes: shared.then(|| self.runner.budget.operators() / 2),
+        };
+        let outcome = self.consumers[turn].feed(inputs, cache, terms).await;
+        self.in_consumers += self.consumers[turn].spent - spent;
+        outcome.inspect(|usage| self.output_bytes = usage.output_bytes)
     }
 
     fn time_left(&self, at: usize, spent: Duration) -> Duration {

@@ -7,13 +7,17 @@ use arrow::datatypes::{Fields, Schema};
 use futures::{StreamExt, stream};
 use object_store::ObjectStore;
 use parking_lot::Mutex;
-use rebundle_columnar::{Io, Keep, Scan, ScanBatch, ScanOptions};
+use rebundle_columnar::{Footers, Io, Keep, Scan, ScanBatch, ScanOptions};
 use rebundle_model::connection::StoreAccess;
 use rebundle_model::table::SourceFile;
-use rebundle_model::{BlockRange, Problem, layout};
+use rebundle_model::{BlockRange, Problem, Span, layout};
 
 use super::LeasedTask;
 use crate::{Batches, Fault, Route};
+
+/// A scan that is cut into steps gives at most this many rows at a time. A page is then mostly used
+/// while it is in the cache, and a route that takes few rows still gets enough to be worth a call.
+const LONG_BATCH_ROWS: usize = 65_536;
 
 /// One client for each bucket, so that connections outlive tasks.
 pub struct Stores {
@@ -68,25 +72,47 @@ impl Source {
         block_column: &str,
         options: ScanOptions,
     ) -> Result<Self, Problem> {
-        let options = ScanOptions { io: stores.io.clone(), ..options };
+        let options = ScanOptions { io: stores.io.clone(), footers: Footers::default(), ..options };
         let open = |file: &SourceFile| Ok((stores.bucket(&file.bucket)?, file.clone()));
         let files = files.iter().map(open).collect::<Result<_, Problem>>()?;
         Ok(Self { files, block_column: block_column.to_owned(), options })
     }
 
-    pub fn files(&self) -> impl Iterator<Item = &SourceFile> {
+    fn files(&self) -> impl Iterator<Item = &SourceFile> {
         self.files.iter().map(|(_, file)| file)
+    }
+
+    pub fn rows(&self) -> u64 {
+        self.files().map(|file| file.rows).sum()
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.files().map(|file| file.bytes).sum()
+    }
+
+    /// Whether its files have no rows of other blocks.
+    pub fn lies_in(&self, blocks: BlockRange) -> bool {
+        self.files().all(|it| blocks.start <= it.blocks.start && it.blocks.end <= blocks.end)
     }
 
     /// The same files, read for one route alone.
     pub fn only(&self, route: &Route) -> Self {
-        let mut only = self.clone();
-        let fields = self.options.schema.fields().iter();
-        let fields = fields.filter(|field| route.schema.fields().find(field.name()).is_some());
-        only.options.schema = Arc::new(Schema::new(fields.cloned().collect::<Fields>()));
-        only.options.routes = vec![route.in_scan()];
+        let mut only = self.narrowed(route.in_scan());
         only.options.prune = route.pushdown.prune.clone();
         only
+    }
+
+    pub fn nth_route(&self, at: usize) -> Self {
+        self.narrowed(self.options.routes[at].clone())
+    }
+
+    fn narrowed(&self, route: rebundle_columnar::Route) -> Self {
+        let mut narrow = self.clone();
+        let fields = self.options.schema.fields().iter();
+        let fields = fields.filter(|field| route.schema.fields().find(field.name()).is_some());
+        narrow.options.schema = Arc::new(Schema::new(fields.cloned().collect::<Fields>()));
+        narrow.options.routes = vec![route];
+        narrow
     }
 
     /// Starts to fetch the rows of `blocks`, with these options unless `adjust` changes them.
@@ -99,13 +125,18 @@ impl Source {
         Scan::start(inputs.collect(), options)
     }
 
-    /// As [`Self::scan`], for the block column alone.
+    /// As [`Self::scan`], in long batches, and perhaps only of some positions.
+    pub fn scan_in_steps(&self, blocks: BlockRange, span: Option<Span>) -> Scan {
+        self.scan(blocks, |options| (options.span, options.batch_rows) = (span, LONG_BATCH_ROWS))
+    }
+
+    /// As [`Self::scan`], for the block column alone, of every row.
     pub fn scan_blocks(&self, blocks: BlockRange) -> Scan {
         self.scan(blocks, |options| {
             let column = options.schema.index_of(&self.block_column);
             let narrow = column.and_then(|at| options.schema.project(&[at]));
             options.schema = Arc::new(narrow.expect("a source has its block column"));
-            options.routes.iter_mut().for_each(|route| route.schema = Arc::clone(&options.schema));
+            options.routes.clear();
         })
     }
 }
@@ -113,26 +144,29 @@ impl Source {
 /// A scan whose bytes and waits are charged to a task.
 pub struct Reader {
     pub scan: Scan,
+    /// Every row before this one has been given.
+    pub position: u64,
     lease: Arc<LeasedTask>,
     charged: u64,
 }
 
 impl Reader {
     pub fn new(scan: Scan, lease: &Arc<LeasedTask>) -> Self {
-        Self { scan, lease: Arc::clone(lease), charged: 0 }
+        Self { scan, position: 0, lease: Arc::clone(lease), charged: 0 }
     }
 
     pub async fn next(&mut self) -> Result<Option<ScanBatch>, Fault> {
-        Ok(self.next_routed().await?.map(|mut batches| batches.swap_remove(0)))
+        Ok(self.next_until(u64::MAX).await?.map(|mut batches| batches.swap_remove(0)))
     }
 
-    pub async fn next_routed(&mut self) -> Result<Option<Vec<ScanBatch>>, Fault> {
+    /// The next rows of each route, but none from `end` on.
+    pub async fn next_until(&mut self, end: u64) -> Result<Option<Vec<ScanBatch>>, Fault> {
         // The slot's queue shares this thread, and may have a task to start fetching for.
         tokio::task::yield_now().await;
-        let next = self.lease.with_store(self.scan.next_routed()).await;
+        let next = self.lease.with_store(self.scan.next_until(end)).await;
         let fetched = self.scan.fetched_bytes();
         self.lease.count_read(fetched - std::mem::replace(&mut self.charged, fetched));
-        Ok(next?)
+        Ok(next?.inspect(|routes| self.position = routes[0].position))
     }
 
     pub fn into_batches(self) -> Batches {

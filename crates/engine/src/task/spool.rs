@@ -1,31 +1,50 @@
 //! Keeps input so that it can be read again: in memory up to a limit, and the rest on scratch disk.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use arrow::array::RecordBatch;
+use arrow::compute::concat_batches;
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
 use futures::{StreamExt, TryStreamExt, stream};
 use rebundle_columnar::{ScratchFile, ScratchWriter};
 
-use crate::batches::{unpin, visible_bytes};
+use super::gather::Size;
+use crate::batches::{BATCH_BYTES, unpin, visible_bytes};
 use crate::{Batches, Fault, Input};
 
 pub struct Spool {
-    scratch: PathBuf,
-    memory: usize,
+    scratch: Arc<Path>,
+    /// The bytes that it and its siblings may yet hold.
+    room: Arc<AtomicUsize>,
     held: Vec<RecordBatch>,
     spill: Option<(StreamWriter<ScratchWriter>, ScratchFile)>,
-    bytes: usize,
+    size: Size,
 }
 
 impl Spool {
     pub fn new(scratch: &Path, memory: usize) -> Self {
-        Self { scratch: scratch.to_owned(), memory, held: Vec::new(), spill: None, bytes: 0 }
+        Self::with_room(scratch.into(), Arc::new(memory.into()))
     }
 
-    pub fn bytes(&self) -> usize {
-        self.bytes
+    fn with_room(scratch: Arc<Path>, room: Arc<AtomicUsize>) -> Self {
+        Self { scratch, room, held: Vec::new(), spill: None, size: Size::default() }
+    }
+
+    /// An empty one, which shares this one's memory.
+    pub fn sibling(&self) -> Self {
+        Self::with_room(Arc::clone(&self.scratch), Arc::clone(&self.room))
+    }
+
+    /// An empty one, with one of so many parts of the memory that this one has left.
+    pub fn part(&self, of: usize) -> Self {
+        Self::new(&self.scratch, self.room.load(Relaxed) / of)
+    }
+
+    pub fn size(&self) -> Size {
+        self.size
     }
 
     pub fn push(&mut self, batch: RecordBatch) -> Result<(), Fault> {
@@ -38,8 +57,11 @@ impl Spool {
         if batch.num_rows() == 0 {
             return Ok(());
         }
-        self.bytes += visible_bytes(&batch);
-        if self.bytes <= self.memory {
+        let bytes = visible_bytes(&batch);
+        self.size.rows += batch.num_rows() as u64;
+        self.size.bytes += bytes;
+        if self.spill.is_none() && bytes <= self.room.load(Relaxed) {
+            self.room.fetch_sub(bytes, Relaxed);
             self.held.push(batch);
             return Ok(());
         }
@@ -55,11 +77,18 @@ impl Spool {
         writer.write(&unpin(batch)?).map_err(Fault::scratch)
     }
 
-    pub async fn fill(mut self, mut batches: Batches) -> Result<Self, Fault> {
-        while let Some(batch) = batches.try_next().await? {
-            self.push(batch)?;
+    /// Every batch costs a function something, however few its rows.
+    pub fn join_small_batches(&mut self) -> Result<(), Fault> {
+        let mut small = std::mem::take(&mut self.held).into_iter().peekable();
+        while let Some(first) = small.next() {
+            let (mut bytes, mut some) = (visible_bytes(&first), vec![first]);
+            while let Some(next) = small.next_if(|_| bytes < BATCH_BYTES) {
+                bytes += visible_bytes(&next);
+                some.push(next);
+            }
+            self.held.push(concat_batches(some[0].schema_ref(), &some)?);
         }
-        Ok(self)
+        Ok(())
     }
 
     /// The file goes when the input and its readers do.
@@ -80,8 +109,6 @@ fn read(file: &ScratchFile) -> Batches {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use arrow::array::{BinaryViewArray, Int64Array, ListArray, StructArray};
     use arrow::buffer::OffsetBuffer;
     use arrow::datatypes::{DataType, Field};

@@ -55,6 +55,8 @@ async fn a_consumer_that_panics_or_never_answers_leaves_the_others_to_finish() {
         |(_, run): &(_, Arc<Loaded>)| JobId { run: run.plan.run.clone(), bundle, generation: 0 };
     let task = Task {
         id: TaskId { epoch: Epoch(1), serial: 1 },
+        by_blocks: false,
+        tables: Vec::new(),
         digests: None,
         bundle,
         span: Span { start: 0, end: 1 },

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
+use itertools::Itertools;
 use object_store::{ObjectStore, ObjectStoreExt};
 use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
@@ -15,7 +16,7 @@ use parquet::file::properties::WriterProperties;
 use rebundle_columnar::Footer;
 use rebundle_model::connection::StoreAccess;
 use rebundle_model::hash_keys::HashQuestion;
-use rebundle_model::plan::{Function, Language, RunPlan};
+use rebundle_model::plan::{Function, Language, RunPlan, Splitting};
 use rebundle_model::schema::{Column, Columns};
 use rebundle_model::slot_link::{Check, Checked, FromSlot, PythonSetup, SlotSetup, ToSlot};
 use rebundle_model::table::{SourceFile, TablePin, TableVersion};
@@ -324,17 +325,27 @@ impl Slot {
         Run { plan, inputs: used.into_iter().map(|table| table.files).collect() }
     }
 
+    /// It is cut by blocks if any of the runs must be.
     pub fn start(&mut self, runs: &[&Run], span: Span) -> Task {
+        self.start_as(runs, span, runs.iter().any(|run| run.plan.splitting == Splitting::Blocks))
+    }
+
+    pub fn start_as(&mut self, runs: &[&Run], span: Span, by_blocks: bool) -> Task {
+        let sources = runs.iter().flat_map(|run| run.plan.sources.iter().zip(&run.inputs));
+        let sources = sources.map(|(pin, files)| (pin.id, files.clone()));
+        let (tables, inputs) = sources.unique_by(|(table, _)| *table).unzip();
         runs.iter().for_each(|run| self.send(ToSlot::Plan(Arc::new(run.plan.clone()))));
         self.serial += 1;
         let job = |run: &&Run| JobId { run: run.plan.run.clone(), bundle: BUNDLE, generation: 0 };
         let task = Task {
             id: TaskId { epoch: Epoch(1), serial: self.serial },
+            by_blocks,
+            tables,
             digests: None,
             bundle: BUNDLE,
             span,
             jobs: runs.iter().map(job).collect(),
-            inputs: runs[0].inputs.clone(),
+            inputs,
         };
         self.send(ToSlot::Run(task.clone()));
         task

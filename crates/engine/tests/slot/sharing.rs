@@ -1,8 +1,9 @@
 //! Runs that share a scan share nothing else.
 
-use rebundle_model::AttemptId;
+use itertools::Itertools;
 use rebundle_model::slot_link::{FromSlot, ToSlot};
 use rebundle_model::worker_link::Ending;
+use rebundle_model::{AttemptId, BUNDLE_BLOCKS, Span};
 
 use crate::control::HOT;
 use crate::data::{Shape, logs};
@@ -35,6 +36,51 @@ fn members_get_what_they_would_alone_from_one_read_and_fail_alone() {
         }
         assert!(shared.iter().map(bytes).sum::<u64>() < bytes_alone * 2 / 3);
     }
+}
+
+const ALL_BLOCKS: Span = Span { start: 0, end: BUNDLE_BLOCKS };
+
+#[test]
+fn runs_of_any_sources_and_splitting_read_each_byte_once_in_any_order_of_blocks() {
+    let world = World::new();
+    for sorted in [true, false] {
+        let table = |name, seed, rows| {
+            let shape = Shape { seed, rows, sorted, width: 99, ..Shape::default() };
+            world.table(name, &[logs(&shape)], 30_000)
+        };
+        let tables = [&table("logs", 1, 100_000), &table("txs", 2, 40_000)];
+        let mut slot = world.slot();
+        let runs = [
+            "SELECT block_number, id, data FROM logs WHERE kind = 'swap' AND n = 1",
+            "SELECT block_number, id, data FROM txs WHERE kind = 'mint' AND n = 2",
+            "SELECT block_number, count(DISTINCT data) AS c FROM logs GROUP BY 1",
+            "SELECT block_number, t.data, l.id FROM txs t JOIN logs l USING (block_number, n) \
+             WHERE l.kind = 'swap' AND t.id % 100 = 0",
+        ]
+        .map(|text| slot.submit(text, &tables));
+        let task = slot.start(&runs.each_ref(), ALL_BLOCKS);
+        let shared = slot.follow(&task, |_, _| {});
+        for (run, attempt) in runs.iter().zip(&shared) {
+            let alone = slot.complete(run, run.all());
+            let [ours, its] =
+                [attempt, &alone].map(|it| world.rows(&it.results).into_iter().sorted());
+            assert!(its.len() >= 1000 && ours.eq(its), "{}", run.plan.function.text);
+        }
+        let read: u64 = shared.iter().flat_map(|it| &it.results).map(|it| it.bytes_read).sum();
+        let stored: u64 = tables.iter().map(|table| table.files[0].bytes).sum();
+        assert!(read < stored + stored / 20, "{read} of {stored}");
+    }
+}
+
+#[test]
+fn a_row_wise_job_that_is_stuck_in_one_block_leaves_to_be_cut_by_rows() {
+    let world = World::new();
+    let shape = Shape { rows: 200_000, blocks: 1500..1501, ..Shape::default() };
+    let logs = world.table("logs", &[logs(&shape)], 50_000);
+    let mut slot = world.slot();
+    let run = slot.submit(HOT, &[&logs]);
+    let task = slot.start_as(&[&run], ALL_BLOCKS, true);
+    assert_eq!(slot.follow(&task, |_, _| {})[0].ending, Ending::Unshared);
 }
 
 #[test]

@@ -7,10 +7,12 @@ use arrow::array::{ArrayRef, BooleanArray, RecordBatch, UInt32Array};
 use arrow::compute::{cast, filter_record_batch};
 use arrow::datatypes::DataType;
 use datafusion::prelude::SessionContext;
+use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use rebundle_model::Span;
 use rebundle_model::plan::Splitting;
+use rebundle_model::worker_link::Ending;
+use rebundle_model::{BUNDLE_BLOCKS, Span};
 
 use crate::data::{Shape, logs};
 use crate::harness::{World, text_rows};
@@ -161,15 +163,13 @@ fn split_output_equals_unsplit(seed: u64, sorted: bool, width: usize) {
 
     let classes = [(Splitting::Rows, ROWS), (Splitting::Blocks, BLOCKS), (Splitting::Never, NEVER)];
     let plain = classes.iter().flat_map(|(c, all)| all.iter().map(move |text| (*c, *text, *text)));
+    let mut sharers = Vec::new();
     for (class, text, stock) in plain.chain(BORROWED.iter().copied()) {
         let run = slot.submit(text, &[&logs, &txs]);
         assert_eq!(run.plan.splitting, class, "{text}");
-        let end = run.all().end;
-        let mut cuts: Vec<u64> = (0..4).map(|_| rng.random_range(0..end)).chain([0, end]).collect();
-        cuts.sort_unstable();
-        cuts.dedup();
-        let spans = cuts.windows(2).map(|pair| Span { start: pair[0], end: pair[1] });
-        let results: Vec<_> = spans.flat_map(|span| slot.complete(&run, span).results).collect();
+        let spans = cut_up(run.all().end, &mut rng);
+        let results: Vec<_> =
+            spans.iter().flat_map(|it| slot.complete(&run, *it).results).collect();
 
         let mut got = world.rows(&results);
         let tables = [("logs", &logs_rows), ("chain.txs", &txs_rows)];
@@ -178,8 +178,43 @@ fn split_output_equals_unsplit(seed: u64, sorted: bool, width: usize) {
             got.sort_unstable();
             wanted.sort_unstable();
         }
-        assert!(got == wanted, "seed {seed}, cuts {cuts:?}: {text}");
+        assert!(got == wanted, "seed {seed}, spans {spans:?}: {text}");
+        sharers.extend((class != Splitting::Never).then_some((run, wanted)));
     }
+
+    // Whatever their sources, and whether they are row-wise or block-local.
+    sharers.shuffle(&mut rng);
+    for crew in sharers.chunks(12) {
+        let runs: Vec<_> = crew.iter().map(|(run, _)| run).collect();
+        let mut results = vec![Vec::new(); runs.len()];
+        for span in cut_up(BUNDLE_BLOCKS, &mut rng) {
+            let task = slot.start_as(&runs, span, true);
+            for (at, mut attempt) in slot.follow(&task, |_, _| {}).into_iter().enumerate() {
+                // A busy machine can make any member seem slow.
+                if attempt.ending == Ending::Unshared {
+                    let task = slot.start_as(&runs[at..=at], span, true);
+                    attempt = slot.follow(&task, |_, _| {}).remove(0);
+                }
+                assert_eq!(attempt.ending, Ending::Finished, "{}", runs[at].plan.function.text);
+                assert_eq!(attempt.tiles_from(span.start), span.end);
+                results[at].extend(attempt.results);
+            }
+        }
+        for ((run, wanted), results) in crew.iter().zip(results) {
+            let (text, mut got) = (&run.plan.function.text, world.rows(&results));
+            if !text.contains("FROM logs ORDER BY") {
+                got.sort_unstable();
+            }
+            assert!(got == *wanted, "seed {seed}, shared: {text}");
+        }
+    }
+}
+
+fn cut_up(end: u64, rng: &mut ChaCha8Rng) -> Vec<Span> {
+    let mut cuts: Vec<u64> = (0..4).map(|_| rng.random_range(0..end)).chain([0, end]).collect();
+    cuts.sort_unstable();
+    cuts.dedup();
+    cuts.windows(2).map(|pair| Span { start: pair[0], end: pair[1] }).collect()
 }
 
 #[test]
@@ -192,7 +227,7 @@ fn split_output_equals_unsplit_on_unsorted_input() {
     (3..6).for_each(|seed| split_output_equals_unsplit(seed, false, 16));
 }
 
-/// Input past a few megabytes is not kept in memory, but counted first and then cut or dealt.
+/// Files of a few megabytes do not come with their footers.
 #[test]
 fn split_output_equals_unsplit_on_large_sorted_input() {
     (6..8).for_each(|seed| split_output_equals_unsplit(seed, true, 900));

@@ -124,7 +124,8 @@ impl Scheduler {
         let run = self.runs.get_mut(id).expect("only an unfinished run starts");
         let Some(inputs) = run.inputs.as_ref().filter(|_| run.holds_back()) else { return };
         let working = run.jobs.iter().filter_map(|(bundle, job)| Some((*bundle, job.working()?)));
-        let tiled = working.filter(|(bundle, job)| job.is_tiled(inputs.extent(*bundle)));
+        let tiled =
+            working.filter(|(bundle, job)| job.is_tiled(inputs.extent(*bundle, job.by_blocks)));
         for (bundle, has_rows) in tiled.map(|it| (it.0, inputs.has_rows(it.0))).collect_vec() {
             self.out.count(Rare::HeldBackRecovered);
             run.hold_back(bundle);

@@ -27,6 +27,8 @@ enum StageRecord {
         failures: u32,
         last_failure: Option<FailureRecord>,
         alone: bool,
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        by_blocks: bool,
     },
     Sealed {
         manifest: Manifest,
@@ -84,6 +86,7 @@ impl From<&Job> for JobRecord {
                 failures: working.failures,
                 last_failure: working.last_failure.as_ref().map(FailureRecord::from),
                 alone: working.alone,
+                by_blocks: working.by_blocks,
             },
             (Stage::Sealed(sealed), None) => {
                 StageRecord::Sealed { manifest: sealed.manifest.clone() }
@@ -112,12 +115,13 @@ impl From<JobRecord> for Job {
         let result =
             |ResultRecord { task, span, files, digest }| Accepted { task, span, files, digest };
         let stage = match stage {
-            StageRecord::Working { accepted, failures, last_failure, alone } => {
+            StageRecord::Working { accepted, failures, last_failure, alone, by_blocks } => {
                 Stage::Working(Box::new(Working {
                     accepted: accepted.into_iter().map(result).collect(),
                     failures,
                     last_failure: last_failure.map(Failure::from),
                     alone,
+                    by_blocks,
                     ..Working::default()
                 }))
             }

@@ -61,7 +61,10 @@ impl Scheduler {
         let names = || function.sources.iter().map(|pin| &pin.name);
         now - joins.first < YOUNG_FOR
             && (joins.latest.is_some_and(|latest| now - latest < BURST_GAP)
-                || self.arrivals.expected(now).any(|sources| sources.iter().eq(names())))
+                || self
+                    .arrivals
+                    .expected(now)
+                    .any(|sources| names().any(|name| sources.contains(name))))
     }
 
     /// The costliest bundles go first, so they are what a run that starts alone is in the middle of
@@ -82,8 +85,11 @@ impl Scheduler {
         };
         let (mut waiting, mut young, mut long) = (Vec::new(), Vec::new(), Vec::new());
         for (id, task) in self.live_tasks().filter(is_missed).collect_vec() {
-            let (weight, outlook) =
-                (inputs.weight_of(task.bundle, task.span), self.outlook(id, task));
+            let own = self.leased_runs(id, task).filter_map(|run| run.inputs.as_ref());
+            let share = own.map(|its| its.weight_of(task.part()) / its.weight(task.bundle) as f64);
+            let weight = inputs.weight(task.bundle) as f64 * share.fold(0.0, f64::max);
+            let outlook = self.outlook(id, task);
+            let could_join_rest = task.by_blocks || late.is_row_wise();
             let left =
                 if outlook.is_known() { outlook.left } else { weight * GUESSED_MS_PER_WEIGHT };
             let is_hot = weight > late.record.ordinary_weight * HOT_FACTOR;
@@ -96,7 +102,7 @@ impl Scheduler {
                 waiting.push(id);
             } else if is_long && outlook.elapsed < RESTART_WITHIN_MS {
                 young.push(id);
-            } else if is_long && self.can_split(id, task) {
+            } else if is_long && could_join_rest && self.can_split(id, task) {
                 long.push((id, left));
             }
         }

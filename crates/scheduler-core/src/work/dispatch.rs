@@ -12,7 +12,7 @@ use std::time::Duration;
 use itertools::Itertools;
 use rebundle_model::{JobId, UserName, WorkerId};
 
-use super::sharing::Assignment;
+use super::crews::Assignment;
 use crate::Scheduler;
 use crate::job::WHOLE_SLOT;
 use crate::run::Run;
@@ -137,7 +137,7 @@ impl Scheduler {
 
     fn is_short(&self, piece: &Assignment) -> bool {
         let runs = piece.jobs.iter().map(|job| &self.runs[&job.run]);
-        let Some(predicted) = self.predict(runs, piece.bundle, piece.span) else { return false };
+        let Some(predicted) = self.predict(runs, piece.part) else { return false };
         let mut scans = BTreeMap::<_, f64>::new();
         for run in self.wanting_runs() {
             if let Some((seat, ms)) = run.seat.zip(run.record.ordinary_ms()) {

@@ -68,6 +68,9 @@ impl Scheduler {
             }
             // A slot that dies takes every attempt in it along, so this one may be innocent.
             Ending::Unshared | Ending::Failed(_) => {
+                if !shared {
+                    self.count_rows_again(job);
+                }
                 self.go_alone(job);
                 self.suspect(&job.run);
             }
@@ -88,6 +91,16 @@ impl Scheduler {
             worker.resting_until = Some(awake + rest.min(LONGEST_REST));
             worker.releases_in_a_row += u32::from(was_last);
         });
+    }
+
+    /// For a row-wise job that is stuck in one block even alone. Cut by rows, it can be split.
+    fn count_rows_again(&mut self, id: &JobId) {
+        let job = self.runs.get_mut(&id.run).and_then(|run| run.needs(id));
+        if let Some(job) = job.filter(|job| job.by_blocks) {
+            job.accepted.clear();
+            self.revoke_all(&id.run, id.bundle);
+            self.out.write(self.runs[&id.run].save_job(id.bundle));
+        }
     }
 
     fn go_alone(&mut self, id: &JobId) {

@@ -76,7 +76,7 @@ impl Scheduler {
             || self.fleet.usable().any(|other| other != worker && !fitness.is_resting(other, now));
         let is_retry = || {
             let piece = self.next_piece(run);
-            piece.and_then(|piece| fitness.avoided.get(&piece.bundle)).is_some_and(is_avoided)
+            piece.and_then(|piece| fitness.avoided.get(&piece.part.bundle)).is_some_and(is_avoided)
         };
         let waits_for_other = fitness.avoided.values().any(is_avoided) && is_retry() && has_other();
         !waits_for_other && !fitness.is_resting(worker, now)

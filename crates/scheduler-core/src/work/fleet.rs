@@ -10,6 +10,7 @@ use rebundle_model::time::millis;
 use rebundle_model::{BundleId, JobId, RunId, Span, TaskId, Tick, WorkerId};
 
 use super::missing::Missing;
+use super::sources::Part;
 use crate::LinkId;
 use crate::job::WHOLE_SLOT;
 use crate::run::Run;
@@ -72,6 +73,7 @@ pub(super) struct Task {
     pub worker: WorkerId,
     pub bundle: BundleId,
     pub span: Span,
+    pub by_blocks: bool,
     /// The attempts that have not ended, revoked ones included.
     pub jobs: Vec<JobId>,
     pub shared: bool,
@@ -109,10 +111,13 @@ pub(super) struct Sample {
 }
 
 impl Task {
+    pub fn part(&self) -> Part {
+        Part { bundle: self.bundle, span: self.span, by_blocks: self.by_blocks }
+    }
+
     pub fn new(
         worker: WorkerId,
-        bundle: BundleId,
-        span: Span,
+        Part { bundle, span, by_blocks }: Part,
         jobs: Vec<JobId>,
         now: Tick,
     ) -> Self {
@@ -120,6 +125,7 @@ impl Task {
             worker,
             bundle,
             span,
+            by_blocks,
             shared: jobs.len() > 1,
             jobs,
             unshared: Vec::new(),

@@ -1,21 +1,24 @@
 //! Granting and dropping leases. A dropped lease frees its span and nothing more: the attempt may
 //! still report, and is then judged like any other.
 
+use itertools::Itertools;
 use rebundle_model::digest::Comparing;
+use rebundle_model::table::SourceFile;
 use rebundle_model::time::millis;
 use rebundle_model::worker_link::{self, ToWorker};
-use rebundle_model::{AttemptId, BundleId, JobId, RunId, Span, TaskId, WorkerId};
+use rebundle_model::{AttemptId, BundleId, JobId, RunId, Span, TableId, TaskId, WorkerId};
 
+use super::crews::Assignment;
 use super::fleet::{Sample, Task};
-use super::sharing::Assignment;
+use super::sources::Part;
 use crate::job::{Job, Lease, WHOLE_SLOT};
 use crate::{Action, Rare, Scheduler};
 
 impl Scheduler {
     pub(super) fn lease(&mut self, worker: WorkerId, piece: Assignment) -> TaskId {
-        let Assignment { bundle, span, jobs } = piece;
+        let Assignment { part: part @ Part { bundle, span, by_blocks }, jobs } = piece;
         let (id, now) = (TaskId { epoch: self.epoch, serial: self.next_serial() }, self.now.tick);
-        let mut task = Task::new(worker, bundle, span, jobs.clone(), now);
+        let mut task = Task::new(worker, part, jobs.clone(), now);
         task.first =
             Some(Sample { position: span.start, running_ms: 0, store_wait_ms: 0, at: now });
         if task.shared {
@@ -26,20 +29,36 @@ impl Scheduler {
             self.add_lease(id, job, span);
             self.runs.entry(job.run.clone()).and_modify(|run| run.job_mut(bundle).attempts += 1);
         }
-        let inputs = self.runs[&jobs[0].run].inputs.as_ref().expect("a leased run has started");
-        let inputs = inputs.files(bundle);
+        let (tables, inputs) = self.files_for(&jobs);
         let digests = self.digests_for(&jobs);
-        let task = worker_link::Task { id, bundle, span, jobs, inputs, digests };
+        let task = worker_link::Task { id, bundle, span, by_blocks, jobs, inputs, tables, digests };
         self.tell(worker, ToWorker::Lease(task));
         id
+    }
+
+    /// A lone job may read one table in several versions, so its files go by their places.
+    fn files_for(&self, jobs: &[JobId]) -> (Vec<TableId>, Vec<Vec<SourceFile>>) {
+        let inputs =
+            |job: &JobId| self.runs[&job.run].inputs.as_ref().expect("its run has started");
+        if let [job] = jobs {
+            return (Vec::new(), inputs(job).files(job.bundle));
+        }
+        let all = jobs.iter().flat_map(|job| inputs(job).by_table(job.bundle));
+        all.unique_by(|(table, _)| *table).map(|(table, it)| (table, it.cloned().collect())).unzip()
     }
 
     pub(super) fn add_lease(&mut self, id: TaskId, job: &JobId, span: Span) {
         let task = &self.fleet.tasks[&id];
         let share = WHOLE_SLOT / task.jobs.len() as u64;
         let run = self.runs.get_mut(&job.run).expect("only an unfinished run is leased");
-        let leases = &mut run.needs(job).expect("only a needed job is leased").leases;
-        leases.push(Lease { task: id, span, share, since: self.now.tick });
+        assert!(
+            run.may_count(job.bundle, task.by_blocks),
+            "{job} would have two kinds of position"
+        );
+        let by_blocks = task.by_blocks && run.is_row_wise();
+        let working = run.needs(job).expect("only a needed job is leased");
+        working.by_blocks = by_blocks;
+        working.leases.push(Lease { task: id, span, share, since: self.now.tick });
         run.held += share;
         if let Some(link) = self.fleet.workers[&task.worker].link
             && run.has_plan()

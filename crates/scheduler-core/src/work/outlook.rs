@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 
 use rebundle_model::time::millis;
-use rebundle_model::{BundleId, JobId, Span, TaskId, Tick};
+use rebundle_model::{BundleId, JobId, TaskId, Tick};
 
 use super::fitness::Fitness;
 use super::fleet::Task;
+use super::sources::Part;
 use crate::Scheduler;
 use crate::meter::Meter;
 use crate::run::Run;
@@ -146,18 +147,18 @@ impl Scheduler {
     pub(super) fn learn_cost(
         &mut self,
         job: &JobId,
-        span: Span,
+        part: Part,
         cost_ms: u64,
         is_checkpoint: bool,
     ) {
         let run = self.runs.get_mut(&job.run).expect("it has just had a result");
         let (Some(inputs), record) = (&run.inputs, &mut run.record) else { return };
-        let (weight, cost) = (inputs.weight_of(job.bundle, span), cost_ms as f64);
+        let (weight, cost) = (inputs.weight_of(part), cost_ms as f64);
+        let (span, extent) = (part.span, inputs.extent(part.bundle, part.by_blocks));
         record.computing.add(self.now.tick, weight);
         record.slot_time.add(self.now.tick, cost);
 
-        let is_crumb = span.len() < inputs.extent(job.bundle) / LEAST_TELLING_PART
-            && weight < record.ordinary_weight;
+        let is_crumb = span.len() < extent / LEAST_TELLING_PART && weight < record.ordinary_weight;
         if is_crumb && !is_checkpoint {
             return;
         }
@@ -174,7 +175,7 @@ impl Scheduler {
                 }
                 // It says nothing about the other bundles.
                 return;
-            } else if span.len() == inputs.extent(job.bundle) {
+            } else if span.len() == extent {
                 self.heat.note_ordinary(table, job.bundle);
             }
         }
@@ -198,23 +199,25 @@ impl Scheduler {
     /// How long these runs would take together over a span.
     pub(super) fn predict<'a>(
         &self,
-        mut runs: impl Iterator<Item = &'a Run> + Clone,
-        bundle: BundleId,
-        span: Span,
+        runs: impl Iterator<Item = &'a Run>,
+        part: Part,
     ) -> Option<Prediction> {
-        let rate: f64 = runs.clone().map(|run| run.record.ms_per_weight()).sum::<Option<_>>()?;
-        let lead = runs.next()?;
-        let inputs = lead.inputs.as_ref()?;
-        let heat = self.heat.factor(inputs.main_table(), bundle) as f64;
-        let (by_size, ordinary) =
-            (rate * inputs.weight_of(bundle, span), rate * lead.record.ordinary_weight);
-        Some(Prediction { by_size, with_heat: by_size * heat, ordinary })
+        let mut all = None;
+        for run in runs {
+            let (rate, inputs) = run.record.ms_per_weight().zip(run.inputs.as_ref())?;
+            let by_size = rate * inputs.weight_of(part);
+            let all = all.get_or_insert(Prediction { by_size: 0.0, with_heat: 0.0, ordinary: 0.0 });
+            all.by_size += by_size;
+            all.with_heat += by_size * self.heat.factor(inputs.main_table(), part.bundle) as f64;
+            all.ordinary += rate * run.record.ordinary_weight;
+        }
+        all
     }
 
     pub(super) fn outlook(&self, id: TaskId, task: &Task) -> Outlook {
         let now = self.now.tick;
         let elapsed = if task.waiting { 0.0 } else { millis(now - task.started) as f64 };
-        let predicted = self.predict(self.leased_runs(id, task), task.bundle, task.span);
+        let predicted = self.predict(self.leased_runs(id, task), task.part());
         let before_any_input = task.first.filter(|first| first.position == task.span.start);
         let lead_in = before_any_input.map_or(0.0, |first| first.running_ms as f64);
         let measured = task.measured_left(now);

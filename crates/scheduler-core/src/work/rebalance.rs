@@ -194,12 +194,12 @@ impl Scheduler {
     fn is_worth_splitting(&self, id: TaskId, task: &Task, outlook: &Outlook) -> bool {
         let inputs = self.leased_runs(id, task).next().and_then(|run| run.inputs.as_ref());
         let Some(inputs) = inputs else { return false };
-        let is_whole = inputs.extent(task.bundle) == task.span.len();
+        let is_whole = inputs.extent(task.bundle, task.by_blocks) == task.span.len();
         if !outlook.is_known() {
             // Pieces that end between blocks may each have to read all of an unsorted file.
             let large = if is_whole { LARGE_BUNDLE_WEIGHT } else { LARGE_PIECE_WEIGHT };
-            return inputs.splitting == Splitting::Rows
-                && inputs.weight_of(task.bundle, task.span) >= large;
+            return inputs.splitting.in_task(task.by_blocks) == Splitting::Rows
+                && inputs.weight_of(task.part()) >= large;
         }
         let long = outlook.predicted.map_or(UNKNOWN_WORTH_SPLITTING_MS, |predicted| {
             (predicted.ordinary * ORDINARY_FACTOR).clamp(LEAST_SPLIT_MS, ALWAYS_WORTH_SPLITTING_MS)
@@ -221,7 +221,7 @@ impl Scheduler {
     fn is_crumb(&self, id: TaskId, task: &Task) -> bool {
         self.leased_runs(id, task).next().is_some_and(|run| {
             let job = run.jobs.get(&task.bundle);
-            let weight = run.inputs.as_ref().map(|inputs| inputs.weight_of(task.bundle, task.span));
+            let weight = run.inputs.as_ref().map(|inputs| inputs.weight_of(task.part()));
             job.is_some_and(|job| job.attempts >= MANY_ATTEMPTS)
                 && weight.is_some_and(|weight| weight < SMALL_PIECE_WEIGHT)
         })

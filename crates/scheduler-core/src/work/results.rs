@@ -1,7 +1,7 @@
 //! Judges results, and seals a job when they tile its input.
 //!
 //! A result is accepted if it overlaps no accepted one, whoever sent it and however late. Otherwise
-//! it is ignored whole. So every input row is in exactly one result of a sealed manifest.
+//! it is ignored whole. One that counts blocks is taken to overlap any that counts rows. So every input row is in exactly one result of a sealed manifest.
 
 use std::mem;
 
@@ -11,6 +11,7 @@ use rebundle_model::job::Manifest;
 use rebundle_model::worker_link::{SpanResult, ToWorker};
 use rebundle_model::{AttemptId, BundleId, RunId, WorkerId};
 
+use super::sources::Part;
 use crate::config::sabotaged;
 use crate::job::{Accepted, Sealed, Stage, overlap};
 use crate::outbox::Then;
@@ -53,6 +54,7 @@ impl Scheduler {
         let SpanResult {
             attempt: AttemptId { task, job: id },
             span,
+            by_blocks,
             files,
             digest,
             cost_ms,
@@ -62,24 +64,29 @@ impl Scheduler {
         let Some(run) = self.runs.get_mut(&id.run) else {
             return self.out.count(Rare::StaleResultIgnored);
         };
-        let extent = run.inputs.as_ref().map_or(0, |inputs| inputs.extent(id.bundle));
+        let by_blocks = by_blocks && run.is_row_wise();
+        let extent = run.inputs.as_ref().map_or(0, |inputs| inputs.extent(id.bundle, by_blocks));
         let Some(job) = run.needs(&id).filter(|_| !span.is_empty() && span.end <= extent) else {
             return self.out.count(Rare::StaleResultIgnored);
         };
         if job.accepted.iter().any(|accepted| accepted.task == task && accepted.span == span) {
             return;
         }
-        let is_ignored = job.has_accepted_any_of(span) && !sabotaged!(self.config, AcceptOverlaps);
+        let is_other_kind = job.by_blocks != by_blocks;
+        let overlaps =
+            if is_other_kind { !job.accepted.is_empty() } else { job.has_accepted_any_of(span) };
+        let is_ignored = overlaps && !sabotaged!(self.config, AcceptOverlaps);
         let reported_all = job.lease_mut(task).map(|lease| {
             (lease.span.start, lease.since) = (lease.span.start.max(span.end), now);
             lease.span.is_empty()
         });
         let bytes_written: u64 = files.iter().map(|file| file.bytes).sum();
         if !is_ignored {
+            job.by_blocks = by_blocks;
             job.accept(Accepted { task, span, files, digest });
         }
         let is_tiled = job.is_tiled(extent);
-        let rivals = job.leases.iter().filter(|lease| overlap(lease.span, span));
+        let rivals = job.leases.iter().filter(|lease| is_other_kind || overlap(lease.span, span));
         let rivals = rivals.map(|lease| lease.task).collect_vec();
 
         let work = &mut run.header.cost.work;
@@ -109,7 +116,12 @@ impl Scheduler {
                 self.wait_for_sharers(&id);
             }
         }
-        self.learn_cost(&id, span, cost_ms, reported_all == Some(false));
+        self.learn_cost(
+            &id,
+            Part { bundle: id.bundle, span, by_blocks },
+            cost_ms,
+            reported_all == Some(false),
+        );
         self.note_success(&id);
         if is_tiled && self.runs[&id.run].recheck.is_some() {
             self.on_recomputed(&id.run, id.bundle);

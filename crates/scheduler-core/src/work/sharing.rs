@@ -1,7 +1,6 @@
 //! Groups the runs that can read their source together, and keeps each group's [`Scan`] in step
 //! with its runs' jobs.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -9,7 +8,7 @@ use itertools::Itertools;
 use rebundle_model::api::runs::BundleState;
 use rebundle_model::plan::{Language, Splitting};
 use rebundle_model::table::TablePin;
-use rebundle_model::{BundleId, BundleSet, JobId, RunId, Span, Tick};
+use rebundle_model::{BundleId, BundleSet, JobId, RunId, Tick};
 
 use super::heat::Heat;
 use super::outlook::Blame;
@@ -22,6 +21,8 @@ use crate::{Rare, Scheduler};
 /// A shared task is slower than a lone one, which a run with far fewer bundles would pay for
 /// without saving the others anything.
 const MAX_SIZE_RATIO: u64 = 8;
+/// Likewise for one whose sources are far lighter than the others'.
+const MAX_WEIGHT_RATIO: u64 = 16;
 /// A run with at most this many bundles is over too soon to care.
 const LEAST_SIZE: u64 = 4;
 /// The bundles that one run files in its scan in one step.
@@ -39,8 +40,8 @@ pub(crate) struct Scans(BTreeMap<u64, Group>);
 
 #[derive(Default)]
 struct Group {
-    /// None if no other run may join.
-    terms: Option<Terms>,
+    /// Of each of its runs. There are none if no other run may join.
+    terms: BTreeMap<RunId, Terms>,
     runs: [Option<RunId>; MAX_SEATS],
     scan: Scan,
     joins: Joins,
@@ -64,28 +65,47 @@ pub(super) struct Joins {
 struct Terms {
     /// Their versions may differ, since runs share only the bundles whose files are the same.
     sources: Vec<TablePin>,
-    splitting: Splitting,
     bundles: u64,
+    /// Of a bundle.
+    weight: u64,
 }
 
 impl Terms {
-    fn suit(&self, other: &Self) -> bool {
+    fn common<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = (&'a TablePin, &'a TablePin)> {
+        self.sources.iter().cartesian_product(&other.sources).filter(|(a, b)| a.id == b.id)
+    }
+
+    /// Whether both can be in one task, which reads each table in one way.
+    fn allow(&self, other: &Self) -> bool {
         let (fewer, more) = (self.bundles.min(other.bundles), self.bundles.max(other.bundles));
-        let alike = |(a, b): (&TablePin, &TablePin)| {
-            a.id == b.id && a.columns == b.columns && a.block_column == b.block_column
-        };
-        self.sources.len() == other.sources.len()
-            && self.sources.iter().zip(&other.sources).all(alike)
-            && self.splitting == other.splitting
+        self.common(other).all(|(a, b)| a.columns == b.columns && a.block_column == b.block_column)
             && more <= fewer.max(LEAST_SIZE) * MAX_SIZE_RATIO
+    }
+
+    /// Whether both would gain by it.
+    fn suit(&self, other: &Self) -> bool {
+        let (lighter, heavier) = (self.weight.min(other.weight), self.weight.max(other.weight));
+        self.common(other).next().is_some() && heavier / MAX_WEIGHT_RATIO <= lighter
     }
 }
 
-/// A span of a bundle, and the jobs that all need it.
-pub(super) struct Assignment {
-    pub bundle: BundleId,
-    pub span: Span,
-    pub jobs: Vec<JobId>,
+impl Group {
+    fn members(&self) -> impl Iterator<Item = &RunId> {
+        self.runs.iter().flatten()
+    }
+
+    fn takes(&self, terms: &Terms) -> bool {
+        self.runs.contains(&None)
+            && self.terms.values().any(|its| its.suit(terms))
+            && self.terms.values().all(|its| its.allow(terms))
+    }
+
+    /// Whether only their sources have kept them apart.
+    fn could_absorb(&self, other: &Self) -> bool {
+        let mut pairs = self.terms.values().cartesian_product(other.terms.values());
+        self.members().chain(other.members()).count() < MAX_SEATS
+            && pairs.all(|(ours, theirs)| ours.allow(theirs) && !ours.suit(theirs))
+    }
 }
 
 impl Scans {
@@ -97,7 +117,7 @@ impl Scans {
     /// None unless another run could join it.
     pub(super) fn joins(&self, run: &Run) -> Option<Joins> {
         let group = &self.0[&run.seat?.group];
-        (group.terms.is_some() && group.runs.contains(&None)).then_some(group.joins)
+        (!group.terms.is_empty() && group.runs.contains(&None)).then_some(group.joins)
     }
 
     pub(super) fn raise_cost(&mut self, seat: Seat, bundle: BundleId, cost: u64) {
@@ -108,24 +128,22 @@ impl Scans {
         self.0.get_mut(&seat.group).expect("a group stays while a run sits in it")
     }
 
-    /// In the newest group that suits it and has such company.
-    fn seat(
-        &mut self,
-        run: &RunId,
-        terms: Option<Terms>,
-        is_company: impl Fn(&RunId) -> bool,
-        new_group: u64,
-        now: Tick,
-    ) -> Seat {
-        let takes_it = |group: &Group| {
-            group.terms.as_ref().zip(terms.as_ref()).is_some_and(|(its, ours)| its.suit(ours))
-                && group.runs.contains(&None)
-                && group.runs.iter().flatten().any(&is_company)
-        };
-        let id = self.0.iter().rfind(|(_, group)| takes_it(group)).map_or(new_group, |(id, _)| *id);
+    /// The run's next bundle, and the runs that need it, itself included.
+    pub(super) fn next_for(
+        &self,
+        seat: Seat,
+        cheapest: bool,
+    ) -> Option<(BundleId, impl Iterator<Item = &RunId>)> {
+        let group = &self.0[&seat.group];
+        let (bundle, readers) = group.scan.next_for(seat.index, cheapest)?;
+        Some((bundle, readers.filter_map(|index| group.runs[index].as_ref())))
+    }
+
+    fn seat(&mut self, run: &RunId, terms: Option<Terms>, id: u64, now: Tick) -> Seat {
         let joins = Joins { first: now, latest: None };
         let group = self.0.entry(id).and_modify(|group| group.joins.latest = Some(now));
-        let group = group.or_insert_with(|| Group { terms, joins, ..Group::default() });
+        let group = group.or_insert_with(|| Group { joins, ..Group::default() });
+        group.terms.extend(terms.map(|terms| (run.clone(), terms)));
         let index = group.runs.iter().position(Option::is_none).expect("it has a free seat");
         group.runs[index] = Some(run.clone());
         Seat { group: id, index }
@@ -133,22 +151,19 @@ impl Scans {
 
     fn update(&mut self, run: &Run, bundle: BundleId, heat: &Heat) {
         let (Some(seat), Some(inputs)) = (run.seat, &run.inputs) else { return };
-        let need = match run.jobs.get(&bundle).map(Job::working) {
-            _ if !run.wants(bundle) => Need::Nothing,
-            None => Need::Shared,
-            Some(Some(job))
-                if !job.regrouping
-                    && !job.recording
-                    && !job.free(inputs.extent(bundle)).is_empty() =>
-            {
-                if job.alone {
-                    Need::Alone
-                } else {
-                    Need::Shared
+        let need =
+            match run.jobs.get(&bundle).map(Job::working) {
+                _ if !run.wants(bundle) => Need::Nothing,
+                None => Need::Shared,
+                Some(Some(job))
+                    if !job.regrouping
+                        && !job.recording
+                        && !job.free(inputs.extent(bundle, job.by_blocks)).is_empty() =>
+                {
+                    if job.alone { Need::Alone } else { Need::Shared }
                 }
-            }
-            Some(_) => Need::Nothing,
-        };
+                Some(_) => Need::Nothing,
+            };
         let cost =
             || inputs.weight(bundle).saturating_mul(heat.factor(inputs.main_table(), bundle));
         self.group(seat).scan.set(seat.index, bundle, need, cost);
@@ -156,28 +171,51 @@ impl Scans {
 }
 
 impl Scheduler {
+    /// In the newest group that takes it. If it has sources of two groups, they become one.
     pub(crate) fn join_scan(&mut self, id: &RunId) {
         let new_group = self.next_serial();
         let run = &self.runs[id];
         let may_join = run.is_working() && run.seat.is_none() && self.active.contains(id);
-        let Some(inputs) = run.inputs.clone().filter(|_| may_join) else { return };
-        let function =
-            run.function().filter(|_| self.config.share_scans && can_share(run, &inputs));
-        let terms = function.map(|function| Terms {
-            sources: function.sources.clone(),
-            splitting: inputs.splitting,
-            bundles: run.counts.total,
-        });
+        if !may_join || run.inputs.is_none() {
+            return;
+        }
+        let terms = self.terms(run);
         // The runs that are ending still have their seats, and would leave too few for the next.
         let is_company = |other: &RunId| !run.borrows_slots || self.runs[other].borrows_slots;
-        let seat = self.scans.seat(id, terms, is_company, new_group, self.now.tick);
+        let takes_it = |(_, group): &(_, &Group)| {
+            terms.as_ref().is_some_and(|it| group.takes(it)) && group.members().any(is_company)
+        };
+        let takers = self.scans.0.iter().rev().filter(takes_it).map(|(id, _)| *id).collect_vec();
+        let group = takers.first().copied().unwrap_or(new_group);
+        for other in takers.iter().skip(1) {
+            if self.scans.0[&group].could_absorb(&self.scans.0[other]) {
+                for member in self.scans.0[other].members().cloned().collect_vec() {
+                    self.leave_scan(&member);
+                    self.take_seat(&member, group);
+                }
+            }
+        }
+        self.take_seat(id, group);
+    }
+
+    fn terms(&self, run: &Run) -> Option<Terms> {
+        let (function, inputs) = run.function().zip(run.inputs.as_ref())?;
+        (self.config.share_scans && can_share(run, inputs)).then(|| Terms {
+            sources: function.sources.clone(),
+            bundles: run.counts.total,
+            weight: inputs.mean_weight(),
+        })
+    }
+
+    fn take_seat(&mut self, id: &RunId, group: u64) {
+        let seat = self.scans.seat(id, self.terms(&self.runs[id]), group, self.now.tick);
         let run = self.runs.get_mut(id).expect("it was just there");
         run.seat = Some(seat);
 
         run.record.start(self.now.tick);
         let filing = Filing { rest: run.spec.bundles.clone(), weights: Vec::new() };
         self.file(id, filing);
-        if self.scans.0[&seat.group].runs.iter().flatten().count() > 1 {
+        if self.scans.0[&group].members().count() > 1 {
             self.cut_for_late_run(id);
         }
     }
@@ -217,6 +255,7 @@ impl Scheduler {
         let Some(seat) = self.runs.get_mut(id).and_then(|run| run.seat.take()) else { return };
         let group = self.scans.group(seat);
         group.filings.remove(id);
+        group.terms.remove(id);
         group.runs[seat.index] = None;
         if group.runs.iter().all(Option::is_none) {
             self.scans.0.remove(&seat.group);
@@ -273,51 +312,15 @@ impl Scheduler {
         }
         self.scans.update(run, bundle, &self.heat);
     }
-
-    /// The best span to lease for this run, with every other run that needs the same span.
-    pub(super) fn next_piece(&self, lead: &Run) -> Option<Assignment> {
-        let seat = lead.seat?;
-        let group = &self.scans.0[&seat.group];
-        let (bundle, readers) = group.scan.next_for(seat.index, self.expects_company(lead))?;
-        let inputs = lead.inputs.as_ref()?;
-        let extent = inputs.extent(bundle);
-        let free = |run: &Run| match run.jobs.get(&bundle).and_then(Job::working) {
-            Some(job) => job.free(extent),
-            None => vec![Span { start: 0, end: extent }],
-        };
-        let runs = readers.filter_map(|index| group.runs[index].as_ref()).map(|id| &self.runs[id]);
-        let reads_the_same =
-            |run: &Run| run.inputs.as_ref().is_some_and(|its| its.agree_on(inputs, bundle));
-        let mut runs =
-            runs.filter(|run| self.may_ride_along(run) && reads_the_same(run)).collect_vec();
-        // Less urgent runs ride along only while they are too few to double the task's time.
-        let is_urgent = |run: &&Run| run.header.priority >= lead.header.priority;
-        if 2 * runs.iter().copied().filter(is_urgent).count() < runs.len() {
-            runs.retain(is_urgent);
-        }
-        let runs = runs.into_iter();
-        let wants = runs.flat_map(|run| free(run).into_iter().map(move |span| (run, span)));
-        let wants = wants.collect_vec();
-
-        let wanting = |position| {
-            wants.iter().filter(move |(_, span)| span.start <= position && position < span.end)
-        };
-        let starts = wants.iter().map(|(_, span)| span.start).dedup();
-        let start = starts
-            .filter(|start| wanting(*start).any(|(run, _)| run.seat == lead.seat))
-            .min_by_key(|start| (Reverse(wanting(*start).count()), *start))?;
-        // It ends wherever the set of runs that need it changes.
-        let edges = wants.iter().flat_map(|(_, span)| [span.start, span.end]);
-        let end = edges.filter(|edge| *edge > start).min()?;
-        let jobs = wanting(start).map(|(run, _)| run.job_id(bundle)).collect();
-        Some(Assignment { bundle, span: Span { start, end }, jobs })
-    }
 }
 
 /// A function that sees a bundle whole, or a Python one, may need all of a slot's memory.
 fn can_share(run: &Run, inputs: &Inputs) -> bool {
     inputs.splitting != Splitting::Never
-        && run.function().is_some_and(|spec| spec.function.language == Language::Sql)
+        && run.function().is_some_and(|spec| {
+            spec.function.language == Language::Sql
+                && spec.sources.iter().map(|pin| pin.id).all_unique()
+        })
         && !run.record.alone
         && run.record.probes.is_none()
 }

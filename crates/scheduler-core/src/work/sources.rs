@@ -28,6 +28,16 @@ struct Source {
     listing: Arc<Listing>,
     /// Indexes into the listing's files.
     wide: Vec<usize>,
+    /// For each bundle that it covers.
+    mean_bytes: u64,
+}
+
+/// A span of a bundle, and what its positions count for a row-wise run.
+#[derive(Clone, Copy)]
+pub(crate) struct Part {
+    pub bundle: BundleId,
+    pub span: Span,
+    pub by_blocks: bool,
 }
 
 /// One run's pinned input.
@@ -59,7 +69,9 @@ impl Sources {
     pub fn arrived(&mut self, table: TableId, version: TableVersion, listing: Arc<Listing>) {
         if let Some(awaited @ None) = self.0.get_mut(&(table, version)) {
             let wide = listing.files.iter().positions(is_wide).collect();
-            *awaited = Some(Arc::new(Source { listing, wide }));
+            let bytes = listing.files.iter().map(|file| file.bytes).fold(0, u64::saturating_add);
+            let mean_bytes = bytes / listing.covered.len().max(1);
+            *awaited = Some(Arc::new(Source { listing, wide, mean_bytes }));
         }
     }
 
@@ -108,17 +120,32 @@ impl Inputs {
             .collect()
     }
 
-    /// Whether both read the very same files for this bundle, whatever else their versions hold.
-    pub fn agree_on(&self, other: &Self, bundle: BundleId) -> bool {
-        let same = |(ours, theirs): (&Arc<Source>, &Arc<Source>)| {
-            Arc::ptr_eq(ours, theirs) || ours.files(bundle).eq(theirs.files(bundle))
-        };
-        self.sources.len() == other.sources.len()
-            && self.sources.iter().zip(&other.sources).all(same)
+    /// Each source's table, with its files as [`Self::files`] gives them.
+    pub fn by_table(
+        &self,
+        bundle: BundleId,
+    ) -> impl Iterator<Item = (TableId, impl Iterator<Item = &SourceFile>)> {
+        self.tables().map(move |(table, source)| (table, source.files(bundle)))
     }
 
-    pub fn extent(&self, bundle: BundleId) -> u64 {
-        self.splitting.extent(self.all_files(bundle))
+    fn tables(&self) -> impl Iterator<Item = (TableId, &Arc<Source>)> + Clone {
+        self.versions.iter().map(|(table, _)| *table).zip(&self.sources)
+    }
+
+    pub fn overlaps(&self, other: &Self) -> bool {
+        self.tables().any(|(ours, _)| other.tables().any(|(theirs, _)| ours == theirs))
+    }
+
+    /// Whether both read the very same files for this bundle of each table that they have in common,
+    /// whatever else their versions hold.
+    pub fn agree_on(&self, other: &Self, bundle: BundleId) -> bool {
+        self.tables().cartesian_product(other.tables()).all(|((a, ours), (b, theirs))| {
+            a != b || Arc::ptr_eq(ours, theirs) || ours.files(bundle).eq(theirs.files(bundle))
+        })
+    }
+
+    pub fn extent(&self, bundle: BundleId, by_blocks: bool) -> u64 {
+        self.splitting.in_task(by_blocks).extent(self.all_files(bundle))
     }
 
     pub fn has_rows(&self, bundle: BundleId) -> bool {
@@ -136,8 +163,12 @@ impl Inputs {
         self.all_files(bundle).map(part).fold(TASK_BYTES, u64::saturating_add)
     }
 
-    pub fn weight_of(&self, bundle: BundleId, span: Span) -> f64 {
-        self.weight(bundle) as f64 * span.len() as f64 / self.extent(bundle) as f64
+    pub fn weight_of(&self, Part { bundle, span, by_blocks }: Part) -> f64 {
+        self.weight(bundle) as f64 * span.len() as f64 / self.extent(bundle, by_blocks) as f64
+    }
+
+    pub fn mean_weight(&self) -> u64 {
+        self.sources.iter().map(|source| source.mean_bytes).fold(TASK_BYTES, u64::saturating_add)
     }
 
     /// The source whose bundles are taken to be hot when these are.

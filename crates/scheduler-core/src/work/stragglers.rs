@@ -6,9 +6,10 @@ use itertools::Itertools;
 use rebundle_model::time::millis;
 use rebundle_model::{Span, TaskId, WorkerId};
 
+use super::crews::Assignment;
 use super::fleet::Task;
 use super::outlook::Outlook;
-use super::sharing::Assignment;
+use super::sources::Part;
 use crate::{Rare, Scheduler};
 
 const LEAST_STALL_MS: f64 = 3000.0;
@@ -42,9 +43,9 @@ impl Scheduler {
         let read = Span { start: first.position, end: latest.position.max(first.position) };
         // One that cannot be split shows no progress.
         let read = if self.is_splittable(id, task) { read } else { task.span };
-        self.predict(self.leased_runs(id, task), task.bundle, read).is_some_and(|predicted| {
-            latest.running_ms as f64 > predicted.by_size * SLOW_FACTOR + SLOW_BY_MS
-        })
+        self.predict(self.leased_runs(id, task), Part { span: read, ..task.part() }).is_some_and(
+            |predicted| latest.running_ms as f64 > predicted.by_size * SLOW_FACTOR + SLOW_BY_MS,
+        )
     }
 
     pub(super) fn has_stalled(&self, task: &Task, outlook: &Outlook) -> bool {
@@ -93,6 +94,6 @@ impl Scheduler {
             *job == first || (*other == span && !alone && !other_alone)
         };
         let jobs = unrivalled.into_iter().filter(joins).map(|(job, ..)| job.clone()).collect();
-        Some(Assignment { bundle: task.bundle, span, jobs })
+        Some(Assignment { part: Part { span, ..task.part() }, jobs })
     }
 }

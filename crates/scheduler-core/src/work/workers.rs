@@ -11,6 +11,7 @@ use rebundle_model::worker_link::{Hello, Holding, Progress, Report, ToScheduler,
 use rebundle_model::{AttemptId, Span, TaskId, Tick, WorkerId};
 
 use super::fleet::{Sample, Task};
+use super::sources::Part;
 use crate::job::Working;
 use crate::{Action, LinkId, Rare, Scheduler, stored};
 
@@ -119,7 +120,7 @@ impl Scheduler {
     }
 
     /// Leases a worker what it says it holds, as far as that is still needed.
-    fn adopt(&mut self, worker: WorkerId, Holding { task, jobs }: Holding) {
+    fn adopt(&mut self, worker: WorkerId, Holding { task, jobs, by_blocks }: Holding) {
         let Some((first, _)) = jobs.first().filter(|_| !self.fleet.tasks.contains_key(&task))
         else {
             return;
@@ -130,10 +131,12 @@ impl Scheduler {
             .reduce(|a, b| Span { start: a.start.min(b.start), end: a.end.max(b.end) });
         let bundle = first.bundle;
         let ids = jobs.iter().map(|(job, _)| job.clone()).collect();
-        let held = Task::new(worker, bundle, whole.expect("it has a job"), ids, self.now.tick);
+        let part = Part { bundle, span: whole.expect("it has a job"), by_blocks };
+        let held = Task::new(worker, part, ids, self.now.tick);
         self.fleet.add_task(task, held, self.awake);
         for (job, span) in jobs.into_iter().filter(|(_, span)| !span.is_empty()) {
-            let needed = self.runs.get_mut(&job.run).and_then(|run| run.needs(&job));
+            let run = self.runs.get_mut(&job.run).filter(|run| run.may_count(bundle, by_blocks));
+            let needed = run.and_then(|run| run.needs(&job));
             let is_news =
                 |job: &mut Working| job.lease(task).is_none() && !job.has_accepted_any_of(span);
             if job.bundle == bundle && needed.is_some_and(is_news) {

@@ -21,7 +21,9 @@ fn users_get_equal_slot_time_whatever_their_runs_and_tasks() {
 #[test]
 fn a_users_urgent_run_takes_the_slots_of_their_others() {
     let mut world = World::new(Config::default(), 2, 4, vec![3_000_000; 80]);
-    world.submit(Ask::new("slow").split(Splitting::Blocks));
+    world.import_as("txs", 1);
+    world.pass(100);
+    world.submit(Ask::new("slow").reading("txs").split(Splitting::Blocks));
     world.pass(3000);
     world.submit(Ask { priority: 5, ..Ask::new("urgent") });
     assert!(world.until(|world| world.status("urgent").counts.running == 8) < 2000);

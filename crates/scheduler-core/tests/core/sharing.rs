@@ -50,7 +50,7 @@ fn submits_that_do_not_overlap_wait_for_nothing_and_start_with_the_costliest_bun
 }
 
 #[test]
-fn only_functions_that_are_cut_alike_share_and_at_most_sixteen_in_a_task() {
+fn only_functions_that_can_be_cut_share_and_at_most_sixteen_in_a_task() {
     let mut world =
         World::new(Config { max_active: 30, ..Config::default() }, 0, 0, vec![1000; 10]);
     (0..20).for_each(|run| _ = world.submit(Ask::new(&format!("r{run}"))));
@@ -59,7 +59,53 @@ fn only_functions_that_are_cut_alike_share_and_at_most_sixteen_in_a_task() {
     world.add_worker(2);
     world.pass(5000);
     let with = |jobs| world.leases.iter().filter(|(_, task)| task.jobs.len() == jobs).count();
-    assert_eq!([with(16), with(4), with(2), with(1), world.leases.len()], [10, 10, 10, 20, 50]);
+    assert_eq!([with(16), with(6), with(1), world.leases.len()], [10, 10, 20, 40]);
+    assert!(world.leases.iter().all(|(_, task)| task.by_blocks == (task.jobs.len() == 6)));
+}
+
+#[test]
+fn runs_share_the_union_of_their_sources_once_one_of_them_links_those() {
+    let mut world = World::new(Config::default(), 0, 0, vec![10_000; 20]);
+    (1..).zip(["txs", "traces", "prices"]).for_each(|(at, name)| world.import_as(name, at));
+    world.pass(100);
+    let runs = [
+        Ask::new("a"),
+        Ask::new("b").reading("txs"),
+        Ask::new("c").reading("traces"),
+        Ask::new("d").reading("traces txs").split(Splitting::Blocks),
+        Ask::new("e").reading("logs txs").split(Splitting::Blocks),
+        Ask::new("apart").reading("prices"),
+    ];
+    runs.iter().for_each(|ask| _ = world.submit(ask.clone()));
+    world.pass(100);
+    world.add_worker(1);
+    runs.iter().for_each(|ask| _ = world.finish(&ask.run));
+    assert_eq!(world.bytes_read(), 4 * 20 * 10_000 * ROW_BYTES);
+    let shapes = world.leases.iter().map(|(_, it)| (it.jobs.len(), it.inputs.len(), it.by_blocks));
+    assert!(shapes.into_iter().all(|it| it == (5, 3, true) || it == (1, 1, false)));
+}
+
+#[test]
+fn a_row_wise_job_keeps_counting_blocks_through_a_takeover_until_it_is_stuck_alone() {
+    let mut world = World::new(Config::default(), 0, 0, vec![4_000_000]);
+    world.submit(Ask::new("rows"));
+    world.submit(Ask::new("blocks").split(Splitting::Blocks));
+    world.pass(100);
+    world.add_worker(1);
+    world.pass(6000);
+    world.cancel("blocks").unwrap();
+    world.take_over(0);
+    world.add_worker(1);
+    world.until(|world| world.leases.len() == 2);
+    let rest = &world.leases[1].1;
+    assert!(rest.by_blocks && rest.span.start > 0 && rest.span.end == 1000, "{rest:?}");
+
+    world.functions.fate = Box::new(|_, _| Some(Ending::Unshared));
+    world.until(|world| world.leases.iter().any(|(_, task)| !task.by_blocks));
+    world.functions.fate = Box::new(|_, _| None);
+    // The harness checks that the files have each row once.
+    world.finish("rows");
+    assert!(world.leases.iter().any(|(_, task)| !task.by_blocks && task.span.start == 0));
 }
 
 #[test]

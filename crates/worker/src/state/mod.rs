@@ -176,7 +176,11 @@ impl WorkerState {
                     .filter(|(_, span)| !span.is_empty())
             };
             let jobs: Vec<_> = held.unreported.iter().filter_map(rest).collect();
-            (!jobs.is_empty()).then_some(Holding { task: held.task.id, jobs })
+            (!jobs.is_empty()).then_some(Holding {
+                task: held.task.id,
+                jobs,
+                by_blocks: held.task.by_blocks,
+            })
         });
         let Identity { worker, host, pid, slots } = self.identity.clone();
         let (holding, results) = (holding.collect(), self.unacknowledged.clone());

@@ -138,6 +138,7 @@ impl Slot {
         let Some(task) = self.tasks.front().filter(|_| self.running.is_none()) else { return };
         let cost = self.workshop.job_time.mul_f64(rand::random_range(0.5..1.5));
         let (began, takes, span) = (Instant::now(), cost * task.jobs.len() as u32, task.span);
+        let by_blocks = task.by_blocks;
         let attempts = task.jobs.iter().map(|job| {
             let attempt = AttemptId { task: task.id, job: job.clone() };
             let (workshop, table) = (self.workshop.clone(), self.targets[&job.run]);
@@ -150,7 +151,7 @@ impl Slot {
                 }
                 sleep_until(began + takes).await;
                 let cost_ms = cost.as_millis() as u64;
-                SpanResult { attempt, span, files, digest: None, cost_ms, bytes_read: 0 }
+                SpanResult { attempt, span, by_blocks, files, digest: None, cost_ms, bytes_read: 0 }
             }
         });
         self.running = Some(Running { began, takes, results: join_all(attempts).boxed() });

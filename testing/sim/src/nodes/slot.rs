@@ -87,7 +87,7 @@ impl Slot {
             }
             ToSlot::Forget(run) => drop(self.plans.remove(&run)),
             ToSlot::Run(task) => {
-                let splitting = self.plans[&task.jobs[0].run].0.splitting;
+                let splitting = self.plans[&task.jobs[0].run].0.splitting.in_task(task.by_blocks);
                 self.tasks.push_back(Work {
                     extent: splitting.extent(task.inputs.iter().flatten()),
                     position: task.span.start as f64,
@@ -274,14 +274,19 @@ impl Slot {
             env.hit(Seen::Checkpoint);
         }
         let cost_ms = std::mem::take(&mut work.unreported_ms) / work.task.jobs.len() as u64;
-        let inputs = work.task.inputs.iter().flatten().map(|file| file.key.clone()).collect_vec();
-        let digests = work.task.digests.clone();
+        let (task, extent) = (work.task.clone(), work.extent);
+        let (digests, by_blocks) = (&task.digests, task.by_blocks);
         for attempt in work.attempts().collect_vec() {
             let (plan, function) = &self.plans[&attempt.job.run];
-            let cut = if env.dice.chance(0.2) { span.start.midpoint(span.end) } else { span.end };
-            let parts = [Span { end: cut, ..span }, Span { start: cut, ..span }];
+            let files = || task.inputs_of(plan).into_iter().flat_map(|at| &task.inputs[at]);
+            let inputs = files().map(|file| file.key.clone()).collect_vec();
+            // In the run's own positions. The blocks have about equal rows.
+            let own = |position| position * plan.splitting.extent(files()) / extent;
+            let own = Span { start: own(span.start), end: own(span.end) };
+            let cut = if env.dice.chance(0.2) { own.start.midpoint(own.end) } else { own.end };
+            let parts = [Span { end: cut, ..own }, Span { start: cut, ..own }];
             let digest =
-                digests.as_ref().map(|_| function.digest(attempt.job.bundle, &inputs, span));
+                digests.as_ref().map(|_| function.digest(attempt.job.bundle, &inputs, own));
             let writes = digests.as_ref().is_none_or(|it| !it.only.contains(&attempt.job));
             let parts = parts.into_iter().filter(|part| writes && function.rows(*part) > 0);
             let uploads = parts.map(|span| {
@@ -297,6 +302,7 @@ impl Slot {
             let result = SpanResult {
                 attempt: attempt.clone(),
                 span,
+                by_blocks,
                 files,
                 digest,
                 cost_ms,

@@ -7,16 +7,16 @@ use std::collections::BTreeMap;
 
 use itertools::Itertools;
 use rebundle_model::worker_link::{Report, SpanResult, ToScheduler};
-use rebundle_model::{AttemptId, JobId, Span, TaskId};
+use rebundle_model::{AttemptId, BUNDLE_BLOCKS, JobId, Span, TaskId};
 
-use super::messages::{overlap, stored_results};
+use super::messages::stored_results;
 use super::{Oracle, Promise, Verdict, ensure};
 use crate::coverage::Seen;
 use crate::env::state::Records;
 
 /// The results without files that one scheduler has recovered or heard of, in order.
 pub struct Digested {
-    spans: Vec<(JobId, Span)>,
+    spans: Vec<(TaskId, JobId, Span)>,
     /// How many came before each of its leases. Those were out of that task's way.
     before: BTreeMap<TaskId, usize>,
 }
@@ -30,7 +30,7 @@ impl Digested {
         let stored = oracle.fileless.iter().filter(|(task, job, span)| {
             stored_results(durable, job).is_some_and(|kept| kept.contains(&(*task, *span)))
         });
-        let spans = stored.map(|(_, job, span)| (job.clone(), *span)).collect();
+        let spans = stored.cloned().collect();
         Self { spans, before: BTreeMap::new() }
     }
 
@@ -41,7 +41,7 @@ impl Digested {
             _ => &[],
         };
         let digested = results.iter().filter(|result| lacks_files(result));
-        self.spans.extend(digested.map(|result| (result.attempt.job.clone(), result.span)));
+        self.spans.extend(digested.map(|it| (it.attempt.task, it.attempt.job.clone(), it.span)));
     }
 
     pub fn leased(&mut self, task: TaskId) {
@@ -49,9 +49,11 @@ impl Digested {
     }
 
     /// Whether this result is one of them, or may have been ignored in favour of one.
-    fn stood_for(&self, attempt: &AttemptId, span: Span) -> bool {
+    fn stood_for(&self, oracle: &Oracle, attempt: &AttemptId, span: Span) -> bool {
         let since = self.before.get(&attempt.task).copied().unwrap_or(0);
-        self.spans[since..].iter().any(|(job, its)| *job == attempt.job && overlap(*its, span))
+        self.spans[since..].iter().any(|(task, job, its)| {
+            *job == attempt.job && oracle.overlap((*task, *its), (attempt.task, span))
+        })
     }
 }
 
@@ -73,7 +75,8 @@ impl Oracle {
     ) -> Verdict {
         let job = &attempt.job;
         let (span, told) = (self.results[job][&(attempt.task, start)], &self.told[&job.run]);
-        let is_kept = |kept: Vec<(_, Span)>| kept.iter().any(|(_, kept)| overlap(*kept, span));
+        let is_kept =
+            |kept: Vec<(_, Span)>| kept.iter().any(|it| self.overlap(*it, (attempt.task, span)));
         if told.cancels + told.resumes > 0
             || stored_results(durable, job).is_none_or(is_kept)
             || self.cannot_finish(&job.run)
@@ -81,7 +84,7 @@ impl Oracle {
             return Ok(());
         }
         ensure!(
-            digested.stood_for(attempt, span) && self.is_covered(job),
+            digested.stood_for(self, attempt, span) && self.is_covered(job),
             Promise::Rule3,
             "{span} of {job} was acknowledged before it was durable"
         );
@@ -90,8 +93,12 @@ impl Oracle {
     }
 
     fn is_covered(&self, job: &JobId) -> bool {
-        let spans = self.results[job].values().sorted_by_key(|span| span.start);
-        let reach = spans.fold(0, |end, it| if it.start <= end { end.max(it.end) } else { end });
-        reach >= self.whole_input(&self.runs[&job.run], job.bundle).end
+        let rows = self.whole_input(&self.runs[&job.run], job.bundle).end;
+        [(false, rows), (true, BUNDLE_BLOCKS)].into_iter().any(|(by_blocks, extent)| {
+            let results = self.results[job].iter();
+            let alike = results.filter(|((task, _), _)| self.by_blocks.contains(task) == by_blocks);
+            let spans = alike.map(|(_, span)| span).sorted_by_key(|span| span.start);
+            spans.fold(0, |end, it| if it.start <= end { end.max(it.end) } else { end }) >= extent
+        })
     }
 }

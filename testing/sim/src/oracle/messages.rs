@@ -20,6 +20,7 @@ impl Oracle {
     /// its successor has finished.
     pub fn leased(&mut self, task: &Task, durable: Option<&Records>) -> Verdict {
         ensure!(self.tasks.insert(task.id), Promise::Rule2, "task {} was leased twice", task.id);
+        self.by_blocks.extend(task.by_blocks.then_some(task.id));
         for job in &task.jobs {
             let run = self.runs.get(&job.run).filter(|run| run.open.bundles.contains(job.bundle));
             ensure!(run.is_some(), Promise::P5, "{job} was leased, and is not open");
@@ -33,7 +34,7 @@ impl Oracle {
                 });
                 self.coverage.hit_if(!kept.is_empty(), Seen::LeasedBesideStoredResult);
                 ensure!(
-                    !kept.iter().any(|(_, span)| overlap(*span, task.span)),
+                    !kept.iter().any(|kept| self.overlap(*kept, (task.id, task.span))),
                     Promise::P4,
                     "{} of {job} is redone, though {kept:?} are stored",
                     task.span
@@ -48,6 +49,12 @@ impl Oracle {
             }
         }
         Ok(())
+    }
+
+    /// For two spans of one job. Nothing says which rows are of which blocks.
+    pub(super) fn overlap(&self, (one, a): (TaskId, Span), (other, b): (TaskId, Span)) -> bool {
+        self.by_blocks.contains(&one) != self.by_blocks.contains(&other)
+            || a.start < b.end && b.start < a.end
     }
 
     pub(super) fn check_generation(&self, job: &JobId) -> Verdict {
@@ -176,10 +183,6 @@ impl Oracle {
             }),
         }
     }
-}
-
-pub(super) fn overlap(a: Span, b: Span) -> bool {
-    a.start < b.end && b.start < a.end
 }
 
 /// The accepted results in a job's stored record. None once that has moved past this job's work.

@@ -137,6 +137,8 @@ pub struct Oracle {
     results: BTreeMap<JobId, BTreeMap<(TaskId, u64), Span>>,
     /// Results whose rows were only digested. They are dropped if the bundle has changed.
     fileless: BTreeSet<(TaskId, JobId, Span)>,
+    /// The tasks whose positions are blocks.
+    by_blocks: BTreeSet<TaskId>,
     uploads: BTreeSet<String>,
     /// How many lookups were told that each file is missing, truly or not.
     denials: BTreeMap<String, u32>,

@@ -27,6 +27,7 @@ pub fn id<T: FromStr<Err = Problem>>(text: &str) -> T {
 pub struct Ask {
     pub run: String,
     pub user: String,
+    /// With spaces between them.
     pub from: String,
     pub into: String,
     pub bundles: Option<Range<u64>>,
@@ -59,6 +60,10 @@ impl Ask {
         Self { into: table.into(), ..self }
     }
 
+    pub fn reading(self, tables: &str) -> Self {
+        Self { from: tables.into(), ..self }
+    }
+
     pub fn only(self, bundles: Range<u64>) -> Self {
         Self { bundles: Some(bundles), ..self }
     }
@@ -88,14 +93,19 @@ impl World {
     }
 
     pub(super) fn import(&mut self) {
+        self.import_as("logs", 0);
+    }
+
+    /// Another source like `logs`. Each needs a number of its own.
+    pub fn import_as(&mut self, name: &str, number: u128) {
         let import = Import {
             columns: vec![SourceColumn::new("block_number", "UInt32")],
             block_column: "block_number".into(),
             listing: self.listing(),
         };
-        let new_table = TableId(Uuid::from_u128(u128::MAX));
+        let new_table = TableId(Uuid::from_u128(u128::MAX - number));
         let edit = catalog::Edit::Import {
-            name: id("logs"),
+            name: id(name),
             import: catalog::PagedImport::new(import).unwrap().into(),
             stamps: Default::default(),
             new_table,
@@ -164,7 +174,7 @@ impl World {
 
     pub fn describe(&mut self, ask: &Ask) -> CallId {
         self.call(Command::Describe {
-            sources: vec![id(&ask.from)],
+            sources: ask.from.split(' ').map(id).collect(),
             target: id(&ask.into),
             redo: None,
         })

@@ -123,6 +123,7 @@ impl Worker {
     pub fn hello(&self) -> ToScheduler {
         let holding = |held: &Held| Holding {
             task: held.task.id,
+            by_blocks: held.task.by_blocks,
             jobs: held.task.jobs.iter().map(|job| (job.clone(), held.task.span)).collect(),
         };
         ToScheduler::Hello(Hello {
@@ -149,8 +150,9 @@ impl Worker {
             ToWorker::StopInspecting(_) => {}
             ToWorker::Plan(plan) => drop(self.plans.insert(plan.run.clone(), plan)),
             ToWorker::Lease(task) => {
-                let splitting = self.plans[&task.jobs[0].run].splitting;
-                let files = || task.inputs.iter().flatten();
+                let splitting = self.plans[&task.jobs[0].run].splitting.in_task(task.by_blocks);
+                // Every table here has the same rows.
+                let files = || task.inputs[0].iter();
                 let rows: u64 = files().map(|file| file.rows).sum();
                 self.held.push(Held {
                     rows_per_position: rows as f64 / splitting.extent(files()) as f64,
@@ -263,7 +265,7 @@ impl Worker {
         let row_at = |position: u64| (position as f64 * held.rows_per_position).round() as u64;
         let rows = row_at(span.end) - row_at(span.start);
         let sharers = held.task.jobs.len() as u64;
-        self.bytes_read += rows * ROW_BYTES;
+        self.bytes_read += rows * ROW_BYTES * held.task.inputs.len() as u64;
         for job in std::mem::take(&mut held.task.jobs) {
             let attempt = AttemptId { task: held.task.id, job };
             let fate = || (functions.fate)(&attempt.job, sharers > 1);
@@ -287,6 +289,7 @@ impl Worker {
                 digest: functions.row_digest.map(|each| digest(rows, each)),
                 attempt: attempt.clone(),
                 span,
+                by_blocks: held.task.by_blocks,
                 files: (rows > 0 && writes).then_some(file).into_iter().collect(),
                 cost_ms: (now - held.checkpoint) / sharers,
                 bytes_read: rows * ROW_BYTES / sharers,

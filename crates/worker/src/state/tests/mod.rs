@@ -26,6 +26,8 @@ fn attempt(serial: u64, run: &str) -> AttemptId {
 fn leased(serial: u64, runs: &[&str]) -> Task {
     Task {
         id: task(serial),
+        by_blocks: false,
+        tables: Vec::new(),
         digests: None,
         bundle: BundleId(serial),
         span: Span { start: 0, end: 100 },
@@ -138,6 +140,7 @@ impl Rig {
     fn result(&mut self, slot: usize, attempt: AttemptId, start: u64, end: u64) -> Vec<String> {
         let span = Span { start, end };
         let result = SpanResult {
+            by_blocks: false,
             attempt,
             span,
             files: Vec::new(),

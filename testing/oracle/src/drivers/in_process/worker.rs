@@ -63,7 +63,8 @@ impl Worker {
         };
         self.tasks_left = self.tasks_left.map(|left| left - 1);
         let plan = &self.plans[&attempt.job.run];
-        let inputs = plan.sources.iter().cloned().zip(task.inputs.clone()).collect_vec();
+        let files = task.inputs_of(plan).into_iter().map(|at| task.inputs[at].clone());
+        let inputs = plan.sources.iter().cloned().zip(files).collect_vec();
         let folder = layout::attempt(plan.target, &attempt);
         let rows = match &plan.replay[..] {
             [] => self.apply(bucket, &plan.function, &inputs, task.bundle),
@@ -78,7 +79,15 @@ impl Worker {
         let rows = if task.only_digests(&attempt.job) { Vec::new() } else { rows };
         let (files, span) = (Vec::from_iter(bucket.write(key, rows)), task.span);
         let ended = Report::Ended { attempt: attempt.clone(), ending: Ending::Finished };
-        let result = SpanResult { attempt, span, files, digest, cost_ms: 1, bytes_read: 0 };
+        let result = SpanResult {
+            attempt,
+            span,
+            by_blocks: task.by_blocks,
+            files,
+            digest,
+            cost_ms: 1,
+            bytes_read: 0,
+        };
         [Report::Result(result), ended].map(ToScheduler::Report).into()
     }
 

@@ -1,0 +1,106 @@
+//! Chooses the jobs that do a span of a bundle together.
+//!
+//! A task's positions are rows or blocks for all of its jobs. A row-wise job can count either, but
+//! keeps to one for as long as it has a result or a lease.
+
+use std::cmp::Reverse;
+
+use itertools::Itertools;
+use rebundle_model::plan::Splitting;
+use rebundle_model::{BundleId, JobId, Span};
+
+use super::sources::{Inputs, Part};
+use crate::Scheduler;
+use crate::job::Job;
+use crate::run::Run;
+
+/// A part of a bundle, and the jobs that all need it.
+pub(super) struct Assignment {
+    pub part: Part,
+    pub jobs: Vec<JobId>,
+}
+
+impl Run {
+    pub(super) fn is_row_wise(&self) -> bool {
+        self.function().is_some_and(|function| function.splitting == Splitting::Rows)
+    }
+
+    /// Whether nothing that its job has so far keeps it from a task that is cut in this way.
+    pub(super) fn may_count(&self, bundle: BundleId, by_blocks: bool) -> bool {
+        let job = self.jobs.get(&bundle).and_then(Job::working);
+        !self.is_row_wise() || job.is_none_or(|job| job.is_blank() || job.by_blocks == by_blocks)
+    }
+}
+
+impl Scheduler {
+    /// The best span to lease for this run, with every other run that needs the same span.
+    pub(super) fn next_piece(&self, lead: &Run) -> Option<Assignment> {
+        let (bundle, readers) = self.scans.next_for(lead.seat?, self.expects_company(lead))?;
+        let riders = readers.map(|id| &self.runs[id]).filter(|run| self.may_ride_along(run));
+        let (mut runs, by_blocks) = crew(lead, &riders.collect_vec(), bundle);
+        // Less urgent runs ride along only while they are too few to double the task's time.
+        let is_urgent = |run: &&Run| run.header.priority >= lead.header.priority;
+        if 2 * runs.iter().copied().filter(is_urgent).count() < runs.len() {
+            runs.retain(is_urgent);
+        }
+        let extent = inputs(lead).extent(bundle, by_blocks);
+        let free = |run: &Run| match run.jobs.get(&bundle).and_then(Job::working) {
+            Some(job) => job.free(extent),
+            None => vec![Span { start: 0, end: extent }],
+        };
+        let runs = runs.into_iter();
+        let wants = runs.flat_map(|run| free(run).into_iter().map(move |span| (run, span)));
+        let wants = wants.collect_vec();
+
+        let wanting = |position| {
+            wants.iter().filter(move |(_, span)| span.start <= position && position < span.end)
+        };
+        let starts = wants.iter().map(|(_, span)| span.start).dedup();
+        let start = starts
+            .filter(|start| wanting(*start).any(|(run, _)| run.seat == lead.seat))
+            .min_by_key(|start| (Reverse(wanting(*start).count()), *start))?;
+        // It ends wherever the set of runs that need it changes.
+        let edges = wants.iter().flat_map(|(_, span)| [span.start, span.end]);
+        let end = edges.filter(|edge| *edge > start).min()?;
+        let jobs = wanting(start).map(|(run, _)| run.job_id(bundle)).collect();
+        Some(Assignment { part: Part { bundle, span: Span { start, end }, by_blocks }, jobs })
+    }
+}
+
+fn inputs(run: &Run) -> &Inputs {
+    run.inputs.as_ref().expect("a run with a seat has its inputs")
+}
+
+/// The riders that can be in one task with `lead`, and whether that is cut by blocks. It is only if
+/// one of them needs that, since rows can be cut anywhere and need no counting.
+fn crew<'a>(lead: &'a Run, riders: &[&'a Run], bundle: BundleId) -> (Vec<&'a Run>, bool) {
+    let needs_blocks =
+        |run: &Run| inputs(run).splitting == Splitting::Blocks || !run.may_count(bundle, false);
+    if lead.may_count(bundle, true) {
+        let crew = linked(lead, riders, bundle, |run| run.may_count(bundle, true));
+        if crew.iter().copied().any(needs_blocks) {
+            return (crew, true);
+        }
+    }
+    (linked(lead, riders, bundle, |run| !needs_blocks(run)), false)
+}
+
+/// The riders that share a table with `lead` or with each other, and agree on its files.
+fn linked<'a>(
+    lead: &'a Run,
+    riders: &[&'a Run],
+    bundle: BundleId,
+    may_join: impl Fn(&Run) -> bool,
+) -> Vec<&'a Run> {
+    let mut rest = riders.iter().copied().filter(|run| may_join(run)).collect_vec();
+    let mut crew = vec![lead];
+    let overlaps =
+        |crew: &[&Run], run: &Run| crew.iter().any(|it| inputs(it).overlaps(inputs(run)));
+    while let Some(at) = rest.iter().position(|run| overlaps(&crew, run)) {
+        let run = rest.remove(at);
+        if crew.iter().all(|other| inputs(other).agree_on(inputs(run), bundle)) {
+            crew.push(run);
+        }
+    }
+    riders.iter().copied().filter(|run| crew.iter().any(|it| it.seat == run.seat)).collect()
+}
