@@ -60,11 +60,10 @@ Each pair has the same records. We refuse, and `import --blocks` is the way on.
 
 | Sound | Loses rows |
 |---|---|
-| A join drops its prices | Totals drop a shard with other columns |
 | The first block of a fork has no logs | The new export lacks that block |
-| A table filters more, after its sparse join has changed | That join was rolled back to an inner one. This too fails in the bundle |
+| A table filters more, after its sparse inner join has changed | That join had kept the rows in its hole before |
 
-Five more pairs involved updates, and [their columns' imports](column-roles.md) now tell them apart.
+Six more pairs involved updates and dropped joins, and [their columns' imports](column-roles.md) now tell them apart.
 The refusals that we reproduced are [open](bugs/sound-runs-look-like-losses.md).
 
 ## Where the facts are kept
@@ -75,7 +74,6 @@ The refusals that we reproduced are [open](bugs/sound-runs-look-like-losses.md).
 | A census has a random ID, and is stored in batches before its version | Store it with the import | 20,000 bundles would be one change of 40 MB in the catalog's loop |
 | A run records its imports once | Each commit carries its counts | Every commit would pay, and most need no check |
 | Each range says how far it is vouched for | Always read the censuses | A rerun on the same or on vouched input now reads none |
-| The output is compared at each swap | Hold the whole run back until all is compared | No sparse join would commit before its last bundle. The price is that a run which fails this way has committed its other bundles |
 
 A census that a version has named is never deleted, since a table may outlast its import. Until then it is recorded as pending, and the collector
 deletes it with its hashes after seven days, as it does an import's uploads. Deleting them at the refusal would miss an import that was cut off.

@@ -16,7 +16,10 @@ At its open, a run composes that with the records of the tables that it reads. E
 | The columns that it feeds | An update of totals from one of two shards passes |
 | How often other values may have taken the place of its own | So does an upsert, since `coalesce(new.n, old.n)` still names the old column |
 | By how many paths it is read | A short export passes beside a table of the whole one. And a copy that reads one shard again looks like an edit on the same inputs |
-| Whether it shapes the rows | A fix that filters fails after any update |
+| Whether it shapes the rows | A fix that filters fails after any update, or beside any sparse `LEFT JOIN` |
+| How many runs lie between | One update adds a column from a short export, and the next moves it over the total |
+| Whether a run has taken out some of its values | One update deletes rows or clears a column, and the next fills them from a short export |
+| The columns in which it only has a say | A short table of keys between two joins leaves nulls. A count over a `LEFT JOIN` falls |
 
 One comparison of two runs' roles serves updates, reruns, copies and publishes. An import that would have less of a part in a column counts
 as dropped, against those that are added to that column. If it is no longer read at all, it counts against all that feed the column.
@@ -40,10 +43,22 @@ Sound work that needs `import --blocks` where nothing vouches:
 - An update that overwrites a column from another dataset, and a rerun after one that computed with it.
 - A rerun of a table that an earlier release had updated from another import.
 
-A function may still move a column from one of its table's imports to another, without reading either once more. That import was short when
-the bundle first read it, which is [an assumption](../docs/promises.md#assumptions).
+Two things stay [assumptions](../docs/promises.md#assumptions). An edit, or Python, may take a column from another of the imports that
+the bundle has read. And arithmetic is taken at its word, so `total + (new - total)` counts as an addition.
 
 ## Wrong guesses
 
-The keys of an inner join first counted for the side that was selected, so `prices JOIN t USING (key)` would have overwritten the key.
-They now count for neither. The migration gave the block column a role, and each older table then seemed to have lost a column.
+An independent test found six losses in the first build (7d3e6459). Four of them 0.5.0 had refused, by the column names.
+
+| What we had trusted | Now |
+|---|---|
+| The same inputs need no check | Not if a further run moves one into another's column |
+| Each update can be judged alone | A column remembers that it was thinned or cleared |
+| A join's keys give no values, and an inner join's belong to neither side | They have a say in the joined columns, and belong to the side that is selected |
+| A function of one table cannot swap imports | Python may, unless each of them feeds every column already |
+
+The trace is now closed by construction: a column that a plan reads, and that was followed nowhere, has a say in every output.
+The oracle's functions have flows that are written by hand, so only the cluster tests check the trace.
+
+The migration gave the block column a role, and each older table then seemed to have lost a column. What repeats a total's rows first counted
+among its values, and the guard on chains then took a joined chain for a giver.

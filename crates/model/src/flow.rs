@@ -19,9 +19,13 @@ pub struct Flow {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ColumnFlow {
     pub from: BTreeSet<Origin>,
+    /// What gives it no values, but has a say in them: the keys of a join, or what repeats a total's rows.
+    pub keyed_by: BTreeSet<Origin>,
     /// The sources whose column of the same name it copies, fills in or computes with, and never
     /// exchanges for other values.
     pub builds_on: BTreeSet<usize>,
+    /// Those of them that lose none of their rows on the way.
+    pub keeps_all: BTreeSet<usize>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
@@ -50,7 +54,7 @@ impl Flow {
     /// Of a function that has no plan: anything may come from anywhere.
     pub fn unknown(columns: &[Column], sources: usize) -> Self {
         let all = || (0..sources).map(|source| Origin { source, part: Part::Any }).collect();
-        let column = || ColumnFlow { from: all(), builds_on: BTreeSet::new() };
+        let column = || ColumnFlow { from: all(), ..ColumnFlow::default() };
         Self {
             rows: all(),
             repeats: BTreeSet::new(),

@@ -13,6 +13,8 @@ use utoipa::ToSchema;
 pub struct Role {
     /// By how many paths it is behind the table. An update that reads it again adds one.
     pub paths: u64,
+    /// How many runs the longest of them has.
+    pub steps: u32,
     /// It gave rows, or decided which of them stay.
     pub shapes_rows: bool,
     /// It may have made a row come more than once.
@@ -26,17 +28,24 @@ pub struct Role {
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema,
 )]
 pub struct Share {
-    /// The column is a total over a table whose rows the import may have repeated, and no more.
-    pub is_by_repeats: bool,
+    /// None of the values is its own. They have been cleared, or looked up by its keys, or they are totals
+    /// over a table whose rows it may have repeated.
+    pub is_faint: bool,
     /// How often other values may since have taken the place of its own.
     pub overridden: u32,
+    /// A function without a plan has read it, and may not have used it here.
+    pub is_presumed: bool,
+    /// A run has taken out some of the values that a table had of it.
+    pub is_thinned: bool,
+    /// And a later one has let another source feed the column.
+    pub is_refilled: bool,
 }
 
 impl Role {
     /// None unless it feeds this `part` of its table.
     fn share_in(&self, part: &Part) -> Option<Share> {
         let rows = self.shapes_rows.then(Share::default);
-        let repeats = self.repeats_rows.then_some(Share { is_by_repeats: true, overridden: 0 });
+        let repeats = self.repeats_rows.then_some(Share { is_faint: true, ..Share::default() });
         match part {
             Part::Rows => rows,
             Part::Repeats => repeats,
@@ -113,44 +122,81 @@ fn through(flow: &Flow, block_column: &str, sources: &[Read<&Cast>]) -> Cast {
     let mut all = Cast::new();
     for source in sources {
         let paths = match source {
-            Read::Import(id) => vec![(*id, 1)],
-            Read::Target(cast) => cast.iter().map(|(id, role)| (*id, role.paths)).collect(),
+            Read::Import(id) => vec![(*id, 1, 0)],
+            Read::Target(cast) => {
+                cast.iter().map(|(id, role)| (*id, role.paths, role.steps)).collect()
+            }
         };
-        for (id, paths) in paths {
+        for (id, paths, steps) in paths {
             let role = all.entry(id).or_default();
             role.paths = role.paths.saturating_add(paths);
+            role.steps = role.steps.max(steps + 1);
         }
     }
-    let behind = |Origin { source, part }: &Origin| match sources[*source] {
-        Read::Import(id) => vec![(id, Share::default())],
-        Read::Target(cast) => {
-            cast.iter().filter_map(|(id, role)| Some((*id, role.share_in(part)?))).collect()
-        }
-    };
-    for (id, _) in flow.rows.iter().flat_map(behind) {
+    for (id, _) in flow.rows.iter().flat_map(|it| behind(sources, it)) {
         all.entry(id).or_default().shapes_rows = true;
     }
     for origin in &flow.repeats {
         // An import repeats none of its own rows.
         if origin.part != Part::Repeats || matches!(sources[origin.source], Read::Target(_)) {
-            behind(origin)
+            behind(sources, origin)
                 .iter()
                 .for_each(|(id, _)| all.entry(*id).or_default().repeats_rows = true);
         }
     }
-    for (name, ColumnFlow { from, builds_on }) in
-        flow.columns.iter().filter(|it| it.0 != block_column)
-    {
-        for origin in from {
-            let may_give_way = matches!(sources[origin.source], Read::Target(_))
-                && !builds_on.contains(&origin.source)
-                && from.iter().any(|it| it.source != origin.source);
-            for (id, mut share) in behind(origin) {
-                share.overridden += u32::from(may_give_way);
-                let least = all.entry(id).or_default().columns.entry(name.clone()).or_insert(share);
-                *least = share.min(*least);
-            }
+    for (name, column) in flow.columns.iter().filter(|it| it.0 != block_column) {
+        for (id, share) in shares(name, column, sources) {
+            let least = all.entry(id).or_default().columns.entry(name.clone()).or_insert(share);
+            *least = share.min(*least);
         }
     }
     all
+}
+
+/// An import comes once for each way by which it feeds the column.
+fn shares(name: &str, column: &ColumnFlow, sources: &[Read<&Cast>]) -> Vec<(TableId, Share)> {
+    let ColumnFlow { from, keyed_by, builds_on, keeps_all } = column;
+    let namesake = Part::Column(name.into());
+    let mut all = Vec::new();
+    for origin @ Origin { source, part } in from {
+        let Read::Target(cast) = sources[*source] else {
+            all.extend(behind(sources, origin));
+            continue;
+        };
+        let is_presumed = *part == Part::Any;
+        let has_others = from.iter().any(|it| it.source != *source);
+        let may_swap = is_presumed
+            && cast.values().any(|it| !it.columns.is_empty() && !it.columns.contains_key(name));
+        let may_give_way = has_others && !builds_on.contains(source) || may_swap;
+        let thins = (is_presumed || *part == namesake) && !keeps_all.contains(source);
+        all.extend(behind(sources, origin).into_iter().map(|(id, was)| {
+            let share = Share {
+                is_faint: was.is_faint,
+                overridden: was.overridden + u32::from(may_give_way),
+                is_presumed: was.is_presumed || is_presumed,
+                is_thinned: was.is_thinned || thins,
+                is_refilled: was.is_refilled || was.is_thinned && has_others,
+            };
+            (id, share)
+        }));
+    }
+    let faint = Share { is_faint: true, ..Share::default() };
+    all.extend(keyed_by.iter().flat_map(|it| behind(sources, it)).map(|(id, _)| (id, faint)));
+    // A column that is cleared remembers its imports, for the run that fills it again.
+    for source in sources.iter().filter(|_| from.is_empty()) {
+        if let Read::Target(cast) = source {
+            let had = cast.iter().filter(|(_, role)| role.columns.contains_key(name));
+            all.extend(had.map(|(id, _)| (*id, Share { is_thinned: true, ..faint })));
+        }
+    }
+    all
+}
+
+fn behind(sources: &[Read<&Cast>], Origin { source, part }: &Origin) -> Vec<(TableId, Share)> {
+    match sources[*source] {
+        Read::Import(id) => vec![(id, Share::default())],
+        Read::Target(cast) => {
+            cast.iter().filter_map(|(id, role)| Some((*id, role.share_in(part)?))).collect()
+        }
+    }
 }

@@ -34,6 +34,9 @@ struct Traced {
 #[derive(Clone, Default)]
 struct Values {
     from: Origins,
+    keyed_by: Origins,
+    /// It is null where an outer join has found no match.
+    is_optional: bool,
     /// The sources' columns that each value is copied or computed from.
     builds_on: BTreeMap<Origin, Rows>,
 }
@@ -47,18 +50,29 @@ struct Rows {
 
 /// Takes an optimised plan.
 pub fn of(plan: &LogicalPlan) -> Option<Flow> {
-    let Traced { rows, repeats, columns } = trace(plan);
-    if columns.iter().map(|it| it.from.len()).sum::<usize>() > MAX_ORIGINS {
+    let Traced { rows, repeats, mut columns } = trace(plan);
+    // What is read and has not been followed anywhere counts for every column.
+    let mut astray = scanned(plan);
+    let followed = columns.iter().fold(rows.clone(), |all, it| &all | &it.origins());
+    astray.retain(|it| {
+        !followed.contains(it) && !followed.contains(&Origin { part: Part::Any, ..*it })
+    });
+    columns.iter_mut().for_each(|it| it.keyed_by.extend(astray.clone()));
+    if columns.iter().map(|it| it.from.len() + it.keyed_by.len()).sum::<usize>() > MAX_ORIGINS {
         return None;
     }
-    let columns =
-        zip(plan.schema().fields(), columns).map(|(field, Values { from, builds_on })| {
+    let columns = zip(plan.schema().fields(), columns).map(
+        |(field, Values { from, keyed_by, builds_on, .. })| {
             let namesake = Part::Column(field.name().clone());
-            let kept = builds_on.into_iter().filter(|(_, rows)| rows.has_all || rows.has_no_others);
-            let builds_on =
-                kept.filter(|(it, _)| it.part == namesake).map(|it| it.0.source).collect();
-            (field.name().clone(), ColumnFlow { from, builds_on })
-        });
+            let sources = |holds: fn(&Rows) -> bool| {
+                let own = builds_on.iter().filter(|(it, rows)| it.part == namesake && holds(rows));
+                own.map(|(it, _)| it.source).collect()
+            };
+            let (builds_on, keeps_all) =
+                (sources(|it| it.has_all || it.has_no_others), sources(|it| it.has_all));
+            (field.name().clone(), ColumnFlow { from, keyed_by, builds_on, keeps_all })
+        },
+    );
     Some(Flow { rows, repeats, columns: columns.collect() })
 }
 
@@ -73,7 +87,7 @@ fn trace(plan: &LogicalPlan) -> Traced {
             let input = plan.inputs()[0];
             let mut traced = trace(input).with_rows(false, true);
             for expr in plan.expressions() {
-                traced.rows.extend(traced.values(&expr, input.schema()).from);
+                traced.rows.extend(traced.values(&expr, input.schema()).origins());
             }
             Some(traced)
         }
@@ -85,7 +99,7 @@ fn trace(plan: &LogicalPlan) -> Traced {
         LogicalPlan::Aggregate(it) => {
             let (mut input, schema) = (trace(&it.input), it.input.schema());
             let keys = it.group_expr.iter().map(|key| input.values(key, schema)).collect_vec();
-            input.rows.extend(keys.iter().flat_map(|key| key.from.clone()));
+            input.rows.extend(keys.iter().flat_map(Values::origins));
             let totals = it.aggr_expr.iter().map(|total| input.total(total, schema));
             let columns = keys.into_iter().chain(totals).collect();
             let is_plain = !matches!(it.group_expr[..], [Expr::GroupingSet(_)]);
@@ -100,7 +114,7 @@ fn trace(plan: &LogicalPlan) -> Traced {
         LogicalPlan::Unnest(it) => {
             let mut input = trace(&it.input).with_rows(false, true);
             for (at, _) in &it.list_type_columns {
-                input.rows.extend(input.columns[*at].from.clone());
+                input.rows.extend(input.columns[*at].origins());
             }
             let columns = it.dependency_indices.iter().map(|at| input.columns[*at].clone());
             Some(Traced { columns: columns.collect(), ..input })
@@ -119,22 +133,14 @@ fn trace(plan: &LogicalPlan) -> Traced {
 
 fn join(join: &Join) -> Traced {
     use JoinType::*;
-    let (mut left, mut right) = (trace(&join.left), trace(&join.right));
+    let (left, right) = (trace(&join.left), trace(&join.right));
     let schemas = [join.left.schema(), join.right.schema()];
-    let mut matches = &left.rows | &right.rows;
+    let mut keys = Origins::new();
     for expr in join.on.iter().flat_map(|(a, b)| [a, b]).chain(&join.filter) {
         zip([&left, &right], schemas)
-            .for_each(|(it, own)| matches.extend(it.values(expr, own).from));
+            .for_each(|(it, own)| keys.extend(it.values(expr, own).origins()));
     }
-    if join.join_type == Inner {
-        // Both sides have the same value, so it is neither's, whichever of them is selected.
-        for (a, b) in &join.on {
-            if let (Some(a), Some(b)) = (column(a, schemas[0]), column(b, schemas[1])) {
-                left.columns[a].from.clear();
-                right.columns[b].from.clear();
-            }
-        }
-    }
+    let matches = &(&left.rows | &right.rows) | &keys;
     let mut repeats = &left.repeats | &right.repeats;
     match join.join_type {
         Left => repeats.extend(right.rows.clone()),
@@ -147,7 +153,11 @@ fn join(join: &Join) -> Traced {
         columns: [left.columns, right.columns].concat(),
     };
     let optional = |mut side: Traced, keeps_all| {
-        side.columns.iter_mut().for_each(|it| it.from.extend(side.rows.clone()));
+        for values in &mut side.columns {
+            values.from.extend(side.rows.clone());
+            values.keyed_by.extend(keys.clone());
+            values.is_optional = true;
+        }
         side.with_rows(keeps_all, false)
     };
     let marked = |mut side: Traced, from| {
@@ -166,12 +176,22 @@ fn join(join: &Join) -> Traced {
     }
 }
 
+impl Values {
+    fn origins(&self) -> Origins {
+        &self.from | &self.keyed_by
+    }
+}
+
 impl Traced {
     fn source(source: usize, schema: &DFSchema) -> Self {
         let columns = schema.fields().iter().map(|it| {
             let origin = Origin { source, part: Part::Column(it.name().clone()) };
             let rows = Rows { has_all: true, has_no_others: true };
-            Values { from: [origin.clone()].into(), builds_on: [(origin, rows)].into() }
+            Values {
+                from: [origin.clone()].into(),
+                builds_on: [(origin, rows)].into(),
+                ..Values::default()
+            }
         });
         let [rows, repeats] =
             [Part::Rows, Part::Repeats].map(|part| [Origin { source, part }].into());
@@ -194,7 +214,12 @@ impl Traced {
                 let has_no_others = arms.iter().all(|it| it.is_some_and(|it| it.has_no_others));
                 (origin.clone(), Rows { has_all, has_no_others })
             });
-            Values { builds_on: builds_on.collect(), from: &a.from | &b.from }
+            Values {
+                builds_on: builds_on.collect(),
+                from: &a.from | &b.from,
+                keyed_by: &a.keyed_by | &b.keyed_by,
+                is_optional: a.is_optional || b.is_optional,
+            }
         });
         Self {
             columns: columns.collect(),
@@ -205,13 +230,14 @@ impl Traced {
 
     /// Of an expression over this node's output. It skips columns that are not in that `schema`.
     fn values(&self, expr: &Expr, schema: &DFSchema) -> Values {
-        let mut from = Origins::new();
+        let (mut from, mut keyed_by) = (Origins::new(), Origins::new());
         let _cannot_fail = expr.apply(|expr| {
             match expr {
                 Expr::Column(_) => {
-                    from.extend(
-                        column(expr, schema).iter().flat_map(|at| self.columns[*at].from.clone()),
-                    );
+                    if let Some(it) = column(expr, schema).map(|at| &self.columns[at]) {
+                        from.extend(it.from.clone());
+                        keyed_by.extend(it.keyed_by.clone());
+                    }
                 }
                 Expr::ScalarSubquery(subquery)
                 | Expr::Exists(Exists { subquery, .. })
@@ -223,16 +249,21 @@ impl Traced {
             }
             Ok(TreeNodeRecursion::Continue)
         });
-        let operands = operands(expr).into_iter().filter_map(|it| column(it, schema));
-        Values {
-            from,
-            builds_on: operands.flat_map(|at| self.columns[at].builds_on.clone()).collect(),
-        }
+        let columns =
+            |exprs: Vec<&Expr>| Vec::from_iter(exprs.iter().filter_map(|it| column(it, schema)));
+        let mut optional = columns(null_carriers(expr));
+        optional.retain(|at| self.columns[*at].is_optional);
+        // A missing match would erase the other operands' values.
+        let kept =
+            columns(operands(expr)).into_iter().filter(|at| optional.iter().all(|it| it == at));
+        let builds_on = kept.flat_map(|at| self.columns[at].builds_on.clone()).collect();
+        Values { from, keyed_by, builds_on, is_optional: !optional.is_empty() }
     }
 
     fn total(&self, expr: &Expr, schema: &DFSchema) -> Values {
         let mut values = self.values(expr, schema);
-        values.from.extend(&self.rows | &self.repeats);
+        values.from.extend(self.rows.clone());
+        values.keyed_by.extend(self.repeats.clone());
         values
     }
 }
@@ -250,6 +281,7 @@ fn operands(expr: &Expr) -> Vec<&Expr> {
         Expr::AggregateFunction(it) if it.func.name() == "sum" && it.params.filter.is_none() => {
             operands(&it.params.args[0])
         }
+        Expr::ScalarFunction(it) if it.name() == "nullif" => Vec::new(),
         Expr::ScalarFunction(it) if it.name() == "coalesce" => operands(&it.args[0]),
         Expr::ScalarFunction(it)
             if it.name().split('[').next().is_some_and(|name| ARITHMETIC.contains(&name))
@@ -279,17 +311,36 @@ fn operands(expr: &Expr) -> Vec<&Expr> {
     }
 }
 
+/// The columns whose nulls may come through, as no `coalesce` or `CASE` stands around them.
+fn null_carriers(expr: &Expr) -> Vec<&Expr> {
+    let mut found = Vec::new();
+    let _cannot_fail = expr.apply(|expr| {
+        found.extend(Some(expr).filter(|it| it.try_as_col().is_some()));
+        Ok(match expr {
+            Expr::ScalarFunction(it) if it.name() == "coalesce" => TreeNodeRecursion::Jump,
+            Expr::Case(_) => TreeNodeRecursion::Jump,
+            _ => TreeNodeRecursion::Continue,
+        })
+    });
+    found
+}
+
 fn column(expr: &Expr, schema: &DFSchema) -> Option<usize> {
     schema.maybe_index_of_column(expr.try_as_col()?)
 }
 
 fn sources_of(plan: &LogicalPlan) -> Origins {
+    scanned(plan).into_iter().map(|it| Origin { part: Part::Any, ..it }).collect()
+}
+
+fn scanned(plan: &LogicalPlan) -> Origins {
     let mut all = Origins::new();
     any_node(plan, |node| {
-        if let LogicalPlan::TableScan(scan) = node {
-            all.extend(
-                SourceTable::of(scan).map(|it| Origin { source: it.index, part: Part::Any }),
-            );
+        if let LogicalPlan::TableScan(scan) = node
+            && let Some(source) = SourceTable::of(scan)
+        {
+            let Traced { rows, columns, .. } = Traced::source(source.index, node.schema());
+            all.extend(columns.into_iter().flat_map(|it| it.from).chain(rows));
         }
         false
     });

@@ -41,7 +41,8 @@ pub fn replacement(tables: &[Table], table: usize, new: &Content, bundle: usize)
             was.is_keyed == now.is_keyed && !now.compares(was, all.clone(), |now, was| now >= was)
         };
         now.blocks(all.clone()).iter().any(|it| it.is_vouched_by_name)
-            && !old.reads_table(now.table)
+            && (!old.reads_table(now.table)
+                || new.paths[now.dataset as usize] > old.paths[now.dataset as usize])
             && old.reads.iter().any(|was| is_fuller(was))
     };
     if new.reads.iter().all(|it| vouches(it) && !may_be_a_partition(it)) {

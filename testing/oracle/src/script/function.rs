@@ -72,7 +72,7 @@ impl Shape {
             }
             Self::Union => (vec![x, y], vec![xk, yk], vec![xv, yv]),
             Self::Patch => (vec![x, y, xk.clone(), yk.clone()], vec![xk, yk], vec![xv, yv]),
-            Self::Join => (vec![x, y, xk, yk], vec![], vec![xv, sums]),
+            Self::Join => (vec![x, y, xk.clone(), yk], vec![xk], vec![xv, sums]),
             Self::LeftJoin => (vec![x], vec![xk], vec![xv, sums]),
             Self::Lookup => (vec![x], vec![xk], vec![sums]),
         };
@@ -81,7 +81,14 @@ impl Shape {
             let is_kept =
                 |it: &usize| from.contains(&column(*it, name)) && (*it == 0 || self == Self::Union);
             let builds_on = (0..2).filter(is_kept).collect();
-            (name.into(), ColumnFlow { from: from.into_iter().collect(), builds_on })
+            let filters = matches!(self, Self::Filter(_) | Self::Join);
+            let keeps_all = (0..2).filter(|it| is_kept(it) && !filters).collect();
+            let is_keyed = matches!((self, name), (Self::LeftJoin | Self::Lookup, "v"));
+            let keyed_by = (0..2).filter(|_| is_keyed).map(|it| column(it, "k")).collect();
+            (
+                name.into(),
+                ColumnFlow { from: from.into_iter().collect(), keyed_by, builds_on, keeps_all },
+            )
         });
         Flow {
             rows: rows.into_iter().flatten().collect(),

@@ -23,6 +23,7 @@ use self::rivals::Changes;
 use self::rule::{Finding, Replacement};
 pub(crate) use self::swaps::{Objection, Swaps};
 use crate::lineage::provenance;
+use crate::state::censuses::Trust;
 use crate::state::keys::{self, Key};
 use crate::state::provenance::{Holes, Provenance, Reading};
 use crate::state::records::{Content, Table};
@@ -87,7 +88,15 @@ fn examine(
     is_update: bool,
     output: Option<TableId>,
 ) -> Result<Findings> {
-    let mut held = summaries::at(records, target, target.version, &new.unvouched())?;
+    // An update may move one of its table's imports into another's column.
+    let has_several = new.kept.iter().nth(1).is_some();
+    let kept = new
+        .kept
+        .iter()
+        .filter(|_| has_several)
+        .map(|(.., stamps)| stamps.bundles().difference(&stamps.with_trust(Trust::Vouched)));
+    let open = kept.fold(new.unvouched(), |all, it| all.union(&it));
+    let mut held = summaries::at(records, target, target.version, &open)?;
     held.retain(|it| it.rows > 0);
     let (mut found, mut short) = (Findings::default(), BTreeMap::<_, Vec<_>>::new());
     let mut unknown = Vec::new();
@@ -183,10 +192,15 @@ impl Behind {
     }
 
     fn replaced_by(&self, new: &Provenance, is_update: bool, bundle: BundleId) -> Replacement {
-        let (before, now) = (self.provenance.at(bundle), new.read.at(bundle));
+        let (before, mut now) = (self.provenance.at(bundle), new.read.at(bundle));
         let (missing, latest) = (self.holes_in(bundle).missing, new.latest.at(bundle));
         let roles = self.provenance.roles.at(bundle).zip(new.roles.at(bundle));
         let roles = roles.map(|(was, is)| Changes::between(was, is)).unwrap_or_default();
+        let mut moved = new.kept.at(bundle);
+        moved.retain(|it| {
+            roles.is_rival(it.import) && now.iter().all(|own| own.import != it.import)
+        });
+        now.extend(moved);
         Replacement { bundle, before, missing, now, latest, is_update, roles }
     }
 

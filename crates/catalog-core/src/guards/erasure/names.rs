@@ -1,7 +1,8 @@
 //! A range in a file's name says which blocks it has, and not which of their rows.
 //!
 //! One contract's folder of a partitioned export is the same bytes as a whole export of that contract.
-//! So names do not vouch for a new import, if the bundle has read a fuller one with the same columns.
+//! So names do not vouch for an import that is new to a bundle or to a column, if the bundle has read a
+//! fuller one with the same columns.
 
 use std::iter::zip;
 
@@ -13,10 +14,11 @@ use crate::state::provenance::Reading;
 
 /// Takes back what such names vouch for, in the `censuses` that the `replacement` needs.
 pub fn discount(replacement: &Replacement, censuses: &mut [Option<Census>]) {
-    let Replacement { before, now, .. } = replacement;
+    let Replacement { before, now, roles, .. } = replacement;
     let Some((old, new)) = censuses.split_at_mut_checked(before.len()) else { return };
     let is_new = |one: &Reading| before.iter().all(|it| it.import != one.import);
-    for (reading, census) in zip(now, new).filter(|(it, _)| is_new(it)) {
+    for (reading, census) in zip(now, new).filter(|(it, _)| is_new(it) || roles.is_rival(it.import))
+    {
         let Some(census) = census.as_mut().filter(|it| !it.vouching.named.is_empty()) else {
             continue;
         };

@@ -4,7 +4,7 @@
 use itertools::iproduct;
 use rebundle_model::TableId;
 
-use crate::state::roles::{Cast, Role};
+use crate::state::roles::{Cast, Role, Share};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Rivalry {
@@ -13,6 +13,8 @@ pub struct Rivalry {
     /// The old one stood beside another in that column, as a shard does. Otherwise any export with its
     /// counts may stand for it.
     pub has_peer: bool,
+    /// The new one is read once more or by a further run. Otherwise the old one is merely left out.
+    pub is_active: bool,
 }
 
 #[derive(Default)]
@@ -25,6 +27,11 @@ pub struct Changes {
 }
 
 impl Changes {
+    /// Whether this import would come into another's column.
+    pub fn is_rival(&self, import: TableId) -> bool {
+        self.rivalries.iter().any(|it| it.new == import && it.is_active)
+    }
+
     pub fn between(before: &Cast, now: &Cast) -> Self {
         let [were_only_joined, are_only_joined] = [before, now]
             .map(|it| it.iter().filter(|it| !it.1.shapes_rows).map(|it| *it.0).collect());
@@ -36,37 +43,93 @@ fn rivalries(before: &Cast, now: &Cast) -> Vec<Rivalry> {
     if before == now {
         return Vec::new();
     }
+    let nothing = Role::default();
+    let change = |import| Change {
+        was: before.get(import).unwrap_or(&nothing),
+        is: now.get(import).unwrap_or(&nothing),
+    };
     let feeds = |cast: &Cast, column: &str| cast.values().any(|it| it.columns.contains_key(column));
-    let pairs = iproduct!(before, now).filter(|((old, _), (new, _))| old != new);
-    let found = pairs.filter_map(|((&old, was), (&new, role))| {
-        let former = before.get(&new);
-        let is_added = role.paths > former.map_or(0, |it| it.paths);
-        // A function may always change what it makes of the very same inputs.
-        if !is_added && now.contains_key(&old) {
-            return None;
-        }
-        let may_rename = |column: &String| {
-            (is_added || former.is_some_and(|it| it.columns.contains_key(column)))
+    let pairs = iproduct!(before.keys(), now.keys()).filter(|(old, new)| old != new);
+    let found = pairs.filter_map(|(old_id, new_id)| {
+        let (old, new) = (change(old_id), change(new_id));
+        let may_rename = |column: &str| {
+            (new.is_added() || new.was.columns.contains_key(column))
                 && !feeds(now, column)
-                && role.columns.keys().any(|it| !feeds(before, it))
+                && new.is.columns.keys().any(|it| !feeds(before, it))
         };
-        // A table's totals may be made again after it has given up what an update had joined to it.
-        let fed = was.columns.iter().filter(|(_, share)| is_added || !share.is_by_repeats);
-        let lost = fed.map(|it| it.0).filter(|it| gives_way(was, now.get(&old), it));
-        let taken = lost.filter(|it| role.columns.contains_key(*it) || may_rename(it));
-        let has_peer = |column: &String| {
-            let share = was.columns.get(column);
-            before.values().filter(|it| it.columns.get(column) == share).count() > 1
+        let taken = old.was.columns.iter().filter(|(column, share)| {
+            // A rerun may leave out an import that gave none of the values, unless it leaves its peer.
+            let is_left_out = old.is_gone() && (!share.is_faint || new.was_faint_in(column));
+            let is_at_stake = new.is_added() || new.is_moved_into(column) || is_left_out;
+            is_at_stake && old.gives_way(column) && (new.feeds(column) || may_rename(column))
+                || new.enters(column) && new.is_added() && old.is_refilled(column)
+        });
+        let has_peer = |(column, share): (&String, &Share)| {
+            before.values().filter(|it| it.columns.get(column) == Some(share)).count() > 1
         };
-        Some(Rivalry { old, new, has_peer: taken.map(has_peer).max()? })
+        let is_active = new.is_added() || !old.is_gone();
+        Some(Rivalry {
+            is_active,
+            old: *old_id,
+            new: *new_id,
+            has_peer: taken.map(has_peer).max()?,
+        })
     });
     found.collect()
 }
 
-/// Whether an import has less of a part in this `column` than it had. One that is read afresh for it
-/// has not.
-fn gives_way(was: &Role, now: Option<&Role>, column: &str) -> bool {
-    now.and_then(|it| Some((it.paths, it.columns.get(column)?))).is_none_or(|(paths, share)| {
-        paths < was.paths || paths == was.paths && share.overridden > was.columns[column].overridden
-    })
+/// Of one import's role. A function may always change what it makes of the very same sources, so there
+/// is no rivalry unless one import [is added](Self::is_added), [moved](Self::is_moved_into) or gone.
+struct Change<'a> {
+    was: &'a Role,
+    is: &'a Role,
+}
+
+impl Change<'_> {
+    fn is_added(&self) -> bool {
+        self.is.paths > self.was.paths
+    }
+
+    fn is_gone(&self) -> bool {
+        self.is.paths == 0
+    }
+
+    fn feeds(&self, column: &str) -> bool {
+        self.is
+            .columns
+            .get(column)
+            .is_some_and(|it| !it.is_faint || self.is_added() || self.was_faint_in(column))
+    }
+
+    fn was_faint_in(&self, column: &str) -> bool {
+        self.was.columns.get(column).is_some_and(|it| it.is_faint)
+    }
+
+    fn enters(&self, column: &str) -> bool {
+        let has_values = |it: &Role| it.columns.get(column).is_some_and(|it| !it.is_faint);
+        has_values(self.is) && !has_values(self.was)
+    }
+
+    /// By a further run, as when an update puts one column in the place of another.
+    fn is_moved_into(&self, column: &str) -> bool {
+        self.is.steps > self.was.steps
+            && self.enters(column)
+            && !self.is.columns[column].is_presumed
+    }
+
+    /// Whether it has less of a part in this `column` than it had. One that is read afresh for it has not.
+    fn gives_way(&self, column: &str) -> bool {
+        let Self { was, is } = self;
+        let had = was.columns[column];
+        is.columns.get(column).is_none_or(|has| {
+            has.is_faint && !had.is_faint
+                || is.paths < was.paths
+                || is.paths == was.paths && has.overridden > had.overridden
+        })
+    }
+
+    /// As by an upsert in two steps, which first deletes and then inserts.
+    fn is_refilled(&self, column: &str) -> bool {
+        self.is.columns.get(column).is_some_and(|it| it.is_refilled)
+    }
 }

@@ -28,7 +28,7 @@ pub struct Replacement {
     pub before: Vec<Reading>,
     /// What `before` was recorded to lack.
     pub missing: BlockSet,
-    /// For an update, only what it reads beside its target.
+    /// For an update, only what it reads beside its target, or moves into another's column.
     pub now: Vec<Reading>,
     /// What has become of those of `now` that come through an older table.
     pub latest: Vec<Reading>,

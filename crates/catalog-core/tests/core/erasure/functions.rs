@@ -96,6 +96,9 @@ impl Harness {
                 flow.rows.insert(rows);
             }
         }
+        for column in flow.columns.values_mut().filter(|_| plan != Plan::InnerJoin) {
+            column.keeps_all = column.builds_on.clone();
+        }
         flow
     }
 }

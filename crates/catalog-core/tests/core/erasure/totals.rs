@@ -77,8 +77,9 @@ fn an_update_may_add_another_dataset_with_the_same_column_names() {
     catalog.accepts(TOTAL, &["logs"], "totals");
     catalog.accepts(ADD_TO_TOTAL, &["totals", "whole"], "totals");
     catalog.accepts(COPY, &["logs"], "t");
+    catalog.accepts(COPY, &["logs"], "u");
     catalog.accepts(JOIN, &["t", "whole"], "t");
-    catalog.accepts(UNION, &["t", "whole"], "t");
+    catalog.accepts(UNION, &["u", "whole"], "u");
 }
 
 #[test]

@@ -52,7 +52,11 @@ pub fn erases_nothing(cluster: &Cluster, sound: &str, short: &str) {
 
 /// `t` has the rows of `logs`, and `totals` their number in each bundle.
 fn decoded() -> Cluster {
-    let cluster = Cluster::start("--workers 1 --slots 2");
+    decoded_with("")
+}
+
+fn decoded_with(options: &str) -> Cluster {
+    let cluster = Cluster::start(&format!("--workers 1 --slots 2 {options}"));
     import(&cluster, "logs", &whole(), "");
     runs(&cluster, &format!("{COPY} logs"), "t");
     runs(&cluster, &format!("{TOTAL} logs group by 1"), "totals");
@@ -264,7 +268,7 @@ fn a_block_may_have_no_rows_once_the_hashes_before_it_show_another_fork() {
 }
 
 /// The ways to write an update of `totals` that takes its `n` from the count of `source`.
-fn recomputations(source: &str) -> [String; 8] {
+fn recomputations(source: &str) -> [String; 9] {
     let (counts, on) = (format!("({TOTAL} {source} group by 1) c"), "using (block_number)");
     let joined =
         |n: &str| format!("select block_number, {n} as n from totals t left join {counts} {on}");
@@ -273,6 +277,7 @@ fn recomputations(source: &str) -> [String; 8] {
         joined("coalesce(c.n, t.n)"),
         joined("case when c.n > 0 then c.n else t.n end"),
         joined("least(t.n, c.n)"),
+        joined("t.n * c.n"),
         format!("select block_number, c.n from {counts} join totals {on}"),
         format!(
             "select block_number, (select max(n) from {counts} where c.block_number = t.block_number) as n from totals t"
@@ -395,4 +400,74 @@ fn a_run_whose_output_shows_a_hole_changes_no_bundle_unless_it_may_skip_gaps() {
     runs(&cluster, &format!("{COPY} logs"), "fresh");
     runs(&cluster, &join.replace("txs", "all_txs"), "fresh");
     assert!(cluster.numbers("fresh") == Vec::from_iter(before.iter().map(|it| (it.0, it.1 + 1))));
+}
+
+#[test]
+fn two_updates_take_out_no_more_than_one_may() {
+    let cluster = decoded();
+    import(&cluster, "short", &logs(0..3000, 4), "");
+    write_logs(&cluster, "named/x__0_to_2999", &logs(0..3000, 4), &[INDEX, N]);
+    cluster.ok("import named named");
+    let cause = "`totals` was made from `logs`";
+    let first = |sql: &str| {
+        cluster.ok("drop totals");
+        runs(&cluster, &format!("{TOTAL} logs group by 1"), "totals");
+        cluster.write("first.sql", sql);
+        cluster.ok("run first.sql --per-bundle --into totals --evolve-schema");
+    };
+    let joined = |columns: &str, source: &str| {
+        format!(
+            "select block_number, {columns} from totals t left join ({TOTAL} {source} group by 1) c using (block_number)"
+        )
+    };
+    for source in ["short", "named"] {
+        first(&joined("t.n, c.n as m", source));
+        keeps_totals(&cluster, "select block_number, m as n, m from totals", cause);
+        keeps_totals(&cluster, &joined("c.n, m", source), cause);
+    }
+    for cleared in ["null::bigint", "case when block_number = 0 then n end", "nullif(n, 5000)"] {
+        first(&format!("select block_number, {cleared} as n from totals"));
+        for filled in ["c.n", "coalesce(t.n, c.n) as n"] {
+            cluster.write("f.sql", joined(filled, "short"));
+            cluster.run("run f.sql --per-bundle --into totals").exits(2).says(cause);
+        }
+    }
+    runs(&cluster, &format!("{COPY} t where n % 2 = 0"), "t");
+    let insert = format!("{COPY} t union all {COPY} short where n % 2 = 1");
+    spares(&cluster, &insert, "t", 2, "`t` was made from `logs`");
+}
+
+#[test]
+fn a_column_is_made_from_the_keys_of_its_joins_too_and_python_may_swap_any() {
+    let cluster = decoded_with(&format!("--python {}", rebundle_testkit::python()));
+    import(&cluster, "short", &logs(0..3000, 4), "");
+    import(&cluster, "prices", &whole(), "--blocks 0:3000");
+    import(&cluster, "map", &whole(), "");
+    let looked_up = |table: &str, map: &str| {
+        format!(
+            "select t.block_number, t.n, coalesce(p.n, 0) as price from {table} t \
+             left join {map} m on m.block_number = t.block_number and m.n = t.n \
+             left join prices p on p.block_number = t.block_number and p.log_index = m.log_index"
+        )
+    };
+    cluster.write("f.sql", looked_up("t", "map"));
+    cluster.ok("run f.sql --into t --evolve-schema");
+    runs(&cluster, &looked_up("t", "map"), "t");
+    for table in ["t", "logs"] {
+        spares(&cluster, &looked_up(table, "short"), "t", 2, "`t` was made from `map`");
+    }
+
+    runs(&cluster, &format!("{COPY} logs join prices using (block_number, n)"), "u");
+    let overwrite = "select block_number, coalesce(s.n, 0) as n from u left join short s using (block_number, n)";
+    spares(&cluster, overwrite, "u", 2, "`u` was made from `logs`");
+
+    let both = format!(
+        "select t.*, c.n as m from totals t left join ({TOTAL} short group by 1) c using (block_number)"
+    );
+    runs(&cluster, &both, "both --per-bundle");
+    cluster.write(
+        "f.py",
+        "def transform(it):\n    return it.drop_columns('n').rename_columns({'m': 'n'})\n",
+    );
+    cluster.run("run f.py --from both --into totals").exits(2).says("was made from `logs`");
 }
