@@ -18,6 +18,7 @@ mod gather;
 mod group;
 mod hex;
 mod leaf;
+mod lz77;
 mod object;
 mod output;
 mod page;

@@ -14,6 +14,7 @@ use parquet::schema::types::ColumnDescriptor;
 use parquet::util::bit_util::num_required_bits;
 use zstd::zstd_safe::{DCtx, get_error_name};
 
+use super::lz77::{self, Format, SPARE_BYTES};
 use super::runs::Runs;
 use crate::page_header::{PageHeader, PageKind};
 
@@ -92,7 +93,7 @@ fn decompress(codec: Compression, body: Bytes, plain: usize, size: usize) -> Res
     else {
         return Err(invalid("a page's levels are longer than the page"));
     };
-    let mut out = Vec::with_capacity(size);
+    let mut out = Vec::with_capacity(size + SPARE_BYTES);
     out.extend_from_slice(levels);
     // The `parquet` crate would let these two streams grow without limit.
     let mut bounded =
@@ -101,6 +102,14 @@ fn decompress(codec: Compression, body: Bytes, plain: usize, size: usize) -> Res
         _ if expected == 0 => 0,
         Compression::GZIP(_) => bounded(&mut flate2::bufread::MultiGzDecoder::new(packed))?,
         Compression::BROTLI(_) => bounded(&mut brotli::Decompressor::new(packed, 4096))?,
+        Compression::LZ4_RAW | Compression::SNAPPY => {
+            let format = if codec == Compression::SNAPPY { Format::Snappy } else { Format::Lz4 };
+            out.resize(size + SPARE_BYTES, 0);
+            lz77::decompress(format, packed, &mut out[plain..])
+                .ok_or_else(|| invalid("a page cannot be decompressed"))?;
+            out.truncate(size);
+            expected
+        }
         Compression::ZSTD(_) => {
             let mut end = io::Cursor::new(&mut out);
             end.set_position(plain as u64);
