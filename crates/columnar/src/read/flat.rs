@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use bytes::Bytes;
+use multiversion::multiversion;
 use parquet::basic::Type;
 use parquet::errors::Result;
 
@@ -67,11 +68,9 @@ impl FlatDecoder {
         Ok(match decoded {
             Decoded::Values(values, indices) => Values::Plain(values, indices),
             Decoded::Array(array) => Values::Array(array),
-            Decoded::Codes(codes) => match codes.iter().map(|it| it.wrapping_sub(NULL)).max() {
-                None | Some(0) => {
-                    Values::Plain(Plain::parse(Bytes::new(), 0, &self.ty)?.into(), codes)
-                }
-                Some(entries) => Values::Coded(self.dictionary(entries as usize)?, codes),
+            Decoded::Codes(codes) => match entries_needed(&codes) {
+                0 => Values::Plain(Plain::parse(Bytes::new(), 0, &self.ty)?.into(), codes),
+                entries => Values::Coded(self.dictionary(entries as usize)?, codes),
             },
         })
     }
@@ -86,4 +85,13 @@ impl FlatDecoder {
         let dictionary = self.dictionary.clone().filter(|it| entries <= it.entries.count());
         dictionary.ok_or_else(|| invalid("a value is not in its dictionary"))
     }
+}
+
+#[multiversion(targets("x86_64+avx2"))]
+fn entries_needed(codes: &[u32]) -> u32 {
+    let mut most = 0;
+    for code in codes {
+        most = code.wrapping_sub(NULL).max(most);
+    }
+    most
 }

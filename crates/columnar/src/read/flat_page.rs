@@ -81,7 +81,7 @@ impl FlatPage {
                 let ordinals = cursor.ordinals(start, count);
                 let mut codes = vec![0; ordinals.len()];
                 runs.read(ordinals.start, &mut codes)?;
-                if codes.contains(&NULL) {
+                if runs.may_hold(NULL) && codes.contains(&NULL) {
                     return Err(invalid("a value is not in its dictionary"));
                 }
                 Decoded::Codes(cursor.spread(codes, count))
@@ -171,11 +171,15 @@ impl Cursor {
         let valid = valid.slice(self.row, count);
         for (rows, mut bits) in zip(all.as_chunks_mut::<64>().0, valid.bit_chunks().iter_padded()) {
             let (these, rest) = numbers.split_at(bits.count_ones() as usize);
+            numbers = rest;
+            if let Ok(these) = these.try_into() {
+                *rows = these;
+                continue;
+            }
             for number in these {
                 rows[bits.trailing_zeros() as usize % 64] = *number;
                 bits &= bits - 1;
             }
-            numbers = rest;
         }
         all.truncate(count);
         all

@@ -2,11 +2,12 @@
 //!
 //! Values are copied while their page is in the cache, so that all later work reads memory in order.
 
+use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, StringArray};
+use arrow::array::{Array, ArrayRef};
 use arrow::compute::{cast, concat};
 use arrow::datatypes::DataType;
 use parquet::errors::Result;
@@ -15,8 +16,8 @@ use super::demand::Wanted;
 use super::gather::Gather;
 use super::hex;
 use super::piece::{Piece, Values};
-use super::plain::{NULL, Plain};
-use super::selection::Selection;
+use super::plain::NULL;
+use super::selection::{Selection, set_places};
 use crate::types::dense_type;
 use crate::weight::{Scale, weight};
 
@@ -92,10 +93,10 @@ impl Output {
 
     fn close(&mut self) -> Result<()> {
         if let Some(ty) = self.ty.as_ref().filter(|_| !self.open.is_empty()) {
-            let (bytes, dense) = (self.open.memory(), self.open.finish()?);
-            let dense: ArrayRef = match ty.is_string() {
-                true => Arc::new(StringArray::try_from_binary(dense)?),
-                false => Arc::new(dense),
+            let bytes = self.open.memory();
+            let dense = match ty.is_string() {
+                true => self.open.finish_text()?,
+                false => Arc::new(self.open.finish()?),
             };
             self.arrays.push_back((cast(&dense, ty)?, bytes));
         }
@@ -139,8 +140,8 @@ impl Output {
 }
 
 /// One output's part of a piece.
-struct Part {
-    indices: Vec<u32>,
+struct Part<'a> {
+    indices: Cow<'a, [u32]>,
     /// Of the values, as they will be.
     bytes: usize,
     is_copied: bool,
@@ -170,7 +171,10 @@ pub(super) fn share_out(
     let parts = loop {
         let part = |output: &Output| {
             let taken = goal.selection.within(output.wanted.lane, rows.clone());
-            let indices: Vec<_> = taken.map(|row| indices[row as usize]).collect();
+            let indices = match taken.len() == rows.len() {
+                true => Cow::Borrowed(&indices[..rows.len()]),
+                false => taken.map(|row| indices[row as usize]).collect(),
+            };
             // Views of values that lie in order, or that stay in the cache, are as good as a copy.
             let is_viewed = match dictionary {
                 Some(_) => values.bytes().len() <= SMALL_DICTIONARY_BYTES,
@@ -214,35 +218,25 @@ pub(super) fn share_out(
             output.close()?;
         }
     }
-    parse_once(values, to_parse)?;
+    let lanes = to_parse.iter().map(|(output, _)| output.wanted.lane);
+    let distinct = goal.selection.union(lanes, &rows);
+    let uses: usize = to_parse.iter().map(|(_, indices)| indices.len()).sum();
+    if uses == distinct.count_set_bits() {
+        for (output, indices) in to_parse {
+            values.parse_into(&indices, &mut output.open)?;
+        }
+        return Ok(rows.len());
+    }
+    // Some rows are in several lanes, so each is parsed once and then copied.
+    let (mut ranks, mut texts) = (vec![NULL; rows.len()], Vec::new());
+    for row in set_places(&distinct).into_iter().filter(|row| indices[*row as usize] != NULL) {
+        ranks[row as usize] = texts.len() as u32;
+        texts.push(indices[row as usize]);
+    }
+    let parsed = values.parsed(&texts)?;
+    for (output, _) in to_parse {
+        let taken = goal.selection.within(output.wanted.lane, rows.clone());
+        output.open.extend(&parsed, &Vec::from_iter(taken.map(|row| ranks[row as usize])));
+    }
     Ok(rows.len())
-}
-
-/// Gives each output the bytes of the texts at its indices, which ascend.
-fn parse_once(texts: &Plain, mut outputs: Vec<(&mut Output, Vec<u32>)>) -> Result<()> {
-    let present = || outputs.iter().flat_map(|(_, indices)| indices).filter(|it| **it != NULL);
-    let (first, last) = (present().min().copied(), present().max().copied());
-    let (first, last) = first.zip(last).filter(|_| outputs.len() > 1).unwrap_or_default();
-    let mut ranks = vec![0_u32; (last - first + 1) as usize];
-    let mut uses = 0;
-    for index in present().filter(|_| first < last) {
-        (ranks[(index - first) as usize], uses) = (1, uses + 1);
-    }
-    let mut distinct = Vec::with_capacity(ranks.len());
-    for (index, rank) in (first..).zip(&mut ranks).filter(|(_, rank)| **rank == 1) {
-        *rank = distinct.len() as u32;
-        distinct.push(index);
-    }
-    if uses == distinct.len() {
-        return outputs.iter_mut().try_for_each(|(output, indices)| {
-            output.open.extend_parsed(texts.each(indices), texts.size_of(indices))
-        });
-    }
-    let parsed = texts.parsed(&distinct)?;
-    for (output, mut indices) in outputs {
-        let rank = |index: u32| ranks.get(index.wrapping_sub(first) as usize).copied();
-        indices.iter_mut().for_each(|index| *index = rank(*index).unwrap_or(NULL));
-        output.open.extend(&parsed, &indices);
-    }
-    Ok(())
 }

@@ -10,6 +10,7 @@ use arrow::array::{
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
 use arrow::datatypes::DataType;
 use bytes::Bytes;
+use multiversion::multiversion;
 use parquet::errors::Result;
 use prefetch_index::prefetch_index;
 
@@ -81,7 +82,7 @@ impl Plain {
     /// The bytes that the texts at `indices` spell, in that order. A null's are empty.
     pub fn parsed(&self, indices: &[u32]) -> Result<Self> {
         let mut parsed = Gather::default();
-        parsed.extend_parsed(self.each(indices), self.size_of(indices))?;
+        self.parse_into(indices, &mut parsed)?;
         let parsed = parsed.finish()?;
         let stride = parsed.offsets().lengths().next().unwrap_or(0);
         let layout = match parsed.offsets().lengths().all(|length| length == stride) {
@@ -113,8 +114,9 @@ impl Plain {
         }
     }
 
+    /// Where a value lies among the bytes. A null has none.
     #[inline(always)]
-    fn place(&self, index: u32) -> Range<usize> {
+    pub fn place(&self, index: u32) -> Range<usize> {
         let at = index as usize;
         match &self.layout {
             _ if index == NULL => 0..0,
@@ -123,14 +125,11 @@ impl Plain {
         }
     }
 
-    /// A null has no bytes.
-    #[inline(always)]
-    pub fn get(&self, index: u32) -> &[u8] {
-        &self.bytes[self.place(index)]
-    }
-
-    pub fn each(&self, indices: &[u32]) -> impl ExactSizeIterator<Item = Option<&[u8]>> {
-        indices.iter().map(|index| (*index != NULL).then(|| self.get(*index)))
+    /// Adds the bytes that the texts at `indices` spell.
+    pub fn parse_into(&self, indices: &[u32], parsed: &mut Gather) -> Result<()> {
+        let bytes = &self.bytes[..];
+        let texts = indices.iter().map(|index| &bytes[self.place(*index)]);
+        parsed.extend_parsed(texts, nulls_of(indices).as_ref(), self.size_of(indices))
     }
 
     /// Finds values, which must all have this width.
@@ -143,15 +142,14 @@ impl Plain {
     /// The bytes of the values at `indices` together.
     pub fn size_of(&self, indices: &[u32]) -> usize {
         match self.width() {
-            Some(width) => width * indices.iter().filter(|index| **index != NULL).count(),
+            Some(width) => width * (indices.len() - count_nulls(indices)),
             None => indices.iter().map(|index| self.place(*index).len()).sum(),
         }
     }
 
     /// The values at `indices`. Views keep all of these bytes alive.
     pub fn array(&self, indices: &[u32]) -> Result<ArrayRef> {
-        let valid = || BooleanBuffer::collect_bool(indices.len(), |row| indices[row] != NULL);
-        let nulls = indices.contains(&NULL).then(|| NullBuffer::new(valid()));
+        let nulls = nulls_of(indices);
         let numbers = match self.ty.primitive_width() {
             Some(4) => Buffer::from_vec(self.numbers(indices, u32::from_le_bytes)),
             Some(_) => Buffer::from_vec(self.numbers(indices, u64::from_le_bytes)),
@@ -204,4 +202,28 @@ impl Plain {
         };
         Ok(Arc::new(text))
     }
+}
+
+#[multiversion(targets("x86_64+avx2"))]
+fn count_nulls(indices: &[u32]) -> usize {
+    indices.iter().map(|index| u32::from(*index == NULL)).sum::<u32>() as usize
+}
+
+/// None if there are none.
+#[multiversion(targets("x86_64+avx512f+avx512bw+avx512vl", "x86_64+avx2"))]
+pub(super) fn nulls_of(indices: &[u32]) -> Option<NullBuffer> {
+    if count_nulls(indices) == 0 {
+        return None;
+    }
+    let (mut words, (whole, rest)) = (vec![0; indices.len() / 32 + 1], indices.as_chunks::<32>());
+    for (word, indices) in words.iter_mut().zip(whole) {
+        *word = valid_bits(indices);
+    }
+    words[whole.len()] = valid_bits(rest);
+    Some(NullBuffer::new(BooleanBuffer::new(Buffer::from_vec(words), 0, indices.len())))
+}
+
+#[inline(always)]
+fn valid_bits(indices: &[u32]) -> u32 {
+    indices.iter().enumerate().fold(0, |word, (bit, index)| word | u32::from(*index != NULL) << bit)
 }

@@ -37,6 +37,11 @@ impl Runs {
         Ok(Self { bytes, width: width.into(), next: 0, run: Run::Repeated(0), start: 0, end: 0 })
     }
 
+    /// A repeated number has whole bytes, whatever its width.
+    pub fn may_hold(&self, number: u32) -> bool {
+        u64::from(number) >> self.width.next_multiple_of(8) == 0
+    }
+
     /// Moves on to the run that holds the number at `ordinal`, which must not be in an earlier one.
     fn seek(&mut self, ordinal: usize) -> Result<()> {
         while ordinal >= self.end {

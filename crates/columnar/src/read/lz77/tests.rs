@@ -5,6 +5,8 @@ use rand_chacha::ChaCha8Rng;
 
 use super::*;
 
+const SEEDS: u64 = 600;
+
 /// Noise, and copies of earlier bytes at every distance and of every length.
 fn page(random: &mut ChaCha8Rng) -> Vec<u8> {
     let (mut page, size) = (vec![0], 1 << random.random_range(0..17));
@@ -21,9 +23,8 @@ fn page(random: &mut ChaCha8Rng) -> Vec<u8> {
 
 #[test]
 fn every_kernel_agrees_with_the_libraries_also_on_damaged_pages() {
-    let seeds = std::env::var("REBUNDLE_TEST_SEEDS").map_or(600, |it| it.parse().unwrap());
     let (mut refused, mut altered) = (0, 0);
-    for seed in 0..seeds {
+    for seed in 0..SEEDS {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let (format, codec) =
             [(Format::Lz4, Compression::LZ4_RAW), (Format::Snappy, Compression::SNAPPY)]
@@ -55,7 +56,7 @@ fn every_kernel_agrees_with_the_libraries_also_on_damaged_pages() {
             }
         }
     }
-    assert!(refused > 3 * seeds && altered > 3 * seeds, "{refused} refused, {altered} altered");
+    assert!(refused > 3 * SEEDS && altered > 3 * SEEDS, "{refused} refused, {altered} altered");
 }
 
 /// The library's compressor writes neither.
