@@ -113,6 +113,14 @@ impl Content {
         })
     }
 
+    /// Whether a run on the way has taken rows or values out of a table, which a later one may refill.
+    pub fn follows_a_removal(&self) -> bool {
+        self.ancestors.iter().filter_map(|(_, it)| it.recipe.as_ref()).any(|(shape, inputs)| {
+            !matches!(shape, Shape::Copy | Shape::Union | Shape::LeftJoin | Shape::Enrich)
+                && inputs.iter().any(|it| it.recipe.is_some())
+        })
+    }
+
     pub fn is_based_on(&self, table: usize) -> bool {
         self.bases.iter().any(|version| version.table == table)
     }

@@ -78,3 +78,22 @@ fn known_issue_a_fix_may_filter_by_joining_a_whole_export() {
     catalog.accepts(COPY, &["logs"], "t");
     assert!(catalog.lets_through(FILTER, &["logs", "txs"], "t"), "known issue");
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_column_may_be_taken_from_another_whole_dataset() {
+    let mut catalog = joined();
+    catalog.load("txs", export(3).of("gas"));
+    catalog.accepts(TOTAL, &["logs"], "totals");
+    assert!(catalog.lets_through(TOTAL, &["totals", "txs"], "totals"), "known issue");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_table_is_made_again_after_python_has_only_added_a_column() {
+    let mut catalog = joined();
+    catalog.load("prices", export(1).of("price").vouched());
+    catalog.accepts(TOTAL, &["logs"], "totals");
+    catalog.accepts(PYTHON_TOTAL, &["totals", "prices"], "totals");
+    assert!(catalog.lets_through(TOTAL, &["logs"], "totals"), "known issue");
+}
