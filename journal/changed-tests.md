@@ -51,6 +51,7 @@ Not yet read by another.
 - Two scenes of `erasure/joins.rs` give a second source other columns or a vouch, since it would also displace an import from a column.
 - The oracle no longer takes a rerun for plain work if an update had changed its values, nor an update that overwrites them from one of several imports.
   It now demands a filter after an enrichment, and an update from a second dataset with the same columns. Its new shape `Enrich` gives seeds other histories.
+- After seeds 21001024 and 21002453, an update that adds an import's rows is no plain work if an earlier run took rows or values out of a table.
 
 ## Still on the clock
 
