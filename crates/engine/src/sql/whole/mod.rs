@@ -5,6 +5,7 @@
 //! but its bundle. A side that is too large stays in the plan, and is cut down to each bundle's
 //! [`reach`].
 
+mod bloom;
 mod cache;
 mod footprints;
 mod index;

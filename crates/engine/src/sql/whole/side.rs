@@ -13,8 +13,9 @@ use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Operator, 
 use futures::TryStreamExt;
 use itertools::Itertools;
 
-use super::Sides;
+use super::bloom::Bloom;
 use super::index::{Index, Writer};
+use super::{Sides, WholeTable};
 use crate::Fault;
 
 /// Each slot writes its own.
@@ -41,6 +42,7 @@ pub struct Side {
     /// Of the values. All may be null.
     pub fields: Fields,
     codec: Codec,
+    bloom: Bloom,
     _memory: MemoryReservation,
 }
 
@@ -101,33 +103,36 @@ impl Side {
                 .transpose()?,
             values: converter(sorted..fields.len(), false)?,
         };
+        let rows = WholeTable::all_in(&plan).iter().map(|it| it.version.rows).sum();
         let write = async |frugal| {
             let writer = Writer::new(&sides.scratch, is_distinct);
-            let mut writer = writer.map_err(Fault::scratch)?;
+            let (mut writer, mut bloom) = (writer.map_err(Fault::scratch)?, Bloom::new(rows));
             let (mut batches, mut key) = (sides.run_alone(plan.clone(), frugal).await?, Vec::new());
             while let Some(batch) = batches.try_next().await? {
                 let (keys, values) = batch.columns().split_at(sorted);
                 let keys = codec.encode(keys)?;
                 for (row, value) in codec.values.convert_columns(values)?.iter().enumerate() {
                     keys.write(row, &mut key);
+                    bloom.add(keys.equal.row(row).data());
                     writer.add(&key, value.data()).map_err(Fault::scratch)?;
                 }
                 if let Some(excess) = excess(&writer.index, sides.memory() / 3) {
                     return Ok(Err(excess));
                 }
             }
-            Ok(Ok(writer.finish().map_err(Fault::scratch)?))
+            bloom.shrink();
+            Ok(Ok((writer.finish().map_err(Fault::scratch)?, bloom)))
         };
         let written = match write(false).await {
             Err(Fault::Memory(_)) => write(true).await,
             outcome => outcome,
         };
-        Ok(written?.map(|index| {
+        Ok(written?.map(|(index, bloom)| {
             let memory = MemoryConsumer::new("an index").register(sides.pool());
-            memory.grow(index.memory);
+            memory.grow(index.memory + bloom.bytes());
             let field = |it: &Arc<Field>| Field::new(it.name(), it.data_type().clone(), true);
             let fields = fields[sorted..].iter().map(field).collect();
-            Self { index, fields, codec, _memory: memory }
+            Self { index, fields, codec, bloom, _memory: memory }
         }))
     }
 
@@ -136,7 +141,8 @@ impl Side {
         let (count, keys) = (keys[0].len(), self.codec.encode(keys)?);
         let (parser, mut rows) = (self.codec.values.parser(), self.codec.values.empty_rows(0, 0));
         let (mut cursor, mut key, mut found) = (self.index.cursor(), Vec::new(), vec![0..0; count]);
-        for row in (0..count).sorted_by_key(|row| keys.equal.row(*row)) {
+        let likely = keys.equal.iter().zip(0..).filter(|(key, _)| self.bloom.may_have(key.data()));
+        for (_, row) in likely.sorted_unstable() {
             keys.write(row, &mut key);
             let start = rows.num_rows();
             match self.codec.time {

@@ -1,0 +1,67 @@
+# Tables that are read whole
+
+Ten of 24 ordinary models join a token list, a factory's pools or prices, and all ten were refused. The code is
+`crates/engine/src/sql/whole`. They are now right against DuckDB, on a new seed and under the standard faults.
+
+## Where the other side lives
+
+Five million tokens with a symbol take about 210 MB as tight Arrow columns with a hash table. A slot of 512 MiB has 138 MB for
+all its operators, and may hold a dozen runs. Only the chosen option was built; the others' figures are estimates.
+
+| Option | Judgement |
+|---|---|
+| DataFusion's hash join | Builds again for each call, and a row-wise function is called every few thousand rows |
+| A hash table in each slot's memory | The fastest, but five million tokens do not fit |
+| The same in a mapped file | The watchdog counts mapped pages, and a random probe faults in 64 KiB |
+| A stage that writes the side to the store once | Saves each slot's build, but needs runs with stages, and their collection |
+| A sorted file on scratch disk, with a cache of the keys that were looked for | Chosen |
+
+The sort is the engine's own, which spills. Sorted keys serve equality, several matches and as-of joins with one structure. The
+file is read with `pread`, so it stays in the kernel's cache and outside the slot's resident size.
+
+The join is rewritten into a projection of a scalar function, a filter, and an `unnest` if a key has several rows. So the proof, the
+class, routing and shared scans needed no new case. A `NOT IN` is three such probes: a match, a null in the list, and any row in it.
+
+## Which table is read whole
+
+The proof for bundles already treats constant rows rightly: they may be probed, and may not be kept. A table that is read whole is
+such a constant. The footprints are only proposed, by following the output's block column down the plan, and the proof then
+judges the result. A wrong proposal is a refusal, never wrong rows.
+
+Whole tables are recorded beside a run's sources, not among them. Every rule on gaps, chains and erasure reads the sources, and so
+passes them over with no change. The cost is that a pool of another chain or fork is not noticed.
+
+A bundle records the marks of the whole table. So any new version makes every bundle stale, though most would come out the same.
+
+## Prices
+
+Past ten million rows, each bundle computes its own keys, skips row groups by their times, and indexes what is left. A call then has
+a fixed cost, which the pacing of row-wise functions would answer with ever smaller calls. So such a function is not split.
+
+For an as-of join, widening the window until every key has a price reads all history for each bundle, since most tokens have none. A
+summary of each key's last time in each four hours costs one scan for each slot. The match is at the summary's time, or in the row's own period.
+
+## Measurements
+
+Four million rows in 20 bundles, on slots of 512 MiB, with the release build. The machine's load was 25 to 70 on 32 cores, so only
+large ratios mean anything. The rows' tokens are log-uniform over six million. The first four answers were compared with DuckDB, row by row.
+
+| Join, on four slots | Wall, s | Slots' time in tasks, s | Highest resident size so far, MB |
+|---|--:|--:|--:|
+| None | 0.2 | 0.4 | |
+| 100,000 tokens | 1.1 | 3.3 | |
+| Five million tokens | 7.4 | 5.5 | 275 |
+| 994 million prices, by the minute | 9.7 | 37 | 300 |
+| The same, as of the row's time | 81 | 316 | 300 |
+
+The prices were sorted by time. Most of the last line is the summary, which each slot makes once. The wall time for five million tokens
+has two builds of the index in a row, at the submit and in the slots.
+
+| CPU seconds on two slots, in four runs | No join | 100,000 tokens | The same, with a Bloom filter |
+|---|--:|--:|--:|
+| A copy, in which 26% of rows have an unlisted token | 0.4 | 2.8 to 3.2 | 2.1 to 2.6 |
+| The ERC-20 decoder, with 6% | 1.0 to 1.5 | 2.7 to 3.8 | 2.8 to 3.0 |
+
+The aim was a quarter on top of the decoder, and this more than doubles it. By `perf`, about a fifth of all time is each slot's first search for each key, which a longer run would
+spread thin. About as much is the cache's hash table and the copying of matched values, which it would not. Filling the cache at once from a side
+that fits would remove the first part. It was not tried.
