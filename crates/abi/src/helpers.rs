@@ -3,13 +3,15 @@
 use std::sync::Arc;
 
 use alloy_primitives::keccak256;
-use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray, StringArray};
+use arrow::array::{
+    Array, ArrayRef, AsArray, BinaryViewArray, FixedSizeBinaryArray, Int32Array, StringArray,
+};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, FieldRef};
 use datafusion::common::ScalarValue;
 use datafusion::error::Result;
 use datafusion::logical_expr::{
-    ColumnarValue, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
+    ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
 };
 use rebundle_model::Problem;
 
@@ -17,7 +19,7 @@ use crate::bytes::ByteColumn;
 use crate::decode::any_arguments;
 use crate::decoder::Framing;
 use crate::signature::{Abis, Kind};
-use crate::types::{ADDRESS, WORD};
+use crate::types::{ADDRESS, SELECTOR, WORD};
 use crate::{bytes, refuse};
 
 pub fn functions(abis: &Arc<Abis>) -> impl Iterator<Item = ScalarUDF> {
@@ -32,20 +34,35 @@ pub fn functions(abis: &Arc<Abis>) -> impl Iterator<Item = ScalarUDF> {
     .map(|(name, operation)| Helper { name, operation, signature: any_arguments() }.into())
 }
 
-pub fn parse_hex() -> ScalarUDF {
-    Helper { name: "parse_hex", operation: Operation::ParseHex, signature: any_arguments() }.into()
+/// The bytes that a decoding would read from hex text.
+pub fn parse_hex(text: Expr) -> Expr {
+    call("parse_hex", Operation::ParseHex, text)
+}
+
+/// How many bytes a decoding would read. Null has none.
+pub fn length(bytes: Expr) -> Expr {
+    call("byte_length", Operation::Length, bytes)
+}
+
+/// Where a call has its selector. The rest of a text is not looked at.
+pub fn first_bytes(bytes: Expr) -> Expr {
+    call("selector_of", Operation::FirstBytes, bytes)
+}
+
+fn call(name: &'static str, operation: Operation, argument: Expr) -> Expr {
+    ScalarUDF::from(Helper { name, operation, signature: any_arguments() }).call(vec![argument])
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
 enum Operation {
-    Hex {
-        is_dense: bool,
-    },
+    Hex { is_dense: bool },
     Unhex,
-    /// As a decoding reads text, and never written in SQL.
-    ParseHex,
     Keccak,
     Selector(Kind, Arc<Abis>),
+    // These are never written in SQL.
+    ParseHex,
+    Length,
+    FirstBytes,
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
@@ -56,6 +73,14 @@ pub struct Helper {
 }
 
 impl Helper {
+    pub fn is_parse(&self) -> bool {
+        self.operation == Operation::ParseHex
+    }
+
+    pub fn is_length(&self) -> bool {
+        self.operation == Operation::Length
+    }
+
     /// If it gives text, the same without views.
     pub fn dense(&self) -> Option<ScalarUDF> {
         let (operation, signature) = (Operation::Hex { is_dense: true }, any_arguments());
@@ -77,6 +102,8 @@ impl ScalarUDFImpl for Helper {
         Ok(match self.operation {
             Operation::Hex { is_dense } => bytes::text_type(is_dense),
             Operation::ParseHex => crate::dense::PARSED_HEX,
+            Operation::Length => DataType::Int32,
+            Operation::FirstBytes => DataType::FixedSizeBinary(SELECTOR as i32),
             Operation::Unhex | Operation::Keccak | Operation::Selector(..) => DataType::BinaryView,
         })
     }
@@ -101,6 +128,12 @@ impl ScalarUDFImpl for Helper {
                 cast(&hex(&ByteColumn::of(&column, None)?)?, args.return_type())?
             }
             Operation::ParseHex => Arc::new(bytes::parse_hex(&column, Some(bytes::UNFIT))?),
+            Operation::Length => {
+                let column = ByteColumn::to_decode(&column, None)?;
+                let lengths = (0..args.number_rows).map(|row| column.value(row).len() as i32);
+                Arc::new(Int32Array::from_iter_values(lengths))
+            }
+            Operation::FirstBytes => Arc::new(selectors(&column)?),
             Operation::Unhex => Arc::new(bytes::convert(&column, None)?),
             Operation::Keccak => {
                 let bytes = cast(&column, &DataType::BinaryView)?;
@@ -118,6 +151,25 @@ impl ScalarUDFImpl for Helper {
         };
         Ok(ColumnarValue::Array(result))
     }
+}
+
+fn selectors(column: &ArrayRef) -> Result<FixedSizeBinaryArray> {
+    fn collect(all: impl Iterator<Item = Option<[u8; SELECTOR]>>) -> FixedSizeBinaryArray {
+        let (valid, bytes): (Vec<_>, Vec<_>) =
+            all.map(|it| (it.is_some(), it.unwrap_or_default())).unzip();
+        let bytes = bytes.into_flattened().into();
+        FixedSizeBinaryArray::new(SELECTOR as i32, bytes, Some(valid.into()))
+    }
+    if !bytes::is_text(column.data_type()) {
+        let bytes = ByteColumn::of(column, None)?;
+        return Ok(collect((0..column.len()).map(|row| bytes.value(row).first_chunk().copied())));
+    }
+    let selector = |text: &str| {
+        let digits = bytes::after_prefix(text).unwrap_or(text).as_bytes();
+        const_hex::decode_to_array(digits.get(..2 * SELECTOR)?).ok()
+    };
+    let texts = cast(column, &DataType::Utf8View)?;
+    Ok(collect(texts.as_string_view().iter().map(|text| selector(text?))))
 }
 
 fn hex(column: &ByteColumn) -> Result<StringArray> {

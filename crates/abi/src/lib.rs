@@ -41,7 +41,6 @@ use datafusion::sql::parser::Statement;
 use rebundle_model::Problem;
 
 pub use constants::{keep_wide_numbers, tokenize};
-pub use dense::topic0_test;
 pub use leaves::Leaves;
 pub use planner::PICKING;
 pub use rewrite::can_overflow;

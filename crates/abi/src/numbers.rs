@@ -75,9 +75,14 @@ impl Convert {
         (self.target == Target::Text).then(dense)
     }
 
+    /// Whether it reads text as a decoding does.
+    pub fn reads_words(&self) -> bool {
+        self.form == Form::Width(WORD)
+    }
+
     /// Whether some bytes make it fail.
     pub fn may_fail(&self) -> bool {
-        self.signed && self.form != Form::Width(WORD)
+        self.signed && !self.reads_words()
     }
 
     /// The argument, in which each number has become a word.
@@ -88,9 +93,7 @@ impl Convert {
         let uneven = || Rows::all(values.len()).with_len(&column, |len| !len.is_multiple_of(WORD));
         let is_text = bytes::is_text(values.data_type());
         let others = || if is_text { uneven() } else { short() }.into_mask().count_set_bits();
-        if self.form == Form::Width(WORD)
-            || others() == 0 && !(is_text && may_hold_decimals(values)?)
-        {
+        if self.reads_words() || others() == 0 && !(is_text && may_hold_decimals(values)?) {
             return Ok(column);
         }
         let numbers = Reader { signed: self.signed, form: self.form }.quantities(values)?;

@@ -86,7 +86,8 @@ fn rebind(bound: &Bound, output: Output, columns: &[Expr]) -> Expr {
     Bound::new(Arc::clone(&bound.decoder), output).call(columns.to_vec())
 }
 
-fn narrow(expr: Expr) -> Result<Transformed<Expr>> {
+/// Makes `expr` a match or a single field, if it uses no more of a decoding.
+pub fn narrow(expr: Expr) -> Result<Transformed<Expr>> {
     if let Expr::Alias(_) = expr {
         return Ok(Transformed::no(expr));
     }

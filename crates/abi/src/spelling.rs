@@ -7,7 +7,8 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, BinaryViewArray, StringViewArray, make_array, make_comparator,
+    Array, ArrayRef, AsArray, BinaryViewArray, StringViewArray, StringViewBuilder, make_array,
+    make_comparator,
 };
 use arrow::compute::{SortOptions, cast, interleave};
 use arrow::datatypes::{DataType, FieldRef, Int64Type};
@@ -17,7 +18,7 @@ use datafusion::logical_expr::{
     ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
 };
 
-use crate::bytes::{after_prefix, is_hex, list_item};
+use crate::bytes::{ByteColumn, after_prefix, in_layout, is_hex, list_item};
 use crate::decode::any_arguments;
 use crate::types::{ADDRESS, WORD};
 
@@ -90,13 +91,62 @@ fn canonical_text(text: &str) -> Cow<'_, str> {
     format!("0x{number:0>width$}").to_ascii_lowercase().into()
 }
 
+/// The digits of its one spelling, if `text` is an address or a word as extractors write them.
+#[inline]
+fn regular_digits(text: &str) -> Option<&str> {
+    /// Digits and letters alternate at random, so nothing branches on one.
+    fn is_lower_hex<const N: usize>(digits: &str) -> bool {
+        let is_digit = |it: &u8| (it.wrapping_sub(b'0') < 10) | (it.wrapping_sub(b'a') < 6);
+        let digits = digits.as_bytes().as_array::<N>();
+        digits.is_some_and(|digits| digits.iter().fold(true, |all, it| all & is_digit(it)))
+    }
+    const PADDING: &str = "000000000000000000000000";
+    let digits = text.strip_prefix("0x")?;
+    if is_lower_hex::<{ 2 * WORD }>(digits) {
+        return digits.strip_prefix(PADDING).or(Some(digits));
+    }
+    is_lower_hex::<{ 2 * ADDRESS }>(digits).then_some(digits)
+}
+
+/// Most columns are spelt so already, and are then not copied.
+fn respell_texts(values: &dyn Array) -> Result<ArrayRef> {
+    let is_own = |text: &str| match regular_digits(text) {
+        Some(digits) => digits.len() + 2 == text.len(),
+        None => matches!(canonical_text(text), Cow::Borrowed(_)),
+    };
+    if values.as_string_opt::<i32>().is_some_and(|dense| dense.iter().flatten().all(is_own)) {
+        return Ok(values.slice(0, values.len()));
+    }
+    let views = cast(values, &DataType::Utf8View)?;
+    if views.as_string_view().iter().flatten().all(is_own) {
+        return Ok(views);
+    }
+    let (mut respelt, mut prefixed) =
+        (StringViewBuilder::with_capacity(views.len()), "0x".to_owned());
+    for text in views.as_string_view() {
+        match text.and_then(regular_digits) {
+            Some(digits) => {
+                prefixed.truncate(2);
+                prefixed.push_str(digits);
+                respelt.append_value(&prefixed);
+            }
+            None => respelt.append_option(text.map(canonical_text)),
+        }
+    }
+    Ok(Arc::new(respelt.finish()))
+}
+
+fn has_padding(values: &dyn Array) -> Result<bool> {
+    let column = ByteColumn::of(values, None)?;
+    Ok(in_layout!(&column, array => array.iter().flatten().any(|it| unpadded(it).is_some())))
+}
+
 fn respell(values: &dyn Array) -> Result<ArrayRef> {
     let ty = values.data_type();
     let respelt: ArrayRef = match ty {
-        _ if ty.is_string() => {
-            let texts = cast(values, &DataType::Utf8View)?;
-            let texts = texts.as_string_view().iter().map(|text| text.map(canonical_text));
-            Arc::new(texts.collect::<StringViewArray>())
+        _ if ty.is_string() => respell_texts(values)?,
+        DataType::Binary | DataType::BinaryView if !has_padding(values)? => {
+            values.slice(0, values.len())
         }
         DataType::Binary | DataType::LargeBinary | DataType::BinaryView => {
             let bytes = cast(values, &DataType::BinaryView)?;

@@ -18,8 +18,8 @@ use datafusion::common::DFSchema;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::error::Result;
 use datafusion::execution::SessionState;
+use datafusion::logical_expr::Expr;
 use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
-use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
 use futures::{StreamExt, TryStreamExt, future, stream};
 use itertools::Itertools;
@@ -27,11 +27,11 @@ use rebundle_abi::dense::FieldReader;
 use rebundle_columnar::is_true;
 
 use super::growth::{self, Growth};
-use super::pipeline::{Pipeline, Step, column, columns_used, is_cheap, position};
+use super::pipeline::{Step, column, columns_used, is_cheap, position};
 use crate::batches::assemble;
 use crate::{Batches, Fault};
 
-/// Stages that apply in order to batches with the columns of the plan's scan.
+/// Stages that apply in order to batches with the columns of a route.
 #[derive(Debug, Default)]
 pub struct Direct(Vec<Stage>);
 
@@ -46,14 +46,6 @@ struct Stage {
 }
 
 impl Direct {
-    /// `None` if the plan holds anything but filters and projections over one source.
-    pub fn compile(plan: &LogicalPlan, session: &SessionState) -> Result<Option<Self>> {
-        let Some(Pipeline { steps, .. }) = Pipeline::of(plan)? else { return Ok(None) };
-        let mut direct = Self::default();
-        steps.iter().try_for_each(|step| direct.push(step, &step.input, session))?;
-        Ok(Some(direct.named_as(plan.schema().inner())))
-    }
-
     /// Adds a step whose input has the types of `input`.
     pub fn push(&mut self, step: &Step, input: &Schema, session: &SessionState) -> Result<()> {
         let (cheap, costly): (Vec<_>, Vec<_>) = step.conditions.iter().partition(|e| is_cheap(e));
@@ -77,7 +69,7 @@ impl Direct {
         self
     }
 
-    /// `None` for a bare scan.
+    /// `None` if it has no step.
     pub fn output(&self) -> Option<&SchemaRef> {
         self.0.last().map(|stage| &stage.schema)
     }

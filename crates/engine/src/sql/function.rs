@@ -14,17 +14,18 @@ use rebundle_model::flow::Flow;
 use rebundle_model::plan::{self, Splitting};
 use rebundle_model::slot_link::Footprints;
 use rebundle_model::table::TablePin;
-use rebundle_model::{Problem, UnixMillis};
+use rebundle_model::{Problem, TableName, UnixMillis};
 use rebundle_sql::{OutputKinds, Select, Table, any_node, duplicate, problem};
 
 use super::class::classify;
 use super::cross_bundle::NeedsHash;
-use super::direct::Direct;
+use super::demands::tell_scans;
+use super::leaf::{Leaf, Routes};
 use super::operators::Operators;
-use super::routed::Routed;
+use super::pipeline::Pipeline;
 use super::table::SourceTable;
 use super::whole::{PerBundle, Whole, footprints};
-use super::{Pushdown, cross_bundle, extension, flow};
+use super::{cross_bundle, extension, flow};
 use crate::{Batches, Call, Function, Route};
 
 /// The lock of a run that is right only while certain hashes are not null, and lie in one bundle.
@@ -42,6 +43,7 @@ pub struct SqlFunction {
     pub session: SessionState,
     /// It still has its joins to the tables that it reads whole.
     plan: LogicalPlan,
+    sources: Vec<TableName>,
     reads: Vec<SchemaRef>,
     routes: Vec<Route>,
     executor: Executor,
@@ -70,10 +72,27 @@ impl Ties {
 }
 
 enum Executor {
-    Routed(Arc<Routed>),
-    Direct(Arc<Direct>),
+    /// The plan is one of these, or their `UNION ALL`.
+    Leaves(Vec<Leaf>),
     Operators(Arc<Operators>),
     PerBundle(Arc<PerBundle>),
+}
+
+impl Executor {
+    async fn compile(
+        plan: &LogicalPlan,
+        session: &SessionState,
+        splitting: Splitting,
+        routes: &mut Routes,
+    ) -> datafusion::error::Result<Self> {
+        let plan = tell_scans(plan.clone())?;
+        let Some(pipelines) = Pipeline::branches(&plan)? else {
+            let operators = Operators::compile(plan, session, splitting, routes).await?;
+            return Ok(Self::Operators(Arc::new(operators)));
+        };
+        let leaf = |pipeline| routes.leaf(pipeline, plan.schema().inner(), session);
+        Ok(Self::Leaves(pipelines.iter().map(leaf).try_collect()?))
+    }
 }
 
 /// Optimised, and with a footprint for each scan.
@@ -146,12 +165,7 @@ impl SqlFunction {
         let unbound = whole.is_read_by(&plan).then(|| plan.clone());
         let plan = whole.bind(plan, &session).await?;
 
-        let pushdown = Pushdown::of_plan(&plan, &session).map_err(problem)?;
         let reads = columns_read(&plan, &schemas);
-        let mut routes = Route::each(&reads);
-        if let [route] = &mut routes[..] {
-            route.pushdown = pushdown;
-        }
         let needs =
             if ties == Ties::PerBundle { Ok(Vec::new()) } else { cross_bundle::prove(&plan) };
         let in_one_block = needs.as_deref().ok().filter(|_| ties == Ties::Blocks);
@@ -163,22 +177,15 @@ impl SqlFunction {
             .map_err(problem)?;
         let lock = needs.as_ref().map(|it| (!it.is_empty()).then(|| CHECKS_HASHES.to_owned()));
         let lock = lock.map_err(Problem::clone);
-        let routed = match splitting {
-            Splitting::Rows => Routed::compile(&plan, &session).map_err(problem)?,
-            Splitting::Blocks | Splitting::Never => None,
-        };
-        let executor = match Direct::compile(&plan, &session).map_err(problem)? {
-            _ if let Some(routed) = routed => {
-                routes = routed.routes().to_vec();
-                Executor::Routed(Arc::new(routed))
+        let (executor, routes) = match whole.is_read_by(&plan) {
+            true => {
+                let per_bundle = PerBundle::new(plan.clone(), whole, &session);
+                (Executor::PerBundle(Arc::new(per_bundle)), Route::each(&reads))
             }
-            Some(direct) if sources.len() == 1 => Executor::Direct(Arc::new(direct)),
-            _ if whole.is_read_by(&plan) => {
-                Executor::PerBundle(Arc::new(PerBundle::new(plan.clone(), whole, &session)))
-            }
-            _ => {
-                let operators = Operators::compile(plan.clone(), &session, splitting).await;
-                Executor::Operators(Arc::new(operators.map_err(problem)?))
+            false => {
+                let mut routes = Routes::default();
+                let executor = Executor::compile(&plan, &session, splitting, &mut routes).await;
+                (executor.map_err(problem)?, routes.with_each_source(sources.len()))
             }
         };
         Ok(Self {
@@ -188,6 +195,7 @@ impl SqlFunction {
             lock,
             needs: needs.unwrap_or_default(),
             session,
+            sources: sources.iter().map(|pin| pin.name.clone()).collect(),
             reads,
             plan: unbound.unwrap_or(plan),
             routes,
@@ -209,10 +217,18 @@ impl SqlFunction {
         flow::of(&self.plan)
     }
 
+    /// The plan, and then what each route tests and reads.
     pub fn explain(&self) -> String {
+        let route = |route: &Route| {
+            let mut columns = route.schema.fields().iter().map(|it| it.name()).unique();
+            let tests = route.pushdown.tests.iter().map(|test| format!("\n  where {test}"));
+            let source = &self.sources[route.source];
+            format!("Route: {source} ({}){}", columns.join(", "), tests.format(""))
+        };
+        let routes = self.routes.iter().map(route).join("\n");
+        let text = crate::check::with_hex(&format!("{}\n{routes}", self.plan.display_indent()));
         // A constant such as `range(1000000)` is written out in full.
-        let plan = crate::check::with_hex(&self.plan.display_indent().to_string());
-        plan.lines().map(|line| crate::check::shorten(line, MAX_EXPLAIN_LINE_CHARS)).join("\n")
+        text.lines().map(|line| crate::check::shorten(line, MAX_EXPLAIN_LINE_CHARS)).join("\n")
     }
 }
 
@@ -227,8 +243,10 @@ impl Function for SqlFunction {
 
     fn call(self: Arc<Self>, call: Call) -> Batches {
         match &self.executor {
-            Executor::Routed(routed) => Arc::clone(routed).call(call),
-            Executor::Direct(direct) => Arc::clone(direct).run(call.inputs[0].open()),
+            Executor::Leaves(leaves) => {
+                let open = move |leaf: Leaf| leaf.open(&call.inputs);
+                stream::iter(leaves.clone()).flat_map(open).boxed()
+            }
             Executor::PerBundle(plan) => Arc::clone(plan).run(call),
             Executor::Operators(operators) => {
                 let operators = Arc::clone(operators);

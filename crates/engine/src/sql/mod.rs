@@ -1,23 +1,29 @@
 //! Runs SQL functions, which [`rebundle_sql`] has planned.
 //!
 //! [`cross_bundle`] proves that running one bundle at a time gives the rows of one query.
-//! [`class`] reads from the plan where it may be split, and [`pushdown`] what its scan may leave out.
-//! A plan that only filters, projects and unites is lowered by [`routed`] to [`direct`] calls on
-//! dense columns. Any other runs on [`operators`]. Before all that, [`whole`] turns joins to tables that
-//! are read whole into projections.
+//! [`class`] reads from the plan where it may be split. Each scan, with the filters and projections
+//! above it, becomes a [`leaf`]: a route whose [`pushdown`] is [`implied`] by them, and [`direct`] calls
+//! on dense columns. The rest of a plan runs on [`operators`]. Before all that, [`whole`] turns joins to
+//! tables that are read whole into projections.
 
 mod class;
 mod cross_bundle;
+mod demands;
 mod direct;
 mod extension;
+mod fallible;
+mod flatten;
 mod flow;
 mod function;
 mod growth;
+mod implied;
+mod leaf;
+mod lower;
+mod normal;
 mod operators;
 mod pipeline;
 mod prune;
 mod pushdown;
-mod routed;
 mod table;
 mod whole;
 

@@ -1,22 +1,27 @@
 //! The filters and projections above a scan, as steps that name their columns by position.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
-use arrow::datatypes::SchemaRef;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use arrow::datatypes::{Field, FieldRef, SchemaRef};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema};
 use datafusion::error::Result;
 use datafusion::logical_expr::utils::split_conjunction;
-use datafusion::logical_expr::{Expr, LogicalPlan};
+use datafusion::logical_expr::{Expr, LogicalPlan, TableScan};
 use itertools::Itertools;
+use rebundle_abi::dense;
 use rebundle_sql::any_node;
 
 use super::table::SourceTable;
 
+/// Writing out each column's definition can double an expression at every step.
+const MAX_INLINED_NODES: usize = 256;
+
 #[derive(Clone)]
 pub struct Pipeline {
-    /// The columns that the scan gives.
+    pub table: TableScan,
+    /// The columns that it gives.
     pub scan: SchemaRef,
     pub steps: Vec<Step>,
 }
@@ -31,23 +36,21 @@ pub struct Step {
 }
 
 impl Pipeline {
-    /// `None` if the plan holds anything but filters and projections over one scan of a source.
-    pub fn of(plan: &LogicalPlan) -> Result<Option<Self>> {
-        let has_union = any_node(plan, |node| matches!(node, LogicalPlan::Union(_)));
-        Ok(if has_union { None } else { Self::branches(plan)?.and_then(|mut all| all.pop()) })
+    /// One for each scan of a source, if the plan holds nothing else but filters, projections and
+    /// `UNION ALL`.
+    pub fn branches(plan: &LogicalPlan) -> Result<Option<Vec<Self>>> {
+        Self::is_all_of(plan).then(|| collect(plan)).transpose()
     }
 
-    /// One for each scan, if the plan also holds nothing but `UNION ALL`.
-    pub fn branches(plan: &LogicalPlan) -> Result<Option<Vec<Self>>> {
+    pub fn is_all_of(plan: &LogicalPlan) -> bool {
         let is_other = |node: &LogicalPlan| match node {
             LogicalPlan::Projection(_) | LogicalPlan::Filter(_) => false,
             LogicalPlan::SubqueryAlias(_) | LogicalPlan::Union(_) => false,
-            LogicalPlan::TableScan(scan) => {
-                SourceTable::of(scan).is_none() || scan.fetch.is_some() || scan.skip.is_some()
-            }
+            // A scan's own limit is only a hint, since a limit above it does the cutting.
+            LogicalPlan::TableScan(scan) => SourceTable::of(scan).is_none(),
             _ => true,
         };
-        (!any_node(plan, is_other)).then(|| collect(plan)).transpose()
+        !any_node(plan, is_other)
     }
 }
 
@@ -60,9 +63,11 @@ fn collect(plan: &LogicalPlan) -> Result<Vec<Pipeline>> {
             (positional(&projection.expr, projection.input.schema())?, &*projection.input)
         }
         filter @ LogicalPlan::Filter(_) => (Step::every_column(filter.schema().inner()), filter),
-        scan => {
-            return Ok(vec![Pipeline { scan: Arc::clone(scan.schema().inner()), steps: vec![] }]);
+        LogicalPlan::TableScan(table) => {
+            let scan = Arc::clone(table.projected_schema.inner());
+            return Ok(vec![Pipeline { table: table.clone(), scan, steps: Vec::new() }]);
         }
+        other => unreachable!("{} is no part of a pipeline", other.display()),
     };
     let (mut conditions, below) = match under_aliases(input) {
         LogicalPlan::Filter(filter) => (
@@ -79,14 +84,6 @@ fn collect(plan: &LogicalPlan) -> Result<Vec<Pipeline>> {
 }
 
 impl Step {
-    pub fn identity(input: &SchemaRef) -> Self {
-        Self {
-            input: Arc::clone(input),
-            conditions: Vec::new(),
-            outputs: Self::every_column(input),
-        }
-    }
-
     fn every_column(schema: &SchemaRef) -> Vec<Expr> {
         (0..schema.fields().len()).map(column).collect()
     }
@@ -115,6 +112,15 @@ pub fn position(column: &Column) -> usize {
     column.name.parse().expect("a step names columns by position")
 }
 
+/// What gives types to a step's expressions.
+pub fn by_position(fields: &[FieldRef]) -> Result<DFSchema> {
+    let named = |(at, it): (usize, &FieldRef)| Field::clone(it).with_name(at.to_string());
+    DFSchema::from_unqualified_fields(
+        fields.iter().enumerate().map(named).collect(),
+        HashMap::new(),
+    )
+}
+
 /// In rising order.
 pub fn columns_used<'a>(exprs: impl IntoIterator<Item = &'a Expr>) -> Vec<usize> {
     let used = exprs.into_iter().flat_map(Expr::column_refs).map(position);
@@ -126,7 +132,21 @@ pub fn substitute(expr: Expr, value: impl Fn(usize) -> Expr) -> Result<Expr> {
     replace_columns(expr, |column| Ok(value(position(column))))
 }
 
-fn positional<'a>(
+/// As [`substitute`]. A field of what was a column of whole structs can then be decoded alone.
+pub fn inlined(expr: &Expr, value: impl Fn(usize) -> Expr) -> Result<Expr> {
+    substitute(expr.clone(), value)?.transform_up(dense::narrow).data()
+}
+
+pub fn is_small(expr: &Expr) -> bool {
+    let mut nodes = 0;
+    let count = expr.apply(|_| {
+        nodes += 1;
+        Ok(TreeNodeRecursion::Continue)
+    });
+    count.is_ok() && nodes <= MAX_INLINED_NODES
+}
+
+pub fn positional<'a>(
     exprs: impl IntoIterator<Item = &'a Expr>,
     schema: &DFSchema,
 ) -> Result<Vec<Expr>> {

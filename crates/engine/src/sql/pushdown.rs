@@ -1,34 +1,31 @@
-//! Predicate pushdown: what a scan can test for a pipeline, before it decodes a row's other columns.
+//! Predicate pushdown: what a scan tests for a route, before it decodes a row's other columns.
 //!
-//! The tests are what the filters imply about one column of bytes or text: that it equals a
-//! constant, or is an event's `topic0`. Few rows pass those, none can fail, and null passes none.
+//! Each test is of one column, and cannot fail. [`super::implied`] derives them.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, RecordBatch};
-use arrow::datatypes::{DataType, FieldRef, SchemaRef};
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, DFSchema};
+use arrow::array::{ArrayRef, AsArray, RecordBatch, new_null_array};
+use arrow::buffer::BooleanBuffer;
+use arrow::datatypes::{Field, FieldRef, SchemaRef};
+use datafusion::common::Column;
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::error::Result;
 use datafusion::execution::SessionState;
-use datafusion::logical_expr::utils::split_conjunction;
-use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator};
+use datafusion::logical_expr::Expr;
+use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
+use datafusion::physical_expr::create_physical_expr;
 use itertools::Itertools;
+use rebundle_abi::dense;
 use rebundle_columnar::{ColumnPredicate, Prune, is_true};
-use rebundle_sql::any_node;
 
-use super::pipeline::{Pipeline, column, columns_used, substitute};
-use super::prune;
-use super::table::SourceTable;
-
-/// Writing out each column's definition can double an expression at every step.
-const MAX_INLINED_NODES: usize = 256;
+use super::pipeline::{by_position, column, columns_used, substitute};
+use super::{normal, prune};
 
 /// A row that fails any of this makes no difference to a function's output.
 #[derive(Clone, Default)]
 pub struct Pushdown {
-    /// Over the source's own column names. Functions whose tests are equal can share their rows.
+    /// Over the source's own column names, in one wording and order. Functions whose tests are equal
+    /// can share their rows.
     pub tests: Vec<Expr>,
     /// One for each test.
     pub predicates: Vec<ColumnPredicate>,
@@ -36,116 +33,60 @@ pub struct Pushdown {
 }
 
 impl Pushdown {
-    /// Nothing, unless the plan has just one scan of a source.
-    pub fn of_plan(plan: &LogicalPlan, session: &SessionState) -> Result<Self> {
-        let (mut scans, mut highest) = (0, Ok(None));
-        any_node(plan, |node| {
-            if let LogicalPlan::TableScan(scan) = node {
-                scans += usize::from(SourceTable::of(scan).is_some());
-            }
-            if let Ok(None) = highest {
-                highest = Pipeline::of(node);
-            }
-            false
-        });
-        highest?.filter(|_| scans == 1).map_or(Ok(Self::default()), |it| Self::of(&it, session))
-    }
-
-    pub fn of(pipeline: &Pipeline, session: &SessionState) -> Result<Self> {
-        let (scan, mut found) = (&pipeline.scan, Self::default());
-        let mut conditions = conditions_on_scan(pipeline)?;
-        let is_bytes = |field: &&FieldRef| {
-            matches!(field.data_type(), DataType::BinaryView | DataType::Utf8View)
-        };
-        for (condition, field) in
-            conditions.iter().cartesian_product(scan.fields().iter().filter(is_bytes))
-        {
-            if let Some(test) = implied(condition, field).filter(|it| !found.tests.contains(it)) {
-                found.predicates.push(predicate(test.clone(), field, session)?);
-                found.tests.push(test);
+    /// `tests` and `conditions` name the columns of `scan` by position. The latter may be of several
+    /// columns, and serve only to skip row groups.
+    pub fn new(
+        tests: Vec<Expr>,
+        conditions: Vec<Expr>,
+        scan: &SchemaRef,
+        session: &SessionState,
+    ) -> Result<Self> {
+        let name = |at: usize| Expr::Column(Column::new_unqualified(scan.field(at).name()));
+        let mut found = Self::default();
+        let by_column = tests.into_iter().into_group_map_by(|test| columns_used([test])[0]);
+        for (at, tests) in by_column.into_iter().sorted_by_key(|(at, _)| scan.field(*at).name()) {
+            let alone: Vec<_> =
+                tests.into_iter().map(|it| substitute(it, |_| column(0))).try_collect()?;
+            for test in normal::conjuncts(alone) {
+                found.predicates.push(predicate(&test, &scan.fields()[at], session)?);
+                found.tests.push(substitute(test, |_| name(at))?);
             }
         }
-        conditions.extend(found.tests.iter().cloned());
-        found.prune = prune::row_groups(&conditions, scan, session);
+        let mut all: Vec<_> =
+            conditions.into_iter().map(|it| substitute(it, name)).try_collect()?;
+        all.extend(found.tests.iter().cloned());
+        found.prune = prune::row_groups(&all, scan, session);
         Ok(found)
     }
 }
 
-/// A first step's expression, with the source's own column names.
-pub fn named(expr: Expr, scan: &SchemaRef) -> Result<Expr> {
-    substitute(expr, |at| Expr::Column(Column::new_unqualified(scan.field(at).name())))
-}
-
-/// The conditions of every step that can be written in terms of the scan's columns.
-fn conditions_on_scan(pipeline: &Pipeline) -> Result<Vec<Expr>> {
-    let mut columns = (0..pipeline.scan.fields().len()).map(|at| Some(column(at))).collect_vec();
-    let mut conditions = Vec::new();
-    for step in &pipeline.steps {
-        let inline = |expr: &Expr| {
-            let is_known = columns_used([expr]).into_iter().all(|at| columns[at].is_some());
-            let defined = |at: usize| columns[at].clone().expect("it was just seen to be known");
-            (is_known && !expr.is_volatile()).then(|| substitute(expr.clone(), defined)).transpose()
-        };
-        for condition in &step.conditions {
-            for part in inline(condition)?.iter().flat_map(split_conjunction) {
-                conditions.push(named(part.clone(), &pipeline.scan)?);
-            }
-        }
-        let small = |expr| inline(expr).map(|inlined| inlined.filter(is_small));
-        columns = step.outputs.iter().map(small).try_collect()?;
+/// Takes a test of column 0.
+fn predicate(test: &Expr, field: &FieldRef, session: &SessionState) -> Result<ColumnPredicate> {
+    let is_column = |it: &Expr| matches!(it, Expr::Column(_));
+    if let Some((_, bytes)) = dense::length_test(test).filter(|(of, _)| is_column(of)) {
+        return Ok(ColumnPredicate::length(field, bytes));
     }
-    Ok(conditions)
-}
-
-fn is_small(expr: &Expr) -> bool {
-    let mut nodes = 0;
-    let count = expr.apply(|_| {
-        nodes += 1;
-        Ok(TreeNodeRecursion::Continue)
-    });
-    count.is_ok() && nodes <= MAX_INLINED_NODES
-}
-
-fn predicate(test: Expr, field: &FieldRef, session: &SessionState) -> Result<ColumnPredicate> {
-    let alone = DFSchema::from_unqualified_fields([Arc::clone(field)].into(), HashMap::new())?;
-    let test = session.create_physical_expr(test, &alone)?;
-    let passing = move |values: ArrayRef| -> Result<_> {
+    // The scan parses hex text faster than an expression could, and once for each entry.
+    let parsed = |it: &Expr| (field.data_type().is_string() && is_column(it)).then(|| column(1));
+    let on_bytes = |it| Ok(Transformed::yes(dense::on_parsed(it, parsed)));
+    let on_bytes = test.clone().transform_up(on_bytes).data()?;
+    let is_parsed = columns_used([&on_bytes]) == [1];
+    let (test, given) = match is_parsed {
+        true => (substitute(on_bytes, |_| column(0))?, dense::PARSED_HEX),
+        false => (test.clone(), field.data_type().clone()),
+    };
+    let alone = by_position(&[Arc::new(Field::new("", given.clone(), true))])?;
+    let planning = PhysicalPlanningContext::default();
+    let test = create_physical_expr(&test, &alone, session.execution_props(), &planning)?;
+    let passing = move |values: ArrayRef| -> Result<BooleanBuffer> {
         let values = RecordBatch::try_new(Arc::clone(alone.inner()), vec![values])?;
         Ok(is_true(test.evaluate(&values)?.into_array(values.num_rows())?.as_boolean()))
     };
+    let passes_null = passing(new_null_array(&given, 1))?.value(0);
     let test = move |values| passing(values).map_err(|error| error.to_string());
-    Ok(ColumnPredicate::new(Arc::clone(field), test))
-}
-
-/// A condition on `field` alone that holds wherever `condition` does.
-fn implied(condition: &Expr, field: &FieldRef) -> Option<Expr> {
-    let is_constant = |expr: &Expr| matches!(expr, Expr::Literal(..));
-    match condition {
-        Expr::BinaryExpr(BinaryExpr { left, op: Operator::And, right }) => {
-            implied(left, field).or_else(|| implied(right, field))
-        }
-        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Or, right }) => {
-            Some(implied(left, field)?.or(implied(right, field)?))
-        }
-        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) => {
-            let compares = |a: &Expr, b| is_spelling_of(a, field) && is_constant(b);
-            (compares(left, right) || compares(right, left)).then(|| condition.clone())
-        }
-        Expr::InList(list) if !list.negated && is_spelling_of(&list.expr, field) => {
-            list.list.iter().all(is_constant).then(|| condition.clone())
-        }
-        _ => rebundle_abi::topic0_test(condition, field),
-    }
-}
-
-/// Whether `expr` is the column itself, perhaps in another case, or as or from hex.
-fn is_spelling_of(expr: &Expr, field: &FieldRef) -> bool {
-    match expr {
-        Expr::Column(column) => column.name == *field.name(),
-        Expr::ScalarFunction(call) if let [argument] = &call.args[..] => {
-            ["lower", "upper", "hex", "unhex", rebundle_abi::CANONICAL_HEX].contains(&call.name())
-                && is_spelling_of(argument, field)
-        }
-        _ => false,
-    }
+    let predicate = match is_parsed {
+        true => ColumnPredicate::parsed(field.name(), test),
+        false => ColumnPredicate::new(Arc::clone(field), test),
+    };
+    Ok(if passes_null { predicate.passing_null() } else { predicate })
 }

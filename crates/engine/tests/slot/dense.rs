@@ -1,5 +1,7 @@
 //! The routed, dense path gives the rows that DataFusion's operators give on views.
 
+mod routes;
+
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, BinaryArray, Int64Array, RecordBatch, StringArray};

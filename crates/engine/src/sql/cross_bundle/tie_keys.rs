@@ -11,6 +11,7 @@ use rebundle_sql::any_node;
 use super::null_hashes::NeedsHash;
 use super::walk::{Step, Walk};
 use crate::sql::SqlFunction;
+use crate::sql::leaf::Routes;
 use crate::sql::operators::Operators;
 use crate::task::Stores;
 use crate::{Call, Fault};
@@ -63,7 +64,8 @@ impl<'a> TieInputs<'a> {
         let named = need.hashes[input].iter().zip(1..);
         let named = named.map(|(hash, at)| hash.clone().alias(format!("key {at}")));
         let plan = LogicalPlanBuilder::from(rows.clone()).project(named).and_then(|it| it.build());
-        let keys = async { Operators::compile(plan?, &self.sql.session, Splitting::Never).await };
+        let (session, routes) = (&self.sql.session, &mut Routes::after(self.sql.reads().len()));
+        let keys = async { Operators::compile(plan?, session, Splitting::Never, routes).await };
         keys.await.map_err(|error| Unknown::Function(format!("they cannot be planned: {error}")))
     }
 }

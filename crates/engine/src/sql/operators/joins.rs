@@ -12,7 +12,7 @@ use datafusion::error::Result;
 use datafusion::logical_expr::{Join, LogicalPlan, Projection};
 use rebundle_model::plan::Splitting;
 
-use crate::sql::table::SourceTable;
+use crate::sql::leaf::Leaf;
 
 /// A filter or an aggregate is taken to keep at least this share of its input.
 const LEAST_KEPT: f64 = 1.0 / 32.0;
@@ -64,8 +64,9 @@ fn likely_rows(plan: &LogicalPlan, rows: &[u64]) -> RangeInclusive<f64> {
     let of_input = |at: usize| likely_rows(plan.inputs()[at], rows).into_inner();
     let exactly = |count: f64| count..=count;
     match plan {
-        LogicalPlan::TableScan(scan) if let Some(source) = SourceTable::of(scan) => {
-            exactly(rows[source.index] as f64)
+        LogicalPlan::TableScan(scan) if let Some(leaf) = Leaf::of(scan) => {
+            let all = rows[leaf.source] as f64;
+            if leaf.is_filtered { all * LEAST_KEPT..=all } else { exactly(all) }
         }
         LogicalPlan::Values(values) => exactly(values.values.len() as f64),
         LogicalPlan::Aggregate(total) if total.group_expr.is_empty() => exactly(1.0),

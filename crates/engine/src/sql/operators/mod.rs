@@ -37,7 +37,7 @@ use self::parts::{InParts, SourceRows};
 pub use self::pool::EvenPool;
 pub use self::wide_rows::WideRows;
 use crate::Call;
-use crate::sql::table::{CallInputs, SourceTable, fold_into_scans};
+use crate::sql::leaf::{CallInputs, Leaf, Routes};
 
 pub struct Operators {
     plan: LogicalPlan,
@@ -58,12 +58,14 @@ struct Template {
 }
 
 impl Operators {
-    /// Takes an optimised plan.
+    /// Takes an optimised plan, and adds what it reads to `routes`.
     pub async fn compile(
         plan: LogicalPlan,
         session: &SessionState,
         splitting: Splitting,
+        routes: &mut Routes,
     ) -> Result<Self> {
+        let plan = routes.cut(plan, session)?;
         let by_block = splitting == Splitting::Blocks;
         let rules = |frugal| {
             let mut rules = session.physical_optimizers().to_vec();
@@ -84,7 +86,7 @@ impl Operators {
         let physical = physical(&plan, &session).await?;
         // These keep state that a copy of the plan would share.
         let stateful = |node: &LogicalPlan| match node {
-            LogicalPlan::TableScan(scan) => SourceTable::of(scan).is_none(),
+            LogicalPlan::TableScan(scan) => Leaf::of(scan).is_none(),
             LogicalPlan::Subquery(_)
             | LogicalPlan::RecursiveQuery(_)
             | LogicalPlan::MaterializedCte(_) => true,
@@ -150,6 +152,6 @@ fn with_rules(
 
 /// `SessionState::create_physical_plan` would optimise the logical plan a second time.
 async fn physical(plan: &LogicalPlan, session: &SessionState) -> Result<Arc<dyn ExecutionPlan>> {
-    let plan = in_steps(fold_into_scans(plan.clone(), session)?, session)?;
+    let plan = in_steps(plan.clone(), session)?;
     session.query_planner().create_physical_plan(&plan, session).await
 }

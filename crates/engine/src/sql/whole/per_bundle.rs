@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::common::{Column, TableReference};
 use datafusion::datasource::provider_as_source;
 use datafusion::execution::SessionState;
@@ -16,9 +16,8 @@ use super::joins::LookupJoin;
 use super::reach::Reach;
 use super::table::WholeTable;
 use super::{Sides, Unbound, Whole};
-use crate::sql::Pushdown;
+use crate::sql::leaf::Routes;
 use crate::sql::operators::Operators;
-use crate::sql::pipeline::Pipeline;
 use crate::sql::table::SourceTable;
 use crate::{Batches, Call, Fault};
 
@@ -87,7 +86,7 @@ impl Sides {
         self.run(side, &call).await
     }
 
-    /// Each scan of a whole table becomes one more input of the call.
+    /// Each scan of a whole table becomes one more source of the call.
     pub(super) async fn run(&self, plan: LogicalPlan, call: &Call) -> Result<Batches, Fault> {
         let (own, mut scans) = (call.inputs.len(), Vec::new());
         let as_source = |node: LogicalPlan| {
@@ -95,7 +94,7 @@ impl Sides {
                 return Ok(Transformed::no(node));
             };
             let (index, name) = (own + scans.len(), &scan.table_name);
-            scans.push((table, Arc::clone(scan.projected_schema.inner()), Pushdown::default()));
+            scans.push(table);
             Ok(Transformed::yes(LogicalPlan::TableScan(TableScan {
                 table_name: TableReference::bare(format!("{name} {index}")),
                 source: provider_as_source(Arc::new(SourceTable::new(
@@ -107,29 +106,15 @@ impl Sides {
             })))
         };
         let plan = plan.transform_up_with_subqueries(as_source).data()?;
-        plan.apply_with_subqueries(|node| {
-            let Some(pipeline) = Pipeline::of(node)? else {
-                return Ok(TreeNodeRecursion::Continue);
-            };
-            let mut leaf = node;
-            while let Some(input) = leaf.inputs().pop() {
-                leaf = input;
-            }
-            if let LogicalPlan::TableScan(scan) = leaf
-                && let Some(at) = SourceTable::of(scan).and_then(|it| it.index.checked_sub(own))
-            {
-                scans[at].2 = Pushdown::of(&pipeline, &self.session)?;
-            }
-            Ok(TreeNodeRecursion::Jump)
-        })?;
-
-        let (mut inputs, mut rows) = (call.inputs.clone(), call.rows.clone());
-        for (table, columns, pushdown) in scans {
-            inputs.push(table.input(&columns, pushdown));
-            rows.push(table.version.rows);
-        }
+        let mut routes = Routes::after(own);
+        let operators =
+            Operators::compile(plan, &self.session, Splitting::Never, &mut routes).await?;
+        let routed =
+            routes.finish().into_iter().map(|route| scans[route.source - own].input(route));
+        let inputs = call.inputs.iter().cloned().chain(routed).collect();
+        let rows =
+            call.rows.iter().copied().chain(scans.iter().map(|it| it.version.rows)).collect();
         let call = Call::alone(inputs, rows, call.frugal);
-        let operators = Operators::compile(plan, &self.session, Splitting::Never).await?;
         Ok(operators.execute(call).await?.err_into().boxed())
     }
 }

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{FieldRef, Schema, SchemaRef};
 use async_trait::async_trait;
 use datafusion::catalog::{Session, TableProvider};
 use datafusion::common::{TableReference, plan_err};
@@ -82,8 +82,11 @@ impl WholeTable {
         LogicalPlan::TableScan(TableScan { table_name, source, ..scan.clone() })
     }
 
-    /// These columns of the rows that `pushdown` may want.
-    pub fn input(&self, schema: &SchemaRef, pushdown: Pushdown) -> Input {
+    /// The route's rows, but for those out of reach.
+    pub fn input(&self, route: crate::Route) -> Input {
+        let crate::Route { schema, pushdown, .. } = route;
+        let is_read = |it: &&FieldRef| schema.fields().find(it.name()).is_some();
+        let planned = self.version.schema.fields().iter().filter(is_read).cloned().collect_vec();
         let all = [pushdown].into_iter().chain(self.reach.clone());
         let (predicates, skips): (Vec<_>, Vec<_>) = all.map(|it| (it.predicates, it.prune)).unzip();
         let skips = skips.into_iter().flatten().collect_vec();
@@ -91,10 +94,10 @@ impl WholeTable {
         let options = ScanOptions {
             little_endian: little_endian_columns(&self.version.pin.columns),
             prune: Some(prune),
-            routes: vec![Route { schema: Arc::clone(schema), predicates: predicates.concat() }],
+            routes: vec![Route { schema, predicates: predicates.concat() }],
             memory: SCAN_BYTES,
             io: self.version.io.clone(),
-            ..ScanOptions::new(Arc::clone(schema))
+            ..ScanOptions::new(Arc::new(Schema::new(planned)))
         };
         let version = Arc::clone(&self.version);
         Input::new(move || {

@@ -1,75 +1,47 @@
 //! What a planner needs to run decodings on dense columns, of rows that a scan has already tested.
 
+mod matching;
+
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, BinaryArray};
-use arrow::datatypes::{DataType, Field};
-use datafusion::common::{Column, ScalarValue};
-use datafusion::logical_expr::{Expr, lit};
+use arrow::datatypes::DataType;
+use datafusion::logical_expr::Expr;
 
+pub use self::matching::{
+    Decoded, Part, decided, decoded, is_match, length_test, never_fails, parts,
+};
 use crate::columns;
 use crate::decode::{Bound, Output};
-use crate::decoder::Framing;
 use crate::equality::Equal;
 pub use crate::equality::equality;
-use crate::fit::Word;
-use crate::helpers::{self, Helper};
+use crate::helpers::Helper;
 use crate::numbers::Convert;
-use crate::rewrite::call_of;
+pub use crate::rewrite::narrow;
 use crate::types::Scalar;
 
-/// The type of [`parse_hex`].
+/// The type of the bytes that a decoding reads from hex text.
 pub const PARSED_HEX: DataType = DataType::Binary;
 
-/// If `expr` decodes a named event: its hash, and the argument that must equal it.
-fn event(expr: &Expr) -> Option<(Word, &Expr)> {
-    let (bound, [topic0, _, _, _, _]) = call_of::<Bound>(expr)? else { return None };
-    let Framing::Log { topic0: Some(hash), .. } = bound.decoder.framing else { return None };
-    Some((hash, topic0))
-}
-
-pub fn topic0_argument(expr: &Expr) -> Option<&Expr> {
-    event(expr).map(|(_, topic0)| topic0)
-}
-
-/// Whether column `topic0` bears the signature of the event that `expr` decodes.
-pub fn addressed(expr: &Expr, topic0: &Field) -> Option<Expr> {
-    let (hash, column) =
-        (event(expr)?.0.to_vec(), Expr::Column(Column::new_unqualified(topic0.name())));
-    match topic0.data_type() {
-        DataType::BinaryView => Some(column.eq(lit(ScalarValue::BinaryView(Some(hash))))),
-        DataType::Utf8View => Some(parse_hex(column).eq(lit(ScalarValue::Binary(Some(hash))))),
-        _ => None,
+/// Gives `expr` the bytes of hex text, if that is all it wants of it and `parsed` has them.
+pub fn on_parsed(mut expr: Expr, parsed: impl Fn(&Expr) -> Option<Expr>) -> Expr {
+    let Expr::ScalarFunction(call) = &mut expr else { return expr };
+    let function = call.func.inner();
+    let helper = function.downcast_ref::<Helper>();
+    if helper.is_some_and(Helper::is_parse) {
+        return parsed(&call.args[0]).unwrap_or(expr);
     }
-}
-
-/// If `condition` matches an event whose `topic0` is `field`, a test that every such row passes.
-pub fn topic0_test(condition: &Expr, field: &Field) -> Option<Expr> {
-    let is_match = call_of::<Bound>(condition)?.0.output == Output::Matches;
-    let is_field = matches!(event(condition)?.1, Expr::Column(it) if it.name == *field.name());
-    addressed(condition, field).filter(|_| is_match && is_field)
-}
-
-/// The same decoding, for rows that are known to be [`addressed`].
-pub fn with_own_topic0(mut expr: Expr) -> Expr {
-    if let (Some(hash), [topic0, ..]) = (event(&expr).map(|it| it.0), decoded_arguments(&mut expr))
+    if function.is::<Bound>()
+        || helper.is_some_and(Helper::is_length)
+        || function.downcast_ref().is_some_and(Convert::reads_words)
     {
-        *topic0 = lit(ScalarValue::BinaryView(Some(hash.into())));
+        for argument in &mut call.args {
+            if let Some(bytes) = parsed(argument) {
+                *argument = bytes;
+            }
+        }
     }
     expr
-}
-
-/// None, unless `expr` is a decoding.
-pub fn decoded_arguments(expr: &mut Expr) -> &mut [Expr] {
-    match expr {
-        Expr::ScalarFunction(call) if call.func.inner().is::<Bound>() => &mut call.args,
-        _ => &mut [],
-    }
-}
-
-/// The bytes that a decoding would read from hex text.
-pub fn parse_hex(text: Expr) -> Expr {
-    helpers::parse_hex().call(vec![text])
 }
 
 /// Whether `expr` is a call that reads bytes and text in any layout.
@@ -103,17 +75,6 @@ pub fn text(expr: &Expr) -> Option<Expr> {
     Some(
         dense.or_else(|| function.downcast_ref().and_then(Convert::dense))?.call(call.args.clone()),
     )
-}
-
-/// If `expr` reads a field, the same for rows in which all of `known` are true.
-pub fn trusting(mut expr: Expr, known: &[Expr]) -> Expr {
-    if let Expr::ScalarFunction(call) = &mut expr
-        && let Some(Bound { output: Output::Field(_), .. }) = call.func.inner().downcast_ref()
-        && matches!(&call.args[..], [_, matches] if known.contains(matches))
-    {
-        call.args.pop();
-    }
-    expr
 }
 
 /// Reads one scalar field from chosen rows of a dense column, which are known to match.
