@@ -69,12 +69,29 @@ impl Swap<'_> {
             let block = lost.map(|row| row.block).find(|&block| {
                 // To make a table again is to give up what updates wrote into its rows.
                 (old.is_based_on(before.table) || new.rows_in(block) < old.rows_in(block))
-                    && new.reads.iter().any(|it| !it.block(block).has_users_word())
+                    && !self.is_vouched_for(before, block)
             })?;
             Some(format!(
                 "a source is no longer read, beside one that nobody vouched for in block {block}"
             ))
         })
+    }
+
+    /// The user's word is behind all that is read in this `block`, or behind a new export of a `dropped`
+    /// source while the others have the counts that they had.
+    fn is_vouched_for(&self, dropped: &Version, block: u32) -> bool {
+        let Self { old, new, .. } = self;
+        let is_vouched = |it: &Version| it.block(block).has_users_word();
+        let has_new_export = (new.reads.iter()).any(|it| {
+            it.dataset == dropped.dataset && !old.reads_table(it.table) && is_vouched(it)
+        });
+        let is_as_before = |it: &Version| {
+            let mut versions = old.reads.iter().filter(|was| was.table == it.table);
+            let blocks = blocks_of(self.bundle..self.bundle + 1);
+            old.reads_table(it.table)
+                && versions.all(|was| it.compares(was, blocks.clone(), |now, was| now == was))
+        };
+        new.reads.iter().all(|it| is_vouched(it) || has_new_export && is_as_before(it))
     }
 
     fn loss_by_a_short_export(&self) -> Loss {
