@@ -69,6 +69,25 @@ A total over an inner join of two chains is given by both. A table with no other
 
 **The forks** are two chains by definition, as they agree on no block. Five rows of a real second chain would be the same bytes, and their union must pass. Neither can replace the other's table without the option.
 
+## Whose rows a table has
+
+A table was made by `eth LEFT JOIN base`, and a rerun flipped the two. It read the same imports, so no rule had anything at stake, and 0 of Ethereum's 4,000 rows stayed. So it went for a semi join, and for a union that became a join. The rows that an update had added from Base were not counted as the table's at all.
+
+| Fact to compare | Finding |
+|---|---|
+| The imports that shape the rows | A semi or inner join with Ethereum shapes Base's rows too |
+| Each column's givers | It misses a flip of `FROM` alone, and refuses the fix of one mistyped alias |
+| One set of imports whose rows it has | An inner join that becomes a `LEFT JOIN` would look like a union that loses an arm |
+| **A group of imports for each arm** | Chosen. Each old group needs a member whose chain the new rows are of |
+
+An inner join's rows are of both sides, so its group cannot show a flip. There the columns decide: a chain loses one to another, and takes one of the other's or keeps none. An arm of its own counts as kept, or a new arm that fills a column of nulls would be refused. The first rule stopped at such an arm, and so passed a flipped full join.
+
+A function without a plan is one group. So the flip of a Python join cannot be seen, nor that of an inner join with only totals, which both sides give. Both fall under "a function means the rows that it returns".
+
+Givers and roles both follow columns, but are two records. Roles say what an import may have fed, and forget the rest behind a Python update. Read from them, a join could not compute its own column again after one.
+
+The plan is known only after the first question to the catalog. So a run of several imports into an existing table asks twice.
+
 ## Appends
 
 Nothing compared a source's versions, so an append could bring in another chain, or go on from an orphaned block.

@@ -146,12 +146,14 @@ pub struct ChainCheck {
     pub clearance: Option<Clearance>,
     /// Refuses an update that may overwrite one chain's values with another's.
     pub overwrite: Option<Problem>,
+    /// It writes into a table from several imports, and only its plan says whose rows it returns.
+    pub may_change_sides: bool,
 }
 
 impl ChainCheck {
-    /// Whether the function's plan may give a milder answer.
+    /// Whether the function's plan may give another answer.
     pub fn depends_on_plan(&self) -> bool {
-        self.clearance.as_ref().is_some_and(|it| !it.supplanted.is_empty())
+        self.may_change_sides || self.clearance.as_ref().is_some_and(|it| !it.supplanted.is_empty())
     }
 }
 

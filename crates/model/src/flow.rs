@@ -14,6 +14,9 @@ pub struct Flow {
     /// What can only make a row come more than once, as the right side of a `LEFT JOIN` does.
     pub repeats: BTreeSet<Origin>,
     pub columns: BTreeMap<String, ColumnFlow>,
+    /// The sources whose rows its own are, for each arm of a union. An inner join's are of both sides,
+    /// and a `LEFT JOIN`'s of one. It is empty if that is not known.
+    pub bases: BTreeSet<BTreeSet<usize>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -51,6 +54,11 @@ impl Flow {
         known.cloned().unwrap_or_else(|| Self::unknown(columns, sources))
     }
 
+    /// Its [`bases`](Self::bases), or else one arm that any of its `sources` may have given.
+    pub fn arms(&self, sources: usize) -> BTreeSet<BTreeSet<usize>> {
+        if self.bases.is_empty() { [(0..sources).collect()].into() } else { self.bases.clone() }
+    }
+
     /// Of a function that has no plan: anything may come from anywhere.
     pub fn unknown(columns: &[Column], sources: usize) -> Self {
         let all = || (0..sources).map(|source| Origin { source, part: Part::Any }).collect();
@@ -58,6 +66,7 @@ impl Flow {
         Self {
             rows: all(),
             repeats: BTreeSet::new(),
+            bases: BTreeSet::new(),
             columns: columns.iter().map(|it| (it.name.clone(), column())).collect(),
         }
     }

@@ -194,8 +194,7 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
             let mut behind = provenance::of_run(txn, &read, table.id, &request.bundles)?;
             let flow = Flow::or_unknown(flow.as_deref(), columns, sources.len());
             behind.roles = provenance::roles(txn, &read, &flow, block_column, &request.bundles)?;
-            behind.givers =
-                givers::of_run(txn, (&read, table.id), (&flow, &behind), &request.bundles)?;
+            givers::record(txn, (&read, table.id), &flow, &request.bundles, &mut behind)?;
             if let Some(cleared) = clearance {
                 chains::refuse_if_outdated(txn, cleared, &table, &behind, &request.bundles)?;
                 behind.supplanted.extend(chains::supplanted(cleared, &recipe.inputs));

@@ -1,4 +1,5 @@
-//! Which imports are known to have given each column its values, through any tables.
+//! Which imports are known to have given a table its rows, and each column its values, through any
+//! tables.
 //!
 //! Roles say which may have. The two differ behind a function that has no plan.
 
@@ -7,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use itertools::Itertools;
 use rebundle_model::flow::{Flow, Origin, Part};
 use rebundle_model::table::TableVersion;
-use rebundle_model::{BundleSet, TableId};
+use rebundle_model::{BundleSet, RunId, TableId};
 
 use crate::lineage::coverage::retained;
 use crate::state::provenance::{Giver, Provenance};
@@ -18,13 +19,18 @@ use crate::{Records, Result};
 /// Of each group of imports, at least one gave values in those bundles.
 pub type Groups = BTreeMap<BTreeSet<TableId>, BundleSet>;
 
+/// A run's sources, and its target.
+type Reads<'a> = (&'a [(TableId, TableVersion)], TableId);
+
 /// Those of one version of a table.
 pub struct Givers(Vec<Made>);
 
 /// The rows that one run made, or an import's.
+#[derive(Default)]
 struct Made {
     imports: BTreeSet<TableId>,
     givers: Vec<Giver>,
+    bases: Groups,
     bundles: BundleSet,
 }
 
@@ -38,20 +44,52 @@ impl Givers {
         let table = retained(records, id, version)?;
         if matches!(table.kind, TableKind::Imported(_)) {
             let (imports, bundles) = ([id].into(), bundles.clone());
-            return Ok(Self(vec![Made { imports, givers: Vec::new(), bundles }]));
+            return Ok(Self(vec![Made { imports, bundles, ..Made::default() }]));
         }
         let held = summaries::at(records, &table, version, bundles)?;
-        let made = summaries::by_maker(&held).into_iter().map(|(maker, bundles)| {
-            let behind = Provenance::of_run(records, maker)?;
-            Ok(Made { imports: imports(&behind), givers: behind.givers, bundles })
+        let made = summaries::by_maker(&held).into_iter();
+        let made: Vec<_> = made.map(|(run, its)| (run.clone(), its)).collect();
+        Self::of_makers(records, &made)
+    }
+
+    /// Of the bundles that each of these runs has made.
+    pub fn of_makers(records: &dyn Records, makers: &[(RunId, BundleSet)]) -> Result<Self> {
+        let made = makers.iter().map(|(run, bundles)| {
+            let behind = Provenance::of_run(records, run)?;
+            let (imports, bases) = (imports(&behind), behind.bases.into_iter().collect());
+            Ok(Made { imports, givers: behind.givers, bases, bundles: bundles.clone() })
         });
         made.try_collect().map(Self)
+    }
+
+    /// Of the rows that a run with this `flow` would make.
+    pub fn of_run(
+        records: &dyn Records,
+        reads: Reads,
+        flow: &Flow,
+        bundles: &BundleSet,
+    ) -> Result<Self> {
+        Ok(Self(vec![made(records, reads, flow, bundles)?]))
+    }
+
+    /// The imports whose rows its own are.
+    pub fn bases(&self) -> Groups {
+        let mut all = Groups::new();
+        for Made { imports, bases, bundles, .. } in &self.0 {
+            if bases.is_empty() {
+                add(&mut all, imports.clone(), bundles);
+            }
+            for (group, its) in bases {
+                add(&mut all, group.clone(), &its.intersection(bundles));
+            }
+        }
+        all
     }
 
     /// Constants, and the nulls of rows that are older than their column, are of all the rows' imports.
     pub fn of(&self, part: &Part) -> Groups {
         let mut all = Groups::new();
-        for Made { imports, givers, bundles } in &self.0 {
+        for Made { imports, givers, bundles, .. } in &self.0 {
             let givers = if *part == Part::Any { &[][..] } else { givers };
             let mut own = givers.iter().filter(|it| it.parts.contains(part)).collect_vec();
             if own.is_empty() {
@@ -68,16 +106,27 @@ impl Givers {
     }
 }
 
-/// Of a run with this `flow`, and this provenance `behind` it. None are needed for one import.
-pub fn of_run(
+/// Adds them to what is `behind` a run with this `flow`. None are needed for one import.
+pub fn record(
     records: &dyn Records,
-    (sources, target): (&[(TableId, TableVersion)], TableId),
-    (flow, behind): (&Flow, &Provenance),
+    reads: Reads,
+    flow: &Flow,
     bundles: &BundleSet,
-) -> Result<Vec<Giver>> {
-    if imports(behind).len() < 2 {
-        return Ok(Vec::new());
+    behind: &mut Provenance,
+) -> Result<()> {
+    if imports(behind).len() > 1 {
+        let Made { givers, bases, .. } = made(records, reads, flow, bundles)?;
+        (behind.givers, behind.bases) = (givers, bases.into_iter().collect());
     }
+    Ok(())
+}
+
+fn made(
+    records: &dyn Records,
+    (sources, target): Reads,
+    flow: &Flow,
+    bundles: &BundleSet,
+) -> Result<Made> {
     let read: Vec<_> =
         sources.iter().map(|it| Givers::load(records, *it, bundles)).try_collect()?;
     let columns = flow.columns.iter().map(|(name, it)| (Part::Column(name.clone()), &it.from));
@@ -105,7 +154,22 @@ pub fn of_run(
             }
         }
     }
-    Ok(givers)
+    let imports = read.iter().flat_map(|it| &it.0).flat_map(|it| &it.imports).copied().collect();
+    Ok(Made { imports, givers, bases: bases(flow, &read), bundles: bundles.clone() })
+}
+
+/// An arm of one source is still an arm after a join, and its rows may then be the other sources' too.
+fn bases(flow: &Flow, read: &[Givers]) -> Groups {
+    let read = read.iter().map(Givers::bases).collect_vec();
+    let mut all = Groups::new();
+    for arm in flow.arms(read.len()) {
+        for &source in &arm {
+            let others = arm.iter().filter(|it| **it != source).flat_map(|it| read[*it].keys());
+            let others = BTreeSet::from_iter(others.flatten().copied());
+            read[source].iter().for_each(|(group, its)| add(&mut all, group | &others, its));
+        }
+    }
+    all
 }
 
 fn imports(behind: &Provenance) -> BTreeSet<TableId> {

@@ -60,6 +60,10 @@ pub struct Provenance {
     /// Without any, no more is known than that some import gave each column.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub givers: Vec<Giver>,
+    /// Whose rows its own are. Each group is an arm of a union, whose rows are those of at least one of
+    /// its imports. Without any, all the imports are one group.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub bases: Vec<(BTreeSet<TableId>, BundleSet)>,
 }
 
 /// At least one of these `imports` fed each of these `parts` of a run's output. There are several only

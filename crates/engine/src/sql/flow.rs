@@ -3,6 +3,8 @@
 //! A value is made from whatever its expression names. A total is also made from whatever decides
 //! which rows it counts and how often, and so is a value that an outer join may leave null.
 
+mod bases;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::zip;
 
@@ -73,7 +75,7 @@ pub fn of(plan: &LogicalPlan) -> Option<Flow> {
             (field.name().clone(), ColumnFlow { from, keyed_by, builds_on, keeps_all })
         },
     );
-    Some(Flow { rows, repeats, columns: columns.collect() })
+    Some(Flow { bases: bases::of(plan), rows, repeats, columns: columns.collect() })
 }
 
 fn trace(plan: &LogicalPlan) -> Traced {

@@ -94,6 +94,7 @@ impl Shape {
             rows: rows.into_iter().flatten().collect(),
             repeats: repeated.into_iter().collect(),
             columns: columns.into(),
+            ..Flow::default()
         }
     }
 

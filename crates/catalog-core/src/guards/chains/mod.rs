@@ -11,6 +11,7 @@ mod continuity;
 mod input;
 mod orphans;
 mod overwrites;
+mod rows;
 mod succession;
 
 use std::collections::BTreeSet;
@@ -18,14 +19,16 @@ use std::collections::BTreeSet;
 use itertools::Itertools;
 use rebundle_model::census::Reads;
 use rebundle_model::chains::{ChainCheck, ChainQuestion, Clearance, Fork};
+use rebundle_model::flow::Flow;
 use rebundle_model::table::TableVersion;
-use rebundle_model::{BlockSet, BundleSet, Problem, TableId, TableName};
+use rebundle_model::{BlockSet, BundleSet, Problem, RunId, TableId, TableName};
 
 pub use self::compare::Memo;
 use self::compare::Tally;
 pub use self::continuity::refuse_broken_links;
 use self::input::Input;
 use self::overwrites::Update;
+use crate::lineage::givers::Givers;
 use crate::lineage::{coverage, provenance};
 use crate::state::provenance::{Imports, Provenance};
 use crate::state::records::{Table, TableKind};
@@ -84,7 +87,8 @@ impl<'a> Check<'a> {
             let clearance = (!allow_other_chain).then_some(clearance);
             return Ok(ChainCheck { clearance, ..ChainCheck::default() });
         }
-        let sources: Vec<_> = sources.iter().map(|it| self.source(*it)).try_collect()?;
+        let pins = sources;
+        let sources: Vec<_> = pins.iter().map(|it| self.source(*it)).try_collect()?;
         let mut forks = self.forks(&sources, bundles)?;
         forks.retain(|it| !(it.is_presumed && *allow_other_chain));
         let refusal = |cause| {
@@ -95,7 +99,9 @@ impl<'a> Check<'a> {
         };
         if let Some(target) = target {
             let gaps = BundleSet::covering(forks.iter().flat_map(|it| it.blocks.ranges()).copied());
-            clearance = self.replace(target, &sources, bundles, &gaps)?.map_err(refusal)?;
+            let flow = Flow::or_unknown(flow.as_ref(), &[], pins.len());
+            let new = Givers::of_run(self.records, (pins, target.id), &flow, bundles)?;
+            clearance = self.replace(target, (&sources, &new), bundles, &gaps)?.map_err(refusal)?;
         }
         let (mut overwrite, mut supplanted) = (None, Vec::new());
         let is_judged = |(_, it): &(usize, &Source)| {
@@ -113,8 +119,10 @@ impl<'a> Check<'a> {
                 }
             }
         }
+        let may_change_sides = target.is_some() && are_of_several_imports(&inputs_of(&sources));
         clearance.supplanted = supplanted.into();
-        Ok(ChainCheck { forks, clearance: (!allow_other_chain).then_some(clearance), overwrite })
+        let clearance = (!allow_other_chain).then_some(clearance);
+        Ok(ChainCheck { forks, clearance, overwrite, may_change_sides })
     }
 
     fn forks(&self, sources: &[Source], bundles: &BundleSet) -> Result<Vec<Fork>> {
@@ -138,14 +146,15 @@ impl<'a> Check<'a> {
     /// For a table that would take the place of the `old` one.
     pub fn publish(&mut self, new: &Table, old: &Table) -> Result<()> {
         let source = self.source((new.id, new.version))?;
-        self.replace(old, &[source], &every_bundle(), &BundleSet::default())?.map(drop).map_err(
-            |cause| {
+        let new = Givers::load(self.records, (new.id, new.version), &every_bundle())?;
+        self.replace(old, (&[source], &new), &every_bundle(), &BundleSet::default())?
+            .map(drop)
+            .map_err(|cause| {
                 Problem::conflict(cause).hint(
                 "publish it `--as` another name, or pass `--allow-other-chain` if those rows are \
                  meant to be replaced",
             )
-            },
-        )
+            })
     }
 
     fn source(&mut self, (id, version): (TableId, TableVersion)) -> Result<Source> {
@@ -218,7 +227,7 @@ impl<'a> Check<'a> {
     fn replace(
         &mut self,
         target: &Table,
-        sources: &[Source],
+        (sources, givers): (&[Source], &Givers),
         bundles: &BundleSet,
         gaps: &BundleSet,
     ) -> Result<std::result::Result<Clearance, String>> {
@@ -239,6 +248,9 @@ impl<'a> Check<'a> {
             let own = self.source((target.id, target.version))?;
             let update = Update { read: sources.iter().enumerate().collect(), intact, flow: None };
             cause = self.update(&own, &update, &bundles)?;
+        }
+        if cause.is_none() {
+            cause = self.demoted(target, (new, givers), &bundles)?;
         }
         if let Some(cause) = cause {
             return Ok(Err(cause));
@@ -288,7 +300,13 @@ fn at_stake(old: &Input, new: &[Input], bundles: &BundleSet) -> BundleSet {
     new.iter().fold(own, |left, new| left.difference(&old.shared_with(new)))
 }
 
+fn are_of_several_imports(inputs: &[Input]) -> bool {
+    !inputs.iter().map(|it| it.import).all_equal()
+}
+
 fn clearance(old: &[Input], new: &[Input], bundles: &BundleSet) -> Clearance {
+    // Among several, one that is read again may still have lost its place.
+    let new = if are_of_several_imports(new) { &[] } else { new };
     let stamps = old.iter().map(|it| it.stamps.within(&at_stake(it, new, bundles))).collect_vec();
     let censuses = stamps.iter().flat_map(|it| it.iter()).map(|(_, stamp)| stamp.census.0);
     Clearance { censuses: censuses.sorted().dedup().collect(), ..Clearance::default() }
@@ -303,20 +321,7 @@ fn occupants(
     target: &Table,
     bundles: &BundleSet,
 ) -> Result<(Imports, BundleSet)> {
-    let mut held = summaries::held(records, target.id, bundles)?;
-    let uses = records.all(keys::uses(target.id))?;
-    let runs = records.find_many(uses.iter().map(|it| keys::run(&it.run)))?;
-    let mut makers = Vec::new();
-    for (used, run) in uses.iter().zip(runs) {
-        if let Some(run) = run.filter(|it| it.opened.table == target.id) {
-            let taken = held.iter().filter(|it| it.by.seq >= run.opened.seq).map(|it| it.blocks);
-            let due = run.bundles.intersection(bundles).difference(&BundleSet::covering(taken));
-            makers.push((&used.run, due));
-        }
-    }
-    held.retain(|it| it.rows > 0);
-    makers.extend(summaries::by_maker(&held));
-
+    let makers = makers(records, target, bundles)?;
     let mut imports = Imports::default();
     let behind = records.find_many(makers.iter().map(|(run, _)| keys::provenance(run)))?;
     for ((_, bundles), behind) in makers.iter().zip(behind) {
@@ -328,4 +333,26 @@ fn occupants(
         }
     }
     Ok((imports, BundleSet::covering(makers.iter().flat_map(|it| it.1.ranges()).copied())))
+}
+
+/// The runs that have given a target its rows in these `bundles`, or may yet.
+fn makers(
+    records: &dyn Records,
+    target: &Table,
+    bundles: &BundleSet,
+) -> Result<Vec<(RunId, BundleSet)>> {
+    let mut held = summaries::held(records, target.id, bundles)?;
+    let uses = records.all(keys::uses(target.id))?;
+    let runs = records.find_many(uses.iter().map(|it| keys::run(&it.run)))?;
+    let mut makers = Vec::new();
+    for (used, run) in uses.iter().zip(runs) {
+        if let Some(run) = run.filter(|it| it.opened.table == target.id) {
+            let taken = held.iter().filter(|it| it.by.seq >= run.opened.seq).map(|it| it.blocks);
+            let due = run.bundles.intersection(bundles).difference(&BundleSet::covering(taken));
+            makers.push((used.run.clone(), due));
+        }
+    }
+    held.retain(|it| it.rows > 0);
+    makers.extend(summaries::by_maker(&held).into_iter().map(|(run, its)| (run.clone(), its)));
+    Ok(makers)
 }

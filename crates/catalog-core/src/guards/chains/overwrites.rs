@@ -76,7 +76,7 @@ impl Check<'_> {
                 if judged.contains(&case) {
                     continue;
                 }
-                for new in case.2.iter().flatten().flat_map(|it| members(source, it)) {
+                for new in case.2.iter().flatten().flat_map(|it| members(&source.inputs, it)) {
                     if let Some(cause) = self.stranger(own, &groups, &new, update, bundles)? {
                         return Ok(Some(format!(
                             "{cause}, and that chain is not known to have given any value of \
@@ -101,7 +101,7 @@ impl Check<'_> {
     ) -> Result<Option<String>> {
         let (mut old, mut had) = (Vec::new(), Vec::new());
         for group in groups {
-            let members = members(own, group);
+            let members = members(&own.inputs, group);
             // A group speaks for a chain only if each of its imports may have rows of that chain.
             let mut others = BTreeSet::from_iter(members.iter().map(|it| it.import));
             for it in &members {
@@ -131,7 +131,10 @@ fn successors<'a>(flow: &'a Flow, table: usize, column: &str) -> impl Iterator<I
     heirs.into_iter().flat_map(|it| &it.from)
 }
 
-fn members(source: &Source, (imports, bundles): (&BTreeSet<TableId>, &BundleSet)) -> Vec<Input> {
-    let own = source.inputs.iter().filter(|it| imports.contains(&it.import));
+pub(super) fn members(
+    inputs: &[Input],
+    (imports, bundles): (&BTreeSet<TableId>, &BundleSet),
+) -> Vec<Input> {
+    let own = inputs.iter().filter(|it| imports.contains(&it.import));
     own.map(|it| it.within(bundles)).collect()
 }

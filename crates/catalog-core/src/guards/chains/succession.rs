@@ -69,7 +69,7 @@ impl Check<'_> {
 
     /// Those of the bundles at `stake` in which no `new` input of its chain follows the `old` one.
     /// Another that the table `had` already has its own place to fill.
-    fn without_successor(
+    pub(super) fn without_successor(
         &self,
         old: &Input,
         had: &[&Input],

@@ -1,5 +1,6 @@
 //! No run mixes two forks, and one chain's rows replace another's only if that is meant.
 
+mod rows;
 mod updates;
 
 use std::ops::Range;

@@ -1,0 +1,38 @@
+//! Reads from a plan which sources' rows its own are, as against those that only give it columns or
+//! decide which rows stay.
+
+use std::collections::BTreeSet;
+
+use datafusion::common::JoinType::*;
+use datafusion::logical_expr::LogicalPlan;
+
+use crate::sql::table::SourceTable;
+
+type Arms = BTreeSet<BTreeSet<usize>>;
+
+/// [`Flow::bases`](rebundle_model::flow::Flow::bases). It follows no subquery of an expression.
+pub fn of(plan: &LogicalPlan) -> Arms {
+    let inputs = || plan.inputs().into_iter().map(of);
+    match plan {
+        LogicalPlan::TableScan(scan) => {
+            SourceTable::of(scan).map(|it| [it.index].into()).into_iter().collect()
+        }
+        LogicalPlan::Join(join) => match join.join_type {
+            Left | LeftSemi | LeftAnti | LeftMark => of(&join.left),
+            Right | RightSemi | RightAnti | RightMark => of(&join.right),
+            Full => inputs().flatten().collect(),
+            Inner => paired(of(&join.left), of(&join.right)),
+        },
+        LogicalPlan::Union(_) => inputs().flatten().collect(),
+        _ => inputs().reduce(paired).unwrap_or_default(),
+    }
+}
+
+/// Each arm with all the other side's sources, since to pair each with each would grow too fast.
+fn paired(left: Arms, right: Arms) -> Arms {
+    let beside = |own: &Arms, other: &Arms| {
+        let other = other.iter().flatten().copied().collect();
+        own.iter().map(|arm| arm | &other).collect::<Arms>()
+    };
+    &beside(&left, &right) | &beside(&right, &left)
+}
