@@ -81,6 +81,11 @@ Its judge took an update's old imports as still read, and a dropped source as me
 | | | 9019258, 9095327 | The repair of an update read the table that had since taken its table's name, where it should have made those rows again. Fixed |
 | | | 9072221, 9097114 | The judge's: an append without rows or ranges cannot show that a source goes on beyond its `--blocks` |
 | | | 9087240 | The judge's: two imports of one dataset gave way to one, and it let that one follow both. To drop a source is not plain work |
+| | Near a028ef1e | 20000830 | An appended file had the bytes of an earlier one, so it was passed over, and with it the longer range in its name. Fixed |
+| Over 5,000 from 31,000,000 | 6b72af4f | 31001409, 31001880, 31001998, 31002444 | The judge's: the user had vouched for a short new export, and an unchanged source beside it was blamed. The last was not read, and holds with that correction |
+| | | 31002016 | A rerun dropped a source. It holds since 6a8f45ef |
+| | | 31003560, 31003635, 31003772, 31005032 | Open, with no verdict: a rerun may drop one side of a lookup, which the judge calls a loss |
+| | | 31004924 | Open, with no verdict: a union is refused after a patch |
 
 Shards without a key were also refused as copies if their number came before their range. That is fixed, unless no word calls them parts.
 
