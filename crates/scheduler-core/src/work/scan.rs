@@ -40,6 +40,13 @@ impl Needs {
     }
 }
 
+/// Down, by at most an eighth. Bundles of like cost then go in block order, so that the commits of one
+/// request share the catalog's summaries and the blocks of its state.
+fn rounded(cost: u64) -> u64 {
+    let dropped = cost.checked_ilog2().unwrap_or(0).saturating_sub(3);
+    cost >> dropped << dropped
+}
+
 fn seats_in(seats: Seats) -> impl Iterator<Item = usize> {
     (0..MAX_SEATS)
         .take_while(move |seat| seats >> seat != 0)
@@ -59,7 +66,7 @@ impl Scan {
         if before.is_none() && need == Need::Nothing {
             return;
         }
-        let before = before.unwrap_or_else(|| Needs { cost: cost(), shared: 0, alone: 0 });
+        let before = before.unwrap_or_else(|| Needs { cost: rounded(cost()), shared: 0, alone: 0 });
         let with = |seats: Seats, on: bool| seats & !(1 << seat) | Seats::from(on) << seat;
         let after = Needs {
             shared: with(before.shared, need == Need::Shared),
@@ -72,6 +79,7 @@ impl Scan {
     }
 
     pub fn raise_cost(&mut self, bundle: BundleId, cost: u64) {
+        let cost = rounded(cost);
         if let Some(before) = self.bundles.get(&bundle).copied().filter(|needs| needs.cost < cost) {
             self.refile(bundle, before, Needs { cost, ..before });
         }

@@ -91,7 +91,7 @@ fn a_large_rerun_is_accepted_at_once_and_starts_with_its_first_page_of_digests()
 #[test]
 fn a_large_run_is_leased_before_it_has_weighed_all_its_bundles_and_its_costliest_soon_after() {
     let mut rows = vec![1; 40_000];
-    rows[39_999] = 2;
+    rows[39_999] = 1000;
     let mut world = World::new(Config::default(), 1, 1, rows);
     world.submit(Ask::new("large"));
     world.until(|world| world.leases.len() >= 20);
