@@ -2,7 +2,7 @@
 //!
 //! A commit's records are read three times: ahead of the core, to choose the files to check, and to
 //! decide. A read of the state visits many tables, and was most of the catalog's work. A kept value
-//! is used only if no write to its key can have landed since the read began.
+//! is used only if no write to its key can have landed since the read began. A write replaces it.
 
 use std::hash::{BuildHasher, RandomState};
 use std::num::NonZeroUsize;
@@ -17,8 +17,8 @@ use rebundle_node::State;
 
 use crate::stored::Stored;
 
-/// Two for each job of every request that can be under way.
-const KEPT_RECORDS: NonZeroUsize = NonZeroUsize::new(16_384).unwrap();
+/// Four for each job of every request that can be under way, and as many again.
+const KEPT_RECORDS: NonZeroUsize = NonZeroUsize::new(32_768).unwrap();
 const LARGEST_KEPT_BYTES: usize = 4 << 10;
 /// Keys share this many notes of their last write. Sharing one only costs a needless read.
 const WRITE_NOTES: usize = 1 << 20;
@@ -68,7 +68,7 @@ impl Records for Recent {
 }
 
 struct Kept {
-    /// Each with the ticket that was durable when its read began.
+    /// Each with the ticket that was durable when its read began, or that of its write.
     values: LruCache<String, (Value, Ticket)>,
     last_writes: Vec<Ticket>,
     hasher: RandomState,
@@ -88,11 +88,17 @@ impl Kept {
     }
 
     fn note_writes(&mut self, ticket: Ticket, changes: &[Change]) {
-        changes.iter().for_each(|change| *self.last_write(&change.key) = ticket);
+        for Change { key, value } in changes {
+            *self.last_write(key) = ticket;
+            // Such as a table or a summary, which the next request reads again.
+            if let Some(kept) = self.values.peek_mut(key).filter(|_| is_small(value)) {
+                *kept = (value.clone(), ticket);
+            }
+        }
     }
 
     fn keep(&mut self, key: String, value: &Value, durable: Ticket) {
-        if value.as_ref().is_none_or(|value| value.len() <= LARGEST_KEPT_BYTES) {
+        if is_small(value) {
             self.values.put(key, (value.clone(), durable));
         }
     }
@@ -102,6 +108,10 @@ impl Kept {
         let (value, durable) = self.values.get(key)?;
         (written <= *durable).then(|| value.clone())
     }
+}
+
+fn is_small(value: &Value) -> bool {
+    value.as_ref().is_none_or(|value| value.len() <= LARGEST_KEPT_BYTES)
 }
 
 #[cfg(test)]
@@ -115,7 +125,7 @@ mod tests {
         assert_eq!(kept.get("key"), Some(old.clone()));
 
         kept.note_writes(Ticket(5), &[Change { key: "key".into(), value: new.clone() }]);
-        assert_eq!(kept.get("key"), None);
+        assert_eq!(kept.get("key"), Some(new.clone()));
         kept.keep("key".into(), &new, Ticket(5));
         assert_eq!(kept.get("key"), Some(new));
 
