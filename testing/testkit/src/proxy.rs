@@ -12,6 +12,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Mutex, SetOnce, watch};
 use tokio::time::sleep;
 
+const METHODS: [&str; 4] = ["GET ", "HEAD ", "PUT ", "POST "];
 const BUFFER_BYTES: usize = 64 << 10;
 /// A request without a body is smaller.
 const MAX_HEAD_BYTES: usize = 4096;
@@ -71,6 +72,8 @@ struct Link {
     line: Mutex<()>,
     occasions: AtomicU64,
     gets: AtomicU64,
+    /// For Parquet files, by [`METHODS`].
+    file_requests: [AtomicU64; METHODS.len()],
     spoiled: AtomicU64,
     answered_too_late: AtomicU64,
     half_kept: parking_lot::Mutex<Vec<String>>,
@@ -91,6 +94,7 @@ impl Proxy {
             line: Mutex::default(),
             occasions: 0.into(),
             gets: 0.into(),
+            file_requests: Default::default(),
             spoiled: 0.into(),
             answered_too_late: 0.into(),
             half_kept: Vec::new().into(),
@@ -132,6 +136,11 @@ impl Proxy {
     /// How many GETs it was sent.
     pub fn gets(&self) -> u64 {
         self.link.gets.load(Relaxed)
+    }
+
+    /// How many GETs, HEADs, PUTs and POSTs of Parquet files it was sent.
+    pub fn file_requests(&self) -> [u64; METHODS.len()] {
+        self.link.file_requests.each_ref().map(|count| count.load(Relaxed))
     }
 
     /// How many requests were refused, stranded, stalled or damaged, or had their reply lost or changed.
@@ -234,6 +243,11 @@ impl Connection<'_> {
                 }
             }
             self.link.gets.fetch_add(request.starts_with(b"GET ").into(), Relaxed);
+            if let Some(at) = METHODS.iter().position(|it| request.starts_with(it.as_bytes())) {
+                let line = request.split(|byte| *byte == b'\n').next().unwrap_or_default();
+                let is_file = String::from_utf8_lossy(line).contains(".parquet");
+                self.link.file_requests[at].fetch_add(is_file.into(), Relaxed);
+            }
             let is_hedge = self.link.stalled.lock().iter().any(|head| request.starts_with(head));
             self.link.hedges.fetch_add(is_hedge.into(), Relaxed);
             let is_put = request.starts_with(b"PUT ");

@@ -103,6 +103,30 @@ fn only_workers_read_a_tables_files() {
 }
 
 #[test]
+fn a_small_bundle_costs_the_store_three_or_four_requests() {
+    const BUNDLES: u64 = 40;
+    let cluster = deployment(0);
+    cluster.import_numbers("many", 0..BUNDLES);
+    cluster.write("copy.sql", "select block_number, n from many");
+    cluster.write("double.sql", "select block_number, n * 2 as n from many");
+    let requests = || {
+        let links = cluster.links.iter().map(|link| link.proxy.file_requests());
+        links.fold([0; 4], |sum, more| std::array::from_fn(|at| sum[at] + more[at]))
+    };
+    // GETs, HEADs, PUTs and POSTs. An unchanged rerun uploads until it has seen that it need not.
+    for (function, each) in
+        [("copy", [1, 1, 1, 0]), ("double", [1, 1, 1, 0]), ("double", [2, 0, 0, 0])]
+    {
+        let before = requests();
+        cluster.ok(&format!("run {function}.sql --into t"));
+        let made: [u64; 4] = std::array::from_fn(|at| requests()[at] - before[at]);
+        let is_within =
+            |at: usize| (each[at] * BUNDLES..=each[at] * BUNDLES + BUNDLES / 2).contains(&made[at]);
+        assert!((0..4).all(is_within), "{function}: {made:?} for {BUNDLES} bundles");
+    }
+}
+
+#[test]
 fn with_no_worker_each_command_says_so_and_goes_on_when_one_comes() {
     let cluster = deployment(0);
     cluster.ok("run second.sql --into new");
