@@ -17,6 +17,7 @@ use rebundle_model::api::tables::{
 };
 use rebundle_model::inspection_link::Asker;
 use rebundle_model::schema::Columns;
+use rebundle_model::table::TablePin;
 use rebundle_model::{Coverage, JobId, Problem, RunId, TableName};
 use rebundle_node::http::receipts::{Receipts, answer_once};
 use rebundle_node::http::{EncodedResult, Json, Path, Query, Revision, body_limit};
@@ -37,6 +38,8 @@ const BYTES_PER_UPLOAD: u64 = 2 << 10;
     tables,
     table,
     files,
+    pin,
+    listings::files_in,
     table_coverage,
     mend_metadata,
     crate::verify::verify,
@@ -69,6 +72,8 @@ pub fn routes(shared: Shared, collector: Arc<Collector>) -> Router {
         .route("/api/v1/tables", get(tables))
         .route("/api/v1/tables/{table}", get(table).delete(drop_table))
         .route("/api/v1/tables/{table}/files", get(files))
+        .route("/api/v1/tables/{table}/pin", get(pin))
+        .route("/api/v1/versions/{id}/{version}", get(listings::files_in))
         .route("/api/v1/tables/{table}/coverage", get(table_coverage))
         .route("/api/v1/tables/{table}/mend-metadata", post(mend_metadata))
         .route("/api/v1/tables/{table}/verify", post(crate::verify::verify))
@@ -160,6 +165,18 @@ async fn files(
 ) -> EncodedResult {
     let files = |records: &dyn Records, table: &Table| read::files(records, &table.name);
     Ok(listings::of_version(&shared, &caller, name, "files", files).await?)
+}
+
+/// Show a table's identity, columns and present version
+#[utoipa::path(get, path = "/api/v1/tables/{table}/pin",
+    params(("table" = String, Path)),
+    responses((status = OK, body = TablePin), (status = "default", body = Problem)))]
+async fn pin(
+    State(shared): State<Shared>,
+    caller: Caller,
+    Path(name): Path<TableName>,
+) -> ApiResult<TablePin> {
+    answer(&shared, &caller, move |records| Ok(read::table(records, &name)?.pin())).await
 }
 
 /// Show which blocks a table stands for

@@ -3,10 +3,11 @@
 use axum::extract::State;
 use rebundle_catalog_core::records::Table;
 use rebundle_catalog_core::{Records, Result, read};
-use rebundle_model::table::TableVersion;
-use rebundle_model::{TableId, TableName, UserName};
+use rebundle_model::api::tables::BlocksQuery;
+use rebundle_model::table::{SourceFile, TableVersion};
+use rebundle_model::{BUNDLE_BLOCKS, BlockRange, Problem, TableId, TableName, UserName};
 use rebundle_node::Caller;
-use rebundle_node::http::{Credit, Encoded, EncodedResult, Path};
+use rebundle_node::http::{Credit, Encoded, EncodedResult, Path, Query};
 use serde::Serialize;
 
 use crate::stored::Stored;
@@ -44,6 +45,32 @@ pub async fn of_version<T: Serialize>(
         Stored::At(snapshot).read(move |records| Ok(credit.encode(question(records, &table)?)))
     };
     shared.node.answers().share(key, &caller.name(), cost, build).await
+}
+
+/// List the files of one version of a table that overlap some blocks
+///
+/// A conflict once that version is no longer retained.
+#[utoipa::path(get, path = "/api/v1/versions/{id}/{version}",
+    params(("id" = String, Path), ("version" = u64, Path), BlocksQuery),
+    responses((status = OK, body = [SourceFile]), (status = "default", body = Problem)))]
+pub async fn files_in(
+    State(shared): State<Shared>,
+    caller: Caller,
+    Path((id, version)): Path<(TableId, TableVersion)>,
+    Query(BlocksQuery { start, end }): Query<BlocksQuery>,
+) -> EncodedResult {
+    caller.require_user()?;
+    let (blocks, bucket) = (BlockRange { start, end }, shared.bucket.name.clone());
+    let table = crate::stored::read(&shared.state, move |it| read::table_with_id(it, id)).await?;
+    let bundles = end.saturating_sub(start) / BUNDLE_BLOCKS + 2;
+    let share = |table: &Table| cost(table).div_ceil(table.totals.bundles.max(1));
+    let cost = table.map_or(0, |table| cost(&table).min(share(&table).saturating_mul(bundles)));
+    let build = |credit: Credit| {
+        shared
+            .read(move |it| Ok(credit.encode(read::files_in(it, (id, version), blocks, &bucket)?)))
+    };
+    let key = format!("files {id} {version:?} {blocks}");
+    Ok(shared.node.answers().share(key, &caller.name(), cost, build).await?)
 }
 
 /// The files of a version that a run reads. A conflict once that is no longer retained.

@@ -30,6 +30,7 @@ use rebundle_model::api::users::{NewUser, NewUserFlags, User, WebSession};
 use rebundle_model::connection::Connection;
 use rebundle_model::hash_keys::HashCheck;
 use rebundle_model::schema::Column;
+use rebundle_model::table::{SourceFile, TablePin};
 use rebundle_model::{
     BlockRange, BundleId, JobId, ProblemKind, RunId, RunSeq, TableName, UserName,
 };
@@ -249,6 +250,17 @@ impl Client {
 
     pub async fn table_files(&self, table: &TableName) -> Result<TableFiles> {
         self.catalog(Request::get(format!("tables/{table}/files"))).await
+    }
+
+    pub async fn pin(&self, table: &TableName) -> Result<TablePin> {
+        self.catalog(Request::get(format!("tables/{table}/pin"))).await
+    }
+
+    /// Those of that version that overlap `blocks`.
+    pub async fn files_in(&self, pin: &TablePin, blocks: BlockRange) -> Result<Vec<SourceFile>> {
+        let (version, BlockRange { start, end }) = (pin.version.0, blocks);
+        let path = format!("versions/{}/{version}?start={start}&end={end}", pin.id);
+        self.catalog(Request::get(path)).await
     }
 
     pub async fn coverage(&self, table: &TableName) -> Result<rebundle_model::Coverage> {

@@ -228,6 +228,23 @@ pub(crate) fn files(
     Ok(files)
 }
 
+/// Those of [`files`] that overlap `blocks`, and all of a lookup's, which have none. It opens no other page.
+pub(crate) fn files_in(
+    records: &dyn Records,
+    table: TableId,
+    version: TableVersion,
+    blocks: BlockRange,
+) -> Result<Vec<SourceFile>> {
+    let is_wanted = |its: BlockRange| its.overlaps(blocks) || its.start == its.end;
+    let (mut level, mut files) =
+        (vec![records.require(&keys::listing(table, version))?], Vec::new());
+    while !level.is_empty() {
+        (level, files) = open(records, table, level.iter().filter(|it| is_wanted(it.blocks)))?;
+    }
+    files.retain(|file| is_wanted(file.blocks));
+    Ok(files)
+}
+
 /// For each of two retained versions, its files in the pages that the other lacks.
 pub(crate) fn unshared(
     records: &dyn Records,

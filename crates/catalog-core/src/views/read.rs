@@ -12,7 +12,7 @@ use rebundle_model::api::tables::{
     JobState, JobStatus, Partition, TableContent, TableDetail, TableFiles, Written,
 };
 use rebundle_model::job::{Manifest, Outcome};
-use rebundle_model::table::{Listing, TableVersion};
+use rebundle_model::table::{Listing, SourceFile, TableVersion};
 use rebundle_model::{BlockRange, BundleId, BundleSet, JobId, Problem, RunId, TableId, TableName};
 
 use crate::lineage::history::{Bases, History};
@@ -23,7 +23,7 @@ use crate::state::store::Typed;
 use crate::state::summaries::Extent;
 use crate::state::versions::expired;
 use crate::state::writers::{Recipe, Writer};
-use crate::state::{keys, load, summaries};
+use crate::state::{keys, listings, load, summaries};
 use crate::{Records, Result};
 
 pub use crate::state::load::{
@@ -91,6 +91,24 @@ pub fn listing(
     let coverage = coverage::at(records, &table, version, &summaries::every_bundle())?;
     let files = held.into_iter().filter_map(|held| held.content).flat_map(|content| content.files);
     Ok(Listing::new(&coverage, files.map(|file| file.as_source(data_bucket)).collect()))
+}
+
+/// Those of a version's files that overlap `blocks`. It costs no more on a larger table.
+pub fn files_in(
+    records: &dyn Records,
+    (id, version): (TableId, TableVersion),
+    blocks: BlockRange,
+    data_bucket: &str,
+) -> Result<Vec<SourceFile>> {
+    let table = coverage::retained(records, id, version)?;
+    if matches!(table.kind, TableKind::Imported(_)) {
+        return listings::files_in(records, id, version, blocks);
+    }
+    let bundles = BundleId::of_block(blocks.start)..BundleId(BundleId::of_block(blocks.end).0 + 1);
+    let held = partitions(records, &table, version, bundles)?;
+    let files = held.into_iter().filter_map(|held| held.content).flat_map(|content| content.files);
+    let inside = files.filter(|file| file.blocks.overlaps(blocks));
+    Ok(inside.map(|file| file.as_source(data_bucket)).collect())
 }
 
 /// The bundles that a target had at `version`, in block order. Each has content.

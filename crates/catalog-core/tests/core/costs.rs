@@ -54,6 +54,12 @@ fn costs_on_a_table_of(bundles: u64) -> BTreeMap<&'static str, usize> {
     let mut cost = |name, action: &dyn Fn(&mut Harness)| {
         costs.insert(name, catalog.records_read_by(action));
     };
+    cost("the files of one bundle", &|catalog| {
+        let table = read::table(&catalog.state, &id("swaps")).unwrap();
+        let files =
+            read::files_in(&catalog.state, (table.id, table.version), BundleId(7).blocks(), "");
+        assert_eq!(files.unwrap().len(), 1);
+    });
     let open = |catalog: &mut Harness, run, target, bundles, sources: &[&str]| {
         let open = catalog.submit(run, target, bundles, columns(), sources);
         catalog.try_open(&Open { guarded: true, ..open }).unwrap();

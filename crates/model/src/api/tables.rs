@@ -5,6 +5,8 @@
 //! | `GET /api/v1/tables` | | a list of [`TableSummary`] |
 //! | `GET /api/v1/tables/{table}` | | [`TableDetail`] |
 //! | `GET /api/v1/tables/{table}/files` | | [`TableFiles`] |
+//! | `GET /api/v1/tables/{table}/pin` | | [`TablePin`] |
+//! | `GET /api/v1/versions/{id}/{version}` | [`BlocksQuery`] | a list of [`SourceFile`] |
 //! | `GET /api/v1/tables/{table}/coverage` | | [`crate::Coverage`] |
 //! | `PUT /api/v1/tables/{table}/import` | [`Import`], with [`ImportFlags`] | [`TableSummary`] |
 //! | `POST /api/v1/tables/{table}/publish` | [`Publish`] | [`TableSummary`] |
@@ -13,6 +15,7 @@
 //! | `POST /api/v1/uploads` | [`UploadRequest`] | a list of [`Upload`] |
 //! | `GET /api/v1/jobs/{job}` | | [`JobStatus`] |
 //! | `GET /api/v1/replaced/{run}` | | a list of [`Written`]: who now holds what the run committed |
+//! | `GET /api/v1/hash-checks` | | a list of [`crate::hash_keys::HashCheck`] |
 //! | `POST /api/v1/gc` | | [`Collected`] |
 //!
 //! An import, a publish and a drop each need a [revision](super::revisions).
@@ -82,6 +85,15 @@ pub struct Written {
     /// For an update, the run whose rows it changed, and so on down to one that wrote them whole.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub beneath: Vec<RunId>,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct BlocksQuery {
+    /// The first block.
+    pub start: u64,
+    /// The block after the last.
+    pub end: u64,
 }
 
 /// One consistent version of a table.

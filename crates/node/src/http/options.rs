@@ -8,7 +8,7 @@ use rebundle_model::Problem;
 use rebundle_model::api::reservations::{CancelQuery, ReserveQuery, SubmitQuery, WithdrawQuery};
 use rebundle_model::api::revisions::RevisionQuery;
 use rebundle_model::api::runs::{ListQuery, StatusQuery};
-use rebundle_model::api::tables::ImportFlags;
+use rebundle_model::api::tables::{BlocksQuery, ImportFlags};
 use rebundle_model::api::undo::FatesQuery;
 use rebundle_model::api::users::NewUserFlags;
 use utoipa::IntoParams;
@@ -38,6 +38,7 @@ fn options(method: &str, path: &str) -> Vec<String> {
         ("GET" | "HEAD", ["runs"]) => names::<ListQuery>(),
         ("GET" | "HEAD", ["runs", _]) => names::<StatusQuery>(),
         ("GET" | "HEAD", ["fates"]) => names::<FatesQuery>(),
+        ("GET" | "HEAD", ["versions", _, _]) => names::<BlocksQuery>(),
         ("PUT", ["runs", _]) => names::<SubmitQuery>(),
         ("POST", ["reservations", _]) => names::<ReserveQuery>(),
         ("DELETE", ["reservations", _]) => names::<WithdrawQuery>(),

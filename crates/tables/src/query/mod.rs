@@ -36,9 +36,9 @@ pub async fn query(
     let select = Select::parse(sql)?;
     let mut tables = BTreeMap::new();
     for name in select.tables() {
-        let version = client.table_files(&name).await?;
-        let columns = version.pin.columns.clone();
-        let rows = Arc::new(WholeTable::new(&client.connection().store, version)?);
+        let pin = client.pin(&name).await?;
+        let columns = pin.columns.clone();
+        let rows = Arc::new(WholeTable::new(client.clone(), pin)?);
         tables.insert(name, Table { rows, columns });
     }
     let runtime = RuntimeEnvBuilder::new()

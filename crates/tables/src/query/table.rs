@@ -1,4 +1,5 @@
-//! A table's version as DataFusion sees it. A filter on the block column skips whole files.
+//! A table's version as DataFusion sees it. A filter on the block column skips whole files, which
+//! are then not even listed.
 
 use std::fmt;
 use std::sync::Arc;
@@ -14,10 +15,10 @@ use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::streaming::{PartitionStream, StreamingTableExec};
 use futures::TryStreamExt;
+use rebundle_client::{Client, Error};
 use rebundle_columnar::{Input, Scan, ScanOptions};
-use rebundle_model::api::tables::TableFiles;
-use rebundle_model::connection::StoreAccess;
-use rebundle_model::{BlockRange, Problem, Span};
+use rebundle_model::table::TablePin;
+use rebundle_model::{BlockRange, BlockSet, Problem, Span};
 
 use crate::stores::{inputs, read_problem};
 
@@ -27,47 +28,69 @@ const ROWS_WORTH_A_CUT: u64 = 100_000;
 pub struct WholeTable {
     schema: SchemaRef,
     little_endian: Vec<String>,
-    block_column: String,
-    inputs: Vec<Input>,
+    pin: TablePin,
+    client: Client,
 }
 
 impl fmt::Debug for WholeTable {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{} files", self.inputs.len())
+        write!(f, "{}", self.pin.name)
     }
 }
 
 impl WholeTable {
-    pub fn new(access: &StoreAccess, version: TableFiles) -> Result<Self, Problem> {
+    pub fn new(client: Client, pin: TablePin) -> Result<Self, Problem> {
         Ok(Self {
-            schema: rebundle_columnar::scan_schema(&version.pin.columns)?,
-            little_endian: rebundle_columnar::little_endian_columns(&version.pin.columns),
-            block_column: version.pin.block_column,
-            inputs: inputs(access, version.content.source_files(&access.bucket))?,
+            schema: rebundle_columnar::scan_schema(&pin.columns)?,
+            little_endian: rebundle_columnar::little_endian_columns(&pin.columns),
+            pin,
+            client,
         })
     }
 
-    /// False only if `filter` is true of no row in these blocks.
-    fn may_match(&self, filter: &Expr, blocks: BlockRange) -> bool {
-        let Expr::BinaryExpr(BinaryExpr { left, op, right }) = filter else { return true };
+    /// `filter` is true of no row outside these blocks.
+    fn may_match(&self, filter: &Expr) -> BlockSet {
+        let Expr::BinaryExpr(BinaryExpr { left, op, right }) = filter else {
+            return between(0, u64::MAX);
+        };
         let compared = || {
-            left.try_as_col().filter(|column| column.name == self.block_column)?;
+            left.try_as_col().filter(|column| column.name == self.pin.block_column)?;
             match right.as_literal()?.cast_to(&DataType::UInt64).ok()? {
                 ScalarValue::UInt64(block) => block,
                 _ => None,
             }
         };
         match (op, compared()) {
-            (Operator::And, _) => self.may_match(left, blocks) && self.may_match(right, blocks),
-            (Operator::Or, _) => self.may_match(left, blocks) || self.may_match(right, blocks),
-            (Operator::Eq, Some(block)) => (blocks.start..blocks.end).contains(&block),
-            (Operator::Lt, Some(block)) => blocks.start < block,
-            (Operator::LtEq, Some(block)) => blocks.start <= block,
-            (Operator::Gt, Some(block)) => blocks.end - 1 > block,
-            (Operator::GtEq, Some(block)) => blocks.end > block,
-            _ => true,
+            (Operator::And, _) => self.may_match(left).intersection(&self.may_match(right)),
+            (Operator::Or, _) => self.may_match(left).union(&self.may_match(right)),
+            (Operator::Eq, Some(block)) => between(block, block.saturating_add(1)),
+            (Operator::Lt, Some(block)) => between(0, block),
+            (Operator::LtEq, Some(block)) => between(0, block.saturating_add(1)),
+            (Operator::Gt, Some(block)) => between(block.saturating_add(1), u64::MAX),
+            (Operator::GtEq, Some(block)) => between(block, u64::MAX),
+            _ => between(0, u64::MAX),
         }
     }
+
+    async fn inputs(&self, filters: &[Expr]) -> Result<Vec<Input>, Problem> {
+        let matches = filters.iter().map(|filter| self.may_match(filter));
+        let wanted = matches.fold(between(0, u64::MAX), |all, its| all.intersection(&its));
+        let Some(hull) = wanted.hull() else { return Ok(Vec::new()) };
+        let mut files = self.client.files_in(&self.pin, hull).await.map_err(|it| match it {
+            Error::Refused(problem) => problem,
+            Error::Unreachable { .. } | Error::Unknown { .. } => {
+                Problem::unavailable(it.to_string())
+            }
+        })?;
+        if !self.pin.is_lookup() {
+            files.retain(|file| wanted.ranges().iter().any(|it| it.overlaps(file.blocks)));
+        }
+        inputs(&self.client.connection().store, files)
+    }
+}
+
+fn between(start: u64, end: u64) -> BlockSet {
+    (start < end).then_some(BlockRange { start, end }).into_iter().collect()
 }
 
 #[async_trait::async_trait]
@@ -98,8 +121,8 @@ impl TableProvider for WholeTable {
             Some(columns) => Arc::new(self.schema.project(columns)?),
             None => self.schema.clone(),
         };
-        let wanted = |input: &&Input| filters.iter().all(|f| self.may_match(f, input.file.blocks));
-        let inputs: Vec<_> = self.inputs.iter().filter(wanted).cloned().collect();
+        let inputs =
+            self.inputs(filters).await.map_err(|it| DataFusionError::External(it.into()))?;
         let parts = divide(&inputs, session.config().target_partitions())
             .map(|(inputs, span)| Part {
                 schema: schema.clone(),
