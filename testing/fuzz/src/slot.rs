@@ -14,8 +14,10 @@ use rebundle_model::connection::StoreAccess;
 use rebundle_model::hash_keys::HashQuestion;
 use rebundle_model::inspection_link::Encoded;
 use rebundle_model::plan::{Function, Language, RunPlan, Splitting};
-use rebundle_model::slot_link::{Check, Checked, FromSlot, PythonSetup, SlotSetup, ToSlot};
-use rebundle_model::table::SourceFile;
+use rebundle_model::slot_link::{
+    Check, Checked, FootprintQuestion, Footprints, FromSlot, PythonSetup, SlotSetup, ToSlot,
+};
+use rebundle_model::table::{SourceFile, WholeInput};
 use rebundle_model::worker_link::{Ending, Report, SpanResult, Task};
 use rebundle_model::{
     BundleId, Epoch, JobId, Problem, Span, TableId, TableName, TaskId, UnixMillis,
@@ -111,6 +113,19 @@ impl Slot {
         }
     }
 
+    /// A function that cannot be planned reads nothing whole, and its check says why.
+    fn footprints(&mut self, function: &Function, used: &[&TableFiles]) -> Result<Footprints> {
+        self.send(&ToSlot::Footprints(Box::new(FootprintQuestion {
+            function: function.clone(),
+            tables: used.iter().map(|it| it.pin.clone()).collect(),
+            block_column: BLOCK_COLUMN.into(),
+            submitted_at: NOW,
+        })))?;
+        let FromSlot::Footprints(read) = self.next()? else { bail!("the slot gave no footprints") };
+        let own = used.iter().map(|it| it.pin.name.clone()).collect();
+        Ok(read.unwrap_or(Footprints { own, whole: Vec::new() }))
+    }
+
     /// Checks `text` over those of `tables` that it names, and tells the slot of the run.
     pub fn submit(&mut self, text: &str, tables: &[TableFiles]) -> Result<Result<Run, Problem>> {
         let function =
@@ -125,11 +140,11 @@ impl Slot {
         let Some(used) = names.iter().map(table).collect::<Option<Vec<_>>>() else {
             return Ok(Err(Problem::not_found("there is no such table")));
         };
-        let sources: Vec<_> = used.iter().map(|table| table.pin.clone()).collect();
+        let mut read = self.footprints(&function, &used)?;
         let mut check = Check {
             sample_time: rebundle_model::slot_link::SAMPLE_TIME,
             function: function.clone(),
-            sources: sources.clone(),
+            sources: Vec::new(),
             whole: Vec::new(),
             target: None,
             block_column: BLOCK_COLUMN.into(),
@@ -139,15 +154,25 @@ impl Slot {
             preview_rows: 0,
             per_bundle: false,
         };
-        let files: Vec<_> =
-            used.iter().map(|table| table.content.source_files(&self.bucket)).collect();
-        let mut checked = loop {
+        let (mut checked, files) = loop {
+            let among = |names: &[TableName]| -> Vec<_> {
+                let input = |it: &&TableFiles| WholeInput {
+                    pin: it.pin.clone(),
+                    files: it.content.source_files(&self.bucket),
+                };
+                used.iter().filter(|it| names.contains(&it.pin.name)).map(input).collect()
+            };
+            let files: Vec<_>;
+            (check.sources, files) =
+                among(&read.own).into_iter().map(|it| (it.pin, it.files)).unzip();
+            check.whole = among(&read.whole);
             match self.check(&check, files.iter().cloned())? {
-                Ok(checked) => break checked,
+                Ok(checked) => break (checked, files),
                 Err(Problem { hint: Some(hint), .. })
                     if !check.per_bundle && hint.contains("--per-bundle") =>
                 {
                     check.per_bundle = true;
+                    read = Footprints { own: names.clone(), whole: Vec::new() };
                 }
                 Err(problem) => return Ok(Err(problem)),
             }
@@ -158,8 +183,8 @@ impl Slot {
             function,
             lock: checked.lock,
             splitting: checked.splitting,
-            sources,
-            whole: Vec::new(),
+            sources: check.sources,
+            whole: check.whole,
             target: TableId(Uuid::nil()),
             columns: checked.columns,
             block_column: BLOCK_COLUMN.into(),

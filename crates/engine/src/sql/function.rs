@@ -179,7 +179,8 @@ impl SqlFunction {
         let lock = lock.map_err(Problem::clone);
         let (executor, routes) = match whole.is_read_by(&plan) {
             true => {
-                let per_bundle = PerBundle::new(plan.clone(), whole, &session);
+                let per_bundle = PerBundle::new(plan.clone(), sources.len(), whole, &session);
+                let per_bundle = per_bundle.await.map_err(problem)?;
                 (Executor::PerBundle(Arc::new(per_bundle)), Route::each(&reads))
             }
             false => {

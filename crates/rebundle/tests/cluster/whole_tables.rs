@@ -203,6 +203,10 @@ fn what_one_query_would_answer_otherwise_is_refused() {
             "select block_number, n from numbers join (select * from k where random() < 0.5) on odd = n",
             "random()",
         ),
+        (
+            "select block_number, (select factor from k where odd <= n order by odd desc limit 1) n from numbers",
+            "subquery",
+        ),
         ("select block_number, (select odd from k) as n from numbers", "gives several rows"),
         (
             "select block_number, n from numbers where n in (select n from t)",

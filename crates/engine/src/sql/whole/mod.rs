@@ -148,7 +148,7 @@ impl Whole {
                 names(&tables),
                 self.block_column
             ))
-            .hint("output the block column of the table whose rows the join keeps, unchanged"));
+            .hint(hint(&tables, "output the block column of the table whose rows the join keeps, unchanged")));
         }
         Ok(())
     }
@@ -170,7 +170,7 @@ impl Whole {
                  draw other rows",
                 names(&tables)
             ))
-            .hint("choose the rows by a hash of their key, or draw after the join"));
+            .hint(hint(&tables, "choose the rows by a hash of their key, or draw after the join")));
         }
         let bound = self.sides(session).bind(plan, None, None).await.and_then(|plan| {
             let rows = rows_read_whole(&plan);
@@ -194,7 +194,7 @@ impl Whole {
             };
             match unbound {
                 Unbound::TooLarge(cause) | Unbound::Fault(Fault::Memory(cause)) => {
-                    Problem::new(kind, said(&cause)).hint(SMALLER_SIDE)
+                    Problem::new(kind, said(&cause)).hint(hint(&tables, SMALLER_SIDE))
                 }
                 Unbound::Fault(fault) => Problem::new(kind, said(&fault)),
             }
@@ -369,6 +369,13 @@ fn place(schema: &DFSchema, column: &Column) -> Option<usize> {
     schema
         .iter()
         .position(|(table, it)| (table, it.name()) == (column.relation.as_ref(), &column.name))
+}
+
+fn hint(tables: &[WholeTable], remedy: &str) -> String {
+    match tables.iter().all(|it| it.version.pin.is_lookup()) {
+        true => remedy.to_owned(),
+        false => format!("{remedy}; or pass `--per-bundle` if each bundle by itself is meant"),
+    }
 }
 
 fn names(tables: &[WholeTable]) -> String {

@@ -37,8 +37,16 @@ pub(super) struct Bundle<'a> {
 }
 
 impl PerBundle {
-    pub fn new(plan: LogicalPlan, whole: &Whole, session: &SessionState) -> Self {
-        Self { plan, sides: whole.sides(session), summaries: Mutex::default() }
+    /// Fails now if no call could plan it. The function has this many `sources`.
+    pub async fn new(
+        plan: LogicalPlan,
+        sources: usize,
+        whole: &Whole,
+        session: &SessionState,
+    ) -> datafusion::error::Result<Self> {
+        let sides = whole.sides(session);
+        sides.compile(plan.clone(), sources).await?;
+        Ok(Self { plan, sides, summaries: Mutex::default() })
     }
 
     pub fn run(self: Arc<Self>, call: Call) -> Batches {
@@ -86,9 +94,25 @@ impl Sides {
         self.run(side, &call).await
     }
 
-    /// Each scan of a whole table becomes one more source of the call.
     pub(super) async fn run(&self, plan: LogicalPlan, call: &Call) -> Result<Batches, Fault> {
-        let (own, mut scans) = (call.inputs.len(), Vec::new());
+        let own = call.inputs.len();
+        let (operators, routes, scans) = self.compile(plan, own).await?;
+        let routed =
+            routes.finish().into_iter().map(|route| scans[route.source - own].input(route));
+        let inputs = call.inputs.iter().cloned().chain(routed).collect();
+        let rows =
+            call.rows.iter().copied().chain(scans.iter().map(|it| it.version.rows)).collect();
+        let call = Call::alone(inputs, rows, call.frugal);
+        Ok(operators.execute(call).await?.err_into().boxed())
+    }
+
+    /// Each scan of a whole table becomes one more source, after the function's `own`.
+    async fn compile(
+        &self,
+        plan: LogicalPlan,
+        own: usize,
+    ) -> datafusion::error::Result<(Operators, Routes, Vec<WholeTable>)> {
+        let mut scans = Vec::new();
         let as_source = |node: LogicalPlan| {
             let (Some(table), LogicalPlan::TableScan(scan)) = (WholeTable::of(&node), &node) else {
                 return Ok(Transformed::no(node));
@@ -109,12 +133,6 @@ impl Sides {
         let mut routes = Routes::after(own);
         let operators =
             Operators::compile(plan, &self.session, Splitting::Never, &mut routes).await?;
-        let routed =
-            routes.finish().into_iter().map(|route| scans[route.source - own].input(route));
-        let inputs = call.inputs.iter().cloned().chain(routed).collect();
-        let rows =
-            call.rows.iter().copied().chain(scans.iter().map(|it| it.version.rows)).collect();
-        let call = Call::alone(inputs, rows, call.frugal);
-        Ok(operators.execute(call).await?.err_into().boxed())
+        Ok((operators, routes, scans))
     }
 }
