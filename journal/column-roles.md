@@ -62,3 +62,6 @@ The oracle's functions have flows that are written by hand, so only the cluster 
 
 The migration gave the block column a role, and each older table then seemed to have lost a column. What repeats a total's rows first counted
 among its values, and the guard on chains then took a joined chain for a giver.
+
+To let a join drop its prices, a dropped import counted only in its own columns (99fdfe27). The oracle lost rows in 2 of 2,000 new seeds,
+each time by a join whose sides feed different columns. Only an import that fed no column may go now.

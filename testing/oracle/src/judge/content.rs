@@ -121,6 +121,14 @@ impl Content {
         })
     }
 
+    /// By how many paths that import is behind them.
+    pub fn paths_of(&self, table: usize) -> u64 {
+        match &self.recipe {
+            Some((_, inputs)) => inputs.iter().map(|it| it.paths_of(table)).sum(),
+            None => self.reads_table(table).into(),
+        }
+    }
+
     pub fn is_based_on(&self, table: usize) -> bool {
         self.bases.iter().any(|version| version.table == table)
     }

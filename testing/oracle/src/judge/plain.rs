@@ -74,7 +74,8 @@ pub fn replacement(tables: &[Table], table: usize, new: &Content, bundle: usize)
     };
     // One of its imports is read once more, perhaps in the place of another.
     let may_overwrite = datasets(&old.reads).len() > 1
-        && (0..2).any(|it| new.paths[it] > old.paths[it])
+        && ((0..2).any(|it| new.paths[it] > old.paths[it])
+            || old.reads.iter().any(|it| new.paths_of(it.table) > old.paths_of(it.table)))
         && (!new.builds_on(old) || new.follows_a_removal());
     let has_same_input = datasets(&needed) == datasets(&new.reads)
         && !may_overwrite

@@ -22,7 +22,9 @@ pub struct Changes {
     pub rivalries: Vec<Rivalry>,
     /// The imports that have had no part in which rows there are.
     pub were_only_joined: Vec<TableId>,
-    /// Those that would have none. However short they are, the target loses no row by them.
+    /// Those that have had none in any column, and so can only have filtered the rows.
+    pub fed_nothing: Vec<TableId>,
+    /// Those that would have no part in which rows there are. However short they are, the target loses no row by them.
     pub are_only_joined: Vec<TableId>,
 }
 
@@ -35,7 +37,9 @@ impl Changes {
     pub fn between(before: &Cast, now: &Cast) -> Self {
         let [were_only_joined, are_only_joined] = [before, now]
             .map(|it| it.iter().filter(|it| !it.1.shapes_rows).map(|it| *it.0).collect());
-        Self { rivalries: rivalries(before, now), were_only_joined, are_only_joined }
+        let fed_nothing =
+            before.iter().filter(|it| it.1.columns.is_empty()).map(|it| *it.0).collect();
+        Self { rivalries: rivalries(before, now), fed_nothing, were_only_joined, are_only_joined }
     }
 }
 

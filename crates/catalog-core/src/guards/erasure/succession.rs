@@ -29,7 +29,7 @@ impl<'a> Succession<'a> {
     pub fn of(
         before: &'a [Input<'a>],
         now: &'a [Input<'a>],
-        Changes { rivalries, were_only_joined, .. }: &Changes,
+        Changes { rivalries, were_only_joined, fed_nothing, .. }: &Changes,
         is_update: bool,
     ) -> Self {
         let imports = before.iter().unique_by(|it| it.reading.import);
@@ -50,8 +50,9 @@ impl<'a> Succession<'a> {
         let mut matching = Matching::new(before, now);
         let dropped =
             dropped.into_iter().filter(|its| !matching.place(its, |_| true)).collect_vec();
-        let unplaced =
-            others.iter().filter(|its| !matching.place(its, |it| rivalry(its, it).is_some()));
+        // One that is still read has the last claim to a successor.
+        let others = others.iter().sorted_by_key(|its| !is_unread(its));
+        let unplaced = others.filter(|its| !matching.place(its, |it| rivalry(its, it).is_some()));
         let unplaced = unplaced.copied().collect_vec();
 
         let heirs = now.iter().zip(matching.formers).map(|(input, mut formers)| {
@@ -69,10 +70,14 @@ impl<'a> Succession<'a> {
                 rivalry(its, input).is_some_and(|it| it.has_peer || !input.is_export_of(its))
                     && (is_unread(its) || !is_stand_in)
             };
-            let gives_up_rows =
-                |its: &States| is_first_read && is_dropped(its) && had_shaped_rows(its);
+            // A dropped import counts against every other, unless it was no more than a filter.
+            let is_missed = |its: &States| {
+                is_dropped(its)
+                    && (!fed_nothing.contains(&its[0].reading.import)
+                        || is_first_read && had_shaped_rows(its))
+            };
             let displaced = dropped.iter().chain(&unplaced).copied();
-            let displaced = displaced.filter(|its| gives_up_a_column(its) || gives_up_rows(its));
+            let displaced = displaced.filter(|its| gives_up_a_column(its) || is_missed(its));
             let displaced = displaced.flatten().copied().collect();
             Heir { input, is_first_read, formers, displaced }
         });

@@ -97,3 +97,12 @@ fn known_issue_a_table_is_made_again_after_python_has_only_added_a_column() {
     catalog.accepts(PYTHON_TOTAL, &["totals", "prices"], "totals");
     assert!(catalog.lets_through(TOTAL, &["logs"], "totals"), "known issue");
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_join_may_drop_its_prices() {
+    let mut catalog = joined();
+    catalog.load("prices", export(1).of("price"));
+    catalog.accepts(COPY, &["logs", "prices"], "t");
+    assert!(catalog.lets_through(COPY, &["logs"], "t"), "known issue");
+}
