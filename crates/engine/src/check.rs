@@ -53,7 +53,17 @@ pub async fn sql(sql: SqlFunction, check: &Check, stores: &Stores) -> Result<Che
     }
     explain.extend(coverage.describe().map(|note| format!("\n{note}")));
     let read_share = share.ok().and_then(Result::ok).unwrap_or(1.0);
-    Ok(Checked { columns, splitting, lock, explain, read_share, extends, flow, preview })
+    Ok(Checked {
+        columns,
+        splitting,
+        lock,
+        explain,
+        read_share,
+        extends,
+        flow,
+        preview,
+        python: Box::default(),
+    })
 }
 
 /// The columns that a function with this output would write.

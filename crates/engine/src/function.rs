@@ -8,6 +8,7 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt, future};
 
 use crate::batches::slices;
+use crate::query::Query;
 use crate::sql::Pushdown;
 use crate::{Fault, StepCache};
 
@@ -27,6 +28,11 @@ pub trait Function: Send + Sync {
 
     /// Dropping the stream abandons the call.
     fn call(self: Arc<Self>, call: Call) -> Batches;
+
+    /// Set if its routes are a query's. It is then called on that query's rows of a whole bundle.
+    fn query(&self) -> Option<&Query> {
+        None
+    }
 
     /// Kept for as long as a task runs the function. Otherwise its process may have to go.
     fn hold(&self) -> Option<rebundle_python::Hold> {
@@ -84,6 +90,8 @@ pub struct Batching {
     pub by_block: bool,
     /// No call depends on earlier ones, so a task may end inside its bundle.
     pub is_stateless: bool,
+    /// Its rows give little output, so its first call need not be small.
+    pub is_light: bool,
 }
 
 pub struct Call {

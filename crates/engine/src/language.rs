@@ -6,7 +6,9 @@ use std::sync::Arc;
 use datafusion::execution::runtime_env::RuntimeEnv;
 use rebundle_model::hash_keys::{HashUse, KeyedFunction, Tie};
 use rebundle_model::plan::{self, Language, RunPlan};
-use rebundle_model::slot_link::{Check, Checked, FootprintQuestion, Footprints, SlotSetup};
+use rebundle_model::slot_link::{
+    Check, Checked, FootprintQuestion, Footprints, QueryQuestion, SlotSetup,
+};
 use rebundle_model::table::WholeInput;
 use rebundle_model::{Problem, TableName};
 use rebundle_sql::Select;
@@ -55,21 +57,21 @@ impl Languages {
     pub async fn check(&self, check: &Check, stores: &Stores) -> Result<Checked, Problem> {
         let Check { function, sources, submitted_at, per_bundle, .. } = check;
         let whole = &Whole::new(&check.whole, &check.block_column, stores, &self.scratch)?;
+        let ties = if *per_bundle { Ties::PerBundle } else { Ties::Bundles };
+        let plan = async |text: &str| {
+            let sql = function.with_sql(text);
+            SqlFunction::plan(&sql, sources, whole, *submitted_at, ties, &self.operators).await
+        };
         match function.language {
-            Language::Sql => {
-                let ties = if *per_bundle { Ties::PerBundle } else { Ties::Bundles };
-                let sql = SqlFunction::plan(
-                    function,
-                    sources,
-                    whole,
-                    *submitted_at,
-                    ties,
-                    &self.operators,
-                );
-                check::sql(sql.await?, check, stores).await
+            Language::Sql => check::sql(plan(&function.text).await?, check, stores).await,
+            Language::Python => {
+                python::check(&self.python, check, stores, &self.scratch, plan).await
             }
-            Language::Python => python::check(&self.python, check, stores).await,
         }
+    }
+
+    pub async fn query(&self, question: &QueryQuestion) -> Result<Option<String>, Problem> {
+        python::query_of(&self.python, question).await
     }
 
     pub async fn hash_use(
@@ -105,20 +107,14 @@ impl Languages {
         stores: &Stores,
     ) -> Result<Arc<dyn Function>, Problem> {
         let RunPlan { function, sources, submitted_at, .. } = plan;
-        match function.language {
-            Language::Sql => {
-                let whole = &Whole::new(&plan.whole, &plan.block_column, stores, &self.scratch)?;
-                let sql = SqlFunction::plan(
-                    function,
-                    sources,
-                    whole,
-                    *submitted_at,
-                    Ties::of(plan),
-                    &self.operators,
-                );
-                Ok(Arc::new(sql.await?))
-            }
-            Language::Python => Ok(Arc::new(PythonFunction::load(&self.python, plan).await?)),
-        }
+        let plan_sql = async |text: &str, ties| {
+            let whole = &Whole::new(&plan.whole, &plan.block_column, stores, &self.scratch)?;
+            let sql = function.with_sql(text);
+            SqlFunction::plan(&sql, sources, whole, *submitted_at, ties, &self.operators).await
+        };
+        Ok(match function.language {
+            Language::Sql => Arc::new(plan_sql(&function.text, Ties::of(plan)).await?),
+            Language::Python => Arc::new(PythonFunction::load(&self.python, plan, plan_sql).await?),
+        })
     }
 }

@@ -11,6 +11,7 @@ mod function;
 mod inspect;
 mod language;
 mod python;
+mod query;
 mod sample;
 mod slot;
 mod sql;

@@ -8,12 +8,14 @@ use arrow::datatypes::{Schema, SchemaRef};
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use rebundle_columnar::{Error, ScanOptions, little_endian_columns, scan_schema};
+use rebundle_model::plan::Splitting;
 use rebundle_model::table::{SourceFile, TablePin};
 use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BundleId, Problem, list_ranges};
 
 use crate::batches::{unpin, visible_bytes};
+use crate::query::Query;
 use crate::task::{Source, Stores, by_block};
-use crate::{Fault, Input, Route};
+use crate::{Call, Fault, Function, Input, Route};
 
 /// About what the first range of a bundle has of its largest source.
 pub const SAMPLE_ROWS: usize = 8192;
@@ -34,7 +36,7 @@ pub struct Sample {
 pub struct Held {
     pub blocks: BlockRange,
     pub rows: RecordBatch,
-    /// False if one block alone had too many.
+    /// False if one block alone had too many, or a query needed more blocks.
     pub is_whole: bool,
 }
 
@@ -105,11 +107,20 @@ impl Sample {
         routes.iter().map(input).collect()
     }
 
-    /// The next range of the only source that has rows and fits in one batch.
-    pub async fn next_held(&mut self) -> Result<Option<Held>, Fault> {
+    /// What a query makes of them.
+    pub fn queried(&self, query: &Query, blocks: BlockRange) -> Input {
+        let (query, bundle) = (query.clone(), self.bundle);
+        let (inputs, sources) = (self.routed(query.sql.routes(), blocks), self.sources.len());
+        let call = move || Call::alone(inputs.clone(), vec![SAMPLE_ROWS as u64; sources], false);
+        Input::new(move || query.rows(call(), bundle))
+    }
+
+    /// The next range that has rows and fits in one batch, of the query or else of the only source.
+    pub async fn next_held(&mut self, query: Option<&Query>) -> Result<Option<Held>, Fault> {
         let (pin, source, _) = &self.sources[0];
         while let Some(blocks) = self.upcoming() {
-            let mut input = self.input(pin, source, blocks).open();
+            let input = query.map(|query| self.queried(query, blocks));
+            let mut input = input.unwrap_or_else(|| self.input(pin, source, blocks)).open();
             let (mut batches, mut rows, mut bytes, mut is_whole) = (Vec::new(), 0, 0, true);
             while is_whole && let Some(batch) = input.try_next().await? {
                 (rows, bytes) = (rows + batch.num_rows(), bytes + visible_bytes(&batch));
@@ -126,8 +137,13 @@ impl Sample {
                 self.width = width * 2;
             }
             if rows > 0 {
-                let rows = concat_batches(&source.options.schema, &batches)?;
-                let rows = by_block::sorted(rows, &pin.block_column)?;
+                let rows = concat_batches(batches[0].schema_ref(), &batches)?;
+                let rows = match query {
+                    Some(query) => query.in_order(rows)?,
+                    None => by_block::sorted(rows, &pin.block_column)?,
+                };
+                let needs_all = query.is_some_and(|it| it.sql.splitting == Splitting::Never);
+                let is_whole = is_whole && (!needs_all || blocks == self.bundle);
                 return Ok(Some(Held { blocks, rows, is_whole }));
             }
         }

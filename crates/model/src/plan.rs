@@ -40,6 +40,11 @@ pub struct Function {
 }
 
 impl Function {
+    /// A query with the same ABI files, such as its `SOURCE`.
+    pub fn with_sql(&self, text: &str) -> Self {
+        Self { language: Language::Sql, text: text.to_owned(), ..self.clone() }
+    }
+
     /// Of its text and ABI files.
     pub fn bytes(&self) -> usize {
         let abis = self.abis.iter().map(|(name, json)| name.len() + json.len());

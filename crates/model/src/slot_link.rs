@@ -45,6 +45,8 @@ pub struct PythonSetup {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ToSlot {
+    /// The answer is [`FromSlot::Query`].
+    Query(QueryQuestion),
     /// Which tables does this SQL read? The answer is [`FromSlot::Sources`].
     Sources(Function),
     /// The answer is [`FromSlot::Footprints`].
@@ -71,6 +73,7 @@ pub enum ToSlot {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum FromSlot {
+    Query(Result<Option<String>, Problem>),
     Sources(Result<Vec<TableName>, Problem>),
     Footprints(Result<Footprints, Problem>),
     Checked(Result<Checked, Problem>),
@@ -92,6 +95,14 @@ pub const INSPECTION_PULSE: Duration = Duration::from_secs(1);
 
 /// The default of [`Check::sample_time`].
 pub const SAMPLE_TIME: Duration = Duration::from_secs(3);
+
+/// What is this Python file's `SOURCE`, if it has one?
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct QueryQuestion {
+    pub text: String,
+    /// As in [`Check`]. Its query is kept.
+    pub earlier_lock: Option<String>,
+}
 
 /// How much of each table must a job of this SQL read? It reads no file.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -138,8 +149,12 @@ pub struct Check {
 impl Check {
     /// What is left to ask once this check has passed, if anything.
     pub fn hashes(&self, checked: &Checked) -> Option<KeyedFunction> {
-        (self.function.language == Language::Sql && checked.lock.is_some()).then(|| KeyedFunction {
-            function: self.function.clone(),
+        let (sql, ties_by_hash) = match self.function.language {
+            Language::Sql => (&self.function.text, checked.lock.is_some()),
+            Language::Python => (checked.python.query.as_ref()?, checked.python.ties_by_hash),
+        };
+        ties_by_hash.then(|| KeyedFunction {
+            function: self.function.with_sql(sql),
             sources: self.sources.clone(),
             whole: self.whole.clone(),
             block_column: self.block_column.clone(),
@@ -166,6 +181,17 @@ pub struct Checked {
     pub flow: Option<Flow>,
     /// Sample output, one text cell for each column.
     pub preview: Vec<Vec<Option<String>>>,
+    pub python: Box<PythonFacts>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct PythonFacts {
+    /// The function's `SOURCE`.
+    pub query: Option<String>,
+    /// That query is right only while certain hashes lie in one bundle.
+    pub ties_by_hash: bool,
+    /// How its author could make it faster.
+    pub advice: Option<String>,
 }
 
 /// What `signal` did to a slot or to its child, to follow "the function's process".

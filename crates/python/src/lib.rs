@@ -26,6 +26,7 @@ pub use children::Hold;
 pub use environment::Host;
 pub use failure::Failure;
 pub use interpreter::Versions;
-pub use session::{Columns, Description, Entry, Event, Print, Session};
+pub use plain::{plain, plain_schema};
+pub use session::{Columns, Description, Entry, Event, Print, Session, Terms};
 pub use starter::Starter;
 pub use uv::Packages;

@@ -20,7 +20,7 @@ use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufStream};
 use tokio::net::UnixStream;
 
-use crate::plain;
+use crate::plain::plain;
 use crate::shared::{INPUT_BYTES, Shared};
 
 /// The runner cuts output into slices far below this, unless one row is larger.
@@ -171,7 +171,7 @@ pub fn invalid(why: impl ToString) -> io::Error {
 
 /// The parts of an IPC stream of at least one batch. Most are the arrays' own buffers.
 fn encode(batches: &[RecordBatch]) -> Result<Vec<Buffer>, ArrowError> {
-    let batches = batches.iter().map(plain::batch).collect::<Result<Vec<_>, _>>()?;
+    let batches = batches.iter().map(plain).collect::<Result<Vec<_>, _>>()?;
     let (mut encoder, mut parts) = (StreamEncoder::try_new(batches[0].schema_ref())?, Vec::new());
     for batch in &batches {
         parts.extend(encoder.encode(batch)?);

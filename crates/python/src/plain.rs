@@ -9,7 +9,7 @@ use arrow::array::{
 };
 use arrow::buffer::OffsetBuffer;
 use arrow::compute::{cast, take};
-use arrow::datatypes::{DataType, FieldRef, Fields, Schema};
+use arrow::datatypes::{DataType, FieldRef, Fields, Schema, SchemaRef};
 use arrow::error::ArrowError;
 
 /// The longest value that a view holds itself.
@@ -18,13 +18,17 @@ const INLINE_BYTES: usize = 12;
 /// instead of a call. The next value overwrites the excess.
 const STRIDE: usize = 32;
 
-pub fn batch(batch: &RecordBatch) -> Result<RecordBatch, ArrowError> {
-    let schema = Schema::new(batch.schema_ref().fields().iter().map(field).collect::<Fields>());
+pub fn plain_schema(schema: &Schema) -> SchemaRef {
+    Arc::new(Schema::new(schema.fields().iter().map(field).collect::<Fields>()))
+}
+
+pub fn plain(batch: &RecordBatch) -> Result<RecordBatch, ArrowError> {
+    let schema = plain_schema(batch.schema_ref());
     let columns = batch.columns().iter().zip(schema.fields());
     let columns = columns.map(|(array, field)| column(array, field.data_type()));
     let columns = columns.collect::<Result<_, _>>()?;
     let rows = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
-    RecordBatch::try_new_with_options(schema.into(), columns, &rows)
+    RecordBatch::try_new_with_options(schema, columns, &rows)
 }
 
 fn field(viewed: &FieldRef) -> FieldRef {

@@ -47,6 +47,7 @@ PULSE_SECONDS = 0.1
 BATCH_ROWS = 16384
 TRACEBACK_CHARS = 3000
 FILE_NAME = "function.py"
+QUERY = re.compile(r"(?is)(\s|\(|--[^\n]*\n|/\*((?!\*/).)*\*/)*(select|with|from)[\s*(]")
 OWN_MODULES = (rebundle_conversions, rebundle_output, rebundle_template)
 OWN_FILES = (__file__, *(str(module.__file__) for module in OWN_MODULES))
 
@@ -220,7 +221,7 @@ class Output:
 class Function:
     """An analyst's file, run as a module of its own."""
 
-    def __init__(self, text: str, sources: list[str]) -> None:
+    def __init__(self, text: str, sources: list[str], may_query: bool) -> None:
         text = text.removeprefix("\ufeff")
         lines = [line + "\n" for line in re.split(r"\r\n?|\n", text)]
         linecache.cache[FILE_NAME] = (len(text), None, lines, FILE_NAME)
@@ -228,22 +229,32 @@ class Function:
         module.__file__ = FILE_NAME
         is_unchanged = rebundle_template.unforked_state()
         exec(compile(text, FILE_NAME, "exec"), vars(module))  # noqa: S102
-        self.module, self.sources = module, sources
-        self.entry = entry_of(module, sources)
+        self.query = query_of(module) if may_query else None
+        self.module, self.sources = module, ["rows"] if self.query else sources
+        self.entry = entry_of(module, self.sources, by_name=not self.query)
         self.schema = schema_of(module)
         self.facts = {
             "entry": self.entry,
             "columns": columns_of(module),
+            "query": self.query,
             "rows": batch_rows_of(module),
             "is_stateless": getattr(module, "STATEFUL", None) is False,
             "is_repeatable": is_unchanged(),
         }
 
     def call(self, *batch: pa.RecordBatch, **sources: pa.RecordBatchReader) -> object:
+        if self.query:
+            return getattr(self.module, self.entry)(*batch, *sources.values())
         return getattr(self.module, self.entry)(*batch, **sources)
 
 
-def entry_of(module: types.ModuleType, sources: list[str]) -> str:
+def query_of(module: types.ModuleType) -> str | None:
+    """A file may well use the name for something else, such as a label."""
+    source = getattr(module, "SOURCE", None)
+    return source if isinstance(source, str) and QUERY.match(source) else None
+
+
+def entry_of(module: types.ModuleType, sources: list[str], by_name: bool) -> str:
     forms = {"transform": "batch", "transform_bundle": ", ".join(sources)}
     defined = [name for name in forms if callable(getattr(module, name, None))]
     if len(defined) != 1:
@@ -255,9 +266,9 @@ def entry_of(module: types.ModuleType, sources: list[str]) -> str:
     if inspect.iscoroutinefunction(function) or inspect.isasyncgenfunction(function):
         raise Misuse(f"`{name}` is async", hint)
     try:
-        if name == "transform":
+        if name == "transform" or not by_name:
             inspect.signature(function).bind(None)
-        else:
+        elif sources:  # Otherwise the slot only asks for `SOURCE`.
             inspect.signature(function).bind(**dict.fromkeys(sources))
     except TypeError as error:
         raise Misuse(f"`{name}` cannot be called with ({forms[name]}): {error}", hint) from None

@@ -55,11 +55,21 @@ pub enum Columns {
     BySource(BTreeMap<String, Vec<String>>),
 }
 
+/// What a function's file is loaded for.
+pub struct Terms {
+    /// Those of `transform_bundle`, unless the file has a `SOURCE`.
+    pub keywords: Vec<String>,
+    /// Otherwise `SOURCE` is a name like any other, as it was to runs from before it.
+    pub may_query: bool,
+}
+
 /// What a function's file defines.
 #[derive(Clone, Debug, Deserialize)]
 pub struct Description {
     pub entry: Entry,
     pub columns: Option<Columns>,
+    /// Its `SOURCE`, if that is a query.
+    pub query: Option<String>,
     /// Its `BATCH_ROWS`.
     pub rows: Option<u64>,
     /// It says `STATEFUL = False`.
@@ -188,10 +198,10 @@ impl Session {
     pub(crate) async fn load(
         &mut self,
         text: &str,
-        sources: &[String],
+        terms: &Terms,
         print: Print<'_>,
     ) -> Result<Description, Failure> {
-        let request = serde_json::json!({ "text": text, "sources": sources }).to_string();
+        let request = serde_json::json!({ "text": text, "sources": terms.keywords, "may_query": terms.may_query }).to_string();
         self.exchange(print, async |link| link.send(kind::LOAD, request.as_bytes()).await).await?;
         let mut schema = None;
         loop {

@@ -19,7 +19,7 @@ use crate::children::Stage;
 use crate::environment::Environment;
 use crate::link::kind;
 use crate::template::Template;
-use crate::{Description, Failure, Hold, Print, Session, Versions};
+use crate::{Description, Failure, Hold, Print, Session, Terms, Versions};
 
 /// The templates that functions with the same packages share.
 pub struct Common {
@@ -92,17 +92,16 @@ impl Starter {
         Self { common, text: text.to_owned(), hold, modules, file, description }
     }
 
-    /// A process that has run the function's file, and no call. `sources` are `transform_bundle`'s
-    /// keywords, and are the same each time.
+    /// A process that has run the function's file, and no call. The terms are the same each time.
     pub async fn start(
         &self,
-        sources: &[String],
+        terms: &Terms,
         print: Print<'_>,
     ) -> Result<(Session, Description), Failure> {
         let known = self.description.lock().clone();
         let started = match self.file.fork(&self.hold, print).await.zip(known) {
             Some(started) => Ok(started),
-            None => self.load(sources, print).await,
+            None => self.load(terms, print).await,
         };
         // Asked last, since the file's imports may have missed what was deleted meanwhile.
         if !self.common.environment.is_intact() {
@@ -115,13 +114,13 @@ impl Starter {
 
     async fn load(
         &self,
-        sources: &[String],
+        terms: &Terms,
         print: Print<'_>,
     ) -> Result<(Session, Description), Failure> {
         let modules = self.modules(print).await?;
         let mut session = self.common.importing(modules, &self.hold, print).await?;
         let draws = session.draws();
-        let description = session.load(&self.text, sources, print).await?;
+        let description = session.load(&self.text, terms, print).await?;
         // Otherwise every fork would have the same random numbers.
         if description.is_repeatable && session.draws() == draws {
             *self.description.lock() = Some(description.clone());

@@ -103,6 +103,7 @@ fn step(
         // That no hash lies in two blocks is known only of the input that the run itself read.
         splitting: match (spec.function.language, &spec.lock) {
             (rebundle_model::plan::Language::Sql, Some(_)) => Splitting::Never,
+            _ if spec.has_query => Splitting::Never,
             _ => spec.splitting,
         },
         sources: spec.sources.iter().map(source).collect(),

@@ -5,6 +5,7 @@
 //! columns, or if every call raised. The fault may lie in one bundle, and then only that bundle
 //! should fail.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,20 +13,53 @@ use arrow::datatypes::SchemaRef;
 use itertools::Itertools;
 use rebundle_model::Problem;
 use rebundle_model::plan::Splitting;
-use rebundle_model::slot_link::{Check, Checked};
-use rebundle_python::{Entry, Host};
+use rebundle_model::slot_link::{Check, Checked, PythonFacts, QueryQuestion};
+use rebundle_python::{Description, Entry, Host, Session, Terms};
 use tokio::time::timeout;
 
 use super::trials::{Findings, NamedRow, Trials, is_untyped};
 use super::{BATCH_ROWS, Lock, Program, PythonFunction, sources};
 use crate::Printer;
 use crate::check::{Row, columns, read_share};
-use crate::task::Stores;
+use crate::query::Query;
+use crate::sql::SqlFunction;
+use crate::task::{Spool, Stores};
 
 const IMPORT_TIME: Duration = Duration::from_secs(120);
+const SPOOL_BYTES: usize = 16 << 20;
 
-pub async fn check(host: &Host, check: &Check, stores: &Stores) -> Result<Checked, Problem> {
+/// The `SOURCE` of a function's file. That may be computed, so the file is run.
+pub async fn query_of(host: &Host, question: &QueryQuestion) -> Result<Option<String>, Problem> {
+    if let Some(lock) = &question.earlier_lock {
+        return Ok(Lock::parse(lock)?.query);
+    }
+    let starter =
+        host.starter(&question.text, host.resolve(&question.text).await?.as_ref()).await?;
+    let program = Program { starter, terms: Terms { keywords: Vec::new(), may_query: true } };
+    Ok(load(&program).await?.1.query)
+}
+
+async fn load(program: &Program) -> Result<(Session, Description), Problem> {
+    let print: Printer = Arc::new(drop);
+    timeout(IMPORT_TIME, program.start(&print))
+        .await
+        .map_err(|_| {
+            Problem::invalid(format!("the function did not load in {IMPORT_TIME:?}"))
+                .hint("look for slow work, or a loop that never ends, outside `transform`")
+        })?
+        .map_err(|failure| failure.problem("cannot load the function"))
+}
+
+/// `plan_sql` plans a query over the check's tables.
+pub async fn check(
+    host: &Host,
+    check: &Check,
+    stores: &Stores,
+    scratch: &Path,
+    plan_sql: impl AsyncFnOnce(&str) -> Result<SqlFunction, Problem>,
+) -> Result<Checked, Problem> {
     let earlier = check.earlier_lock.as_deref().map(Lock::parse).transpose()?;
+    let earlier_query = earlier.as_ref().map(|lock| lock.query.clone());
     // An earlier run's rows stay beside these, so both must come of the same packages.
     let (packages, starter) = match earlier
         .filter(|it| it.packages.is_some() || it.prepared.is_some())
@@ -43,56 +77,80 @@ pub async fn check(host: &Host, check: &Check, stores: &Stores) -> Result<Checke
             (packages, starter)
         }
     };
-    let program = Program {
-        // Its hold is never taken, so a sample that hoards memory is evicted, and the check goes on.
-        starter,
-        keywords: sources::keywords(&check.sources)?,
-    };
+    let may_query = earlier_query.as_ref().is_none_or(Option::is_some);
+    let terms = Terms { keywords: sources::keywords(&check.sources)?, may_query };
+    // Its hold is never taken, so a sample that hoards memory is evicted, and the check goes on.
+    let program = Program { starter, terms };
     let prepared = program.starter.versions()?;
-    let print: Printer = Arc::new(drop);
-    let (session, description) = timeout(IMPORT_TIME, program.start(&print))
-        .await
-        .map_err(|_| {
-            Problem::invalid(format!("the function did not load in {IMPORT_TIME:?}"))
-                .hint("look for slow work, or a loop that never ends, outside `transform`")
-        })?
-        .map_err(|failure| failure.problem("cannot load the function"))?;
-    let entry = description.entry;
-    if entry == Entry::Transform && check.sources.len() > 1 {
-        let keywords = program.keywords.join(", ");
-        return Err(Problem::invalid("`transform` takes the rows of one source only")
-            .hint(format!("write `def transform_bundle({keywords})`")));
-    }
+    let (session, description) = load(&program).await?;
+    let (entry, text) = (description.entry, earlier_query.unwrap_or(description.query));
+    let query = match &text {
+        Some(_) if description.columns.is_some() => {
+            return Err(Problem::invalid("the function has both `SOURCE` and `COLUMNS`")
+                .hint("remove `COLUMNS`; the function gets the columns that `SOURCE` selects"));
+        }
+        Some(text) => Some(Query::new(plan_sql(text).await?, &check.block_column)?),
+        None if entry == Entry::Transform && check.sources.len() > 1 => {
+            let keywords = program.terms.keywords.join(", ");
+            return Err(Problem::invalid("`transform` takes the rows of one source only").hint(
+                format!(
+                    "join them in a `SOURCE` query, or write `def transform_bundle({keywords})`"
+                ),
+            ));
+        }
+        None => None,
+    };
+    let sql = query.as_ref().map(|query| Arc::clone(&query.sql));
+    let ties_by_hash = sql.as_ref().map_or(Ok(None), |sql| sql.lock.clone())?.is_some();
     let declared = description.schema.map(|schema| columns(&schema, check)).transpose()?;
-    let reads = sources::reads(&check.sources, description.columns.as_ref())?;
+    let reads = match query {
+        Some(_) => Vec::new(),
+        None => sources::reads(&check.sources, description.columns.as_ref())?,
+    };
 
     let mut explain = vec![program.starter.describe()];
     explain.extend(packages.iter().map(|all| format!("Packages: {}", all.pins().join(", "))));
-    let read = program.keywords.iter().zip(&reads);
+    let read = program.terms.keywords.iter().zip(&reads);
     explain.extend(read.map(|(source, names)| format!("Reads {source}: {}", names.join(", "))));
+    explain.extend(sql.iter().map(|sql| format!("SOURCE:\n{}", sql.explain())));
 
     let schemas = sources::schemas(&check.sources, &reads)?;
     let (is_transform, several) = (entry == Entry::Transform, description.rows.filter(|n| *n > 1));
-    let lock = Lock {
+    let mut lock = Lock {
         batch_rows: is_transform.then_some(several.unwrap_or(BATCH_ROWS as u64)),
         by_block: is_transform && several.is_none(),
         is_stateless: is_transform && description.is_stateless,
+        is_light: false,
+        query: text,
+        ties_by_hash,
         prepared: packages.is_none().then_some(prepared),
         reads,
         packages,
     };
-    let function = PythonFunction::new(program, entry, lock.batching(), schemas);
+    let function = PythonFunction::new(program, entry, lock.batching(), query, schemas);
     function.give_back(session);
     let function = Arc::new(function);
     let known = declared.as_ref().or(check.target.as_ref()).map(Vec::as_slice);
-    let trials =
-        Trials::new(Arc::clone(&function), check, stores, known, description.rows == Some(1));
-    let share = timeout(check.sample_time, read_share(check, &function.reads, stores));
+    let trials = Trials::new(
+        Arc::clone(&function),
+        check,
+        stores,
+        Spool::new(scratch, SPOOL_BYTES),
+        known,
+        description.rows == Some(1),
+    );
+    let share = timeout(check.sample_time, read_share(check, function.source_columns(), stores));
     let (share, found) = tokio::join!(share, trials.run());
     let mut found = found?;
-    let splitting = if lock.is_stateless { Splitting::Blocks } else { Splitting::Never };
+    lock.is_light = !lock.by_block && found.is_light();
+    let splitting = match &sql {
+        Some(sql) => sql.splitting.in_task(true),
+        None if lock.is_stateless => Splitting::Blocks,
+        None => Splitting::Never,
+    };
     let called = if lock.by_block { "called for each block" } else { "called on whole blocks" };
     let form = match entry {
+        Entry::Transform if sql.is_some() => format!("transform, {called} of `SOURCE` in one pass"),
         Entry::Transform if lock.is_stateless => format!("transform, {called}"),
         Entry::Transform => {
             format!("transform, {called} in one pass, as it does not say `STATEFUL = False`")
@@ -105,6 +163,7 @@ pub async fn check(host: &Host, check: &Check, stores: &Stores) -> Result<Checke
         explain.push("The sample gave no rows to show that it treats each block alone".to_owned());
     }
     explain.extend(std::mem::take(&mut found.coverage).describe());
+    explain.extend(found.advice.clone());
 
     let columns = match (declared, &found.seen, &check.target) {
         (Some(declared), _, _) => fitting(declared, &found)?,
@@ -129,6 +188,7 @@ pub async fn check(host: &Host, check: &Check, stores: &Stores) -> Result<Checke
         explain: explain.join("\n"),
         extends: Vec::new(),
         flow: None,
+        python: Box::new(PythonFacts { query: lock.query, ties_by_hash, advice: found.advice }),
         read_share: share.ok().and_then(Result::ok).unwrap_or(1.0),
     })
 }

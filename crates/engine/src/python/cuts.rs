@@ -58,10 +58,14 @@ impl Trials<'_> {
             return Ok(());
         }
         let counts = (whole.rows(), in_pieces.rows());
-        Err(Stop::Refused(refusal(&differences, counts, &self.function.program.keywords)))
+        let arguments = match self.function.query {
+            Some(_) => "rows".to_owned(),
+            None => self.function.program.terms.keywords.join(", "),
+        };
+        Err(Stop::Refused(refusal(&differences, counts, &arguments)))
     }
 
-    async fn pass_afresh(
+    pub(super) async fn pass_afresh(
         &mut self,
         pieces: &[RecordBatch],
         until: Option<Instant>,
@@ -74,7 +78,7 @@ impl Trials<'_> {
 fn refusal(
     differences: &BTreeSet<Aspect>,
     (whole, in_pieces): (u64, u64),
-    keywords: &[String],
+    arguments: &str,
 ) -> Problem {
     let how = match differences.first() {
         Some(Aspect::RowCount) => format!("the number of rows went from {whole} to {in_pieces}"),
@@ -87,7 +91,6 @@ fn refusal(
     ))
     .hint(format!(
         "if each block is meant alone, add `BATCH_ROWS = 1`; to group, number or compare rows \
-         across blocks, write `def transform_bundle({})`, which reads a whole bundle",
-        keywords.join(", ")
+         across blocks, write `def transform_bundle({arguments})`, which reads a whole bundle"
     ))
 }

@@ -4,6 +4,7 @@
 //! ends cleanly, so that a call that fails or is abandoned leaves nothing for the next one.
 //! Every task gets a new process and an empty folder, and all of its calls go to that process.
 
+mod advice;
 mod check;
 mod cuts;
 mod digest;
@@ -20,12 +21,14 @@ use parking_lot::Mutex;
 use rebundle_model::plan::{RunPlan, Splitting};
 use rebundle_model::{BUNDLE_BLOCKS, Problem, ProblemKind};
 use rebundle_python::{
-    Description, Entry, Event, Failure, Hold, Host, Packages, Session, Starter, Versions,
+    Description, Entry, Event, Failure, Hold, Host, Packages, Session, Starter, Terms, Versions,
 };
 use serde::{Deserialize, Serialize};
 
-pub use self::check::check;
+pub use self::check::{check, query_of};
 use crate::function::Batching;
+use crate::query::Query;
+use crate::sql::{SqlFunction, Ties};
 use crate::task::light_slices;
 use crate::{Batches, Call, Fault, Function, Input, Printer, Route};
 
@@ -44,6 +47,15 @@ struct Lock {
     /// Its file says so. Only then may a new process take over inside a bundle.
     #[serde(default)]
     is_stateless: bool,
+    /// Its sample gave little output for each row, so it needs no small first call.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_light: bool,
+    /// Its `SOURCE`, which every worker gets from here, whatever the file computes there.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    query: Option<String>,
+    /// That query is right only while certain hashes lie in one bundle.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    ties_by_hash: bool,
     /// What the scheduler's prepared interpreter had of the function's dependencies.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     prepared: Option<Versions>,
@@ -59,8 +71,8 @@ impl Lock {
     }
 
     fn batching(&self) -> Option<Batching> {
-        let Self { by_block, is_stateless, .. } = *self;
-        self.batch_rows.map(|rows| Batching { rows, by_block, is_stateless })
+        let Self { by_block, is_stateless, is_light, .. } = *self;
+        self.batch_rows.map(|rows| Batching { rows, by_block, is_stateless, is_light })
     }
 
     /// For processes with just these packages.
@@ -82,6 +94,8 @@ pub struct PythonFunction {
     program: Program,
     entry: Entry,
     batching: Option<Batching>,
+    query: Option<Query>,
+    /// What the process gets: the columns of each source, or of the query.
     reads: Vec<SchemaRef>,
     routes: Vec<Route>,
     idle: Mutex<Option<Session>>,
@@ -92,40 +106,66 @@ pub struct PythonFunction {
 /// All that a new process needs.
 struct Program {
     starter: Starter,
-    keywords: Vec<String>,
+    terms: Terms,
 }
 
 impl Program {
     async fn start(&self, print: &Printer) -> Result<(Session, Description), Failure> {
         // What earlier tasks have freed would count towards this function's memory.
         mimalloc::collect(true);
-        self.starter.start(&self.keywords, &**print).await
+        self.starter.start(&self.terms, &**print).await
     }
 }
 
 impl PythonFunction {
-    pub async fn load(host: &Host, plan: &RunPlan) -> Result<Self, Problem> {
+    /// `plan_sql` plans a query over the run's tables.
+    pub async fn load(
+        host: &Host,
+        plan: &RunPlan,
+        plan_sql: impl AsyncFnOnce(&str, Ties) -> Result<SqlFunction, Problem>,
+    ) -> Result<Self, Problem> {
         let lock = Lock::parse(plan.lock.as_deref().unwrap_or_default())?;
         // The same packages served at submit, so whatever is amiss now lies with this node.
         let starter = lock.starter(host, &plan.function.text).await;
-        let program = Program {
-            starter: starter.map_err(|it| Problem { kind: ProblemKind::Unavailable, ..it })?,
-            keywords: sources::keywords(&plan.sources)?,
+        let starter = starter.map_err(|it| Problem { kind: ProblemKind::Unavailable, ..it })?;
+        let keywords = sources::keywords(&plan.sources)?;
+        let program =
+            Program { starter, terms: Terms { keywords, may_query: lock.query.is_some() } };
+        let query = match &lock.query {
+            Some(text) => {
+                let ties = if lock.ties_by_hash { Ties::of(plan) } else { Ties::PerBundle };
+                let sql = plan_sql(text, ties).await?;
+                Some(Query::new(sql, &plan.block_column)?)
+            }
+            None => None,
         };
         let reads = sources::schemas(&plan.sources, &lock.reads)?;
         let is_transform = lock.batch_rows.is_some() || plan.splitting == Splitting::Rows;
         let entry = if is_transform { Entry::Transform } else { Entry::TransformBundle };
-        Ok(Self::new(program, entry, lock.batching(), reads))
+        Ok(Self::new(program, entry, lock.batching(), query, reads))
     }
 
     fn new(
         program: Program,
         entry: Entry,
         batching: Option<Batching>,
+        query: Option<Query>,
         reads: Vec<SchemaRef>,
     ) -> Self {
+        let (reads, routes) = match &query {
+            Some(query) => (vec![Arc::clone(&query.schema)], query.sql.routes().to_vec()),
+            None => {
+                let routes = Route::each(&reads.iter().map(sources::dense).collect::<Vec<_>>());
+                (reads, routes)
+            }
+        };
         let (idle, is_under_way) = Default::default();
-        Self { program, entry, batching, routes: Route::each(&reads), reads, idle, is_under_way }
+        Self { program, entry, batching, query, reads, routes, idle, is_under_way }
+    }
+
+    /// Those that are read of each source.
+    fn source_columns(&self) -> &[SchemaRef] {
+        self.query.as_ref().map_or(&self.reads, |query| query.sql.reads())
     }
 
     async fn take_session(&self, print: &Printer) -> Result<Session, Fault> {
@@ -224,6 +264,10 @@ impl Function for PythonFunction {
             Entry::TransformBundle => self.output(Argument::Bundle(inputs), print),
         };
         output.try_filter(|batch| future::ready(batch.num_rows() > 0 || is_pulse(batch))).boxed()
+    }
+
+    fn query(&self) -> Option<&Query> {
+        self.query.as_ref()
     }
 
     fn hold(&self) -> Option<Hold> {

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::{Schema, SchemaRef};
+use arrow::datatypes::{FieldRef, Schema, SchemaRef};
 use itertools::Itertools;
+use rebundle_columnar::dense_type;
 use rebundle_model::Problem;
 use rebundle_model::table::TablePin;
 use rebundle_python::Columns;
@@ -59,6 +60,12 @@ pub fn schemas(sources: &[TablePin], reads: &[Vec<String>]) -> Result<Vec<Schema
         Ok(Arc::new(Schema::new(names.iter().map(field).collect::<Result<Vec<_>, _>>()?)))
     };
     sources.iter().zip(reads).map(schema).collect()
+}
+
+/// Python takes bytes laid end to end, which is how a scan gathers them.
+pub fn dense(schema: &SchemaRef) -> SchemaRef {
+    let dense = |it: &FieldRef| it.as_ref().clone().with_data_type(dense_type(it.data_type()));
+    Arc::new(Schema::new(schema.fields().iter().map(dense).collect_vec()))
 }
 
 fn names_of(schema: &Schema) -> Vec<String> {

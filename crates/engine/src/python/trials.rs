@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, FieldRef, Schema, SchemaRef};
+use arrow::error::ArrowError;
 use futures::TryStreamExt;
 use itertools::Itertools;
 use rebundle_columnar::{conform, target_schema};
@@ -20,11 +21,12 @@ use rebundle_python::Entry;
 use tokio::time::{Instant, timeout_at};
 
 use super::digest::Digest;
-use super::{Argument, PythonFunction, is_pulse};
+use super::{Argument, BATCH_ROWS, PythonFunction, is_pulse};
+use crate::batches::visible_bytes;
 use crate::check::cells;
 use crate::sample::{Coverage, Held, Sample};
-use crate::task::Stores;
 use crate::task::by_block::{block_numbers, cut};
+use crate::task::{OUTPUT_BYTES, Spool, Stores, for_bundle};
 use crate::{Fault, Function, Printer};
 
 /// No trial starts after [`Check::sample_time`], and one that is under way gets this much longer.
@@ -59,6 +61,10 @@ pub struct Findings {
     pub only_raised: bool,
     /// The first thing that went wrong.
     pub trouble: Option<String>,
+    pub advice: Option<String>,
+    /// The rows of the input that was shown, and the bytes of output that they gave.
+    rows_given: usize,
+    bytes_made: usize,
 }
 
 /// Why a trial ended early.
@@ -93,8 +99,11 @@ pub struct Trials<'a> {
     is_used: bool,
     /// Some call ended in another way than by an exception.
     has_not_raised: bool,
-    check: &'a Check,
+    /// The most input that one trial has had, and has made something of.
+    largest: Option<RecordBatch>,
+    pub(super) check: &'a Check,
     stores: &'a Stores,
+    spool: Spool,
     print: Printer,
     started: Instant,
     /// The columns of `SCHEMA`, or else the target's.
@@ -109,6 +118,7 @@ impl<'a> Trials<'a> {
         function: Arc<PythonFunction>,
         check: &'a Check,
         stores: &'a Stores,
+        spool: Spool,
         known: Option<&[Column]>,
         by_block: bool,
     ) -> Self {
@@ -119,8 +129,10 @@ impl<'a> Trials<'a> {
             by_block,
             is_used: false,
             has_not_raised: false,
+            largest: None,
             check,
             stores,
+            spool,
             print: Arc::new(drop),
             started: Instant::now(),
             known: known.map(target_schema),
@@ -137,7 +149,7 @@ impl<'a> Trials<'a> {
             if count >= USUAL_BUNDLES && !(needs_rows && is_silent) {
                 break;
             }
-            let (sources, reads) = (&self.check.sources, &self.function.reads);
+            let (sources, reads) = (&self.check.sources, self.function.source_columns());
             let mut sample = Sample::new(sources, reads, bundle, self.stores)?;
             let outcome = match is_transform {
                 true => self.try_batches(&mut sample).await,
@@ -161,6 +173,12 @@ impl<'a> Trials<'a> {
             let searched = self.search(samples).await;
             self.note(searched)?;
         }
+        let could_gain = self.function.batching.is_some_and(|it| it.by_block) && !self.by_block;
+        if let Some(rows) =
+            self.largest.take().filter(|_| could_gain && self.found.trouble.is_none())
+        {
+            self.found.advice = self.advice(&rows).await.ok().flatten();
+        }
         match unread {
             Some(problem) if !self.has_input || !self.knows_columns() => Err(problem),
             _ => Ok(self.found),
@@ -168,7 +186,13 @@ impl<'a> Trials<'a> {
     }
 
     pub(super) fn block_column(&self) -> &str {
-        &self.check.sources[0].block_column
+        let own = self.function.query.as_ref().map(|query| &query.block_column);
+        own.unwrap_or(&self.check.sources[0].block_column)
+    }
+
+    /// The block column comes last, unless the function reads it.
+    pub(super) fn as_read(&self, batch: &RecordBatch) -> Result<RecordBatch, ArrowError> {
+        batch.project(&(0..self.function.reads[0].fields().len()).collect_vec())
     }
 
     /// Keeps what went wrong, and gives it back if it refuses the run.
@@ -208,7 +232,7 @@ impl<'a> Trials<'a> {
         self.known.is_some() || self.found.rows_seen > 0
     }
 
-    fn deadline(&self, usual: Duration) -> Instant {
+    pub(super) fn deadline(&self, usual: Duration) -> Instant {
         self.started
             + if self.knows_columns() && !self.found.only_raised {
                 usual
@@ -232,10 +256,15 @@ impl<'a> Trials<'a> {
             }
             let shown = self.found.preview.split_off(earlier_rows);
             let until = (self.found.rows_seen > 0).then(|| self.deadline(self.check.sample_time));
-            outcome = self
-                .calls(|| vec![Argument::Bundle(sample.inputs(blocks))], until, true)
-                .await
-                .map(drop);
+            let inputs = match &self.function.query {
+                Some(query) => {
+                    let (rows, spool) = (sample.queried(query, blocks), self.spool.part(1));
+                    vec![for_bundle(rows, query, sample.bundle, spool)]
+                }
+                None => sample.inputs(blocks),
+            };
+            outcome =
+                self.calls(|| vec![Argument::Bundle(inputs.clone())], until, true).await.map(drop);
             if outcome.is_ok() || self.found.preview.len() > earlier_rows {
                 self.found.coverage.add(blocks);
                 self.found.coverage.is_inexact = !is_whole;
@@ -251,8 +280,11 @@ impl<'a> Trials<'a> {
     }
 
     async fn try_batches(&mut self, sample: &mut Sample) -> Result<(), Stop> {
-        let held =
-            timeout_at(self.deadline(self.check.sample_time + OVERTIME), sample.next_held()).await;
+        let held = timeout_at(
+            self.deadline(self.check.sample_time + OVERTIME),
+            sample.next_held(self.function.query.as_ref()),
+        )
+        .await;
         let held = held.map_err(|_| Stop::Slow)??;
         // A slow store must not use up the function's time.
         if !std::mem::replace(&mut self.has_input, true) {
@@ -290,7 +322,10 @@ impl<'a> Trials<'a> {
             && !self.is_late()
             && let Some(mut sample) = samples.pop_front()
         {
-            let Ok(held) = timeout_at(until, sample.next_held()).await else { break };
+            let Ok(held) = timeout_at(until, sample.next_held(self.function.query.as_ref())).await
+            else {
+                break;
+            };
             let Some(held) = held? else { continue };
             samples.push_back(sample);
             let shown = self.found.preview.len();
@@ -315,6 +350,11 @@ impl<'a> Trials<'a> {
         self.found.coverage.is_inexact |= !held.is_whole;
         let shown = self.found.preview.len();
         let digest = self.pass(from_ref(batch), None, true).await;
+        self.found.rows_given += batch.num_rows();
+        let is_larger = self.largest.as_ref().is_none_or(|it| it.num_rows() < batch.num_rows());
+        if is_larger && digest.as_ref().is_ok_and(|it| it.rows() > 0) {
+            self.largest = Some(batch.clone());
+        }
         // It may insist on what a run would give it.
         let is_owed_blocks = self.function.batching.is_some_and(|it| it.by_block) && !self.by_block;
         if is_owed_blocks && matches!(digest, Err(Stop::Failed(_))) {
@@ -333,12 +373,10 @@ impl<'a> Trials<'a> {
         shown: bool,
     ) -> Result<Digest, Stop> {
         let most = self.function.batching.filter(|_| !self.by_block).map_or(1, |it| it.rows);
-        // The block column comes last, unless the function reads it.
-        let read = (0..self.function.reads[0].fields().len()).collect_vec();
         let mut calls: Vec<Vec<RecordBatch>> = Vec::new();
         for piece in pieces {
             let batches = cut(piece, self.block_column(), most as usize)?;
-            calls.push(batches.iter().map(|batch| batch.project(&read)).try_collect()?);
+            calls.push(batches.iter().map(|batch| self.as_read(batch)).try_collect()?);
         }
         self.calls(|| calls.iter().cloned().map(Argument::Batches).collect(), until, shown).await
     }
@@ -392,6 +430,7 @@ impl<'a> Trials<'a> {
             if is_pulse(&batch) {
                 continue;
             }
+            self.found.bytes_made += if shown { visible_bytes(&batch) } else { 0 };
             let seen = self.found.learn(&batch, self.known.is_none());
             let is_misfit = |known| batch.num_rows() > 0 && conform(&batch, known).is_err();
             self.found.has_misfit |= self.known.as_ref().is_some_and(is_misfit);
@@ -402,6 +441,7 @@ impl<'a> Trials<'a> {
                 preview.push(names.zip(cells(&batch, row)?).collect());
             }
             if digest.rows() + batch.num_rows() as u64 > MAX_TRIAL_ROWS {
+                self.found.bytes_made = usize::MAX / 2;
                 return Err(Stop::Large);
             }
             digest.add(&batch, self.known.as_ref().unwrap_or(&seen))?;
@@ -410,6 +450,13 @@ impl<'a> Trials<'a> {
 }
 
 impl Findings {
+    /// Whether the largest batch would give no more output than a call should.
+    pub fn is_light(&self) -> bool {
+        self.rows_seen > 0
+            && self.trouble.is_none()
+            && self.bytes_made <= self.rows_given * (OUTPUT_BYTES / BATCH_ROWS)
+    }
+
     /// A column that has held only nulls takes its type from a later batch. If it `may_widen`, so
     /// does a decimal one.
     fn learn(&mut self, batch: &RecordBatch, may_widen: bool) -> SchemaRef {

@@ -51,6 +51,7 @@ impl Board {
     fn take(&self, message: ToSlot) -> Option<Request> {
         Some(match message {
             ToSlot::Sources(function) => Request::Sources(function),
+            ToSlot::Query(question) => Request::Query(question),
             ToSlot::Footprints(question) => Request::Footprints(question),
             ToSlot::Check(check) => Request::Check(check),
             ToSlot::Hashes(question) => Request::Hashes(question),

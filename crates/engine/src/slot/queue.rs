@@ -11,7 +11,7 @@ use rebundle_columnar::Io;
 use rebundle_model::hash_keys::KeyedFunction;
 use rebundle_model::inspection_link::Encoded;
 use rebundle_model::plan::{self, RunPlan};
-use rebundle_model::slot_link::{Check, FootprintQuestion, FromSlot, SlotSetup};
+use rebundle_model::slot_link::{Check, FootprintQuestion, FromSlot, QueryQuestion, SlotSetup};
 use rebundle_model::worker_link::Ending;
 use rebundle_model::{Problem, RunId};
 use tokio::sync::mpsc::{self, UnboundedReceiver};
@@ -23,6 +23,7 @@ use crate::task::{LeasedTask, Loaded, Prepared, Runner, Stores, ending};
 use crate::{Fault, Room};
 
 pub enum Request {
+    Query(QueryQuestion),
     Sources(plan::Function),
     Footprints(Box<FootprintQuestion>),
     Check(Box<Check>),
@@ -59,6 +60,9 @@ pub async fn work(
         let mut runs = Runs::default();
         while let Some(request) = requests.recv().await {
             match request {
+                Request::Query(question) => {
+                    outbox.send(&FromSlot::Query(planning(languages.query(&question)).await));
+                }
                 Request::Sources(function) => {
                     let sources = planning(async { languages.sources(&function) }).await;
                     outbox.send(&FromSlot::Sources(sources));

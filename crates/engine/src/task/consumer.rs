@@ -17,9 +17,11 @@ use rebundle_model::worker_link::{Ending, Failure};
 use rebundle_model::{Problem, layout};
 use tokio_util::task::TaskTracker;
 
+use super::held::Held;
 use super::lease::{Checkpoint, LeasedTask};
 use super::pace::Pace;
 use crate::batches::visible_bytes;
+use crate::function::Batching;
 use crate::{Call, Fault, Function, Input, Printer, Route, StepCache};
 
 /// A run's function, and what this slot has learnt about it.
@@ -45,7 +47,12 @@ impl Loaded {
     }
 
     pub fn is_row_wise(&self) -> bool {
-        self.plan.splitting == Splitting::Rows
+        self.function.query().map_or(self.plan.splitting, |it| it.sql.splitting) == Splitting::Rows
+    }
+
+    /// Set if it is fed by [`super::batches`], and not in steps.
+    pub fn sections(&self) -> Option<Batching> {
+        self.function.whole_blocks().filter(|_| self.function.query().is_none())
     }
 }
 
@@ -60,6 +67,8 @@ pub struct Consumer {
     /// The slot's time that it has used, in all and when it last reported.
     pub spent: Duration,
     pub charged: Duration,
+    /// Set while its query is what is called.
+    pub held: Option<Held>,
     lease: Arc<LeasedTask>,
     print: Printer,
     output: Output,
@@ -125,6 +134,7 @@ impl Consumer {
             source_rows,
             spent,
             charged,
+            held: None,
             lease: Arc::clone(lease),
             print,
             output,
@@ -163,7 +173,10 @@ impl Consumer {
 
     async fn call(&mut self, call: Call, terms: Terms) -> Result<usize, Fault> {
         self.digester.iter_mut().for_each(Digester::begin_call);
-        let mut output = Arc::clone(&self.run.function).call(call);
+        let mut output = match self.run.function.query().filter(|_| self.held.is_some()) {
+            Some(query) => query.rows(call, self.lease.task.bundle.blocks()),
+            None => Arc::clone(&self.run.function).call(call),
+        };
         let mut time_left = terms.time;
         let mut output_bytes = 0;
         loop {
@@ -183,7 +196,9 @@ impl Consumer {
                 return Err(Fault::Memory(format!("one batch of output took {bytes} bytes")));
             }
             output_bytes += bytes;
-            if batch.num_rows() > 0 {
+            if let Some(held) = &mut self.held {
+                held.rows.push(batch)?;
+            } else if batch.num_rows() > 0 {
                 self.write(batch, terms.since).await?;
             }
         }
@@ -220,6 +235,9 @@ impl Consumer {
 
     pub fn discard(&mut self) {
         self.file = None;
+        if let Some(held) = &mut self.held {
+            held.rows = held.rows.sibling();
+        }
         self.digester.as_mut().map(Digester::take);
     }
 

@@ -1,12 +1,14 @@
 //! Runs tasks: one scan of each source, fed step by step to every job's function, and on to the store.
 //!
 //! [`routes`] says what is read, [`steps`] cuts it, and [`shared_scan`] calls the functions. A Python
-//! `transform` has [`batches`].
+//! `transform` has [`batches`], unless it has a `SOURCE`: see [`held`].
 
 mod batches;
 pub mod by_block;
+mod calls;
 mod consumer;
 mod gather;
+mod held;
 mod lease;
 mod pace;
 mod replay;
@@ -33,15 +35,17 @@ use rebundle_model::worker_link::Ending;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::task::TaskTracker;
 
-pub use self::batches::light_slices;
+pub use self::calls::light_slices;
 use self::consumer::{Consumer, Output};
 pub use self::consumer::{Loaded, ending};
+pub use self::held::for_bundle;
 pub use self::lease::LeasedTask;
 pub use self::pace::{Pace, Pieces};
 use self::routes::Reads;
+pub use self::shared_scan::OUTPUT_BYTES;
 use self::shared_scan::{Again, SharedScan};
 pub use self::source::{Source, Stores};
-use self::spool::Spool;
+pub use self::spool::Spool;
 use crate::Fault;
 use crate::budget::Budget;
 
@@ -132,8 +136,11 @@ impl Runner {
         for (at, _) in runs.split_off(runs.len().min(self.budget.consumers(row_wise))) {
             lease.end(at, Ending::Unshared);
         }
+        if runs.iter().all(|(_, run)| run.function.query().is_some()) {
+            lease.keep_whole();
+        }
         let loaded = runs.iter().map(|(_, run)| &**run).collect_vec();
-        let by_block = unit == Splitting::Blocks || loaded[0].function.whole_blocks().is_some();
+        let by_block = unit == Splitting::Blocks || loaded[0].sections().is_some();
         let reads = Reads::plan(&self.stores, &lease.task, &loaded, by_block, self.budget.scan());
         let (mut reads, store) = match reads.and_then(|reads| Ok((reads, self.stores.data()?))) {
             Ok(opened) => opened,
@@ -157,7 +164,7 @@ impl Runner {
 
     fn first_scans(&self, runs: &[Arc<Loaded>], reads: &Reads, lease: &LeasedTask) -> FirstScans {
         let unit = runs[0].plan.splitting.in_task(lease.task.by_blocks);
-        if let Some(batching) = runs[0].function.whole_blocks() {
+        if let Some(batching) = runs[0].sections() {
             let source = &reads.sources[0];
             return FirstScans::Batches(batches::Start::new(source, lease, unit, batching));
         }
@@ -186,7 +193,9 @@ impl Runner {
             let feed = async {
                 match scans {
                     FirstScans::Steps(it) => {
-                        steps::feed(&mut shared_scan, &reads.sources, it).await
+                        steps::feed(&mut shared_scan, &reads.sources, it).await?;
+                        shared_scan.call_on_held().await;
+                        Ok(())
                     }
                     FirstScans::Batches(it) => {
                         batches::feed(&mut shared_scan, &reads.sources[0], it).await

@@ -1,6 +1,7 @@
 //! The functions that share a task's scan. Each gets every step, and fails alone.
 //!
-//! All live consumers stand at the same position, so a checkpoint is one result from each.
+//! All live consumers stand at the same position, so a checkpoint is one result from each. But one
+//! whose rows are [`Held`] has a single result, for the whole bundle.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -9,13 +10,16 @@ use futures::FutureExt;
 use futures::future::join_all;
 use itertools::Itertools;
 use rebundle_model::Span;
+use rebundle_model::plan::Splitting;
 use rebundle_model::worker_link::Ending;
 
 use super::Runner;
 use super::consumer::{Consumer, Terms, Usage, ending};
 use super::gather::{Size, Step};
+use super::held::{Held, Pass};
 use super::lease::{Checkpoint, LeasedTask};
 use super::pace::Pieces;
+use super::spool::Spool;
 use crate::{Fault, Input, StepCache};
 
 /// A consumer leaves the scan once it has cost this many times what the scan and an average other
@@ -23,6 +27,8 @@ use crate::{Fault, Input, StepCache};
 const SLOW_FACTOR: u32 = 4;
 /// Below this, the difference is noise and not worth a second read.
 const SLOW_FLOOR: Duration = Duration::from_secs(2);
+/// The same for Python, which may have to start an interpreter. By then, no SQL waits for it.
+const SLOW_PYTHON_FLOOR: Duration = Duration::from_secs(10);
 /// What a call on rows should give at most, since it may build all of it at once.
 pub const OUTPUT_BYTES: usize = 16 << 20;
 
@@ -57,7 +63,15 @@ pub enum Load {
 pub struct Again;
 
 impl<'a> SharedScan<'a> {
-    pub fn new(runner: &'a Runner, lease: &'a Arc<LeasedTask>, consumers: Vec<Consumer>) -> Self {
+    pub fn new(
+        runner: &'a Runner,
+        lease: &'a Arc<LeasedTask>,
+        mut consumers: Vec<Consumer>,
+    ) -> Self {
+        let spool = runner.spool();
+        for consumer in &mut consumers {
+            consumer.held = consumer.run.function.query().map(|_| Held::new(spool.sibling()));
+        }
         for Consumer { run, .. } in &consumers {
             run.calls.lock().begin_task();
             run.steps.lock().begin_task();
@@ -77,7 +91,9 @@ impl<'a> SharedScan<'a> {
     }
 
     pub fn is_shared(&self) -> bool {
-        self.consumers.len() > 1
+        // One that holds rows cannot start again from a checkpoint of those that have left.
+        let has_missed = |it: &Consumer| it.held.is_some() && self.done.start > 0;
+        self.consumers.len() > 1 || self.consumers.iter().any(has_missed)
     }
 
     /// The rows that every consumer can take in one step of blocks.
@@ -97,11 +113,12 @@ impl<'a> SharedScan<'a> {
     /// Gives every consumer its part of the step, one after the other.
     pub async fn feed(&mut self, step: &Step, load: Load) -> Result<(), Again> {
         let (lease, cache) = (self.lease, StepCache::default());
+        self.dismiss_holders_of_a_part();
         for turn in 0..self.consumers.len() {
             let at = self.consumers[turn].at;
             match lease.ended(at).run_until_cancelled(self.serve(turn, step, load, &cache)).await {
                 Some(Ok(())) => {}
-                Some(Err(Fault::Memory(_))) if !self.frugal && self.consumers.len() == 1 => {
+                Some(Err(Fault::Memory(_))) if !self.frugal && !self.is_shared() => {
                     return Err(self.start_again());
                 }
                 Some(Err(fault)) => {
@@ -113,6 +130,68 @@ impl<'a> SharedScan<'a> {
             }
         }
         self.drop_ended();
+        Ok(())
+    }
+
+    /// They go on alone, where no split is granted.
+    fn dismiss_holders_of_a_part(&mut self) {
+        let (task, end) = (&self.lease.task, self.lease.unclaimed().end);
+        for consumer in self.consumers.iter().filter(|consumer| consumer.held.is_some()) {
+            if task.span.start > 0 || end < consumer.run.plan.splitting.extent([]) {
+                self.lease.end(consumer.at, Ending::Unshared);
+            }
+        }
+        self.drop_ended();
+    }
+
+    /// After the last step, runs each Python function on the rows that are held for it.
+    pub async fn call_on_held(&mut self) {
+        let lease = self.lease;
+        self.dismiss_holders_of_a_part();
+        if self.consumers.iter().all(|it| it.held.is_none())
+            || self.done.end < lease.unclaimed().end
+        {
+            return;
+        }
+        self.report();
+        for turn in 0..self.consumers.len() {
+            let Some(held) = self.consumers[turn].held.take() else { continue };
+            let (at, started) = (self.consumers[turn].at, Instant::now());
+            let pass = lease.ended(at).run_until_cancelled(self.pass(turn, held.rows));
+            let outcome = lease.stop.run_until_cancelled(pass).await.flatten();
+            let (is_shared, consumer) = (self.is_shared(), &mut self.consumers[turn]);
+            consumer.run.function.forget();
+            if let Some(Ok(())) = outcome {
+                let span = Span { start: 0, end: self.done.end };
+                let (cost, bytes_read) = (held.cost + started.elapsed(), held.bytes_read);
+                consumer.report(Checkpoint { span, cost, bytes_read }, &self.runner.uploads);
+                continue;
+            }
+            consumer.discard();
+            lease.end(
+                at,
+                outcome.and_then(Result::err).map_or(Ending::Released, |it| ending(it, is_shared)),
+            );
+        }
+    }
+
+    async fn pass(&mut self, turn: usize, rows: Spool) -> Result<(), Fault> {
+        let (run, bundle) =
+            (Arc::clone(&self.consumers[turn].run), self.lease.task.bundle.blocks());
+        let query = run.function.query().expect("only a query's rows are held");
+        let batching = run.function.whole_blocks();
+        let mut pass = Pass::new(rows, query, batching, bundle, &self.runner.spool()).await?;
+        let (at, before) = (self.consumers[turn].at, self.consumers[turn].spent);
+        let is_awaited = self.live().any(|other| other.held.is_some());
+        let allowed = is_awaited.then(|| self.time_left(at, before).max(SLOW_PYTHON_FLOOR));
+        let (consumer, mut output_bytes) = (&mut self.consumers[turn], 0);
+        while let Some(input) = pass.next(output_bytes).await? {
+            let time = allowed.map(|it| it.saturating_sub(consumer.spent - before));
+            let terms = Terms { since: 0, frugal: false, time, batch_bytes: None };
+            output_bytes =
+                consumer.feed(vec![input], StepCache::default(), terms).await?.output_bytes;
+        }
+        self.in_consumers += consumer.spent - before;
         Ok(())
     }
 
@@ -129,7 +208,8 @@ impl<'a> SharedScan<'a> {
         let own: Size = consumer.inputs.iter().filter_map(|at| step.sizes.get(*at)).copied().sum();
         // Only a huge or costly block exceeds the pace. Leased by its rows, it could be split.
         let is_stuck = matches!(load, Load::Blocks { rows } if rows > run.steps.lock().rows());
-        let until = (is_stuck && run.is_row_wise()).then_some(before + SLOW_FLOOR);
+        let until =
+            (is_stuck && run.plan.splitting == Splitting::Rows).then_some(before + SLOW_FLOOR);
         let note_call = |rows, usage: Usage| {
             let fullness = usage.output_bytes as f64 / OUTPUT_BYTES as f64;
             run.calls.lock().observe(rows, usage.time, fullness, sharers);
@@ -208,7 +288,8 @@ impl<'a> SharedScan<'a> {
     pub fn reach(&mut self, position: u64) {
         self.done.end = position;
         let due = self.last_result.elapsed() >= self.runner.checkpoint_interval;
-        if due && !self.lease.unclaimed().is_empty() {
+        let has_output = self.consumers.iter().any(|consumer| consumer.held.is_none());
+        if due && has_output && !self.lease.unclaimed().is_empty() {
             self.report();
             self.last_result = Instant::now();
         }
@@ -230,7 +311,9 @@ impl<'a> SharedScan<'a> {
         }
         let (lease, io) = (Arc::clone(self.lease), &self.runner.stores.io);
         let end = |consumer: &Consumer| {
-            let (lease, at, ending) = (Arc::clone(&lease), consumer.at, ending.clone());
+            let is_cut_short = consumer.held.is_some() && ending == Ending::Finished;
+            let ending = if is_cut_short { Ending::Released } else { ending.clone() };
+            let (lease, at) = (Arc::clone(&lease), consumer.at);
             consumer.reported().map(move |()| lease.end(at, ending))
         };
         let mut ends = join_all(self.consumers.iter().map(end)).boxed();
@@ -247,7 +330,13 @@ impl<'a> SharedScan<'a> {
     fn report(&mut self) {
         let pieces = self.pieces();
         for (consumer, piece) in self.consumers.iter_mut().zip(pieces) {
-            consumer.report(piece, &self.runner.uploads);
+            match &mut consumer.held {
+                Some(held) => {
+                    held.cost += piece.cost;
+                    held.bytes_read += piece.bytes_read;
+                }
+                None => consumer.report(piece, &self.runner.uploads),
+            }
         }
     }
 

@@ -13,6 +13,7 @@ mod memory;
 mod nested;
 mod operators;
 mod parts;
+mod queries;
 mod samples;
 mod sharing;
 mod splitting;

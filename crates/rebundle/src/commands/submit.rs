@@ -256,6 +256,7 @@ async fn start(
         counted(status.counts.total, "bundle"),
         status.table
     ));
+    status.advice.iter().for_each(note);
     if status.state.has_ended() {
         if let Some(undone) = client.undone(&id).await? {
             let message = format!("run {id} has ended already, and since then {}", undone.reason);

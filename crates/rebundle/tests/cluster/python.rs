@@ -1,6 +1,7 @@
 //! Python functions: their forms, the check at submit, and their processes.
 
 pub mod client;
+mod source;
 
 use insta::assert_snapshot;
 use rebundle_corvid::{Chain, ERC20_TRANSFERS, digest_dir};

@@ -152,6 +152,7 @@ impl Scheduler {
             lock: checked.lock,
             other_digests,
             splitting: checked.splitting,
+            has_query: checked.python.query.is_some(),
             sources: described.sources,
             whole: described.whole,
             columns: checked.columns,

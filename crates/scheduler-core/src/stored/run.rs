@@ -167,6 +167,9 @@ pub(crate) struct FunctionSpec {
     pub meaning: u32,
     pub lock: Option<String>,
     pub splitting: Splitting,
+    /// It is Python with a `SOURCE`. That can share a scan, but only of a whole bundle.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_query: bool,
     pub sources: Vec<TablePin>,
     /// The tables that every job reads all of.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -254,6 +257,7 @@ impl Header {
     pub fn status(&self) -> Option<RunStatus> {
         let summary = self.summary.as_ref();
         Some(RunStatus {
+            advice: None,
             run: self.run.clone(),
             state: summary.map_or(RunState::Running, |summary| summary.state.into()),
             user: self.user.clone(),

@@ -25,6 +25,10 @@ impl Run {
         self.function().is_some_and(|function| function.splitting == Splitting::Rows)
     }
 
+    pub(super) fn needs_whole_bundles(&self) -> bool {
+        self.function().is_some_and(|function| function.has_query)
+    }
+
     /// Whether nothing that its job has so far keeps it from a task that is cut in this way.
     pub(super) fn may_count(&self, bundle: BundleId, by_blocks: bool) -> bool {
         let job = self.jobs.get(&bundle).and_then(Job::working);
@@ -48,6 +52,12 @@ impl Scheduler {
             Some(job) => job.free(extent),
             None => vec![Span { start: 0, end: extent }],
         };
+        let is_all_free = |run: &&Run| free(run) == [Span { start: 0, end: extent }];
+        if lead.needs_whole_bundles() {
+            runs.retain(|run| run.seat == lead.seat || is_all_free(run));
+        } else if !runs.iter().all(is_all_free) {
+            runs.retain(|run| !run.needs_whole_bundles());
+        }
         let runs = runs.into_iter();
         let wants = runs.flat_map(|run| free(run).into_iter().map(move |span| (run, span)));
         let wants = wants.collect_vec();

@@ -158,6 +158,7 @@ impl Scans {
                 Some(Some(job))
                     if !job.regrouping
                         && !job.recording
+                        && (job.leases.is_empty() || !run.needs_whole_bundles())
                         && !job.free(inputs.extent(bundle, job.by_blocks)).is_empty() =>
                 {
                     if job.alone { Need::Alone } else { Need::Shared }
@@ -314,11 +315,11 @@ impl Scheduler {
     }
 }
 
-/// A function that sees a bundle whole, or a Python one, may need all of a slot's memory.
+/// A function that sees a bundle whole, or Python that is fed by the scan, may need all of a slot's memory.
 fn can_share(run: &Run, inputs: &Inputs) -> bool {
     inputs.splitting != Splitting::Never
         && run.function().is_some_and(|spec| {
-            spec.function.language == Language::Sql
+            (spec.function.language == Language::Sql || spec.has_query)
                 && spec.sources.iter().map(|pin| pin.id).all_unique()
         })
         && !run.record.alone

@@ -109,6 +109,25 @@ fn a_row_wise_job_keeps_counting_blocks_through_a_takeover_until_it_is_stuck_alo
 }
 
 #[test]
+fn python_with_a_query_shares_only_whole_bundles() {
+    let mut world = World::new(Config::default(), 0, 0, vec![4_000_000; 2]);
+    world.submit(Ask::new("sql").split(Splitting::Blocks));
+    world.add_worker(1);
+    world.pass(6000);
+    world.submit(Ask { query: Some("SELECT".into()), ..Ask::new("py").split(Splitting::Blocks) });
+    world.take_over(0);
+    world.add_worker(1);
+    ["sql", "py"].into_iter().for_each(|run| _ = world.finish(run));
+    let tasks = || world.leases.iter().map(|(_, task)| task);
+    let python = || tasks().filter(|task| task.jobs.iter().any(|job| job.run.as_str() == "py"));
+    assert!(tasks().any(|task| task.span.start > 0) && python().any(|task| task.jobs.len() == 2));
+    // Unlike a slot, this worker reports parts of a bundle for it, whose rest is then leased.
+    for bundle in [0, 1] {
+        assert_eq!(python().find(|task| task.bundle.0 == bundle).unwrap().span.len(), 1000);
+    }
+}
+
+#[test]
 fn a_run_that_slows_the_others_goes_alone() {
     let mut world = three_runs();
     world.functions.fate =

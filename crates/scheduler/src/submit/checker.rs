@@ -6,7 +6,9 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use rebundle_model::hash_keys::{HashUse, KeyedFunction};
 use rebundle_model::plan::{Function, Language};
-use rebundle_model::slot_link::{Check, Checked, FootprintQuestion, Footprints, FromSlot, ToSlot};
+use rebundle_model::slot_link::{
+    Check, Checked, FootprintQuestion, Footprints, FromSlot, QueryQuestion, ToSlot,
+};
 use rebundle_model::{Problem, TableName, UserName};
 use rebundle_node::{FairPermit, FairSemaphore};
 use rebundle_slot::{Exit, Launcher, Slot};
@@ -58,6 +60,17 @@ impl Checker {
         // If it cannot start now, the first check says why.
         let warm = Mutex::new(launcher.start().into_iter().collect());
         Self { launcher, sample_time, warm, sql: Places::new(), python: Places::new() }
+    }
+
+    pub async fn query(
+        &self,
+        user: &UserName,
+        question: QueryQuestion,
+    ) -> Result<Option<String>, Problem> {
+        match self.ask(user, Language::Python, ToSlot::Query(question)).await? {
+            FromSlot::Query(query) => query,
+            other => Err(unexpected(&other)),
+        }
     }
 
     pub async fn sources(

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use rebundle_model::api::runs::{FunctionRun, MAX_FUNCTION_BYTES};
-use rebundle_model::plan::Language;
 use rebundle_model::table::SourceFile;
 use rebundle_model::{BlockRange, BundleId, BundleSet, Problem, TableName};
 
@@ -33,10 +32,6 @@ pub fn check_request(request: &FunctionRun) -> Result<(), Problem> {
         return Err(Problem::invalid("the function is empty")
             .hint("write one `SELECT`, or a Python `transform(batch)`"));
     }
-    if function.language == Language::Python && request.from.is_empty() {
-        return Err(Problem::invalid("a Python function does not name its source")
-            .hint("add `--from TABLE`"));
-    }
     if request.task_timeout.is_some_and(|timeout| timeout < SHORTEST_TASK_TIMEOUT) {
         return Err(
             Problem::invalid("the task timeout is under a second").hint("try `--task-timeout 10m`")
@@ -44,6 +39,16 @@ pub fn check_request(request: &FunctionRun) -> Result<(), Problem> {
     }
     check_source_count(&request.from)?;
     bundles::check_bounds(&request.blocks, request.skip_gaps)
+}
+
+/// Those of a Python function without a `SOURCE`.
+pub fn python_sources(from: &[TableName]) -> Result<Vec<TableName>, Problem> {
+    if from.is_empty() {
+        return Err(Problem::invalid("the Python function does not name its source").hint(
+            "add `--from TABLE`, or a query to its file: `SOURCE = \"SELECT … FROM logs\"`",
+        ));
+    }
+    Ok(from.iter().unique().cloned().collect())
 }
 
 /// The tables that SQL reads are its sources. `--from` may repeat them, but cannot change them.

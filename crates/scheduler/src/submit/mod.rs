@@ -25,13 +25,13 @@ use rebundle_model::census::Forecast;
 use rebundle_model::chains::Clearance;
 use rebundle_model::flow::Flow;
 use rebundle_model::hash_keys::HashQuestion;
-use rebundle_model::plan::Language;
+use rebundle_model::plan::{Function, Language, Splitting};
 use rebundle_model::schema::{Column, Columns};
-use rebundle_model::slot_link::{Check, Checked, FootprintQuestion};
+use rebundle_model::slot_link::{Check, Checked, FootprintQuestion, QueryQuestion};
 use rebundle_model::table::{Listing, TablePin};
 use rebundle_model::{
-    BundleSet, DEFAULT_BLOCK_COLUMN, Problem, ProblemKind, RunId, RunSeq, TableId, TableName,
-    UnixMillis, UserName,
+    BundleSet, DEFAULT_BLOCK_COLUMN, Problem, ProblemKind, RunId, RunSeq, TableId, UnixMillis,
+    UserName,
 };
 use rebundle_node::http::BodyCredit;
 use rebundle_node::users::Bearer;
@@ -151,7 +151,7 @@ impl Submitter {
             skipped_gaps: chosen.skipped_gaps,
             bytes_to_read: (bytes as f64 * checked.read_share) as u64,
             read_whole: described.whole.into_iter().map(|it| it.name).collect(),
-            splitting: checked.splitting,
+            splitting: checked.python.query.map_or(checked.splitting, |_| Splitting::Never),
             plan: checked.explain,
             columns: checked.columns,
             sample: checked.preview,
@@ -178,6 +178,7 @@ impl Submitter {
         self.core.query(move |core, _| core.admits(&applicant)).await??;
 
         let submitted_at = now().wall;
+        let mut advice = None;
         let work = match submit {
             Submit::Repair(request) => {
                 Submitted::Repair(Box::new(self.plan_repair(request).await?))
@@ -195,6 +196,7 @@ impl Submitter {
                     other_digests,
                     ..
                 } = self.examine(user, &request, submitted_at, 0).await?;
+                advice.clone_from(&checked.python.advice);
                 Submitted::Function(Box::new(CheckedRun {
                     digest: digest(&request, &checked),
                     other_digests,
@@ -213,7 +215,8 @@ impl Submitter {
         bearer.caller().await?;
         let submission =
             Submission { run: run.clone(), seq, user: user.clone(), submitted_at, work };
-        self.core.call_on_run(Command::Submit(Box::new(submission))).await
+        let status = self.core.call_on_run(Command::Submit(Box::new(submission))).await?;
+        Ok(RunStatus { advice, ..status })
     }
 
     async fn plan_repair(&self, request: Repair) -> Result<CheckedRepair, Problem> {
@@ -243,8 +246,18 @@ impl Submitter {
             );
             Problem::new(ProblemKind::Overloaded, message).hint("try again in a minute")
         })?;
-        let (sources, other_digests) =
-            (self.sources(user, request).await?, self.other_digests(request).await?);
+        let earlier_lock = match (&request.redo, request.function.language) {
+            (Some(redo), Language::Python) => self.runs.lock(&redo.run, &request.function).await?,
+            (None, _) | (_, Language::Sql) => None,
+        };
+        let sql = self.sql(user, &request.function, &earlier_lock).await?;
+        let sources = match &sql {
+            Some(sql) => {
+                limits::sql_sources(self.checker.sources(user, sql).await?, &request.from)?
+            }
+            None => limits::python_sources(&request.from)?,
+        };
+        let other_digests = self.other_digests(request).await?;
         let mut described = self.core.describe(sources, request).await?;
         let target = described.target.as_ref();
         let mut target_columns = target.map(target_columns).transpose()?;
@@ -260,16 +273,20 @@ impl Submitter {
             .to_owned();
 
         let mut footprints = None;
-        if request.function.language == Language::Sql && !request.per_bundle {
+        if let Some(sql) = sql.as_ref().filter(|_| !request.per_bundle) {
             let question = FootprintQuestion {
-                function: request.function.clone(),
+                function: sql.clone(),
                 tables: described.sources.clone(),
                 block_column: block_column.clone(),
                 submitted_at,
             };
             footprints = self.checker.footprints(user, question).await?;
         }
-        whole::divide(&mut described, footprints, request.function.language)?;
+        whole::divide(
+            &mut described,
+            footprints,
+            sql.as_ref().map_or(Language::Python, |it| it.language),
+        )?;
 
         let (pins, target) = (&described.sources, described.target.as_ref());
         let listings = try_join_all(pins.iter().map(|pin| self.listings.of(pin))).await?;
@@ -290,10 +307,6 @@ impl Submitter {
             whole.push(whole::input(pin, &listing, &listings, &chosen.bundles)?);
         }
 
-        let earlier_lock = match (&request.redo, request.function.language) {
-            (Some(redo), Language::Python) => self.runs.lock(&redo.run, &request.function).await?,
-            (None, _) | (_, Language::Sql) => None,
-        };
         let check = Check {
             function: request.function.clone(),
             sources: pins.clone(),
@@ -324,7 +337,7 @@ impl Submitter {
             let uses = self.checker.hash_use(user, &function).await?;
             let question = HashQuestion { user: user.clone(), function: function.into(), uses };
             if self.targets.check_hashes(&question).await? {
-                checked.splitting = question.uses.splitting;
+                checked.splitting = question.uses.splitting.in_task(checked.python.query.is_some());
             }
         }
         Ok(Examined {
@@ -349,17 +362,22 @@ impl Submitter {
         Ok(digests)
     }
 
-    async fn sources(
+    /// The function itself, or a Python function's `SOURCE`.
+    async fn sql(
         &self,
         user: &UserName,
-        request: &FunctionRun,
-    ) -> Result<Vec<TableName>, Problem> {
-        match request.function.language {
-            Language::Python => Ok(request.from.iter().unique().cloned().collect()),
-            Language::Sql => limits::sql_sources(
-                self.checker.sources(user, &request.function).await?,
-                &request.from,
-            ),
+        function: &Function,
+        earlier_lock: &Option<String>,
+    ) -> Result<Option<Function>, Problem> {
+        match function.language {
+            Language::Sql => Ok(Some(function.clone())),
+            // The question loads the file, which most need not wait for twice.
+            Language::Python if !function.text.contains("SOURCE") => Ok(None),
+            Language::Python => {
+                let (text, earlier_lock) = (function.text.clone(), earlier_lock.clone());
+                let query = self.checker.query(user, QueryQuestion { text, earlier_lock }).await?;
+                Ok(query.map(|query| function.with_sql(&query)))
+            }
         }
     }
 }

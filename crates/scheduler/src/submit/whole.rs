@@ -26,7 +26,7 @@ pub fn divide(
     let Some(TablePin { name, .. }) = whole.first() else { return Ok(()) };
     if language == Language::Python {
         return Err(Problem::invalid(format!("`{name}` is a lookup, which only SQL can read"))
-            .hint("join it in SQL, in a run before or after this one"));
+            .hint("join it in a `SOURCE` query, whose rows the function then gets"));
     } else if sources.is_empty() {
         return Err(Problem::invalid(format!(
             "the function reads `{name}` whole, and no table that would give its rows a block"

@@ -167,7 +167,8 @@ impl WorkerState {
             }
             FromSlot::Report(Report::Output { job, text }) => self.printed(slot, job, text),
             // Answers to questions that only a scheduler asks.
-            FromSlot::Sources(_)
+            FromSlot::Query(_)
+            | FromSlot::Sources(_)
             | FromSlot::Footprints(_)
             | FromSlot::Checked(_)
             | FromSlot::Hashes(_) => {}

@@ -84,7 +84,8 @@ impl Slot {
                     self.end(AttemptId { task: id, job }, None);
                 }
             }
-            ToSlot::Sources(_)
+            ToSlot::Query(_)
+            | ToSlot::Sources(_)
             | ToSlot::Footprints(_)
             | ToSlot::Check(_)
             | ToSlot::Hashes(_)

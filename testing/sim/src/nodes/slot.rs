@@ -119,7 +119,8 @@ impl Slot {
                 self.release(|_| true);
                 self.exit = Some(Exit::Drained);
             }
-            ToSlot::Sources(_)
+            ToSlot::Query(_)
+            | ToSlot::Sources(_)
             | ToSlot::Footprints(_)
             | ToSlot::Check(_)
             | ToSlot::Hashes(_)

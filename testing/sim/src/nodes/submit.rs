@@ -181,6 +181,7 @@ impl Server {
                 read_share: 1.0,
                 extends: Vec::new(),
                 flow: None,
+                python: Default::default(),
                 preview: Vec::new(),
             },
             described,

@@ -8,7 +8,7 @@ use rebundle_model::api::runs::{BlockBounds, BundleStatus, FunctionRun, RunState
 use rebundle_model::api::tables::{Import, Partition, TableContent};
 use rebundle_model::plan::{Function, Language, Splitting};
 use rebundle_model::schema::{Column, ColumnType, SourceColumn};
-use rebundle_model::slot_link::Checked;
+use rebundle_model::slot_link::{Checked, PythonFacts};
 use rebundle_model::table::{Listing, SourceFile};
 use rebundle_model::{BundleId, Problem, TableId, UnixMillis};
 use rebundle_scheduler_core::{
@@ -32,6 +32,8 @@ pub struct Ask {
     pub into: String,
     pub bundles: Option<Range<u64>>,
     pub splitting: Splitting,
+    /// A Python function's `SOURCE`.
+    pub query: Option<String>,
     pub priority: i8,
     pub allow_shrink: bool,
     pub column: ColumnType,
@@ -46,6 +48,7 @@ impl Ask {
             into: run.into(),
             bundles: None,
             splitting: Splitting::Rows,
+            query: None,
             priority: 0,
             allow_shrink: false,
             column: ColumnType::String,
@@ -221,6 +224,7 @@ impl World {
             read_share: 1.0,
             extends: Vec::new(),
             flow: None,
+            python: Box::new(PythonFacts { query: ask.query.clone(), ..Default::default() }),
             preview: Vec::new(),
         };
         let checked = CheckedRun {

@@ -92,6 +92,7 @@ impl Cluster {
             read_share: 1.0,
             extends: Vec::new(),
             flow: Some(flow),
+            python: Default::default(),
             preview: Vec::new(),
         };
         Ok(Submitted::Function(Box::new(CheckedRun {

@@ -1,0 +1,77 @@
+//! A Python function that names its input in a `SOURCE` query.
+
+use rebundle_model::api::runs::DryRun;
+use rebundle_testkit::{Cluster, Output, numbers};
+
+use super::with_python;
+
+const SAME: &str = "def transform(batch): return batch";
+
+fn run(cluster: &Cluster, name: &str, code: &str, options: &str) -> Output {
+    cluster.write(&format!("{name}.py"), code);
+    cluster.run(&format!("run {name}.py --into {name} --id {name} {options}"))
+}
+
+#[test]
+fn a_computed_query_needs_no_from_and_can_be_redone() {
+    let cluster = with_python("", 3);
+    let code = format!(
+        "K = 2\nSOURCE = f'''\n-- doubled\nSELECT block_number, n * {{K}} AS n FROM numbers'''\n{SAME}"
+    );
+    let dry: DryRun = run(&cluster, "t", &code, "--dry-run --json").exits(0).json();
+    assert!(dry.plan.contains("TableScan") && dry.sample.len() == 10, "{}", dry.plan);
+    run(&cluster, "t", &code, "").exits(0);
+    assert_eq!(cluster.numbers("t"), numbers(0..3, |n| n * 2));
+    cluster.ok("redo t");
+    assert_eq!(cluster.numbers("t"), numbers(0..3, |n| n * 2));
+    run(&cluster, "label", &format!("SOURCE = 'selected logs'\n{SAME}"), "--from numbers").exits(0);
+}
+
+#[test]
+fn a_query_joins_tables_and_lookups_and_shares_its_scan() {
+    let cluster = with_python("--workers 1 --slots 1", 4);
+    cluster.ok("run triple.sql --into triples");
+    cluster.ok("export triples out");
+    cluster.ok("import known out --lookup");
+    let queries = [
+        ("joined", "SELECT block_number, t.n FROM numbers s JOIN triples t USING (block_number)"),
+        ("looked", "SELECT s.block_number, k.n FROM numbers s JOIN known k ON k.n = 3 * s.n"),
+    ];
+    cluster.with_workers_paused(|| {
+        cluster.ok("run triple.sql --into plain --id plain --detach");
+        for (name, query) in queries {
+            run(&cluster, name, &format!("SOURCE = {query:?}\n{SAME}"), "--detach").exits(0);
+        }
+    });
+    for name in ["plain", "joined", "looked"] {
+        cluster.ok(&format!("wait {name}"));
+        assert_eq!(cluster.numbers(name), numbers(0..4, |n| n * 3), "{name}");
+    }
+}
+
+#[test]
+fn a_query_is_refused_as_sql_would_be() {
+    let cluster = with_python("--workers 0", 2);
+    let total = "SELECT block_number, sum(n) OVER (PARTITION BY n % 2) AS n FROM numbers";
+    for (query, more, options, cause) in [
+        ("SELECT block_number, m FROM numbers", "", "", "`m`"),
+        ("SELECT block_number FROM absent", "", "", "absent"),
+        ("SELECT n FROM numbers", "", "", "`SOURCE` gives no integer `block_number`"),
+        ("SELECT * FROM numbers", "COLUMNS = ['n']", "", "both `SOURCE` and `COLUMNS`"),
+        ("SELECT * FROM numbers", "", "--from other", "the query reads `numbers`"),
+        (total, "", "", "--per-bundle"),
+    ] {
+        run(&cluster, "f", &format!("SOURCE = {query:?}\n{more}\n{SAME}"), options)
+            .exits(2)
+            .says(cause);
+    }
+    run(&cluster, "f", &format!("SOURCE = {total:?}\n{SAME}"), "--per-bundle --dry-run").exits(0);
+    run(&cluster, "f", SAME, "").exits(2).says("add `--from TABLE`, or a query");
+}
+
+#[test]
+fn a_submit_prints_the_lines_that_would_make_it_faster() {
+    let code = "import time\ndef transform(batch): time.sleep(0.05); return batch";
+    let output = run(&with_python("--workers 0", 1), "f", code, "--from numbers --detach");
+    output.exits(0).says("times as fast").says("BATCH_ROWS = 16384\n    STATEFUL = False");
+}
