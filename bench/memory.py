@@ -23,17 +23,17 @@ from pathlib import Path
 from typing import Any
 
 import cluster
+import psutil
 import pyarrow as pa
 import pyarrow.parquet as pq
 import throttle
-from work import EXAMPLES, RELEASE, ROOT
+from work import EXAMPLES, RELEASE, ROOT, family
 
 FUNCTIONS = ROOT / "bench" / "hungry"
 MIB = 1 << 20
 SLOT_BYTES = 512 * MIB
 FLAT = 1.10
 SLOW_BYTES_PER_SECOND = 1e6
-PAGE_BYTES = os.sysconf("SC_PAGE_SIZE")
 SAMPLE_SECONDS = 0.005
 # A `--hot` bundle holds this many times `--mean-rows`.
 HOT = 40
@@ -96,15 +96,18 @@ CASES: dict[str, tuple[Callable[[Path, Path, float], Input], Path]] = {
 
 
 def resident(pid: int) -> int:
-    """Of a process and its descendants. Pages that they share count once for each."""
-    total = 0
-    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-        total += int(Path(f"/proc/{pid}/statm").read_text().split()[1]) * PAGE_BYTES
-        for thread in Path(f"/proc/{pid}/task").iterdir():
-            total += sum(
-                resident(int(child)) for child in (thread / "children").read_text().split()
-            )
-    return total
+    """Of a worker and its descendants, with the pages that Python processes share counted once."""
+    own, mapped = 0, [0]
+    for process in family([pid]):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError, psutil.NoSuchProcess):
+            lines = Path(f"/proc/{process.pid}/smaps_rollup").read_text().splitlines()[1:]
+            sizes = {line.split(":")[0]: int(line.split()[1]) << 10 for line in lines}
+            if pid in (process.pid, process.ppid()):
+                own += sizes.get("Rss", 0)
+            elif sizes:
+                own += sizes["Pss_Anon"]
+                mapped.append(sizes["Rss"] - sizes["Anonymous"])
+    return own + max(mapped)
 
 
 @dataclass
