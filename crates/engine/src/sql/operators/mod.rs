@@ -1,8 +1,10 @@
 //! Runs any plan in one partition and in bounded memory, on DataFusion's operators and a few of ours.
+//! A step of a block-local plan is first tried [in memory](in_memory).
 
 mod bounded;
 mod few_rows;
 mod frugal;
+mod in_memory;
 mod in_steps;
 mod joins;
 mod ordered;
@@ -17,19 +19,20 @@ mod window;
 use std::sync::Arc;
 
 use datafusion::error::Result;
-use datafusion::execution::{
-    SendableRecordBatchStream, SessionState, SessionStateBuilder, TaskContext,
-};
+use datafusion::execution::{SessionState, SessionStateBuilder, TaskContext};
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_plan::execution_plan::reset_plan_states;
 use datafusion::physical_plan::{ExecutionPlan, execute_stream};
+use datafusion::prelude::SessionConfig;
+use futures::{StreamExt, stream};
 use rebundle_model::plan::Splitting;
 use rebundle_sql::any_node;
 use tokio::sync::Mutex;
 
-use self::bounded::BoundMemory;
+use self::bounded::{BoundMemory, Rows};
 use self::frugal::{SpillingJoins, without_null_aware_joins};
+use self::in_memory::{Held, InMemory};
 use self::in_steps::in_steps;
 use self::joins::smaller_sides_first;
 use self::ordered::SortFirst;
@@ -37,9 +40,14 @@ use self::parts::{InParts, SourceRows};
 pub use self::pool::EvenPool;
 pub use self::wide_rows::WideRows;
 use crate::Call;
+use crate::batches::slices;
 use crate::sql::leaf::{CallInputs, Leaf, Routes};
 
+/// The digest and the writer then read a batch from the processor's cache.
+const OUTPUT_ROWS: usize = 8192;
+
 pub struct Operators {
+    in_memory: Option<InMemory>,
     plan: LogicalPlan,
     splitting: Splitting,
     session: SessionState,
@@ -65,7 +73,6 @@ impl Operators {
         splitting: Splitting,
         routes: &mut Routes,
     ) -> Result<Self> {
-        let plan = routes.cut(plan, session)?;
         let by_block = splitting == Splitting::Blocks;
         let rules = |frugal| {
             let mut rules = session.physical_optimizers().to_vec();
@@ -83,22 +90,34 @@ impl Operators {
         let (session, frugal) =
             (with_rules(session, rules(false)), with_rules(session, rules(true)));
 
+        let (whole, plan) = (plan.clone(), routes.cut(plan, &session)?);
         let physical = physical(&plan, &session).await?;
-        // These keep state that a copy of the plan would share.
-        let stateful = |node: &LogicalPlan| match node {
-            LogicalPlan::TableScan(scan) => Leaf::of(scan).is_none(),
-            LogicalPlan::Subquery(_)
-            | LogicalPlan::RecursiveQuery(_)
-            | LogicalPlan::MaterializedCte(_) => true,
-            _ => false,
-        };
-        let template = (!any_node(&plan, stateful))
-            .then(|| Mutex::new(Template { logical: plan.clone(), physical }));
+        let is_stateless = !any_node(&plan, keeps_state);
+        let in_memory =
+            (by_block && is_stateless).then(|| InMemory::compile(&whole, routes, &session));
+        let in_memory = in_memory.and_then(Result::ok);
+        let template =
+            is_stateless.then(|| Mutex::new(Template { logical: plan.clone(), physical }));
 
-        Ok(Self { plan, splitting, session, frugal, wide_rows: Arc::default(), template })
+        Ok(Self {
+            in_memory,
+            plan,
+            splitting,
+            session,
+            frugal,
+            wide_rows: Arc::default(),
+            template,
+        })
     }
 
-    pub async fn execute(&self, call: Call) -> Result<SendableRecordBatchStream> {
+    pub async fn execute(&self, call: Call) -> Result<Rows> {
+        if let Some(in_memory) = self.in_memory.as_ref().filter(|_| !call.frugal) {
+            if let Ok(Held { batch, memory }) = in_memory.run(&call, &self.session).await {
+                let batches = slices(batch, OUTPUT_ROWS).inspect(move |_| _ = &memory);
+                return Ok(stream::iter(batches).map(Ok).boxed());
+            }
+            call.cache.clear();
+        }
         let config = self.session.config().clone();
         let (plan, config) = match call.frugal {
             true => {
@@ -115,18 +134,7 @@ impl Operators {
         let config = config
             .with_extension(Arc::new(CallInputs(call.inputs)))
             .with_extension(Arc::new(SourceRows(call.rows.into_iter().max().unwrap_or(0))));
-        // Functions are bound when planning, so the context needs none.
-        let context = TaskContext::new(
-            None,
-            String::new(),
-            config,
-            Default::default(),
-            Default::default(),
-            Default::default(),
-            Default::default(),
-            Arc::clone(self.session.runtime_env()),
-        );
-        execute_stream(plan, Arc::new(context))
+        Ok(execute_stream(plan, context(&self.session, config))?.boxed())
     }
 
     async fn quick_plan(&self, rows: &[u64]) -> Result<Arc<dyn ExecutionPlan>> {
@@ -138,6 +146,31 @@ impl Operators {
         }
         reset_plan_states(Arc::clone(&template.physical))
     }
+}
+
+/// Whether a copy of its physical plan would share state with the original.
+fn keeps_state(node: &LogicalPlan) -> bool {
+    match node {
+        LogicalPlan::TableScan(scan) => Leaf::of(scan).is_none(),
+        LogicalPlan::Subquery(_)
+        | LogicalPlan::RecursiveQuery(_)
+        | LogicalPlan::MaterializedCte(_) => true,
+        _ => false,
+    }
+}
+
+/// Functions are bound when planning, so the context needs none.
+fn context(session: &SessionState, config: SessionConfig) -> Arc<TaskContext> {
+    Arc::new(TaskContext::new(
+        None,
+        String::new(),
+        config,
+        Default::default(),
+        Default::default(),
+        Default::default(),
+        Default::default(),
+        Arc::clone(session.runtime_env()),
+    ))
 }
 
 fn with_rules(

@@ -199,7 +199,7 @@ impl Operator for Sort {
 }
 
 /// The places of `keys` in rising order. Equal keys keep theirs.
-fn order(keys: &Rows) -> Vec<u32> {
+pub fn order(keys: &Rows) -> Vec<u32> {
     let key = |row: u32| keys.row(row as usize).data();
     let mut entries: Vec<Entry> = (0..keys.num_rows() as u32).map(|row| (0, row)).collect();
     // Runs of entries whose keys agree on so many bytes.

@@ -39,9 +39,9 @@ const MAX_KERNEL_ROWS: usize = 2 * LONG_ROWS;
 
 #[derive(Debug)]
 pub struct Windows {
-    keys: Vec<PhysicalSortExpr>,
-    functions: Vec<Arc<dyn WindowExpr>>,
-    output: SchemaRef,
+    pub keys: Vec<PhysicalSortExpr>,
+    pub functions: Vec<Arc<dyn WindowExpr>>,
+    pub output: SchemaRef,
 }
 
 impl Windows {
@@ -60,7 +60,7 @@ impl Windows {
     }
 
     /// `batches` hold whole partitions, and at least one row.
-    fn compute(&self, batches: Vec<RecordBatch>) -> Result<RecordBatch> {
+    pub fn compute(&self, batches: Vec<RecordBatch>) -> Result<RecordBatch> {
         let rows = concat_batches(batches[0].schema_ref(), &batches)?;
         drop(batches);
         let partitions = Partitions { ranges: runs(&rows, &self.keys)?, rows: &rows };
