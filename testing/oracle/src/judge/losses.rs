@@ -66,11 +66,7 @@ impl Swap<'_> {
             let lost = in_bundle(&before.rows, self.bundle)
                 .iter()
                 .filter(|it| has(it) == 0 && had(it) > 0);
-            let block = lost.map(|row| row.block).find(|&block| {
-                // To make a table again is to give up what updates wrote into its rows.
-                (old.is_based_on(before.table) || new.rows_in(block) < old.rows_in(block))
-                    && !self.is_vouched_for(before, block)
-            })?;
+            let block = lost.map(|row| row.block).find(|&it| !self.is_vouched_for(before, it))?;
             Some(format!(
                 "a source is no longer read, beside one that nobody vouched for in block {block}"
             ))
