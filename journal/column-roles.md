@@ -65,3 +65,6 @@ among its values, and the guard on chains then took a joined chain for a giver.
 
 To let a join drop its prices, a dropped import counted only in its own columns (99fdfe27). The oracle lost rows in 2 of 2,000 new seeds,
 each time by a join whose sides feed different columns. Only an import that fed no column may go now.
+
+After that, 1,500 new seeds lost no row. One (23001321) had plain work refused, and is open: a join with its sides exchanged replaces the
+table by way of another, which looks like an update that moves a column.

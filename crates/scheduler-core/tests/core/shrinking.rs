@@ -196,3 +196,30 @@ fn the_guard_costs_a_rerun_of_the_dozen_no_time() {
     println!("{guarded} ms guarded, {free} ms not");
     assert!(guarded <= free + free / 100, "{guarded} ms against {free} ms");
 }
+
+#[test]
+fn a_run_with_watched_bundles_commits_none_before_their_trial_whatever_stops_it() {
+    for allow_shrink in [true, false] {
+        let mut world = world(|bundle| bundle % 2 == 0);
+        world.lose_request = Box::new(|request| {
+            matches!(&request.body, RequestBody::Control(calls)
+                if calls.iter().any(|call| matches!(call, Call::Try(_))))
+        });
+        world.submit(Ask { allow_shrink, watched: 30..36, ..Ask::new("r").table("t") });
+        world.until(|world| world.status("r").held_back >= 8);
+        world.take_over(100);
+        world.until(|world| world.status("r").held_back >= 20);
+        world.cancel("r").unwrap();
+        world.wait("r");
+        world.resume("r").unwrap();
+        world.until(|world| world.status("r").held_back == 40);
+        world.pass(10_000);
+        world.take_over(0);
+        world.pass(10_000);
+        assert_eq!(world.holders("t"), vec!["good"; 40]);
+
+        world.lose_request = Box::new(|_| false);
+        world.finish("r");
+        assert_eq!(world.holders("t"), vec!["r"; 40]);
+    }
+}

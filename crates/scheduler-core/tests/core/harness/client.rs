@@ -36,6 +36,8 @@ pub struct Ask {
     pub query: Option<String>,
     pub priority: i8,
     pub allow_shrink: bool,
+    /// The bundles that only their output can clear.
+    pub watched: std::ops::Range<u64>,
     pub column: ColumnType,
 }
 
@@ -51,6 +53,7 @@ impl Ask {
             query: None,
             priority: 0,
             allow_shrink: false,
+            watched: 0..0,
             column: ColumnType::String,
         }
     }
@@ -236,7 +239,7 @@ impl World {
             described,
             bundles: bundles.map(BundleId).collect(),
             skipped: 0,
-            watched: Default::default(),
+            watched: ask.watched.clone().map(BundleId).collect(),
             block_column: "block_number".into(),
             new_table: TableId(Uuid::from_u128(call.0.into())),
         };
