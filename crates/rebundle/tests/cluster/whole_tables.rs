@@ -1,9 +1,10 @@
 //! SQL that reads lookups, or tables with blocks, whole.
 
+use rebundle_model::api::nodes::Role;
 use rebundle_model::api::runs::DryRun;
 use rebundle_model::api::tables::TableDetail;
 use rebundle_model::plan::Splitting::{self, Blocks, Never, Rows};
-use rebundle_testkit::{Cluster, numbers, python_script};
+use rebundle_testkit::{Cluster, Signal, numbers, python_script};
 
 fn script(cluster: &Cluster, arguments: &[&str]) {
     let mut script = python_script(include_str!("whole_tables.py"));
@@ -288,4 +289,28 @@ fn a_table_with_a_hole_that_is_short_or_half_rewritten_is_not_read_whole() {
     even.retain(|(_, n)| n % 2 == 0);
     assert_eq!(cluster.numbers("down"), even);
     assert!(stale(&cluster, "down").is_empty());
+}
+
+#[test]
+fn a_pinned_lookup_outlasts_collection_and_a_takeover() {
+    let cluster = crate::with_numbers("--schedulers 2 --retention 0s", 20);
+    set_factor(&cluster, 2);
+    cluster
+        .write("f.sql", "select block_number, n * factor as n from numbers join k on odd = n % 2");
+    cluster.with_workers_paused(|| {
+        cluster.ok("run f.sql --into t --id old --detach");
+        cluster.ok("cancel old");
+        cluster.run("wait old").exits(1);
+    });
+    set_factor(&cluster, 3);
+    cluster.ok("gc");
+    cluster.with_workers_paused(|| {
+        cluster.ok("resume old");
+        cluster.ok("run f.sql --into u --id new --detach");
+        cluster.signal(cluster.active(Role::Scheduler), Signal::KILL);
+    });
+    cluster.ok("wait old");
+    cluster.ok("wait new");
+    assert_eq!(cluster.numbers("t"), numbers(0..20, |n| n * 2));
+    assert_eq!(cluster.numbers("u"), numbers(0..20, |n| n * 3));
 }
