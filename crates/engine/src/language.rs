@@ -37,7 +37,7 @@ impl Languages {
     /// The tables that a function names itself.
     pub fn sources(&self, function: &plan::Function) -> Result<Vec<TableName>, Problem> {
         match function.language {
-            Language::Sql => Select::parse(&function.text)?.sources(),
+            Language::Sql => Select::of(function)?.sources(),
             Language::Python => Ok(Vec::new()),
         }
     }

@@ -250,9 +250,19 @@ impl TableName {
 
     pub fn new(namespace: &str, name: &str) -> Result<Self, Problem> {
         Ok(Self {
-            namespace: checked_name("namespace", &namespace.to_ascii_lowercase())?,
+            namespace: Self::checked_namespace(namespace)?,
             name: checked_name("table name", &name.to_ascii_lowercase())?,
         })
+    }
+
+    pub fn checked_namespace(namespace: &str) -> Result<Arc<str>, Problem> {
+        checked_name("namespace", &namespace.to_ascii_lowercase())
+    }
+
+    /// A name that has no namespace of its own gets this one.
+    pub fn within(namespace: &str, text: &str) -> Result<Self, Problem> {
+        let (namespace, name) = text.split_once('.').unwrap_or((namespace, text));
+        Self::new(namespace, name)
     }
 
     pub fn namespace(&self) -> &str {
@@ -268,8 +278,7 @@ impl FromStr for TableName {
     type Err = Problem;
 
     fn from_str(text: &str) -> Result<Self, Problem> {
-        let (namespace, name) = text.split_once('.').unwrap_or((Self::DEFAULT_NAMESPACE, text));
-        Self::new(namespace, name)
+        Self::within(Self::DEFAULT_NAMESPACE, text)
     }
 }
 

@@ -37,17 +37,29 @@ pub struct Function {
     /// ABI JSON files that SQL refers to, by name.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub abis: BTreeMap<String, String>,
+    /// The value of each `$name` in SQL. Plain numbers and `0x` hex are read as in SQL, and all else
+    /// is text.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub params: BTreeMap<String, String>,
+    /// Holds each table that SQL names without one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub namespace: Option<String>,
 }
 
 impl Function {
-    /// A query with the same ABI files, such as its `SOURCE`.
+    pub fn new(language: Language, text: impl Into<String>) -> Self {
+        let (abis, params, namespace) = Default::default();
+        Self { language, text: text.into(), abis, params, namespace }
+    }
+
+    /// A query with the same ABI files, parameters and namespace, such as its `SOURCE`.
     pub fn with_sql(&self, text: &str) -> Self {
         Self { language: Language::Sql, text: text.to_owned(), ..self.clone() }
     }
 
-    /// Of its text and ABI files.
+    /// Of its text, ABI files and parameters.
     pub fn bytes(&self) -> usize {
-        let abis = self.abis.iter().map(|(name, json)| name.len() + json.len());
+        let abis = self.abis.iter().chain(&self.params).map(|(name, text)| name.len() + text.len());
         self.text.len() + abis.sum::<usize>()
     }
 }

@@ -50,7 +50,7 @@ pub fn read_function(path: &Path, abi_files: &[PathBuf]) -> Result<Function, Pro
         return Err(Problem::invalid(format!("the function and its ABI files exceed {limit}"))
             .hint("keep only the `abi` array of a compiler's output"));
     }
-    Ok(Function { language, text, abis })
+    Ok(Function { abis, ..Function::new(language, text) })
 }
 
 /// The text of each, by the name that SQL knows it by.

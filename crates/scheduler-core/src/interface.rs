@@ -104,6 +104,7 @@ pub enum Lookup {
 }
 
 #[derive(Clone, Debug)]
+#[expect(clippy::large_enum_variant, reason = "there is one for each request")]
 pub enum Command {
     /// The status of the run with this ID and body, or `NotFound` if the ID is free.
     Attach { run: RunId, submit: Submit },

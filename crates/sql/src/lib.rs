@@ -8,6 +8,7 @@ mod bind;
 mod borrowed;
 mod errors;
 mod exact;
+mod params;
 mod patch;
 mod select;
 mod size;

@@ -20,6 +20,7 @@ use datafusion::sql::sqlparser::tokenizer::TokenWithSpan;
 use futures::FutureExt;
 use itertools::Itertools;
 use rebundle_abi::OutputKinds;
+use rebundle_model::plan::Function;
 use rebundle_model::schema::Columns;
 use rebundle_model::{Problem, TableName, UnixMillis};
 
@@ -27,7 +28,7 @@ use crate::errors::{FILES_HINT, only_select, problem};
 use crate::patch::{Patch, Patches};
 use crate::syntax::Types;
 use crate::visit::visit_expressions_mut;
-use crate::{allowed, bind, borrowed, exact, size};
+use crate::{allowed, bind, borrowed, exact, params, size};
 
 const CATALOG: &str = "rebundle";
 
@@ -42,20 +43,44 @@ pub struct Select {
     query: ast::Statement,
     /// Each table as it is written, and its one true spelling.
     tables: Vec<(TableReference, TableName)>,
+    /// Where a name without one is looked up.
+    namespace: String,
     patches: Patches,
 }
 
 impl Select {
     pub fn parse(text: &str) -> Result<Self, Problem> {
+        Self::with(text, &BTreeMap::new(), None)
+    }
+
+    /// With its parameters, and in its namespace.
+    pub fn of(function: &Function) -> Result<Self, Problem> {
+        Self::with(&function.text, &function.params, function.namespace.as_deref())
+    }
+
+    fn with(
+        text: &str,
+        params: &BTreeMap<String, String>,
+        namespace: Option<&str>,
+    ) -> Result<Self, Problem> {
+        let namespace =
+            TableName::checked_namespace(namespace.unwrap_or(TableName::DEFAULT_NAMESPACE))?;
         let text = text.strip_prefix('\u{feff}').unwrap_or(text);
         // Editors show a lone CR as the end of a line, but a comment would run on past it.
         let text = &text.split("\r\n").map(|line| line.replace('\r', "\n")).join("\r\n");
         let patches = Patches::of(text)?;
         let tokens = rebundle_abi::tokenize(text).map_err(problem)?;
-        size::parsing(tokens, |tokens| Self::of_tokens(tokens, patches))
+        size::parsing(tokens, |tokens| {
+            Self::of_tokens(tokens, params, namespace.to_string(), patches)
+        })
     }
 
-    fn of_tokens(tokens: Vec<TokenWithSpan>, patches: Patches) -> Result<Self, Problem> {
+    fn of_tokens(
+        tokens: Vec<TokenWithSpan>,
+        params: &BTreeMap<String, String>,
+        namespace: String,
+        patches: Patches,
+    ) -> Result<Self, Problem> {
         let mut parser = DFParserBuilder::new(tokens).build().map_err(problem)?;
         let mut statements = parser.parse_statements().map_err(problem)?;
         let Some(statement) = statements.pop_front() else {
@@ -77,6 +102,7 @@ impl Select {
             }
         };
         size::check(&mut query)?;
+        params::bind(&mut query, params)?;
         borrowed::write_out(&mut query)?;
         let functions = allowed::check_syntax(&query)?;
         let _ = visit_expressions_mut(&mut query, rebundle_abi::keep_wide_numbers);
@@ -86,9 +112,9 @@ impl Select {
         let tables = references
             .into_iter()
             .filter(|table| table.schema().is_some() || !functions.contains(table.table()))
-            .map(|table| Ok((table.clone(), table_name(&table)?)))
+            .map(|table| Ok((table.clone(), table_name(&table, &namespace)?)))
             .collect::<Result<_, Problem>>()?;
-        Ok(Self { query, tables, patches })
+        Ok(Self { query, tables, namespace, patches })
     }
 
     /// The tables that it reads, in order of name, each once.
@@ -114,7 +140,7 @@ impl Select {
         abis: &BTreeMap<String, String>,
         now: UnixMillis,
     ) -> Result<SessionState, Problem> {
-        config = config.with_default_catalog_and_schema(CATALOG, TableName::DEFAULT_NAMESPACE);
+        config = config.with_default_catalog_and_schema(CATALOG, &self.namespace);
         config.set_extension(Arc::new(self.patches.clone()));
         config.options_mut().sql_parser.collect_spans = true;
         // With no zone, `to_timestamp` and `TIMESTAMPTZ` give no instant, which `AT TIME ZONE` then moves
@@ -153,7 +179,7 @@ impl Select {
                     .hint("`rebundle tables` lists them")
                     .suggest(&name.to_string(), tables.keys().map(TableName::to_string))
             })?;
-            register(&catalog, written, &table.rows).map_err(problem)?;
+            register(&catalog, written, &self.namespace, &table.rows).map_err(problem)?;
             columns.insert(written, &table.columns);
             schemas.insert(written.clone(), table.rows.schema());
         }
@@ -206,8 +232,8 @@ fn statement_of(query: &ast::Statement) -> Statement {
     Statement::Statement(Box::new(query.clone()))
 }
 
-fn table_name(table: &TableReference) -> Result<TableName, Problem> {
-    let namespace = table.schema().unwrap_or(TableName::DEFAULT_NAMESPACE);
+fn table_name(table: &TableReference, namespace: &str) -> Result<TableName, Problem> {
+    let namespace = table.schema().unwrap_or(namespace);
     let name = TableName::new(namespace, table.table()).ok().filter(|_| table.catalog().is_none());
     name.ok_or_else(|| Problem::invalid(format!("`{table}` is not a table name")).hint(FILES_HINT))
 }
@@ -215,9 +241,10 @@ fn table_name(table: &TableReference) -> Result<TableName, Problem> {
 fn register(
     catalog: &MemoryCatalogProvider,
     written: &TableReference,
+    namespace: &str,
     table: &Arc<dyn TableProvider>,
 ) -> Result<(), DataFusionError> {
-    let namespace = written.schema().unwrap_or(TableName::DEFAULT_NAMESPACE);
+    let namespace = written.schema().unwrap_or(namespace);
     let schema = catalog.schema(namespace).unwrap_or_else(|| Arc::new(MemorySchemaProvider::new()));
     if !schema.table_exist(written.table()) {
         schema.register_table(written.table().into(), Arc::clone(table))?;

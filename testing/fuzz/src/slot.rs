@@ -128,8 +128,7 @@ impl Slot {
 
     /// Checks `text` over those of `tables` that it names, and tells the slot of the run.
     pub fn submit(&mut self, text: &str, tables: &[TableFiles]) -> Result<Result<Run, Problem>> {
-        let function =
-            Function { language: Language::Sql, text: text.into(), abis: BTreeMap::new() };
+        let function = Function::new(Language::Sql, text);
         self.send(&ToSlot::Sources(function.clone()))?;
         let names = match self.next()? {
             FromSlot::Sources(Ok(names)) => names,

@@ -98,7 +98,7 @@ impl Behaviour {
     }
 
     pub fn function(&self) -> Function {
-        Function { language: Language::Sql, text: self.text(), abis: [].into() }
+        Function::new(Language::Sql, self.text())
     }
 
     pub fn columns(&self) -> Vec<Column> {

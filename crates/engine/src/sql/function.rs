@@ -112,7 +112,7 @@ impl Planned {
         now: UnixMillis,
         runtime: &RuntimeEnv,
     ) -> Result<Self, Problem> {
-        let select = Select::parse(&function.text)?;
+        let select = Select::of(function)?;
         select.sources()?;
         let mut schemas = Vec::new();
         let mut tables: BTreeMap<_, _> = whole.tables().collect();

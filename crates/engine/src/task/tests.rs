@@ -28,7 +28,7 @@ impl Function for Scripted {
 fn consumer(at: usize, script: fn() -> Batches) -> (usize, Arc<Loaded>) {
     let plan = Arc::new(RunPlan {
         run: format!("run-{at}").parse().unwrap(),
-        function: plan::Function { language: Language::Sql, text: "".into(), abis: [].into() },
+        function: plan::Function::new(Language::Sql, ""),
         lock: None,
         splitting: Splitting::Never,
         sources: Vec::new(),

@@ -1,6 +1,5 @@
 //! A store, and a slot on a thread, with the worker's side of the link.
 
-use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
@@ -183,7 +182,7 @@ pub fn text_rows(batch: &RecordBatch) -> Vec<String> {
 }
 
 pub fn sql(text: &str) -> Function {
-    Function { language: Language::Sql, text: text.into(), abis: BTreeMap::new() }
+    Function::new(Language::Sql, text)
 }
 
 pub struct Slot {

@@ -38,6 +38,7 @@ pub const MAX_LISTED_RUNS: usize = 1000;
 /// The same run ID with an equal body attaches to the run. With another body it is refused.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
+#[expect(clippy::large_enum_variant, reason = "there is one for each request")]
 pub enum Submit {
     Function(FunctionRun),
     Rollback(RunId),

@@ -3,13 +3,14 @@
 //! The run's ID exists before anything is sent, so every way out can name it.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use rand::seq::IndexedRandom;
 use rebundle_model::api::repair::Repair;
 use rebundle_model::api::runs::{BlockBounds, DryRun, FunctionRun, Redo, Submit};
 use rebundle_model::plan::Splitting;
-use rebundle_model::{RunId, TableName, list_ranges};
+use rebundle_model::{Problem, RunId, TableName, list_ranges};
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -28,16 +29,23 @@ const SAMPLE_WIDTH: usize = 66;
 Examples:
   rebundle run swaps.sql --into swaps --dry-run
   rebundle run swaps.sql --into swaps --blocks 18M:18.1M
+  rebundle run pools.sql --into pools --namespace base --param factory=0x33128a8f
   rebundle run traces.py --from traces --into calls --id fix-calls --detach")]
 pub struct RunArgs {
     /// A `.sql` or `.py` function
     file: PathBuf,
     /// The table whose bundles are overwritten. It is created if need be
     #[arg(long, value_name = "TABLE")]
-    into: TableName,
+    into: String,
     /// A source table; repeat for several. SQL names its own
     #[arg(long, value_name = "NAME")]
-    from: Vec<TableName>,
+    from: Vec<String>,
+    /// The namespace of every table that is named without one: in the SQL, `--into` and `--from`
+    #[arg(long, value_name = "NAMESPACE", value_parser = TableName::checked_namespace)]
+    namespace: Option<Arc<str>>,
+    /// The value of `$NAME` in SQL: a plain number, 0x hex, or else text; repeat for several
+    #[arg(long, value_name = "NAME=VALUE", value_parser = parse_param)]
+    param: Vec<(String, String)>,
     /// Blocks from A up to but not including B; repeat for several [default: all of the source]
     #[arg(long, value_name = "A:B", value_parser = parse_bounds)]
     blocks: Vec<BlockBounds>,
@@ -154,11 +162,26 @@ struct StartArgs {
     follow: FollowArgs,
 }
 
+fn parse_param(text: &str) -> Result<(String, String), Problem> {
+    let (name, value) = text.split_once('=').ok_or_else(|| Problem::invalid("it has no `=`"))?;
+    Ok((name.strip_prefix('$').unwrap_or(name).to_owned(), value.to_owned()))
+}
+
 pub async fn run(global: &Global, args: RunArgs) -> anyhow::Result<()> {
+    let namespace = args.namespace.as_deref().unwrap_or(TableName::DEFAULT_NAMESPACE);
+    let table = |name: &String| TableName::within(namespace, name);
+    let (into, from) = (table(&args.into)?, args.from.iter().map(table).collect::<Result<_, _>>()?);
+    let mut function = read_function(&args.file, &args.abi)?;
+    function.namespace = (namespace != TableName::DEFAULT_NAMESPACE).then(|| namespace.to_owned());
+    for (name, value) in args.param {
+        if function.params.insert(name.clone(), value).is_some() {
+            return Err(Problem::invalid(format!("`--param` gives `{name}` twice")).into());
+        }
+    }
     let run = FunctionRun {
-        function: read_function(&args.file, &args.abi)?,
-        into: args.into,
-        from: args.from,
+        function,
+        into,
+        from,
         blocks: args.blocks,
         skip_gaps: args.skip_gaps,
         per_bundle: args.per_bundle,

@@ -28,6 +28,7 @@ mod lost_files;
 mod odd_columns;
 mod on_minio;
 mod oracle;
+mod params;
 mod per_bundle;
 mod permissions;
 mod python;

@@ -42,8 +42,15 @@ pub fn check_request(request: &FunctionRun) -> Result<(), Problem> {
 }
 
 /// Those of a Python function without a `SOURCE`.
-pub fn python_sources(from: &[TableName]) -> Result<Vec<TableName>, Problem> {
-    if from.is_empty() {
+pub fn python_sources(
+    FunctionRun { function, from, .. }: &FunctionRun,
+) -> Result<Vec<TableName>, Problem> {
+    if !function.params.is_empty() {
+        return Err(Problem::invalid(
+            "a Python function takes no parameters, unless it has a `SOURCE`",
+        )
+        .hint("leave out `--param`, or write `$NAME` in a `SOURCE` query"));
+    } else if from.is_empty() {
         return Err(Problem::invalid("the Python function does not name its source").hint(
             "add `--from TABLE`, or a query to its file: `SOURCE = \"SELECT … FROM logs\"`",
         ));

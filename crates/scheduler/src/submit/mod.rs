@@ -255,7 +255,7 @@ impl Submitter {
             Some(sql) => {
                 limits::sql_sources(self.checker.sources(user, sql).await?, &request.from)?
             }
-            None => limits::python_sources(&request.from)?,
+            None => limits::python_sources(request)?,
         };
         let other_digests = self.other_digests(request).await?;
         let mut described = self.core.describe(sources, request).await?;

@@ -208,7 +208,10 @@ impl Whole {
 
 /// Of an assigned plan. A source that the optimiser has found no use for still gives its bundles.
 pub fn footprints(plan: &LogicalPlan, sources: &[TablePin]) -> Footprints {
-    let whole = WholeTable::all_in(plan).into_iter().map(|it| it.version.pin.name.clone());
+    // If nothing would be left to give its rows a block, the proof's refusal says more.
+    let (tables, has_bundles) = (WholeTable::all_in(plan), reads_a_bundle(plan));
+    let pins = tables.iter().map(|it| &it.version.pin);
+    let whole = pins.filter(|it| has_bundles || it.is_lookup()).map(|it| it.name.clone());
     let whole = whole.sorted().dedup().collect_vec();
     let is_own = |(at, pin): &(usize, &TablePin)| {
         let reads_it = |node: &LogicalPlan| matches!(node, LogicalPlan::TableScan(it) if SourceTable::of(it).is_some_and(|it| it.index == *at));

@@ -198,7 +198,7 @@ impl World {
         let column = |name: &str, ty| Column::new(name, ty);
         let request = FunctionRun {
             rewrite: false,
-            function: Function { language: Language::Sql, text: "copy".into(), abis: [].into() },
+            function: Function::new(Language::Sql, "copy"),
             into: id(&ask.into),
             from: Vec::new(),
             blocks: vec![BlockBounds {

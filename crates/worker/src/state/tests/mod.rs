@@ -98,8 +98,7 @@ impl Rig {
         rig.step(Event::Connected);
         rig.hear(ToWorker::Welcome { epoch: Epoch(1), lease: Duration::from_secs(10) });
         for run in ["a", "b"] {
-            let function =
-                Function { language: Language::Sql, text: String::new(), abis: BTreeMap::new() };
+            let function = Function::new(Language::Sql, String::new());
             rig.hear(ToWorker::Plan(Arc::new(RunPlan {
                 run: run.parse().unwrap(),
                 function,
