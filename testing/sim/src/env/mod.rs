@@ -48,6 +48,7 @@ pub enum Role {
 }
 
 #[derive(Debug)]
+#[expect(clippy::large_enum_variant, reason = "few are held at once")]
 pub enum Event {
     /// Waits while the process is paused, and is lost if it has ended.
     For(Pid, Input),
