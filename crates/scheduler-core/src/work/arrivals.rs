@@ -1,16 +1,18 @@
 //! Makes a young scan easy to join while more submits are on their way to it.
 //!
 //! A run that joins must read every bundle, so whatever is read without it after that moment is read
-//! twice. Slots do not wait for it, since the work that they do meanwhile need not be done again.
-//! But they take the cheapest bundles, which end soonest, and fetch none ahead.
+//! twice. So slots take the cheapest bundles, which end soonest, and fetch none ahead. In a burst of
+//! submits they stop after a fifth of the bytes, and wait for the rest of the burst.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use itertools::Itertools;
 use rebundle_model::{RunId, TableName, TaskId, Tick};
 
 use super::fleet::Task;
+use super::sources::Inputs;
 use crate::run::Run;
 use crate::{Rare, Scheduler};
 
@@ -20,6 +22,13 @@ const EXPECTED_FOR: Duration = Duration::from_secs(1);
 const BURST_GAP: Duration = Duration::from_millis(200);
 /// An older scan loses little of its whole to a task for each slot.
 const YOUNG_FOR: Duration = Duration::from_secs(3);
+/// The shares of a scan's bytes between which it waits for a burst. To read less would only leave
+/// slots idle. With more begun, there is too little left to save.
+const WAITS_BETWEEN: Range<f64> = 0.22..0.5;
+/// A burst has ended when no submit has come for this many of its mean gaps.
+const GAPS_TO_END: u32 = 2;
+/// How often a scan that waits is looked at again.
+const WAITING_ROUND: Duration = Duration::from_millis(5);
 /// A bundle of more ordinary ones than this is not left to finish without a run that joins.
 const HOT_FACTOR: f64 = 3.0;
 /// Starting it again for all costs less than the second file that a cut would leave.
@@ -29,24 +38,46 @@ const LEAST_CUT_MS: f64 = 300.0;
 /// What a byte is taken to cost before any was measured: 100 MB/s.
 const GUESSED_MS_PER_WEIGHT: f64 = 1e-5;
 
-/// The sources of the submits that are being checked or opened, by their targets.
 #[derive(Default)]
-pub(crate) struct Arrivals(BTreeMap<TableName, (Vec<TableName>, Tick)>);
+pub(crate) struct Arrivals {
+    /// The sources of the submits that are being checked or opened, by their targets.
+    pending: BTreeMap<TableName, (Vec<TableName>, Tick)>,
+    burst: Burst,
+}
+
+/// The latest submits that came close behind each other.
+#[derive(Default)]
+struct Burst {
+    first: Tick,
+    latest: Tick,
+    submits: u32,
+}
+
+impl Burst {
+    fn goes_on(&self, now: Tick) -> bool {
+        (now - self.latest) * (self.submits - 1) < (self.latest - self.first) * GAPS_TO_END
+    }
+}
 
 impl Arrivals {
     pub fn expect(&mut self, target: TableName, sources: Vec<TableName>, now: Tick) {
-        self.0.retain(|_, (_, heard)| now - *heard < EXPECTED_FOR);
-        self.0.insert(target, (sources, now));
+        self.pending.retain(|_, (_, heard)| now - *heard < EXPECTED_FOR);
+        if self.burst.submits == 0 || now - self.burst.latest >= BURST_GAP {
+            self.burst = Burst { first: now, latest: now, submits: 0 };
+        }
+        if self.pending.insert(target, (sources, now)).is_none() {
+            (self.burst.latest, self.burst.submits) = (now, self.burst.submits + 1);
+        }
     }
 
     /// For a submit that was accepted or refused.
     pub fn forget(&mut self, target: &TableName) {
-        self.0.remove(target);
+        self.pending.remove(target);
     }
 
     /// Each submit's sources.
     pub fn expected(&self, now: Tick) -> impl Iterator<Item = &[TableName]> {
-        let recent = self.0.values().filter(move |(_, heard)| now - *heard < EXPECTED_FOR);
+        let recent = self.pending.values().filter(move |(_, heard)| now - *heard < EXPECTED_FOR);
         recent.map(|(sources, _)| &sources[..])
     }
 }
@@ -55,16 +86,41 @@ impl Scheduler {
     /// Whether another run will probably join this one's scan in a moment.
     pub(super) fn expects_company(&self, run: &Run) -> bool {
         let now = self.now.tick;
-        let Some((joins, function)) = self.scans.joins(run).zip(run.function()) else {
-            return false;
+        self.scans.joins(run).is_some_and(|joins| {
+            now - joins.first < YOUNG_FOR
+                && (joins.latest.is_some_and(|latest| now - latest < BURST_GAP)
+                    || self.is_sought(run))
+        })
+    }
+
+    /// Whether a submit that is on its way reads any of this run's sources.
+    fn is_sought(&self, run: &Run) -> bool {
+        let pins = || run.function().into_iter().flat_map(|function| &function.sources);
+        self.arrivals.expected(self.now.tick).any(|names| pins().any(|it| names.contains(&it.name)))
+    }
+
+    /// Whether its scan has read as much as it should before the rest of a burst has joined.
+    pub(super) fn waits_for_burst(&self, run: &Run) -> bool {
+        let (burst, group) = (&self.arrivals.burst, |run: &Run| run.seat.map(|seat| seat.group));
+        // Hot bundles go last, so those that are begun are ordinary ones.
+        let begun = |run: &Run| {
+            let mean = run.inputs.as_ref().map_or(1, Inputs::mean_weight) as f64;
+            let bundles = 1.0 - self.scans.needed_by(run) as f64 / run.counts.total as f64;
+            bundles * (run.record.ordinary_weight / mean).min(1.0)
         };
-        let names = || function.sources.iter().map(|pin| &pin.name);
-        now - joins.first < YOUNG_FOR
-            && (joins.latest.is_some_and(|latest| now - latest < BURST_GAP)
-                || self
-                    .arrivals
-                    .expected(now)
-                    .any(|sources| names().any(|name| sources.contains(name))))
+        let sharers =
+            self.active.iter().map(|id| &self.runs[id]).filter(|it| group(it) == group(run));
+        burst.submits > 1
+            && self.expects_company(run)
+            && (burst.goes_on(self.now.tick) || self.is_sought(run))
+            && WAITS_BETWEEN.contains(&sharers.map(begun).fold(0.0, f64::max))
+    }
+
+    /// No event marks the end of a burst.
+    pub(super) fn wake_for_waiting_scans(&mut self) {
+        if self.wanting_runs().any(|run| self.waits_for_burst(run)) {
+            self.wake_at(self.now.tick + WAITING_ROUND);
+        }
     }
 
     /// The costliest bundles go first, so they are what a run that starts alone is in the middle of

@@ -39,7 +39,7 @@ impl Scheduler {
                 if self.fleet.expected.is_empty() && self.fleet.has_slots_to_lend() {
                     self.lend_slots();
                 }
-                return;
+                return self.wake_for_waiting_scans();
             };
             self.lease(worker, piece);
         }
@@ -115,7 +115,8 @@ impl Scheduler {
         }
         let small = self.wanting_runs().filter(|run| run.is_small());
         let waited_for = small.map(|run| &run.header.user).collect_vec();
-        self.wanting_runs().filter(|run| self.suits(worker, run)).min_by_key(|run| {
+        let ready = self.wanting_runs().filter(|run| !self.waits_for_burst(run));
+        ready.filter(|run| self.suits(worker, run)).min_by_key(|run| {
             let (header, (held, time)) = (&run.header, users[&run.header.user]);
             let user = (held, !waited_for.contains(&&header.user), time, &header.user);
             (user, Reverse(header.priority), !run.is_small(), usage(run), header.submit)

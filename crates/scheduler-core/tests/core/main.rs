@@ -1,6 +1,7 @@
 //! The scheduler's decisions, by their behaviour in virtual time.
 
 mod admission;
+mod bursts;
 mod closing;
 mod ending;
 mod failures;

@@ -46,7 +46,7 @@ pub fn dozen(share_scans: bool, spread_ms: u64, seed: u64) -> (u64, f64) {
 }
 
 /// As twelve analysts do, each of whose checks takes `check_ms`. Returns the time of the first.
-fn submit_dozen(world: &mut World, spread_ms: u64, check_ms: u64) -> u64 {
+pub fn submit_dozen(world: &mut World, spread_ms: u64, check_ms: u64) -> u64 {
     let start = world.now;
     let mut unsent = (0..).map(|run| start + run * spread_ms / 11).zip(dozen_names()).peekable();
     let (mut describing, mut checking) = (Vec::new(), Vec::new());

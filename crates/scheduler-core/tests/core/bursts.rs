@@ -1,0 +1,42 @@
+use rebundle_model::api::nodes::Faults;
+use rebundle_scheduler_core::Config;
+
+use crate::harness::scenes::{dozen_names, quick_dozen, submit_dozen, uneven};
+use crate::harness::{Ask, ROW_BYTES, World};
+
+/// Eight slots begin half of these bundles at once.
+#[test]
+fn a_staggered_dozen_over_few_bundles_reads_little_twice() {
+    for (seed, spread_ms) in (1..).zip([0, 100, 200, 300]) {
+        let rows = uneven(20, 30_000, seed);
+        let bytes = rows.iter().sum::<u64>() * ROW_BYTES;
+        let mut world = World::new(Config::default(), 1, 8, rows);
+        world.set_faults(Faults { seed, ..Faults::STANDARD });
+        world.pass(2000);
+        submit_dozen(&mut world, spread_ms, 25);
+        dozen_names().for_each(|run| _ = world.finish(&run));
+        let read = world.bytes_read() as f64 / bytes as f64;
+        assert!(read <= 1.3, "{read} when submitted over {spread_ms} ms");
+    }
+}
+
+#[test]
+fn a_dozen_that_is_staggered_over_a_quarter_of_its_time_reads_little_twice() {
+    for seed in 1..4 {
+        let dozen = quick_dozen(1200, Faults { seed, ..Faults::STANDARD });
+        assert!(dozen.bytes_read <= 1.3 && dozen.all_done < 6100, "{dozen:?}");
+    }
+}
+
+#[test]
+fn a_scan_waits_only_a_moment_for_submits_that_never_come() {
+    let mut world = World::new(Config::default(), 1, 8, vec![500_000; 20]);
+    for dry_run in ["x", "y"] {
+        world.describe(&Ask::new(dry_run));
+        world.pass(10);
+    }
+    world.submit(Ask::new("a"));
+    world.pass(100);
+    assert!((4..=5).contains(&world.leases.len()), "{}", world.leases.len());
+    assert!(world.until(|world| world.leases.len() >= 8) < 1000);
+}
