@@ -244,10 +244,21 @@ fn execute(cli: Cli) -> anyhow::Result<()> {
         return runtime::run_query(async || dispatch(cli.command, &cli.global).await)?;
     }
     let is_control_plane = matches!(cli.command, Command::Catalog(_) | Command::Scheduler(_));
-    let runtime = if is_control_plane {
-        runtime::for_control_plane()?
-    } else {
+    // A child inherits its parent's refusal of huge pages.
+    let moves_data_or_starts_nodes = matches!(
+        cli.command,
+        Command::Demo
+            | Command::Up(_)
+            | Command::Store(_)
+            | Command::Worker(_)
+            | Command::Generate(_)
+            | Command::Import(_)
+            | Command::Export(_)
+    );
+    let runtime = if moves_data_or_starts_nodes {
         tokio::runtime::Runtime::new()?
+    } else {
+        runtime::for_control_plane()?
     };
     let result = runtime.block_on(dispatch(cli.command, &cli.global));
     if is_control_plane {

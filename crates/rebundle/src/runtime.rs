@@ -31,6 +31,7 @@ pub fn run_query<T: Send>(query: impl AsyncFnOnce() -> T + Send) -> io::Result<T
     outcome
 }
 
+/// Also for a command that only sends requests, which would clear a huge page for each of its threads.
 pub fn for_control_plane() -> io::Result<Runtime> {
     // With huge pages, memory goes back only in whole 2 MiB, which one cached block can hold on to.
     mimalloc::option_set_enabled(mi_option_allow_thp, false);

@@ -32,7 +32,8 @@ pub struct Inspectors {
 }
 
 impl Inspectors {
-    pub fn new(launcher: Launcher) -> Self {
+    pub fn new(mut launcher: Launcher) -> Self {
+        launcher.has_huge_pages = false;
         Self { launcher, idle: Arc::default() }
     }
 

@@ -45,6 +45,8 @@ pub struct Launcher {
     pub(crate) store: StoreAccess,
     authority: Option<String>,
     pub(crate) memory: u64,
+    /// Each thread then begins by clearing 2 MiB, which only a process that computes earns back.
+    pub(crate) has_huge_pages: bool,
     scratch: PathBuf,
     scratch_limit: u64,
     python: PythonSetup,
@@ -81,6 +83,7 @@ impl Launcher {
             store: settings.store.clone(),
             authority,
             memory,
+            has_huge_pages: true,
             scratch,
             scratch_limit,
             python,
@@ -101,6 +104,7 @@ impl Launcher {
             .envs(env::vars_os().filter(|(name, _)| is_inherited(name)))
             .env("TMPDIR", scratch.path())
             .env("MIMALLOC_ARENA_RESERVE", ARENA_SIZE)
+            .envs((!self.has_huge_pages).then_some(("MIMALLOC_ALLOW_THP", "0")))
             .current_dir(scratch.path())
             // One signal ends the whole group, and a Ctrl-C meant for the parent misses it.
             .process_group(0)
