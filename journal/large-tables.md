@@ -98,6 +98,8 @@ in all three runs, and the catalog's peak memory is 1.5 times as high. Nothing w
 - **The rates count different bundles.** 0.5.0 committed fewer, yet its tables ended with 1.51 to 1.52 million rows against 1.44 to 1.45.
   So it had put back more of the lost rows, and the median rate's gain of 39% does not show that whole reruns end sooner.
 
+[The profile](reruns.md) came later.
+
 ## What still grows
 
 - The last three rows above. They have not been timed on 540,000 bundles.

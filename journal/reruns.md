@@ -1,0 +1,76 @@
+# What a rerun costs for each bundle
+
+Twelve reruns settled 1,332 to 1,616 bundles a second, against an aim of 2,600, and [nothing had been profiled](large-tables.md#against-050).
+
+The figures here are single runs of 30 s, with 64 slots, the store 25 ms away and the standard faults. **The machine's 32 cores had a load of
+25 to 90 from other work**, so counts and CPU times say something, and rates little. [Scale](../docs/scale.md#twelve-reruns-at-once) has the timed runs.
+
+## Roofline
+
+| Limit | Bundles a second |
+|---|--:|
+| 350 requests a minute, of 500 jobs | 2,917 |
+| Less an ask for each of the 4% of replies that are lost or late | 2,800 |
+| Less the other user's describe, open and close, every 8 s | 2,610 |
+| Less the start. No commit leaves until a tenth of the rows are made, which is about 12 s of 200 | About 2,450 |
+
+So **2,600 is out of reach for a whole rerun** while control calls take requests of their own. They could ride in requests of commits, but would
+then be lost and delayed as those are, and a small run would miss its 5 s instead. That was not built.
+
+A small bundle needs one GET of its source, shared by the runs. It then needs one PUT and one HEAD, or if it is unchanged, one GET of the
+kept file. `a_small_bundle_costs_the_store_three_or_four_requests` holds that.
+
+## What the profile showed
+
+| CPU ms for each committed bundle | Before, 14,000 bundles | After changes 1 to 6, 10,000 | After 7 and 8 |
+|---|--:|--:|--:|
+| Workers and their inspections | 2.16 | 0.52 | 0.56 |
+| Catalog | 0.78 | 0.61 | 0.48 |
+| Scheduler | 0.23 | 0.22 | 0.22 |
+| Slots | 1.22 | 1.21 | 1.36 |
+| Store | 1.84 | 1.51 | 1.27 |
+
+Kept inspection processes that were still alive at the end are not counted, so the first row's later figures are too low.
+
+We had suspected the catalog's CPU. But its loop was busy for a quarter of the time, while 15,000 sealed jobs waited and it got 3 requests a second.
+Each request started twelve processes to read a few dozen kept files, and spent 95% of the workers' samples clearing huge pages for them.
+The slow answers then narrowed the window of requests to two.
+
+## Changes
+
+They were measured in two groups. The last column is the one figure that only that change could have moved, where there is one.
+
+| | Change | Its own gain |
+|--:|---|---|
+| 1 | A worker keeps the processes that check a run's files, with their connections | Inspections had cost 1.53 ms a bundle |
+| 2 | A kept file that was read whole needs no HEAD | One request of three for an unchanged bundle |
+| 3 | A late answer narrows the window by one, and not to two | Not measured by itself |
+| 4 | A request is answered 500 ms after its last look has ended, once some job is ready | A slow file holds the others 0.5 s, and not 5 |
+| 5 | Scans of the state fill its cache, and a burst of opens is read ahead at once | Slowest submit from 4.4 s to 1.3 |
+| 6 | After a takeover, a new run does not wait for the earlier scheduler's workers | The first 20 bundles from 5.5 s to between 1.6 and 2.2 |
+| 7 | Costs are rounded, so that like bundles go in block order and share summaries | Summaries were 3% of the catalog's samples, and are under 2% |
+| 8 | The catalog keeps at hand what it has just written | Not measured by itself |
+| 9 | Inspections, and commands that only send requests, have no huge pages | A `verify` of one bundle from 17 to 75 ms of CPU to 15. None was seen for a command |
+
+For 4, the catalog could have sent a second reply for the slow jobs, which spares their second call. But the scheduler would need a third
+state for a job, between awaited and unresolved. A slow job is answered `open` instead, and its look goes on.
+
+## On 420,000 bundles
+
+One bundle in ten has a file, and the source has 420. There were 8 slots, a near store, no faults and a load of about 100.
+
+| | Seconds | Aim |
+|---|--:|--:|
+| `table` | 0.06 to 0.10 | 1 |
+| A query of one bundle, which now lists only that bundle's files | 0.08 to 0.09 | 1 |
+| An append. A source with a file for each bundle was not tried | 0.4 | 1 |
+| A rerun's first commit; with `--allow-shrink` | **32**; 3.6 | 5 |
+| Until commits go on, when the scheduler is killed; the catalog | 6.6; 2.9 | 10 |
+
+The 32 s are the shrink guard's: the slots must first make a tenth of the table's rows.
+
+## What is left
+
+- Two fifths of the catalog's CPU are SlateDB's point reads, three or four for each commit.
+- A durable write is three requests in a row: the log, the look for a successor, and the mark.
+- An import still sends and checks its whole listing, and outcomes are kept as a record for each job.
