@@ -48,9 +48,11 @@ They were measured in two groups. The last column is the one figure that only th
 | 4 | A request is answered 500 ms after its last look has ended, once some job is ready | A slow file holds the others 0.5 s, and not 5 |
 | 5 | Scans of the state fill its cache, and a burst of opens is read ahead at once | Slowest submit from 4.4 s to 1.3 |
 | 6 | After a takeover, a new run does not wait for the earlier scheduler's workers | The first 20 bundles from 5.5 s to between 1.6 and 2.2 |
-| 7 | Costs are rounded, so that like bundles go in block order and share summaries | Summaries were 3% of the catalog's samples, and are under 2% |
+| 7 | Small costs are rounded, so that light bundles go in block order and share summaries | Summaries were 3% of the catalog's samples, and are under 2% |
 | 8 | The catalog keeps at hand what it has just written | Not measured by itself |
 | 9 | Inspections, and commands that only send requests, have no huge pages | A `verify` of one bundle from 17 to 75 ms of CPU to 15. None was seen for a command |
+
+At first 7 rounded every cost (4c6d9a25). A costly straggler in the model of the scheduler was then cut into 17 attempts, where 12 are allowed.
 
 For 4, the catalog could have sent a second reply for the slow jobs, which spares their second call. But the scheduler would need a third
 state for a job, between awaited and unresolved. A slow job is answered `open` instead, and its look goes on.

@@ -40,11 +40,14 @@ impl Needs {
     }
 }
 
-/// Down, by at most an eighth. Bundles of like cost then go in block order, so that the commits of one
-/// request share the catalog's summaries and the blocks of its state.
+/// Only bundles that cost less than this come fast enough to load the catalog.
+const LIGHT: u64 = 1 << 20;
+
+/// Light bundles of like cost go in block order, so that the commits of one request share the
+/// catalog's summaries and the blocks of its state.
 fn rounded(cost: u64) -> u64 {
     let dropped = cost.checked_ilog2().unwrap_or(0).saturating_sub(3);
-    cost >> dropped << dropped
+    if cost < LIGHT { cost >> dropped << dropped } else { cost }
 }
 
 fn seats_in(seats: Seats) -> impl Iterator<Item = usize> {

@@ -169,6 +169,18 @@ fn workers_that_died_with_the_scheduler_hold_dispatch_only_briefly() {
 }
 
 #[test]
+fn a_new_run_does_not_wait_for_workers_that_died_with_the_scheduler() {
+    let mut world = World::new(Config::default(), 1, 1, vec![10_000; 10]);
+    world.submit(Ask::new("old"));
+    world.pause_worker(0, true);
+    world.take_over(0);
+    world.add_worker(1);
+    world.submit(Ask::new("new"));
+    assert!(world.finish("new") < 3000);
+    assert_eq!(world.status("old").counts.committed, 0);
+}
+
+#[test]
 fn a_scheduler_that_was_paused_expires_nobody() {
     let mut world = World::new(Config::default(), 4, 1, vec![MINUTE; 4]);
     world.submit(Ask::new("fix").split(Splitting::Never));
