@@ -1,6 +1,7 @@
 //! Turns one row group into batches, one for each route at a time.
 //!
-//! All columns of a batch share half of the scan's memory, by what each is expected to take.
+//! All columns of a batch share half of the scan's memory, or what its caller lends, by what each
+//! is expected to take.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -38,8 +39,6 @@ pub(super) struct GroupReader {
     /// The columns that have tests, the cheapest first.
     tested: Vec<usize>,
     selection: Selection,
-    /// For the pages that tests have opened, and the batch.
-    memory: usize,
     /// Set until the readers have spilled.
     must_spill: bool,
     _credit: Arc<Held>,
@@ -47,10 +46,9 @@ pub(super) struct GroupReader {
 
 impl GroupReader {
     pub fn new(Planned { file, group, chunks, credit }: Planned, options: &ScanOptions) -> Self {
-        let memory = (options.memory / 2).min(MAX_BATCH_BYTES);
         let limits = Limits {
             step_rows: options.batch_rows.clamp(1, STEP_ROWS),
-            leaf_bytes: memory / 2 / chunks.len().max(1),
+            leaf_bytes: (options.memory / 2).min(MAX_BATCH_BYTES) / 2 / chunks.len().max(1),
             spills: group.spills,
         };
         let (mut chunks, demand) = (chunks.into_iter(), group.demand);
@@ -70,17 +68,23 @@ impl GroupReader {
             readers,
             tested,
             selection: Selection::default(),
-            memory,
             must_spill: limits.spills,
             _credit: credit,
         }
     }
 
     /// Passes at least one position, and none from `end` on.
-    pub async fn next(&mut self, end: u64, options: &ScanOptions) -> Result<Vec<ScanBatch>, Error> {
+    pub async fn next(
+        &mut self,
+        end: u64,
+        lent: usize,
+        options: &ScanOptions,
+    ) -> Result<Vec<ScanBatch>, Error> {
         let [start, end] =
             [self.rows.start, end.min(self.rows.end)].map(|it| (it - self.first_row) as usize);
         let most = options.batch_rows.max(1);
+        // For the pages that tests have opened, and the batch.
+        let memory = lent.max(options.memory / 2).min(MAX_BATCH_BYTES);
         if self.must_spill {
             let file = SpillFile::create().map_err(|error| unspilled(&self.file, error))?;
             for readers in self.readers.chunks_mut(SPILLED_AT_ONCE) {
@@ -90,9 +94,9 @@ impl GroupReader {
         }
         if start >= self.selection.rows.end {
             let count = (end - start).min(TESTED_ROWS.next_multiple_of(most));
-            self.selection = self.select(start..start + count).await?;
+            self.selection = self.select(start..start + count, memory / 2).await?;
         }
-        let rows = self.read(start..self.selection.end_after(start, most).min(end)).await?;
+        let rows = self.read(start..self.selection.end_after(start, most).min(end), memory).await?;
         self.rows.start = self.first_row + rows.end as u64;
         let take = |reader: &mut ColumnReader| reader.take(&self.selection, &rows);
         let arrays = self.readers.iter_mut().map(take).collect::<Result<Vec<_>, _>>()?;
@@ -112,14 +116,17 @@ impl GroupReader {
         options.routes.iter().zip(&self.demand.routes).map(batch).collect()
     }
 
-    /// Tests `rows`, or the first of them if the pages of all do not fit.
-    async fn select(&mut self, mut rows: Range<usize>) -> Result<Selection, Error> {
+    /// Tests `rows`, or the first of them if the pages of all do not fit in `room`.
+    async fn select(
+        &mut self,
+        mut rows: Range<usize>,
+        mut room: usize,
+    ) -> Result<Selection, Error> {
         let every = |is_open: &bool| match is_open {
             true => BooleanBuffer::new_set(rows.len()),
             false => BooleanBuffer::new_unset(rows.len()),
         };
         let mut masks: Vec<_> = self.demand.open_lanes.iter().map(every).collect();
-        let mut room = self.memory / 2;
         for at in &self.tested {
             let (reader, column) = (&mut self.readers[*at], &self.demand.columns[*at]);
             let testers = column.tests.iter().flat_map(|test| &test.lanes);
@@ -140,9 +147,9 @@ impl GroupReader {
     }
 
     /// Reads `rows` of every column, or the first of them if not all fit.
-    async fn read(&mut self, mut rows: Range<usize>) -> Result<Range<usize>, Error> {
+    async fn read(&mut self, mut rows: Range<usize>, memory: usize) -> Result<Range<usize>, Error> {
         let held: usize = self.readers.iter().map(ColumnReader::held_memory).sum();
-        let memory = self.memory - held.min(self.memory / 2);
+        let memory = memory - held.min(memory / 2);
         // A column that cuts the batch short leaves the earlier ones with rows to copy again.
         let (mut shares, aim) = (self.expected_memory(&rows), memory / 8 * 7);
         let all: usize = shares.iter().sum();

@@ -150,6 +150,8 @@ pub struct Scan {
     planned: mpsc::UnboundedReceiver<Result<Option<Planned>, Error>>,
     /// Set once the last row group has been received.
     is_planned: bool,
+    /// See [`Self::lend`].
+    lent: usize,
     failed: Option<Error>,
     counts: Arc<Counts>,
     _planner: AbortOnDropHandle<()>,
@@ -166,9 +168,7 @@ impl Scan {
         let span = Span { start: span.start, end: span.end.min(rows) };
         let (options, counts) = (Arc::new(options), Arc::<Counts>::default());
         let (groups, planned) = mpsc::unbounded_channel();
-        let borrower = options.io.borrower(options.read_ahead);
-        let planner =
-            Planner { options: options.clone(), span, counts: counts.clone(), groups, borrower };
+        let planner = Planner::new(options.clone(), span, counts.clone(), groups);
         let _planner = AbortOnDropHandle::new(options.io.spawn(planner.run(inputs)));
         Self {
             options,
@@ -176,6 +176,7 @@ impl Scan {
             group: None,
             planned,
             is_planned: false,
+            lent: 0,
             failed: None,
             counts,
             _planner,
@@ -224,9 +225,15 @@ impl Scan {
             };
             return Ok(self.options.routes.iter().map(nothing).collect());
         };
-        let batch = group.next(end, &self.options).await?;
+        let batch = group.next(end, self.lent, &self.options).await?;
         self.group.take_if(|group| group.rows.is_empty());
         Ok(batch)
+    }
+
+    /// Says how much memory the caller has set aside for keeping each of the next batches. They may
+    /// then take that much, if it is more than the scan's own share for one.
+    pub fn lend(&mut self, memory: usize) {
+        self.lent = memory;
     }
 
     /// Leaves the rows from `position` on unread.

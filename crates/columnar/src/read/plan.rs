@@ -23,6 +23,7 @@ use super::{Input, ScanOptions};
 use crate::Error;
 use crate::io::{Borrower, Credit, Use};
 
+const MAX_HELD_WHOLE: u32 = 1 << 16;
 const FILES_AHEAD: usize = 4;
 /// Fetching a gap this wide costs about as much as another request.
 const MAX_GAP_BYTES: u64 = 128 << 10;
@@ -59,16 +60,26 @@ pub(super) struct Planned {
 /// Bytes of the pool, and of the scan's own share unless they are borrowed.
 pub(super) type Held = (Credit, Option<OwnedSemaphorePermit>);
 
+/// `None` follows the last row group.
+type Sender = mpsc::UnboundedSender<Result<Option<Planned>, Error>>;
+
 pub(super) struct Planner {
-    pub options: Arc<ScanOptions>,
-    pub span: Span,
-    pub counts: Arc<Counts>,
-    /// `None` follows the last row group.
-    pub groups: mpsc::UnboundedSender<Result<Option<Planned>, Error>>,
-    pub borrower: Borrower,
+    options: Arc<ScanOptions>,
+    span: Span,
+    counts: Arc<Counts>,
+    groups: Sender,
+    borrower: Borrower,
+    /// Lacks a permit for each row group that [`Self::borrow_whole`] has let in.
+    held_whole: Arc<Semaphore>,
 }
 
 impl Planner {
+    pub fn new(options: Arc<ScanOptions>, span: Span, counts: Arc<Counts>, groups: Sender) -> Self {
+        let borrower = options.io.borrower(options.read_ahead);
+        let held_whole = Arc::new(Semaphore::new(MAX_HELD_WHOLE as usize));
+        Self { options, span, counts, groups, borrower, held_whole }
+    }
+
     pub async fn run(self, inputs: Vec<Input>) {
         let ended = self.plan(inputs).await;
         // The scan may have been dropped, and then nobody needs to know.
@@ -179,6 +190,17 @@ impl Planner {
         Ok(selected)
     }
 
+    /// Windows hide little of a distant store's latency, so there a large row group is held whole if
+    /// the pool can spare that. It is waited for only while the decoder has earlier ones to go on with.
+    async fn borrow_whole(&self, bytes: u64) -> Option<Held> {
+        let credit = tokio::select! {
+            biased;
+            credit = self.borrower.borrow(bytes as usize) => credit,
+            _ = self.held_whole.acquire_many(MAX_HELD_WHOLE) => return None,
+        };
+        Some((credit, self.held_whole.clone().try_acquire_owned().ok()))
+    }
+
     async fn request(
         &self,
         file: &Arc<OpenFile>,
@@ -193,16 +215,21 @@ impl Planner {
         // A quarter leaves room to fetch the next while this is decoded, which is worth less than
         // fetching this once.
         let most = self.share(if chunks().any(Chunk::is_checked_only_whole) { 2 } else { 4 });
-        let in_windows = bytes > most || groups.iter().any(|group| group.spills);
+        let (spills, io) = (groups.iter().any(|group| group.spills), &self.options.io);
+        let whole = if bytes > most && !spills { self.borrow_whole(bytes).await } else { None };
+        let in_windows = spills || bytes > most && whole.is_none();
         let credit = bytes.max(MIN_CREDIT_BYTES * ranges.len() as u64) + file.tail.len() as u64;
         let credit = credit.min(if in_windows { self.share(4) } else { self.share(4).max(bytes) });
-        let (credit, io) = (credit as usize, &self.options.io);
-        let credit = Arc::new(tokio::select! {
-            biased;
-            own = credits.clone().acquire_many_owned(credit as u32) => {
-                (io.credit(Use::Input, credit), Some(own.expect("the semaphore is never closed")))
-            }
-            borrowed = self.borrower.borrow(credit) => (borrowed, None),
+        let credit = Arc::new(match whole {
+            Some(held) => held,
+            None => tokio::select! {
+                biased;
+                own = credits.clone().acquire_many_owned(credit as u32) => {
+                    let own = own.expect("the semaphore is never closed");
+                    (io.credit(Use::Input, credit as usize), Some(own))
+                }
+                borrowed = self.borrower.borrow(credit as usize) => (borrowed, None),
+            },
         });
 
         // Rows would be delivered before the last of such a chunk had come, so it is read twice.

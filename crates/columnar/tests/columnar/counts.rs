@@ -121,7 +121,8 @@ async fn a_step_comes_in_one_batch_and_equal_routes_share_it() {
     let logs = logs().await;
     let (even, _) = logs.test("topic0", |event| event % 2 == 0);
     let routes = [&[&even][..], &[], &[&even]].map(|tests| logs.route(tests));
-    let mut scan = logs.scan(routes.into(), 52 * MIB);
+    let mut scan = logs.scan(routes.into(), 4 * MIB);
+    scan.lend(12 * MIB);
     for end in (35_000..ROWS as u64).step_by(35_000) {
         let read = scan.next_until(end).await.unwrap().unwrap();
         assert_eq!((read[0].position, read[1].batch.num_rows()), (end, 35_000));

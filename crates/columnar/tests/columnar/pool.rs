@@ -77,3 +77,22 @@ async fn a_scan_borrows_to_hide_latency_but_not_on_a_slow_line_or_a_near_store()
         assert!(heap < 16 * MIB, "{heap}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_scan_borrows_for_row_groups_that_its_own_share_would_read_in_windows() {
+    let read = async |read_ahead| {
+        let (input, options) =
+            import_hashes(&Watched::with_latency(LATENCY), 4_000_000, 250_000).await;
+        let io = pool(100 * MIB, read_ahead);
+        let options = ScanOptions { memory: 20 * MIB, io, read_ahead, ..options };
+        peak(async {
+            let (mut scan, began) = (Scan::start(vec![input], options), Instant::now());
+            while scan.next().await.unwrap().is_some() {}
+            began.elapsed()
+        })
+        .await
+    };
+    let ((alone, _), (borrowing, heap)) = (read(0).await, read(64 * MIB).await);
+    println!("{alone:?}, then {borrowing:?} in {heap}");
+    assert!(borrowing < alone / 2 && heap < 84 * MIB, "{alone:?}, then {borrowing:?} in {heap}");
+}

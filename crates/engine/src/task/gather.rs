@@ -57,6 +57,8 @@ impl Gather {
     pub async fn read(&mut self, reader: &mut Reader, end: u64) -> Result<(), Fault> {
         while reader.position < end {
             let start = reader.position;
+            // Each function would copy several batches into one.
+            reader.scan.lend(self.routes.first().map_or(0, |(spool, _)| spool.room()));
             let Some(routes) = reader.next_until(end).await? else { break };
             for ((spool, takes_all), read) in self.routes.iter_mut().zip(routes) {
                 let rows = read.batch.num_rows() as u64;

@@ -43,6 +43,11 @@ impl Spool {
         Self::new(&self.scratch, self.room.load(Relaxed) / of)
     }
 
+    /// The bytes that it and its siblings may yet hold in memory.
+    pub fn room(&self) -> usize {
+        self.room.load(Relaxed)
+    }
+
     pub fn size(&self) -> Size {
         self.size
     }
