@@ -97,8 +97,9 @@ pub struct Origin {
     /// The chain that one of an uploaded file's folders names, as `chain=base/` does.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub chain: Option<String>,
-    /// The CRC-32 of each column chunk, row group by row group, which readers check. Releases before
-    /// 0.3.0 recorded none. If an import gives none, a worker reads the file for them.
+    /// The CRC-32 of each column chunk, row group by row group, which readers check. Those of each
+    /// 512 KiB of the chunks that are longer may follow. Releases before 0.6.0 recorded only the
+    /// first kind, and those before 0.3.0 none. If an import gives none, a worker reads the file.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub chunk_crcs: Vec<u32>,
     /// A manifest, or a count in its name, showed that all the files of its export were imported.

@@ -9,6 +9,7 @@ use rebundle_model::layout::UploadKey;
 use rebundle_model::table::SourceFile;
 use rebundle_model::{Problem, ProblemKind};
 
+use crate::losses::have_same_checksums;
 use crate::stores::{Content, footer, read_problem, unless_unreadable};
 
 /// The files of the previous version that have checksums.
@@ -27,9 +28,12 @@ impl<'a> Recorded<'a> {
     }
 }
 
-/// Gives a file the checksums that it was `recorded` with, if it has none.
+/// Gives a file the checksums that it was `recorded` with, if it has none, or the same and more.
+/// It is then known for the file that it is, whichever release imports it again.
 pub fn inherit(file: &mut SourceFile, recorded: Option<&SourceFile>) {
-    if let Some(recorded) = recorded.filter(|_| file.origin.chunk_crcs.is_empty()) {
+    let agrees =
+        |it: &&SourceFile| file.origin.chunk_crcs.is_empty() || have_same_checksums(it, file);
+    if let Some(recorded) = recorded.filter(agrees) {
         file.footer_crc = recorded.footer_crc;
         file.origin.chunk_crcs.clone_from(&recorded.origin.chunk_crcs);
     }
@@ -97,4 +101,33 @@ pub async fn hold(input: &Input) -> Result<bool, Problem> {
         }
     };
     Ok(has_its_chunks && footer_crc.is_none_or(|crc| crc == footer.crc()))
+}
+
+#[cfg(test)]
+mod tests {
+    use rebundle_model::BlockRange;
+    use rebundle_model::table::Origin;
+
+    use super::*;
+
+    #[test]
+    fn a_file_keeps_the_checksums_of_an_earlier_release_unless_they_differ() {
+        let file = |crcs: &[u32]| SourceFile {
+            bucket: "data".into(),
+            key: "logs".into(),
+            bytes: 1,
+            rows: 1,
+            etag: "etag".into(),
+            footer_crc: Some(9),
+            blocks: BlockRange { start: 0, end: 1 },
+            origin: Origin { chunk_crcs: crcs.into(), ..Origin::default() },
+        };
+        for (given, kept) in
+            [(&[][..], &[1, 2][..]), (&[1, 2, 3], &[1, 2]), (&[1, 5, 3], &[1, 5, 3])]
+        {
+            let mut given = file(given);
+            inherit(&mut given, Some(&file(&[1, 2])));
+            assert_eq!(given, file(kept));
+        }
+    }
 }

@@ -139,6 +139,14 @@ pub async fn begin(
             Version { access, files, columns: &columns, block_column, coverage: &coverage };
         version.check(previous.as_ref(), flags, progress).await?;
     }
+    // The catalog has these already, and terabytes' worth would not fit one request.
+    for SourceFile { bucket, key, etag, origin, .. } in
+        files.iter_mut().map(|it| &mut it.input.file)
+    {
+        if recorded.find(bucket, key, etag).is_some() {
+            origin.chunk_crcs.clear();
+        }
+    }
     let bundles_dropped = previous.map_or(0, |previous| dropped(&previous.listing, &coverage));
     let listing = Listing { vouching, ..Listing::new(&coverage, Vec::new()) };
     let import = Import { columns, block_column, listing };
