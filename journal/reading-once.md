@@ -24,7 +24,7 @@ Twelve mixed models read 4.15 times their sources. Four of the causes were in th
 | Keep it on scratch disk | No record needed | A write and a read of every byte. Not built |
 | **A checksum for each window** | One fetch, and any memory | Two numbers for each MB in a listing. An open column holds two windows |
 
-Windows hide little latency. So on a distant store a scan borrows from its pool to hold such a row group whole: at 100 ms, in virtual time, 144 MB took 1.3 s and not 5.0.
+Windows hide little latency. So on a distant store a scan borrows from its pool to hold such a row group whole: at 100 ms, in virtual time, four million hashes took 1.3 s and not 5.0.
 
 ## Each change
 
@@ -55,7 +55,7 @@ It took 40% of the reader. Milliseconds for a bundle's `data` and `topic1`:
 | The same with AVX2 | 5.7 | 1.3 | 7.4 | 5.1 |
 | The same with neither | 9.4 | 1.8 | 11.8 | 6.9 |
 
-Padding makes matches that overlap themselves, in no order. A table of shuffles repeats any period without a branch. Every load and store is bounds-checked, which costs up to a fifth on LZ4 against raw pointers. Each kernel agreed with the libraries on 3 million sound and damaged pages, in what it gave and in what it refused.
+Padding makes matches that overlap themselves, in no order. A table of shuffles repeats any period without a branch. Every load and store is bounds-checked. A first version, with raw pointers and built for this processor, took 4.5 ms for LZ4's 5.5. Each kernel agreed with the libraries on 3 million sound and damaged pages, in what it gave and in what it refused.
 
 ## What is left
 

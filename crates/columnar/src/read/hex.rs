@@ -2,8 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, StringViewArray};
-use arrow::buffer::BooleanBuffer;
+use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::datatypes::DataType;
 use parquet::errors::Result;
 
@@ -33,18 +32,4 @@ pub(super) fn parse_array(stored: &ArrayRef) -> Result<ArrayRef> {
     let each = || texts.iter().map(|text| text.unwrap_or_default().as_bytes());
     parsed.extend_parsed(each(), texts.nulls(), each().map(<[u8]>::len).sum())?;
     Ok(Arc::new(parsed.finish()?))
-}
-
-/// Which of `texts` are not what writing their `parsed` bytes would give: `0x` and lower case.
-pub(super) fn irregular(texts: &StringViewArray, parsed: &BinaryArray) -> BooleanBuffer {
-    // Of the characters that parse, only capitals lack this bit.
-    let is_lower = |text: &[u8]| text.iter().fold(0x20, |all, byte| all & byte) != 0;
-    BooleanBuffer::collect_bool(texts.len(), |row| {
-        let (text, bytes) = (texts.value(row).as_bytes(), parsed.value(row));
-        let is_regular = match bytes {
-            [0] => text == b"0x00",
-            _ => text.len() == 2 + 2 * bytes.len() && is_lower(text),
-        };
-        texts.is_valid(row) && !is_regular
-    })
 }

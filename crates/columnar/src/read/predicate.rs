@@ -5,13 +5,12 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray};
 use arrow::buffer::BooleanBuffer;
-use arrow::compute::{cast, filter};
+use arrow::compute::cast;
 use arrow::datatypes::{DataType, FieldRef, UInt64Type};
 use rebundle_model::BlockRange;
 
 use super::hex;
 use super::page::invalid;
-use super::selection::{from_places, set_places};
 use crate::types::cast_stored;
 
 type Verdicts = Result<BooleanBuffer, String>;
@@ -47,26 +46,6 @@ impl ColumnPredicate {
         test: impl Fn(ArrayRef) -> Verdicts + Send + Sync + 'static,
     ) -> Self {
         Self::of(column.to_owned(), move |values| test(values.parsed()?))
-    }
-
-    /// Text that is `0x` and pairs of lower-case digits is judged by its bytes, as `Binary`. Any other
-    /// is judged as `Utf8View`.
-    pub fn hex(
-        column: &str,
-        on_bytes: impl Fn(ArrayRef) -> Verdicts + Send + Sync + 'static,
-        on_text: impl Fn(ArrayRef) -> Verdicts + Send + Sync + 'static,
-    ) -> Self {
-        Self::of(column.to_owned(), move |values| {
-            let (texts, bytes) = (values.as_type(&DataType::Utf8View)?, values.parsed()?);
-            let irregular = hex::irregular(texts.as_string_view(), bytes.as_binary());
-            let passed = on_bytes(bytes)?;
-            let places = set_places(&irregular);
-            if places.is_empty() {
-                return Ok(passed);
-            }
-            let others = filter(&texts, &irregular.clone().into()).map_err(|it| it.to_string())?;
-            Ok(&(&passed & &!&irregular) | &from_places(&places, &on_text(others)?, passed.len()))
-        })
     }
 
     /// Passes binary of this length, or text that is parsed to that. Null counts as empty.

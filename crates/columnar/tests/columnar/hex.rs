@@ -21,10 +21,6 @@ fn bytes_of(text: &str) -> Vec<u8> {
     pairs.map_or(vec![0], |all| all.chunks(2).map(|it| (16 * it[0] + it[1]) as u8).collect())
 }
 
-fn is_regular(text: &str) -> bool {
-    const_hex::encode_prefixed(bytes_of(text)) == text
-}
-
 fn text(random: &mut Random, widths: &[usize], spoilt_one_in: usize) -> String {
     let width = random.pick(widths);
     let mut text = const_hex::encode_prefixed(random.bytes(width));
@@ -74,13 +70,10 @@ async fn parsed_columns_and_their_tests_equal_those_of_the_text() {
             (ColumnPredicate::new(block.clone(), draw(2)), lot(&blocks, 2)),
             (ColumnPredicate::new(block.clone(), draw(5)), lot(&blocks, 5)),
             (ColumnPredicate::parsed("word", draw(2)), by_bytes.clone()),
+            (ColumnPredicate::new(word.clone(), draw(3)), by_text),
             (
-                ColumnPredicate::hex("word", draw(2), draw(3)).passing_null(),
-                each(&|row| match is_regular(texts.value(row)) {
-                    _ if texts.is_null(row) => true,
-                    true => by_bytes.value(row),
-                    false => by_text.value(row),
-                }),
+                ColumnPredicate::parsed("word", draw(2)).passing_null(),
+                each(&|row| texts.is_null(row) || by_bytes.value(row)),
             ),
             (ColumnPredicate::length(word, 0), each(&|row| length(row) == 0)),
             (ColumnPredicate::length(word, 32), each(&|row| length(row) == 32)),
