@@ -61,6 +61,14 @@ pub fn parts(matches: &Expr, type_of: impl Fn(&Expr) -> Option<DataType>) -> Vec
     parts
 }
 
+/// Whether `expr` decodes the same arguments by the same signature as `matches`, whole or in part.
+pub fn is_beside(expr: &Expr, matches: &Expr) -> bool {
+    let both = call_of::<Bound>(expr).zip(call_of::<Bound>(matches));
+    both.is_some_and(|((a, of_a), (b, of_b))| {
+        a.decoder == b.decoder && of_a == of_b && decoded(expr).is_none_or(|it| it == Decoded::Struct)
+    })
+}
+
 /// If `test` is a part that asks for a length: of what, and which.
 pub fn length_test(test: &Expr) -> Option<(&Expr, usize)> {
     let Expr::BinaryExpr(equal) = test else { return None };

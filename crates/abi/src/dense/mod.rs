@@ -9,7 +9,7 @@ use arrow::datatypes::DataType;
 use datafusion::logical_expr::Expr;
 
 pub use self::matching::{
-    Decoded, Part, decided, decoded, is_match, length_test, never_fails, parts,
+    Decoded, Part, decided, decoded, is_beside, is_match, length_test, never_fails, parts,
 };
 use crate::columns;
 use crate::decode::{Bound, Output};

@@ -43,14 +43,11 @@ pub fn flatten(pipeline: &Pipeline, is_routed: bool) -> Result<Flat> {
     let mut tests = Vec::new();
     let mut steps = Steps::new(&pipeline.scan, is_routed);
     for matches in &known {
-        let mut rest = matches.clone();
         for part in implied.parts(matches).into_iter().filter(|_| is_routed) {
             tests.push(part.test);
-            if let (Expr::ScalarFunction(call), Some(stand_in)) = (&mut rest, part.stand_in) {
-                call.args[part.argument] = stand_in;
-            }
+            steps.stand_ins.extend(part.stand_in.map(|it| (matches.clone(), part.argument, it)));
         }
-        steps.conditions.push(rest);
+        steps.conditions.push(matches.clone());
     }
 
     let mut values = (0..pipeline.scan.fields().len()).map(column).collect_vec();
@@ -115,6 +112,7 @@ fn is_of_columns(expr: &Expr) -> bool {
     matches!(expr, Expr::ScalarFunction(call) if call.args.iter().all(is_plain))
 }
 
+#[derive(Default)]
 struct Steps {
     done: Vec<Step>,
     /// Of the next step.
@@ -122,6 +120,8 @@ struct Steps {
     conditions: Vec<Expr>,
     /// Where the parsed hex of each of the scan's texts is.
     parsed: HashMap<usize, usize>,
+    /// For a match's argument that the scan has tested, what saves reading it.
+    stand_ins: Vec<(Expr, usize, Expr)>,
     /// The decodings that have become columns.
     shared: HashMap<Expr, Expr>,
 }
@@ -135,7 +135,7 @@ impl Steps {
                 input.push(Arc::new(Field::clone(field).with_data_type(dense::PARSED_HEX)));
             }
         }
-        Self { done: Vec::new(), input, conditions: Vec::new(), parsed, shared: HashMap::new() }
+        Self { input, parsed, ..Self::default() }
     }
 
     /// Has their matches computed first, and each nested field that they use twice.
@@ -174,8 +174,16 @@ impl Steps {
         let input = Arc::new(Schema::new(self.input.clone()));
         let step = Step { input, conditions: take(&mut self.conditions), outputs };
         let parsed = |it: &Expr| self.parsed.get(&position(it.try_as_col()?)).copied().map(column);
-        let on_parsed = |expr| Ok(Transformed::yes(dense::on_parsed(expr, parsed)));
-        let step = step.rewrite(|expr| expr.transform_up(on_parsed).data())?;
+        let on_route = |mut expr: Expr| {
+            let stand_ins = self.stand_ins.iter().filter(|it| dense::is_beside(&expr, &it.0));
+            for (_, argument, stand_in) in stand_ins.collect_vec() {
+                if let Expr::ScalarFunction(call) = &mut expr {
+                    call.args[*argument] = stand_in.clone();
+                }
+            }
+            Ok(Transformed::yes(dense::on_parsed(expr, parsed)))
+        };
+        let step = step.rewrite(|expr| expr.transform_up(on_route).data())?;
         self.done.push(step);
         Ok(())
     }
