@@ -1,6 +1,7 @@
 //! Reads an argument that holds bytes, as binary of any kind or as hex text.
 
 use std::borrow::Cow;
+use std::iter::zip;
 
 use arrow::array::{
     Array, ArrayRef, AsArray, BinaryArray, BinaryViewArray, BooleanArray, FixedSizeBinaryArray,
@@ -119,7 +120,8 @@ impl ByteColumn {
     }
 
     pub fn views(&self) -> BinaryViewArray {
-        let views = cast(self.array(), &DataType::BinaryView).expect("any bytes can be viewed");
+        let views =
+            cast_layout(self.array(), &DataType::BinaryView).expect("any bytes can be viewed");
         views.as_binary_view().clone()
     }
 
@@ -133,6 +135,27 @@ impl ByteColumn {
         in_layout!(self, array => rows.map([0; WORD], |row| array.value(row).as_array().copied()))
             .into()
     }
+}
+
+/// As Arrow's cast, which would copy values of a fixed width one by one.
+pub fn cast_layout(array: &dyn Array, to: &DataType) -> Result<ArrayRef> {
+    match (array.as_fixed_size_binary_opt(), to) {
+        (Some(fixed), DataType::Binary | DataType::BinaryView) if fixed.null_count() == 0 => {
+            fits_offsets(fixed.value_data().len())?;
+            let width = fixed.value_length() as usize;
+            let offsets = OffsetBuffer::from_repeated_length(width, fixed.len());
+            Ok(cast(&BinaryArray::try_new(offsets, fixed.values().clone(), None)?, to)?)
+        }
+        _ => Ok(cast(array, to)?),
+    }
+}
+
+/// The length of every value, if there are some and they have the same.
+pub fn even_width(array: &BinaryArray) -> Option<usize> {
+    let offsets = &array.offsets()[..];
+    let width = offsets.get(1)? - offsets[0];
+    let differences = zip(offsets, &offsets[1..]).fold(0, |any, (a, b)| any | ((b - a) ^ width));
+    (differences == 0).then_some(width as usize)
 }
 
 /// Text that is not hex gives `invalid`.
@@ -200,7 +223,7 @@ pub fn text_type(is_dense: bool) -> DataType {
     if is_dense { DataType::Utf8 } else { DataType::Utf8View }
 }
 
-fn fits_offsets(bytes: usize) -> Result<i32> {
+pub fn fits_offsets(bytes: usize) -> Result<i32> {
     let too_large = |_| DataFusionError::ResourcesExhausted("a batch has over 2 GiB of hex".into());
     i32::try_from(bytes).map_err(too_large)
 }

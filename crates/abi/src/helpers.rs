@@ -3,9 +3,7 @@
 use std::sync::Arc;
 
 use alloy_primitives::keccak256;
-use arrow::array::{
-    Array, ArrayRef, AsArray, BinaryViewArray, FixedSizeBinaryArray, Int32Array, StringArray,
-};
+use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray, FixedSizeBinaryArray, Int32Array};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, FieldRef};
 use datafusion::common::ScalarValue;
@@ -19,7 +17,7 @@ use crate::bytes::ByteColumn;
 use crate::decode::any_arguments;
 use crate::decoder::Framing;
 use crate::signature::{Abis, Kind};
-use crate::types::{ADDRESS, SELECTOR, WORD};
+use crate::types::SELECTOR;
 use crate::{bytes, refuse};
 
 pub fn functions(abis: &Arc<Abis>) -> impl Iterator<Item = ScalarUDF> {
@@ -47,6 +45,11 @@ pub fn length(bytes: Expr) -> Expr {
 /// Where a call has its selector. The rest of a text is not looked at.
 pub fn first_bytes(bytes: Expr) -> Expr {
     call("selector_of", Operation::FirstBytes, bytes)
+}
+
+/// The same bytes, behind views.
+pub fn views(bytes: Expr) -> Expr {
+    call("views", Operation::Unhex, bytes)
 }
 
 fn call(name: &'static str, operation: Operation, argument: Expr) -> Expr {
@@ -125,7 +128,7 @@ impl ScalarUDFImpl for Helper {
         let column = args.args[0].to_array(args.number_rows)?;
         let result: ArrayRef = match &self.operation {
             Operation::Hex { .. } => {
-                cast(&hex(&ByteColumn::of(&column, None)?)?, args.return_type())?
+                cast(&crate::hex::encode(&ByteColumn::of(&column, None)?)?, args.return_type())?
             }
             Operation::ParseHex => Arc::new(bytes::parse_hex(&column, Some(bytes::UNFIT))?),
             Operation::Length => {
@@ -170,25 +173,6 @@ fn selectors(column: &ArrayRef) -> Result<FixedSizeBinaryArray> {
     };
     let texts = cast(column, &DataType::Utf8View)?;
     Ok(collect(texts.as_string_view().iter().map(|text| selector(text?))))
-}
-
-fn hex(column: &ByteColumn) -> Result<StringArray> {
-    let dense = cast(column.array(), &DataType::Binary)?;
-    let dense = dense.as_binary::<i32>();
-    let place = |row: usize| (dense.offsets()[row] - dense.offsets()[0]) as usize;
-    // One long call spends its time in the vector loop, where one for each value would not.
-    let digits =
-        const_hex::encode(&dense.value_data()[dense.offsets()[0] as usize..][..place(dense.len())]);
-    let write = |row, text: &mut Vec<u8>| {
-        let digits = &digits.as_bytes()[2 * place(row)..2 * place(row + 1)];
-        text.extend_from_slice(b"0x");
-        match (digits.as_array::<{ 2 * ADDRESS }>(), digits.as_array::<{ 2 * WORD }>()) {
-            (Some(address), _) => text.extend_from_slice(address),
-            (_, Some(word)) => text.extend_from_slice(word),
-            _ => text.extend_from_slice(digits),
-        }
-    };
-    bytes::texts(dense.len(), digits.len() + 2 * dense.len(), dense.nulls().cloned(), write)
 }
 
 /// What a signature's logs or calls start with. An anonymous event has nothing.

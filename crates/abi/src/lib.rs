@@ -14,6 +14,7 @@ pub mod dense;
 mod equality;
 mod fit;
 mod helpers;
+mod hex;
 mod integer;
 mod leaves;
 mod mixed;

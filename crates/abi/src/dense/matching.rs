@@ -65,7 +65,9 @@ pub fn parts(matches: &Expr, type_of: impl Fn(&Expr) -> Option<DataType>) -> Vec
 pub fn is_beside(expr: &Expr, matches: &Expr) -> bool {
     let both = call_of::<Bound>(expr).zip(call_of::<Bound>(matches));
     both.is_some_and(|((a, of_a), (b, of_b))| {
-        a.decoder == b.decoder && of_a == of_b && decoded(expr).is_none_or(|it| it == Decoded::Struct)
+        a.decoder == b.decoder
+            && of_a == of_b
+            && decoded(expr).is_none_or(|it| it == Decoded::Struct)
     })
 }
 

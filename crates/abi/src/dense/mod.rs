@@ -11,11 +11,13 @@ use datafusion::logical_expr::Expr;
 pub use self::matching::{
     Decoded, Part, decided, decoded, is_beside, is_match, length_test, never_fails, parts,
 };
+pub use crate::bytes::{cast_layout, even_width};
 use crate::columns;
 use crate::decode::{Bound, Output};
 use crate::equality::Equal;
 pub use crate::equality::equality;
 use crate::helpers::Helper;
+pub use crate::helpers::views;
 use crate::numbers::Convert;
 pub use crate::rewrite::narrow;
 use crate::types::Scalar;

@@ -23,7 +23,7 @@ use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext
 use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
 use futures::{StreamExt, TryStreamExt, future, stream};
 use itertools::Itertools;
-use rebundle_abi::dense::FieldReader;
+use rebundle_abi::dense::{FieldReader, even_width};
 use rebundle_columnar::is_true;
 
 use super::growth::{self, Growth};
@@ -134,7 +134,7 @@ impl Stage {
 /// Arrow would work out each offset by itself, even where all values have one width.
 fn filter(array: &ArrayRef, rows: &Selection) -> Result<ArrayRef> {
     let even =
-        array.as_binary_opt::<i32>().filter(|_| rows.count() < array.len()).and_then(even_width);
+        array.as_binary_opt::<i32>().filter(|_| rows.count() < array.len()).and_then(as_fixed);
     let Some(even) = even else { return Ok(rows.filter.filter(array)?) };
     let kept = rows.filter.filter(&even)?;
     let (width, values, nulls) = kept.as_fixed_size_binary().clone().into_parts();
@@ -142,14 +142,10 @@ fn filter(array: &ArrayRef, rows: &Selection) -> Result<ArrayRef> {
     Ok(Arc::new(BinaryArray::try_new(offsets, values, nulls)?))
 }
 
-fn even_width(array: &BinaryArray) -> Option<FixedSizeBinaryArray> {
-    let offsets = &array.offsets()[..];
-    let width = offsets.get(1)? - offsets[0];
-    let differences = zip(offsets, &offsets[1..]).fold(0, |any, (a, b)| any | ((b - a) ^ width));
-    let length = (offsets[array.len()] - offsets[0]) as usize;
-    let values = array.values().slice_with_length(offsets[0] as usize, length);
-    (differences == 0 && width > 0)
-        .then(|| FixedSizeBinaryArray::new(width, values, array.nulls().cloned()))
+fn as_fixed(array: &BinaryArray) -> Option<FixedSizeBinaryArray> {
+    let width = even_width(array).filter(|width| *width > 0)?;
+    let values = array.values().slice_with_length(array.offsets()[0] as usize, width * array.len());
+    Some(FixedSizeBinaryArray::new(width as i32, values, array.nulls().cloned()))
 }
 
 /// Some rows of a batch.

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Schema, SchemaRef};
+use datafusion::common::DFSchema;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::error::Result;
 use datafusion::execution::SessionState;
@@ -14,15 +15,16 @@ use datafusion::logical_expr::{Expr, cast};
 use itertools::Itertools;
 use rebundle_abi::{CANONICAL_HEX, dense};
 
+use super::choose::choice;
 use super::direct::Direct;
-use super::pipeline::{Step, position};
+use super::pipeline::{Step, by_position, position};
 use crate::batches::assemble;
 
 /// Runs `steps` on an input that has the `actual` types in place of the ones they were planned for.
 pub fn lower(steps: Vec<Step>, actual: &SchemaRef, session: &SessionState) -> Result<Direct> {
     let mut direct = Direct::default();
     for step in steps {
-        let planned = Arc::clone(&step.input);
+        let planned = by_position(step.input.fields())?;
         let actual = Arc::clone(direct.output().unwrap_or(actual));
         let step = step.rewrite(|expr| lower_expr(expr, true, &planned, &actual))?;
         direct.push(&step, &actual, session)?;
@@ -33,18 +35,23 @@ pub fn lower(steps: Vec<Step>, actual: &SchemaRef, session: &SessionState) -> Re
 /// The way back. Views point into the dense columns, and copy nothing.
 pub fn as_planned(batch: &RecordBatch, planned: &SchemaRef) -> Result<RecordBatch> {
     let columns = batch.columns().iter().zip(planned.fields());
-    let columns = columns.map(|(column, field)| arrow::compute::cast(column, field.data_type()));
+    let columns = columns.map(|(column, field)| dense::cast_layout(column, field.data_type()));
     Ok(assemble(planned, columns.try_collect()?, batch.num_rows())?)
 }
 
 /// With `may_be_dense`, whatever reads the expression takes bytes and text in any layout.
-fn lower_expr(expr: Expr, may_be_dense: bool, planned: &Schema, actual: &Schema) -> Result<Expr> {
+pub fn lower_expr(
+    expr: Expr,
+    may_be_dense: bool,
+    planned: &DFSchema,
+    actual: &Schema,
+) -> Result<Expr> {
     if let Expr::Column(column) = &expr {
-        let [planned, actual] = [planned, actual].map(|it| it.field(position(column)).data_type());
-        return Ok(if may_be_dense || planned == actual {
-            expr
-        } else {
-            cast(expr, planned.clone())
+        let at = position(column);
+        return Ok(match (planned.field(at).data_type(), actual.field(at).data_type()) {
+            (planned, actual) if may_be_dense || planned == actual => expr,
+            (DataType::BinaryView, DataType::FixedSizeBinary(_)) => dense::views(expr),
+            (planned, _) => cast(expr, planned.clone()),
         });
     }
     let is_dense_bytes = |operand: &Expr| match operand {
@@ -54,7 +61,8 @@ fn lower_expr(expr: Expr, may_be_dense: bool, planned: &Schema, actual: &Schema)
         }
         other => dense::fixed_width(other).is_some(),
     };
-    let expr = dense::equality(&expr, is_dense_bytes).unwrap_or(expr);
+    let expr =
+        dense::equality(&expr, is_dense_bytes).or_else(|| choice(&expr, planned)).unwrap_or(expr);
     let takes_dense = match &expr {
         Expr::IsNull(_) | Expr::IsNotNull(_) => true,
         // It gives the layout that it is given, and no fixed width has room for both spellings.
@@ -68,7 +76,7 @@ fn lower_expr(expr: Expr, may_be_dense: bool, planned: &Schema, actual: &Schema)
     let expr = stacker::maybe_grow(64 << 10, 1 << 20, || expr.map_children(operand))?.data;
     Ok(match dense::fixed_width(&expr) {
         Some(fixed) if may_be_dense => fixed,
-        Some(fixed) => cast(fixed, DataType::BinaryView),
+        Some(fixed) => dense::views(fixed),
         None => dense::text(&expr).filter(|_| may_be_dense).unwrap_or(expr),
     })
 }

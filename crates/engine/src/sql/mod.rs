@@ -6,6 +6,7 @@
 //! on dense columns. The rest of a plan runs on [`operators`]. Before all that, [`whole`] turns joins to
 //! tables that are read whole into projections.
 
+mod choose;
 mod class;
 mod cross_bundle;
 mod demands;

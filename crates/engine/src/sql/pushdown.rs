@@ -18,6 +18,7 @@ use itertools::Itertools;
 use rebundle_abi::dense;
 use rebundle_columnar::{ColumnPredicate, Prune, is_true};
 
+use super::lower::lower_expr;
 use super::pipeline::{by_position, column, columns_used, substitute};
 use super::{normal, prune};
 
@@ -76,6 +77,7 @@ fn predicate(test: &Expr, field: &FieldRef, session: &SessionState) -> Result<Co
         false => (test.clone(), field.data_type().clone()),
     };
     let alone = by_position(&[Arc::new(Field::new("", given.clone(), true))])?;
+    let test = lower_expr(test, true, &alone, alone.as_arrow())?;
     let planning = PhysicalPlanningContext::default();
     let test = create_physical_expr(&test, &alone, session.execution_props(), &planning)?;
     let passing = move |values: ArrayRef| -> Result<BooleanBuffer> {

@@ -18,7 +18,7 @@ const ROWS: usize = 3000;
 const TYPES: [&str; 9] =
     ["address", "uint256", "int256", "uint160", "int24", "uint48", "bool", "bytes32", "bytes4"];
 /// `_` stands for a decoding, `@` for another, and `LOGS` for the source.
-const QUERIES: [&str; 12] = [
+const QUERIES: [&str; 13] = [
     "SELECT block_number, address, e.a AS a, e.b AS b, e.c AS c, e.d AS d \
      FROM (SELECT *, _ AS e FROM LOGS) WHERE e IS NOT NULL",
     "SELECT block_number, topic0, data, e.a AS a, e.c AS c FROM (SELECT *, _ AS e FROM LOGS)",
@@ -40,6 +40,10 @@ const QUERIES: [&str; 12] = [
      FROM (SELECT *, _ AS e, @ AS f FROM LOGS)",
     "SELECT block_number, hex(address) AS a, e.v AS v FROM (SELECT *, _ AS e FROM LOGS) \
      WHERE e IS NOT NULL AND hex(address) IN ('HEX1', 'HEX2')",
+    "SELECT block_number, CASE WHEN address = CONTRACT1 THEN 'one' WHEN e.v > 3 THEN 'a text of many bytes' END AS k, \
+     CASE WHEN topic1 = topic2 THEN e.v WHEN block_number > 1500 THEN f.v ELSE e.v END AS v, \
+     CASE WHEN e.v = f.v THEN NULL WHEN topic3 IS NULL THEN block_number ELSE -1 END AS n \
+     FROM (SELECT *, _ AS e, @ AS f FROM LOGS)",
 ];
 
 struct Event {

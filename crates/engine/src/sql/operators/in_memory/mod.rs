@@ -18,7 +18,6 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch};
-use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use arrow::row::{RowConverter, Rows, SortField};
 use datafusion::common::tree_node::{TransformedResult, TreeNode};
@@ -31,6 +30,7 @@ use datafusion::physical_expr::PhysicalSortExpr;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
+use rebundle_abi::dense::cast_layout;
 use rebundle_sql::{any_node, canonical_keys};
 
 use self::group::Group;
@@ -180,8 +180,9 @@ impl Node {
                 Kind::Cast(input) => {
                     let rows = input.run(step).await?;
                     let columns = rows.columns().iter().zip(schema.fields());
-                    let columns =
-                        columns.map(|(it, field)| cast(it, field.data_type())).try_collect()?;
+                    let columns = columns
+                        .map(|(it, field)| cast_layout(it, field.data_type()))
+                        .try_collect()?;
                     Held::new(assemble(schema, columns, rows.num_rows())?, memory)
                 }
                 Kind::Union(arms) => {
