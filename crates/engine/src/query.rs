@@ -8,7 +8,6 @@ use arrow::datatypes::{DataType, Int64Type, SchemaRef};
 use arrow::row::{RowConverter, SortField};
 use futures::{StreamExt, TryStreamExt, future};
 use itertools::Itertools;
-use rebundle_model::plan::Splitting;
 use rebundle_model::{BlockRange, Problem};
 
 use crate::batches::assemble;
@@ -33,12 +32,10 @@ impl Query {
             return Err(Problem::invalid(format!("`SOURCE` gives no integer `{block_column}`"))
                 .hint("select it too, since the function gets its rows block by block"));
         }
-        let unites = sql.explain().lines().any(|line| line.trim() == "Union");
-        let keeps_order = sql.splitting == Splitting::Rows && sql.routes().len() == 1 && !unites;
         Ok(Self {
             schema: rebundle_python::plain_schema(&sql.output),
             block_column: block_column.to_owned(),
-            has_order: keeps_order || sql.orders_rows(),
+            has_order: sql.keeps_order() || sql.orders_rows(),
             sql: Arc::new(sql),
         })
     }

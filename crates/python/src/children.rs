@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use procfs::process::Process;
-use rebundle_footprint::Footprint;
+use rebundle_footprint::{Footprint, anonymous_pages};
 use rustix::process::{
     Pid, PidfdFlags, Signal, WaitId, WaitIdOptions, pidfd_open, pidfd_send_signal, waitid,
 };
@@ -25,7 +25,11 @@ use crate::shared::Shared;
 const CROWDED: f64 = 0.75;
 /// About what an interpreter takes once it has imported pyarrow and numpy.
 const NEWCOMER_BYTES: u64 = 100 << 20;
-const WATCH_PAUSE: Duration = Duration::from_millis(10);
+const SHORTEST_PAUSE: Duration = Duration::from_millis(10);
+/// The room that is left is looked at again before it could be used up at this rate.
+const BYTES_PER_SECOND: f64 = 4e9;
+/// Bounds that pause, since the same thread waits for processes that have ended.
+const MOST_ROOM: u64 = 256 << 20;
 const FREEZE_PAUSE: Duration = Duration::from_micros(50);
 const FOREVER: i32 = -1;
 /// A template that has not forked for so long is the first to go.
@@ -51,6 +55,8 @@ pub struct Children {
     footprint: Mutex<Footprint>,
     /// They have ended. Each is its template's to wait for, or the slot's once that is gone.
     zombies: Mutex<Vec<(OwnedFd, Process)>>,
+    /// The size of the slot itself, when it held nothing that it had freed.
+    trimmed: Mutex<u64>,
     watching: Once,
 }
 
@@ -76,8 +82,8 @@ struct State {
 impl Children {
     pub fn new(slot_memory: u64) -> Self {
         let crowded = (slot_memory as f64 * CROWDED) as u64;
-        let (all, footprint, zombies) = Default::default();
-        Self { crowded, all, footprint, zombies, watching: Once::new() }
+        let (all, footprint, zombies, trimmed) = Default::default();
+        Self { crowded, all, footprint, zombies, trimmed, watching: Once::new() }
     }
 
     pub fn start(self: &Arc<Self>, mut command: Command, hold: &Hold) -> io::Result<Arc<Child>> {
@@ -110,15 +116,32 @@ impl Children {
         self.watching.call_once(|| {
             let children = Arc::downgrade(self);
             thread::spawn(move || {
-                while children.upgrade().map(|children| children.make_room(0)).is_some() {
-                    thread::sleep(WATCH_PAUSE);
+                while let Some(room) = children.upgrade().map(|children| children.make_room(0)) {
+                    let pause = Duration::from_secs_f64(room as f64 / BYTES_PER_SECOND);
+                    thread::sleep(pause.max(SHORTEST_PAUSE));
                 }
             });
         });
         Ok(child)
     }
 
-    fn make_room(&self, wanted: u64) {
+    /// Has the allocator `give_back` what earlier tasks have freed, if that may be much. A little
+    /// is better kept, as the next task would only ask for it again.
+    pub fn trim_slot(&self, give_back: impl FnOnce()) {
+        let size = || {
+            let sizes = Process::myself().and_then(|slot| slot.statm());
+            sizes.map_or(0, |sizes| anonymous_pages(&sizes) * procfs::page_size())
+        };
+        let mut trimmed = self.trimmed.lock();
+        *trimmed = size().min(*trimmed);
+        if size().saturating_sub(*trimmed) > self.crowded / 4 {
+            give_back();
+            *trimmed = size();
+        }
+    }
+
+    /// Gives the bytes that are known to be left.
+    fn make_room(&self, wanted: u64) -> u64 {
         self.reap();
         let mut footprint = self.footprint.lock();
         let mut living: Vec<_> = {
@@ -133,17 +156,21 @@ impl Children {
             let worth = template.map(|(stage, used)| (used.elapsed() < STALE, stage));
             (worth.is_none(), worth, Reverse(child.born))
         });
-        let Ok(slot) = Process::myself() else { return };
+        let Ok(slot) = Process::myself() else { return 0 };
         let (processes, most) = (living.iter().map(|it| &it.process), self.crowded);
         let (processes, most) = (Vec::from_iter(processes), most.saturating_sub(wanted));
-        let mut may_be_crowded = true;
+        let (mut may_be_crowded, mut used) = (true, most);
         for child in living.iter().filter(|child| !child.state.lock().is_held()) {
-            may_be_crowded = may_be_crowded && footprint.bytes(&slot, &processes, most) > most;
+            if may_be_crowded {
+                used = footprint.bytes(&slot, &processes, most);
+                may_be_crowded = used > most;
+            }
             let template = child.state.lock().template;
             if may_be_crowded || template.is_some_and(|(_, used)| used.elapsed() > TEMPLATE_LIFE) {
                 child.evict();
             }
         }
+        most.saturating_sub(used).min(MOST_ROOM)
     }
 
     fn reap(&self) {

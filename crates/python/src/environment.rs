@@ -88,25 +88,16 @@ impl Host {
         function: &str,
         packages: Option<&Packages>,
     ) -> Result<Starter, Problem> {
-        let find = |suits: &dyn Fn(&Environment) -> bool| {
+        let known = {
             let mut commons = self.commons.lock();
             commons.retain(|it| Arc::strong_count(it) > 1 || it.has_templates());
-            commons
-                .iter()
-                .find(|it| it.environment.has(packages) && suits(&it.environment))
-                .cloned()
+            commons.iter().find(|it| it.environment.has(packages)).cloned()
         };
-        // A prepared interpreter is asked again, since its operator may have changed its packages.
-        if let Some(common) = find(&|_| packages.is_some()) {
+        if let Some(common) = known {
             return Ok(Starter::new(common, function));
         }
-        let environment = self.environment(packages).await?;
-        let common = find(&|known| known.interpreter == environment.interpreter);
-        let common = common.unwrap_or_else(|| {
-            let common = Arc::new(Common::new(environment));
-            self.commons.lock().push(Arc::clone(&common));
-            common
-        });
+        let common = Arc::new(Common::new(self.environment(packages).await?));
+        self.commons.lock().push(Arc::clone(&common));
         Ok(Starter::new(common, function))
     }
 
@@ -153,9 +144,7 @@ async fn prepared(program: &Path) -> Result<Interpreter, Problem> {
 
 impl Environment {
     fn has(&self, packages: Option<&Packages>) -> bool {
-        self.packages.as_ref() == packages
-            && self.interpreter.executable.exists()
-            && self.is_intact()
+        self.packages.as_ref() == packages && self.interpreter.is_unchanged() && self.is_intact()
     }
 
     /// Otherwise each task starts an interpreter.

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
+use std::time::SystemTime;
 
 use pep440_rs::{Version, VersionSpecifiers};
 use rebundle_model::Problem;
@@ -15,7 +16,7 @@ use crate::metadata::Metadata;
 /// By each package's normalised name.
 pub type Versions = BTreeMap<String, String>;
 
-#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[derive(Clone, Debug, Deserialize)]
 pub struct Interpreter {
     /// The interpreter itself, even if it was reached through a script such as pyenv's shim.
     pub executable: PathBuf,
@@ -30,6 +31,9 @@ pub struct Interpreter {
     markers: marker::Variables,
     prefixes: Vec<PathBuf>,
     path: Vec<PathBuf>,
+    /// When it was probed: the times of the program that named it, and of its packages' folders.
+    #[serde(skip)]
+    stamps: Vec<(PathBuf, Option<SystemTime>)>,
 }
 
 impl Interpreter {
@@ -42,7 +46,14 @@ impl Interpreter {
         command.args(["-I", "-c", include_str!("probe.py")]);
         let printed = output(&mut command).await.map_err(unusable)?;
         let facts = printed.lines().last().unwrap_or_default();
-        serde_json::from_str(facts).map_err(|error| unusable(error.to_string()))
+        let own: Self = serde_json::from_str(facts).map_err(|error| unusable(error.to_string()))?;
+        let paths = own.path.iter().map(PathBuf::as_path).chain([program]);
+        Ok(Self { stamps: paths.map(|path| (path.to_owned(), modified(path))).collect(), ..own })
+    }
+
+    /// No package has been installed or removed since it was probed.
+    pub fn is_unchanged(&self) -> bool {
+        self.executable.exists() && self.stamps.iter().all(|(path, then)| modified(path) == *then)
     }
 
     /// A package that it lacks is left out. An import of that one says what to do.
@@ -90,6 +101,10 @@ impl Interpreter {
         });
         libraries.chain(installed.cloned()).chain([self.executable.clone()]).collect()
     }
+}
+
+fn modified(path: &Path) -> Option<SystemTime> {
+    path.metadata().and_then(|file| file.modified()).ok()
 }
 
 /// What a program prints, or else what it complains of.

@@ -19,9 +19,9 @@ from rebundle_conversions import wrap
 
 # What these libraries import only in their first call, which every fork would do again.
 LATE_IMPORTS = {
-    "duckdb": ["pyarrow.dataset"],
     "numpy": ["numpy.random"],
     "pandas": ["pyarrow.pandas_compat"],
+    "pyarrow": ["pyarrow.acero", "pyarrow.dataset"],
 }
 TIMERS = (signal.ITIMER_REAL, signal.ITIMER_VIRTUAL, signal.ITIMER_PROF)
 

@@ -138,6 +138,11 @@ impl Starter {
         Ok(self.modules.get().map_or(&[], Vec::as_slice))
     }
 
+    /// Calls `give_back` if memory that the slot has freed would count towards the function's.
+    pub fn trim_slot(&self, give_back: impl FnOnce()) {
+        self.common.environment.children.trim_slot(give_back);
+    }
+
     /// Keeps the function's processes from being evicted, but not its templates.
     pub fn hold(&self) -> Hold {
         self.hold.clone()

@@ -142,7 +142,7 @@ pub async fn check(
     let share = timeout(check.sample_time, read_share(check, function.source_columns(), stores));
     let (share, found) = tokio::join!(share, trials.run());
     let mut found = found?;
-    lock.is_light = !lock.by_block && found.is_light();
+    lock.is_light = is_transform && several.is_some_and(|rows| found.is_light(rows));
     let splitting = match &sql {
         Some(sql) => sql.splitting.in_task(true),
         None if lock.is_stateless => Splitting::Blocks,

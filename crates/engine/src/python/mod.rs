@@ -111,8 +111,7 @@ struct Program {
 
 impl Program {
     async fn start(&self, print: &Printer) -> Result<(Session, Description), Failure> {
-        // What earlier tasks have freed would count towards this function's memory.
-        mimalloc::collect(true);
+        self.starter.trim_slot(|| mimalloc::collect(true));
         self.starter.start(&self.terms, &**print).await
     }
 }

@@ -21,7 +21,7 @@ use rebundle_python::Entry;
 use tokio::time::{Instant, timeout_at};
 
 use super::digest::Digest;
-use super::{Argument, BATCH_ROWS, PythonFunction, is_pulse};
+use super::{Argument, PythonFunction, is_pulse};
 use crate::batches::visible_bytes;
 use crate::check::cells;
 use crate::sample::{Coverage, Held, Sample};
@@ -450,11 +450,11 @@ impl<'a> Trials<'a> {
 }
 
 impl Findings {
-    /// Whether the largest batch would give no more output than a call should.
-    pub fn is_light(&self) -> bool {
+    /// Whether a batch of so many rows would give no more output than a call should.
+    pub fn is_light(&self, rows: u64) -> bool {
         self.rows_seen > 0
             && self.trouble.is_none()
-            && self.bytes_made <= self.rows_given * (OUTPUT_BYTES / BATCH_ROWS)
+            && self.bytes_made <= self.rows_given * (OUTPUT_BYTES / rows as usize)
     }
 
     /// A column that has held only nulls takes its type from a later batch. If it `may_widen`, so

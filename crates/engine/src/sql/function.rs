@@ -214,6 +214,12 @@ impl SqlFunction {
         &self.reads
     }
 
+    /// Whether its rows come in the order of those that they are made from.
+    pub fn keeps_order(&self) -> bool {
+        let mixes = |node: &LogicalPlan| matches!(node, LogicalPlan::Union(_));
+        self.splitting == Splitting::Rows && self.routes.len() == 1 && !any_node(&self.plan, mixes)
+    }
+
     pub fn flow(&self) -> Option<Flow> {
         flow::of(&self.plan)
     }
