@@ -31,7 +31,7 @@ In a 512 MiB slot, one block of 300,000 rows of 256 bytes fits, and one of 3 mil
 | Compare a checksum of all that the file can reach, and reuse the process | 9 to 77 ms | 0.2.0. It cannot see into a library, and took a filling cache for state |
 | Trust only listed libraries | | Built and dropped: the list is a judgement, and no proof |
 | Fork after the imports | 20 to 110 ms | It hangs after Polars has started, and the sandbox forbids it |
-| **A new process and folder for every task** | 300 to 640 ms | Nothing can be left over |
+| **A new process and folder for every task** | 300 to 640 ms | Nothing can be left over. It is now [a fork](python-templates.md) |
 
 A new process does not make a split safe, so only `STATEFUL = False` allows one. Without it a hot bundle
 stays on one slot, and a lost worker loses all of it. For 42,000 bundles on 800 slots, those figures

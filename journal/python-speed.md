@@ -4,7 +4,7 @@ Job C ran at 0.75 times a Polars pool that calls the same function, and a Python
 took 1.2 s where SQL took 0.15. Two things were changed: batches cross in shared memory, and an idle
 slot starts the next interpreter ahead of time.
 
-Everything here is from release builds on a 32-core EPYC virtual machine with a load average of 35
+[Templates](python-templates.md) have since replaced the spare interpreter. Everything here is from release builds on a 32-core EPYC virtual machine with a load average of 35
 to 180, and other work on the measured cores. **So trust the CPU times, not the wall times.** The
 rows of every run were checked.
 
