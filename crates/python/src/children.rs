@@ -126,15 +126,15 @@ impl Children {
     }
 
     /// Has the allocator `give_back` what earlier tasks have freed, if that may be much. A little
-    /// is better kept, as the next task would only ask for it again.
-    pub fn trim_slot(&self, give_back: impl FnOnce()) {
+    /// is better kept, as the next task would only ask for it again, unless `is_tight`.
+    pub fn trim_slot(&self, is_tight: bool, give_back: impl FnOnce()) {
         let size = || {
             let sizes = Process::myself().and_then(|slot| slot.statm());
             sizes.map_or(0, |sizes| anonymous_pages(&sizes) * procfs::page_size())
         };
         let mut trimmed = self.trimmed.lock();
         *trimmed = size().min(*trimmed);
-        if size().saturating_sub(*trimmed) > self.crowded / 4 {
+        if is_tight || size().saturating_sub(*trimmed) > self.crowded / 4 {
             give_back();
             *trimmed = size();
         }

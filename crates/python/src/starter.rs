@@ -140,7 +140,8 @@ impl Starter {
 
     /// Calls `give_back` if memory that the slot has freed would count towards the function's.
     pub fn trim_slot(&self, give_back: impl FnOnce()) {
-        self.common.environment.children.trim_slot(give_back);
+        // A file that is yet to be run may need any amount, and a large one loses its template.
+        self.common.environment.children.trim_slot(!self.file.is_alive(), give_back);
     }
 
     /// Keeps the function's processes from being evicted, but not its templates.
