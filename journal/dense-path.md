@@ -6,13 +6,15 @@ At aba2809 the dozen was 2.5 times as fast as Polars, and only 1.1 times `baseli
 
 This entry has the reader and the SQL. [The writer](dense-writer.md), [the slot's I/O](distant-store.md) and [re-reads](sharing-scans.md) have their own.
 
+[Every scan is now a route](routes.md).
+
 **The aim of 6 times Polars is not met.** [The current figures](../docs/performance.md) are about half way there.
 
 ## The design
 
 1. Each scan of a plan gives *predicates* on single columns: an event's `topic0`, `=`, `IN`. They are evaluated on a dictionary's entries, eight to a byte, and rows are judged by their codes. Inputs with equal predicates share a *route*.
 2. Each page is decompressed once, and each route's values are copied end to end into a `Binary` or `Utf8` array (`columnar/src/read/gather.rs`). All routes stop at one position, so splits and checkpoints are as they were.
-3. `engine/src/sql/routed.rs` lowers DataFusion's own expressions. Decoding functions read dense arrays and give `FixedSizeBinary`. Any other expression gets a cast back to the views that it was planned for, so nothing has to be lowered to be right.
+3. `engine/src/sql/lower.rs` lowers DataFusion's own expressions. Decoding functions read dense arrays and give `FixedSizeBinary`. Any other expression gets a cast back to the views that it was planned for, so nothing has to be lowered to be right.
 4. `UNION ALL` is one route for each arm.
 
 The reader gained no `unsafe`. Two seeded tests hold the new path to the general one: routes against a plain scan and a filter, with odd widths and flipped bits; and lowered plans against DataFusion's operators on views, with spoilt logs in binary and in hex. Generated queries compare both with DuckDB.
