@@ -80,7 +80,7 @@ when one submit is opened while another is expected. Gathering costs twelve simu
 Not built:
 
 - **Waiting for the late runs.** It saves bytes but no time: the last run's pass is needed either way,
-  and the functions' work before it is not done again.
+  and the functions' work before it is not done again. It was [built later](steps.md#waiting-for-a-burst), to bound the bytes.
 - **Describing from a cache.** It would halve the requests, but must guess that the target is new,
   which is wrong for every rerun.
 
@@ -98,7 +98,4 @@ A run with under an eighth of another's bundles reads alone. A task for twelve i
 than a task for one, and the small run would pay that to save the others almost nothing. For the same
 reason, runs of lower priority join a task only while they are at most half of it.
 
-Block-local SQL shares among itself. **Sharing between kinds was not built**, so a mix still reads once
-for its row-wise SQL, once for its block-local SQL over each set of sources, and once for each Python run.
-Row-wise positions are rows and block-local ones are blocks, and a run's stored results are in one or the
-other. Several interpreters do not fit in 512 MiB.
+Row-wise and block-local runs now [share one task](steps.md), whatever their lists of sources. Python without a `SOURCE` reads alone.
