@@ -58,7 +58,7 @@ Shares of one slot's samples, on the realistic twelve in binary, before the kern
 
 | Stage | % | What is left |
 |---|--:|---|
-| Expressions | 25 | At about 1,000 ns a row in all, that is ten times an estimated floor of 25 ns |
+| Expressions | 25 | About 200 ns a row, against an estimated floor of 25 |
 | Of those: writing hex and digits | 10 | Digits are still one call and one copy of varying length each |
 | Matches and fields | 7 | A field is copied twice: page to route, and route to field |
 | `CASE` | 4 | One with costly results, or over 8 branches, is still DataFusion's |
@@ -66,7 +66,7 @@ Shares of one slot's samples, on the realistic twelve in binary, before the kern
 | Planning | 3 | With four slots and four bundles it is about 30% |
 
 Planning takes 7 to 11 ms for each run and slot, and its profile is flat: 31% binding, 26% optimising, 12% parsing, 11% making a session and 9% making leaves.
-A submit plans twice, once to learn which tables are read whole, and twelve submits did so in turn.
+A submit plans twice, once to learn which tables are read whole, and one process planned all twelve submits.
 
 ## Wrong guesses
 
