@@ -59,6 +59,7 @@ So it costs up to 9% of the time where cores would otherwise be idle. A first ve
 too early, as the cheapest go first: 1.10 and 5,030 ms over 450 ms.
 
 On real processes, with 16 bundles and 8 slots, the dozen reads 0.73 times the source at best, as it names only some columns.
+The counts include the runs with the switches below, and four without faults.
 
 | Submits | Runs | Median | Over 1.3 |
 |---|--:|--:|---|
