@@ -45,6 +45,9 @@ hex is 4. **The machine was heavily loaded, and equal settings differed by 15%, 
 | Parsing in the scan | | 1.8 | | 1.9, 2.1, 2.4 |
 | The kernel for a short `CASE` | | | 4.5 | |
 
+One more round on hex, at a lighter but rising load, gave these for varied and realistic: nothing taken away 1.5 and 1.9, parsing 1.7 and 2.2, absent topics 1.7
+and 1.8, other tests 2.0 and 1.9, folding 2.1 and 2.4, and all 3.3 and 2.9.
+
 `canonical_hex`, the demands of joins, and the kernels for hex and for changes of layout were not timed alone. With the kernels, realistic went from 5.1 to 4.6 and
 varied from 3.9 to 4.1, between builds that also differed elsewhere.
 
@@ -70,7 +73,7 @@ A submit plans twice, once to learn which tables are read whole, and one process
 
 ## Wrong guesses
 
-- I expected parsing in the scan to rank first on hex. Once tests have thinned a route, it does not show above this noise.
+- I expected parsing in the scan to rank first on hex. Once tests have thinned a route, it saves about a tenth at most.
 - I expected kernels to be what was left. On short runs, planning and the kernel's zeroing of fresh pages took half of the slots' time.
 - I took the skipping of row groups to follow from the tests. An `OR` over several columns gives no test and still skips groups, which an older test showed.
 - A step's quick plan and the one that it falls back to share a route, so the second's whole struct made both read `topic0` and `topic3`. A dry run's list of routes showed it.
