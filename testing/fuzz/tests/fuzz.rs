@@ -61,7 +61,7 @@ fn is_found_only_without(patch: &str, query: &str) {
 
 #[test]
 fn twin_subqueries_are_found_without_their_patch() {
-    is_found_only_without("twin_subqueries", "--seed 2 --only 18");
+    is_found_only_without("twin_subqueries", "--seed 1 --only 100");
 }
 
 #[test]

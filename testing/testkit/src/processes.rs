@@ -37,7 +37,8 @@ pub fn is_alive(pid: u32) -> bool {
 /// When the process that has this pid now was started. A child keeps its pid until it is waited for.
 pub(crate) fn running_since(pid: u32) -> Option<u64> {
     let stat = Process::new(pid.cast_signed()).and_then(|process| process.stat()).ok()?;
-    (!matches!(stat.state, 'Z' | 'X')).then_some(stat.starttime)
+    // The first thread is a zombie while others still hold the process's locks and ports.
+    (!matches!(stat.state, 'Z' | 'X') || stat.num_threads > 1).then_some(stat.starttime)
 }
 
 /// The resident bytes that no file backs.

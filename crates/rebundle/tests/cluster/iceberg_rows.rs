@@ -230,10 +230,10 @@ fn a_finished_table_is_readable_with_only_the_store_running() {
     assert!(cluster.ok("table t").stdout.contains(&metadata));
 
     cluster.kill();
-    let _store = cluster.spawn("store --config cluster/nodes/store.toml");
+    let server = cluster.spawn("store --config cluster/nodes/store.toml");
     let store = rebundle_s3::connect(&cluster.connection().store).unwrap();
     let list = || cluster.block_on(object_store::ObjectStore::list_with_delimiter(&store, None));
-    eventually("the store answers", list);
+    eventually("the store answers", || list().map_err(|error| (server.stderr(), error)));
     let mut readers = Readers::start(&cluster);
     for place in [location, metadata] {
         assert_eq!(readers.numbers(json!({ "table": place })), numbers(0..3, |n| n * 2));
