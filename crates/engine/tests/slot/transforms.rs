@@ -85,8 +85,8 @@ fn batches_are_whole_blocks_in_order_and_the_same_wherever_the_bundle_is_split()
     return batch['id'][0].as_py()";
     let code = for_each_row(checks, "x")
         .replace("    return pa", "    x = first(batch, blocks)\n    return pa");
-    let mut slot = world.slot();
-    let mut restless = world.slot_with(world.access(), 512 << 20, Duration::ZERO);
+    let mut slot = world.slot_apart(512 << 20, Duration::from_secs(3600));
+    let mut restless = world.slot_apart(512 << 20, Duration::ZERO);
     for files in layouts {
         let mut run = unchecked(&mut slot, SEVERAL, &code, &world.table("logs", &files, 7000));
         let whole = numbers(&world, &in_spans(&mut slot, &run, &[0, 1000]));
