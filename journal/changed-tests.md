@@ -42,6 +42,8 @@ Playing those scenes in format 1 found a loss. If a run is unfinished at the upg
 - Imports got a worker. No other change was made to the bug scripts.
 - The simulator keeps its seeds and limits. A fifth of them now take long reads, so their schedules differ.
 - A migration's crash at each batch is tested over a map, and on a real store by `an_upgrade_that_is_killed_at_each_step_loses_nothing`.
+- The two tests of the advice on batches burn CPU time where they slept, since the advice goes by that. One gained a function that only waits, and gets no advice.
+- `batches_are_whole_blocks_in_order_and_the_same_wherever_the_bundle_is_split` keeps its data and limits, and its slots are processes.
 
 ## With [the columns' imports](column-roles.md)
 

@@ -2,7 +2,6 @@
 
 use std::slice::from_ref;
 use std::sync::Arc;
-use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use futures::TryStreamExt;
@@ -11,6 +10,7 @@ use tokio::time::{Instant, timeout_at};
 use super::trials::{Stop, Trials};
 use super::{Argument, BATCH_ROWS};
 use crate::task::by_block::cut;
+use crate::{Fault, Printer};
 
 /// Enough to show a call's cost, and few enough for a function whose calls are slow.
 const BLOCKS: usize = 64;
@@ -24,12 +24,12 @@ impl Trials<'_> {
         blocks.truncate(BLOCKS);
         let whole = rows.slice(0, blocks.iter().map(RecordBatch::num_rows).sum());
         let until = self.deadline(self.check.sample_time);
-        let (mut apart, mut together) = (Duration::MAX, Duration::MAX);
-        // The better of two, since the machine may be busy.
+        let (mut apart, mut together) = (f64::MAX, f64::MAX);
+        // The better of two, since a first call may fill caches.
         for _ in 0..2 {
             together = together.min(self.time(from_ref(&whole), until).await?);
             apart = apart.min(self.time(&blocks, until).await?);
-            if apart.div_duration_f64(together) < LEAST_GAIN {
+            if together <= 0.0 || apart < together * LEAST_GAIN {
                 return Ok(None);
             }
         }
@@ -51,17 +51,21 @@ impl Trials<'_> {
              as with a call for each block.\nIf it treats each block alone{condition}, add to its \
              file:\n    BATCH_ROWS = {BATCH_ROWS}{line}",
             blocks.len(),
-            apart.div_duration_f64(together)
+            apart / together
         )))
     }
 
-    /// Of a call for each batch.
-    async fn time(&self, batches: &[RecordBatch], until: Instant) -> Result<Duration, Stop> {
+    /// The CPU seconds of a call for each batch. The clock would show the machine's load instead.
+    async fn time(&self, batches: &[RecordBatch], until: Instant) -> Result<f64, Stop> {
         let batches = batches.iter().map(|it| self.as_read(it)).collect::<Result<_, _>>()?;
-        let started = Instant::now();
-        let output = Arc::clone(&self.function).output(Argument::Batches(batches), Arc::new(drop));
-        let all = timeout_at(until, output.try_for_each(async |_| Ok(())));
-        all.await.map_err(|_| Stop::Slow)??;
-        Ok(started.elapsed())
+        let print: Printer = Arc::new(drop);
+        let timed = async {
+            let before = self.function.cpu_seconds(&print).await?;
+            let output =
+                Arc::clone(&self.function).output(Argument::Batches(batches), print.clone());
+            output.try_for_each(async |_| Ok(())).await?;
+            Ok::<_, Fault>(self.function.cpu_seconds(&print).await? - before)
+        };
+        Ok(timeout_at(until, timed).await.map_err(|_| Stop::Slow)??)
     }
 }

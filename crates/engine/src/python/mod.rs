@@ -182,6 +182,14 @@ impl PythonFunction {
         self.is_under_way.store(true, Relaxed);
     }
 
+    /// What the process that gets the next call has used so far.
+    async fn cpu_seconds(&self, print: &Printer) -> Result<f64, Fault> {
+        let mut session = self.take_session(print).await?;
+        let seconds = session.cpu_seconds(&**print).await?;
+        self.give_back(session);
+        Ok(seconds)
+    }
+
     /// One call's output, with the batches that have types but no rows. One without columns either is
     /// only a sign of progress.
     fn output(self: Arc<Self>, argument: Argument, print: Printer) -> Batches {

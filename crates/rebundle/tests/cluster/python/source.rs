@@ -3,7 +3,9 @@
 use rebundle_model::api::runs::DryRun;
 use rebundle_testkit::{Cluster, Output, numbers};
 
-use super::with_python;
+use super::{python, with_python};
+use crate::add_numbers;
+use crate::dry_runs::with_whole_samples;
 
 const SAME: &str = "def transform(batch): return batch";
 
@@ -71,7 +73,12 @@ fn a_query_is_refused_as_sql_would_be() {
 
 #[test]
 fn a_submit_prints_the_lines_that_would_make_it_faster() {
-    let code = "import time\ndef transform(batch): time.sleep(0.05); return batch";
-    let output = run(&with_python("--workers 0", 1), "f", code, "--from numbers --detach");
+    let code = "import time
+def transform(batch):
+    until = time.process_time() + 0.005
+    while time.process_time() < until: pass
+    return batch";
+    let cluster = add_numbers(with_whole_samples(&format!("--python {} --workers 0", python())), 1);
+    let output = run(&cluster, "f", code, "--from numbers --detach");
     output.exits(0).says("times as fast").says("BATCH_ROWS = 16384\n    STATEFUL = False");
 }
