@@ -25,13 +25,15 @@ frozen and inspected before its first fork, and after each. `crates/engine/tests
 |---|---|---|
 | Starts a thread | Hang or crash | `/proc`. Polars' cleaner is allowed by name, but only before any of the file has run |
 | Leaves a file, or has one open or mapped | Share its offset or contents | `/proc`, and the folder |
-| Draws entropy | Repeat it | The notifier counts `getrandom`. `MAP_DROPPABLE` is refused, so that glibc cannot draw without the call. `pc.random` is wrapped |
+| Draws entropy | Repeat it | The notifier counts `getrandom`. `MAP_DROPPABLE` is refused, so that glibc cannot draw without the call. `pc.random` is wrapped, and an audit hook draws when Python opens `/dev/urandom` |
 | Seeds or draws from a global generator, or sets a timer | Lose the seed, or repeat the number | The runner compares states |
 
 Such a file is run by each task's own process, which is still a fork of its imports. Forks reseed `random`, numpy, and any
 `random.Random` that an import made without a seed.
 
-Not seen: the clock, the process ID, `/dev/urandom` read by hand, and a native generator that a package seeds as it is imported.
+Not seen: the clock, the process ID, `/dev/urandom` opened by native code, and any other generator that a leading import seeds.
+Draws in those imports are not counted, since numpy's own would cost every file its template. The notifier could hold each `openat`, but
+a signal would then interrupt opens that libraries do not retry. The audit hook cost a pandas loop nothing measurable (0.22 s either way).
 
 ## Memory
 
@@ -79,4 +81,8 @@ What is left: the kernel is a third of Python's samples, for the fork, its page 
 
 - **That Landlock keeps a fork out of its parent's `/proc`.** It does so between sandboxes, not within one, and it does
   not judge pipes. An existing test opened the template's standard output. A template's pipe now has mode 0.
+- **That a test's slot may be a thread.** A slot measures its whole process. A test's data and two slots took 369 to 382 MiB, where
+  eviction begins at 384, and under load a starting interpreter was evicted. In processes of their own, those slots take about 140.
+- **That the better of two timings is enough for the advice on batches.** One slow first round would withhold it. It now goes by the
+  process's CPU time, which leaves out the slot's share of a call.
 - **That the template could say which process is its fork.** It has run the user's code. The kernel's list is used.

@@ -23,6 +23,7 @@ LATE_IMPORTS = {
     "pandas": ["pyarrow.pandas_compat"],
     "pyarrow": ["pyarrow.acero", "pyarrow.dataset"],
 }
+DEVICES = ("/dev/random", "/dev/urandom")
 TIMERS = (signal.ITIMER_REAL, signal.ITIMER_VIRTUAL, signal.ITIMER_PROF)
 
 # Those that imports have made without a seed.
@@ -36,11 +37,21 @@ def warm_up() -> None:
         os.urandom(1)
         return original(*args, **options)
 
+    def audit(event: str, args: tuple[Any, ...]) -> None:
+        if event == "open" and is_entropy(args[0]):
+            os.urandom(1)
+
+    # The slot counts calls of `getrandom`, and would not see the device being read.
+    sys.addaudithook(audit)
     # It takes its seed from the processor, where the slot would not see it.
     wrap(pyarrow.compute, ["random"], drawing)
     with noting_generators():
         pyarrow.compute.equal(pa.array([1]), 1).cast(pa.int8())
     import_all([])
+
+
+def is_entropy(file: object) -> bool:
+    return isinstance(file, str | bytes | os.PathLike) and os.fsdecode(file) in DEVICES
 
 
 def leading_modules(text: str) -> list[str]:

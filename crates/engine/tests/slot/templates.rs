@@ -148,6 +148,10 @@ fn no_two_tasks_get_the_same_random_numbers() {
         ("import uuid", "uuid.uuid4()"),
         ("import uuid\nsalt = uuid.uuid4()", "salt"),
         ("salt = os.urandom(8).hex()", "salt"),
+        ("with open('/dev/urandom', 'rb') as f: salt = f.read(8).hex()", "salt"),
+        ("f = os.open(b'/dev/urandom', 0); salt = os.read(f, 8).hex(); os.close(f)", "salt"),
+        ("import pathlib\nsalt = pathlib.Path('/dev/urandom').open('rb').read(8).hex()", "salt"),
+        ("import numpy as np\nsalt = np.fromfile('/dev/urandom', 'u8', 1)", "salt"),
         ("import numpy as np", "np.random.rand()"),
         ("import numpy as np\nsalt = np.random.rand()", "salt"),
         ("import numpy as np\nown = np.random.default_rng()", "own.random()"),
@@ -163,6 +167,15 @@ fn no_two_tasks_get_the_same_random_numbers() {
         let values = bench.see(top, value).values;
         assert!(values.iter().all_unique(), "{top}: {value}: {values:?}");
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_no_two_tasks_share_what_native_code_has_drawn_at_load() {
+    let top = "import ctypes
+libc, salt = ctypes.CDLL(None), ctypes.create_string_buffer(8)
+f = libc.open(b'/dev/urandom', 0); libc.read(f, salt, 8); libc.close(f)";
+    assert!(Bench::new().see(top, "salt.raw.hex()").values.iter().all_unique(), "known issue");
 }
 
 #[test]
