@@ -47,13 +47,28 @@ Playing those scenes in format 1 found a loss. If a run is unfinished at the upg
 
 ## With [the columns' imports](column-roles.md)
 
-Not yet read by another.
+A second reader confirmed these, and that a run stopped by its output now exits 1 after some work, where it exited 2.
 
 - An update that joins its table's old hole is now stopped by its output, and no longer at its submit. A rerun after a union is the other way round.
 - Two scenes of `erasure/joins.rs` give a second source other columns or a vouch, since it would also displace an import from a column.
 - The oracle no longer takes a rerun for plain work if an update had changed its values, nor an update that overwrites them from one of several imports.
   It now demands a filter after an enrichment, and an update from a second dataset with the same columns. Its new shape `Enrich` gives seeds other histories.
 - After seeds 21001024 and 21002453, an update that adds an import's rows is no plain work if an earlier run took rows or values out of a table.
+
+## With [steps](steps.md), trials and the latest guards
+
+Found by someone who wrote none of it, by reading. No fault test was removed or ignored. These are weaker, and still open:
+
+| Test | Change |
+|---|---|
+| The simulator's rule on acknowledgements | A span of rows counts as overlapping any span of blocks. So an early acknowledgement passes if a result in the other unit is stored. Within one unit it is as before |
+| The simulator | It sends no trial of a run's output, and never makes a job count rows again. Only scripted tests cover those |
+| The oracle's judge of losses | It has [two new excuses](oracle.md), both for blocks that the user vouched for. One excuses any row of a source that a new export replaced. It is stricter on what an update gave |
+| The oracle's judge of plain work | A smaller export with ranges in its names and the same columns need no longer be accepted |
+| `each_way_of_vouching...`, `inputs_that_name_no_chain...` | For that reason one has other columns, and the other passes `--blocks` |
+| `large_tables`, `fairness` | The costliest bundle has 1,000 rows for 2, since light costs are rounded. The urgent run reads another table, since it would now share |
+
+The test that finds twin subqueries without their patch has another query, as the first one's are now read whole.
 
 ## Still on the clock
 
