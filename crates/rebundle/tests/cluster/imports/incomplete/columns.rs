@@ -180,3 +180,31 @@ fn a_column_is_made_from_the_keys_of_its_joins_too_and_python_may_swap_any() {
     );
     cluster.run("run f.py --from both --into totals").exits(2).says("was made from `logs`");
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_difference_from_a_short_export_lowers_no_total() {
+    let cluster = decoded();
+    write_logs(&cluster, "short/data", &logs(0..3000, 4), &[INDEX, N]);
+    cluster.ok("import short short");
+    let before = cluster.numbers("totals");
+    let sql = format!(
+        "select block_number, t.n + (c.n - t.n) as n from totals t \
+         join ({TOTAL} short group by 1) c using (block_number)"
+    );
+    cluster.write("f.sql", sql);
+    cluster.run("run f.sql --per-bundle --into totals");
+    assert!(cluster.numbers("totals") == before, "known issue");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_names_do_not_vouch_for_a_short_export_whose_columns_are_renamed() {
+    let cluster = decoded();
+    write_logs(&cluster, "short/x__0_to_2999", &logs(0..3000, 4), &[INDEX, ("renamed", N.1)]);
+    cluster.ok("import short short");
+    let before = cluster.numbers("totals");
+    cluster.write("f.sql", format!("{TOTAL} short group by 1"));
+    cluster.run("run f.sql --per-bundle --into totals");
+    assert!(cluster.numbers("totals") == before, "known issue");
+}
