@@ -54,6 +54,8 @@ A second reader confirmed these, and that a run stopped by its output now exits 
 - The oracle no longer takes a rerun for plain work if an update had changed its values, nor an update that overwrites them from one of several imports.
   It now demands a filter after an enrichment, and an update from a second dataset with the same columns. Its new shape `Enrich` gives seeds other histories.
 - After seeds 21001024 and 21002453, an update that adds an import's rows is no plain work if an earlier run took rows or values out of a table.
+- Two tests moved a table to a named export with fewer rows and one column more or less, which is a loss and is now refused. In
+  `each_way_of_vouching_lets_a_smaller_export_take_over` it has a renamed column, and in `another_dataset_of_the_first_chain_is_no_new_export_of_a_dropped_input` more rows.
 
 ## With [steps](steps.md), trials and the latest guards
 

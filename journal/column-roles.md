@@ -43,8 +43,13 @@ Sound work that needs `import --blocks` where nothing vouches:
 - An update that overwrites a column from another dataset, and a rerun after one that computed with it.
 - A rerun of a table that an earlier release had updated from another import.
 
-Two things stay [assumptions](../docs/promises.md#assumptions). An edit, or Python, may take a column from another of the imports that
-the bundle has read. And arithmetic is taken at its word, so `total + (new - total)` counts as an addition.
+One thing stays an [assumption](../docs/promises.md#assumptions). An edit, or Python, may take a column from another of the imports that
+the bundle has read. And arithmetic is taken at its word, so `total + (new - total)` counts as an addition. That is a known issue:
+the flow of `value - value * fee` is the same, and a rule against both would refuse plain updates.
+
+Ranges in names did not vouch for a short export with the old one's columns, but did once it had one more: totals of 92,000 became 66,000.
+An import's record now has a Bloom filter of its column names, 32 bytes. Names do not vouch where it takes a fuller import's place and either
+has all of the other's columns. To doubt names for any columns would refuse each move from raw logs to a decoded dataset, so a rename still passes.
 
 ## Wrong guesses
 

@@ -127,16 +127,31 @@ struct StampedImport {
     is_patch: bool,
 }
 
-/// A hash of the names of an import's columns. Two exports of one dataset have the same.
+/// Stands for the names of an import's columns. Two exports of one dataset have the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Dataset(u64);
+pub struct Dataset {
+    hash: u64,
+    /// A Bloom filter, with three bits for each name.
+    filter: [u64; 4],
+}
 
 impl Dataset {
     /// None for a target.
     pub fn of(table: &Table) -> Option<Self> {
         let TableKind::Imported(columns) = &table.kind else { return None };
-        let names = columns.iter().map(|it| it.name.to_lowercase()).sorted().join("\0");
-        Some(Self(xxh3_64(names.as_bytes())))
+        let names = columns.iter().map(|it| it.name.to_lowercase()).sorted().collect_vec();
+        let mut filter = [0; 4];
+        for name in &names {
+            for bit in &xxh3_64(name.as_bytes()).to_le_bytes()[..3] {
+                filter[usize::from(bit / 64)] |= 1 << (bit % 64);
+            }
+        }
+        Some(Self { hash: xxh3_64(names.join("\0").as_bytes()), filter })
+    }
+
+    /// It is never wrong when it says no.
+    pub fn may_include(self, other: Self) -> bool {
+        self.filter.into_iter().zip(other.filter).all(|(own, its)| own & its == its)
     }
 }
 

@@ -2,7 +2,8 @@
 //!
 //! One contract's folder of a partitioned export is the same bytes as a whole export of that contract.
 //! So names do not vouch for an import that is new to a bundle or to a column, if the bundle has read a
-//! fuller one with the same columns.
+//! fuller one with the same columns. Nor do they if it takes the place of a fuller one, and has only
+//! gained or only lost columns.
 
 use std::iter::zip;
 
@@ -17,13 +18,18 @@ pub fn discount(replacement: &Replacement, censuses: &mut [Option<Census>]) {
     let Replacement { before, now, roles, .. } = replacement;
     let Some((old, new)) = censuses.split_at_mut_checked(before.len()) else { return };
     let is_new = |one: &Reading| before.iter().all(|it| it.import != one.import);
+    let is_another_export = |was: &Reading, new: &Reading| {
+        let datasets = was.dataset.zip(new.dataset);
+        datasets.is_some_and(|(a, b)| a.may_include(b) || b.may_include(a))
+            && roles.rivalries.iter().any(|it| (it.old, it.new) == (was.import, new.import))
+    };
     for (reading, census) in zip(now, new).filter(|(it, _)| is_new(it) || roles.is_rival(it.import))
     {
         let Some(census) = census.as_mut().filter(|it| !it.vouching.named.is_empty()) else {
             continue;
         };
         let mut alike = zip(before, &*old)
-            .filter(|(was, _)| was.dataset == reading.dataset)
+            .filter(|(was, _)| was.dataset == reading.dataset || is_another_export(was, reading))
             .filter_map(|(_, census)| census.as_ref());
         let rows = census.rows.unpack();
         if alike.any(|was| zip(&rows, was.rows.unpack()).any(|(own, was)| *own < was)) {

@@ -395,6 +395,8 @@ fn another_dataset_of_the_first_chain_is_no_new_export_of_a_dropped_input() {
         ("old", &[eth, N][..], 2),
         ("renamed", &[eth, N, ("gas", N.1)], 2),
         ("far", &[base, N, ("l1_fee", N.1)], 3),
+        ("eth_timed", &[eth, N, ("time", N.1)], 3),
+        ("base_timed", &[base, N, ("time", N.1)], 3),
     ] {
         write_logs(&cluster, &format!("{name}/x__0_to_999"), &logs(0..1000, per_block), columns);
         cluster.ok(&format!("import {name} {name}"));
@@ -404,7 +406,7 @@ fn another_dataset_of_the_first_chain_is_no_new_export_of_a_dropped_input() {
     needs_the_option(&cluster, join, "t");
     runs(&cluster, &union(&["renamed", "far"]), "t");
     runs(&cluster, &union(&["old"]), "alike");
-    runs(&cluster, &union(&["eth_wide", "base_wide"]), "alike");
+    runs(&cluster, &union(&["eth_timed", "base_timed"]), "alike");
 }
 
 #[test]

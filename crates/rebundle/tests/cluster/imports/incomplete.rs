@@ -167,8 +167,8 @@ fn each_way_of_vouching_lets_a_smaller_export_take_over() {
         (2, "data", "--allow-missing-shards"),
         (1, "data", "--blocks 0:3000"),
     ] {
-        // With the same columns, the named one could be a partition of the export before it.
-        let columns = if name.contains("_to_") { &[N][..] } else { &[INDEX, N] };
+        // With the same columns, or only more or fewer, the named one could be a partition of another.
+        let columns = &[if name.contains("_to_") { ("position", INDEX.1) } else { INDEX }, N];
         write_logs(&cluster, &format!("in{rows}/{name}"), &logs(0..3000, rows), columns);
         cluster.ok(&format!("import in{rows} in{rows} {options}"));
         runs(&cluster, &format!("{COPY} in{rows}"), "t");

@@ -182,6 +182,34 @@ fn a_column_is_made_from_the_keys_of_its_joins_too_and_python_may_swap_any() {
 }
 
 #[test]
+fn names_do_not_vouch_for_a_short_export_that_has_gained_or_lost_columns() {
+    let cluster = decoded();
+    let import = |name: &str, per_block, columns: &[Column]| {
+        write_logs(&cluster, &format!("{name}/x__0_to_2999"), &logs(0..3000, per_block), columns);
+        cluster.ok(&format!("import {name} {name}"));
+    };
+    let wide = [INDEX, N, ("gas", N.1)];
+    import("wide", 4, &wide);
+    import("narrow", 4, &[INDEX]);
+    for short in ["wide", "narrow"] {
+        let sql = format!("{TOTAL} {short} group by 1");
+        keeps_totals(&cluster, &sql, "`totals` was made from `logs`");
+    }
+    spares(&cluster, &format!("{COPY} wide"), "t", 2, "`t` was made from `logs`");
+
+    // A smaller import may be joined, and a whole or longer export may take over.
+    let joined =
+        "select block_number, l.n from logs l left join narrow using (block_number, log_index)";
+    runs(&cluster, joined, "t");
+    for (name, per_block) in [("whole", 5), ("longer", 6)] {
+        import(name, per_block, &wide);
+        runs(&cluster, &format!("{TOTAL} {name} group by 1"), "totals");
+    }
+    cluster.ok("import wide wide --blocks 0:3000");
+    runs(&cluster, &format!("{TOTAL} wide group by 1"), "totals");
+}
+
+#[test]
 #[should_panic(expected = "known issue")]
 fn known_issue_a_difference_from_a_short_export_lowers_no_total() {
     let cluster = decoded();
@@ -207,4 +235,21 @@ fn known_issue_names_do_not_vouch_for_a_short_export_whose_columns_are_renamed()
     cluster.write("f.sql", format!("{TOTAL} short group by 1"));
     cluster.run("run f.sql --per-bundle --into totals");
     assert!(cluster.numbers("totals") == before, "known issue");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_the_sides_of_a_join_may_be_exchanged_through_a_table_between() {
+    let cluster = decoded();
+    import(&cluster, "rare", &logs(0..3000, 1), "");
+    let join = |l: &str, r: &str| {
+        format!(
+            "select block_number, l.n from {l} l left join {r} r using (block_number, log_index)"
+        )
+    };
+    runs(&cluster, &join("rare", "logs"), "joined");
+    runs(&cluster, &join("logs", "rare"), "staged");
+    cluster.write("f.sql", format!("{COPY} staged"));
+    cluster.run("run f.sql --into joined");
+    assert!(cluster.numbers("joined") == cluster.numbers("staged"), "known issue");
 }
