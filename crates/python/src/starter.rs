@@ -17,9 +17,14 @@ use rebundle_model::Problem;
 
 use crate::children::Stage;
 use crate::environment::Environment;
+use crate::fitness::let_threads_rest;
 use crate::link::kind;
 use crate::template::Template;
 use crate::{Description, Failure, Hold, Print, Session, Terms, Versions};
+
+/// What these draw as they are imported only seeds hash tables, or generators that a fork reseeds.
+const HARMLESS_DRAWS: [&str; 7] =
+    ["duckdb", "eth_abi", "eth_utils", "numpy", "pandas", "polars", "pyarrow"];
 
 /// The templates that functions with the same packages share.
 pub struct Common {
@@ -51,14 +56,15 @@ impl Common {
         start.await.map_err(|failure| Failure { is_nodes: true, ..failure })
     }
 
+    /// With false if the imports have left what forks would repeat or lose, as random numbers.
     async fn importing(
         &self,
         modules: &[String],
         hold: &Hold,
         print: Print<'_>,
-    ) -> Result<Session, Failure> {
+    ) -> Result<(Session, bool), Failure> {
         if modules.is_empty() {
-            return self.interpreter(hold, print).await;
+            return Ok((self.interpreter(hold, print).await?, true));
         }
         let template = {
             let mut all = self.imports.lock();
@@ -66,13 +72,20 @@ impl Common {
             Arc::clone(all.entry(modules.to_vec()).or_default())
         };
         if let Some(fork) = template.fork(hold, print).await {
-            return Ok(fork);
+            return Ok((fork, true));
         }
         let mut session = self.interpreter(hold, print).await?;
-        match session.ask(kind::IMPORT, &modules, print).await? {
-            true => template.make(session, Stage::Imports, hold, print).await,
-            false => Ok(session),
+        for module in modules {
+            let may_draw = module.split('.').next().is_some_and(|it| HARMLESS_DRAWS.contains(&it));
+            // Or a draw by the last import's thread would be taken for this one's.
+            let_threads_rest(session.child.process()).await;
+            let draws = session.draws();
+            let is_sound: bool = session.ask(kind::IMPORT, &[module], print).await?;
+            if !is_sound || !may_draw && session.draws() != draws {
+                return Ok((session, false));
+            }
         }
+        Ok((template.make(session, Stage::Imports, hold, print).await?, true))
     }
 }
 
@@ -118,11 +131,12 @@ impl Starter {
         print: Print<'_>,
     ) -> Result<(Session, Description), Failure> {
         let modules = self.modules(print).await?;
-        let mut session = self.common.importing(modules, &self.hold, print).await?;
+        let (mut session, is_repeatable) =
+            self.common.importing(modules, &self.hold, print).await?;
         let draws = session.draws();
         let description = session.load(&self.text, terms, print).await?;
         // Otherwise every fork would have the same random numbers.
-        if description.is_repeatable && session.draws() == draws {
+        if is_repeatable && description.is_repeatable && session.draws() == draws {
             *self.description.lock() = Some(description.clone());
             session = self.file.make(session, Stage::File, &self.hold, print).await?;
         }

@@ -1,6 +1,7 @@
 //! A store, and a slot on a thread, with the worker's side of the link.
 
 use std::io::{BufRead, BufReader, Read, Write};
+use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
@@ -41,6 +42,8 @@ pub struct World {
     server: Server,
     pub store: Arc<dyn ObjectStore>,
     pub runtime: Runtime,
+    /// The prepared Python of its slots.
+    pub interpreter: Option<PathBuf>,
     dir: TempDir,
 }
 
@@ -53,7 +56,8 @@ impl World {
         let config = Config::generate(dir.path().join("store"));
         let server = runtime.block_on(Server::start(config)).unwrap();
         let store = Arc::new(rebundle_s3::connect(&server.access()).unwrap());
-        Self { server, store, runtime, dir }
+        let interpreter = std::env::var_os("REBUNDLE_TEST_PYTHON").map(Into::into);
+        Self { server, store, runtime, interpreter, dir }
     }
 
     /// One file for each batch.
@@ -137,7 +141,7 @@ impl World {
         memory: u64,
     ) -> Slot {
         let scratch = self.dir.path().join(Uuid::new_v4().to_string());
-        let interpreter = std::env::var_os("REBUNDLE_TEST_PYTHON").map(Into::into);
+        let interpreter = self.interpreter.clone();
         let python = PythonSetup { interpreter, ..PythonSetup::default() };
         let setup = SlotSetup { store, authority: None, memory, scratch, python };
         writeln!(input, "{}", serde_json::to_string(&setup).unwrap()).unwrap();

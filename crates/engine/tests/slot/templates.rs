@@ -1,5 +1,6 @@
 //! Each task's process is a fork. Whatever its file does, that must be as good as a new process.
 
+use std::process::Command;
 use std::time::Duration;
 
 use itertools::Itertools;
@@ -27,7 +28,10 @@ struct Seen {
 
 impl Bench {
     fn new() -> Self {
-        let world = World::new();
+        Self::of(World::new())
+    }
+
+    fn of(world: World) -> Self {
         let table = world.table("logs", &[logs(&Shape { rows: 10, ..Shape::default() })], 500);
         Self { slot: world.slot_with(world.access(), 4 << 30, Duration::MAX), table, world }
     }
@@ -167,6 +171,44 @@ fn no_two_tasks_get_the_same_random_numbers() {
         let values = bench.see(top, value).values;
         assert!(values.iter().all_unique(), "{top}: {value}: {values:?}");
     }
+}
+
+/// Makes an environment in a folder, with this one's packages and a module for each name and text.
+const MAKE_ENVIRONMENT: &str = "import pathlib, sys, sysconfig, venv
+folder, *modules = sys.argv[1:]
+venv.create(folder, symlinks=True)
+[site] = pathlib.Path(folder).glob('lib/*/site-packages')
+(site / 'base.pth').write_text(sysconfig.get_path('purelib'))
+for name, text in zip(modules[::2], modules[1::2]): (site / f'{name}.py').write_text(text)";
+
+#[test]
+fn what_a_package_draws_or_seeds_as_it_is_imported_is_as_in_a_new_process() {
+    let drawing = [
+        ("generator", "import numpy\ndraw = numpy.random.default_rng().random"),
+        ("prefix", "import uuid\nid = uuid.uuid4()\ndraw = lambda: id"),
+        ("salted", "import random\nsalt = random.random()\ndraw = lambda: salt"),
+        ("own", "import random\nsalt = random.Random().random()\ndraw = lambda: salt"),
+        ("device", "salt = open('/dev/urandom', 'rb').read(8)\ndraw = salt.hex"),
+    ];
+    let others = [
+        ("seeded", "import random\nrandom.seed(1)\ndraw = random.random"),
+        ("plain", "from random import random as draw"),
+    ];
+    let (mut world, folder) = (World::new(), tempfile::tempdir().unwrap());
+    let base = world.interpreter.replace(folder.path().join("bin/python")).unwrap();
+    let modules = drawing.iter().chain(&others).flat_map(|(name, text)| [name, text]);
+    let made =
+        Command::new(base).args(["-c", MAKE_ENVIRONMENT]).arg(folder.path()).args(modules).status();
+    assert!(made.unwrap().success());
+    let mut bench = Bench::of(world);
+    for (name, _) in drawing {
+        let top = format!("import {name} as package");
+        let two_runs = [(); 2].map(|()| bench.see(&top, "package.draw()").values).concat();
+        assert!(two_runs.iter().all_unique(), "{name}: {two_runs:?}");
+    }
+    assert_eq!(bench.see("import seeded", "seeded.draw()").values, ["0.13436424411240122"; TASKS]);
+    let Seen { values, loads } = bench.see("import polars, plain", "plain.draw()");
+    assert!(values.iter().all_unique() && loads == 1, "{values:?} of {loads} loads");
 }
 
 #[test]
