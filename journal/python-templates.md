@@ -31,8 +31,12 @@ frozen and inspected before its first fork, and after each. `crates/engine/tests
 Such a file is run by each task's own process, which is still a fork of its imports. Forks reseed `random`, numpy, and any
 `random.Random` that an import made without a seed.
 
-Not seen: the clock, the process ID, `/dev/urandom` opened by native code, and any other generator that a leading import seeds.
-Draws in those imports are not counted, since numpy's own would cost every file its template. The notifier could hold each `openat`, but
+Leading imports are judged one by one in the same way, and one that fails costs the file both templates. At first their draws were not
+counted, and a package's `default_rng()` gave every bundle and later runs the same numbers. Draws are excused only in the imports of
+numpy, pandas, pyarrow, Polars, DuckDB, eth_abi and eth_utils. So another package loses its templates even for seeding a hash table.
+
+Not seen: the clock, the process ID, `/dev/urandom` opened by native code, and draws by the interpreter's startup hooks.
+The notifier could hold each `openat`, but
 a signal would then interrupt opens that libraries do not retry. The audit hook cost a pandas loop nothing measurable (0.22 s either way).
 
 ## Memory
