@@ -2,6 +2,7 @@
 //! on works.
 
 mod columns;
+mod known_issues;
 
 use std::ops::Range;
 use std::sync::Arc;
