@@ -26,6 +26,25 @@ fn histories_that_once_broke_a_promise_keep_it() {
     }
 }
 
+/// It stops failing as soon as one of the `seeds` holds, which a change to the generator also brings.
+#[track_caller]
+fn assert_one_holds(seeds: &[u64]) {
+    let holds = |seed: &u64| play(SOUND, Script::new(*seed)).violation.is_none();
+    assert!(seeds.iter().any(holds), "known issue");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_an_edit_may_make_fewer_rows_while_it_moves_to_a_longer_export() {
+    assert_one_holds(&[40_009_716, 40_022_145, 40_037_180, 40_048_743]);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_table_between_stops_vouching_once_its_import_is_dropped_and_made_fuller() {
+    assert_one_holds(&[40_005_373]);
+}
+
 #[test]
 fn a_seed_has_one_history() {
     for seed in 0..10 {

@@ -90,5 +90,8 @@ fn known_issue_an_append_of_known_files_is_refused_if_it_lacks_a_counted_part() 
     }
     cluster.ok("import logs old");
     let append = cluster.run("import logs new --append");
-    assert!(append.stderr.contains("missing"), "known issue");
+    if !append.stderr.contains("missing") {
+        append.exits(0);
+        panic!("known issue");
+    }
 }
