@@ -1,7 +1,7 @@
 # What the fixes since 0.2.0 cost
 
 SQL on binary columns costs what it did. Python, SQL on hex text, and SQL that is keyed by a hash alone are slower.
-The fixes stay, and nothing was tuned. [Performance](../docs/performance.md#every-run) has the commands and the latest runs of each work.
+The fixes stay, and nothing was tuned. [Performance](older-figures.md#releases-030-and-050) has the commands and the latest runs of each work.
 
 ## 0.5.0
 

@@ -3,6 +3,71 @@
 These stood in the manual, and describe the commits that they name. The data path, the store client, the
 scheduler's tail and takeover have changed since most were taken. `docs/performance.md` has the commands that take them again.
 
+## Releases 0.3.0 and 0.5.0
+
+On 8 cores, on seeds that nothing was tuned on. **Every goal in this table is missed.** On decoders that
+nobody tuned on, rebundle is level with Polars or slower, and a Python function is much slower.
+
+| Work | Release | Against | Times as fast | Range of the pairs | By CPU time | Goal |
+|---|---|---|---|---|---|---|
+| The dozen | 0.5.0 | Polars | 3.24 | 2.83 to 3.38 | 3.51 | 6: **missed** |
+| Realistic twelve, cryo's files | 0.3.0 | Polars | 2.27 | 1.73 to 2.29 | 2.34 | 4: **missed** |
+| Realistic twelve, hex | 0.3.0 | Polars | 2.14 | 2.07 to 2.20 | 2.38 | 3: **missed** |
+| Held-out twelve, cryo's files | 0.3.0 | Polars | 1.09 | 1.01 to 1.09 | 1.17 | 4: **missed** |
+| Held-out twelve, hex | 0.3.0 | Polars | 0.73 | 0.73 to 0.84 | 0.80 | 3: **missed** |
+| C, in Python | 0.5.0 | Polars | 0.26 | 0.26 to 0.30 | 0.19 | 1.1: **missed** |
+| The dozen | 0.5.0 | 0.2.0 | 0.98 | 0.93 to 0.98 | 1.04 | |
+| Realistic twelve, cryo's files | 0.3.0 | 0.2.0 | 1.15 | 0.90 to 1.16 | 1.07 | |
+| Realistic twelve, hex | 0.3.0 | 0.2.0 | 0.90 | 0.85 to 0.96 | 0.95 | |
+| Held-out twelve, cryo's files | 0.3.0 | 0.2.0 | 1.03 | 0.95 to 1.04 | 1.03 | |
+| Held-out twelve, hex | 0.3.0 | 0.2.0 | 0.69 | 0.68 to 0.73 | 0.73 | |
+| C, in Python | 0.5.0 | 0.2.0 | 0.26 | 0.23 to 0.28 | 0.26 | |
+| C with the defaults | 0.3.0 | 0.2.0 | 0.26 | 0.23 to 0.28 | 0.26 | |
+
+Each bundle of a Python run [starts a new process](../docs/python.md#memory), and these bundles are small. The output is at most
+3% larger than Polars'. In 0.5.0, one small bundle takes 68 ms from submit to done at the median, but one run of three took 576 ms.
+
+A and B alone, each decoder alone, a distant store and reruns have only [0.2.0's figures](#release-020).
+Spark and `polars-fused` have [older ones](#against-polars-and-spark).
+The journal has [what the fixes since 0.2.0 cost](cost-of-the-fixes.md), and [the designs that were tried](speed.md).
+
+```sh
+bench/run --repeats 1 --seed 7201 --bundles 120 --work small dozen C   # 0.3.0 also ran C-defaults
+bench/run wide --seed 7207 --sizes large --work by_hash
+bench/run --repeats 1 --seed 7202 --bundles 48 --work realistic/lz4 realistic/hex holdout/lz4 holdout/hex
+```
+
+The dozen, C and the small run are of 0.5.0. The rest are of 0.3.0, and were not measured again.
+Each release took turns with a checkout of 0.2.0, three times each. 0.2.0 ran without `C-defaults` and Polars.
+All were release builds (Rust 1.95), and 0.3.0 and 0.5.0 were each [a little short of their last fixes](cost-of-the-fixes.md#method).
+The first chain has 38.6 million logs in 2.0 GiB. The machines were virtual, with 32 AMD EPYC (family 25) cores and Linux 6.18.
+They ran nothing else, but their hosts had other tenants.
+
+| Work | Engine | Wall s | Median | CPU s | Output MB | Read MB |
+|---|---|---|---|---|---|---|
+| The dozen | 0.5.0 | 5.72, 4.99, 4.85 | 4.99 | 36.3 | 4,370 | 3,589 |
+| | `polars` | 16.15, 16.86, 16.15 | 16.15 | 127.3 | 4,346 | |
+| | 0.2.0 | 5.33, 4.88, 4.58 | 4.88 | 37.9 | 4,371 | 3,457 |
+| `realistic/lz4` | 0.3.0 | 3.33, 2.32, 2.31 | 2.32 | 16.9 | 708 | 1,720 |
+| | `polars` | 5.75, 5.09, 5.28 | 5.28 | 39.5 | 713 | |
+| | 0.2.0 | 2.99, 2.48, 2.68 | 2.68 | 18.1 | 708 | 2,341 |
+| `realistic/hex` | 0.3.0 | 4.06, 4.20, 4.05 | 4.06 | 27.9 | 708 | 5,055 |
+| | `polars` | 8.53, 8.70, 8.93 | 8.70 | 66.5 | 710 | |
+| | 0.2.0 | 3.46, 4.02, 3.67 | 3.67 | 26.6 | 708 | 2,695 |
+| `holdout/lz4` | 0.3.0 | 3.70, 3.72, 4.03 | 3.72 | 26.4 | 452 | 2,124 |
+| | `polars` | 3.77, 4.06, 4.08 | 4.06 | 30.9 | 451 | |
+| | 0.2.0 | 3.86, 3.67, 3.82 | 3.82 | 27.1 | 452 | 2,060 |
+| `holdout/hex` | 0.3.0 | 9.74, 9.22, 9.88 | 9.74 | 69.8 | 469 | 9,184 |
+| | `polars` | 7.16, 7.13, 8.26 | 7.16 | 55.6 | 456 | |
+| | 0.2.0 | 6.65, 6.72, 6.69 | 6.69 | 50.9 | 468 | 4,398 |
+| C | 0.5.0 | 19.69, 17.67, 19.22 | 19.22 | 144.0 | 954 | 3,706 |
+| | `polars` | 5.86, 4.82, 5.02 | 5.02 | 27.3 | 938 | |
+| | 0.2.0 | 5.04, 5.03, 4.46 | 5.03 | 37.2 | 941 | 2,510 |
+| `C-defaults` | 0.3.0 | 18.59, 18.98, 19.45 | 18.98 | 145.1 | 942 | 2,210 |
+| | 0.2.0's C | 5.02, 5.28, 4.54 | 5.02 | 37.2 | 942 | 2,533 |
+| Small | 0.5.0 | 0.576, 0.068, 0.065 | 0.068 | | | |
+| | 0.2.0 | 0.058, 0.048, 0.049 | 0.049 | | | |
+
 ## Release 0.2.0
 
 On 8 cores, on seeds that nothing was tuned on. **Most of the goals are missed**, and on decoders that
