@@ -46,6 +46,12 @@ fn known_issue_a_table_between_stops_vouching_once_its_import_is_dropped_and_mad
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_rerun_does_not_leave_out_an_import_that_gave_only_a_totals_keys() {
+    assert_one_holds(&[40_066_795, 40_073_030]);
+}
+
+#[test]
 fn a_seed_has_one_history() {
     for seed in 0..10 {
         let [first, second] = [(); 2].map(|()| play(SOUND, Script::new(seed)).to_string());
