@@ -4,6 +4,7 @@ Output is written as it is made, in slices of a few megabytes. Once the shared m
 write waits while the slot is not reading, which is what suspends a generator.
 """
 
+import ast
 import contextlib
 import faulthandler
 import gc
@@ -48,6 +49,8 @@ BATCH_ROWS = 65536
 TRACEBACK_CHARS = 3000
 FILE_NAME = "function.py"
 QUERY = re.compile(r"(?is)(\s|\(|--[^\n]*\n|/\*((?!\*/).)*\*/)*(select|with|from)[\s*(]")
+# Which a label such as "From Uniswap" lacks.
+SECOND_CLAUSE = re.compile(r"(?i)\b(select|from|where|join|group|order|limit|qualify)\b")
 OWN_MODULES = (rebundle_conversions, rebundle_output, rebundle_template)
 OWN_FILES = (__file__, *(str(module.__file__) for module in OWN_MODULES))
 
@@ -229,7 +232,7 @@ class Function:
         module.__file__ = FILE_NAME
         is_unchanged = rebundle_template.unforked_state()
         exec(compile(text, FILE_NAME, "exec"), vars(module))  # noqa: S102
-        self.query = query_of(module) if may_query else None
+        self.query = query_of(module, text) if may_query else None
         self.module, self.sources = module, ["rows"] if self.query else sources
         self.entry = entry_of(module, self.sources, by_name=not self.query)
         self.schema = schema_of(module)
@@ -248,10 +251,29 @@ class Function:
         return getattr(self.module, self.entry)(*batch, **sources)
 
 
-def query_of(module: types.ModuleType) -> str | None:
+def query_of(module: types.ModuleType, text: str) -> str | None:
     """A file may well use the name for something else, such as a label."""
     source = getattr(module, "SOURCE", None)
-    return source if isinstance(source, str) and QUERY.match(source) else None
+    if not isinstance(source, str):
+        return None
+    start = QUERY.match(source)
+    if not start or not SECOND_CLAUSE.search(source, start.end()):
+        return None
+    if reads_source(ast.parse(text)):
+        raise Misuse(
+            "`SOURCE` holds a query, which gives the function its rows, and the file also reads it",
+            "rename the variable if the function runs that query itself, or it would apply twice",
+        )
+    return source
+
+
+def reads_source(node: ast.AST) -> bool:
+    """Other than to build it, as in `SOURCE = SOURCE.format(...)`."""
+    if isinstance(node, ast.Name):
+        return node.id == "SOURCE" and isinstance(node.ctx, ast.Load)
+    if isinstance(node, ast.Assign) and [ast.unparse(it) for it in node.targets] == ["SOURCE"]:
+        return False
+    return any(map(reads_source, ast.iter_child_nodes(node)))
 
 
 def entry_of(module: types.ModuleType, sources: list[str], by_name: bool) -> str:

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use rebundle_model::api::runs::{FunctionRun, MAX_FUNCTION_BYTES};
+use rebundle_model::plan::Language;
 use rebundle_model::table::SourceFile;
 use rebundle_model::{BlockRange, BundleId, BundleSet, Problem, TableName};
 
@@ -56,6 +57,16 @@ pub fn python_sources(
         ));
     }
     Ok(from.iter().unique().cloned().collect())
+}
+
+/// Of a function with a query. A Python file may hold that for itself, and expect all the rows.
+pub fn check_one_input(request: &FunctionRun) -> Result<(), Problem> {
+    let is_new_python = request.function.language == Language::Python && request.redo.is_none();
+    if is_new_python && !request.from.is_empty() {
+        return Err(Problem::invalid("both `--from` and the file's `SOURCE` query name its input")
+            .hint("leave out `--from` for the query's rows, or rename the variable for all rows"));
+    }
+    Ok(())
 }
 
 /// The tables that SQL reads are its sources. `--from` may repeat them, but cannot change them.

@@ -253,7 +253,10 @@ impl Submitter {
         let sql = self.sql(user, &request.function, &earlier_lock).await?;
         let sources = match &sql {
             Some(sql) => {
-                limits::sql_sources(self.checker.sources(user, sql).await?, &request.from)?
+                let read = self.checker.sources(user, sql).await?;
+                let sources = limits::sql_sources(read, &request.from)?;
+                limits::check_one_input(request)?;
+                sources
             }
             None => limits::python_sources(request)?,
         };

@@ -30,6 +30,23 @@ fn a_computed_query_needs_no_from_and_can_be_redone() {
 }
 
 #[test]
+fn a_variable_that_the_file_has_for_itself_is_not_taken_for_its_input() {
+    let cluster = with_python("--workers 0", 1);
+    let query = "SOURCE = 'SELECT block_number, n * 2 AS n FROM numbers'";
+    let own = "import duckdb\ndef transform(numbers): return duckdb.sql(SOURCE).arrow()";
+    let output = run(&cluster, "f", &format!("{query}\n{own}"), "--from numbers --dry-run");
+    output.exits(2).says("`SOURCE`").says("rename the variable");
+    let output = run(&cluster, "f", &format!("{query}\n{SAME}"), "--from numbers --dry-run");
+    output.exits(2).says("both `--from` and the file's `SOURCE`");
+    let built = format!("{query}\nSOURCE = SOURCE.replace('2', '3')\n{SAME}");
+    run(&cluster, "f", &built, "--dry-run").exits(0);
+    for label in ["From Uniswap", "With fees (v3)", "Select pools"] {
+        let code = format!("SOURCE = {label:?}\nprint(SOURCE)\n{SAME}");
+        run(&cluster, "f", &code, "--from numbers --dry-run").exits(0);
+    }
+}
+
+#[test]
 fn a_query_joins_tables_and_lookups_and_shares_its_scan() {
     let cluster = with_python("--workers 1 --slots 1", 4);
     cluster.ok("run triple.sql --into triples");
