@@ -84,8 +84,18 @@ Its judge took an update's old imports as still read, and a dropped source as me
 | | Near a028ef1e | 20000830 | An appended file had the bytes of an earlier one, so it was passed over, and with it the longer range in its name. Fixed |
 | Over 5,000 from 31,000,000 | 6b72af4f | 31001409, 31001880, 31001998, 31002444 | The judge's: the user had vouched for a short new export, and an unchanged source beside it was blamed. The last was not read, and holds with that correction |
 | | | 31002016 | A rerun dropped a source. It holds since 6a8f45ef |
-| | | 31003560, 31003635, 31003772, 31005032 | Open, with no verdict: a rerun may drop one side of a lookup, which the judge calls a loss |
-| | | 31004924 | Open, with no verdict: a union is refused after a patch |
+| | | 31003560, 31003635, 31003772, 31005032 | A rerun dropped one side of a lookup. They hold on 71be36ff |
+| | | 31004924 | A union was refused after a patch. It holds on 71be36ff |
+| 106,000 from 40,000,000 | Near 71be36ff | 40003268, 40009870, 40029542, 40043709, 40079923, 40098945 | Open loss: a rerun leaves out an import, and another with its counts passes for its export. A rerun from an equal export of a patch (seed 2798) has the same records. 40009870 fits least, as the other has a hole |
+| | | 40066795, 40073030 | Open loss: a rerun leaves out an import that gave a total's keys and no values, which the rule takes for a filter |
+| | | 40031728, 40091016 | Open loss: an update joins an export with a hole too short to be unsure, which an earlier update had read |
+| | | 40005373 | Open loss: `--blocks` vouched for a short export, and still does through a table after that import was dropped |
+| | | 40012308 | Open: an append's one file was known and passed over, so its missing part went unsaid. The source lost nothing |
+| | | 40004082, 40004863, 40009949, 40013807, 40016559, 40036508, 40040751, 40050686, 40067072, 40067445, 40070554, 40077718, 40082254, 40086720, 40089821, 40095728, 40100456, 40102461 | Open refusal, as is 23001321: the same imports change places by way of another table, which looks like an update that moves a column |
+| | | 40009716, 40022145, 40037180, 40048743, 40075512, 40083413 | Open refusal: an edit makes fewer rows while it moves to a longer export |
+| | | 40006136, 40007177, 40061267, 40084381, 40090129, 40094132 | Open refusal: a new function of two imports, where the table had read other exports of them |
+
+Of that last batch's 42 failures, 11 lose rows. Their verdicts come from reading each shortest history. Cluster tests with real SQL confirm the first, third, fifth and sixth kinds.
 
 Shards without a key were also refused as copies if their number came before their range. That is fixed, unless no word calls them parts.
 

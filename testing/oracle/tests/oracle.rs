@@ -52,6 +52,12 @@ fn known_issue_a_rerun_does_not_leave_out_an_import_that_gave_only_a_totals_keys
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_new_function_may_read_other_exports_than_its_table_had() {
+    assert_one_holds(&[40_006_136, 40_007_177, 40_061_267, 40_084_381, 40_090_129, 40_094_132]);
+}
+
+#[test]
 fn a_seed_has_one_history() {
     for seed in 0..10 {
         let [first, second] = [(); 2].map(|()| play(SOUND, Script::new(seed)).to_string());
