@@ -37,6 +37,11 @@ def warm_up() -> None:
         os.urandom(1)
         return original(*args, **options)
 
+    def calling(original: Callable[..., Any], name: str, *args: Any, **options: Any) -> Any:
+        if name == "random":
+            os.urandom(1)
+        return original(name, *args, **options)
+
     def audit(event: str, args: tuple[Any, ...]) -> None:
         if event == "open" and is_entropy(args[0]):
             os.urandom(1)
@@ -45,6 +50,7 @@ def warm_up() -> None:
     sys.addaudithook(audit)
     # It takes its seed from the processor, where the slot would not see it.
     wrap(pyarrow.compute, ["random"], drawing)
+    wrap(pyarrow.compute, ["call_function"], calling)
     with noting_generators():
         pyarrow.compute.equal(pa.array([1]), 1).cast(pa.int8())
     import_all([])
@@ -122,10 +128,16 @@ def unforked_state() -> Callable[[], bool]:
     def state() -> bytes:
         chance = [random.getstate(), *(it.getstate() for it in known)]
         chance += [numpy.get_state(legacy=False)] if numpy else []
-        return pickle.dumps((chance, [signal.getitimer(timer) for timer in TIMERS]))
+        timers = [signal.getitimer(timer) for timer in TIMERS]
+        return pickle.dumps((chance, timers, may_have_seeded_duckdb()))
 
     before = state()
     return lambda: state() == before
+
+
+def may_have_seeded_duckdb() -> bool:
+    """Before 2.0, several releases seed their default connection as they are imported."""
+    return getattr(sys.modules.get("duckdb"), "__version__", "").startswith(("0.", "1."))
 
 
 def fork() -> bool:

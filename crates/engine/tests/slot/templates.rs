@@ -162,6 +162,10 @@ fn no_two_tasks_get_the_same_random_numbers() {
         ("import pandas as pd", "list(pd.Series(range(99)).sample(frac=1))"),
         ("import pyarrow.compute as pc", "pc.random(1)[0]"),
         ("import pyarrow.compute as pc\npc.random(1)", "pc.random(1)[0]"),
+        (
+            "import pyarrow.compute as pc\npc.call_function('random', [], length=1)",
+            "pc.random(1)[0]",
+        ),
         ("import polars as pl", sample),
         (&format!("import polars as pl\n{sample}"), sample),
         ("import duckdb", "duckdb.sql('SELECT random()').fetchall()"),
@@ -189,6 +193,11 @@ fn what_a_package_draws_or_seeds_as_it_is_imported_is_as_in_a_new_process() {
         ("salted", "import random\nsalt = random.random()\ndraw = lambda: salt"),
         ("own", "import random\nsalt = random.Random().random()\ndraw = lambda: salt"),
         ("device", "salt = open('/dev/urandom', 'rb').read(8)\ndraw = salt.hex"),
+        // Stands for the releases that take a seed which the slot cannot see.
+        (
+            "old",
+            "import duckdb, os\nduckdb.__version__, id = '1.4.1', os.getpid()\ndraw = lambda: id",
+        ),
     ];
     let others = [
         ("seeded", "import random\nrandom.seed(1)\ndraw = random.random"),
