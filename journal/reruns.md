@@ -14,11 +14,23 @@ The figures here are single runs of 30 s, with 64 slots, the store 25 ms away an
 | Less the other user's describe, open and close, every 8 s | 2,610 |
 | Less the start. No commit leaves until a tenth of the rows are made, which is about 12 s of 200 | About 2,450 |
 
-So **2,600 is out of reach for a whole rerun** while control calls take requests of their own. They could ride in requests of commits, but would
+So **2,600 leaves no time for a rerun's start** while control calls take requests of their own. They could ride in requests of commits, but would
 then be lost and delayed as those are, and a small run would miss its 5 s instead. That was not built.
 
 A small bundle needs one GET of its source, shared by the runs. It then needs one PUT and one HEAD, or if it is unchanged, one GET of the
 kept file. `a_small_bundle_costs_the_store_three_or_four_requests` holds that.
+
+## Timed runs
+
+One run each, on machines that ran nothing else. Neither took turns with an older build, and no row was wrong.
+
+| Build | Bundles in a table | Bundles a second | Slowest submit, s | Other user: median, worst s | Catalog: CPU s, peak MiB |
+|---|---|--:|--:|--:|--:|
+| ccd92b01 | 14,000, for 40 s | 2,408 | 1.6 | 4.0, 5.5 | 52, 514 |
+| 6c214883 | 42,000, to the end | 2,491 | 1.3 | 4.0, 4.8 | 270, 1,070 |
+
+The second is above the roofline's last row, since its first commits left within 8.5 s, and not 12. So that row is an estimate, and the
+limit that we can defend is the 2,610 before it.
 
 ## What the profile showed
 
