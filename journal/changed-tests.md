@@ -72,6 +72,10 @@ Found by someone who wrote none of it, by reading. No fault test was removed or 
 
 The test that finds twin subqueries without their patch has another query, as the first one's are now read whole.
 
+`a_run_that_the_catalog_has_closed_is_not_resumed` now waits until the restarted scheduler reaches the catalog, and asserts the same.
+It failed once when its resume came 26 ms too soon. A try that meets no active catalog counts as one that may have acted, so the refusal
+of the next gives exit 4. That is safe, but needless, and not fixed. No one else has read this change.
+
 ## Still on the clock
 
 - Most cluster tests give a sample 3 s. Three more that assert its rows now give it two minutes.
