@@ -264,3 +264,13 @@ four times 840 is already more than the catalog allows.
   hashed a twentieth of the logs, and ran for 9 s. Hashing transfers kept the workers 95% busy.
 - **"The run with faults was so quick because its baseline ran on cold machines."** A late run without
   faults took as much slot time as the first: 10,721 s against 10,983, though its end met full drives.
+
+## Questions for reruns on real machines
+
+One machine has 32 cores and one store process, so it cannot show a slow store machine, nor hundreds of idle slots that turn on one file.
+
+1. Is the tail on 800 slots gone, when each slot has ten bundles of 100 MB and the tables exist?
+2. What keeps the dozen below the store's ceiling?
+3. Is every bundle right if a third of the workers, the active scheduler and the active catalog go at peak load?
+
+104 slots give the baseline, and answer the second. The first needs 800, with as many store machines for each slot.

@@ -1,0 +1,93 @@
+"""Generates a chain into the bucket, and checks tables against it, in shards of a few bundles.
+
+No machine needs all of it. A Corvid chain has logs for the dozen decoders, and at most one hot
+bundle in a shard. With `--set`, it is the chain of ../history.py, which has four tables.
+"""
+
+import argparse
+import gzip
+import json
+import os
+import subprocess
+import sys
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+from cluster import Cluster
+
+BUNDLE_BLOCKS = 1000
+SHARD = [sys.executable, str(Path(__file__).parent.parent / "shard.py")]
+ONE_THREAD = os.environ | {"POLARS_MAX_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
+
+
+@dataclass
+class Shard:
+    blocks: range
+    is_hot: bool
+
+    def arguments(self, options: argparse.Namespace) -> list[str]:
+        place = f"--first-block {self.blocks.start} --bundles {len(self.blocks) // BUNDLE_BLOCKS}"
+        kind = f"--set {options.set}" if options.set else f"--hot {int(self.is_hot)}"
+        return f"{place} --seed {options.seed} --mean-rows {options.mean_rows} {kind}".split()
+
+
+def shards(options: argparse.Namespace) -> list[Shard]:
+    """This machine's. The hot ones are dealt out first, since they take longest."""
+    part, parts = map(int, options.part.split("/"))
+    end = options.first_block + options.bundles * BUNDLE_BLOCKS
+    step = options.shard_bundles * BUNDLE_BLOCKS
+    every = [
+        Shard(range(start, min(start + step, end)), index % options.hot_every == 0)
+        for index, start in enumerate(range(options.first_block, end, step))
+    ]
+    return sorted(every, key=lambda shard: not shard.is_hot)[part::parts]
+
+
+def generate(cluster: Cluster, options: argparse.Namespace) -> None:
+    def one(shard: Shard) -> None:
+        with tempfile.TemporaryDirectory() as folder:
+            program = SHARD if options.set else ["rebundle"]
+            command = [*program, "generate", folder, *shard.arguments(options)]
+            subprocess.run(command, env=ONE_THREAD, check=True)
+            files = Path(folder).glob("*/*")
+            cluster.bucket.put((f"{options.prefix}/{it.relative_to(folder)}", it) for it in files)
+
+    with ThreadPoolExecutor(options.at_once) as pool:
+        list(pool.map(one, shards(options)))
+
+
+def list_files(cluster: Cluster, options: argparse.Namespace) -> None:
+    names = [function.stem for function in options.functions]
+    files = {it: list(cluster.files(f"{options.namespace}.{options.tag}_{it}")) for it in names}
+    cluster.bucket.write(f"checks/{options.tag}", gzip.compress(json.dumps(files).encode(), 1))
+    print(f"listed {sum(map(len, files.values()))} files")
+
+
+def check(cluster: Cluster, options: argparse.Namespace) -> None:
+    tables = json.loads(gzip.decompress(cluster.bucket.read(f"checks/{options.tag}")))
+
+    def one(shard: Shard) -> tuple[int, int]:
+        with tempfile.TemporaryDirectory() as folder:
+            wanted = [
+                (key, Path(folder, name, str(first_block), f"{number}.parquet"))
+                for name, files in tables.items()
+                for number, (first_block, key) in enumerate(files)
+                if first_block in shard.blocks
+            ]
+            command = ["corvid-check", folder, *tables, *shard.arguments(options)]
+            if options.set:
+                answers = f"{options.prefix}/answers/{shard.blocks.start}.json"
+                wanted.append((answers, Path(folder, "answers.json")))
+                command = [*SHARD, "check", folder]
+            for made in {Path(folder, name) for name in tables} | {it.parent for _, it in wanted}:
+                made.mkdir(parents=True, exist_ok=True)
+            cluster.bucket.get(wanted)
+            lines = subprocess.check_output(command, env=ONE_THREAD, text=True)
+        rows = sum(int(line.split()[1]) for line in lines.splitlines())
+        return len(tables) * len(shard.blocks) // BUNDLE_BLOCKS, rows
+
+    with ThreadPoolExecutor(options.at_once) as pool:
+        right = list(pool.map(one, shards(options)))
+    print(json.dumps({"jobs": sum(n for n, _ in right), "rows": sum(n for _, n in right)}))
