@@ -187,6 +187,7 @@ fn drive(slot: &mut Slot, runs: &[Run], logs: &Table, case: &Case) -> String {
             by_blocks: false,
             tables: Vec::new(),
             digests: Some(Digests { key: DigestKey(Digest(1)), only: Vec::new() }),
+            staged: None,
             bundle,
             span: Span { start: 0, end: runs[0].plan.splitting.extent(&files) },
             jobs: runs.iter().map(job).collect(),

@@ -47,7 +47,7 @@ impl Languages {
         question: &FootprintQuestion,
         stores: &Stores,
     ) -> Result<Footprints, Problem> {
-        let FootprintQuestion { function, tables, block_column, submitted_at } = question;
+        let FootprintQuestion { function, tables, block_column, submitted_at, .. } = question;
         let all = tables.iter().map(|pin| WholeInput { pin: pin.clone(), files: Vec::new() });
         let whole = Whole::new(&all.collect::<Vec<_>>(), block_column, stores, &self.scratch)?;
         let sources: Vec<_> = tables.iter().filter(|it| !it.is_lookup()).cloned().collect();

@@ -25,6 +25,7 @@ pub mod replay;
 pub mod schema;
 pub mod size;
 pub mod slot_link;
+pub mod stages;
 pub mod state;
 pub mod table;
 pub mod time;

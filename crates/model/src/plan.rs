@@ -8,6 +8,7 @@ use utoipa::ToSchema;
 
 use crate::replay::ReplayStep;
 use crate::schema::Column;
+use crate::stages::Stage;
 use crate::table::{SourceFile, TablePin, WholeInput};
 use crate::{BUNDLE_BLOCKS, RunId, TableId, UnixMillis};
 
@@ -104,6 +105,8 @@ pub struct RunPlan {
     /// The tables that a job reads its own bundle of.
     pub sources: Vec<TablePin>,
     pub whole: Vec<WholeInput>,
+    /// None if no job needs another's rows.
+    pub stages: Vec<Stage>,
     pub target: TableId,
     /// The output's columns, in the target's order and with its field IDs.
     pub columns: Vec<Column>,

@@ -16,6 +16,7 @@ use crate::hash_keys::{HashUse, KeyedFunction};
 use crate::inspection_link::Encoded;
 use crate::plan::{Function, Language, RunPlan, Splitting};
 use crate::schema::Column;
+use crate::stages::Stage;
 use crate::table::{SourceFile, TablePin, WholeInput};
 use crate::worker_link::{Progress, Report, Task};
 use crate::{AttemptId, BundleId, Problem, RunId, TableName, TaskId, UnixMillis};
@@ -109,6 +110,10 @@ pub struct QueryQuestion {
 pub struct FootprintQuestion {
     pub function: Function,
     pub tables: Vec<TablePin>,
+    /// Of each of them.
+    pub rows: Vec<u64>,
+    /// Whether the answer may have stages.
+    pub may_stage: bool,
     /// The output's.
     pub block_column: String,
     pub submitted_at: UnixMillis,
@@ -117,9 +122,10 @@ pub struct FootprintQuestion {
 /// A table may be read in both ways.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Footprints {
-    /// Those of which a job reads its own bundle.
+    /// Those of which a job, of any stage, reads its own bundles.
     pub own: Vec<TableName>,
     pub whole: Vec<TableName>,
+    pub stages: Vec<Stage>,
 }
 
 /// Plans a function and tries it on a small sample. Writes nothing.
@@ -128,6 +134,7 @@ pub struct Check {
     pub function: Function,
     pub sources: Vec<TablePin>,
     pub whole: Vec<WholeInput>,
+    pub stages: Vec<Stage>,
     /// The target's columns, if it exists. Output is cast to them where nothing is lost.
     pub target: Option<Vec<Column>>,
     /// The output's block column.

@@ -13,6 +13,7 @@ use crate::digest::{DigestKey, RowDigest};
 use crate::inspection_link::{InspectJob, Inspected};
 use crate::job::DataFile;
 use crate::plan::RunPlan;
+use crate::stages::StageTask;
 use crate::table::{SourceFile, TablePin};
 use crate::{AttemptId, BundleId, Epoch, JobId, RunId, Span, TableId, TaskId, WorkerId};
 
@@ -32,6 +33,8 @@ pub struct Task {
     pub tables: Vec<TableId>,
     #[serde(default)]
     pub digests: Option<Digests>,
+    /// For each task of a run with stages. `inputs` then overlap its places.
+    pub staged: Option<StageTask>,
 }
 
 impl Task {
@@ -192,6 +195,8 @@ pub enum Ending {
     Failed(Failure),
     /// The worker's own fault, as of its interpreter, packages or disk. Uses up no retry.
     Unfit(Failure),
+    /// The partial with this key is missing or damaged.
+    LostPartial(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -191,6 +191,7 @@ impl Run {
                 submitted_at: self.header.submitted_at,
                 task_timeout: spec.task_timeout,
                 replay: spec.replay.clone(),
+                stages: Vec::new(),
             })
         }))
     }

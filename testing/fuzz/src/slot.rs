@@ -116,6 +116,8 @@ impl Slot {
     /// A function that cannot be planned reads nothing whole, and its check says why.
     fn footprints(&mut self, function: &Function, used: &[&TableFiles]) -> Result<Footprints> {
         self.send(&ToSlot::Footprints(Box::new(FootprintQuestion {
+            rows: Vec::new(),
+            may_stage: false,
             function: function.clone(),
             tables: used.iter().map(|it| it.pin.clone()).collect(),
             block_column: BLOCK_COLUMN.into(),
@@ -123,7 +125,7 @@ impl Slot {
         })))?;
         let FromSlot::Footprints(read) = self.next()? else { bail!("the slot gave no footprints") };
         let own = used.iter().map(|it| it.pin.name.clone()).collect();
-        Ok(read.unwrap_or(Footprints { own, whole: Vec::new() }))
+        Ok(read.unwrap_or(Footprints { own, whole: Vec::new(), stages: Vec::new() }))
     }
 
     /// Checks `text` over those of `tables` that it names, and tells the slot of the run.
@@ -141,6 +143,7 @@ impl Slot {
         };
         let mut read = self.footprints(&function, &used)?;
         let mut check = Check {
+            stages: Vec::new(),
             sample_time: rebundle_model::slot_link::SAMPLE_TIME,
             function: function.clone(),
             sources: Vec::new(),
@@ -171,7 +174,7 @@ impl Slot {
                     if !check.per_bundle && hint.contains("--per-bundle") =>
                 {
                     check.per_bundle = true;
-                    read = Footprints { own: names.clone(), whole: Vec::new() };
+                    read = Footprints { own: names.clone(), whole: Vec::new(), stages: Vec::new() };
                 }
                 Err(problem) => return Ok(Err(problem)),
             }
@@ -190,6 +193,7 @@ impl Slot {
             submitted_at: NOW,
             task_timeout: Duration::from_secs(600),
             replay: Vec::new(),
+            stages: Vec::new(),
         });
         self.send(&ToSlot::Plan(Arc::clone(&plan)))?;
         Ok(Ok(Run { plan, per_bundle: check.per_bundle, files }))
@@ -214,6 +218,7 @@ impl Slot {
             by_blocks,
             tables,
             digests: None,
+            staged: None,
         }))?;
 
         let mut attempts = vec![Attempt::default(); jobs.len()];

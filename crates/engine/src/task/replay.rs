@@ -162,6 +162,7 @@ impl<L: AsyncFn(&Arc<RunPlan>) -> Result<Loaded, Problem>> Replay<'_, L> {
             submitted_at: step.submitted_at,
             task_timeout: step.task_timeout,
             replay: Vec::new(),
+            stages: Vec::new(),
         }
     }
 }

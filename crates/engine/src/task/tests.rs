@@ -39,6 +39,7 @@ fn consumer(at: usize, script: fn() -> Batches) -> (usize, Arc<Loaded>) {
         submitted_at: UnixMillis(0),
         task_timeout: Duration::MAX,
         replay: Vec::new(),
+        stages: Vec::new(),
     });
     (at, Arc::new(Loaded::new(&plan, Arc::new(Scripted(script))).unwrap()))
 }
@@ -58,6 +59,7 @@ async fn a_consumer_that_panics_or_never_answers_leaves_the_others_to_finish() {
         by_blocks: false,
         tables: Vec::new(),
         digests: None,
+        staged: None,
         bundle,
         span: Span { start: 0, end: 1 },
         jobs: consumers.iter().map(job).collect(),

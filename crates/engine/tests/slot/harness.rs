@@ -260,6 +260,7 @@ impl Slot {
         preview_rows: usize,
     ) -> Result<Checked, Problem> {
         let check = Check {
+            stages: Vec::new(),
             function,
             sources: used.iter().map(|table| table.pin.clone()).collect(),
             whole: Vec::new(),
@@ -324,6 +325,7 @@ impl Slot {
             submitted_at: SUBMITTED_AT,
             task_timeout: PATIENCE,
             replay: Vec::new(),
+            stages: Vec::new(),
         };
         Run { plan, inputs: used.into_iter().map(|table| table.files).collect() }
     }
@@ -345,6 +347,7 @@ impl Slot {
             by_blocks,
             tables,
             digests: None,
+            staged: None,
             bundle: BUNDLE,
             span,
             jobs: runs.iter().map(job).collect(),

@@ -36,7 +36,9 @@ impl Scheduler {
         task.jobs.remove(place);
         let (shared, was_last) = (task.shared, task.jobs.is_empty());
         match ending {
-            Ending::Finished | Ending::Released | Ending::Unfit(_) => task.has_survivor = true,
+            Ending::Finished | Ending::Released | Ending::Unfit(_) | Ending::LostPartial(_) => {
+                task.has_survivor = true
+            }
             Ending::Unshared | Ending::Failed(_) => {
                 task.unshared.extend(shared.then(|| job.run.clone()))
             }
@@ -45,16 +47,18 @@ impl Scheduler {
         let blame = if task.has_survivor { Blame::Own } else { Blame::Collective };
         let was_leased = match ending {
             Ending::Finished => self.drop_lease(*id, job).is_some(),
-            Ending::Released | Ending::Unshared | Ending::Failed(_) | Ending::Unfit(_) => {
-                self.lose_lease(*id, job)
-            }
+            Ending::Released
+            | Ending::Unshared
+            | Ending::Failed(_)
+            | Ending::Unfit(_)
+            | Ending::LostPartial(_) => self.lose_lease(*id, job),
         };
         if was_last {
             self.fleet.remove_task(*id, self.now.tick);
         }
         match ending {
             _ if !was_leased => {}
-            Ending::Finished => {}
+            Ending::Finished | Ending::LostPartial(_) => {}
             Ending::Released => {
                 self.on_released(worker, job, was_last);
                 if shared {

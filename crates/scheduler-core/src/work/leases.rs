@@ -31,7 +31,17 @@ impl Scheduler {
         }
         let (tables, inputs) = self.files_for(&jobs);
         let digests = self.digests_for(&jobs);
-        let task = worker_link::Task { id, bundle, span, by_blocks, jobs, inputs, tables, digests };
+        let task = worker_link::Task {
+            id,
+            bundle,
+            span,
+            by_blocks,
+            jobs,
+            inputs,
+            tables,
+            digests,
+            staged: None,
+        };
         self.tell(worker, ToWorker::Lease(task));
         id
     }

@@ -278,6 +278,8 @@ impl Submitter {
         let mut footprints = None;
         if let Some(sql) = sql.as_ref().filter(|_| !request.per_bundle) {
             let question = FootprintQuestion {
+                rows: Vec::new(),
+                may_stage: false,
                 function: sql.clone(),
                 tables: described.sources.clone(),
                 block_column: block_column.clone(),
@@ -311,6 +313,7 @@ impl Submitter {
         }
 
         let check = Check {
+            stages: Vec::new(),
             function: request.function.clone(),
             sources: pins.clone(),
             whole,

@@ -218,7 +218,7 @@ pub fn footprints(plan: &LogicalPlan, sources: &[TablePin]) -> Footprints {
         !whole.contains(&pin.name) || any_node(plan, reads_it)
     };
     let own = sources.iter().enumerate().filter(is_own).map(|(_, pin)| pin.name.clone()).collect();
-    Footprints { own, whole }
+    Footprints { own, whole, stages: Vec::new() }
 }
 
 impl Sides {

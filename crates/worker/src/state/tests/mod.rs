@@ -29,6 +29,7 @@ fn leased(serial: u64, runs: &[&str]) -> Task {
         by_blocks: false,
         tables: Vec::new(),
         digests: None,
+        staged: None,
         bundle: BundleId(serial),
         span: Span { start: 0, end: 100 },
         jobs: runs.iter().map(|run| attempt(serial, run).job).collect(),
@@ -112,6 +113,7 @@ impl Rig {
                 submitted_at: UnixMillis(0),
                 task_timeout: TIMEOUT,
                 replay: Vec::new(),
+                stages: Vec::new(),
             })));
         }
         rig.step(Event::Tick);

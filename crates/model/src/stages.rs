@@ -1,0 +1,69 @@
+//! Stages: how one run groups or orders rows across bundles.
+//!
+//! Every row that a stage gives has a *place*, which is its block or the bucket of its key's hash.
+//! A task of a later stage takes the rows of one range of places. The last stage is the run's
+//! ordinary jobs. The others write *partials*: files that only this run reads.
+
+use serde::{Deserialize, Serialize};
+
+use crate::job::DataFile;
+use crate::{BUNDLE_BLOCKS, BlockRange, BundleId, TableName};
+
+/// As many as a bundle has blocks, so that the one job of a whole table counts its positions in them.
+pub const BUCKETS: u64 = BUNDLE_BLOCKS;
+/// The bundle that holds all rows of a table with no block column.
+pub const WHOLE_TABLE: BundleId = BundleId(0);
+/// The most jobs that a stage before the last has.
+pub const MAX_STAGE_JOBS: u64 = 1000;
+/// Its first block is past every 64-bit signed number, so no table has it.
+const FIRST_PARTIAL: u64 = 10_000_000_000_000_000;
+
+/// What a stage's tasks divide among them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Cut {
+    /// Each takes some whole bundles in a row.
+    Blocks,
+    /// Each takes a range of `0..BUCKETS`. Rows with no key are in bucket 0.
+    Keys,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stage {
+    pub cut: Cut,
+    /// The run's sources of which a task scans its own blocks.
+    pub tables: Vec<TableName>,
+    /// The earlier stages that it reads, whose rows are placed by its own cut.
+    pub inputs: Vec<usize>,
+    /// It only copies its one input, so that each place lies in one file. It is left out if that
+    /// has few files, which are then read in the place of its own.
+    pub gathers: bool,
+}
+
+/// Whether the result has no block column, so that one commit replaces all of it.
+pub fn make_whole_table(stages: &[Stage]) -> bool {
+    stages.last().is_some_and(|last| last.cut == Cut::Keys)
+}
+
+/// What a task of a run with stages computes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StageTask {
+    pub stage: usize,
+    pub places: BlockRange,
+    /// For each of [`Stage::inputs`], the files that have any of those places, in the order of
+    /// their jobs. A partial's [`DataFile::blocks`] are its places.
+    pub partials: Vec<Vec<DataFile>>,
+}
+
+impl BundleId {
+    /// Names a job of a stage before the last, where another job's ID has its bundle.
+    pub fn of_partial(stage: usize, job: usize) -> Self {
+        Self(FIRST_PARTIAL + stage as u64 * MAX_STAGE_JOBS + job as u64)
+    }
+
+    /// The stage and the job that it names, if it is no bundle.
+    pub fn as_partial(self) -> Option<(usize, usize)> {
+        let number = self.0.checked_sub(FIRST_PARTIAL)?;
+        Some(((number / MAX_STAGE_JOBS) as usize, (number % MAX_STAGE_JOBS) as usize))
+    }
+}
