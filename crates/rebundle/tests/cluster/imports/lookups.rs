@@ -79,6 +79,14 @@ fn csv_as_people_save_it_is_the_same_lookup_or_is_refused_with_the_cause() {
         (b"n\0,\0", "not UTF-8"),
         (b"name,n\na,1\nname,n\n", "the header is repeated"),
         (b"0xab,spam\n0xcd,spam\n", "no column names"),
+        (b"USDC,6\nDAI,18\n", "`6` is a value"),
+        (b"USDC,1e6\nDAI,1e18\n", "`1e6` is a value"),
+        (b"USDC;-0,5\nDAI;1\n", "`-0,5` is a value"),
+        (b"0X1,mainnet\n0xa,optimism\n", "`0X1` is a value"),
+        (b"2024-01-02,launch\n2024-02-03,merge\n", "`2024-01-02` is a value"),
+        (b"ETH,2024-01-02 03:04:05.000 UTC\n", "UTC` is a value"),
+        (b"ETH,1/2/2024\n", "`1/2/2024` is a value"),
+        (b"USDC,TRUE\nDAI,FALSE\n", "`TRUE` is a value"),
         (b"name,Name\na,b\n", "is there twice"),
         (b",name\n0,a\n", "column 1 has a value, but no name"),
         (b"a,b;c\n1,2;3\n", "could be the delimiter"),
@@ -87,6 +95,8 @@ fn csv_as_people_save_it_is_the_same_lookup_or_is_refused_with_the_cause() {
         cluster.write("b.csv", other);
         cluster.run("import b b.csv --lookup").exits(2).says("b.csv").says(cause);
     }
+    cluster.write("c.csv", "1inch,24h,0x_fee,e,nan,2024_total,0x\n1,2,3,4,5,6,7\n");
+    cluster.ok("import c c.csv --lookup");
     cluster.run("import b a.csv").exits(2).says("--lookup");
 }
 

@@ -30,7 +30,8 @@ const MAX_COLUMNS: usize = 10_000;
 const BATCH_ROWS: usize = 8192;
 const GROUP_ROWS: usize = 128 << 10;
 const MAX_SHOWN_CHARS: usize = 80;
-const NAMING: &str = "the first row must give each column a name of its own";
+const NAMING: &str = "the first row must give each column a name of its own, which is no number, \
+    time or hex. Add such a row, or rename the column";
 
 /// Puts a file in `folder` in the place of each CSV file. Columns keep their `earlier` types.
 pub async fn convert(
@@ -113,13 +114,16 @@ impl<'a> Table<'a> {
 
     fn flaw_of_header(&self) -> Option<String> {
         let names = || self.columns().map(|(_, name)| name);
-        let is_hex = |name: &&str| name.starts_with("0x") && const_hex::check(name).is_ok();
         let shown =
             |name: &str, what| Some(format!("the column name `{name:.MAX_SHOWN_CHARS$}` {what}"));
         if self.sheet.header.len() > MAX_COLUMNS {
             Some(format!("it has over the limit of {MAX_COLUMNS} columns"))
-        } else if names().all(types::is_number) || names().any(|it| is_hex(&it)) {
-            Some("its first row holds values, and no column names".into())
+        } else if names().next().is_none() {
+            Some("its first row has no column names".into())
+        } else if let Some(value) = names().find(|it| types::is_value(it.trim())) {
+            Some(format!(
+                "its first row seems to have no column names: `{value:.MAX_SHOWN_CHARS$}` is a value"
+            ))
         } else if let Some(name) = names().duplicates_by(|it| it.to_lowercase()).next() {
             shown(name, "is there twice")
         } else if let Some(name) = names().find(|it| it.trim() != *it) {

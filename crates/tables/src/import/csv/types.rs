@@ -90,8 +90,14 @@ impl Guess {
     }
 }
 
-pub fn is_number(text: &str) -> bool {
-    number(text).is_some()
+/// Whether it is no column's name: a number, a time, hex or a truth value, in any usual spelling.
+pub fn is_value(text: &str) -> bool {
+    static VALUE: LazyLock<Regex> = LazyLock::new(|| {
+        let figures = r"[-+$]?\.?\d([-+.,:/ ]|t?\d)*(e[-+]?\d+|%|z|utc|[ap]m)?";
+        let hex = r"[0\\]x[[:xdigit:]]+";
+        Regex::new(&format!("(?i-u)^({figures}|{hex}|true|false)$")).expect("it is valid")
+    });
+    VALUE.is_match(text)
 }
 
 fn number(text: &str) -> Option<Number> {
