@@ -33,6 +33,21 @@ passes them over with no change. The cost is that a pool of another chain or for
 
 A bundle records the marks of the whole table. So any new version makes every bundle stale, though most would come out the same.
 
+## The same side in every slot
+
+A spill changes the order of rows, so two slots could pick differently among ties, and one table would mix two answers.
+
+| Option | Judgement |
+|---|---|
+| Store the side once, for the run | A repair outlasts that file, and a side that each bundle cuts down has none |
+| Compare each slot's digest with the submit's | It finds the difference, and can only fail the run |
+| Refuse a pick whose order is not proved unique | `row_number() ... ORDER BY updated_at` is ordinary work, and no key is declared |
+| **Make the side a function of its tables' rows** | Chosen. Every sort breaks ties by all columns, and whatever minds order reads from a sort |
+
+Such a side always has the frugal plan, whose groups come from a sort and never spill. Doubles are added a batch at a time, so those
+batches are cut at fixed rows. Sides with only filters, joins, counts, exact sums and ranks keep their plan.
+With the same rows in two orders, 11 of 12 test queries gave two answers before, and none does now.
+
 ## Prices
 
 Past ten million rows, each bundle computes its own keys, skips row groups by their times, and indexes what is left. A call then has

@@ -29,6 +29,10 @@ TABLES = {
         (hash(k, m) % 1000)::DOUBLE AS price FROM range(-2000, 6000) a(m), range(8) b(k)
         WHERE hash(m, k) % 10 > 0 AND NOT (k = 3 AND m > -1500) AND NOT (k = 4 AND m < 3000)
         AND NOT (k = 5 AND m BETWEEN 200 AND 3500) ORDER BY m""",
+    # The same rows in two orders, with many ties.
+    "quotes": f"""SELECT unhex(md5((i % 9)::VARCHAR)) AS token, {TIME} + to_hours(i % 5) AS minute,
+        i AS venue, 1 / (i + 1) AS price FROM range(3000) t(i)""",
+    "shuffled": "FROM quotes ORDER BY hash(venue)",
 }
 # Too many to index: the same prices, after those of a token that nothing moves.
 MANY = f"""SELECT ''::BLOB AS token, {TIME} - to_seconds(20000000 - i) AS minute, 0::DOUBLE AS price

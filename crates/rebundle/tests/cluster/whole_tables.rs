@@ -160,6 +160,55 @@ fn prices_that_are_too_many_to_index_are_read_as_far_as_each_bundle_reaches() {
     joins_to_prices("many_prices", Never);
 }
 
+#[test]
+fn a_side_whose_ties_are_broken_keeps_the_order_that_it_asks_for() {
+    let cluster = with_tables(&["moves"], &["quotes"]);
+    let sides = [
+        "select token, row_number() over () x from (select token from quotes order by price limit 4 offset 1)",
+        "select token, string_agg(venue::varchar, ',' order by price) x from quotes where venue < 99 group by 1",
+        "select token, max_by(venue, price) - min_by(venue, price) x from quotes group by rollup (token)",
+        "select token, count(*) over (order by minute) + lag(venue) over (order by price) x from quotes where venue < 20",
+        "select token, round(avg(price), 9) x from (select * from quotes union all select * from quotes) group by 1",
+    ];
+    let cases = sides.map(|it| format!(", x from moves m join ({it}) q using (token)"));
+    agree_with_duckdb(&cluster, &cases.each_ref().map(|it| (Rows, &**it)));
+}
+
+/// A spill changes the order in which rows reach an operator. So does another order in the files.
+#[test]
+fn picks_among_ties_do_not_depend_on_the_order_in_which_a_sides_rows_come() {
+    let cluster = with_tables(&["moves"], &["quotes", "shuffled"]);
+    let sides = [
+        "select token, venue x from Q qualify row_number() over (partition by token order by minute) = 1",
+        "select distinct token, last_value(venue) over (partition by token) x from Q",
+        "select distinct on (hex(token)) token, venue x from Q order by hex(token), minute",
+        "select token, max_by(venue, minute) + any_value(venue) x from Q group by 1",
+        "select token, sum(price) x from Q group by rollup (token)",
+        "select token, md5(string_agg(venue::varchar, '')) x from Q group by 1",
+        "select min_by(token, venue) token, sum(price) x from (select * from Q union all select * from Q)",
+        "select token, venue x from Q order by minute limit 5",
+        "select token, venue x from Q limit 5 offset 2",
+        "select distinct token, (select venue from Q limit 1 offset 1) x from Q",
+        "select a.token, b.venue x from (select * from Q where venue < 9) a asof join Q b \
+         match_condition (a.minute >= b.minute) on a.token = b.token",
+    ];
+    let as_of = "asof join (select token, minute, venue x from Q) q \
+                 match_condition (m.time >= q.minute) on m.token = q.token";
+    let joins = sides.map(|it| format!("join ({it}) q using (token)"));
+    let differs = |(at, join): &(usize, &str)| {
+        let [one, other] = ["quotes", "shuffled"].map(|table| {
+            let sql = format!("select block_number, id, x from moves m {join} where id < 200");
+            cluster.write("f.sql", sql.replace('Q', table));
+            cluster.ok(&format!("run f.sql --into {table}{at} --blocks :1k"));
+            cluster.ok(&format!("query --csv 'select id, x from {table}{at} order by 1, 2'")).stdout
+        });
+        assert!(one.lines().count() > 1, "{join}");
+        one != other
+    };
+    let joins = joins.iter().map(String::as_str).chain([as_of]).enumerate();
+    assert_eq!(Vec::from_iter(joins.filter(differs)), []);
+}
+
 /// `numbers` in three bundles, and `f.sql`, which multiplies each `n` by the lookup `k`'s factor.
 fn with_factors() -> Cluster {
     let cluster = crate::with_numbers("", 3);

@@ -12,6 +12,7 @@ mod parts;
 mod pool;
 mod sets;
 mod sort;
+mod steady;
 mod unnest;
 mod wide_rows;
 mod window;
@@ -38,6 +39,7 @@ use self::joins::smaller_sides_first;
 use self::ordered::SortFirst;
 use self::parts::{InParts, SourceRows};
 pub use self::pool::EvenPool;
+pub use self::steady::{Steady, minds_order};
 pub use self::wide_rows::WideRows;
 use crate::Call;
 use crate::batches::slices;
@@ -74,9 +76,11 @@ impl Operators {
         routes: &mut Routes,
     ) -> Result<Self> {
         let by_block = splitting == Splitting::Blocks;
+        let steady = session.config().get_extension::<Steady>();
         let rules = |frugal| {
             let mut rules = session.physical_optimizers().to_vec();
-            rules.push(Arc::new(SortFirst { by_block, frugal }));
+            rules.push(Arc::new(SortFirst { by_block, frugal, is_steady: steady.is_some() }));
+            rules.extend(steady.clone().map(|it| it as _));
             // Other functions are called on pieces that fit.
             if !frugal && splitting == Splitting::Never {
                 rules.push(Arc::new(InParts));

@@ -34,6 +34,8 @@ pub struct SortFirst {
     pub by_block: bool,
     /// Whether memory has run out. Then all of them sort, since a sort spills with less of it.
     pub frugal: bool,
+    /// Whether no aggregate may spill, even one of grouping sets.
+    pub is_steady: bool,
 }
 
 impl SortFirst {
@@ -57,7 +59,7 @@ impl SortFirst {
             return Ok(Some(rewritten));
         }
         let is_compact = aggregate.aggr_expr().iter().all(|it| it.groups_accumulator_supported());
-        if is_compact && (has_sets || !self.frugal) {
+        if is_compact && !self.is_steady && (has_sets || !self.frugal) {
             return Ok(None);
         }
         // Its functions may count on their input's order.

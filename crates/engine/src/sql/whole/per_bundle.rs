@@ -10,14 +10,16 @@ use datafusion::execution::SessionState;
 use datafusion::logical_expr::{Expr, LogicalPlan, TableScan};
 use futures::{StreamExt, TryStreamExt, stream};
 use rebundle_model::plan::Splitting;
+use rebundle_sql::any_node;
 use tokio::sync::Mutex;
 
+use super::footprints::reads_a_bundle;
 use super::joins::LookupJoin;
 use super::reach::Reach;
 use super::table::WholeTable;
 use super::{Sides, Unbound, Whole};
 use crate::sql::leaf::Routes;
-use crate::sql::operators::Operators;
+use crate::sql::operators::{Operators, Steady, minds_order};
 use crate::sql::table::SourceTable;
 use crate::{Batches, Call, Fault};
 
@@ -95,23 +97,30 @@ impl Sides {
     }
 
     pub(super) async fn run(&self, plan: LogicalPlan, call: &Call) -> Result<Batches, Fault> {
-        let own = call.inputs.len();
+        let (own, frugal) = (call.inputs.len(), call.frugal || needs_steadying(&plan));
         let (operators, routes, scans) = self.compile(plan, own).await?;
         let routed =
             routes.finish().into_iter().map(|route| scans[route.source - own].input(route));
         let inputs = call.inputs.iter().cloned().chain(routed).collect();
         let rows =
             call.rows.iter().copied().chain(scans.iter().map(|it| it.version.rows)).collect();
-        let call = Call::alone(inputs, rows, call.frugal);
+        let call = Call::alone(inputs, rows, frugal);
         Ok(operators.execute(call).await?.err_into().boxed())
     }
 
     /// Each scan of a whole table becomes one more source, after the function's `own`.
     async fn compile(
         &self,
-        plan: LogicalPlan,
+        mut plan: LogicalPlan,
         own: usize,
     ) -> datafusion::error::Result<(Operators, Routes, Vec<WholeTable>)> {
+        let mut session = self.session.clone();
+        if needs_steadying(&plan) {
+            session.config_mut().set_extension(Arc::new(Steady));
+            plan = plan
+                .transform_up_with_subqueries(|it| Ok(Transformed::yes(Steady::limit(it))))?
+                .data;
+        }
         let mut scans = Vec::new();
         let as_source = |node: LogicalPlan| {
             let (Some(table), LogicalPlan::TableScan(scan)) = (WholeTable::of(&node), &node) else {
@@ -131,8 +140,12 @@ impl Sides {
         };
         let plan = plan.transform_up_with_subqueries(as_source).data()?;
         let mut routes = Routes::after(own);
-        let operators =
-            Operators::compile(plan, &self.session, Splitting::Never, &mut routes).await?;
+        let operators = Operators::compile(plan, &session, Splitting::Never, &mut routes).await?;
         Ok((operators, routes, scans))
     }
+}
+
+/// Whether rows that must be the same for every bundle could differ between slots.
+fn needs_steadying(plan: &LogicalPlan) -> bool {
+    any_node(plan, |node| minds_order(node) && !reads_a_bundle(node))
 }

@@ -82,8 +82,10 @@ impl Side {
         let (op, time) = as_of.unzip();
         let (equal, sorted) = (keys.len(), keys.len() + usize::from(time.is_some()));
         let descending = matches!(op, Some(Operator::Lt | Operator::LtEq));
+        // Of several rows with one time, every slot must keep the same.
+        let ordered = sorted + if time.is_some() { values.len() } else { 0 };
         let columns = keys.into_iter().chain(time).chain(values).enumerate();
-        let order = (0..sorted).map(|at| name(at).sort(at < equal || !descending, true));
+        let order = (0..ordered).map(|at| name(at).sort(at != equal || !descending, at < sorted));
         let plan = LogicalPlanBuilder::from(plan)
             .project(columns.map(|(at, it)| it.unalias().alias(format!("#{at}"))))?
             .sort(order)?
