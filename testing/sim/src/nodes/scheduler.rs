@@ -18,7 +18,7 @@ use crate::env::network::{Link, Message};
 use crate::env::state::scan;
 use crate::env::{Env, Pid, Role};
 use crate::nodes;
-use crate::oracle::{Digested, Promise, Verdict, ensure};
+use crate::oracle::{Heard, Promise, Verdict, ensure};
 use crate::scenario::Deed;
 
 #[derive(Debug)]
@@ -42,7 +42,7 @@ pub struct Server {
     catalog: Option<Link>,
     inspections: Option<Link>,
     durable: Ticket,
-    digested: Digested,
+    heard: Heard,
 }
 
 const INTACT: &str = "the records are intact";
@@ -62,7 +62,7 @@ impl Server {
         if env.scenario.has_inspections {
             env.post(1, pid, nodes::Input::Dial);
         }
-        let digested = Digested::recovered(&env.oracle, &env.scheduler_state.records);
+        let heard = Heard::recovered(&env.oracle, &env.scheduler_state.records);
         let (calls, turns, durable) = Default::default();
         let mut server = Self {
             pid,
@@ -73,7 +73,7 @@ impl Server {
             catalog: None,
             inspections: None,
             durable,
-            digested,
+            heard,
         };
         server.step(env)?;
         server.show(env)?;
@@ -115,7 +115,7 @@ impl Server {
                 self.inbox.push(Event::FromCatalog(reply));
             }
             nodes::Input::Received(Link(link), Message::ToScheduler(message)) => {
-                self.digested.hear(&message);
+                self.heard.hear(&message);
                 self.inbox.push(Event::FromWorker { link: LinkId(link), message });
             }
             other => unreachable!("a scheduler got {other:?}"),
@@ -187,14 +187,14 @@ impl Server {
                 let durable = holds_term.then_some(&env.scheduler_state.records);
                 match &message {
                     ToWorker::Lease(task) => {
-                        self.digested.leased(task.id);
+                        self.heard.leased(task.id);
                         env.oracle.leased(task, durable)?;
                     }
                     ToWorker::Ack { attempt, start } => env.oracle.acknowledged(
                         attempt,
                         *start,
                         env.scheduler_state.seen_by(self.pid),
-                        &self.digested,
+                        &self.heard,
                     )?,
                     _ => {}
                 }

@@ -1,5 +1,8 @@
 //! A worker forgets a result that is acknowledged, so it or a rival must be durable by then.
 //!
+//! A rival overlaps it, or counts the other unit, and came after its lease. A stored result from
+//! before the lease is none: it was out of the way, or was dropped and only waits to be overwritten.
+//!
 //! There is one exception. Once a job's results cover its input and its rows prove to have changed,
 //! those that were only digested are dropped, and their spans are leased again.
 
@@ -14,24 +17,49 @@ use super::{Oracle, Promise, Verdict, ensure};
 use crate::coverage::Seen;
 use crate::env::state::Records;
 
-/// The results without files that one scheduler has recovered or heard of, in order.
-pub struct Digested {
-    spans: Vec<(TaskId, JobId, Span)>,
-    /// How many came before each of its leases. Those were out of that task's way.
-    before: BTreeMap<TaskId, usize>,
+/// What one scheduler has recovered or heard of.
+pub struct Heard {
+    /// The results without files.
+    digested: Vec<(TaskId, JobId, Span)>,
+    arrivals: Arrivals,
+}
+
+/// The order in which one scheduler heard of results and gave out leases.
+#[derive(Default)]
+struct Arrivals {
+    count: usize,
+    /// The last time that each was heard of.
+    results: BTreeMap<(JobId, TaskId, Span), usize>,
+    leases: BTreeMap<TaskId, usize>,
+}
+
+impl Arrivals {
+    fn hear(&mut self, AttemptId { task, job }: &AttemptId, span: Span) {
+        self.count += 1;
+        self.results.insert((job.clone(), *task, span), self.count);
+    }
+
+    fn leased(&mut self, task: TaskId) {
+        self.leases.insert(task, self.count);
+    }
+
+    /// Anything may have, if an earlier scheduler gave the lease.
+    fn came_after_lease(&self, (task, span): (TaskId, Span), of: &AttemptId) -> bool {
+        let heard = self.results.get(&(of.job.clone(), task, span));
+        self.leases.get(&of.task).is_none_or(|leased| heard > Some(leased))
+    }
 }
 
 fn lacks_files(result: &SpanResult) -> bool {
     result.files.is_empty() && result.digest.is_some_and(|digest| digest.rows > 0)
 }
 
-impl Digested {
+impl Heard {
     pub fn recovered(oracle: &Oracle, durable: &Records) -> Self {
         let stored = oracle.fileless.iter().filter(|(task, job, span)| {
             stored_results(durable, job).is_some_and(|kept| kept.contains(&(*task, *span)))
         });
-        let spans = stored.cloned().collect();
-        Self { spans, before: BTreeMap::new() }
+        Self { digested: stored.cloned().collect(), arrivals: Arrivals::default() }
     }
 
     pub fn hear(&mut self, message: &ToScheduler) {
@@ -41,18 +69,29 @@ impl Digested {
             _ => &[],
         };
         let digested = results.iter().filter(|result| lacks_files(result));
-        self.spans.extend(digested.map(|it| (it.attempt.task, it.attempt.job.clone(), it.span)));
+        results.iter().for_each(|result| self.arrivals.hear(&result.attempt, result.span));
+        self.digested.extend(digested.map(|it| (it.attempt.task, it.attempt.job.clone(), it.span)));
     }
 
     pub fn leased(&mut self, task: TaskId) {
-        self.before.insert(task, self.spans.len());
+        self.arrivals.leased(task);
     }
 
-    /// Whether this result is one of them, or may have been ignored in favour of one.
-    fn stood_for(&self, oracle: &Oracle, attempt: &AttemptId, span: Span) -> bool {
-        let since = self.before.get(&attempt.task).copied().unwrap_or(0);
-        self.spans[since..].iter().any(|(task, job, its)| {
-            *job == attempt.job && oracle.overlap((*task, *its), (attempt.task, span))
+    /// Whether `other` is this result, or one in whose favour it may have been ignored.
+    fn is_rival(
+        &self,
+        oracle: &Oracle,
+        other: (TaskId, Span),
+        attempt: &AttemptId,
+        span: Span,
+    ) -> bool {
+        oracle.overlap(other, (attempt.task, span))
+            && self.arrivals.came_after_lease(other, attempt)
+    }
+
+    fn has_digested_rival(&self, oracle: &Oracle, attempt: &AttemptId, span: Span) -> bool {
+        self.digested.iter().any(|(task, job, its)| {
+            *job == attempt.job && self.is_rival(oracle, (*task, *its), attempt, span)
         })
     }
 }
@@ -71,12 +110,12 @@ impl Oracle {
         attempt: &AttemptId,
         start: u64,
         durable: &Records,
-        digested: &Digested,
+        heard: &Heard,
     ) -> Verdict {
         let job = &attempt.job;
         let (span, told) = (self.results[job][&(attempt.task, start)], &self.told[&job.run]);
         let is_kept =
-            |kept: Vec<(_, Span)>| kept.iter().any(|it| self.overlap(*it, (attempt.task, span)));
+            |kept: Vec<(_, Span)>| kept.iter().any(|it| heard.is_rival(self, *it, attempt, span));
         if told.cancels + told.resumes > 0
             || stored_results(durable, job).is_none_or(is_kept)
             || self.cannot_finish(&job.run)
@@ -84,7 +123,7 @@ impl Oracle {
             return Ok(());
         }
         ensure!(
-            digested.stood_for(self, attempt, span) && self.is_covered(job),
+            heard.has_digested_rival(self, attempt, span) && self.is_covered(job),
             Promise::Rule3,
             "{span} of {job} was acknowledged before it was durable"
         );

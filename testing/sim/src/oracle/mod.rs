@@ -27,7 +27,7 @@ use rebundle_model::job::{Manifest, Outcome};
 use rebundle_model::table::{Listing, TablePin, TableVersion};
 use rebundle_model::{BundleId, JobId, RunId, RunSeq, Span, TableId, TaskId, UnixMillis};
 
-pub use self::acks::Digested;
+pub use self::acks::Heard;
 use crate::coverage::Coverage;
 use crate::function::Behaviour;
 use crate::scenario::{Body, Scenario};
