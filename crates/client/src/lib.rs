@@ -100,7 +100,7 @@ impl Client {
                 store.endpoint.clone_from(&catalog.url);
             }
             let urls = self.catalogs.nodes.iter().map(|catalog| catalog.url.clone());
-            store.other_endpoints = urls.filter(|url| *url != store.endpoint).collect();
+            store.other_catalogs = Some(urls.filter(|url| *url != store.endpoint).collect());
         }
         Ok(self)
     }

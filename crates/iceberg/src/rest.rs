@@ -16,7 +16,7 @@ use rebundle_catalog_core::read;
 use rebundle_model::connection::{Addressing, StoreAccess};
 use rebundle_model::{Problem, ProblemKind, TableName};
 use rebundle_node::http::{Answers, Path, Query};
-use rebundle_node::users::ReadAccess;
+use rebundle_node::users::{ReadAccess, VendedAccess};
 use rebundle_node::{ApiError, Node};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -26,13 +26,14 @@ use crate::error::{Reader, RestError};
 use crate::history::History;
 use crate::warehouse::has_metadata;
 
-const ENDPOINTS: [&str; 6] = [
+const ENDPOINTS: [&str; 7] = [
     "GET /v1/{prefix}/namespaces",
     "GET /v1/{prefix}/namespaces/{namespace}",
     "HEAD /v1/{prefix}/namespaces/{namespace}",
     "GET /v1/{prefix}/namespaces/{namespace}/tables",
     "GET /v1/{prefix}/namespaces/{namespace}/tables/{table}",
     "HEAD /v1/{prefix}/namespaces/{namespace}/tables/{table}",
+    "GET /v1/{prefix}/namespaces/{namespace}/tables/{table}/credentials",
 ];
 
 type Answer<T = Json<Value>> = Result<T, RestError>;
@@ -43,6 +44,7 @@ struct App {
     warehouse: Warehouse,
     answers: Arc<Answers>,
     store: StoreAccess,
+    url: String,
 }
 
 pub fn routes(warehouse: Warehouse, node: &Node) -> Router {
@@ -53,9 +55,10 @@ pub fn routes(warehouse: Warehouse, node: &Node) -> Router {
         .route("/v1/namespaces/{namespace}", get(load_namespace).head(namespace_exists))
         .route("/v1/namespaces/{namespace}/tables", get(list_tables))
         .route("/v1/namespaces/{namespace}/tables/{table}", get(load_table).head(table_exists))
+        .route("/v1/namespaces/{namespace}/tables/{table}/credentials", get(load_credentials))
         .method_not_allowed_fallback(unsupported)
         .fallback(unsupported)
-        .with_state(Arc::new(App { warehouse, answers, store }));
+        .with_state(Arc::new(App { warehouse, answers, store, url: node.url().to_owned() }));
     Router::new().nest("/iceberg", api)
 }
 
@@ -77,6 +80,10 @@ fn store_config(own: &StoreAccess, ReadAccess(reader): ReadAccess) -> BTreeMap<&
         config.insert("s3.secret-access-key", keys.secret_key.expose().into());
         config
             .extend(keys.session_token.as_ref().map(|it| ("s3.session-token", it.expose().into())));
+    }
+    if config.contains_key("s3.session-token") {
+        let end = rebundle_node::now().wall + rebundle_s3::BRIEF_KEYS_LAST;
+        config.insert("s3.session-token-expires-at-ms", end.0.to_string());
     }
     config
 }
@@ -139,16 +146,33 @@ async fn load_table(
     State(app): State<Arc<App>>,
     path: Parsed<Path<(String, String)>>,
 ) -> Answer<Response> {
-    let history = app.history(path?.0).await?;
+    let (Path((namespace, name)), mut config) = (path?, store_config(&app.store, access?));
+    if config.contains_key("s3.session-token") {
+        let base = app.url.trim_end_matches('/');
+        let renewal = format!("{base}/iceberg/v1/namespaces/{namespace}/tables/{name}/credentials");
+        config.insert("client.refresh-credentials-endpoint", renewal);
+    }
+    let history = app.history((namespace, name)).await?;
     let credit = app.answers.credit(&user, history.cost_of_load()).await?;
     let stored = app.warehouse.load(history).await?;
     let body = json!({
         "metadata-location": stored.url,
         "metadata": stored.document,
-        "config": store_config(&app.store, access?),
+        "config": config,
     });
     // It holds keys, and a copy would miss later commits.
     Ok(([(CACHE_CONTROL, "no-store")], credit.encode(body)).into_response())
+}
+
+/// Renews a role's keys, which are the same for every table.
+async fn load_credentials(
+    _: Reader,
+    access: Parsed<VendedAccess>,
+    State(app): State<Arc<App>>,
+) -> Answer<Response> {
+    let config = store_config(&app.store, access?.0);
+    let body = json!({ "storage-credentials": [{ "prefix": "s3", "config": config }] });
+    Ok(([(CACHE_CONTROL, "no-store")], Json(body)).into_response())
 }
 
 async fn table_exists(

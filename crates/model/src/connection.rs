@@ -117,9 +117,9 @@ pub struct StoreAccess {
     /// By name. Any other bucket is reached as this one is.
     #[serde(default, skip_serializing_if = "is_default")]
     pub source_buckets: BTreeMap<String, SourceBucket>,
-    /// Where else these keys can read, when `endpoint` fails: an analyst's other catalogs.
+    /// If `endpoint` is known to be a catalog, where else these keys can read when it fails.
     #[serde(skip)]
-    pub other_endpoints: Vec<String>,
+    pub other_catalogs: Option<Vec<String>>,
 }
 
 /// Who signs requests: the part of a [`StoreAccess`] that says so.

@@ -1,4 +1,4 @@
-//! Moves reads on to the next of several endpoints that serve one store.
+//! Moves reads on to the next of the catalogs, which all serve one store.
 //!
 //! A failure only turns to the next endpoint: the client's retry then goes there. A silent endpoint
 //! would use up all the time for retries, so the others are asked beside it.
@@ -20,6 +20,7 @@ use rebundle_model::Problem;
 use rebundle_model::connection::StoreAccess;
 use url::Url;
 
+use crate::signed_urls::SignedUrls;
 use crate::stall::listen_for;
 use crate::{client_options, parse_endpoint, transport};
 
@@ -41,10 +42,11 @@ struct Signer {
 
 impl Connector {
     pub fn new(access: &StoreAccess, credentials: &AwsCredentialProvider) -> Result<Self, Problem> {
-        let endpoints = once(&access.endpoint).chain(&access.other_endpoints).map(|text| {
-            let url = parse_endpoint(text)?;
-            client_options(&url).map(|options| (url, options))
-        });
+        let endpoints =
+            once(&access.endpoint).chain(access.other_catalogs.iter().flatten()).map(|text| {
+                let url = parse_endpoint(text)?;
+                client_options(&url).map(|options| (url, options))
+            });
         let signer = Signer { credentials: credentials.clone(), region: access.region.clone() };
         Ok(Self { endpoints: endpoints.collect::<Result<_, _>>()?, signer: signer.into() })
     }
@@ -60,6 +62,7 @@ impl HttpConnector for Connector {
             endpoints: endpoints.collect::<object_store::Result<_>>()?,
             signer: self.signer.clone(),
             current: AtomicUsize::new(0),
+            signed_urls: SignedUrls::default(),
         }))
     }
 }
@@ -75,6 +78,7 @@ struct Failover {
     endpoints: Vec<Endpoint>,
     signer: Arc<Signer>,
     current: AtomicUsize,
+    signed_urls: SignedUrls,
 }
 
 #[async_trait::async_trait]
@@ -83,6 +87,12 @@ impl HttpService for Failover {
         if !request.method().is_safe() {
             return self.endpoints[0].http.execute(request).await;
         }
+        self.signed_urls.read(request, |request| self.ask_any(request)).await
+    }
+}
+
+impl Failover {
+    async fn ask_any(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let (first, count) = (self.current.load(Relaxed), self.endpoints.len());
         let mut others = (1..count).map(|step| (first + step) % count).cycle();
         let ask = async |index, request| (index, self.send(index, request).await);
@@ -106,9 +116,7 @@ impl HttpService for Failover {
             return reply;
         }
     }
-}
 
-impl Failover {
     async fn send(
         &self,
         index: usize,

@@ -15,6 +15,7 @@ mod hedge;
 mod missing;
 mod place;
 mod read;
+mod signed_urls;
 mod stall;
 mod throttle;
 mod transport;
@@ -31,11 +32,14 @@ use url::Url;
 
 pub use self::checksum::{Checksummer, create_headers, verifies_checksums};
 pub use self::create::{Creation, create, create_anew, create_marked};
-pub use self::credentials::{Lender, borrow_keys, current_keys, for_borrower, lend_keys};
+pub use self::credentials::{
+    BRIEF_KEYS_LAST, Lender, borrow_keys, brief_keys, current_keys, for_borrower, lend_keys,
+};
 pub use self::error::{ErrorKind, Missing, Refusal, cause, cause_of_answer};
 pub use self::missing::{get, is_listed};
 pub use self::place::Place;
 pub use self::read::read_range;
+pub use self::signed_urls::{ACCEPTS_SIGNED_URL, READ_CONDITIONS};
 pub use self::throttle::throttled_requests;
 
 const LOOPBACK: &str = "localhost,127.0.0.0/8,::1";
@@ -86,7 +90,7 @@ pub fn connect_bucket(access: &StoreAccess, bucket: &str) -> Result<AmazonS3, Pr
         UploadChecksum::Md5 => builder.with_http_connector(checksum::Md5Connector),
     };
     // Such keys only read.
-    let builder = if access.other_endpoints.is_empty() {
+    let builder = if access.other_catalogs.is_none() {
         builder
     } else {
         builder.with_http_connector(failover::Connector::new(access, &place.credentials)?)

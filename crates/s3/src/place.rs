@@ -15,7 +15,7 @@ pub struct Place {
     pub(crate) base: String,
     pub(crate) region: String,
     pub(crate) credentials: AwsCredentialProvider,
-    pub(crate) anonymous: bool,
+    pub anonymous: bool,
     pub(crate) requester_pays: bool,
 }
 

@@ -1,30 +1,33 @@
 //! The store as analysts see it: an S3 endpoint on every catalog, which only reads.
 //!
-//! Each analyst signs with keys of their own, which end with their token. The catalog sends the
-//! request on with `read_only_store`. It needs no state for that, so a standby serves too.
+//! Each analyst signs with keys of their own, which end with their token. The catalog signs an
+//! address in the store with `read_only_store`, or for a client that cannot take one, sends the
+//! request on. It needs no state for that, so a standby serves too.
 
 use std::collections::HashMap;
+use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::Request;
-use axum::http::header::{
-    AUTHORIZATION, CONNECTION, IF_MATCH, IF_MODIFIED_SINCE, IF_NONE_MATCH, IF_RANGE,
-    IF_UNMODIFIED_SINCE, RANGE, TRANSFER_ENCODING,
-};
+use axum::http::header::{AUTHORIZATION, CACHE_CONTROL, CONNECTION, LOCATION, TRANSFER_ENCODING};
 use axum::http::request::Parts;
-use axum::http::{Extensions, HeaderMap, Method, StatusCode, Uri};
+use axum::http::{Extensions, HeaderMap, HeaderName, Method, StatusCode, Uri};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use futures::TryStreamExt;
+use lru::LruCache;
 use object_store::GetOptions;
 use object_store::aws::AmazonS3;
 use object_store::path::Path;
+use object_store::signer::Signer;
+use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
 use rebundle_model::connection::StoreAccess;
 use rebundle_model::{Problem, UserName};
-use rebundle_s3::Place;
+use rebundle_s3::{ACCEPTS_SIGNED_URL, Place, READ_CONDITIONS};
 use s3s::auth::{S3Auth, SecretKey};
 use s3s::route::S3Route;
 use s3s::service::{S3Service, S3ServiceBuilder};
@@ -38,17 +41,23 @@ use crate::{FairSemaphore, Node};
 
 /// Answers that are on their way, and one analyst's share. Each buffers under 1 MiB.
 const READS_AT_ONCE: (u32, u32) = (1024, 256);
+const KEPT_SOURCES: NonZeroUsize = NonZeroUsize::new(64).unwrap();
 /// For a turn, and then for the store to begin its answer.
 const PATIENCE: Duration = Duration::from_secs(30);
+/// It is used at once. The rest allows for the store's clock, and is how long it outlasts a revocation.
+const SIGNED_URL_LIFE: Duration = Duration::from_mins(2);
 
 pub(crate) struct Gateway {
     signatures: S3Service,
     store: StoreAccess,
     /// The data bucket, with the same keys.
     bucket: AmazonS3,
+    /// Other buckets that have been read lately.
+    sources: Mutex<LruCache<String, AmazonS3>>,
     /// By bucket. The data bucket's serves any that is not listed.
     http: HashMap<String, reqwest::Client>,
     reads: FairSemaphore,
+    relayed_bytes: Counter,
 }
 
 impl Gateway {
@@ -66,10 +75,15 @@ impl Gateway {
             ))
         };
         let buckets = store.source_buckets.keys().chain([&store.bucket]);
+        let relayed_bytes = Counter::default();
+        let help = "Bytes of analysts' reads that this catalog has passed on";
+        node.metrics(|all| all.register("catalog_relayed_bytes", help, relayed_bytes.clone()));
         Ok(Self {
+            relayed_bytes,
             signatures: signatures.build(),
             http: buckets.map(client_for).collect::<Result<_, Problem>>()?,
             bucket: rebundle_s3::connect(&store)?,
+            sources: Mutex::new(LruCache::new(KEPT_SOURCES)),
             store,
             reads: FairSemaphore::new("the store", READS_AT_ONCE.0, READS_AT_ONCE.1),
         })
@@ -102,6 +116,10 @@ impl Gateway {
         };
         let place = Place::of(&self.store, bucket_and_rest(&head).0);
         let place = place.map_err(|problem| s3_error!(InvalidBucketName, "{problem}"))?;
+        if let Some(url) = self.signed_url(&place, &head).await {
+            let headers = [(LOCATION, &*url), (CACHE_CONTROL, "no-store")];
+            return Ok((StatusCode::NO_CONTENT, headers).into_response());
+        }
         let turn = self.reads.acquire_within(analyst, 1, PATIENCE).await;
         let turn = turn.map_err(|problem| s3_error!(SlowDown, "{problem}"))?;
         let answer = self.ask_until_sure(&place, &head).await.map_err(|error| {
@@ -111,10 +129,33 @@ impl Gateway {
         let (status, mut headers) = (answer.status(), answer.headers().clone());
         headers.remove(CONNECTION);
         headers.remove(TRANSFER_ENCODING);
-        let body = answer.bytes_stream().inspect_ok(move |_| {
+        let relayed = self.relayed_bytes.clone();
+        let body = answer.bytes_stream().inspect_ok(move |piece| {
+            relayed.inc_by(piece.len() as u64);
             let _held_to_the_end = &turn;
         });
         Ok((status, headers, Body::from_stream(body)).into_response())
+    }
+
+    /// For the GET of an object, if its sender accepts one. Whatever prevents that, passing the
+    /// request on will report.
+    async fn signed_url(&self, place: &Place, head: &Parts) -> Option<String> {
+        let (bucket, rest) = bucket_and_rest(head);
+        let is_wanted = head.method == Method::GET && head.headers.contains_key(ACCEPTS_SIGNED_URL);
+        if !is_wanted || head.uri.query().is_some() || rest.len() < 2 {
+            return None;
+        }
+        if place.anonymous {
+            return Some(place.request(&Method::GET, rest).await.ok()?.0.into());
+        }
+        let signer = if bucket == self.store.bucket {
+            self.bucket.clone()
+        } else {
+            let connect = || rebundle_s3::connect_bucket(&self.store, bucket);
+            self.sources.lock().try_get_or_insert(bucket.to_owned(), connect).ok()?.clone()
+        };
+        let path = Path::from_url_path(rest).ok()?;
+        Some(signer.signed_url(Method::GET, &path, SIGNED_URL_LIFE).await.ok()?.into())
     }
 
     /// Other engines believe one 404, which a store can give for a while after a restart.
@@ -141,8 +182,7 @@ impl Gateway {
         let (bucket, rest) = bucket_and_rest(head);
         let (url, signed) = place.request(&head.method, rest).await?;
         let http = self.http.get(bucket).unwrap_or(&self.http[&self.store.bucket]);
-        let conditions =
-            [RANGE, IF_RANGE, IF_MATCH, IF_NONE_MATCH, IF_MODIFIED_SINCE, IF_UNMODIFIED_SINCE];
+        let conditions = READ_CONDITIONS.map(HeaderName::from_static);
         let request = (http.request(head.method.clone(), url))
             .headers(signed)
             .headers(only(&head.headers, &conditions));

@@ -10,7 +10,7 @@ use axum::extract::FromRequestParts;
 use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
 use rebundle_model::api::users::TablePattern;
-use rebundle_model::connection::{Secret, StoreAccess};
+use rebundle_model::connection::{KeyPair, Secret, StoreAccess};
 use rebundle_model::{Problem, ProblemKind, TableName, UserName};
 use serde::{Deserialize, Serialize};
 
@@ -126,6 +126,19 @@ impl<S: Send + Sync> FromRequestParts<S> for Bearer {
 pub struct ReadAccess(pub Option<StoreAccess>);
 
 impl ReadAccess {
+    async fn of(parts: &Parts, takes_vended_keys: bool) -> Result<Self, ApiError> {
+        let (node, token) = (Node::of(parts), token(parts)?);
+        let account = node.directory().account(token).await?.ok_or_else(unknown_token)?;
+        account.caller.require_user()?;
+        let own = account.own_keys(token).filter(|_| takes_vended_keys);
+        if let Some(own) = own
+            && let Some(access) = Self::vended(node, own).await?
+        {
+            return Ok(Self(Some(access)));
+        }
+        Ok(Self::new(node, node.url(), &account, token).await?)
+    }
+
     /// With keys of their own, or else with the store's shared ones, as they are now.
     async fn new(
         node: &Node,
@@ -146,17 +159,42 @@ impl ReadAccess {
         }
         Ok(Self(Some(access)))
     }
+
+    /// At the store itself, if that takes keys which a revocation ends: her own, or a role's brief ones.
+    async fn vended(node: &Node, own: KeyPair) -> Result<Option<StoreAccess>, Problem> {
+        let Some(shared) = node.analysts_keys() else { return Ok(None) };
+        let store = &node.settings().store;
+        if node.settings().store_knows_analysts {
+            return Ok(Some(own.to(store)));
+        }
+        Ok(rebundle_s3::brief_keys(&shared.to(store)).await?.map(|keys| keys.to(store)))
+    }
+}
+
+/// The access of a reader that takes vended keys, whether or not its request says so.
+pub struct VendedAccess(pub ReadAccess);
+
+impl<S: Send + Sync> FromRequestParts<S> for VendedAccess {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, ApiError> {
+        ReadAccess::of(parts, true).await.map(Self)
+    }
 }
 
 impl<S: Send + Sync> FromRequestParts<S> for ReadAccess {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, ApiError> {
-        let (node, token) = (Node::of(parts), token(parts)?);
-        let account = node.directory().account(token).await?.ok_or_else(unknown_token)?;
-        account.caller.require_user()?;
-        Ok(Self::new(node, node.url(), &account, token).await?)
+        Self::of(parts, accepts_vended_keys(parts)).await
     }
+}
+
+/// As the Iceberg REST API has a reader say so.
+fn accepts_vended_keys(request: &Parts) -> bool {
+    let lists = request.headers.get_all("x-iceberg-access-delegation").into_iter();
+    let mut ways = lists.flat_map(|list| list.to_str().unwrap_or_default().split(','));
+    ways.any(|way| way.trim() == "vended-credentials")
 }
 
 fn unknown_token() -> Problem {

@@ -103,6 +103,22 @@ fn only_workers_read_a_tables_files() {
 }
 
 #[test]
+fn an_analyst_whom_the_store_turns_away_reads_through_a_catalog() {
+    let cluster = deployment(0);
+    cluster.ok("user add ann");
+    let query = || cluster.ok("--cluster ann.json query 'select sum(n) from live'").stdout;
+    let has_relayed = || {
+        !cluster.metrics(cluster.active(Role::Catalog)).unwrap().contains("relayed_bytes_total 0")
+    };
+    let sum = query();
+    assert!(!has_relayed());
+    let refusal = Condition::Refuses(("GET", "X-Amz-Signature"), ("403 Forbidden", "AccessDenied"));
+    cluster.spoil(refusal, |link| link.to == "store");
+    assert_eq!(query(), sum);
+    assert!(has_relayed());
+}
+
+#[test]
 fn a_small_bundle_costs_the_store_three_or_four_requests() {
     const BUNDLES: u64 = 40;
     let cluster = deployment(0);

@@ -15,7 +15,11 @@ use super::renewal::{Failure, Source};
 use crate::ErrorKind;
 
 /// The most that AWS allows a role that another role assumes.
-const LIFE_SECONDS: &str = "3600";
+const LIFE: Duration = Duration::from_hours(1);
+/// The least that AWS allows.
+const BRIEF_LIFE: Duration = Duration::from_mins(15);
+/// What is left of that, at least, when such keys are handed out.
+pub const BRIEF_KEYS_LAST: Duration = BRIEF_LIFE.saturating_sub(Brief::GOOD_FOR);
 const ANSWER_TIME: Duration = Duration::from_secs(10);
 
 #[derive(Debug)]
@@ -65,13 +69,14 @@ impl Role {
     async fn ask(
         &self,
         caller: &AwsCredential,
+        life: Duration,
     ) -> Result<(u16, String), Box<dyn std::error::Error + Send + Sync>> {
         let form = form_urlencoded::Serializer::new(String::new())
             .append_pair("Action", "AssumeRole")
             .append_pair("Version", "2011-06-15")
             .append_pair("RoleArn", &self.arn)
             .append_pair("RoleSessionName", "rebundle")
-            .append_pair("DurationSeconds", LIFE_SECONDS)
+            .append_pair("DurationSeconds", &life.as_secs().to_string())
             .finish();
         let mut request = HttpRequest::new(form.into());
         (*request.method_mut(), *request.uri_mut()) =
@@ -81,18 +86,12 @@ impl Role {
         let (head, body) = self.sts.http.execute(request).await?.into_parts();
         Ok((head.status.as_u16(), String::from_utf8_lossy(&body.bytes().await?).into()))
     }
-}
 
-#[async_trait::async_trait]
-impl Source for Role {
-    /// Half their life, so that a reader who is handed them has time to read.
-    const FRESH_FOR: Duration = Duration::from_mins(30);
-    const GOOD_FOR: Duration = Duration::from_mins(55);
-
-    async fn fetch(&self) -> Result<Arc<AwsCredential>, Failure> {
+    async fn assume(&self, life: Duration) -> Result<Arc<AwsCredential>, Failure> {
         let caller = self.caller.get_credential().await.map_err(Failure::of_provider)?;
         let passing = |cause: String| Failure::of(ErrorKind::Transient, &cause);
-        let (status, body) = self.ask(&caller).await.map_err(|error| passing(error.to_string()))?;
+        let (status, body) =
+            self.ask(&caller, life).await.map_err(|error| passing(error.to_string()))?;
         if status != 200 {
             let cause = crate::cause_of_answer(status, &body);
             return Err(match Failure::of(ErrorKind::of_answer(status, &body), &cause) {
@@ -109,6 +108,31 @@ impl Source for Role {
             answer.assume_role_result.credentials;
         let token = Some(session_token);
         Ok(Arc::new(AwsCredential { key_id: access_key_id, secret_key: secret_access_key, token }))
+    }
+}
+
+#[async_trait::async_trait]
+impl Source for Role {
+    /// Half their life, so that a reader who is handed them has time to read.
+    const FRESH_FOR: Duration = Duration::from_mins(30);
+    const GOOD_FOR: Duration = Duration::from_mins(55);
+
+    async fn fetch(&self) -> Result<Arc<AwsCredential>, Failure> {
+        self.assume(LIFE).await
+    }
+}
+
+/// A role whose keys go to readers who may be revoked.
+#[derive(Debug)]
+pub struct Brief(pub Role);
+
+#[async_trait::async_trait]
+impl Source for Brief {
+    const FRESH_FOR: Duration = Duration::from_mins(1);
+    const GOOD_FOR: Duration = Duration::from_mins(3);
+
+    async fn fetch(&self) -> Result<Arc<AwsCredential>, Failure> {
+        self.0.assume(BRIEF_LIFE).await
     }
 }
 

@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use rebundle_model::Problem;
 use rebundle_model::connection::{Credentials, KeyPair, Secret, StoreAccess};
 
+pub use self::assume::BRIEF_KEYS_LAST;
 pub use self::lending::{Lender, borrow_keys, for_borrower, lend_keys};
 pub(crate) use self::renewal::problem_of;
 use self::renewal::{Renewing, Source};
@@ -59,7 +60,20 @@ pub fn provider(access: &StoreAccess, bucket: &str) -> Result<AwsCredentialProvi
 
 /// The keys that sign for `bucket` now. A role's will expire.
 pub async fn current_keys(access: &StoreAccess, bucket: &str) -> Result<KeyPair, Problem> {
-    let keys = provider(access, bucket)?.get_credential().await.map_err(problem_of)?;
+    keys_of(provider(access, bucket)?).await
+}
+
+/// Keys of the role that `access` names, if any, which end within a quarter of an hour.
+pub async fn brief_keys(access: &StoreAccess) -> Result<Option<KeyPair>, Problem> {
+    let Some(role) = &access.role_arn else { return Ok(None) };
+    let caller = provider(&StoreAccess { role_arn: None, ..access.clone() }, &access.bucket)?;
+    let whose = ["brief", &access.access_key, role].map(String::from);
+    let source = || assume::Role::new(caller, role, &access.region).map(assume::Brief);
+    keys_of(shared(&whose, source)?).await.map(Some)
+}
+
+async fn keys_of(provider: AwsCredentialProvider) -> Result<KeyPair, Problem> {
+    let keys = provider.get_credential().await.map_err(problem_of)?;
     Ok(KeyPair {
         access_key: keys.key_id.clone(),
         secret_key: keys.secret_key.clone().into(),

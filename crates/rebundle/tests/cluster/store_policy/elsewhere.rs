@@ -7,7 +7,7 @@ use axum::body::Bytes;
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, Method, StatusCode};
 use rebundle_model::connection::{Addressing, Connection, KeyPair, SourceBucket, StoreAccess};
-use rebundle_testkit::{Deployment, Layout, Minio, Shell, numbers};
+use rebundle_testkit::{Deployment, Layout, Minio, Shell, eventually, numbers};
 use tokio::runtime::Runtime;
 
 use super::aws_roles::{serve, shell_with_instance_role, sts_answer};
@@ -95,10 +95,12 @@ fn analysts_read_with_a_role_on_minio_and_import_from_public_paid_and_foreign_bu
     let (minio, runtime) = (Minio::start(1), Runtime::new().unwrap());
     let (analysts, lake) = (minio.temporary_access(0), minio.temporary_access(0));
     let (analysts_key, lake_key) = (analysts.access_key.clone(), lake.access_key.clone());
+    let brief = minio.temporary_access(0);
+    let brief_key = brief.access_key.clone();
     let sts = async move |head: Parts, form: String| {
         assert!(header(&head, "authorization").contains("/us-east-1/sts/"));
         let keys = if form.contains("analysts") { &analysts } else { &lake };
-        sts_answer("AssumeRole", keys)
+        sts_answer("AssumeRole", if form.ends_with("DurationSeconds=900") { &brief } else { keys })
     };
     let sts = serve(&runtime, Router::new().fallback(sts));
 
@@ -158,9 +160,27 @@ fn analysts_read_with_a_role_on_minio_and_import_from_public_paid_and_foreign_bu
     // The operator's Iceberg readers are handed the role's keys, never the catalog's own.
     let operator = cluster.client().connection();
     let url = format!("{}/v1/namespaces/default/tables/paid_doubled", operator.iceberg_uri);
-    let load = rebundle_client::http_client(&url, None).unwrap().get(url);
+    let load = rebundle_client::http_client(&url, None).unwrap().get(&url);
     let load = load.bearer_auth(operator.iceberg_token.expose());
     let table: serde_json::Value =
         runtime.block_on(async { load.send().await?.json().await }).unwrap();
     assert_eq!(table["config"]["s3.access-key-id"], analysts_key);
+
+    // An analyst's get its briefest keys if they ask for them, and new ones until he is revoked.
+    let bob = std::fs::read(cluster.path("bob.json")).unwrap();
+    let bob: Connection = serde_json::from_slice(&bob).unwrap();
+    let ask = |url: &str, delegation: &str| -> serde_json::Value {
+        let get = rebundle_client::http_client(url, None).unwrap().get(url);
+        let get = get.bearer_auth(bob.token.expose());
+        let get = get.header("X-Iceberg-Access-Delegation", delegation);
+        runtime.block_on(async { get.send().await?.json().await }).unwrap()
+    };
+    assert_eq!(ask(&url, "remote-signing")["config"]["s3.access-key-id"], bob.store.access_key);
+    let config = ask(&url, "remote-signing, vended-credentials")["config"].take();
+    assert_eq!(config["s3.access-key-id"], brief_key);
+    assert_eq!(config["s3.endpoint"], table["config"]["s3.endpoint"]);
+    let renew = || ask(config["client.refresh-credentials-endpoint"].as_str().unwrap(), "");
+    assert_eq!(renew()["storage-credentials"][0]["config"]["s3.access-key-id"], brief_key);
+    cluster.ok("user revoke bob");
+    eventually("he gets no more", || (renew()["error"]["code"] == 401).then_some(()).ok_or(()));
 }
