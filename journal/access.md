@@ -22,9 +22,24 @@ to the store signed with `read_only_store`, so that key still says what analysts
 be checked against a hash, so an analyst's secret is derived from their token's hash, of which the access key
 shows only half.
 
-The cost is that analysts' bytes cross a catalog, and that they need one to be up. Its throughput has not been
-measured. Workers and the operator go straight to the store as before. `user add --direct` keeps the old way
-for an engine that reads too much, and analysts from before 0.3.0 count as such. Revoking one warns.
+The cost is that those bytes cross a catalog, at 0.7 CPU seconds a GB, and compete with its commits. `user add --direct` keeps the old way
+for an engine that reads too much, and analysts from before 0.3.0 count as such.
+
+## Reads that pass the catalog by
+
+So the gateway is now only for clients that can do no better.
+
+| Option | Verdict |
+|---|---|
+| A 307 for everybody | Not built. A client that follows it keeps the first signature's `x-amz-` headers, or signs again with keys that the store does not know |
+| **A 204 with a signed address, for a client that asks** | Chosen for our own commands. It costs a round trip to a catalog for each read |
+| The same, with each file's address kept for a while | Not built. It saves those round trips, but a revoked export would go on |
+| **Keys in the Iceberg load, for a reader that asks** | Chosen where the store has keys that end: an analyst's own under `up`, or a role's for 15 minutes, which is the least that STS gives |
+| Iceberg's remote signing | Not built. It would serve Spark on a store without STS |
+
+A read that the store refuses, or answers with 404, is asked of the catalog again. That keeps its confirmation of a 404, and serves an analyst who
+cannot reach the store. `an_analysts_commands_and_iceberg_readers_take_no_byte_from_a_catalog` holds the counter at zero. The renewal of a role's keys
+is tested over HTTP against a mock of STS, and with no Java reader.
 
 ## Backups
 

@@ -63,12 +63,14 @@ Found by someone who wrote none of it, by reading. No fault test was removed or 
 
 | Test | Change |
 |---|---|
-| The simulator's rule on acknowledgements | A span of rows counts as overlapping any span of blocks. So an early acknowledgement passes if a result in the other unit is stored. Within one unit it is as before |
 | The simulator | It sends no trial of a run's output, and never makes a job count rows again. Only scripted tests cover those |
 | The oracle's judge of losses | It has [two new excuses](oracle.md), both for blocks that the user vouched for. One excuses any row of a source that a new export replaced. It is stricter on what an update gave |
 | The oracle's judge of plain work | A smaller export with ranges in its names and the same columns need no longer be accepted |
 | `each_way_of_vouching...`, `inputs_that_name_no_chain...` | For that reason one has other columns, and the other passes `--blocks` |
 | `large_tables`, `fairness` | The costliest bundle has 1,000 rows for 2, since light costs are rounded. The urgent run reads another table, since it would now share |
+
+The simulator's rule on acknowledgements had let any stored result in the other unit excuse one. A rival must now have reached the scheduler
+after the acknowledged task's lease. That holds within one unit too, where the first rule took any overlap. No one else has read this change.
 
 The test that finds twin subqueries without their patch has another query, as the first one's are now read whole.
 

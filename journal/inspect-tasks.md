@@ -52,7 +52,7 @@ a scheduler's takeover would throw away hours of a publish's reading.
 
 | Bytes | Through | Why they stay |
 |---|---|---|
-| An analyst's `query`, `export` and Iceberg reads, unless she was added with `--direct` | A catalog's gateway | Her keys must end with her token. A redirect to a signed address would do that, but was not tried with the S3 clients of other engines |
+| An analyst's reads by a plain S3 client, or by an Iceberg reader on a store with only fixed keys | A catalog's gateway | Her keys must end with her token. [Other readers](access.md#reads-that-pass-the-catalog-by) go to the store |
 | The sample of a dry run, or of a Python function | A child of the scheduler | It is cut off after a few seconds, and works with no worker |
 | Uploads of the day before an upgrade from 0.1.0 | The catalog | It happens once, and writes, which inspections do not |
 
