@@ -194,9 +194,8 @@ impl Environment {
         let mut command = Command::new(&self.interpreter.executable);
         command.env_clear().envs(VARIABLES.iter().copied()).env("HOME", home).env("TMPDIR", home);
         command.env("SLURM_MEM_PER_NODE", (self.memory >> 20).to_string());
-        // With locked packages, -S hides whatever else the interpreter happens to have.
-        command.current_dir(home).arg("-Bsu").args(packages.map(|_| "-S"));
-        command.arg(script).args(packages);
+        // With -S, it is the script that runs the start-up hooks, while the slot watches.
+        command.current_dir(home).arg("-BSsu").arg(script).args(packages);
         if self.sandboxed {
             let mut readable = self.interpreter.files();
             readable.extend(packages.cloned());

@@ -4,6 +4,7 @@
 //! package's build, and not a package's start-up hook.
 
 mod children;
+mod entropy;
 mod environment;
 mod failure;
 mod fitness;

@@ -28,6 +28,11 @@ const MAX_FRAME_BYTES: u32 = 64 << 20;
 
 /// The kinds of frame. runner.py has the same list.
 pub mod kind {
+    /// To the process: set the tripwires of entropy.rs, and answer with them.
+    pub const WATCH: u8 = b'T';
+    /// To a new interpreter, after a first [`WATCH`]: run the start-up hooks, and answer whether it
+    /// may be a template. The second time: import pyarrow.
+    pub const START: u8 = b'A';
     /// To the process: a function's text. It answers with the modules to import for that.
     pub const MODULES: u8 = b'M';
     /// To the process: import these modules. It answers whether it may be a template.
@@ -49,7 +54,7 @@ pub mod kind {
     pub const SHARED: u8 = b'S';
     /// From the process: nothing refers to the input in shared memory any more.
     pub const VACANT: u8 = b'V';
-    /// To the process: the source has no more batches. From it: its start or a request is over,
+    /// To the process: the source has no more batches. From it: a request is over,
     /// with the answer as JSON.
     pub const END: u8 = b'E';
     /// From the process: it wants the next batch of the source with this number.

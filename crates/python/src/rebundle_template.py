@@ -1,21 +1,23 @@
-"""What a process does to become a template, and to fork. template.rs has the slot's side."""
+"""What a process does to become a template, and to fork. template.rs has the slot's side.
+
+It is imported before the start-up hooks have run, when there is only the standard library.
+"""
 
 import ast
 import contextlib
+import functools
 import gc
 import importlib
+import mmap
 import os
 import pickle
 import random
 import signal
+import site
 import sys
 import warnings
 from collections.abc import Callable, Iterator
 from typing import Any
-
-import pyarrow as pa
-import pyarrow.compute
-from rebundle_conversions import wrap
 
 # What these libraries import only in their first call, which every fork would do again.
 LATE_IMPORTS = {
@@ -23,41 +25,78 @@ LATE_IMPORTS = {
     "pandas": ["pyarrow.pandas_compat"],
     "pyarrow": ["pyarrow.acero", "pyarrow.dataset"],
 }
-DEVICES = ("/dev/random", "/dev/urandom")
+RANDOM_DEVICE = ("libstdc++.so.6", "_ZNSt13random_device9_M_getvalEv")
+AT_SYSINFO_EHDR = 33
+# In an ELF image, the place of the size of its first segment.
+SEGMENT_SIZE_AT = 104
 TIMERS = (signal.ITIMER_REAL, signal.ITIMER_VIRTUAL, signal.ITIMER_PROF)
 
 # Those that imports have made without a seed.
 generators: set[random.Random] = set()
 
 
+def run_hooks(locked_packages: list[str]) -> bool:
+    """Locked packages hide whatever else the interpreter happens to have."""
+    is_unchanged = unforked_state()
+    for folder in locked_packages:
+        site.addsitedir(folder)
+    if not locked_packages:
+        site.main()
+    return is_unchanged()
+
+
 def warm_up() -> None:
     """pyarrow imports pandas, where that is installed, when it first sees a Python value."""
+    import pyarrow as pa
+    import pyarrow.compute as pc
 
-    def drawing(original: Callable[..., Any], *args: Any, **options: Any) -> Any:
-        os.urandom(1)
-        return original(*args, **options)
-
-    def calling(original: Callable[..., Any], name: str, *args: Any, **options: Any) -> Any:
-        if name == "random":
-            os.urandom(1)
-        return original(name, *args, **options)
-
-    def audit(event: str, args: tuple[Any, ...]) -> None:
-        if event == "open" and is_entropy(args[0]):
-            os.urandom(1)
-
-    # The slot counts calls of `getrandom`, and would not see the device being read.
-    sys.addaudithook(audit)
-    # It takes its seed from the processor, where the slot would not see it.
-    wrap(pyarrow.compute, ["random"], drawing)
-    wrap(pyarrow.compute, ["call_function"], calling)
     with noting_generators():
-        pyarrow.compute.equal(pa.array([1]), 1).cast(pa.int8())
+        pc.equal(pa.array([1]), 1).cast(pa.int8())
     import_all([])
 
 
-def is_entropy(file: object) -> bool:
-    return isinstance(file, str | bytes | os.PathLike) and os.fsdecode(file) in DEVICES
+def set_tripwires() -> dict[str, list[int]] | None:
+    """Unmaps the code that entropy.rs watches, and gives its pages. None if it cannot."""
+    try:
+        import ctypes
+    except ImportError:
+        return None
+
+    def page_of(function: Any) -> list[int]:
+        page = ctypes.c_size_t.from_buffer(function).value // mmap.PAGESIZE
+        # That makes it a mapping of its own, or a fault nearby would bring it back.
+        advise([page], mmap.MADV_DONTDUMP)
+        return advise([page], mmap.MADV_DONTNEED)
+
+    def advise(pages: list[int], advice: int) -> list[int]:
+        start, length = (ctypes.c_size_t(it * mmap.PAGESIZE) for it in (pages[0], len(pages)))
+        if libc.madvise(start, length, advice):
+            raise OSError
+        return pages
+
+    libc = loaded_library(None)
+    libc.getauxval.restype = ctypes.c_size_t
+    if not (vdso := libc.getauxval(AT_SYSINFO_EHDR)):
+        return None
+    end = vdso + ctypes.c_size_t.from_address(vdso + SEGMENT_SIZE_AT).value
+    clock = [at // mmap.PAGESIZE for at in range(vdso, end, mmap.PAGESIZE)]
+    devices = []
+    with contextlib.suppress(OSError):  # To load it is to load native code, which the slot sees.
+        devices = [loaded_library(RANDOM_DEVICE[0])[RANDOM_DEVICE[1]]]
+    try:
+        return {
+            "clock_and_id": advise(clock, mmap.MADV_DONTNEED) + page_of(libc.getpid),
+            "random_device": [page for device in devices for page in page_of(device)],
+        }
+    except OSError:
+        return None
+
+
+@functools.cache
+def loaded_library(name: str | None) -> Any:
+    import ctypes
+
+    return ctypes.CDLL(name, os.RTLD_NOLOAD)
 
 
 def leading_modules(text: str) -> list[str]:

@@ -7,6 +7,7 @@ write waits while the slot is not reading, which is what suspends a generator.
 import ast
 import contextlib
 import faulthandler
+import functools
 import gc
 import inspect
 import json
@@ -14,7 +15,6 @@ import linecache
 import mmap
 import os
 import re
-import site
 import socket
 import struct
 import sys
@@ -26,22 +26,36 @@ import weakref
 from collections.abc import Iterator, Mapping
 from typing import Any
 
+import rebundle_template
+
+HEADER = struct.Struct("<cI")
+
+
+def start() -> None:
+    """Answers the first requests, which come in a fixed order before pyarrow can be imported."""
+    request_bytes = HEADER.size + len("null")
+    with socket.socket(fileno=os.dup(0)) as slot:
+        hooks = functools.partial(rebundle_template.run_hooks, sys.argv[1:])
+        for step in (rebundle_template.set_tripwires, hooks):
+            slot.recv(request_bytes, socket.MSG_WAITALL)
+            answer = json.dumps(step()).encode()
+            slot.sendall(HEADER.pack(b"E", len(answer)) + answer)
+        slot.recv(request_bytes, socket.MSG_WAITALL)
+
+
 gc.disable()  # Imports leave hardly any garbage, and would be searched for it many times.
-for locked_packages in sys.argv[1:]:
-    site.addsitedir(locked_packages)
+start()
 
 import pyarrow as pa
 import rebundle_conversions
 import rebundle_output
-import rebundle_template
 from rebundle_conversions import Misuse, check_conversions
 from rebundle_output import SLICE_BYTES, SLICE_ROWS, batches_of, no_rows, slices_of
 
 LOAD, BUNDLE, BATCH, END, NEED, FAILED = b"L", b"W", b"B", b"E", b"N", b"F"
 SHARED, VACANT, PULSE, CLOCK = b"S", b"V", b"P", b"C"
-MODULES, IMPORT, FORK, MEMORY = b"M", b"I", b"K", b"H"
+MODULES, IMPORT, FORK, MEMORY, WATCH = b"M", b"I", b"K", b"H", b"T"
 INPUT_BYTES, OUTPUT_BYTES = 16 << 20, 4 << 20
-HEADER = struct.Struct("<cI")
 PLACE = struct.Struct("<II")
 GATHER_BYTES = 1 << 20
 PULSE_SECONDS = 0.1
@@ -416,6 +430,8 @@ def serve(link: Link) -> None:
         try:
             if kind == MODULES:
                 answer = (END, rebundle_template.leading_modules(request))
+            elif kind == WATCH:
+                answer = (END, rebundle_template.set_tripwires())
             elif kind == IMPORT:
                 is_unchanged = rebundle_template.unforked_state()
                 answer = (END, rebundle_template.import_all(request) and is_unchanged())

@@ -121,7 +121,7 @@ fn cannot_start(error: io::Error) -> Failure {
 }
 
 impl Session {
-    /// A new interpreter, in a sandbox of its own. It answers once it has started.
+    /// A new interpreter, in a sandbox of its own. It has not run its start-up hooks.
     pub(crate) fn start(environment: &Arc<Environment>, hold: &Hold) -> Result<Self, Failure> {
         let start = || {
             let home =
@@ -139,7 +139,7 @@ impl Session {
                 .stdout(ends.prints.try_clone()?)
                 .stderr(ends.prints);
             let child = environment.children.start(command, hold)?;
-            let gate = gate.map(|it| Gate::open(it.as_fd())).transpose()?;
+            let gate = gate.map(|it| Gate::open(it.as_fd(), home.path())).transpose()?;
             let (environment, turn) = (Arc::clone(environment), Some(Home::first_turn(home, gate)));
             Ok(Self { child, link, prints, given, environment, turn })
         };
@@ -158,7 +158,7 @@ impl Session {
         self.turn.as_ref().map(Turn::home)
     }
 
-    /// Grows whenever the process asks the kernel for random bytes.
+    /// Grows whenever the process asks the kernel for random bytes, or for native code.
     pub(crate) fn draws(&self) -> Option<u64> {
         Some(self.home()?.gate.as_ref()?.draws())
     }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use itertools::Itertools;
 use rebundle_model::slot_link::FromSlot;
 use rebundle_model::worker_link::Report;
+use tempfile::TempDir;
 
 use crate::data::{Shape, logs};
 use crate::harness::{Run, Slot, Table, World};
@@ -39,7 +40,8 @@ impl Bench {
     fn submit(&mut self, top: &str, value: &str) -> Run {
         let code = format!(
             "{top}
-loader = os.getpid()
+import threading
+loader = threading.get_native_id()
 def transform_bundle(logs):
     return pa.table({{'block_number': [1000], 'loader': [loader], 'value': [str({value})]}})"
         );
@@ -166,6 +168,14 @@ fn no_two_tasks_get_the_same_random_numbers() {
             "import pyarrow.compute as pc\npc.call_function('random', [], length=1)",
             "pc.random(1)[0]",
         ),
+        (
+            "import pyarrow.compute as pc\nsalt = pc.get_function('random').call([], length=1)",
+            "salt[0]",
+        ),
+        ("own = random.Random(time.time())", "own.random()"),
+        ("own = random.Random(os.getpid())", "own.random()"),
+        ("salt = time.perf_counter_ns()", "salt"),
+        ("import datetime\nsalt = datetime.datetime.now()", "salt"),
         ("import polars as pl", sample),
         (&format!("import polars as pl\n{sample}"), sample),
         ("import duckdb", "duckdb.sql('SELECT random()').fetchall()"),
@@ -177,13 +187,23 @@ fn no_two_tasks_get_the_same_random_numbers() {
     }
 }
 
-/// Makes an environment in a folder, with this one's packages and a module for each name and text.
+/// Makes an environment in a folder, with this one's packages and a file for each name and text.
 const MAKE_ENVIRONMENT: &str = "import pathlib, sys, sysconfig, venv
 folder, *modules = sys.argv[1:]
 venv.create(folder, symlinks=True)
 [site] = pathlib.Path(folder).glob('lib/*/site-packages')
 (site / 'base.pth').write_text(sysconfig.get_path('purelib'))
-for name, text in zip(modules[::2], modules[1::2]): (site / f'{name}.py').write_text(text)";
+for name, text in zip(modules[::2], modules[1::2]): (site / name).write_text(text)";
+
+fn bench_with<'a>(files: impl IntoIterator<Item = (String, &'a str)>) -> (Bench, TempDir) {
+    let (mut world, folder) = (World::new(), tempfile::tempdir().unwrap());
+    let base = world.interpreter.replace(folder.path().join("bin/python")).unwrap();
+    let files = files.into_iter().flat_map(|(name, text)| [name, text.to_owned()]);
+    let made =
+        Command::new(base).args(["-c", MAKE_ENVIRONMENT]).arg(folder.path()).args(files).status();
+    assert!(made.unwrap().success());
+    (Bench::of(world), folder)
+}
 
 #[test]
 fn what_a_package_draws_or_seeds_as_it_is_imported_is_as_in_a_new_process() {
@@ -193,23 +213,17 @@ fn what_a_package_draws_or_seeds_as_it_is_imported_is_as_in_a_new_process() {
         ("salted", "import random\nsalt = random.random()\ndraw = lambda: salt"),
         ("own", "import random\nsalt = random.Random().random()\ndraw = lambda: salt"),
         ("device", "salt = open('/dev/urandom', 'rb').read(8)\ndraw = salt.hex"),
-        // Stands for the releases that take a seed which the slot cannot see.
-        (
-            "old",
-            "import duckdb, os\nduckdb.__version__, id = '1.4.1', os.getpid()\ndraw = lambda: id",
-        ),
+        ("timed", "import random, time\ndraw = random.Random(time.time()).random"),
+        ("numbered", "import os\nid = os.getpid()\ndraw = lambda: id"),
+        // Stands for the releases that take a seed from the processor.
+        ("duckdb", "import pyarrow.compute as pc\ndraw = pc.random(1)[0].as_py"),
     ];
     let others = [
         ("seeded", "import random\nrandom.seed(1)\ndraw = random.random"),
         ("plain", "from random import random as draw"),
     ];
-    let (mut world, folder) = (World::new(), tempfile::tempdir().unwrap());
-    let base = world.interpreter.replace(folder.path().join("bin/python")).unwrap();
-    let modules = drawing.iter().chain(&others).flat_map(|(name, text)| [name, text]);
-    let made =
-        Command::new(base).args(["-c", MAKE_ENVIRONMENT]).arg(folder.path()).args(modules).status();
-    assert!(made.unwrap().success());
-    let mut bench = Bench::of(world);
+    let modules = drawing.iter().chain(&others).map(|(name, text)| (format!("{name}.py"), *text));
+    let (mut bench, _folder) = bench_with(modules);
     for (name, _) in drawing {
         let top = format!("import {name} as package");
         let two_runs = [(); 2].map(|()| bench.see(&top, "package.draw()").values).concat();
@@ -221,12 +235,53 @@ fn what_a_package_draws_or_seeds_as_it_is_imported_is_as_in_a_new_process() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_no_two_tasks_share_what_native_code_has_drawn_at_load() {
+fn what_a_start_up_hook_draws_or_seeds_is_as_in_a_new_process() {
+    let see = |file: &str, hook, value| bench_with([(file.to_owned(), hook)]).0.see("", value);
+    for (file, hook) in [
+        ("salt.pth", "import os, sys; sys.salt = os.urandom(8).hex()"),
+        ("salt.pth", "import sys, time; sys.salt = time.time_ns()"),
+        ("sitecustomize.py", "import random, sys; sys.salt = random.random()"),
+    ] {
+        assert!(see(file, hook, "os.sys.salt").values.iter().all_unique(), "{hook}");
+    }
+    let seeded = see("seed.pth", "import random; random.seed(1)", "random.random()");
+    assert_eq!(seeded.values, ["0.13436424411240122"; TASKS]);
+    assert_eq!(see("plain.pth", "import sys; sys.salt = 1", "os.sys.salt").loads, 1);
+}
+
+#[test]
+fn no_two_tasks_share_what_native_code_has_drawn_at_load() {
+    let mut bench = Bench::new();
+    let read = "libc.read(f, salt, 8); libc.close(f)";
+    for draw in [
+        format!("f = libc.open(b'/dev/urandom', 0); {read}"),
+        format!("os.symlink('/dev/urandom', 'a'); f = libc.open(b'a', 0); {read}; os.remove('a')"),
+        format!("d = os.open('/dev', os.O_PATH); f = libc.openat(d, b'urandom', 0); {read}; os.close(d)"),
+        "libc.getentropy(salt, 8)".into(),
+        "libc.gettimeofday(salt, None)".into(),
+        "libc.clock_gettime(1, salt)".into(),
+        // `rdtsc; ret`
+        #[cfg(target_arch = "x86_64")]
+        "import mmap; code = mmap.mmap(-1, 9, mmap.MAP_PRIVATE, 7); code.write(bytes.fromhex('0f31c3'))
+count = ctypes.CFUNCTYPE(ctypes.c_uint)(ctypes.addressof(ctypes.c_char.from_buffer(code)))
+salt.value = b'%d' % count()"
+            .into(),
+    ] {
+        let top = format!(
+            "import ctypes\nlibc, salt = ctypes.CDLL(None), ctypes.create_string_buffer(16)\n{draw}"
+        );
+        assert!(bench.see(&top, "salt.raw.hex()").values.iter().all_unique(), "{draw}");
+    }
+}
+
+/// Polars 1.20 asks, and panics if it is not told.
+#[test]
+fn native_code_can_ask_where_its_stack_ends() {
     let top = "import ctypes
-libc, salt = ctypes.CDLL(None), ctypes.create_string_buffer(8)
-f = libc.open(b'/dev/urandom', 0); libc.read(f, salt, 8); libc.close(f)";
-    assert!(Bench::new().see(top, "salt.raw.hex()").values.iter().all_unique(), "known issue");
+libc, facts = ctypes.CDLL(None), ctypes.create_string_buffer(256)
+libc.pthread_self.restype = ctypes.c_void_p";
+    let asked = "libc.pthread_getattr_np(ctypes.c_void_p(libc.pthread_self()), facts)";
+    assert_eq!(Bench::new().see(top, asked).values, ["0"; TASKS]);
 }
 
 #[test]

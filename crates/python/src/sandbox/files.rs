@@ -33,7 +33,7 @@ const SYSTEM: &[&str] = &[
 
 /// They exist only once the process does, and its forks cannot read their own. Unless it is told
 /// its memory and cores, DuckDB does not start without the first.
-const OWN: &[&CStr] = &[c"/proc/self/cgroup", c"/proc/self/statm"];
+const OWN: &[&CStr] = &[c"/proc/self/cgroup", c"/proc/self/statm", c"/proc/self/maps"];
 
 pub struct Rules(RulesetCreated);
 

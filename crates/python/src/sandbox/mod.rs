@@ -7,6 +7,8 @@
 mod calls;
 mod files;
 pub mod gate;
+mod mapped;
+mod opens;
 
 use std::io;
 use std::os::unix::net::UnixStream;
