@@ -69,6 +69,11 @@ impl Problem {
             .hint("nothing has changed; start a scheduler and a worker, and ask again")
     }
 
+    /// The request has been sent to none.
+    pub fn no_catalog() -> Self {
+        Self::unavailable("no catalog is active").hint("try again in a few seconds")
+    }
+
     pub fn unknown_run(run: &RunId) -> Self {
         Self::not_found(format!("there is no run `{run}`")).hint("`rebundle runs` lists them")
     }

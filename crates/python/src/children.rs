@@ -12,7 +12,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use procfs::process::Process;
+use procfs::process::{MMPermissions, MMapPath, Process};
 use rebundle_footprint::{Footprint, anonymous_pages};
 use rustix::process::{
     Pid, PidfdFlags, Signal, WaitId, WaitIdOptions, pidfd_open, pidfd_send_signal, waitid,
@@ -44,7 +44,6 @@ pub struct Hold(Arc<()>);
 /// How far a template has got. Those that serve the fewest come first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Stage {
-    File,
     Imports,
     Interpreter,
 }
@@ -128,10 +127,7 @@ impl Children {
     /// Has the allocator `give_back` what earlier tasks have freed, if that may be much. A little
     /// is better kept, as the next task would only ask for it again, unless `is_tight`.
     pub fn trim_slot(&self, is_tight: bool, give_back: impl FnOnce()) {
-        let size = || {
-            let sizes = Process::myself().and_then(|slot| slot.statm());
-            sizes.map_or(0, |sizes| anonymous_pages(&sizes) * procfs::page_size())
-        };
+        let size = || Process::myself().map_or(0, |slot| anonymous_bytes(&slot));
         let mut trimmed = self.trimmed.lock();
         *trimmed = size().min(*trimmed);
         if is_tight || size().saturating_sub(*trimmed) > self.crowded / 4 {
@@ -163,6 +159,10 @@ impl Children {
         for child in living.iter().filter(|child| !child.state.lock().is_held()) {
             if may_be_crowded {
                 used = footprint.bytes(&slot, &processes, most);
+                if used > most {
+                    unmap_program(&slot);
+                    used = footprint.bytes(&slot, &processes, most);
+                }
                 may_be_crowded = used > most;
             }
             let template = child.state.lock().template;
@@ -180,6 +180,23 @@ impl Children {
             // Any file in its folder can be opened until somebody has waited for it.
             !is_reaped && process.open_relative("comm").is_ok()
         });
+    }
+}
+
+pub fn anonymous_bytes(process: &Process) -> u64 {
+    process.statm().map_or(0, |sizes| anonymous_pages(&sizes) * procfs::page_size())
+}
+
+/// Unmaps the slot's own code. What it has run, as to plan a query, then takes no room from a child.
+#[allow(unsafe_code)]
+fn unmap_program(slot: &Process) {
+    let Ok(program) = slot.exe().map(MMapPath::Path) else { return };
+    let maps = slot.maps().into_iter().flatten().filter(|map| map.pathname == program);
+    for (start, end) in
+        maps.filter(|it| it.perms.contains(MMPermissions::EXECUTE)).map(|it| it.address)
+    {
+        // SAFETY: code is never written, so each page comes back from the file as it was.
+        unsafe { libc::madvise(start as *mut _, (end - start) as usize, libc::MADV_DONTNEED) };
     }
 }
 

@@ -34,14 +34,13 @@ pub async fn let_threads_rest(process: &Process) {
     }
 }
 
-/// The process must be frozen. Only one that has run nothing but imports is believed about the
-/// name of a thread.
-pub fn is_fit(pid: u32, given: &Given, home: &Path, only_imported: bool) -> io::Result<bool> {
+/// The process must be frozen.
+pub fn is_fit(pid: u32, given: &Given, home: &Path) -> io::Result<bool> {
     let own = PathBuf::from(format!("/proc/{pid}"));
     let mut threads = 0;
     for thread in fs::read_dir(own.join("task"))? {
         let name = thread?.path().join("comm");
-        threads += usize::from(!only_imported || fs::read_to_string(name)?.trim() != CLEANER);
+        threads += usize::from(fs::read_to_string(name)?.trim() != CLEANER);
     }
     for file in fs::read_dir(own.join("fd"))? {
         let file = file?;

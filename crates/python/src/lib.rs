@@ -4,7 +4,6 @@
 //! package's build, and not a package's start-up hook.
 
 mod children;
-mod entropy;
 mod environment;
 mod failure;
 mod fitness;
@@ -21,6 +20,7 @@ mod session;
 mod shared;
 mod starter;
 mod template;
+mod tripwire;
 mod uv;
 
 pub use children::Hold;

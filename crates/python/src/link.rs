@@ -28,11 +28,11 @@ const MAX_FRAME_BYTES: u32 = 64 << 20;
 
 /// The kinds of frame. runner.py has the same list.
 pub mod kind {
-    /// To the process: set the tripwires of entropy.rs, and answer with them.
-    pub const WATCH: u8 = b'T';
-    /// To a new interpreter, after a first [`WATCH`]: run the start-up hooks, and answer whether it
-    /// may be a template. The second time: import pyarrow.
+    /// To a new interpreter: run the start-up hooks, and answer whether it may be a template. The
+    /// second time: import pyarrow.
     pub const START: u8 = b'A';
+    /// To the process: set the tripwire, and answer with its page.
+    pub const TRIPWIRE: u8 = b'T';
     /// To the process: a function's text. It answers with the modules to import for that.
     pub const MODULES: u8 = b'M';
     /// To the process: import these modules. It answers whether it may be a template.

@@ -5,7 +5,6 @@ It is imported before the start-up hooks have run, when there is only the standa
 
 import ast
 import contextlib
-import functools
 import gc
 import importlib
 import mmap
@@ -19,6 +18,8 @@ import warnings
 from collections.abc import Callable, Iterator
 from typing import Any
 
+# What these draw as they are imported only seeds hash tables, or generators that a fork reseeds.
+LIBRARIES = {"duckdb", "eth_abi", "eth_utils", "numpy", "pandas", "polars", "pyarrow"}
 # What these libraries import only in their first call, which every fork would do again.
 LATE_IMPORTS = {
     "numpy": ["numpy.random"],
@@ -26,9 +27,8 @@ LATE_IMPORTS = {
     "pyarrow": ["pyarrow.acero", "pyarrow.dataset"],
 }
 RANDOM_DEVICE = ("libstdc++.so.6", "_ZNSt13random_device9_M_getvalEv")
-AT_SYSINFO_EHDR = 33
-# In an ELF image, the place of the size of its first segment.
-SEGMENT_SIZE_AT = 104
+# Besides those of `time`, the built-in functions that tell one process from another.
+CLOCKS_AND_IDS = {"get_native_id", "getpid", "getrusage", "now", "times", "today", "utcnow"}
 TIMERS = (signal.ITIMER_REAL, signal.ITIMER_VIRTUAL, signal.ITIMER_PROF)
 
 # Those that imports have made without a seed.
@@ -36,13 +36,22 @@ generators: set[random.Random] = set()
 
 
 def run_hooks(locked_packages: list[str]) -> bool:
-    """Locked packages hide whatever else the interpreter happens to have."""
-    is_unchanged = unforked_state()
+    """False if they leave what forks would repeat or lose. The slot sees what they ask the kernel."""
+    is_unchanged, readings = unforked_state(), []
+
+    def note(frame: object, event: str, called: Any) -> None:
+        if event == "c_call" and (called.__module__ == "time" or called.__name__ in CLOCKS_AND_IDS):
+            readings.append(called)
+
+    sys.setprofile(note)
     for folder in locked_packages:
         site.addsitedir(folder)
-    if not locked_packages:
+    if not locked_packages:  # Which hide whatever else the interpreter happens to have.
         site.main()
-    return is_unchanged()
+    if sys.getprofile() is not note:
+        return False
+    sys.setprofile(None)
+    return is_unchanged() and not readings and "_ctypes" not in sys.modules
 
 
 def warm_up() -> None:
@@ -55,52 +64,23 @@ def warm_up() -> None:
     import_all([])
 
 
-def set_tripwires() -> dict[str, list[int]] | None:
-    """Unmaps the code that entropy.rs watches, and gives its pages. None if it cannot."""
+def set_tripwire() -> int | None:
+    """Unmaps the code that tripwire.rs watches, and gives its page. None if it cannot."""
     try:
         import ctypes
-    except ImportError:
+
+        code = ctypes.CDLL(RANDOM_DEVICE[0])[RANDOM_DEVICE[1]]
+    except (ImportError, OSError):
         return None
-
-    def page_of(function: Any) -> list[int]:
-        page = ctypes.c_size_t.from_buffer(function).value // mmap.PAGESIZE
-        # That makes it a mapping of its own, or a fault nearby would bring it back.
-        advise([page], mmap.MADV_DONTDUMP)
-        return advise([page], mmap.MADV_DONTNEED)
-
-    def advise(pages: list[int], advice: int) -> list[int]:
-        start, length = (ctypes.c_size_t(it * mmap.PAGESIZE) for it in (pages[0], len(pages)))
-        if libc.madvise(start, length, advice):
-            raise OSError
-        return pages
-
-    libc = loaded_library(None)
-    libc.getauxval.restype = ctypes.c_size_t
-    if not (vdso := libc.getauxval(AT_SYSINFO_EHDR)):
-        return None
-    end = vdso + ctypes.c_size_t.from_address(vdso + SEGMENT_SIZE_AT).value
-    clock = [at // mmap.PAGESIZE for at in range(vdso, end, mmap.PAGESIZE)]
-    devices = []
-    with contextlib.suppress(OSError):  # To load it is to load native code, which the slot sees.
-        devices = [loaded_library(RANDOM_DEVICE[0])[RANDOM_DEVICE[1]]]
-    try:
-        return {
-            "clock_and_id": advise(clock, mmap.MADV_DONTNEED) + page_of(libc.getpid),
-            "random_device": [page for device in devices for page in page_of(device)],
-        }
-    except OSError:
-        return None
-
-
-@functools.cache
-def loaded_library(name: str | None) -> Any:
-    import ctypes
-
-    return ctypes.CDLL(name, os.RTLD_NOLOAD)
+    page = ctypes.c_size_t.from_buffer(code).value // mmap.PAGESIZE
+    place = ctypes.c_size_t(page * mmap.PAGESIZE), ctypes.c_size_t(mmap.PAGESIZE)
+    # The first makes it a mapping of its own, or a fault nearby would bring it back.
+    advice = (mmap.MADV_DONTDUMP, mmap.MADV_DONTNEED)
+    return None if any(ctypes.CDLL(None).madvise(*place, it) for it in advice) else page
 
 
 def leading_modules(text: str) -> list[str]:
-    """The packages that a file imports before it does anything that they could notice."""
+    """The libraries that a file imports before it does anything that they could notice."""
     try:
         statements = ast.parse(text.removeprefix("\ufeff")).body
     except (SyntaxError, ValueError, RecursionError, MemoryError):
@@ -116,7 +96,7 @@ def leading_modules(text: str) -> list[str]:
     return [
         name
         for name in dict.fromkeys(names)
-        if name not in sys.modules and name.partition(".")[0] not in sys.stdlib_module_names
+        if name not in sys.modules and name.partition(".")[0] in LIBRARIES
     ]
 
 
@@ -168,15 +148,10 @@ def unforked_state() -> Callable[[], bool]:
         chance = [random.getstate(), *(it.getstate() for it in known)]
         chance += [numpy.get_state(legacy=False)] if numpy else []
         timers = [signal.getitimer(timer) for timer in TIMERS]
-        return pickle.dumps((chance, timers, may_have_seeded_duckdb()))
+        return pickle.dumps((chance, timers))
 
     before = state()
     return lambda: state() == before
-
-
-def may_have_seeded_duckdb() -> bool:
-    """Before 2.0, several releases seed their default connection as they are imported."""
-    return getattr(sys.modules.get("duckdb"), "__version__", "").startswith(("0.", "1."))
 
 
 def fork() -> bool:

@@ -7,7 +7,6 @@ write waits while the slot is not reading, which is what suspends a generator.
 import ast
 import contextlib
 import faulthandler
-import functools
 import gc
 import inspect
 import json
@@ -32,15 +31,16 @@ HEADER = struct.Struct("<cI")
 
 
 def start() -> None:
-    """Answers the first requests, which come in a fixed order before pyarrow can be imported."""
-    request_bytes = HEADER.size + len("null")
+    """Runs the start-up hooks while the slot watches. Until then, pyarrow cannot be imported."""
     with socket.socket(fileno=os.dup(0)) as slot:
-        hooks = functools.partial(rebundle_template.run_hooks, sys.argv[1:])
-        for step in (rebundle_template.set_tripwires, hooks):
-            slot.recv(request_bytes, socket.MSG_WAITALL)
-            answer = json.dumps(step()).encode()
+
+        def answer_and_wait(value: object) -> None:
+            answer = json.dumps(value).encode()
             slot.sendall(HEADER.pack(b"E", len(answer)) + answer)
-        slot.recv(request_bytes, socket.MSG_WAITALL)
+            slot.recv(HEADER.size + len("null"), socket.MSG_WAITALL)
+
+        answer_and_wait(None)
+        answer_and_wait(rebundle_template.run_hooks(sys.argv[1:]))
 
 
 gc.disable()  # Imports leave hardly any garbage, and would be searched for it many times.
@@ -54,7 +54,7 @@ from rebundle_output import SLICE_BYTES, SLICE_ROWS, batches_of, no_rows, slices
 
 LOAD, BUNDLE, BATCH, END, NEED, FAILED = b"L", b"W", b"B", b"E", b"N", b"F"
 SHARED, VACANT, PULSE, CLOCK = b"S", b"V", b"P", b"C"
-MODULES, IMPORT, FORK, MEMORY, WATCH = b"M", b"I", b"K", b"H", b"T"
+MODULES, IMPORT, FORK, MEMORY, TRIPWIRE = b"M", b"I", b"K", b"H", b"T"
 INPUT_BYTES, OUTPUT_BYTES = 16 << 20, 4 << 20
 PLACE = struct.Struct("<II")
 GATHER_BYTES = 1 << 20
@@ -244,7 +244,6 @@ class Function:
         linecache.cache[FILE_NAME] = (len(text), None, lines, FILE_NAME)
         module = sys.modules["function"] = types.ModuleType("function")
         module.__file__ = FILE_NAME
-        is_unchanged = rebundle_template.unforked_state()
         exec(compile(text, FILE_NAME, "exec"), vars(module))  # noqa: S102
         self.query = query_of(module, text) if may_query else None
         self.module, self.sources = module, ["rows"] if self.query else sources
@@ -256,7 +255,6 @@ class Function:
             "query": self.query,
             "rows": batch_rows_of(module),
             "is_stateless": getattr(module, "STATEFUL", None) is False,
-            "is_repeatable": is_unchanged(),
         }
 
     def call(self, *batch: pa.RecordBatch, **sources: pa.RecordBatchReader) -> object:
@@ -430,8 +428,8 @@ def serve(link: Link) -> None:
         try:
             if kind == MODULES:
                 answer = (END, rebundle_template.leading_modules(request))
-            elif kind == WATCH:
-                answer = (END, rebundle_template.set_tripwires())
+            elif kind == TRIPWIRE:
+                answer = (END, rebundle_template.set_tripwire())
             elif kind == IMPORT:
                 is_unchanged = rebundle_template.unforked_state()
                 answer = (END, rebundle_template.import_all(request) and is_unchanged())

@@ -74,8 +74,6 @@ pub struct Description {
     pub rows: Option<u64>,
     /// It says `STATEFUL = False`.
     pub is_stateless: bool,
-    /// Running it touched no generator of random numbers, and set no timer.
-    pub(crate) is_repeatable: bool,
     #[serde(skip)]
     pub schema: Option<SchemaRef>,
 }
@@ -121,7 +119,7 @@ fn cannot_start(error: io::Error) -> Failure {
 }
 
 impl Session {
-    /// A new interpreter, in a sandbox of its own. It has not run its start-up hooks.
+    /// A new interpreter, in a sandbox of its own. It answers before it runs its start-up hooks.
     pub(crate) fn start(environment: &Arc<Environment>, hold: &Hold) -> Result<Self, Failure> {
         let start = || {
             let home =

@@ -3,30 +3,27 @@
 //! | Template | Has run | Serves |
 //! |---|---|---|
 //! | The interpreter | The imports of pyarrow | Every function with the same packages |
-//! | The imports | The imports that a file begins with | Every file that begins with the same |
-//! | The file | The function's file | One run |
+//! | The imports | The well-known libraries that a file begins by importing | Every file with the same |
 //!
-//! Each is a fork of the one above, so a dozen functions share most of their pages. The first two
-//! never get a function's text. A process that is unfit to be a template goes on by itself.
+//! No template gets a function's text, or imports any other package. Nothing could show that such
+//! code has not asked the clock or the processor for a seed, so each task runs it for itself.
 
 use std::collections::{HashMap, HashSet};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use rebundle_model::Problem;
 
-use crate::children::Stage;
-use crate::entropy::Watch;
+use crate::children::{Stage, anonymous_bytes};
 use crate::environment::Environment;
-use crate::fitness::let_threads_rest;
 use crate::link::kind;
 use crate::template::Template;
+use crate::tripwire::Tripwire;
 use crate::{Description, Failure, Hold, Print, Session, Terms, Versions};
 
-/// What these take from the kernel as they are imported only seeds hash tables, or generators that
-/// a fork reseeds. C++'s `random_device` is not excused: DuckDB before 2.0 seeds its SQL with it.
-const HARMLESS_DRAWS: [&str; 7] =
-    ["duckdb", "eth_abi", "eth_utils", "numpy", "pandas", "polars", "pyarrow"];
+/// A file whose loading takes less than this needs no room made for it.
+const SMALL_LOAD_BYTES: u64 = 32 << 20;
 
 /// The templates that functions with the same packages share.
 pub struct Common {
@@ -35,45 +32,51 @@ pub struct Common {
     imports: Mutex<HashMap<Vec<String>, Arc<Template>>>,
     /// Lists of imports whose last one no template may hold.
     unfit: Mutex<HashSet<Vec<String>>>,
+    /// The start-up hooks leave what forks would repeat or lose, as random numbers.
+    has_unfit_hooks: AtomicBool,
 }
 
 impl Common {
     pub fn new(environment: Environment) -> Self {
-        let (interpreter, imports, unfit) = Default::default();
-        Self { environment: Arc::new(environment), interpreter, imports, unfit }
+        let (interpreter, imports, unfit, has_unfit_hooks) = Default::default();
+        Self { environment: Arc::new(environment), interpreter, imports, unfit, has_unfit_hooks }
     }
 
     pub fn has_templates(&self) -> bool {
         self.interpreter.is_alive() || self.imports.lock().values().any(|it| it.is_alive())
     }
 
-    /// With false if the start-up hooks have left what forks would repeat or lose.
-    async fn interpreter(&self, hold: &Hold, print: Print<'_>) -> Result<(Session, bool), Failure> {
+    async fn interpreter(&self, hold: &Hold, print: Print<'_>) -> Result<Session, Failure> {
         if let Some(fork) = self.interpreter.fork(hold, print).await {
-            return Ok((fork, true));
+            return Ok(fork);
         }
         let start = async {
             let mut session = Session::start(&self.environment, hold)?;
-            let watch = Watch::start(&mut session, print).await?;
-            let is_sound =
-                session.ask(kind::START, &(), print).await? && watch.saw_nothing(&session);
+            session.answer::<()>(print).await?;
+            let draws = session.draws();
+            let is_sound = session.ask(kind::START, &(), print).await? && session.draws() == draws;
+            self.has_unfit_hooks.fetch_or(!is_sound, Relaxed);
             session.ask::<()>(kind::START, &(), print).await?;
-            if is_sound {
-                session = self.interpreter.make(session, Stage::Interpreter, hold, print).await?;
+            match self.can_fork() {
+                true => self.interpreter.make(session, Stage::Interpreter, hold, print).await,
+                false => Ok(session),
             }
-            Ok((session, is_sound))
         };
         // None of the function's code has run yet.
         start.await.map_err(|failure| Failure { is_nodes: true, ..failure })
     }
 
-    /// Likewise, for the hooks and these imports. It stops before one that is known to be unfit.
+    fn can_fork(&self) -> bool {
+        self.environment.can_fork() && !self.has_unfit_hooks.load(Relaxed)
+    }
+
+    /// It stops before an import that is known to be unfit.
     async fn importing(
         &self,
         modules: &[String],
         hold: &Hold,
         print: Print<'_>,
-    ) -> Result<(Session, bool), Failure> {
+    ) -> Result<Session, Failure> {
         let unfit = (0..modules.len()).find(|at| self.unfit.lock().contains(&modules[..=*at]));
         let modules = &modules[..unfit.unwrap_or(modules.len())];
         if modules.is_empty() {
@@ -85,24 +88,21 @@ impl Common {
             Arc::clone(all.entry(modules.to_vec()).or_default())
         };
         if let Some(fork) = template.fork(hold, print).await {
-            return Ok((fork, true));
+            return Ok(fork);
         }
-        let mut session = match self.interpreter(hold, print).await? {
-            (session, true) => session,
-            alone => return Ok(alone),
-        };
+        let mut session = self.interpreter(hold, print).await?;
+        if !self.can_fork() {
+            return Ok(session);
+        }
+        let tripwire = Tripwire::set(&mut session, print).await?;
         for (at, module) in modules.iter().enumerate() {
-            let may_draw = module.split('.').next().is_some_and(|it| HARMLESS_DRAWS.contains(&it));
-            let is_clean = if may_draw { Watch::saw_no_random_device } else { Watch::saw_nothing };
-            // Or a draw by the last import's thread would be taken for this one's.
-            let_threads_rest(session.child.process()).await;
-            let watch = Watch::start(&mut session, print).await?;
-            if !(session.ask(kind::IMPORT, &[module], print).await? && is_clean(&watch, &session)) {
+            let is_sound: bool = session.ask(kind::IMPORT, &[module], print).await?;
+            if !is_sound || !tripwire.is_intact(&session) {
                 self.unfit.lock().insert(modules[..=at].to_vec());
-                return Ok((session, false));
+                return Ok(session);
             }
         }
-        Ok((template.make(session, Stage::Imports, hold, print).await?, true))
+        template.make(session, Stage::Imports, hold, print).await
     }
 }
 
@@ -111,28 +111,23 @@ pub struct Starter {
     text: String,
     hold: Hold,
     modules: OnceLock<Vec<String>>,
-    file: Template,
-    /// What the file defined in that template.
-    description: Mutex<Option<Description>>,
+    /// The file was last loaded within [`SMALL_LOAD_BYTES`].
+    is_small: AtomicBool,
 }
 
 impl Starter {
     pub(crate) fn new(common: Arc<Common>, text: &str) -> Self {
-        let (hold, modules, file, description) = Default::default();
-        Self { common, text: text.to_owned(), hold, modules, file, description }
+        let (hold, modules, is_small) = Default::default();
+        Self { common, text: text.to_owned(), hold, modules, is_small }
     }
 
-    /// A process that has run the function's file, and no call. The terms are the same each time.
+    /// A process that has run the function's file, and no call.
     pub async fn start(
         &self,
         terms: &Terms,
         print: Print<'_>,
     ) -> Result<(Session, Description), Failure> {
-        let known = self.description.lock().clone();
-        let started = match self.file.fork(&self.hold, print).await.zip(known) {
-            Some(started) => Ok(started),
-            None => self.load(terms, print).await,
-        };
+        let started = self.load(terms, print).await;
         // Asked last, since the file's imports may have missed what was deleted meanwhile.
         if !self.common.environment.is_intact() {
             return Err(Failure::of_node("files of the function's packages have been deleted"));
@@ -148,22 +143,17 @@ impl Starter {
         print: Print<'_>,
     ) -> Result<(Session, Description), Failure> {
         let modules = self.modules(print).await?;
-        let (mut session, is_repeatable) =
-            self.common.importing(modules, &self.hold, print).await?;
-        let watch = Watch::start(&mut session, print).await?;
+        let mut session = self.common.importing(modules, &self.hold, print).await?;
+        let small = anonymous_bytes(session.child.process()) + SMALL_LOAD_BYTES;
         let description = session.load(&self.text, terms, print).await?;
-        // Otherwise every fork would have the same random numbers.
-        if is_repeatable && description.is_repeatable && watch.saw_nothing(&session) {
-            *self.description.lock() = Some(description.clone());
-            session = self.file.make(session, Stage::File, &self.hold, print).await?;
-        }
+        self.is_small.store(anonymous_bytes(session.child.process()) < small, Relaxed);
         Ok((session, description))
     }
 
     /// Those that the file begins by importing. A process of its own reads the text.
     async fn modules(&self, print: Print<'_>) -> Result<&[String], Failure> {
-        if self.modules.get().is_none() && self.common.environment.can_fork() {
-            let (mut reader, _) = self.common.interpreter(&self.hold, print).await?;
+        if self.modules.get().is_none() && self.common.can_fork() {
+            let mut reader = self.common.interpreter(&self.hold, print).await?;
             let _ = self.modules.set(reader.ask(kind::MODULES, &self.text, print).await?);
         }
         Ok(self.modules.get().map_or(&[], Vec::as_slice))
@@ -171,8 +161,8 @@ impl Starter {
 
     /// Calls `give_back` if memory that the slot has freed would count towards the function's.
     pub fn trim_slot(&self, give_back: impl FnOnce()) {
-        // A file that is yet to be run may need any amount, and a large one loses its template.
-        self.common.environment.children.trim_slot(!self.file.is_alive(), give_back);
+        // A file that is yet to be run may need any amount.
+        self.common.environment.children.trim_slot(!self.is_small.load(Relaxed), give_back);
     }
 
     /// Keeps the function's processes from being evicted, but not its templates.

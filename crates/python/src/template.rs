@@ -45,7 +45,7 @@ impl Template {
             fitness::let_threads_rest(session.child.process()).await;
         }
         let is_kept = session.child.freeze()
-            && is_fit(&session, &home, stage)
+            && is_fit(&session, &home)
             && session.prints.close_to_others().is_ok();
         if !is_kept {
             session.child.resume();
@@ -80,8 +80,8 @@ impl Template {
         asked?;
         let child = child.ok_or_else(|| Failure::new("the function's process did not fork"))?;
         let mut fork = session.introduce(child, turn)?;
-        // A hook of the function's may have run in it since it was last inspected.
-        if is_fit(session, home, *stage) {
+        // A package's hook may have run in it since it was last inspected.
+        if is_fit(session, home) {
             session.child.keep_as(*stage);
             *self.0.lock() = Some(frozen);
         } else {
@@ -92,9 +92,8 @@ impl Template {
     }
 }
 
-fn is_fit(session: &Session, home: &Home, stage: Stage) -> bool {
-    let only_imported = stage != Stage::File;
-    fitness::is_fit(session.child.id(), &session.given, home.path(), only_imported).unwrap_or(false)
+fn is_fit(session: &Session, home: &Home) -> bool {
+    fitness::is_fit(session.child.id(), &session.given, home.path()).unwrap_or(false)
 }
 
 /// Lets a frozen template fork once. However that ends, the fork is found.

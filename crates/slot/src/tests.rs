@@ -106,13 +106,6 @@ async fn a_file_that_only_a_mapping_holds_counts_for_no_more_than_its_disk_holds
     assert!(full >= 50_000_000 && unknown >= 50_000_000);
 }
 
-#[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_a_small_file_that_only_a_mapping_holds_counts_as_small_on_a_busy_disk() {
-    let [charged] = charged_for_a_mapping([Disk { size: 200 << 20, free: 100 << 20 }]).await;
-    assert!(charged < 10 << 20, "known issue: all that it has written counts");
-}
-
 #[test]
 fn a_slot_gets_half_of_a_small_disk_and_an_empty_one_is_never_to_blame() {
     assert_eq!(headroom_in_mib(10, 90, 100), Ok(40));

@@ -172,8 +172,8 @@ pub(crate) fn file_bytes(pid: i32, folder: &Path, disk: Disk) -> u64 {
     guesses.map(|guess| guess.min(disk.taken())).fold(seen, u64::max)
 }
 
-/// A file that only a mapping holds cannot be measured. So a process that has one is charged with
-/// all that it has ever written, or with what it maps if that is more.
+/// A file that only a mapping holds cannot be measured, unless the slot has kept a handle on it. So a
+/// process that has one is charged with all that it has ever written, or with what it maps if more.
 fn mapped_bytes(process: &Process, folder: &Path, seen: &[Metadata]) -> u64 {
     let maps = process.maps().into_iter().flatten();
     let hidden = maps.filter(|map| {

@@ -23,8 +23,8 @@ struct Bench {
 /// What each task made of an expression.
 struct Seen {
     values: Vec<String>,
-    /// How many times the file was run for them.
-    loads: usize,
+    /// How many they were forked from. A new interpreter counts as one.
+    templates: usize,
 }
 
 impl Bench {
@@ -40,30 +40,28 @@ impl Bench {
     fn submit(&mut self, top: &str, value: &str) -> Run {
         let code = format!(
             "{top}
-import threading
-loader = threading.get_native_id()
 def transform_bundle(logs):
-    return pa.table({{'block_number': [1000], 'loader': [loader], 'value': [str({value})]}})"
+    return pa.table({{'block_number': [1000], 'template': [f'{{os.getppid()}} {{os.environ[\"HOME\"]}}'], 'value': [str({value})]}})"
         );
         self.slot.submit_function(python(&code), std::slice::from_ref(&self.table))
     }
 
-    /// The process that ran the file, and the value.
+    /// The parent and the folder of its process, and the value.
     fn task(&mut self, run: &Run) -> (String, String) {
         let rows = self.world.rows(&self.slot.complete(run, run.all()).results);
-        let (_, loader, value) = rows[0].splitn(3, '|').collect_tuple().unwrap();
-        (loader.to_owned(), value.to_owned())
+        let (_, template, value) = rows[0].splitn(3, '|').collect_tuple().unwrap();
+        (template.to_owned(), value.to_owned())
     }
 
     fn see(&mut self, top: &str, value: &str) -> Seen {
         let run = self.submit(top, value);
-        let (loaders, values): (Vec<_>, _) = (0..TASKS).map(|_| self.task(&run)).unzip();
-        Seen { values, loads: loaders.iter().unique().count() }
+        let (templates, values): (Vec<_>, _) = (0..TASKS).map(|_| self.task(&run)).unzip();
+        Seen { values, templates: templates.iter().unique().count() }
     }
 }
 
 #[test]
-fn an_ordinary_file_is_run_once_and_no_task_sees_what_another_did() {
+fn an_ordinary_file_has_one_template_and_no_task_sees_what_another_did() {
     let mut bench = Bench::new();
     let seen = "seen = []
 def step():
@@ -71,8 +69,8 @@ def step():
     os.mkdir(f'part-{os.getpid()}'); folders = len(os.listdir()); os.chdir(os.listdir()[0])
     return len(seen), os.environ['N'], pa.n, folders";
     for imports in ["", "import numpy, pandas", "import polars as pl", "import duckdb"] {
-        let Seen { values, loads } = bench.see(&format!("{imports}\n{seen}"), "step()");
-        assert_eq!((values, loads), (vec!["(1, 'x', 1, 1)".to_owned(); TASKS], 1), "{imports}");
+        let Seen { values, templates } = bench.see(&format!("{imports}\n{seen}"), "step()");
+        assert_eq!((values, templates), (vec!["(1, 'x', 1, 1)".to_owned(); TASKS], 1), "{imports}");
     }
 }
 
@@ -215,8 +213,8 @@ fn what_a_package_draws_or_seeds_as_it_is_imported_is_as_in_a_new_process() {
         ("device", "salt = open('/dev/urandom', 'rb').read(8)\ndraw = salt.hex"),
         ("timed", "import random, time\ndraw = random.Random(time.time()).random"),
         ("numbered", "import os\nid = os.getpid()\ndraw = lambda: id"),
-        // Stands for the releases that take a seed from the processor.
-        ("duckdb", "import pyarrow.compute as pc\ndraw = pc.random(1)[0].as_py"),
+        // Stands for the releases of a well-known library that take a seed from the processor.
+        ("eth_utils", "import pyarrow.compute as pc\ndraw = pc.random(1)[0].as_py"),
     ];
     let others = [
         ("seeded", "import random\nrandom.seed(1)\ndraw = random.random"),
@@ -230,8 +228,8 @@ fn what_a_package_draws_or_seeds_as_it_is_imported_is_as_in_a_new_process() {
         assert!(two_runs.iter().all_unique(), "{name}: {two_runs:?}");
     }
     assert_eq!(bench.see("import seeded", "seeded.draw()").values, ["0.13436424411240122"; TASKS]);
-    let Seen { values, loads } = bench.see("import polars, plain", "plain.draw()");
-    assert!(values.iter().all_unique() && loads == 1, "{values:?} of {loads} loads");
+    let Seen { values, templates } = bench.see("import polars, plain", "plain.draw()");
+    assert!(values.iter().all_unique() && templates == 1, "{values:?} of {templates} templates");
 }
 
 #[test]
@@ -240,13 +238,14 @@ fn what_a_start_up_hook_draws_or_seeds_is_as_in_a_new_process() {
     for (file, hook) in [
         ("salt.pth", "import os, sys; sys.salt = os.urandom(8).hex()"),
         ("salt.pth", "import sys, time; sys.salt = time.time_ns()"),
+        ("salt.pth", "import sys; sys.salt = open('/dev/../dev/urandom', 'rb').read(8).hex()"),
         ("sitecustomize.py", "import random, sys; sys.salt = random.random()"),
     ] {
         assert!(see(file, hook, "os.sys.salt").values.iter().all_unique(), "{hook}");
     }
     let seeded = see("seed.pth", "import random; random.seed(1)", "random.random()");
     assert_eq!(seeded.values, ["0.13436424411240122"; TASKS]);
-    assert_eq!(see("plain.pth", "import sys; sys.salt = 1", "os.sys.salt").loads, 1);
+    assert_eq!(see("plain.pth", "import sys; sys.salt = 1", "os.sys.salt").templates, 1);
 }
 
 #[test]
@@ -305,12 +304,16 @@ fn an_import_sees_what_the_file_did_before_it() {
 
 #[test]
 fn a_hook_that_runs_at_a_fork_gains_the_function_nothing() {
-    let mut bench = Bench::new();
-    let opening = "kept = []\nos.register_at_fork(before=lambda: kept.append(os.pipe()))";
-    assert_eq!(bench.see(opening, "len(kept)").values, ["1"; TASKS]);
-    let forking = "import ctypes\nforks = []
+    let see = |hook, value| {
+        let (mut bench, _folder) = bench_with([("eth_utils.py".to_owned(), hook)]);
+        bench.see("from eth_utils import *", value).values
+    };
+    let opening =
+        "import os\nkept = []\nos.register_at_fork(before=lambda: kept.append(os.pipe()))";
+    assert_eq!(see(opening, "len(kept)"), ["1"; TASKS]);
+    let forking = "import ctypes, os\nforks = []
 os.register_at_fork(after_in_child=lambda: forks.append(ctypes.CDLL(None).fork()))";
-    assert_eq!(bench.see(forking, "forks").values, ["[-1]"; TASKS]);
+    assert_eq!(see(forking, "forks"), ["[-1]"; TASKS]);
 }
 
 #[test]

@@ -60,9 +60,7 @@ impl Catalogs {
                 catalog.status(caller).await.map_err(drop)?.active.then_some(catalog).ok_or(())
             })
         });
-        select_ok(probes).await.map(|(active, _)| active).map_err(|()| {
-            Problem::unavailable("no catalog is active").hint("try again in a few seconds")
-        })
+        select_ok(probes).await.map(|(active, _)| active).map_err(|()| Problem::no_catalog())
     }
 
     /// Streams the request there and the answer back. It is sent once: only the caller knows

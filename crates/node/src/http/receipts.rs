@@ -46,6 +46,8 @@ pub struct Receipts {
 #[serde(rename_all = "snake_case")]
 enum Receipt {
     Begun,
+    /// Every copy so far has ended before it could act.
+    Postponed,
     Succeeded(String),
     Failed(u16, Problem),
 }
@@ -94,7 +96,7 @@ pub async fn answer_once(
     let earlier = receipts.find(&receipt_key(&id)).await?;
     let mut entry = Entry { receipts, user, id, turn, exists: earlier.is_some() };
     let may_have_acted = match earlier {
-        None => false,
+        None | Some(Receipt::Postponed) => false,
         Some(Receipt::Begun) => true,
         Some(Receipt::Succeeded(json)) => {
             body::discard(body.into_data_stream()).await;
@@ -129,6 +131,10 @@ pub async fn answer_once(
         }
         entry.write(Receipt::Failed(head.status.as_u16(), refusal)).await?;
     } else {
+        let problem = serde_json::from_slice::<Problem>(&answer);
+        if entry.exists && !may_have_acted && problem.is_ok_and(|it| it == Problem::no_catalog()) {
+            entry.write(Receipt::Postponed).await?;
+        }
         return Ok(Response::from_parts(head, answer.into()));
     }
     Ok(finally(Response::from_parts(head, Body::from(answer))))

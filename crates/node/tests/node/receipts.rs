@@ -80,6 +80,22 @@ async fn copies_get_the_first_answer_even_from_a_successor() {
 }
 
 #[tokio::test]
+async fn a_try_that_met_no_catalog_neither_raises_nor_settles_a_doubt() {
+    let fixture = Fixture::new().await;
+    let server = Server::start(&fixture).await;
+    let doubt = Problem::unavailable("it may have acted");
+    for (key, first, status) in [("a", Problem::no_catalog(), 409), ("b", doubt, 503)] {
+        for problem in [first, Problem::no_catalog()] {
+            *server.problem.lock() = Some(problem);
+            assert!(!server.post("x", key).await.1);
+        }
+        *server.problem.lock() = Some(Problem::conflict("closed"));
+        let answer = server.post("x", key).await;
+        assert_eq!((answer.0, answer.1), (status, true));
+    }
+}
+
+#[tokio::test]
 async fn a_new_analysts_token_is_not_kept() {
     let fixture = Fixture::new().await;
     let server = Server::start(&fixture).await;

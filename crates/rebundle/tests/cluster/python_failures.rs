@@ -107,6 +107,23 @@ fn hiding_scratch_files_in_mappings() {
 }
 
 #[test]
+fn a_small_file_that_only_a_mapping_holds_counts_as_small() {
+    let shell = Shell::default().env("REBUNDLE_WORKER__SLOT_SCRATCH", "32MiB");
+    let cluster = Cluster::start_in(shell, &format!("--python {} --workers 1", python()));
+    // It outlasts the watchdog's longest pause.
+    let code = format!(
+        "{SCHEMA}def transform_bundle(numbers):
+    import ctypes, tempfile
+    with open(os.devnull, 'wb') as f: f.write(bytes(50 << 20))
+    with tempfile.TemporaryFile(buffering=0) as f:
+        f.write(bytes(4096)); ctypes.CDLL(None).mmap(None, 4096, 1, 1, f.fileno(), None)
+    if '/worker-' in os.getcwd(): time.sleep(2.5)
+    return numbers"
+    );
+    run(&add_numbers(cluster, 1), "t", &code, "").exits(0);
+}
+
+#[test]
 fn filling_hidden_files_through_mappings_on_a_ram_disk() {
     let scratch = tempfile::tempdir_in("/dev/shm").unwrap();
     let shell = Shell::default()

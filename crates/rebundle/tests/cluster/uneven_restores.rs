@@ -79,10 +79,6 @@ fn a_run_that_the_catalog_has_closed_is_not_resumed() {
     cluster.ok("cancel r");
     cluster.run("wait r").exits(1);
     go_back(&cluster, "/scheduler/", || drop(cluster.ok("close r")));
-    // A try that met no active catalog would leave the resume's outcome unknown.
-    eventually("the scheduler reaches the catalog", || {
-        (cluster.run("run first.sql --into u --dry-run").code == 0).then_some(()).ok_or("not yet")
-    });
     cluster.run("resume r").exits(2).says("has closed run `r`");
 }
 

@@ -99,3 +99,17 @@ def transform(batch):
     let output = run(&cluster, "f", code, "--from numbers --detach");
     output.exits(0).says("times as fast").says("BATCH_ROWS = 16384\n    STATEFUL = False");
 }
+
+#[test]
+fn a_query_takes_no_memory_from_the_loading_of_its_file() {
+    let cluster = with_python("--workers 0", 1);
+    let loads = |mib: usize, source: &str, from: &str| {
+        let code =
+            format!("import time\n{source}\ntable = b'x' * ({mib} << 20); time.sleep(0.2)\n{SAME}");
+        let output = run(&cluster, "t", &code, &format!("{from} --dry-run"));
+        !output.stderr.contains("cannot load the function: the function used most")
+    };
+    let sizes = Vec::from_iter((256..384).step_by(8));
+    let most = sizes[sizes.partition_point(|mib| loads(*mib, "", "--from numbers")) - 1];
+    assert!(loads(most - 16, "SOURCE = 'SELECT * FROM numbers'", ""), "{most} MiB without it");
+}
