@@ -74,9 +74,9 @@ after the acknowledged task's lease. That holds within one unit too, where the f
 
 The test that finds twin subqueries without their patch has another query, as the first one's are now read whole.
 
-`a_run_that_the_catalog_has_closed_is_not_resumed` now waits until the restarted scheduler reaches the catalog, and asserts the same.
-It failed once when its resume came 26 ms too soon. A try that meets no active catalog counts as one that may have acted, so the refusal
-of the next gives exit 4. That is safe, but needless, and not fixed. No one else has read this change.
+A Python file now runs in each task. So the tests in `templates.rs` count the templates that tasks were forked from, where they counted
+loads, and the hook at a fork is in a package. The stand-in for an old DuckDB takes a real seed from the processor. The known issue of a small mapped
+file is now a cluster test, since the remedy is in the slot. No one else has read these changes.
 
 ## Still on the clock
 

@@ -9,11 +9,12 @@ seconds, where a plain pool does a bundle of 18 MB in 0.05 to 0.35. The code is 
 |---|---|
 | Reuse a process, and detect state | 0.2.0. It [cannot be detected](python-cuts.md#state) |
 | One template for each run, a whole interpreter | Prototyped. Each takes 100 to 155 MiB, so twelve runs started 109 for 216 tasks. It needs long turns on a slot, and rules out a shared scan |
-| **A tree: interpreter, leading imports, file** | A run's template owns only the pages that its file has touched. One that is evicted is made again by a fork, so the scheduler needed no turns |
+| A tree: interpreter, leading imports, file | Built (1d8bb01c). Forks repeated [what the file had drawn](#chance) |
+| **Interpreter, and well-known libraries** | Each task runs the file. Runs have no template of their own, so they cannot evict each other's |
 
-The tree's price is one sandbox, and so one folder, for all users with the same packages. A second Landlock layer for
+The price is one sandbox, and so one folder, for all users with the same packages. A second Landlock layer for
 each fork would be applied by Python code, and libraries keep `TMPDIR` from their import. So processes take turns: all
-others are frozen, and the folder is emptied between turns. The two shared templates never get a function's text. A fork
+others are frozen, and the folder is emptied between turns. The templates never get a function's text. A fork
 that is thrown away reads its imports.
 
 ## The rule
@@ -21,29 +22,35 @@ that is thrown away reads its imports.
 A template sees no rows. It forks only with a permit from the slot, which holds `clone` in a seccomp notifier. It is
 frozen and inspected before its first fork, and after each. `crates/engine/tests/slot/templates.rs` has each case.
 
-| The file | A fork would | Seen by |
-|---|---|---|
-| Starts a thread | Hang or crash | `/proc`. Polars' cleaner is allowed by name, but only before any of the file has run |
-| Leaves a file, or has one open or mapped | Share its offset or contents | `/proc`, and the folder |
-| Draws entropy | Repeat it | The notifier counts `getrandom`. `MAP_DROPPABLE` is refused, so that glibc cannot draw without the call. `pc.random` is wrapped, and an audit hook draws when Python opens `/dev/urandom` |
-| Seeds or draws from a global generator, or sets a timer | Lose the seed, or repeat the number | The runner compares states |
+A process is no template if it has a second thread (but for Polars' cleaner), a file open or mapped, or anything in its folder.
 
-Such a file is run by each task's own process, which is still a fork of its imports. Forks reseed `random`, numpy, and any
-`random.Random` that an import made without a seed.
+## Chance
 
-Leading imports are judged one by one in the same way, and one that fails costs the file both templates. At first their draws were not
-counted, and a package's `default_rng()` gave every bundle and later runs the same numbers. Draws are excused only in the imports of
-numpy, pandas, pyarrow, Polars, DuckDB, eth_abi and eth_utils. So another package loses its templates even for seeding a hash table.
+A fork repeats every seed that its template holds. Two ways of seeing seeds being taken failed.
 
-Not seen: the clock, the process ID, `/dev/urandom` opened by native code, and draws by the interpreter's startup hooks.
-The notifier could hold each `openat`, but
-a signal would then interrupt opens that libraries do not retry. The audit hook cost a pandas loop nothing measurable (0.22 s either way).
+| Design | What it missed |
+|---|---|
+| Count `getrandom`, and wrap the known exceptions (1d8bb01c) | Testers found another library each time. Native reads of `/dev/urandom`, the clock, the processor and start-up hooks were unseen |
+| Also hold opens and executable mappings, and unmap the vDSO to see the clock being read (the commit "Try to see every source of chance while a Python file loads") | CPython 3.11 reads the clock for every lock, and jemalloc as it allocates. So nothing was a template |
+| Load twice, and compare the memory | Not built. Two readings in one second are equal, so it proves nothing |
+
+So no template runs a file, or a package beyond seven libraries. The price is that a slow top level or package is paid for in each bundle, as in 0.5.0.
+
+| A template runs | Judged by |
+|---|---|
+| Start-up hooks | The gate counts `getrandom`, opens of the random devices by any path, and new native code. A profile function sees the clock and the process ID. Any of these, ctypes, a timer or a changed generator means no template |
+| The imports of the seven | Their draws from the kernel seed hash tables, or generators that forks reseed: `random`, numpy's, and each unseeded `random.Random`. An unmapped page shows whether C++'s `random_device` has run, and such an import is left to each task |
+
+That last row is trust in those libraries, held by a test of each one's generators. DuckDB 1.1.3, 1.2.2, 1.3.2 and 1.4.1, and Polars 1.0, 1.20 and 1.31,
+each gave four bundles four values. Forks also share their addresses, so `id()` is no source of chance.
+
+Holding opens lets the gate give a fork its own `/proc/self/maps`, without which Polars 1.20 panics. A signal with a handler can
+interrupt a held call in the moment before the gate takes it. Python retries it, and a native library may fail the attempt.
 
 ## Memory
 
 Resident sizes count a fork's pages again. `crates/footprint` reads the exact share at most every two seconds while there is room.
-Between those, page faults bound what has been copied. Mapped libraries count once. The youngest file's template is
-evicted first, since runs take turns and the oldest is needed next.
+Between those, page faults bound what has been copied. Mapped libraries count once.
 
 ## Results
 
