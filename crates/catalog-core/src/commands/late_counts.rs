@@ -133,8 +133,8 @@ impl Pass {
 pub(crate) fn record(txn: &mut Txn, counted: &Counted) -> Result<()> {
     let &Counted { import, version, ref stamps, ref unsure } = counted;
     if txn.find(&keys::table(import))?.is_some_and(|it| it.retains(version)) {
-        let all = Stamps::load(txn, import, version)?.iter().chain(stamps.iter()).collect();
-        txn.put(keys::stamps(import, version), &all);
+        let all: Stamps = Stamps::load(txn, import, version)?.iter().chain(stamps.iter()).collect();
+        all.store(txn, import, version)?;
         let mut holes = txn.require(&keys::imported_holes(import, version))?;
         holes.unsure = holes.unsure.union(unsure);
         txn.put(keys::imported_holes(import, version), &holes);
@@ -153,8 +153,7 @@ pub(crate) fn store_stamps(txn: &mut Txn, table: &Table, stamps: &Stamps) -> Res
         }
         txn.put(keys::uncounted(import), &uncounted);
     }
-    txn.put(keys::stamps(import, table.version), stamps);
-    Ok(())
+    stamps.store(txn, import, table.version)
 }
 
 /// Whether no retained version has a bundle left to count.

@@ -40,7 +40,7 @@ pub(crate) fn import_marks(
     id: TableId,
     version: TableVersion,
 ) -> Result<MarkMap> {
-    if let Some(marks) = records.find(&keys::import_marks(id, version))? {
+    if let Some(marks) = Marks::load(records, id, version)? {
         return Ok(marks.map());
     }
     let covered = records.require(&keys::imported_bundles(id, version))?;
@@ -89,15 +89,13 @@ pub(crate) fn mark_import(txn: &mut Txn, old: &Table, new: &Table) -> Result<()>
         changed.ranges().iter().for_each(|it| kept.remove(it.start..it.end));
         marks.extend(kept);
     }
-    txn.put(keys::import_marks(new.id, new.version), &Marks::of(&marks));
-    Ok(())
+    Marks::of(&marks).store(txn, new)
 }
 
 /// For a source whose current version has just the files of `earlier`.
 pub(crate) fn mark_as(txn: &mut Txn, table: &Table, earlier: TableVersion) -> Result<()> {
     let marks = import_marks(txn, table.id, earlier)?;
-    txn.put(keys::import_marks(table.id, table.version), &Marks::of(&marks));
-    Ok(())
+    Marks::of(&marks).store(txn, table)
 }
 
 /// What a run over `bundles` reads of a source. Refused where that is half rewritten.

@@ -35,7 +35,7 @@ pub fn stamps(txn: &mut Txn, visit: &Visit) -> Result<Next> {
     }
     txn.put(keys::uncounted(import), &uncounted);
     let stamps = of_marks(&inputs::import_marks(txn, import, version)?);
-    txn.put(keys::stamps(import, version), &stamps);
+    stamps.store(txn, import, version)?;
     Ok(Next::Part(visit.part + 1))
 }
 

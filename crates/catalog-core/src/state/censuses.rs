@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use derive_more::{From, Into};
 use rangemap::RangeMap;
 use rebundle_model::census::Census;
 use rebundle_model::table::TableVersion;
@@ -14,7 +15,8 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::state::keys;
-use crate::state::store::Typed;
+use crate::state::txn::Txn;
+use crate::state::versioned::{self, Versioned};
 use crate::{Records, Result};
 
 /// Drawn for each import, so that its censuses can be stored before it is known to succeed.
@@ -55,9 +57,31 @@ impl Trust {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Stamps(Vec<(BlockRange, Stamp)>);
 
+/// Those of one version of an import.
+#[derive(Serialize, Deserialize, ToSchema, From, Into)]
+pub struct StampsRecord(Versioned<Stamped>);
+
+#[derive(Clone, PartialEq, Serialize, Deserialize, ToSchema, From, Into)]
+pub struct Stamped(BlockRange, Stamp);
+
+impl versioned::Record for StampsRecord {
+    type Entry = Stamped;
+}
+
 impl Stamps {
     pub fn load(records: &dyn Records, import: TableId, version: TableVersion) -> Result<Self> {
-        Ok(records.find(&keys::stamps(import, version))?.unwrap_or_default())
+        let stamps = versioned::load(records, |it| keys::stamps(import, it), version)?;
+        Ok(Self(stamps.into_iter().flatten().map(Into::into).collect()))
+    }
+
+    pub(crate) fn store(
+        &self,
+        txn: &mut Txn,
+        import: TableId,
+        version: TableVersion,
+    ) -> Result<()> {
+        let stamps = Vec::from_iter(self.iter().map(Stamped::from));
+        versioned::store(txn, |it| keys::stamps(import, it), version, &stamps)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (BlockRange, Stamp)> {

@@ -15,10 +15,10 @@ use rebundle_model::{
     BundleId, BundleSet, RunId, RunSeq, TableId, TableName, UnixMillis, UserName,
 };
 
-use crate::state::censuses::{CensusId, PendingCensus, Stamps, Uncounted};
+use crate::state::censuses::{CensusId, PendingCensus, StampsRecord, Uncounted};
 use crate::state::chains::ChainIndex;
 use crate::state::listings::{Page, PageRef, PageUse};
-use crate::state::marks::Marks;
+use crate::state::marks::MarksRecord;
 use crate::state::provenance::{Holes, Provenance};
 use crate::state::records::{
     Area, FaultsRecord, FinishedRun, Held, Inherited, Jobs, LoggedEdit, Offer, Progress, Refusal,
@@ -71,7 +71,7 @@ fn under<T>(folder: &str) -> Keys<T> {
     Keys(format!("{folder}/")..format!("{folder}0"), PhantomData)
 }
 
-fn between<T>(start: Key<T>, end: Key<T>) -> Keys<T> {
+pub(super) fn between<T>(start: Key<T>, end: Key<T>) -> Keys<T> {
     Keys(start.0..end.0, PhantomData)
 }
 
@@ -191,7 +191,7 @@ pub fn imported_holes(table: TableId, version: TableVersion) -> Key<Holes> {
     key(format!("in/{table}/holes/{:020}", version.0))
 }
 
-pub fn stamps(table: TableId, version: TableVersion) -> Key<Stamps> {
+pub fn stamps(table: TableId, version: TableVersion) -> Key<StampsRecord> {
     key(format!("in/{table}/stamps/{:020}", version.0))
 }
 
@@ -272,7 +272,7 @@ pub fn hash_fact(columns: &[HashColumn]) -> Key<HashFact> {
     key(format!("in/{}/hash-fact/{}", columns[0].table, names.join(",")))
 }
 
-pub fn import_marks(table: TableId, version: TableVersion) -> Key<Marks> {
+pub fn import_marks(table: TableId, version: TableVersion) -> Key<MarksRecord> {
     key(format!("in/{table}/marks/{:020}", version.0))
 }
 

@@ -6,6 +6,7 @@
 
 use std::ops::Range;
 
+use derive_more::{From, Into};
 use itertools::Itertools;
 use rangemap::RangeMap;
 use rebundle_model::api::undo::InputVersion;
@@ -15,8 +16,10 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::state::ancestry::Ancestry;
-use crate::state::load;
 use crate::state::records::Table;
+use crate::state::txn::Txn;
+use crate::state::versioned::{self, Versioned};
+use crate::state::{keys, load};
 use crate::{Records, Result};
 
 /// One source as a run read it.
@@ -37,15 +40,36 @@ pub struct Input {
 pub struct Marks(Vec<Marked>);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-struct Marked {
+pub struct Marked {
     blocks: BlockRange,
     mark: u64,
+}
+
+/// Those of one version of an import.
+#[derive(Serialize, Deserialize, ToSchema, From, Into)]
+pub struct MarksRecord(Versioned<Marked>);
+
+impl versioned::Record for MarksRecord {
+    type Entry = Marked;
 }
 
 /// From blocks to their mark.
 pub(crate) type MarkMap = RangeMap<u64, u64>;
 
 impl Marks {
+    pub(crate) fn load(
+        records: &dyn Records,
+        import: TableId,
+        version: TableVersion,
+    ) -> Result<Option<Self>> {
+        Ok(versioned::load(records, |it| keys::import_marks(import, it), version)?.map(Self))
+    }
+
+    /// For the version that `import` has.
+    pub(crate) fn store(&self, txn: &mut Txn, import: &Table) -> Result<()> {
+        versioned::store(txn, |it| keys::import_marks(import.id, it), import.version, &self.0)
+    }
+
     pub(crate) fn of(map: &MarkMap) -> Self {
         let marked =
             |(&Range { start, end }, &mark)| Marked { blocks: BlockRange { start, end }, mark };

@@ -16,5 +16,6 @@ pub mod sabotage;
 pub mod store;
 pub mod summaries;
 pub mod txn;
+pub mod versioned;
 pub mod versions;
 pub mod writers;

@@ -15,10 +15,10 @@ use rebundle_model::digest::DigestKey;
 use rebundle_model::hash_keys::{HashFact, IndexPart};
 use rebundle_model::{BundleSet, RunId, RunSeq, TableId, UnixMillis, stored_records};
 
-use crate::state::censuses::{PendingCensus, Stamps, Uncounted};
+use crate::state::censuses::{PendingCensus, StampsRecord, Uncounted};
 use crate::state::chains::ChainIndex;
 use crate::state::listings::{Page, PageRef, PageUse};
-use crate::state::marks::Marks;
+use crate::state::marks::MarksRecord;
 use crate::state::provenance::{Holes, Provenance};
 use crate::state::summaries::RangeSummary;
 use crate::state::writers::{Application, Writer};
@@ -50,7 +50,7 @@ stored_records![
     Inherited,
     Jobs,
     LoggedEdit,
-    Marks,
+    MarksRecord,
     Offer,
     Page,
     PageRef,
@@ -64,7 +64,7 @@ stored_records![
     Run,
     RunId,
     RunSeq,
-    Stamps,
+    StampsRecord,
     Step,
     String,
     Sweep,

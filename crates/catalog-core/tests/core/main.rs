@@ -1,5 +1,6 @@
 //! The catalog's behaviour, seen through its messages.
 
+mod ageing;
 mod ancestry;
 mod chains;
 mod collection;
