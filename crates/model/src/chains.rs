@@ -134,6 +134,8 @@ pub struct ChainQuestion {
     pub allow_other_chain: bool,
     /// Until it is known, the function is taken to overwrite all that it can.
     pub flow: Option<Flow>,
+    /// Of the function, once it has been checked.
+    pub digest: Option<String>,
     /// The sources to which the function is proved only to add.
     pub extends: Vec<TableId>,
 }

@@ -17,6 +17,9 @@ pub struct Flow {
     /// The sources whose rows its own are, for each arm of a union. An inner join's are of both sides,
     /// and a `LEFT JOIN`'s of one. It is empty if that is not known.
     pub bases: BTreeSet<BTreeSet<usize>>,
+    /// The pairs of sources whose rows come together in a join or a window.
+    #[serde(default)]
+    pub meetings: Box<[(usize, usize)]>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -59,6 +62,29 @@ impl Flow {
         if self.bases.is_empty() { [(0..sources).collect()].into() } else { self.bases.clone() }
     }
 
+    /// The meetings after which nothing shows whose rows it returns: no column is of one source alone,
+    /// or each has an arm of its own and may take the other's place there, as in an upsert.
+    pub fn blends(&self, block_column: &str) -> Vec<(usize, usize)> {
+        let columns = || self.columns.iter().filter(|it| it.0 != block_column).map(|it| &it.1.from);
+        let is_base =
+            |source| self.bases.is_empty() || self.bases.iter().any(|it| it.contains(&source));
+        let gives_values =
+            |source| columns().flatten().any(|it| it.source == source && !self.rows.contains(it));
+        let is_blend = |&(a, b): &(usize, usize)| {
+            let has_column_of = |count| {
+                let feeds = |from: &BTreeSet<Origin>, source| {
+                    usize::from(from.iter().any(|it| it.source == source))
+                };
+                columns().any(|from| feeds(from, a) + feeds(from, b) == count)
+            };
+            let has_arm =
+                |own, other| self.bases.iter().any(|it| it.contains(own) && !it.contains(other));
+            !has_column_of(1) && [a, b].into_iter().all(|it| is_base(it) || gives_values(it))
+                || has_column_of(2) && has_arm(&a, &b) && has_arm(&b, &a)
+        };
+        self.meetings.iter().copied().filter(is_blend).collect()
+    }
+
     /// Of a function that has no plan: anything may come from anywhere.
     pub fn unknown(columns: &[Column], sources: usize) -> Self {
         let all = || (0..sources).map(|source| Origin { source, part: Part::Any }).collect();
@@ -67,6 +93,7 @@ impl Flow {
             rows: all(),
             repeats: BTreeSet::new(),
             bases: BTreeSet::new(),
+            meetings: (0..sources).flat_map(|b| (0..b).map(move |a| (a, b))).collect(),
             columns: columns.iter().map(|it| (it.name.clone(), column())).collect(),
         }
     }

@@ -40,8 +40,7 @@ fn known_issue_an_edit_may_make_fewer_rows_while_it_moves_to_a_longer_export() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_table_between_stops_vouching_once_its_import_is_dropped_and_made_fuller() {
+fn a_table_between_stops_vouching_once_its_import_is_dropped_and_made_fuller() {
     assert_one_holds(&[40_005_373]);
 }
 

@@ -194,7 +194,10 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
             let mut behind = provenance::of_run(txn, &read, table.id, &request.bundles)?;
             let flow = Flow::or_unknown(flow.as_deref(), columns, sources.len());
             behind.roles = provenance::roles(txn, &read, &flow, block_column, &request.bundles)?;
-            givers::record(txn, (&read, table.id), &flow, &request.bundles, &mut behind)?;
+            let (digest, bundles) = (&request.digest, &request.bundles);
+            let run =
+                givers::Planned { sources: &read, target: &table, flow: &flow, digest, bundles };
+            givers::record(txn, &run, &mut behind)?;
             if let Some(cleared) = clearance {
                 chains::refuse_if_outdated(txn, cleared, &table, &behind, &request.bundles)?;
                 behind.supplanted.extend(chains::supplanted(cleared, &recipe.inputs));

@@ -11,16 +11,24 @@ use rebundle_model::table::TableVersion;
 use rebundle_model::{BundleSet, RunId, TableId};
 
 use crate::lineage::coverage::retained;
-use crate::state::provenance::{Giver, Provenance};
-use crate::state::records::TableKind;
+use crate::state::provenance::{Blend, Giver, Provenance};
+use crate::state::records::{Table, TableKind};
 use crate::state::summaries;
 use crate::{Records, Result};
 
 /// Of each group of imports, at least one gave values in those bundles.
 pub type Groups = BTreeMap<BTreeSet<TableId>, BundleSet>;
 
-/// A run's sources, and its target.
-type Reads<'a> = (&'a [(TableId, TableVersion)], TableId);
+pub type Blends = BTreeMap<Blend, BundleSet>;
+
+/// What is known of a run before it opens.
+pub struct Planned<'a> {
+    pub sources: &'a [(TableId, TableVersion)],
+    pub target: &'a Table,
+    pub flow: &'a Flow,
+    pub digest: &'a str,
+    pub bundles: &'a BundleSet,
+}
 
 /// Those of one version of a table.
 pub struct Givers(Vec<Made>);
@@ -31,6 +39,7 @@ struct Made {
     imports: BTreeSet<TableId>,
     givers: Vec<Giver>,
     bases: Groups,
+    blends: Blends,
     bundles: BundleSet,
 }
 
@@ -57,19 +66,25 @@ impl Givers {
         let made = makers.iter().map(|(run, bundles)| {
             let behind = Provenance::of_run(records, run)?;
             let (imports, bases) = (imports(&behind), behind.bases.into_iter().collect());
-            Ok(Made { imports, givers: behind.givers, bases, bundles: bundles.clone() })
+            let blends = behind.blends.into_iter().collect();
+            Ok(Made { imports, givers: behind.givers, bases, blends, bundles: bundles.clone() })
         });
         made.try_collect().map(Self)
     }
 
-    /// Of the rows that a run with this `flow` would make.
-    pub fn of_run(
-        records: &dyn Records,
-        reads: Reads,
-        flow: &Flow,
-        bundles: &BundleSet,
-    ) -> Result<Self> {
-        Ok(Self(vec![made(records, reads, flow, bundles)?]))
+    /// Of the rows that a `run` would make.
+    pub fn of_run(records: &dyn Records, run: &Planned) -> Result<Self> {
+        Ok(Self(vec![made(records, run)?]))
+    }
+
+    pub fn blends(&self) -> Blends {
+        let mut all = Blends::new();
+        for Made { blends, bundles, .. } in &self.0 {
+            for (blend, its) in blends {
+                add(&mut all, blend.clone(), &its.intersection(bundles));
+            }
+        }
+        all
     }
 
     /// The imports whose rows its own are.
@@ -106,27 +121,18 @@ impl Givers {
     }
 }
 
-/// Adds them to what is `behind` a run with this `flow`. None are needed for one import.
-pub fn record(
-    records: &dyn Records,
-    reads: Reads,
-    flow: &Flow,
-    bundles: &BundleSet,
-    behind: &mut Provenance,
-) -> Result<()> {
+/// Adds them to what is `behind` a `run`. None are needed for one import.
+pub fn record(records: &dyn Records, run: &Planned, behind: &mut Provenance) -> Result<()> {
     if imports(behind).len() > 1 {
-        let Made { givers, bases, .. } = made(records, reads, flow, bundles)?;
+        let Made { givers, bases, blends, .. } = made(records, run)?;
         (behind.givers, behind.bases) = (givers, bases.into_iter().collect());
+        behind.blends = blends.into_iter().collect();
     }
     Ok(())
 }
 
-fn made(
-    records: &dyn Records,
-    (sources, target): Reads,
-    flow: &Flow,
-    bundles: &BundleSet,
-) -> Result<Made> {
+fn made(records: &dyn Records, run: &Planned) -> Result<Made> {
+    let &Planned { sources, target, flow, bundles, .. } = run;
     let read: Vec<_> =
         sources.iter().map(|it| Givers::load(records, *it, bundles)).try_collect()?;
     let columns = flow.columns.iter().map(|(name, it)| (Part::Column(name.clone()), &it.from));
@@ -138,7 +144,7 @@ fn made(
             if *from == Part::Any {
                 untraced.extend(std::mem::take(&mut found).into_keys().flatten());
                 // An update that cannot be followed leaves each column the givers that it had.
-                if sources[*source].0 == target {
+                if sources[*source].0 == target.id {
                     found = read[*source].of(&part);
                 }
             }
@@ -155,7 +161,28 @@ fn made(
         }
     }
     let imports = read.iter().flat_map(|it| &it.0).flat_map(|it| &it.imports).copied().collect();
-    Ok(Made { imports, givers, bases: bases(flow, &read), bundles: bundles.clone() })
+    let (bases, blends) = (bases(flow, &read), blends(run, &read));
+    Ok(Made { imports, givers, bases, blends, bundles: bundles.clone() })
+}
+
+/// An update's own table is in none of the new ones, since its columns show what may overwrite them.
+fn blends(
+    &Planned { sources, target, flow, digest, bundles }: &Planned,
+    read: &[Givers],
+) -> Blends {
+    let mut all = Blends::new();
+    for source in flow.arms(read.len()).into_iter().flatten().unique() {
+        read[source].blends().into_iter().for_each(|(blend, its)| add(&mut all, blend, &its));
+    }
+    let rows = read.iter().map(|it| BTreeSet::from_iter(it.bases().into_keys().flatten()));
+    let rows = rows.collect_vec();
+    for (a, b) in flow.blends(&target.block_column) {
+        if rows[a].is_disjoint(&rows[b]) && sources[a].0 != target.id && sources[b].0 != target.id {
+            let sides = vec![rows[a].clone(), rows[b].clone()];
+            add(&mut all, Blend { digest: digest.into(), sides }, bundles);
+        }
+    }
+    all
 }
 
 /// An arm of one source is still an arm after a join, and its rows may then be the other sources' too.
@@ -176,9 +203,9 @@ fn imports(behind: &Provenance) -> BTreeSet<TableId> {
     behind.imports().map(|it| it.0).collect()
 }
 
-fn add(all: &mut Groups, imports: BTreeSet<TableId>, bundles: &BundleSet) {
+fn add<K: Ord>(all: &mut BTreeMap<K, BundleSet>, key: K, bundles: &BundleSet) {
     if !bundles.is_empty() {
-        let known = all.entry(imports).or_default();
+        let known = all.entry(key).or_default();
         *known = known.union(bundles);
     }
 }

@@ -53,14 +53,17 @@ pub fn of_run(
         }
     }
     for (id, name, dataset, read) in all.read.iter() {
-        let latest = match records.find(&keys::table(id))?.filter(|it| it.retains(it.version)) {
-            Some(import) => {
-                let present = Stamps::load(records, id, import.version)?;
-                present.within(&read.bundles().difference(&read.shared_with(&present)))
-            }
-            None => read.clone(),
-        };
-        all.latest.add(id, name, dataset, latest);
+        let load = |id| records.find(&keys::table(id));
+        let (own, mut heir) = (load(id)?, None);
+        if own.as_ref().is_none_or(|it| it.retired.is_some()) {
+            all.latest.add(id, name, dataset, read.clone());
+            heir = records.find(&keys::name(name))?.map(load).transpose()?.flatten();
+        }
+        for import in own.iter().chain(&heir).filter(|it| it.retains(it.version)) {
+            let present = Stamps::load(records, import.id, import.version)?;
+            let newer = present.within(&read.bundles().difference(&read.shared_with(&present)));
+            all.latest.add(import.id, name, Dataset::of(import), newer);
+        }
     }
     Ok(all)
 }

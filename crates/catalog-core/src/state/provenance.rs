@@ -48,7 +48,7 @@ pub struct Provenance {
     /// Behind the rows that an update builds on.
     pub kept: Imports,
     /// What the imports of `read` had become by the run's open, where a table between is older. One
-    /// that had been purged is here as it was read.
+    /// that had been dropped is here as it was read too, with the import that had taken its name.
     pub latest: Imports,
     pub roles: Roles,
     /// For a run whose only source is a target: the runs from whose rows its own follow, by way of
@@ -64,6 +64,18 @@ pub struct Provenance {
     /// its imports. Without any, all the imports are one group.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub bases: Vec<(BTreeSet<TableId>, BundleSet)>,
+    /// Its own, and those behind the tables whose rows it has.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub blends: Vec<(Blend, BundleSet)>,
+}
+
+/// Two sources met in a function that does not show whose rows it returns.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+pub struct Blend {
+    /// As in its run's record.
+    pub digest: String,
+    /// The imports whose rows each had.
+    pub sides: Vec<BTreeSet<TableId>>,
 }
 
 /// At least one of these `imports` fed each of these `parts` of a run's output. There are several only
@@ -129,29 +141,14 @@ struct StampedImport {
 
 /// Stands for the names of an import's columns. Two exports of one dataset have the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Dataset {
-    hash: u64,
-    /// A Bloom filter, with three bits for each name.
-    filter: [u64; 4],
-}
+pub struct Dataset(u64);
 
 impl Dataset {
     /// None for a target.
     pub fn of(table: &Table) -> Option<Self> {
         let TableKind::Imported(columns) = &table.kind else { return None };
-        let names = columns.iter().map(|it| it.name.to_lowercase()).sorted().collect_vec();
-        let mut filter = [0; 4];
-        for name in &names {
-            for bit in &xxh3_64(name.as_bytes()).to_le_bytes()[..3] {
-                filter[usize::from(bit / 64)] |= 1 << (bit % 64);
-            }
-        }
-        Some(Self { hash: xxh3_64(names.join("\0").as_bytes()), filter })
-    }
-
-    /// It is never wrong when it says no.
-    pub fn may_include(self, other: Self) -> bool {
-        self.filter.into_iter().zip(other.filter).all(|(own, its)| own & its == its)
+        let names = columns.iter().map(|it| it.name.to_lowercase()).sorted().join("\0");
+        Some(Self(xxh3_64(names.as_bytes())))
     }
 }
 

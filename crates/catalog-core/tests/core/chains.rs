@@ -75,7 +75,13 @@ impl Harness {
     fn question(&self, sources: &[&str], bundles: Range<u64>) -> ChainQuestion {
         let sources = sources.iter().map(|it| self.table(it)).map(|it| (it.id, it.version));
         let reads = Reads { sources: sources.collect(), bundles: set(bundles) };
-        ChainQuestion { reads, allow_other_chain: false, flow: None, extends: Vec::new() }
+        ChainQuestion {
+            reads,
+            allow_other_chain: false,
+            flow: None,
+            digest: None,
+            extends: Vec::new(),
+        }
     }
 
     fn check_chains(

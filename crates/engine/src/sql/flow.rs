@@ -75,7 +75,13 @@ pub fn of(plan: &LogicalPlan) -> Option<Flow> {
             (field.name().clone(), ColumnFlow { from, keyed_by, builds_on, keeps_all })
         },
     );
-    Some(Flow { bases: bases::of(plan), rows, repeats, columns: columns.collect() })
+    Some(Flow {
+        bases: bases::of(plan),
+        meetings: bases::meetings(plan),
+        rows,
+        repeats,
+        columns: columns.collect(),
+    })
 }
 
 fn trace(plan: &LogicalPlan) -> Traced {

@@ -68,8 +68,14 @@ impl Targets {
             |pin: &&TablePin| checked.is_some_and(|it| it.extends.contains(&pin.name));
         let extends = sources.iter().filter(is_extended).map(|it| it.id).collect();
         let flow = checked.and_then(|it| it.flow.clone());
-        let question =
-            ChainQuestion { reads, allow_other_chain: request.allow_other_chain, flow, extends };
+        let digest = checked.map(|it| super::digest(request, it));
+        let question = ChainQuestion {
+            reads,
+            allow_other_chain: request.allow_other_chain,
+            flow,
+            digest,
+            extends,
+        };
         self.catalogs.check_chains(&request.into, &question, &self.token).await
     }
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 use rebundle_columnar::Input;
 use rebundle_model::layout::UploadKey;
+use rebundle_model::table::SourceFile;
 use rebundle_model::{Problem, ProblemKind};
 
 use super::Found;
@@ -14,14 +15,30 @@ use crate::steps::{Progress, for_each_file};
 use crate::stores::Content;
 use crate::{File, Survey};
 
-/// The files to add, and those `listed` ones of which none of them takes the place. The `survey` learns
-/// the new name of a file that is passed over: a sparse source's longer export may have the same bytes.
+pub struct Sorted {
+    pub new: Vec<Found>,
+    /// Those that the source has, and of which no new one takes the place.
+    pub kept: Vec<Input>,
+    /// Those that are passed over, but come in an export that has yet to show that it is whole. Each has
+    /// the key of the source's copy.
+    pub again: Vec<(Found, String)>,
+}
+
+/// What becomes of one file.
+enum Fate {
+    /// With the bucket and key of the one that it replaces.
+    New(Found, Option<(String, String)>),
+    Known(Found, Input),
+}
+
+/// The `survey` learns the new name of a file that is passed over: a sparse source's longer export may
+/// have the same bytes.
 pub async fn only_new(
     mut found: Vec<Found>,
     mut listed: Vec<Input>,
     survey: &Survey,
     progress: &dyn Progress,
-) -> anyhow::Result<(Vec<Found>, Vec<Input>)> {
+) -> anyhow::Result<Sorted> {
     let in_place = listed
         .iter()
         .map(|Input { file, .. }| (Some(&*file.bucket), &*file.key, Some(&*file.etag)));
@@ -33,31 +50,46 @@ pub async fn only_new(
         Some((input.file.bytes, (UploadKey::parse(&input.file.key)?, input.clone())))
     });
     let uploads_by_size = Arc::new(uploads.into_group_map());
-    let new = for_each_file("hashing", found, progress, |file| {
+    let fates = for_each_file("hashing", found, progress, |file| {
         let (uploads_by_size, survey) = (uploads_by_size.clone(), survey.clone());
         async move {
             let Found { bucket, store, meta, .. } = &file;
             let (key, etag) = (meta.location.as_ref(), meta.e_tag.as_deref());
             let Some(uploads) = uploads_by_size.get(&meta.size).filter(|_| bucket.is_none()) else {
                 let place = bucket.clone().map(|bucket| (bucket, key.to_owned()));
-                return Ok(Some((file, place)));
+                return Ok(Fate::New(file, place));
             };
             let digest = Content::read(store, key, etag, |_| Ok(())).await?.hash.digest128();
             match uploads.iter().find(|(it, _)| it.is_for(digest)) {
                 Some((_, upload)) if is_intact(upload, digest).await? => {
                     renamed(&file.name, upload).into_iter().for_each(|it| survey.add_empty(it));
-                    Ok(None)
+                    Ok(Fate::Known(file, upload.clone()))
                 }
                 Some((_, it)) => {
-                    Ok(Some((file, Some((it.file.bucket.clone(), it.file.key.clone())))))
+                    Ok(Fate::New(file, Some((it.file.bucket.clone(), it.file.key.clone()))))
                 }
-                None => Ok(Some((file, None))),
+                None => Ok(Fate::New(file, None)),
             }
         }
     });
-    let (new, replaced): (Vec<_>, HashSet<_>) = new.await?.into_iter().flatten().unzip();
+    let (mut new, mut replaced, mut known) = (Vec::new(), HashSet::new(), Vec::new());
+    for fate in fates.await? {
+        match fate {
+            Fate::New(file, place) => {
+                new.push(file);
+                replaced.insert(place);
+            }
+            Fate::Known(file, upload) => known.push((file, upload.file)),
+        }
+    }
+    // Beside new files, an export under its old names may have been cleared away in part.
+    known.retain(|(file, SourceFile { origin, .. })| {
+        new.is_empty() && origin.is_counted
+            || origin.name.as_ref().is_some_and(|it| !file.name.ends_with(it))
+    });
+    let again = known.into_iter().map(|(file, upload)| (file, upload.key)).collect();
     listed.retain(|it| !replaced.contains(&Some((it.file.bucket.clone(), it.file.key.clone()))));
-    Ok((new, listed))
+    Ok(Sorted { new, kept: listed, again })
 }
 
 /// A `name` that holds the rows of a `listed` file, and gives other blocks than its own did.

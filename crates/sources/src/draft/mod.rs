@@ -6,6 +6,7 @@ mod append;
 mod inspect;
 mod meanings;
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use itertools::Itertools;
@@ -21,7 +22,7 @@ use crate::checksums::Recorded;
 use crate::steps::{Progress, for_each_file};
 use crate::stores::{Buckets, inputs};
 use crate::vouching::{self, Witness};
-use crate::{File, Survey, Version, columns, datasets, lookups, names};
+use crate::{File, Survey, Version, columns, datasets, lookups, names, shards};
 
 pub struct Found {
     /// As the user would write it.
@@ -73,9 +74,10 @@ pub async fn begin(
     }
 
     let listed = inputs(access, appended.iter().flat_map(|it| it.listing.files.clone()))?;
-    let (mut kept, survey) = (Vec::new(), Survey::default());
+    let (mut kept, mut again, survey) = (Vec::new(), Vec::new(), Survey::default());
     if appended.is_some() {
-        (found, kept) = append::only_new(found, listed, &survey, progress).await?;
+        append::Sorted { new: found, kept, again } =
+            append::only_new(found, listed, &survey, progress).await?;
         if is_lookup && found.is_empty() && !flags.allow_duplicates {
             return Err(lookups::repeats("the lookup has these files already").into());
         }
@@ -138,6 +140,19 @@ pub async fn begin(
         let version =
             Version { access, files, columns: &columns, block_column, coverage: &coverage };
         version.check(previous.as_ref(), flags, progress).await?;
+    }
+    if !(again.is_empty() || is_lookup || flags.allow_missing_shards) {
+        let (again, copies): (Vec<_>, HashSet<_>) = again.into_iter().unzip();
+        let inspect =
+            |found| inspect::inspect(found, None, block_column.clone(), Survey::default());
+        let mut all = for_each_file("inspecting", again, progress, inspect).await?;
+        all.extend_from_slice(&files);
+        crate::mark_counted(&mut all, &empty).await?;
+        all.extend(kept.into_iter().filter(|it| !copies.contains(&it.input.file.key)));
+        let (files, block_column) = (&all, &block_column);
+        let version =
+            Version { access, files, columns: &columns, block_column, coverage: &coverage };
+        shards::refuse(&version, flags.allow_duplicates).await?;
     }
     // The catalog has these already, and terabytes' worth would not fit one request.
     for SourceFile { bucket, key, etag, origin, .. } in

@@ -35,11 +35,9 @@ pub fn replacement(tables: &[Table], table: usize, new: &Content, bundle: usize)
         version.blocks(blocks.clone()).iter().all(|it| it.is_vouched)
             && version.compares(version.present(tables), blocks.clone(), |own, its| own >= its)
     };
-    // One partition of a fuller export that was read before would have the same names and columns.
+    // One partition of a fuller export that was read before would have the same names.
     let may_be_a_partition = |now: &Version| {
-        let is_fuller = |was: &Version| {
-            was.is_keyed == now.is_keyed && !now.compares(was, all.clone(), |now, was| now >= was)
-        };
+        let is_fuller = |was: &Version| !now.compares(was, all.clone(), |now, was| now >= was);
         now.blocks(all.clone()).iter().any(|it| it.is_vouched_by_name)
             && (!old.reads_table(now.table)
                 || new.paths[now.dataset as usize] > old.paths[now.dataset as usize])

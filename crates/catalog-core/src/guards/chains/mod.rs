@@ -6,6 +6,7 @@
 //! A submit and a publish compare hashes from a snapshot, beside the catalog's loop. An open only sees
 //! to it that its target has gained no input since.
 
+mod blends;
 mod compare;
 mod continuity;
 mod input;
@@ -28,7 +29,7 @@ use self::compare::Tally;
 pub use self::continuity::refuse_broken_links;
 use self::input::Input;
 use self::overwrites::Update;
-use crate::lineage::givers::Givers;
+use crate::lineage::givers::{Givers, Planned};
 use crate::lineage::{coverage, provenance};
 use crate::state::provenance::{Imports, Provenance};
 use crate::state::records::{Table, TableKind};
@@ -79,8 +80,13 @@ impl<'a> Check<'a> {
         question: &ChainQuestion,
         target: Option<&Table>,
     ) -> Result<ChainCheck> {
-        let ChainQuestion { reads: Reads { sources, bundles }, allow_other_chain, flow, extends } =
-            question;
+        let ChainQuestion {
+            reads: Reads { sources, bundles },
+            allow_other_chain,
+            flow,
+            digest,
+            extends,
+        } = question;
         let mut clearance = Clearance::default();
         let target = target.filter(|_| !allow_other_chain);
         if sources.len() < 2 && target.is_none() {
@@ -100,8 +106,18 @@ impl<'a> Check<'a> {
         if let Some(target) = target {
             let gaps = BundleSet::covering(forks.iter().flat_map(|it| it.blocks.ranges()).copied());
             let flow = Flow::or_unknown(flow.as_ref(), &[], pins.len());
-            let new = Givers::of_run(self.records, (pins, target.id), &flow, bundles)?;
+            let run = Planned {
+                sources: pins,
+                target,
+                flow: &flow,
+                digest: digest.as_deref().unwrap_or_default(),
+                bundles,
+            };
+            let new = Givers::of_run(self.records, &run)?;
             clearance = self.replace(target, (&sources, &new), bundles, &gaps)?.map_err(refusal)?;
+            if digest.is_some() && pins.iter().all(|it| it.0 != target.id) {
+                self.refuse_other_blends(target, (&inputs_of(&sources), &new), bundles)?;
+            }
         }
         let (mut overwrite, mut supplanted) = (None, Vec::new());
         let is_judged = |(_, it): &(usize, &Source)| {
@@ -145,16 +161,17 @@ impl<'a> Check<'a> {
 
     /// For a table that would take the place of the `old` one.
     pub fn publish(&mut self, new: &Table, old: &Table) -> Result<()> {
-        let source = self.source((new.id, new.version))?;
+        let sources = [self.source((new.id, new.version))?];
         let new = Givers::load(self.records, (new.id, new.version), &every_bundle())?;
-        self.replace(old, (&[source], &new), &every_bundle(), &BundleSet::default())?
-            .map(drop)
-            .map_err(|cause| {
-                Problem::conflict(cause).hint(
+        let refusal = |cause| {
+            Problem::conflict(cause).hint(
                 "publish it `--as` another name, or pass `--allow-other-chain` if those rows are \
                  meant to be replaced",
             )
-            })
+        };
+        self.replace(old, (&sources, &new), &every_bundle(), &BundleSet::default())?
+            .map_err(refusal)?;
+        self.refuse_other_blends(old, (&sources[0].inputs, &new), &every_bundle())
     }
 
     fn source(&mut self, (id, version): (TableId, TableVersion)) -> Result<Source> {

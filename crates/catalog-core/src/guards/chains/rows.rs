@@ -4,9 +4,9 @@
 use std::collections::BTreeSet;
 
 use itertools::Itertools;
-use rebundle_model::BundleSet;
 use rebundle_model::flow::Part;
 use rebundle_model::schema::Columns;
+use rebundle_model::{BundleSet, RunId};
 
 use super::input::Input;
 use super::overwrites::members;
@@ -17,7 +17,7 @@ use crate::state::provenance::{Imports, Provenance};
 use crate::state::records::Table;
 
 /// The inputs behind some rows, and what each gave them.
-type Side<'a> = (&'a [Input], &'a Givers);
+pub(super) type Side<'a> = (&'a [Input], &'a Givers);
 
 impl Check<'_> {
     /// Why the `new` rows are not of each chain that the `target`'s are of.
@@ -28,12 +28,7 @@ impl Check<'_> {
         bundles: &BundleSet,
     ) -> Result<Option<String>> {
         let makers = makers(self.records, target, bundles)?;
-        let mut imports = Imports::default();
-        for (run, its) in &makers {
-            imports.inherit(&Provenance::of_run(self.records, run)?, its);
-        }
-        let inputs = self.load(&target.name, &imports)?;
-        let givers = Givers::of_makers(self.records, &makers)?;
+        let (inputs, givers) = self.behind(target, &makers)?;
         let bases = all_members(new.0, &new.1.bases());
         for group in &givers.bases() {
             let arm = members(&inputs, group);
@@ -47,6 +42,18 @@ impl Check<'_> {
             }
         }
         Ok(None)
+    }
+
+    pub(super) fn behind(
+        &mut self,
+        target: &Table,
+        makers: &[(RunId, BundleSet)],
+    ) -> Result<(Vec<Input>, Givers)> {
+        let mut imports = Imports::default();
+        for (run, its) in makers {
+            imports.inherit(&Provenance::of_run(self.records, run)?, its);
+        }
+        Ok((self.load(&target.name, &imports)?, Givers::of_makers(self.records, makers)?))
     }
 
     /// For what at least one of the `old` inputs gave: no `new` one is of their chains, and one is of
@@ -108,7 +115,12 @@ impl Check<'_> {
     }
 
     /// Whether there are `inputs`, and all are of another chain than the `own` one, or none is.
-    fn is_only(&self, own: &Input, inputs: &[Input], are_strangers: bool) -> Result<bool> {
+    pub(super) fn is_only(
+        &self,
+        own: &Input,
+        inputs: &[Input],
+        are_strangers: bool,
+    ) -> Result<bool> {
         Ok(self.strangers(own, inputs)?.into_iter().all_equal_value() == Ok(are_strangers))
     }
 

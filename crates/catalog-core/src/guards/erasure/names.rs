@@ -2,8 +2,8 @@
 //!
 //! One contract's folder of a partitioned export is the same bytes as a whole export of that contract.
 //! So names do not vouch for an import that is new to a bundle or to a column, if the bundle has read a
-//! fuller one with the same columns. Nor do they if it takes the place of a fuller one, and has only
-//! gained or only lost columns.
+//! fuller one with the same columns. Nor do they if it takes the place of a fuller one, whatever their
+//! columns.
 
 use std::iter::zip;
 
@@ -18,10 +18,8 @@ pub fn discount(replacement: &Replacement, censuses: &mut [Option<Census>]) {
     let Replacement { before, now, roles, .. } = replacement;
     let Some((old, new)) = censuses.split_at_mut_checked(before.len()) else { return };
     let is_new = |one: &Reading| before.iter().all(|it| it.import != one.import);
-    let is_another_export = |was: &Reading, new: &Reading| {
-        let datasets = was.dataset.zip(new.dataset);
-        datasets.is_some_and(|(a, b)| a.may_include(b) || b.may_include(a))
-            && roles.rivalries.iter().any(|it| (it.old, it.new) == (was.import, new.import))
+    let is_replaced = |was: &Reading, new: &Reading| {
+        roles.rivalries.iter().any(|it| (it.old, it.new) == (was.import, new.import))
     };
     for (reading, census) in zip(now, new).filter(|(it, _)| is_new(it) || roles.is_rival(it.import))
     {
@@ -29,7 +27,7 @@ pub fn discount(replacement: &Replacement, censuses: &mut [Option<Census>]) {
             continue;
         };
         let mut alike = zip(before, &*old)
-            .filter(|(was, _)| was.dataset == reading.dataset || is_another_export(was, reading))
+            .filter(|(was, _)| was.dataset == reading.dataset || is_replaced(was, reading))
             .filter_map(|(_, census)| census.as_ref());
         let rows = census.rows.unpack();
         if alike.any(|was| zip(&rows, was.rows.unpack()).any(|(own, was)| *own < was)) {

@@ -78,10 +78,14 @@ impl Replacement {
         let (before, rest) = inputs.split_at_mut(self.before.len());
         let (now, latest) = rest.split_at_mut(self.now.len());
         for input in now.iter_mut() {
-            // Nothing tells which state of a purged import was the later one.
-            let since = if input.reading.is_among(&self.latest) { &*before } else { &*latest };
-            let import = input.reading.import;
-            since.iter().filter(|it| it.reading.import == import).for_each(|it| input.outdate(it));
+            // Nothing tells which state of a dropped import, or of its namesakes, was the later one.
+            let own = input.reading;
+            let is_dropped = own.is_among(&self.latest);
+            let earlier = before.iter().filter(|_| is_dropped);
+            let since = earlier.chain(&*latest).filter(|it| {
+                it.reading.import == own.import || is_dropped && it.reading.name == own.name
+            });
+            since.for_each(|it| input.outdate(it));
         }
         before.iter_mut().for_each(|it| it.orphan(now));
         self.compare(before, now)

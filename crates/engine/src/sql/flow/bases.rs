@@ -5,6 +5,8 @@ use std::collections::BTreeSet;
 
 use datafusion::common::JoinType::*;
 use datafusion::logical_expr::LogicalPlan;
+use itertools::Itertools;
+use rebundle_sql::any_node;
 
 use crate::sql::table::SourceTable;
 
@@ -26,6 +28,23 @@ pub fn of(plan: &LogicalPlan) -> Arms {
         LogicalPlan::Union(_) => inputs().flatten().collect(),
         _ => inputs().reduce(paired).unwrap_or_default(),
     }
+}
+
+/// [`Flow::meetings`](rebundle_model::flow::Flow::meetings).
+pub fn meetings(plan: &LogicalPlan) -> Box<[(usize, usize)]> {
+    let mut all = BTreeSet::new();
+    any_node(plan, |node| {
+        let sides = match node {
+            LogicalPlan::Join(it) => [&it.left, &it.right],
+            LogicalPlan::Window(it) => [&it.input; 2],
+            _ => return false,
+        };
+        let [left, right] = sides.map(|it| BTreeSet::from_iter(of(it).into_iter().flatten()));
+        let pairs = left.iter().cartesian_product(&right).filter(|(a, b)| a != b);
+        all.extend(pairs.map(|(a, b)| (*a.min(b), *a.max(b))));
+        false
+    });
+    all.into_iter().collect()
 }
 
 /// Each arm with all the other side's sources, since to pair each with each would grow too fast.

@@ -1,6 +1,6 @@
 //! No run mixes two forks, and one chain's rows replace another's only if that is meant.
 
-mod known_issues;
+mod blends;
 mod rows;
 mod updates;
 

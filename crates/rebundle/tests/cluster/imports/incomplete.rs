@@ -3,6 +3,7 @@
 
 mod columns;
 mod known_issues;
+mod vouching;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -164,13 +165,10 @@ fn each_way_of_vouching_lets_a_smaller_export_take_over() {
     let cluster = decoded();
     for (rows, name, options) in [
         (4, "part-00000-of-00001", ""),
-        (3, "logs__0_to_2999", ""),
         (2, "data", "--allow-missing-shards"),
         (1, "data", "--blocks 0:3000"),
     ] {
-        // With the same columns, or only more or fewer, the named one could be a partition of another.
-        let columns = &[if name.contains("_to_") { ("position", INDEX.1) } else { INDEX }, N];
-        write_logs(&cluster, &format!("in{rows}/{name}"), &logs(0..3000, rows), columns);
+        write_logs(&cluster, &format!("in{rows}/{name}"), &logs(0..3000, rows), &[INDEX, N]);
         cluster.ok(&format!("import in{rows} in{rows} {options}"));
         runs(&cluster, &format!("{COPY} in{rows}"), "t");
         assert_eq!(cluster.numbers("t").len() as i64, 3000 * rows);

@@ -15,7 +15,7 @@ fn join(l: &str, kind: &str, r: &str) -> String {
 
 /// In place, through a table between, and by a publish.
 #[track_caller]
-fn needs_it_every_way(cluster: &Cluster, sql: &str, into: &str) {
+pub(super) fn needs_it_every_way(cluster: &Cluster, sql: &str, into: &str) {
     needs_the_option(cluster, sql, into);
     runs(cluster, sql, "staged");
     needs_the_option(cluster, "select * from staged", into);

@@ -20,18 +20,6 @@ fn known_issue_a_difference_from_a_short_export_lowers_no_total() {
 
 #[test]
 #[should_panic(expected = "known issue")]
-fn known_issue_names_do_not_vouch_for_a_short_export_whose_columns_are_renamed() {
-    let cluster = decoded();
-    write_logs(&cluster, "short/x__0_to_2999", &logs(0..3000, 4), &[INDEX, ("renamed", N.1)]);
-    cluster.ok("import short short");
-    let before = cluster.numbers("totals");
-    cluster.write("f.sql", format!("{TOTAL} short group by 1"));
-    cluster.run("run f.sql --per-bundle --into totals");
-    assert!(cluster.numbers("totals") == before, "known issue");
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
 fn known_issue_the_sides_of_a_join_may_be_exchanged_through_a_table_between() {
     let cluster = decoded();
     import(&cluster, "rare", &logs(0..3000, 1), "");
@@ -75,23 +63,4 @@ fn known_issue_a_join_drops_no_rows_in_a_short_hole_of_an_export_that_only_added
     cluster.write("f.sql", "select p.* from patched p join holed using (block_number, log_index)");
     cluster.run("run f.sql --into patched");
     assert_eq!(cluster.numbers("patched").len(), whole().len(), "known issue");
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_an_append_of_known_files_is_refused_if_it_lacks_a_counted_part() {
-    let cluster = Cluster::start("--workers 1");
-    for (file, blocks) in [
-        ("old/part-00000-of-00002", 0..1000),
-        ("old/part-00001-of-00002", 1000..2000),
-        ("new/part-00000-of-00002", 1000..2000),
-    ] {
-        write_logs(&cluster, file, &logs(blocks, 1), &[INDEX, N]);
-    }
-    cluster.ok("import logs old");
-    let append = cluster.run("import logs new --append");
-    if !append.stderr.contains("missing") {
-        append.exits(0);
-        panic!("known issue");
-    }
 }

@@ -1,0 +1,102 @@
+//! Some functions of two chains do not show whose rows they return: one in Python, a join with only
+//! totals, an upsert. An edit of one has the same records as its flip. So its rows replace only those of
+//! the same function, and give way only to those or to a union of both chains.
+
+use itertools::Itertools;
+use rebundle_model::{BundleSet, Problem, list_ranges};
+
+use super::input::Input;
+use super::overwrites::members;
+use super::rows::Side;
+use super::{Check, makers};
+use crate::Result;
+use crate::state::keys;
+use crate::state::provenance::{Blend, Provenance};
+use crate::state::records::Table;
+use crate::state::store::Typed;
+use crate::state::writers::is_one_function;
+
+/// A [`Blend`] whose sides have no chain in common.
+struct OfTwoChains {
+    digest: String,
+    sides: [Vec<Input>; 2],
+    bundles: BundleSet,
+}
+
+impl Check<'_> {
+    pub(super) fn refuse_other_blends(
+        &mut self,
+        target: &Table,
+        new: Side,
+        bundles: &BundleSet,
+    ) -> Result<()> {
+        let makers = makers(self.records, target, bundles)?;
+        let (inputs, givers) = self.behind(target, &makers)?;
+        let (had, has) = (self.of_two_chains((&inputs, &givers))?, self.of_two_chains(new)?);
+        for blend in &has {
+            let mut stake = BundleSet::default();
+            for (run, its) in &makers {
+                // Runs from before an upgrade have recorded no blends.
+                let maker = self.records.find(&keys::run(run))?;
+                if maker.is_none_or(|it| !is_one_function(&it.digest, &blend.digest))
+                    || !Provenance::of_run(self.records, run)?.bases.is_empty()
+                {
+                    stake = stake.union(its);
+                }
+            }
+            blend.refuse(target, &stake.intersection(&self.without_equal(blend, &had)?))?;
+        }
+        for blend in &had {
+            let stake = self.without_equal(blend, &has)?;
+            for own in blend.sides.iter().flatten().filter(|_| !stake.is_empty()) {
+                let mut lost = stake.clone();
+                for arm in &new.1.bases() {
+                    if self.is_only(own, &members(new.0, arm), false)? {
+                        lost = lost.difference(arm.1);
+                    }
+                }
+                blend.refuse(target, &lost)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn of_two_chains(&self, (inputs, givers): Side) -> Result<Vec<OfTwoChains>> {
+        let mut found = Vec::new();
+        for (Blend { digest, sides }, bundles) in givers.blends() {
+            let sides = [0, 1].map(|at| members(inputs, (&sides[at], &bundles)));
+            let each = sides[0].iter().map(|it| self.is_only(it, &sides[1], true));
+            if each.process_results(|mut each| each.all_equal_value() == Ok(true))? {
+                found.push(OfTwoChains { digest, sides, bundles });
+            }
+        }
+        Ok(found)
+    }
+
+    /// Its bundles in which none of the `others` is by its function, with each chain on the same side.
+    fn without_equal(&self, blend: &OfTwoChains, others: &[OfTwoChains]) -> Result<BundleSet> {
+        let mut left = blend.bundles.clone();
+        for other in others.iter().filter(|it| is_one_function(&it.digest, &blend.digest)) {
+            let differs = |at: usize| self.is_only(&blend.sides[at][0], &other.sides[at], true);
+            if !differs(0)? && !differs(1)? {
+                left = left.difference(&other.bundles);
+            }
+        }
+        Ok(left)
+    }
+}
+
+impl OfTwoChains {
+    fn refuse(&self, Table { name, .. }: &Table, bundles: &BundleSet) -> Result<()> {
+        if bundles.is_empty() {
+            return Ok(());
+        }
+        let ([a, b], blocks) =
+            (self.sides.each_ref().map(|it| &it[0].name.import), list_ranges(bundles.ranges()));
+        Err(Problem::conflict(format!(
+            "`{name}` may lose one chain's rows of blocks {blocks} to another chain: the function \
+             that combines `{a}` with `{b}` would change, and does not show whose rows it returns"
+        ))
+        .hint("see its rows with `--dry-run --allow-other-chain`, and pass `--allow-other-chain` if they are the ones that you mean"))
+    }
+}
