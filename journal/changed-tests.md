@@ -78,6 +78,9 @@ A Python file now runs in each task. So the tests in `templates.rs` count the te
 loads, and the hook at a fork is in a package. The stand-in for an old DuckDB takes a real seed from the processor. The known issue of a small mapped
 file is now a cluster test, since the remedy is in the slot. No one else has read these changes.
 
+`each_way_of_vouching_lets_a_smaller_export_take_over` lost its case of a range in a name. That case was a smaller export with a renamed
+column, which is the very loss that is now refused. For the same reason the oracle's `may_be_a_partition` no longer asks for equal columns.
+
 ## Still on the clock
 
 - Most cluster tests give a sample 3 s. Three more that assert its rows now give it two minutes.

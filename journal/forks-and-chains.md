@@ -65,7 +65,7 @@ Python has no plan. Counting each of its inputs as a giver would keep the loss, 
 
 A total over an inner join of two chains is given by both. A table with no other columns takes an upsert from either, as a union does.
 
-**The union's upsert** differs from a sound one only in its key, and a sound key need not name the chain: a transaction's hash will do. Both chains were meant to be there, so it falls under "a function means the rows that it returns". So do a `GROUP BY` that merges a union's chains, and an anti join with another chain, which is also how one finds unbridged deposits. An upsert that is written over two imports is a union with a filter too, but is a known issue, since the same upsert in place is refused.
+**The union's upsert** differs from a sound one only in its key, and a sound key need not name the chain: a transaction's hash will do. Both chains were meant to be there, so it falls under "a function means the rows that it returns". So do a `GROUP BY` that merges a union's chains, and an anti join with another chain, which is also how one finds unbridged deposits. An upsert that is written over two imports is a union with a filter too, but is refused, as the same upsert in place is.
 
 **The forks** are two chains by definition, as they agree on no block. Five rows of a real second chain would be the same bytes, and their union must pass. Neither can replace the other's table without the option.
 
@@ -82,7 +82,16 @@ A table was made by `eth LEFT JOIN base`, and a rerun flipped the two. It read t
 
 An inner join's rows are of both sides, so its group cannot show a flip. There the columns decide: a chain loses one to another, and takes one of the other's or keeps none. An arm of its own counts as kept, or a new arm that fills a column of nulls would be refused. The first rule stopped at such an arm, and so passed a flipped full join.
 
-A function without a plan is one group. So the flip of a Python join cannot be seen, nor that of an inner join with only totals, which both sides give. Both are known issues.
+A function without a plan is one group. So the flip of a Python join cannot be seen, nor that of an inner join with only totals, which both sides give. Nor can an upsert over two imports be told from a union with a filter.
+
+| Option | Finding |
+|---|---|
+| Compare `chain_id` in the old and new rows | Most such tables have none, and it would refuse only after the work |
+| Tell a total's argument from what chooses its rows | It mends `sum(l.x)`, and neither Python nor the upsert |
+| Refuse every edit of a function of two chains | The least code, but a new column in a plain union would need the option |
+| **Record the function, where its plan shows nothing** | Chosen. Its digest and its two sides follow the rows through any tables, and a change of either needs the option |
+
+It leaves out sides that have a chain in common, such as a union and one of its arms: the union's upsert is an assumption above.
 
 Givers and roles both follow columns, but are two records. Roles say what an import may have fed, and forget the rest behind a Python update. Read from them, a join could not compute its own column again after one.
 
