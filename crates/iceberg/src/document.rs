@@ -115,7 +115,8 @@ impl Document {
             current_schema_id: shape.schema_at(table.version).schema_id(),
             partition_specs: vec![shape.spec.clone()],
             default_spec_id: shape.spec.spec_id(),
-            last_partition_id: shape.spec.highest_field_id().expect("a target is partitioned"),
+            // Partition fields are numbered from 1000.
+            last_partition_id: shape.spec.highest_field_id().unwrap_or(999),
             sort_orders: vec![SortOrder::unsorted_order()],
             default_sort_order_id: SortOrder::unsorted_order().order_id,
             properties: BTreeMap::from([

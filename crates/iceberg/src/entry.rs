@@ -50,8 +50,10 @@ struct File {
 
 /// Its field is [`rebundle_model::schema::PARTITION_FIELD`].
 #[derive(Serialize)]
-struct Partition {
-    rebundle_first_block: Option<i64>,
+#[serde(untagged)]
+enum Partition {
+    Bundle { rebundle_first_block: Option<i64> },
+    WholeTable {},
 }
 
 #[derive(Serialize)]
@@ -80,10 +82,10 @@ impl BlockColumn {
     pub fn bound(self, block: u64) -> Vec<u8> {
         block.to_le_bytes()[..self.width].to_vec()
     }
+}
 
-    fn has<T>(self, value: T) -> ByColumn<T> {
-        Some(vec![Statistic { key: self.id, value }])
-    }
+fn statistic<T>(block: Option<BlockColumn>, value: impl Fn(BlockColumn) -> T) -> ByColumn<T> {
+    Some(block.into_iter().map(|it| Statistic { key: it.id, value: value(it) }).collect())
 }
 
 impl Entry {
@@ -91,7 +93,7 @@ impl Entry {
     pub fn new(
         url: String,
         file: &DataFile,
-        block: BlockColumn,
+        block: Option<BlockColumn>,
         added_by: i64,
         sequence: i64,
     ) -> Self {
@@ -100,15 +102,17 @@ impl Entry {
             content: DATA,
             file_path: url,
             file_format: "PARQUET",
-            partition: Partition { rebundle_first_block: Some(first_block.cast_signed()) },
+            partition: block.map_or(Partition::WholeTable {}, |_| Partition::Bundle {
+                rebundle_first_block: Some(first_block.cast_signed()),
+            }),
             record_count: file.rows.cast_signed(),
             file_size_in_bytes: file.bytes.cast_signed(),
             column_sizes: Some(Vec::new()),
-            value_counts: block.has(file.rows.cast_signed()),
-            null_value_counts: block.has(0),
+            value_counts: statistic(block, |_| file.rows.cast_signed()),
+            null_value_counts: statistic(block, |_| 0),
             nan_value_counts: None,
-            lower_bounds: block.has(Bound(block.bound(file.blocks.start))),
-            upper_bounds: block.has(Bound(block.bound(file.blocks.end - 1))),
+            lower_bounds: statistic(block, |it| Bound(it.bound(file.blocks.start))),
+            upper_bounds: statistic(block, |it| Bound(it.bound(file.blocks.end - 1))),
             key_metadata: None,
             split_offsets: None,
             equality_ids: None,

@@ -10,6 +10,7 @@ use iceberg::spec::{
     ManifestWriterBuilder,
 };
 use rebundle_catalog_core::records::Held;
+use rebundle_model::stages::WHOLE_TABLE;
 use rebundle_model::table::TableVersion;
 use rebundle_model::{BundleId, TableId};
 
@@ -30,7 +31,10 @@ impl Group {
 
     /// By the lowest partition value that the manifest holds.
     pub fn of_manifest(manifest: &ManifestFile) -> Option<Self> {
-        let bound = manifest.partitions.as_ref()?.first()?.lower_bound.as_ref()?;
+        let Some(field) = manifest.partitions.as_ref()?.first() else {
+            return Some(Self::of(WHOLE_TABLE));
+        };
+        let bound = field.lower_bound.as_ref()?;
         let block = bound.iter().rev().fold(0, |block, byte| block << 8 | u64::from(*byte));
         Some(Self::of(BundleId::of_block(block)))
     }
@@ -82,13 +86,15 @@ impl Encoder {
             }
         }
         let bytes = rows.into_inner()?;
-        let bound = |held: &Held| block.bound(held.job.bundle.first_block()).into();
-        let partitions = FieldSummary {
-            contains_null: false,
-            contains_nan: Some(false),
-            lower_bound: bundles.first().map(bound),
-            upper_bound: bundles.last().map(bound),
-        };
+        let partitions = block.map(|block| {
+            let bound = |held: &Held| block.bound(held.job.bundle.first_block()).into();
+            FieldSummary {
+                contains_null: false,
+                contains_nan: Some(false),
+                lower_bound: bundles.first().map(bound),
+                upper_bound: bundles.last().map(bound),
+            }
+        });
         let oldest = bundles.iter().map(|held| held.version).min().unwrap_or(version);
         let manifest = ManifestFile {
             manifest_length: bytes.len().try_into()?,
@@ -96,7 +102,7 @@ impl Encoder {
             min_sequence_number: oldest.0.cast_signed(),
             existing_files_count: Some(files),
             existing_rows_count: Some(records),
-            partitions: Some(vec![partitions]),
+            partitions: Some(partitions.into_iter().collect()),
             ..empty
         };
         Ok((manifest, bytes.into()))

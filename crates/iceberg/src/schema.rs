@@ -18,7 +18,8 @@ pub struct Shape {
     /// Each with the version that brought it. A schema's ID is its place here.
     schemas: Vec<(TableVersion, SchemaRef)>,
     pub spec: PartitionSpec,
-    pub block_column: BlockColumn,
+    /// A table without one has no partitions.
+    pub block_column: Option<BlockColumn>,
     pub last_column_id: i32,
 }
 
@@ -32,17 +33,16 @@ impl Shape {
         let schemas: Vec<_> = schemas.collect::<iceberg::Result<_>>()?;
         let (_, current) = schemas.last().expect("a target has a schema");
         let block_field = current.as_struct().field_by_name(&table.block_column);
-        let block_field = block_field.expect("a target has its block column").clone();
-        let spec = PartitionSpec::builder(current.clone())
-            .add_partition_field(
-                &block_field.name,
-                PARTITION_FIELD,
-                Transform::Truncate(BUNDLE_BLOCKS as u32),
-            )?
-            .build()?;
-        let width =
-            if *block_field.field_type == Type::Primitive(PrimitiveType::Int) { 4 } else { 8 };
-        let block_column = BlockColumn { id: block_field.id, width };
+        let mut spec = PartitionSpec::builder(current.clone());
+        if let Some(field) = block_field {
+            let bundles = Transform::Truncate(BUNDLE_BLOCKS as u32);
+            spec = spec.add_partition_field(&field.name, PARTITION_FIELD, bundles)?;
+        }
+        let spec = spec.build()?;
+        let block_column = block_field.map(|field| BlockColumn {
+            id: field.id,
+            width: if *field.field_type == Type::Primitive(PrimitiveType::Int) { 4 } else { 8 },
+        });
         Ok(Self { schemas, spec, block_column, last_column_id: target.last_field_id })
     }
 

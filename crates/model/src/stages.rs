@@ -5,6 +5,7 @@
 //! ordinary jobs. The others write *partials*: files that only this run reads.
 
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::job::DataFile;
 use crate::{BUNDLE_BLOCKS, BlockRange, BundleId, TableName};
@@ -19,7 +20,7 @@ pub const MAX_STAGE_JOBS: u64 = 1000;
 const FIRST_PARTIAL: u64 = 10_000_000_000_000_000;
 
 /// What a stage's tasks divide among them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Cut {
     /// Each takes some whole bundles in a row.
@@ -28,7 +29,7 @@ pub enum Cut {
     Keys,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Stage {
     pub cut: Cut,
     /// The run's sources of which a task scans its own blocks.
@@ -38,6 +39,8 @@ pub struct Stage {
     /// It only copies its one input, so that each place lies in one file. It is left out if that
     /// has few files, which are then read in the place of its own.
     pub gathers: bool,
+    /// Its rows have no places: each task that reads it gets them all.
+    pub broadcasts: bool,
 }
 
 /// Whether the result has no block column, so that one commit replaces all of it.

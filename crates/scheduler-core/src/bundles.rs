@@ -6,6 +6,7 @@ use rebundle_model::api::runs::{BlockBounds, FunctionRun, MAX_RUN_BUNDLES};
 use rebundle_model::census::Shortfall;
 use rebundle_model::chains::Fork;
 use rebundle_model::plan::Function;
+use rebundle_model::stages::WHOLE_TABLE;
 use rebundle_model::{
     BUNDLE_BLOCKS, BlockRange, BlockSet, BundleSet, Coverage, Problem, TableName, list_ranges,
 };
@@ -15,6 +16,13 @@ pub struct Chosen {
     /// Not empty.
     pub bundles: BundleSet,
     pub skipped_gaps: BundleSet,
+}
+
+impl Chosen {
+    /// For an output with no block column.
+    pub fn whole_table() -> Self {
+        Self { bundles: [WHOLE_TABLE].into_iter().collect(), skipped_gaps: BundleSet::default() }
+    }
 }
 
 /// What can be said of bounds without knowing the sources.

@@ -137,6 +137,8 @@ pub struct Described {
     pub sources: Vec<TablePin>,
     /// The check moves here the tables that are read whole. One may be a source as well.
     pub whole: Vec<TablePin>,
+    /// The check sets it, if the function has stages.
+    pub staging: Option<Box<crate::stored::Staging>>,
     pub target: Option<TablePin>,
     /// The versions are no older than this.
     pub asked_at: Tick,

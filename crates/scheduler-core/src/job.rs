@@ -39,6 +39,8 @@ impl Default for Stage {
 pub(crate) struct Working {
     /// In input order. No two overlap.
     pub accepted: Vec<Accepted>,
+    /// A partial that could not be read. It stays in the job's record until it has been made again.
+    pub lost: Option<Accepted>,
     /// Its run is row-wise, but the positions of its results and leases are blocks.
     pub by_blocks: bool,
     pub failures: u32,

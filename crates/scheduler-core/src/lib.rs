@@ -150,6 +150,7 @@ impl Scheduler {
             Then::Acknowledge(worker, attempt, start) => self.acknowledge(worker, attempt, start),
             Then::Commit(job) => self.catalog.queue.recorded(job),
             Then::Lease(job) => self.on_generation_recorded(&job),
+            Then::OpenStage(run, stage) => self.open_stage(&run, stage),
             Then::ShowVerdict(job) => self.show_verdict(&job),
             Then::ShowEnd(run) => self.show_end(&run),
             Then::Close(run) => self.catalog.control.close(run),

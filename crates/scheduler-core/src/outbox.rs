@@ -18,6 +18,7 @@ pub(crate) enum Then {
     Acknowledge(WorkerId, AttemptId, u64),
     Commit(JobId),
     Lease(JobId),
+    OpenStage(RunId, usize),
     ShowVerdict(JobId),
     ShowEnd(RunId),
     Close(RunId),

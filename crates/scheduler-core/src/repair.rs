@@ -8,9 +8,9 @@ use rebundle_model::replay::{PlannedStep, ReplayPlan, ReplayStep, StepSource};
 use rebundle_model::schema::Columns;
 use rebundle_model::state::Record;
 use rebundle_model::table::TablePin;
-use rebundle_model::{BundleSet, Problem, TableId, list_ranges};
+use rebundle_model::{BundleSet, Problem, RunId, TableId, list_ranges};
 
-use crate::stored::{self, FunctionSpec, Purpose};
+use crate::stored::{self, FunctionSpec, Purpose, Staging};
 
 /// A repair that can be recorded. It needs no check, since each of its functions has passed one.
 #[derive(Clone, Debug)]
@@ -36,6 +36,10 @@ impl CheckedRepair {
             let Purpose::Function(spec) = spec.0.purpose else {
                 panic!("{} made rows without a function", planned.run)
             };
+            if spec.staging.is_some() {
+                let function = staged(&planned, *spec, runs.len())?;
+                return Ok(Self { request, digest: status.digest.clone(), bundles, function });
+            }
             replay.push(step(planned, table, &spec, status)?);
             last = Some((spec, status.digest.clone()));
         }
@@ -72,6 +76,44 @@ impl CheckedRepair {
     }
 }
 
+/// A function with stages is no step of a bundle's replay. All its stages are run again.
+fn staged(step: &PlannedStep, spec: FunctionSpec, steps: usize) -> Result<FunctionSpec, Problem> {
+    let PlannedStep { run, whole, .. } = step;
+    if steps > 1 {
+        return Err(Problem::conflict(format!(
+            "run `{run}` groups or orders rows across bundles, and cannot be replayed with other runs"
+        ))
+        .hint(format!("`rebundle redo {run}`, and then each update that followed it")));
+    }
+    Ok(FunctionSpec {
+        meaning: spec.function.language.meaning(),
+        sources: readable(&spec.sources, whole, run)?,
+        whole: readable(&spec.whole, whole, run)?,
+        staging: spec.staging.map(|it| Staging::new(it.stages, it.read)),
+        rewrite: true,
+        redo: None,
+        ..spec
+    })
+}
+
+/// What stands for each table that `run` has `read` whole.
+fn readable(
+    read: &[TablePin],
+    planned: &[TablePin],
+    run: &RunId,
+) -> Result<Vec<TablePin>, Problem> {
+    let each = read.iter().map(|read| {
+        let mut pin = planned.iter().find(|it| it.name == read.name).cloned().ok_or_else(|| {
+            let name = &read.name;
+            Problem::conflict(format!("the `{name}` that run `{run}` read whole is no longer retained"))
+                .hint("make that table again and repeat this command, or make new rows with `rebundle run`")
+        })?;
+        show_as(&mut pin, read);
+        Ok(pin)
+    });
+    each.collect()
+}
+
 fn step(
     PlannedStep { run, bundles, mut columns, sources, whole }: PlannedStep,
     table: TableId,
@@ -84,18 +126,9 @@ fn step(
         readable.versions.iter_mut().for_each(|it| show_as(&mut it.pin, pin));
         StepSource { pin: pin.clone(), is_own: pin.id == table, readable }
     };
-    let readable = |read: &TablePin| {
-        let mut pin = whole.iter().find(|it| it.name == read.name).cloned().ok_or_else(|| {
-            let name = &read.name;
-            Problem::conflict(format!("the `{name}` that run `{run}` read whole is no longer retained"))
-                .hint("make that table again and repeat this command, or make new rows with `rebundle run`")
-        })?;
-        show_as(&mut pin, read);
-        Ok::<_, Problem>(pin)
-    };
     columns.retain(|column| spec.writes(column));
     Ok(ReplayStep {
-        whole: spec.whole.iter().map(readable).try_collect()?,
+        whole: readable(&spec.whole, &whole, &run)?,
         run,
         bundles,
         function: spec.function.clone(),

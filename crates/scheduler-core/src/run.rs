@@ -8,7 +8,9 @@ use rebundle_model::api::runs::{BundleState, Counts, ErrorGroup};
 use rebundle_model::plan::RunPlan;
 use rebundle_model::state::Change;
 use rebundle_model::worker_link::{Failure, SpanResult};
-use rebundle_model::{BlockRange, BundleId, BundleSet, JobId, RunId, TableId, Tick, WorkerId};
+use rebundle_model::{
+    BUNDLE_BLOCKS, BlockRange, BundleId, BundleSet, JobId, RunId, TableId, Tick, WorkerId,
+};
 
 use crate::job::{Job, Stage, Verdict, Working};
 use crate::meter::Meter;
@@ -53,6 +55,8 @@ pub(crate) struct Run {
     pub comparison: Comparison,
     /// While it is set, only committed jobs are computed.
     pub recheck: Option<Recheck>,
+    /// The stage whose jobs may be leased.
+    pub open_stage: Option<usize>,
     /// For an undo that has started, the bundles that it has yet to come to.
     pub to_restore: Option<BundleSet>,
     /// Jobs by their stage, which is ahead of what `counts` shows.
@@ -95,6 +99,7 @@ impl Run {
             held_back: HeldBack::default(),
             comparison: Comparison::default(),
             to_restore: None,
+            open_stage: None,
             sealed: 0,
             settled: 0,
             counts: Counts { total, pending: total, ..Counts::default() },
@@ -142,7 +147,8 @@ impl Run {
     }
 
     pub fn is_small(&self) -> bool {
-        self.counts.total <= SMALL_RUN_BUNDLES
+        let read = self.staging().map_or(0, |it| (it.read.end - it.read.start) / BUNDLE_BLOCKS);
+        self.counts.total.max(read) <= SMALL_RUN_BUNDLES
     }
 
     pub fn unsealed(&self) -> u64 {
@@ -191,7 +197,7 @@ impl Run {
                 submitted_at: self.header.submitted_at,
                 task_timeout: spec.task_timeout,
                 replay: spec.replay.clone(),
-                stages: Vec::new(),
+                stages: spec.staging.iter().flat_map(|it| it.stages.clone()).collect(),
             })
         }))
     }
@@ -216,6 +222,8 @@ impl Run {
     /// Whether a bundle that has work left may be leased now.
     pub fn wants(&self, bundle: BundleId) -> bool {
         match &self.recheck {
+            _ if !self.is_due(bundle) => false,
+            _ if bundle.as_partial().is_some() => true,
             Some(_) => self.jobs.get(&bundle).is_some_and(Job::is_rechecked),
             None => self.record.probes.as_ref().is_none_or(|probes| probes.contains(&bundle)),
         }
@@ -223,8 +231,9 @@ impl Run {
 
     /// The job that a worker speaks of, if the run still needs work on it.
     pub fn needs(&mut self, id: &JobId) -> Option<&mut Working> {
-        if !self.is_working() || self.function().is_none() || !self.spec.bundles.contains(id.bundle)
-        {
+        let is_own = self.spec.bundles.contains(id.bundle)
+            || self.staging().is_some_and(|it| it.has_partial(id.bundle));
+        if !self.is_working() || self.function().is_none() || !is_own {
             return None;
         }
         if self.recheck.is_some() && !self.wants(id.bundle) {

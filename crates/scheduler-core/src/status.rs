@@ -73,6 +73,7 @@ impl Scheduler {
             *longest = millis(now - since).max(*longest);
         }
         let queued = run.queue_position.is_some();
+        let stage = run.stage_progress();
         Some(RunStatus {
             state: if queued { RunState::Queued } else { RunState::Running },
             counts: run.counts,
@@ -86,7 +87,8 @@ impl Scheduler {
             queue_position: run.queue_position,
             waiting_for: self.waiting_for(now, run),
             bundles_per_second: run.settling.per_second(now).filter(|_| !queued),
-            seconds_left: self.seconds_left(now, run).filter(|_| !queued),
+            seconds_left: self.seconds_left(now, run).filter(|_| !queued && stage.is_none()),
+            stage,
             errors: run.errors(),
             ..stored
         })
@@ -112,6 +114,8 @@ impl Scheduler {
             Some(WaitingFor::StoreThrottling)
         } else if run.inputs.is_none() || is_recent(run.record.store_wait_at) {
             Some(WaitingFor::Store)
+        } else if run.staging().is_some() {
+            (self.scans.needed_by(run) > 0).then_some(WaitingFor::Slots)
         } else {
             (run.counts.pending > run.held_back.len()).then_some(WaitingFor::Slots)
         }

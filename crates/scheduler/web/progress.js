@@ -59,8 +59,9 @@ export function bar({ counts }) {
   return h("div", { className: "bar" }, STATES.filter((state) => counts[state] > 0).map(part));
 }
 
-export function attention({ counts, held_back, rows_refused }) {
+export function attention({ counts, held_back, rows_refused, stage }) {
   const notes = [
+    stage && badge("running", `stage ${stage.number} of ${stage.stages}: ${stage.done} of ${counted(stage.tasks, "task")} done`),
     counts.unresolved > 0 && badge("unresolved", `${number(counts.unresolved)} unresolved`),
     counts.failed > 0 && badge("failed", `${number(counts.failed)} failed`),
     held_back > 0 && badge("pending", `${number(held_back)} held back`),

@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 
 use itertools::Itertools;
 use rebundle_model::schema::{Column, ColumnType, PARTITION_FIELD};
+use rebundle_model::table::NO_BLOCK_COLUMN;
 use rebundle_model::{Problem, TableName, size};
 
 use crate::Result;
@@ -30,6 +31,7 @@ pub fn check(columns: &[Column], block_column: &str) -> Result<()> {
     }
     check_readable(columns)?;
     match columns.iter().find(|column| column.name == block_column).map(|column| &column.ty) {
+        _ if block_column == NO_BLOCK_COLUMN => Ok(()),
         Some(ColumnType::Int | ColumnType::Long) => Ok(()),
         Some(ty) => Err(Problem::invalid(format!("the block column `{block_column}` is {ty}"))
             .hint("cast it to a whole number")),
@@ -82,6 +84,9 @@ fn check_readable(columns: &[Column]) -> Result<()> {
 pub fn same_block_column(table: &TableName, theirs: &str, ours: &str) -> Result<()> {
     if theirs == ours {
         return Ok(());
+    } else if [theirs, ours].contains(&NO_BLOCK_COLUMN) {
+        let message = format!("only one of `{table}` and the output has a block column");
+        return Err(Problem::invalid(message).hint("run into a new table"));
     }
     Err(Problem::invalid(format!("the block column of `{table}` is `{theirs}`, not `{ours}`"))
         .hint(format!("name the output's block column `{theirs}`, or run into a new table")))

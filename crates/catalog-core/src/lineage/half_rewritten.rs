@@ -11,7 +11,7 @@ use crate::lineage::ancestry::Runs;
 use crate::lineage::history::{Bases, History};
 use crate::lineage::reach;
 use crate::state::records::{Table, TableKind};
-use crate::state::writers::{hashes, is_one_build};
+use crate::state::writers::{Recipe, hashes, is_one_build};
 use crate::state::{load, summaries};
 use crate::{Records, Result};
 
@@ -84,6 +84,7 @@ pub(crate) fn leftovers(
                 history.recipe(writer.seq).meaning == history.recipe(*older).meaning;
             let (older, _) = &loaded[&history.get(*older).run];
             is_one_meaning
+                && !can_move_rows(history.recipe(writer.seq))
                 && !run.builds_on_target()
                 && is_one_build(&older.digest, &run.digest)
                 && older.sources == run.sources
@@ -95,6 +96,11 @@ pub(crate) fn leftovers(
     }
     found.retain(|it| !it.bundles.is_empty());
     Ok(found)
+}
+
+/// As a group or a window does: one bundle's input decides whether another gets a row.
+fn can_move_rows(recipe: &Recipe) -> bool {
+    recipe.inputs.iter().any(|own| recipe.whole.iter().any(|it| it.id == own.id))
 }
 
 /// Names the next redo, if a repair in the history has taken rows back to before an update.

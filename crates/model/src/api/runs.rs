@@ -149,7 +149,7 @@ pub struct DryRun {
     pub skipped_gaps: BundleSet,
     /// An estimate, from the sample.
     pub bytes_to_read: u64,
-    /// The tables that are read whole, and not by the bundle. Their bytes are not in that estimate.
+    /// The tables that are read whole, and not by the bundle. That estimate leaves out those that are only looked up.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub read_whole: Vec<TableName>,
     pub splitting: Splitting,
@@ -308,6 +308,9 @@ pub struct RunStatus {
     /// 1 is next.
     pub queue_position: Option<u64>,
     pub waiting_for: Option<WaitingFor>,
+    /// While it groups or orders rows across bundles, before it can write any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stage: Option<StageProgress>,
     /// This and `seconds_left` are null after half a minute without progress.
     pub bundles_per_second: Option<f64>,
     pub seconds_left: Option<f64>,
@@ -319,6 +322,15 @@ pub struct RunStatus {
     pub advice: Option<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub bundles: Option<Vec<BundleStatus>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StageProgress {
+    /// From 1 to `stages`.
+    pub number: usize,
+    pub stages: usize,
+    pub tasks: usize,
+    pub done: usize,
 }
 
 /// What a cancel found under its ID.

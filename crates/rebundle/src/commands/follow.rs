@@ -7,7 +7,9 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use rebundle_client::{Client, Error, Patience};
 use rebundle_model::api::nodes::Role;
 use rebundle_model::api::runs::BundleState::{Committed, Failed, Superseded};
-use rebundle_model::api::runs::{Counts, RunState, RunStatus, StatusQuery, WaitingFor};
+use rebundle_model::api::runs::{
+    Counts, RunState, RunStatus, StageProgress, StatusQuery, WaitingFor,
+};
 use rebundle_model::api::undo::Undone;
 use rebundle_model::job::{APPLIED_BY_A_TWIN, OF_AN_EARLIER_RELEASE};
 use rebundle_model::{BundleSet, ProblemKind, list_ranges};
@@ -197,6 +199,9 @@ pub fn describe_progress(status: &RunStatus) -> String {
     });
     let parts = [
         status.stopping.then(|| "stopping".to_owned()),
+        status.stage.map(|StageProgress { number, stages, tasks, done }| {
+            format!("stage {number} of {stages}: {done} of {} done", counted(tasks as u64, "task"))
+        }),
         status.bundles_per_second.map(|rate| format!("{rate:.1} bundles/s")),
         left.map(|left| format!("{} left", output::duration(left))),
         waiting.map(str::to_owned),

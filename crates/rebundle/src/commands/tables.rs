@@ -111,6 +111,7 @@ fn kind(table: &TableSummary) -> &'static str {
     match table.pin.columns {
         Columns::Imported(_) if table.pin.is_lookup() => "lookup",
         Columns::Imported(_) => "imported",
+        Columns::Target(_) if table.pin.is_lookup() => "whole",
         Columns::Target(_) => "target",
     }
 }

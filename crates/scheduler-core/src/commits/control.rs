@@ -282,7 +282,13 @@ impl Scheduler {
                 (_, Err(problem)) if is_put_off(&problem) => {}
                 (Subject::Describe(call), Ok(CallAnswer::Described { sources, target })) => {
                     if let Some(Describe { asked_at, .. }) = control.describes.remove(&call) {
-                        let described = Described { sources, whole: Vec::new(), target, asked_at };
+                        let described = Described {
+                            sources,
+                            whole: Vec::new(),
+                            staging: None,
+                            target,
+                            asked_at,
+                        };
                         self.out.answer(call, Ok(Answer::Described(described)));
                     }
                 }

@@ -67,12 +67,17 @@ impl Scheduler {
         self.out.write(run.header.save());
         self.queue_changed = true;
         run.queue_position.take_if(|_| run.sealed > 0);
+        self.revoke_leases(id);
+        self.end_if_finished(id);
+    }
+
+    fn revoke_leases(&mut self, id: &RunId) {
+        let run = &self.runs[id];
         let is_leased = |job: &Job| job.working().is_some_and(|job| !job.leases.is_empty());
         let leased = run.jobs.iter().filter(|(_, job)| is_leased(job)).map(|(bundle, _)| *bundle);
         for bundle in leased.collect_vec() {
             self.revoke_all(id, bundle);
         }
-        self.end_if_finished(id);
     }
 
     pub(crate) fn end_if_finished(&mut self, id: &RunId) {
@@ -85,6 +90,8 @@ impl Scheduler {
         }
         self.leave_scan(id);
         self.abandon_recheck(id);
+        // Those of an earlier stage, if every bundle has failed or yielded.
+        self.revoke_leases(id);
         self.calls.hold(id);
         let run = self.runs.get_mut(id).expect("it was just there");
         let summary = summarise(run, self.now.wall);

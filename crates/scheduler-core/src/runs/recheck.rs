@@ -217,18 +217,10 @@ impl Scheduler {
     }
 
     /// Fails every bundle that is left. The caller ends the run.
-    fn fail_recheck(
-        &mut self,
-        id: &RunId,
-        bundle: BundleId,
-        what: &str,
-        mut detail: Option<String>,
-    ) {
+    fn fail_recheck(&mut self, id: &RunId, bundle: BundleId, what: &str, detail: Option<String>) {
         self.abandon_recheck(id);
         let cause = format!("{OF_AN_EARLIER_RELEASE}, and {what} in blocks {}", bundle.blocks());
-        for bundle in self.runs[id].unsealed_bundles() {
-            self.give_up(id, bundle, Failure { cause: cause.clone(), detail: detail.take() });
-        }
+        self.give_up_rest(id, Failure { cause, detail });
     }
 
     /// For a run that takes no more work.

@@ -53,6 +53,7 @@ impl Scheduler {
         }
         self.join_scan(id);
         self.begin_recheck(id);
+        self.review_stages(id);
     }
 
     /// An undo's jobs need no worker. They are sealed as the catalog settles them, so that neither
@@ -101,9 +102,7 @@ impl Scheduler {
                 pin.name
             );
             self.yield_overtaken(&id);
-            for bundle in self.runs[&id].unsealed_bundles() {
-                self.give_up(&id, bundle, Failure { cause: cause.clone(), detail: None });
-            }
+            self.give_up_rest(&id, Failure { cause, detail: None });
             self.end_if_finished(&id);
         }
     }

@@ -136,7 +136,8 @@ impl Scheduler {
         }
         let all = BundleSet::covering([BlockRange { start: 0, end: u64::MAX }]);
         let whole = described.whole.iter().map(|pin| (pin, &all));
-        for (source, read) in described.sources.iter().map(|pin| (pin, &bundles)).chain(whole) {
+        let own = if described.staging.is_some() { &all } else { &bundles };
+        for (source, read) in described.sources.iter().map(|pin| (pin, own)).chain(whole) {
             self.check_source(source, read, described.asked_at)
                 .inspect_err(|_| self.out.count(Rare::RefusedForRewrite))?;
         }
@@ -155,6 +156,7 @@ impl Scheduler {
             has_query: checked.python.query.is_some(),
             sources: described.sources,
             whole: described.whole,
+            staging: described.staging.map(|it| *it),
             columns: checked.columns,
             flow: checked.flow,
             left_null,
@@ -276,8 +278,8 @@ impl Scheduler {
                     OpenKind::Repair { of, sources: function.pins().cloned().collect() }
                 }
                 (Purpose::Function(function), None) => OpenKind::Function {
-                    sources: function.sources.clone(),
-                    whole: function.whole.clone(),
+                    sources: function.lineage().0,
+                    whole: function.lineage().1,
                     columns: function.columns.clone(),
                     flow: function.flow.clone().map(Box::new),
                     left_null: function.left_null.iter().map(|it| it.name.clone()).collect(),

@@ -124,7 +124,7 @@ impl Run {
 
     pub fn only_digests(&self, job: &JobId, config: &Config) -> bool {
         if self.recheck.is_some() {
-            return true;
+            return job.bundle.as_partial().is_none();
         }
         let is_likely = match config.comparing {
             Comparing::Learn => self.comparison.pays_to_digest_first(),

@@ -82,7 +82,7 @@ impl From<&Job> for JobRecord {
         };
         let stage = match (&job.stage, job.verdict()) {
             (Stage::Working(working), None) => StageRecord::Working {
-                accepted: working.accepted.iter().map(result).collect(),
+                accepted: working.accepted.iter().chain(&working.lost).map(result).collect(),
                 failures: working.failures,
                 last_failure: working.last_failure.as_ref().map(FailureRecord::from),
                 alone: working.alone,

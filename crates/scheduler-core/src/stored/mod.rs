@@ -29,12 +29,14 @@ use rebundle_model::api::runs::{
 use rebundle_model::plan::Function;
 use rebundle_model::schema::Column;
 use rebundle_model::state::{Change, Record};
+use rebundle_model::table::NO_BLOCK_COLUMN;
 use rebundle_model::{BundleId, Epoch, Problem, RunId, RunSeq, TableId, WorkerId, stored_records};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use self::job::JobRecord;
 pub(crate) use self::job::LogRecord;
+pub use self::run::Staging;
 pub(crate) use self::run::{Cost, Ending, FunctionSpec, Header, Purpose, Spec, Stop, Summary};
 use crate::job::Job;
 
@@ -204,7 +206,7 @@ pub fn bundle(
 pub fn function(status: &RunStatus, records: &[Record]) -> Result<Option<FunctionRun>, Corrupt> {
     let (Spec { bundles, purpose }, _) = decode_run(&status.run, records)?;
     let (Purpose::Function(spec), None) = (purpose, &status.repairs) else { return Ok(None) };
-    let ranges = bundles.ranges().iter();
+    let ranges = bundles.ranges().iter().filter(|_| spec.block_column != NO_BLOCK_COLUMN);
     Ok(Some(FunctionRun {
         function: spec.function,
         into: status.table.clone(),

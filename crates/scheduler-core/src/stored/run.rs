@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use itertools::Itertools;
 use rebundle_model::api::runs::{Counts, ErrorGroup, Redo, RunState, RunStatus, Work};
 use rebundle_model::catalog_link::{Opened, RequestId};
 use rebundle_model::chains::Clearance;
@@ -9,9 +10,12 @@ use rebundle_model::flow::Flow;
 use rebundle_model::plan::{Function, Splitting};
 use rebundle_model::replay::ReplayStep;
 use rebundle_model::schema::Column;
+use rebundle_model::stages::{self, Stage};
 use rebundle_model::state::Change;
 use rebundle_model::table::TablePin;
-use rebundle_model::{BundleSet, RunId, RunSeq, TableId, TableName, UnixMillis, UserName};
+use rebundle_model::{
+    BlockRange, BundleId, BundleSet, RunId, RunSeq, TableId, TableName, UnixMillis, UserName,
+};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -174,6 +178,8 @@ pub(crate) struct FunctionSpec {
     /// The tables that every job reads all of.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub whole: Vec<TablePin>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub staging: Option<Staging>,
     pub columns: Vec<Column>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub flow: Option<Flow>,
@@ -210,9 +216,58 @@ impl FunctionSpec {
         self.sources.iter().chain(&self.whole)
     }
 
+    /// The tables that give its bundles their blocks, and those that each bundle rests on all of.
+    pub fn lineage(&self) -> (Vec<TablePin>, Vec<TablePin>) {
+        let Some(staging) = &self.staging else {
+            return (self.sources.clone(), self.whole.clone());
+        };
+        let own = if staging.makes_whole_table() { Vec::new() } else { self.sources.clone() };
+        (own, self.pins().unique_by(|it| it.id).cloned().collect())
+    }
+
     /// A run may have been opened with the columns that it leaves null, too.
     pub fn writes(&self, column: &Column) -> bool {
         self.left_null.iter().all(|it| it.name != column.name)
+    }
+}
+
+/// A run's stages, and how far they have been divided.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Staging {
+    pub stages: Vec<Stage>,
+    /// From the first bundle of any source to the last.
+    pub read: BlockRange,
+    /// For each stage that has begun, the places of each task. There are none if it was left out, or
+    /// its tasks are the run's bundles.
+    pub(crate) cuts: Vec<Vec<BlockRange>>,
+}
+
+impl Staging {
+    pub fn new(stages: Vec<Stage>, read: BlockRange) -> Self {
+        Self { stages, read, cuts: Vec::new() }
+    }
+
+    pub fn makes_whole_table(&self) -> bool {
+        stages::make_whole_table(&self.stages)
+    }
+
+    pub(crate) fn last(&self) -> usize {
+        self.stages.len() - 1
+    }
+
+    pub(crate) fn stage_of(&self, job: BundleId) -> usize {
+        job.as_partial().map_or(self.last(), |(stage, _)| stage)
+    }
+
+    /// Of a stage before the last, which has begun.
+    pub(crate) fn jobs(&self, stage: usize) -> impl Iterator<Item = BundleId> + use<> {
+        (0..self.cuts[stage].len()).map(move |job| BundleId::of_partial(stage, job))
+    }
+
+    pub(crate) fn has_partial(&self, job: BundleId) -> bool {
+        job.as_partial().is_some_and(|(stage, job)| {
+            stage < self.last() && self.cuts.get(stage).is_some_and(|cut| job < cut.len())
+        })
     }
 }
 
@@ -284,6 +339,7 @@ impl Header {
             revision: self.revision,
             queue_position: None,
             waiting_for: None,
+            stage: None,
             bundles_per_second: None,
             seconds_left: None,
             errors: summary.iter().flat_map(|it| &it.errors).cloned().map(Into::into).collect(),

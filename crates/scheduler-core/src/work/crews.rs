@@ -71,7 +71,7 @@ impl Scheduler {
             .min_by_key(|start| (Reverse(wanting(*start).count()), *start))?;
         // It ends wherever the set of runs that need it changes.
         let edges = wants.iter().flat_map(|(_, span)| [span.start, span.end]);
-        let end = edges.filter(|edge| *edge > start).min()?;
+        let end = edges.chain(lead.task_ends(bundle)).filter(|edge| *edge > start).min()?;
         let jobs = wanting(start).map(|(run, _)| run.job_id(bundle)).collect();
         Some(Assignment { part: Part { bundle, span: Span { start, end }, by_blocks }, jobs })
     }

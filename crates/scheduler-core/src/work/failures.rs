@@ -58,7 +58,8 @@ impl Scheduler {
         }
         match ending {
             _ if !was_leased => {}
-            Ending::Finished | Ending::LostPartial(_) => {}
+            Ending::Finished => {}
+            Ending::LostPartial(key) => self.on_partial_lost(&job.run, &key),
             Ending::Released => {
                 self.on_released(worker, job, was_last);
                 if shared {
@@ -133,6 +134,8 @@ impl Scheduler {
             job.last_failure = Some(failure);
             self.out.write(run.save_job(id.bundle));
             self.refresh(&id.run, id.bundle);
+        } else if id.bundle.as_partial().is_some() {
+            return self.fail_stages(&id.run, failure);
         } else if run.recheck.is_some() {
             self.on_recompute_failed(&id.run, id.bundle, failure);
         } else {
@@ -153,6 +156,13 @@ impl Scheduler {
         run.settled += 1;
         run.note_failure(bundle);
         self.out.when_durable(Then::ShowVerdict(run.job_id(bundle)));
+    }
+
+    /// Fails every bundle that is not sealed. Only the first keeps the detail.
+    pub(crate) fn give_up_rest(&mut self, id: &RunId, Failure { cause, mut detail }: Failure) {
+        for bundle in self.runs[id].unsealed_bundles() {
+            self.give_up(id, bundle, Failure { cause: cause.clone(), detail: detail.take() });
+        }
     }
 
     fn suspect(&mut self, id: &RunId) {

@@ -3,6 +3,7 @@
 
 use itertools::Itertools;
 use rebundle_model::digest::Comparing;
+use rebundle_model::stages::StageTask;
 use rebundle_model::table::SourceFile;
 use rebundle_model::time::millis;
 use rebundle_model::worker_link::{self, ToWorker};
@@ -29,7 +30,8 @@ impl Scheduler {
             self.add_lease(id, job, span);
             self.runs.entry(job.run.clone()).and_modify(|run| run.job_mut(bundle).attempts += 1);
         }
-        let (tables, inputs) = self.files_for(&jobs);
+        let staged = self.runs[&jobs[0].run].stage_task(bundle, span);
+        let (tables, inputs) = self.files_for(&jobs, staged.as_ref());
         let digests = self.digests_for(&jobs);
         let task = worker_link::Task {
             id,
@@ -40,17 +42,24 @@ impl Scheduler {
             inputs,
             tables,
             digests,
-            staged: None,
+            staged,
         };
         self.tell(worker, ToWorker::Lease(task));
         id
     }
 
     /// A lone job may read one table in several versions, so its files go by their places.
-    fn files_for(&self, jobs: &[JobId]) -> (Vec<TableId>, Vec<Vec<SourceFile>>) {
+    fn files_for(
+        &self,
+        jobs: &[JobId],
+        staged: Option<&StageTask>,
+    ) -> (Vec<TableId>, Vec<Vec<SourceFile>>) {
         let inputs =
             |job: &JobId| self.runs[&job.run].inputs.as_ref().expect("its run has started");
-        if let [job] = jobs {
+        if let Some(StageTask { stage, places, .. }) = staged {
+            let files = inputs(&jobs[0]).scanned(*stage, *places);
+            return (Vec::new(), files.map(|it| it.cloned().collect()).collect());
+        } else if let [job] = jobs {
             return (Vec::new(), inputs(job).files(job.bundle));
         }
         let all = jobs.iter().flat_map(|job| inputs(job).by_table(job.bundle));

@@ -20,6 +20,8 @@ mod results;
 mod scan;
 mod sharing;
 mod sources;
+mod stage_cuts;
+mod stages;
 mod stragglers;
 mod workers;
 

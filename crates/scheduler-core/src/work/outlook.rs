@@ -90,6 +90,11 @@ impl TrackRecord {
         }
     }
 
+    /// One stage's costs say nothing of the next one's.
+    pub(super) fn forget_costs(&mut self) {
+        (self.results, self.cost_ms, self.weight) = (0, 0.0, 0.0);
+    }
+
     pub fn forget_failures(&mut self) {
         (self.failures, self.probes) = (0, None);
     }

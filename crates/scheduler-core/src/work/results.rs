@@ -123,7 +123,9 @@ impl Scheduler {
             reported_all == Some(false),
         );
         self.note_success(&id);
-        if is_tiled && self.runs[&id.run].recheck.is_some() {
+        if id.bundle.as_partial().is_some() {
+            self.on_partial(&id.run, id.bundle);
+        } else if is_tiled && self.runs[&id.run].recheck.is_some() {
             self.on_recomputed(&id.run, id.bundle);
             self.end_if_finished(&id.run);
         } else if is_tiled && self.compare(&id) {

@@ -214,7 +214,7 @@ impl Scheduler {
         run.seat = Some(seat);
 
         run.record.start(self.now.tick);
-        let filing = Filing { rest: run.spec.bundles.clone(), weights: Vec::new() };
+        let filing = Filing { rest: run.due_jobs(), weights: Vec::new() };
         self.file(id, filing);
         if self.scans.0[&group].members().count() > 1 {
             self.cut_for_late_run(id);
@@ -307,7 +307,9 @@ impl Scheduler {
     /// Must follow every change to a job's leases, results or stage.
     pub(crate) fn refresh(&mut self, id: &RunId, bundle: BundleId) {
         let run = self.runs.get_mut(id).expect("only an unfinished run's jobs change");
-        if let Some(job) = run.job_mut(bundle).working().filter(|it| it.settled_as.is_none()) {
+        if let Some(job) = run.job_mut(bundle).working().filter(|it| it.settled_as.is_none())
+            && bundle.as_partial().is_none()
+        {
             let idle = job.leases.is_empty();
             run.show(bundle, if idle { BundleState::Pending } else { BundleState::Running });
         }
@@ -322,6 +324,7 @@ fn can_share(run: &Run, inputs: &Inputs) -> bool {
             (spec.function.language == Language::Sql || spec.has_query)
                 && spec.sources.iter().map(|pin| pin.id).all_unique()
         })
+        && run.staging().is_none()
         && !run.record.alone
         && run.record.probes.is_none()
 }

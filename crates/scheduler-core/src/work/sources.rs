@@ -5,13 +5,14 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use rebundle_model::plan::Splitting;
+use rebundle_model::stages::{BUCKETS, Stage};
 use rebundle_model::table::{Listing, SourceFile, TableVersion, WholeInput};
-use rebundle_model::{BUNDLE_BLOCKS, BundleId, Span, TableId};
+use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BundleId, Span, TableId};
 
 use crate::Action;
 use crate::outbox::Outbox;
 use crate::run::Run;
-use crate::stored::FunctionSpec;
+use crate::stored::{FunctionSpec, Staging};
 
 /// Files that span more blocks are looked up apart, so that one of them slows no search.
 const WIDE_BLOCKS: u64 = 16 * BUNDLE_BLOCKS;
@@ -47,6 +48,9 @@ pub(crate) struct Inputs {
     pub splitting: Splitting,
     sources: Vec<Arc<Source>>,
     whole: Vec<Arc<Source>>,
+    /// For each stage, whether it scans each source.
+    scans: Vec<Vec<bool>>,
+    makes_whole_table: bool,
 }
 
 impl Sources {
@@ -63,7 +67,13 @@ impl Sources {
             versions.iter().map(|key| self.0[key].clone()).collect::<Option<_>>()?;
         let whole = sources.split_off(function.sources.len());
         versions.truncate(sources.len());
-        Some(Inputs { versions, splitting: function.splitting, sources, whole })
+        let scanned_by = |stage: &Stage| {
+            function.sources.iter().map(|it| stage.tables.contains(&it.name)).collect()
+        };
+        let scans = function.staging.iter().flat_map(|it| &it.stages).map(scanned_by).collect();
+        let makes_whole_table = function.staging.as_ref().is_some_and(Staging::makes_whole_table);
+        let splitting = if makes_whole_table { Splitting::Never } else { function.splitting };
+        Some(Inputs { versions, splitting, sources, whole, scans, makes_whole_table })
     }
 
     pub fn arrived(&mut self, table: TableId, version: TableVersion, listing: Arc<Listing>) {
@@ -93,7 +103,11 @@ fn is_wide(file: &SourceFile) -> bool {
 
 impl Source {
     fn files(&self, bundle: BundleId) -> impl Iterator<Item = &SourceFile> {
-        let (files, blocks) = (&self.listing.files, bundle.blocks());
+        self.files_in(bundle.blocks())
+    }
+
+    fn files_in(&self, blocks: BlockRange) -> impl Iterator<Item = &SourceFile> {
+        let files = &self.listing.files;
         let earliest = blocks.start.saturating_sub(WIDE_BLOCKS);
         let first = files.partition_point(|file| file.blocks.start < earliest);
         let earlier_and_wide = self.wide.iter().take_while(move |index| **index < first);
@@ -111,6 +125,16 @@ impl Inputs {
     /// In the order that defines positions.
     pub fn files(&self, bundle: BundleId) -> Vec<Vec<SourceFile>> {
         self.sources.iter().map(|source| source.files(bundle).cloned().collect()).collect()
+    }
+
+    /// Likewise, for these blocks of a stage. A source that it does not scan has none.
+    pub fn scanned(
+        &self,
+        stage: usize,
+        blocks: BlockRange,
+    ) -> impl Iterator<Item = impl Iterator<Item = &SourceFile>> {
+        let both = self.sources.iter().zip(&self.scans[stage]);
+        both.map(move |(source, is_scanned)| source.files_in(blocks).take_while(|_| *is_scanned))
     }
 
     /// They go to a worker once, with the run's plan.
@@ -145,7 +169,13 @@ impl Inputs {
     }
 
     pub fn extent(&self, bundle: BundleId, by_blocks: bool) -> u64 {
-        self.splitting.in_task(by_blocks).extent(self.all_files(bundle))
+        let splitting = self.splitting.in_task(by_blocks);
+        match self.scans.len().checked_sub(1) {
+            None => splitting.extent(self.all_files(bundle)),
+            Some(_) if bundle.as_partial().is_some() => 1,
+            Some(_) if self.makes_whole_table => BUCKETS,
+            Some(last) => splitting.extent(self.scanned(last, bundle.blocks()).flatten()),
+        }
     }
 
     pub fn has_rows(&self, bundle: BundleId) -> bool {
@@ -171,8 +201,8 @@ impl Inputs {
         self.sources.iter().map(|source| source.mean_bytes).fold(TASK_BYTES, u64::saturating_add)
     }
 
-    /// The source whose bundles are taken to be hot when these are.
+    /// The source whose bundles are taken to be hot when these are. A run with stages has none.
     pub fn main_table(&self) -> Option<TableId> {
-        self.versions.first().map(|(table, _)| *table)
+        self.versions.first().filter(|_| self.scans.is_empty()).map(|(table, _)| *table)
     }
 }

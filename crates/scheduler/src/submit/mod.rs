@@ -9,6 +9,7 @@
 mod checker;
 mod limits;
 mod sample;
+mod stages;
 mod target;
 mod whole;
 
@@ -37,6 +38,7 @@ use rebundle_node::http::BodyCredit;
 use rebundle_node::users::Bearer;
 use rebundle_node::{FairSemaphore, Turns, now};
 use rebundle_scheduler_core::bundles::{self, Chosen};
+use rebundle_scheduler_core::stored::Staging;
 use rebundle_scheduler_core::{
     CheckedRepair, CheckedRun, Command, Described, Submission, Submitted,
 };
@@ -144,13 +146,17 @@ impl Submitter {
             columns::added(&target.name, &theirs, &ours, request.evolve_schema)?;
         }
         let files = listings.iter().flat_map(|listing| &listing.files);
-        let bytes: u64 =
-            files.filter(|file| chosen.bundles.overlaps(file.blocks)).map(|file| file.bytes).sum();
+        let is_staged = described.staging.is_some();
+        let staged = described.sources.into_iter().filter(|_| is_staged);
+        let bytes: u64 = files
+            .filter(|file| is_staged || chosen.bundles.overlaps(file.blocks))
+            .map(|file| file.bytes)
+            .sum();
         Ok(DryRun {
             bundles: chosen.bundles,
             skipped_gaps: chosen.skipped_gaps,
             bytes_to_read: (bytes as f64 * checked.read_share) as u64,
-            read_whole: described.whole.into_iter().map(|it| it.name).collect(),
+            read_whole: staged.chain(described.whole).map(|it| it.name).unique().collect(),
             splitting: checked.python.query.map_or(checked.splitting, |_| Splitting::Never),
             plan: checked.explain,
             columns: checked.columns,
@@ -270,23 +276,29 @@ impl Submitter {
             // Only the function can say which of its words are numbers.
             columns::keep_shared_numbers(columns, &[]);
         }
-        let block_column = (request.block_column.as_deref())
-            .or(target.map(|target| target.block_column.as_str()))
-            .unwrap_or(DEFAULT_BLOCK_COLUMN)
-            .to_owned();
+        let named = request.block_column.clone().or(target.map(|it| it.block_column.clone()));
 
         let mut footprints = None;
         if let Some(sql) = sql.as_ref().filter(|_| !request.per_bundle) {
+            let tables = &described.sources;
+            let listings = try_join_all(tables.iter().map(|pin| self.listings.of(pin))).await?;
+            let is_update = target.is_some_and(|target| tables.iter().any(|it| it.id == target.id));
             let question = FootprintQuestion {
-                rows: Vec::new(),
-                may_stage: false,
+                rows: listings.iter().map(|it| it.files.iter().map(|it| it.rows).sum()).collect(),
+                may_stage: request.function.language == Language::Sql && !is_update,
                 function: sql.clone(),
-                tables: described.sources.clone(),
-                block_column: block_column.clone(),
+                tables: tables.clone(),
+                block_column: named.as_deref().unwrap_or(DEFAULT_BLOCK_COLUMN).into(),
                 submitted_at,
             };
             footprints = self.checker.footprints(user, question).await?;
         }
+        let stages = footprints.as_ref().map(|it| it.stages.clone()).unwrap_or_default();
+        let block_column = match named {
+            // The check will say what is wrong with the query.
+            Some(named) if sql.is_some() && !request.per_bundle && footprints.is_none() => named,
+            named => stages::block_column(request, named.as_deref(), &stages)?,
+        };
         whole::divide(
             &mut described,
             footprints,
@@ -295,25 +307,39 @@ impl Submitter {
 
         let (pins, target) = (&described.sources, described.target.as_ref());
         let listings = try_join_all(pins.iter().map(|pin| self.listings.of(pin))).await?;
+        let staging = stages::staging(stages.clone(), &listings)?;
+        let read = staging.as_ref().map(|it| BundleSet::covering([it.read]));
+        let is_whole_table = staging.as_ref().is_some_and(Staging::makes_whole_table);
         let coverages = listings.iter().map(|listing| listing.coverage()).collect_vec();
         let sources = pins.iter().map(|pin| &pin.name).zip(&coverages).collect_vec();
-        let relevant = target.filter(|_| bundles::needs_target(&request.blocks, &sources));
-        let held = self.targets.coverage(relevant).await?;
-        let wanted = bundles::wanted(request, &sources)?;
-        let mut chains = self.targets.check_chains(request, pins, wanted.clone(), None).await?;
+        let wanted =
+            if is_whole_table { BundleSet::default() } else { bundles::wanted(request, &sources)? };
+        if let Some(read) = &read {
+            self.check_all_of(request, pins, &listings, [read, &wanted]).await?;
+        }
+        let (mut held, mut chains) = Default::default();
+        if !is_whole_table {
+            let relevant = target.filter(|_| bundles::needs_target(&request.blocks, &sources));
+            held = self.targets.coverage(relevant).await?;
+            chains = self.targets.check_chains(request, pins, wanted.clone(), None).await?;
+        }
         let forks = std::mem::take(&mut chains.forks);
-        let choose = |shortfalls| bundles::choose(request, &sources, &held, shortfalls, &forks);
+        let choose = |shortfalls: &[_]| match is_whole_table {
+            true => Ok(Chosen::whole_table()),
+            false => bundles::choose(request, &sources, &held, shortfalls, &forks),
+        };
         // Shortfalls may leave fewer, but they depend on the function's plan.
         let chosen = choose(&[])?;
-        limits::check_leases(listings.iter().flat_map(|listing| &listing.files), &chosen.bundles)?;
-        let mut whole = Vec::new();
+        let read = read.as_ref().unwrap_or(&chosen.bundles);
+        limits::check_leases(listings.iter().flat_map(|listing| &listing.files), read)?;
+        let (mut whole, written) = (Vec::new(), chosen.bundles.intersection(&wanted));
         for pin in &described.whole {
             let listing = self.listings.of(pin).await?;
-            whole.push(whole::input(pin, &listing, &listings, &chosen.bundles)?);
+            whole.push(whole::input(pin, &listing, &listings, &written)?);
         }
 
         let check = Check {
-            stages: Vec::new(),
+            stages,
             function: request.function.clone(),
             sources: pins.clone(),
             whole,
@@ -321,7 +347,7 @@ impl Submitter {
             block_column: block_column.clone(),
             submitted_at,
             per_bundle: request.per_bundle,
-            samples: sample::pick(&chosen.bundles, &listings),
+            samples: sample::pick(read, &listings),
             earlier_lock,
             preview_rows,
             sample_time: self.checker.sample_time,
@@ -329,6 +355,7 @@ impl Submitter {
         tracing::info!(table = %request.into, "trying a function");
         let mut checked = self.checker.check(user, &check).await?;
         let flow = Flow::or_unknown(checked.flow.as_ref(), &checked.columns, pins.len());
+        let target = target.filter(|_| !is_whole_table);
         let Forecast { shortfalls, watched } =
             self.targets.shortfalls(target, pins, wanted.clone(), flow).await?;
         let chosen = choose(&shortfalls)?;
@@ -346,9 +373,11 @@ impl Submitter {
                 checked.splitting = question.uses.splitting.in_task(checked.python.query.is_some());
             }
         }
+        // Its rows are no bundle's of any source.
+        checked.flow.take_if(|_| is_whole_table);
         Ok(Examined {
             clearance: chains.clearance,
-            described,
+            described: Described { staging: staging.map(Box::new), ..described },
             listings,
             chosen,
             watched,
@@ -356,6 +385,24 @@ impl Submitter {
             checked,
             other_digests,
         })
+    }
+
+    /// Stages read all of their sources, so nothing that is a gap anywhere can be skipped.
+    async fn check_all_of(
+        &self,
+        request: &FunctionRun,
+        sources: &[TablePin],
+        listings: &[Arc<Listing>],
+        [read, written]: [&BundleSet; 2],
+    ) -> Result<(), Problem> {
+        for (pin, listing) in sources.iter().zip(listings) {
+            whole::input(pin, listing, listings, written)?;
+        }
+        if sources.len() < 2 {
+            return Ok(());
+        }
+        let chains = self.targets.check_chains(request, sources, read.clone(), None).await?;
+        chains.forks.first().map_or(Ok(()), |fork| Err(fork.refusal().hint(fork.way_on())))
     }
 
     /// Before 0.4.0, a Python run had no hash of its function alone.

@@ -27,7 +27,7 @@ pub fn divide(
     if language == Language::Python {
         return Err(Problem::invalid(format!("`{name}` is a lookup, which only SQL can read"))
             .hint("join it in a `SOURCE` query, whose rows the function then gets"));
-    } else if sources.is_empty() {
+    } else if sources.is_empty() && footprints.is_none_or(|it| it.stages.is_empty()) {
         return Err(Problem::invalid(format!(
             "the function reads `{name}` whole, and no table that would give its rows a block"
         ))
