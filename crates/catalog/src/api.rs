@@ -9,6 +9,7 @@ use axum::routing::{get, post, put};
 use rebundle_catalog_core::records::Table;
 use rebundle_catalog_core::{Answer, Command, Edit, Records, Result, coverage, read};
 use rebundle_model::api::drafts::{Draft, DraftRequest};
+use rebundle_model::api::import_pages::{MAX_PAGE_BYTES, PagesQuery};
 use rebundle_model::api::nodes::Faults;
 use rebundle_model::api::revisions::{Collection, RevisionQuery};
 use rebundle_model::api::tables::{
@@ -25,9 +26,10 @@ use rebundle_node::users::Bearer;
 use rebundle_node::{ApiResult, Caller};
 
 use crate::collector::{Collector, Reach};
+use crate::import::pages::{self, Pages};
 use crate::{Shared, chains, erasure, listings, reservations};
 
-/// About half a million files.
+/// About half a million small files. More come in pages.
 const MAX_IMPORT_BYTES: usize = 128 << 20;
 /// An upload's signed address and headers, while the answer is built.
 const BYTES_PER_UPLOAD: u64 = 2 << 10;
@@ -47,6 +49,7 @@ const BYTES_PER_UPLOAD: u64 = 2 << 10;
     replaced,
     crate::hash_keys::hash_checks,
     draft,
+    pages::add_page,
     import,
     publish,
     drop_table,
@@ -68,6 +71,7 @@ pub struct Description;
 pub fn routes(shared: Shared, collector: Arc<Collector>) -> Router {
     let import = put(import).layer(body_limit("an import", MAX_IMPORT_BYTES));
     let draft = post(draft).layer(body_limit("an import", MAX_IMPORT_BYTES));
+    let page = post(pages::add_page).layer(body_limit("a page", MAX_PAGE_BYTES));
     Router::new()
         .route("/api/v1/tables", get(tables))
         .route("/api/v1/tables/{table}", get(table).delete(drop_table))
@@ -79,6 +83,7 @@ pub fn routes(shared: Shared, collector: Arc<Collector>) -> Router {
         .route("/api/v1/tables/{table}/verify", post(crate::verify::verify))
         .route("/api/v1/tables/{table}/draft", draft)
         .route("/api/v1/tables/{table}/import", import)
+        .route("/api/v1/tables/{table}/import-pages", page)
         .route("/api/v1/tables/{table}/publish", post(publish))
         .route("/api/v1/tables/{table}/restore", post(crate::undo::restore_table))
         .route("/api/v1/target/{run}", get(crate::undo::target))
@@ -234,7 +239,7 @@ async fn tables_revision(State(shared): State<Shared>, caller: Caller) -> ApiRes
 /// The catalog reads each new file's footer with the caller's store keys, and refuses a listing that
 /// is untrue of its files, or that loses or doubles rows.
 #[utoipa::path(put, path = "/api/v1/tables/{table}/import", request_body = Import,
-    params(("table" = String, Path), RevisionQuery, ImportFlags),
+    params(("table" = String, Path), RevisionQuery, ImportFlags, PagesQuery),
     responses((status = OK, body = TableSummary), (status = "default", body = Problem)))]
 async fn import(
     State(shared): State<Shared>,
@@ -242,15 +247,20 @@ async fn import(
     bearer: Bearer,
     Path(name): Path<TableName>,
     revision: Revision,
-    Query(flags): Query<ImportFlags>,
-    Json(import): Json<Import>,
+    options: (Query<ImportFlags>, Query<PagesQuery>),
+    Json(mut import): Json<Import>,
 ) -> ApiResult<TableSummary> {
     caller.require_write(&name)?;
     let _turn = shared.imports.acquire(&caller.name(), 1).await?;
-    let previous = listings::credit(&shared, &caller.name(), &name).await?;
+    let (Query(flags), Query(pages)) = options;
+    let pages = Pages::new(&caller.name(), &name, &pages)?;
+    let previous = listings::credit_with(&shared, &caller.name(), &name, pages.memory()).await?;
+    import.listing.files.splice(..0, pages.files(&shared.bucket).await?);
     let edit = crate::import::check(&shared, &caller, &name, import, flags).await?;
     drop(previous);
-    change(&shared, bearer, edit, revision).await
+    let table = change(&shared, bearer, edit, revision).await?;
+    pages.delete(&shared.bucket).await;
+    Ok(table)
 }
 
 /// Draft the import of files that are in the store

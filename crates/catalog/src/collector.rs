@@ -128,6 +128,7 @@ impl Collector {
 
     async fn abandon_imports(&self) -> Result<()> {
         let now = rebundle_node::now().wall;
+        crate::import::pages::expire(&self.shared.bucket, now).await?;
         let lapsed = self.shared.read(move |records| collect::lapsed_offers(records, now)).await?;
         for offers in lapsed.chunks(RECORDS_AT_ONCE) {
             self.shared.inbox.command(Command::WithdrawOffers(offers.to_vec())).await?;

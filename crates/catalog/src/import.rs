@@ -3,6 +3,8 @@
 //! The checks are against the version of one snapshot. If the source changes after that, the
 //! import's revision is out of date, and the core refuses it.
 
+pub mod pages;
+
 use std::collections::HashMap;
 
 use rebundle_catalog_core::censuses::{self, CensusId};

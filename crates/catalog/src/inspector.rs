@@ -24,6 +24,8 @@ use uuid::Uuid;
 /// A batch is full at either. That is some seconds of work, and all that a lost worker costs.
 const BATCH_ITEMS: usize = 512;
 const BATCH_BYTES: u64 = 1 << 30;
+/// What a link and a worker's process take in one message, less some room for escapes.
+const MAX_QUESTION_BYTES: u64 = 900 << 20;
 /// Of one list.
 const BATCHES_AT_ONCE: usize = 256;
 /// How long a user's request waits for a first worker, before it is told that there is none.
@@ -103,6 +105,11 @@ impl Inspector {
         question: Q,
     ) -> Result<Q::Facts> {
         let question = spawn_blocking(|| Encoded::new(&question.into())).await.map_err(stopped)?;
+        if question.bytes() > MAX_QUESTION_BYTES {
+            let (size, limit) = (question.bytes() >> 20, MAX_QUESTION_BYTES >> 20);
+            let message = format!("the lists of files take {size} MiB, and the limit is {limit}");
+            return Err(Problem::invalid(message).hint("merge small files, or make two sources"));
+        }
         let (asked, (waiter, answer)) =
             (Asked(self, InspectionId(Uuid::new_v4())), oneshot::channel());
         {

@@ -22,9 +22,19 @@ pub fn cost(table: &Table) -> u64 {
 
 /// Room to read the table that has this name, if one has.
 pub async fn credit(shared: &Shared, user: &UserName, name: &TableName) -> Result<Credit> {
+    credit_with(shared, user, name, 0).await
+}
+
+/// With room for so many bytes more. Two credits of one user could wait for each other.
+pub async fn credit_with(
+    shared: &Shared,
+    user: &UserName,
+    name: &TableName,
+    more: u64,
+) -> Result<Credit> {
     let name = name.clone();
     let table = crate::stored::read(&shared.state, move |it| read::find_table(it, &name)).await?;
-    shared.node.answers().credit(user, table.as_ref().map_or(0, cost)).await
+    shared.node.answers().credit(user, table.as_ref().map_or(0, cost) + more).await
 }
 
 /// For a `question`, called `what`, whose answer follows from one version of one table.

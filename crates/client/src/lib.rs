@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use rebundle_model::api::drafts::{Draft, DraftRequest};
+use rebundle_model::api::import_pages;
 use rebundle_model::api::nodes::{CatalogPressure, Faults, NodeStatus, Role};
 use rebundle_model::api::reservations::Withdrawal;
 use rebundle_model::api::revisions::Collection;
@@ -299,8 +300,21 @@ impl Client {
              &allow_missing_shards={allow_missing_shards}&allow_other_chain={allow_other_chain}\
              &vouch={vouch}"
         );
-        let request = Request::new(Method::PUT, path, Effect::Idempotent).json(import);
-        self.catalog(request.taking(READING)).await
+        let put = |path| Request::new(Method::PUT, path, Effect::Idempotent).taking(READING);
+        let pages = import_pages::cut(&import.listing.files);
+        if pages.len() == 1 {
+            return self.catalog(put(path).json(import)).await;
+        }
+        import_pages::check_count(pages.len())?;
+        let mut names: Vec<String> = Vec::new();
+        for page in pages {
+            let post =
+                Request::new(Method::POST, format!("tables/{table}/import-pages"), Effect::Reads);
+            names.push(self.catalog(post.json(&page).taking(SLOW)).await?);
+        }
+        let mut rest = import.clone();
+        rest.listing.files.clear();
+        self.catalog(put(format!("{path}&pages={}", names.join(","))).json(&rest)).await
     }
 
     /// Has a worker read files that are in the store.

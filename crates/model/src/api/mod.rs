@@ -1,6 +1,7 @@
 //! Bodies of the users' HTTP API. An error's body is a [`crate::Problem`].
 
 pub mod drafts;
+pub mod import_pages;
 pub mod nodes;
 pub mod receipts;
 pub mod repair;

@@ -5,6 +5,7 @@ use axum::extract::Request;
 use axum::middleware::Next;
 use axum::response::Response;
 use rebundle_model::Problem;
+use rebundle_model::api::import_pages::PagesQuery;
 use rebundle_model::api::reservations::{CancelQuery, ReserveQuery, SubmitQuery, WithdrawQuery};
 use rebundle_model::api::revisions::RevisionQuery;
 use rebundle_model::api::runs::{ListQuery, StatusQuery};
@@ -47,7 +48,7 @@ fn options(method: &str, path: &str) -> Vec<String> {
         }
         ("POST", ["users"]) => [names::<RevisionQuery>(), names::<NewUserFlags>()].concat(),
         ("PUT", ["tables", _, "import"]) => {
-            [names::<RevisionQuery>(), names::<ImportFlags>()].concat()
+            [names::<RevisionQuery>(), names::<ImportFlags>(), names::<PagesQuery>()].concat()
         }
         ("POST", ["runs", _, _] | ["tables", _, "publish" | "restore"])
         | ("DELETE", ["tables" | "users", _])

@@ -2,7 +2,8 @@
 
 use std::fs;
 
-use object_store::ObjectStoreExt;
+use futures::TryStreamExt;
+use object_store::{ObjectStore, ObjectStoreExt};
 use rebundle_client::{Client, Error};
 use rebundle_model::api::revisions::Collection;
 use rebundle_model::api::tables::{Import, ImportFlags, TableSummary};
@@ -32,6 +33,44 @@ fn put(
         Err(Error::Refused(problem)) => Err(problem),
         Err(error) => panic!("{error}"),
     }
+}
+
+#[test]
+fn a_long_listing_goes_in_pages_which_outlast_a_restart_and_go_with_their_import() {
+    let (mut cluster, mut long) = cluster();
+    for file in &mut long.listing.files {
+        file.origin.chain = Some("x".repeat(6 << 20));
+    }
+    let pages = |cluster: &Cluster| -> Vec<_> {
+        let store = rebundle_s3::connect(&cluster.connection().store).unwrap();
+        let found = store.list(Some(&"import-pages".into())).map_ok(|it| it.location);
+        cluster.block_on(found.try_collect()).unwrap()
+    };
+    let both = ImportFlags { append: true, replace: true, ..ImportFlags::default() };
+    put((&cluster, cluster.client()), "long", &long, both).unwrap_err();
+    let left = pages(&cluster);
+    assert_eq!(left.len(), 2);
+
+    cluster.kill();
+    cluster.up("");
+    let (connection, mut rest) = (cluster.connection(), long.clone());
+    rest.listing.files.clear();
+    let naming = |pages: &str| {
+        let revision = cluster.block_on(cluster.client().revision(Collection::Tables)).unwrap();
+        let base = &connection.schedulers[0];
+        let url = format!("{base}/api/v1/tables/long/import?revision={revision}&pages={pages}");
+        let request = rebundle_client::http_client(&url, None).unwrap().put(url).json(&rest);
+        let request = request.bearer_auth(connection.token.expose());
+        cluster.block_on(async { request.send().await }).unwrap().status()
+    };
+    let names = Vec::from_iter(left.iter().filter_map(|it| it.filename())).join(",");
+    assert_eq!(naming(&format!("{names},{:032}", 0)), 404);
+    assert_eq!(naming(&names), 200);
+    put((&cluster, cluster.client()), "again", &long, ImportFlags::default()).unwrap();
+    for table in ["long", "again"] {
+        assert_eq!(cluster.numbers(table), numbers(0..3, |n| n));
+    }
+    assert_eq!(pages(&cluster), []);
 }
 
 #[test]
