@@ -7,6 +7,7 @@ mod real;
 mod report;
 mod rig;
 mod simulated;
+mod takeover;
 
 use clap::{Parser, Subcommand};
 
@@ -36,6 +37,8 @@ enum Benchmark {
     Dozen(real::dozen::Args),
     /// Twelve reruns over tables that exist, through a distant store, beside another user
     Reruns(real::reruns::Args),
+    /// Small requests, a rerun's first commit and takeovers, on a table of 420,000 bundles
+    LargeTable(real::large_table::Args),
     /// Six runs through a catalog that limits swaps
     SwapLimit(real::swap_limit::Args),
     /// Another user's 20 bundles, while a dozen runs fill the cluster
@@ -44,6 +47,8 @@ enum Benchmark {
     OwnSmallRun(real::own_small_run::Args),
     /// Rate, latency, memory and takeovers with many simulated workers
     Fleet(simulated::fleet::Args),
+    /// A hundred runs of 144,000 bundles while replies are lost, with simulated workers
+    BusyDay(simulated::busy_day::Args),
     /// Memory and takeover time as finished runs pile up, with simulated workers
     History(simulated::history::Args),
     #[command(hide = true)]
@@ -59,10 +64,12 @@ fn main() {
         Benchmark::LostWorker => real::lost_worker::run(seed),
         Benchmark::Dozen(args) => real::dozen::run(&args, seed),
         Benchmark::Reruns(args) => real::reruns::run(&args, seed),
+        Benchmark::LargeTable(args) => real::large_table::run(&args),
         Benchmark::SwapLimit(args) => real::swap_limit::run(&args, seed),
         Benchmark::SmallRun(args) => real::small_run::run(&args, seed),
         Benchmark::OwnSmallRun(args) => real::own_small_run::run(&args, seed),
         Benchmark::Fleet(args) => simulated::fleet::run(&args, seed),
+        Benchmark::BusyDay(args) => simulated::busy_day::run(&args, seed),
         Benchmark::History(args) => simulated::history::run(&args, seed),
         Benchmark::Workers(args) => simulated::workers::run(&args),
     }

@@ -32,9 +32,17 @@ pub fn shell() -> Shell {
 }
 
 impl Rig {
+    /// Starts a cluster with no source.
+    pub fn empty(shell: Shell, up: &str) -> Self {
+        Self {
+            cluster: Cluster::start_in(shell, &format!("{LEASE} {up}")),
+            chain: Chain::default(),
+        }
+    }
+
     /// Starts a cluster, and imports the chain as `logs`.
     pub fn start(shell: Shell, up: &str, chain: Chain) -> Self {
-        let cluster = Cluster::start_in(shell, &format!("{LEASE} {up}"));
+        let Self { cluster, .. } = Self::empty(shell, up);
         chain.write(cluster.path("chain")).expect("the chain is written");
         cluster.ok("import logs chain/logs");
         fs::remove_dir_all(cluster.path("chain")).expect("the chain is removed");

@@ -2,6 +2,7 @@
 
 pub mod dozen;
 pub mod hot;
+pub mod large_table;
 pub mod lone_bundle;
 pub mod lost_worker;
 pub mod own_small_run;

@@ -37,6 +37,9 @@ pub struct Args {
     /// The `rebundle` to measure [default: the one beside this program]
     #[arg(long, value_parser = |path: &str| std::fs::canonicalize(path))]
     binary: Option<PathBuf>,
+    /// The options of `up` that make the store distant
+    #[arg(long, default_value = "--store-delay 25ms", allow_hyphen_values = true)]
+    store: String,
     /// Stop measuring after this long. The runs are then cancelled, and each bundle must be wholly old or new
     #[arg(long, default_value = "10m", value_parser = humantime::parse_duration)]
     limit: Duration,
@@ -75,7 +78,7 @@ pub fn run(args: &Args, seed: u64) {
     };
 
     rig.cluster.kill();
-    rig.cluster.up("--store-delay 25ms");
+    rig.cluster.up(&args.store);
     rig.ok(&format!("{STANDARD_FAULTS} --seed {seed}"));
     let idle = time(&rig, &small_run(0).0, None);
     let (began, is_over) = (Instant::now(), AtomicBool::new(false));
@@ -127,9 +130,10 @@ pub fn run(args: &Args, seed: u64) {
     let worst = |seconds: fn(&Seen) -> f64| seen.iter().map(seconds).fold(0.0, f64::max);
     let (settled, seconds) = (seen.iter().map(|it| it.settled).sum::<u64>(), worst(|it| it.ended));
     heading(format_args!(
-        "Twelve reruns of {bundles} small bundles on {} slots, store 25 ms away, standard faults; \
+        "Twelve reruns of {bundles} small bundles on {} slots, `{}`, standard faults; \
          seed {seed}",
-        workers * slots
+        workers * slots,
+        args.store
     ));
     figure("rows found right", rows);
     figure("bundles settled", format_args!("{settled} of {} in {seconds:.1} s", 12 * bundles));

@@ -6,9 +6,10 @@ use rebundle_model::api::nodes::Role;
 use rebundle_testkit::eventually;
 
 use super::workers::Workers;
-use super::{FUNCTION, check, committed, runs, start, take_over};
+use super::{FUNCTION, check, start};
 use crate::report::{at_least, at_most, figure, heading, number, percentile};
 use crate::rig::{Rig, Usage, shell};
+use crate::takeover::{committed, runs, take_over};
 
 const ACTIVE_RUNS: usize = 12;
 const STATUS_EVERY: Duration = Duration::from_millis(20);

@@ -10,9 +10,10 @@ use rebundle_node::Settings;
 
 use super::slot::has_rows;
 use super::workers::Workers;
-use super::{FUNCTION, check, start, take_over};
+use super::{FUNCTION, check, start};
 use crate::report::{at_most, figure, heading, number};
 use crate::rig::{Rig, Usage, shell};
+use crate::takeover::take_over;
 
 /// Each wave rewrites this many tables, one run for each.
 const WAVE: usize = 10;
@@ -68,7 +69,7 @@ pub fn run(&Args { waves, bundles, rows_in_every }: &Args, seed: u64) {
     }
 }
 
-fn stored_state(rig: &Rig) -> ByteSize {
+pub fn stored_state(rig: &Rig) -> ByteSize {
     let settings = Settings::read(&rig.path("cluster/nodes/catalog-1.toml")).unwrap();
     let store = rebundle_s3::connect(settings.state_access()).expect("the store has an address");
     let objects = store.list(Some(&"state".into()));

@@ -3,21 +3,20 @@
 //! A simulated worker is the real worker's state machine on a real connection. Only its slot is pretend:
 //! it reads nothing, waits, and stages one tiny object for each job, which the catalog checks.
 
+pub mod busy_day;
 pub mod fleet;
 pub mod history;
 mod slot;
 pub mod workers;
 
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
 
 use rebundle_corvid::Chain;
-use rebundle_model::api::nodes::Role;
-use rebundle_model::api::runs::{BundleState, RunStatus};
+use rebundle_model::api::runs::BundleState;
 use rebundle_model::api::tables::TableContent;
 use rebundle_model::{BundleId, layout};
 use rebundle_node::Settings;
-use rebundle_testkit::{Shell, Signal, eventually};
+use rebundle_testkit::{Shell, Signal};
 
 use crate::rig::Rig;
 
@@ -36,33 +35,6 @@ fn start(shell: Shell, bundles: u64, seed: u64) -> Rig {
     settings.store = rig.connection().store;
     settings.save(&rig.path(WORKER_SETTINGS)).expect("the scratch folder is writable");
     rig
-}
-
-fn runs(rig: &Rig) -> Vec<RunStatus> {
-    rig.block_on(rig.client().runs()).expect("the scheduler answers")
-}
-
-/// Kills the active node of a role, and returns the seconds until its successor has committed a
-/// bundle and the scheduler shows it.
-fn take_over(rig: &Rig, role: Role) -> f64 {
-    let (old, began) = (rig.active(role), Instant::now());
-    let commits = || rig.metric(Role::Catalog, COMMITS);
-    rig.signal(old, Signal::KILL);
-    rig.node(role, |node| node.active && node.pid != old);
-    let active_after = began.elapsed();
-    let (at_the_catalog, at_the_scheduler) = (commits(), committed(rig));
-    eventually("commits resume", || {
-        std::thread::sleep(Duration::from_millis(50));
-        (commits() > at_the_catalog && committed(rig) > at_the_scheduler).then_some(()).ok_or(())
-    });
-    crate::report::figure(&format!("a new {role} is active after"), format!("{active_after:.2?}"));
-    began.elapsed().as_secs_f64()
-}
-
-const COMMITS: &str = "rebundle_catalog_jobs_total{outcome=\"committed\"}";
-
-fn committed(rig: &Rig) -> u64 {
-    runs(rig).iter().map(|run| run.counts.committed).sum()
 }
 
 /// Stops the benchmark unless each bundle that the run reports committed is held by that very job,
