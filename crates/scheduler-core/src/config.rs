@@ -58,6 +58,7 @@ pub enum Sabotage {
     GuardLostOnRecovery,
     SealWithoutDigestedRows,
     AcknowledgeRewriteEarly,
+    StageBeforeDurable,
 }
 
 /// Whether this scheduler was told to make that mistake. Constant `false` in a normal build.

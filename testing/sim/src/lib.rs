@@ -19,6 +19,7 @@ mod nemesis;
 mod nodes;
 mod oracle;
 mod scenario;
+mod stages;
 mod users;
 mod world;
 
@@ -31,6 +32,7 @@ pub use coverage::{Coverage, Path};
 pub use nodes::inspector::InspectionEvent;
 pub use oracle::{Promise, Violation};
 pub use scenario::{Crowd, Scenario};
+pub use stages::StageEvent;
 
 use world::World;
 
@@ -42,6 +44,7 @@ pub struct Outcome {
     pub violation: Option<Violation>,
     pub coverage: Coverage,
     pub inspections: Vec<InspectionEvent>,
+    pub stages: Vec<StageEvent>,
     /// Empty, unless the scenario was [`replay`]ed.
     pub trace: Vec<String>,
 }

@@ -20,7 +20,12 @@ enum Command {
         threads: Option<usize>,
     },
     /// Print one seed's scenario, and every event in it
-    Replay { seed: u64 },
+    Replay {
+        seed: u64,
+        /// Give most of its functions stages
+        #[arg(long)]
+        stages: bool,
+    },
 }
 
 fn main() -> Result<ExitCode, Box<dyn std::error::Error>> {
@@ -39,8 +44,8 @@ fn main() -> Result<ExitCode, Box<dyn std::error::Error>> {
             writeln!(out, "{seeds} seeds, {} violations", failures.len())?;
             failures
         }
-        Command::Replay { seed } => {
-            let scenario = Scenario::new(seed);
+        Command::Replay { seed, stages } => {
+            let scenario = if stages { Scenario::with_stages(seed) } else { Scenario::new(seed) };
             let outcome = replay(&scenario);
             writeln!(out, "{scenario:#?}\n{}", outcome.trace.join("\n"))?;
             Vec::from_iter(outcome.violation.map(|violation| Failure { seed, violation }))

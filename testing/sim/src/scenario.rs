@@ -38,6 +38,7 @@ pub struct Scenario {
     pub catalog: catalog::Config,
     /// Whether the catalogs also ask workers questions throughout the storm.
     pub has_inspections: bool,
+    pub(crate) has_stages: bool,
     pub(crate) workers: u64,
     pub(crate) slots: u32,
     pub(crate) bundles: u64,
@@ -167,6 +168,7 @@ impl Scenario {
             collect_ms: dice.pick(&[200, 1000, 5000]),
             storm_ms,
             has_inspections: false,
+            has_stages: false,
             resumes_all: dice.chance(0.5),
             rates: Rates { refuses_lookups: seed % 16 == 5, ..Rates::choose(dice) },
             deeds: vec![(0, Deed::Import { edition: 0 })],

@@ -72,7 +72,8 @@ impl<'s> World<'s> {
         self.bury_the_dead();
         let trace = self.env.trace.unwrap_or_default();
         let inspections = self.env.inspections.into_iter().map(|(_, event)| event).collect();
-        Outcome { violation, coverage: self.env.oracle.coverage, inspections, trace }
+        let stages = self.env.oracle.stages.seen.into_iter().collect();
+        Outcome { violation, coverage: self.env.oracle.coverage, inspections, stages, trace }
     }
 
     fn scheduler(&self) -> Option<&scheduler::Server> {

@@ -8,7 +8,7 @@ use rayon::prelude::*;
 use rebundle_catalog_core as catalog;
 use rebundle_scheduler_core as scheduler;
 use rebundle_sim::{
-    Crowd, InspectionEvent, Path, Promise, Scenario, Survey, replay, simulate, survey,
+    Crowd, InspectionEvent, Path, Promise, Scenario, StageEvent, Survey, replay, simulate, survey,
 };
 use strum::IntoEnumIterator;
 
@@ -68,6 +68,26 @@ fn every_promise_holds_while_workers_answer_inspections() {
         outcome.inspections
     });
     assert_eq!(events.collect::<BTreeSet<_>>(), InspectionEvent::iter().collect());
+}
+
+#[test]
+fn every_promise_holds_for_runs_with_stages() {
+    let seeds = (SHARE.start..SHARE.end / 2).into_par_iter();
+    let outcomes: Vec<_> = seeds.map(|it| (it, simulate(&Scenario::with_stages(it)))).collect();
+    let mut broken = outcomes
+        .iter()
+        .filter_map(|(seed, it)| Some(format!("seed {seed} broke {}", it.violation.as_ref()?)));
+    assert_eq!(broken.join("; "), "");
+    let events = outcomes.into_iter().flat_map(|(_, it)| it.stages);
+    assert_eq!(events.collect::<BTreeSet<_>>(), StageEvent::iter().collect());
+}
+
+#[test]
+fn a_stage_begun_before_its_input_is_durable_is_caught() {
+    assert_breaks(Promise::Stages, |scenario| {
+        *scenario = Scenario::with_stages(scenario.seed);
+        scenario.scheduler.sabotage = Some(scheduler::Sabotage::StageBeforeDurable);
+    });
 }
 
 #[test]

@@ -13,6 +13,7 @@ use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BundleId, BundleSet, RunId, Span
 
 use super::stage_cuts::Load;
 use crate::Scheduler;
+use crate::config::sabotaged;
 use crate::job::{Accepted, Job};
 use crate::outbox::Then;
 use crate::run::Run;
@@ -144,6 +145,9 @@ impl Scheduler {
                 return;
             } else if stage < staging.cuts.len() {
                 run.open_stage = None;
+                if sabotaged!(self.config, StageBeforeDurable) {
+                    return self.open_stage(id, stage);
+                }
                 self.out.when_durable(Then::OpenStage(id.clone(), stage));
                 return self.change_scan(id);
             }

@@ -19,6 +19,8 @@ use crate::oracle::Verdict;
 
 /// The most time between two reports of progress.
 const STRIDE_MS: u64 = 150;
+/// So many tasks of an earlier stage take as long as a bundle.
+const PARTIALS_PER_BUNDLE: u64 = 8;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Exit {
@@ -89,7 +91,10 @@ impl Slot {
             ToSlot::Run(task) => {
                 let splitting = self.plans[&task.jobs[0].run].0.splitting.in_task(task.by_blocks);
                 self.tasks.push_back(Work {
-                    extent: splitting.extent(task.inputs.iter().flatten()),
+                    extent: match task.bundle.as_partial() {
+                        Some(_) => 1,
+                        None => splitting.extent(task.inputs.iter().flatten()),
+                    },
                     position: task.span.start as f64,
                     task,
                     running_ms: 0,
@@ -178,7 +183,8 @@ impl Slot {
 
     fn ms_per_position(&self, work: &Work) -> f64 {
         let costs = work.task.jobs.iter().map(|job| self.plans[&job.run].1.cost_ms(job.bundle));
-        (self.slowness * costs.sum::<u64>()) as f64 / work.extent as f64
+        let positions = work.task.bundle.as_partial().map_or(work.extent, |_| PARTIALS_PER_BUNDLE);
+        (self.slowness * costs.sum::<u64>()) as f64 / positions as f64
     }
 
     /// When to call [`Self::work`].
@@ -202,6 +208,12 @@ impl Slot {
         {
             self.pulse += 1;
             self.output.push(FromSlot::Progress { progress, pulse: self.pulse });
+            return Ok(());
+        }
+        let work = &self.tasks[0];
+        if let Some(key) = env.lost_partial(&work.task) {
+            let attempt = work.attempts().next().expect("a task has a job");
+            self.end(attempt, Ending::LostPartial(key));
             return Ok(());
         }
         let positions = ms as f64 / self.ms_per_position(&self.tasks[0]);
@@ -286,8 +298,11 @@ impl Slot {
             let own = Span { start: own(span.start), end: own(span.end) };
             let cut = if env.dice.chance(0.2) { own.start.midpoint(own.end) } else { own.end };
             let parts = [Span { end: cut, ..own }, Span { start: cut, ..own }];
-            let digest =
-                digests.as_ref().map(|_| function.digest(attempt.job.bundle, &inputs, own));
+            let is_partial = task.bundle.as_partial().is_some();
+            let digest = digests
+                .as_ref()
+                .filter(|_| !is_partial)
+                .map(|_| function.digest(attempt.job.bundle, &inputs, own));
             let writes = digests.as_ref().is_none_or(|it| !it.only.contains(&attempt.job));
             let parts = parts.into_iter().filter(|part| writes && function.rows(*part) > 0);
             let uploads = parts.map(|span| {
@@ -296,7 +311,18 @@ impl Slot {
                 let (attempt, inputs) = (attempt.clone(), inputs.clone());
                 env.upload(key, Rows { attempt, function: *function, inputs, span })
             });
-            let Some(files) = uploads.collect::<Verdict<Option<Vec<_>>>>()? else {
+            let files = if is_partial {
+                let rows = Rows {
+                    attempt: attempt.clone(),
+                    function: *function,
+                    inputs: Vec::new(),
+                    span,
+                };
+                env.upload_partial(plan, &task, rows)?.map(|file| vec![file])
+            } else {
+                uploads.collect::<Verdict<_>>()?
+            };
+            let Some(files) = files else {
                 self.end(attempt, Ending::Released);
                 continue;
             };

@@ -7,7 +7,13 @@ use std::collections::btree_map::Entry;
 
 use rebundle_model::api::runs::{BlockBounds, FunctionRun, Redo, RunStatus, Submit};
 use rebundle_model::slot_link::Checked;
-use rebundle_model::{BundleId, BundleSet, Problem, ProblemKind, RunId, TableId, UserName};
+use rebundle_model::stages::make_whole_table;
+use rebundle_model::table::NO_BLOCK_COLUMN;
+use rebundle_model::{
+    BlockSet, BundleId, BundleSet, Problem, ProblemKind, RunId, TableId, UserName,
+};
+use rebundle_scheduler_core::bundles::Chosen;
+use rebundle_scheduler_core::stored::Staging;
 use rebundle_scheduler_core::{
     Answer, CallId, CheckedRun, Command, Described, Event, Order, Submission, Submitted,
 };
@@ -17,6 +23,7 @@ use crate::env::Env;
 use crate::function::BLOCK_COLUMN;
 use crate::oracle::Verdict;
 use crate::scenario::{Body, Deed, Request};
+use crate::stages;
 
 /// One try of a submit.
 #[derive(Debug)]
@@ -157,7 +164,7 @@ impl Server {
         &mut self,
         env: &mut Env,
         attempt: Try,
-        described: Described,
+        mut described: Described,
     ) -> Verdict {
         let Body::Function(request) = &attempt.body else { panic!("a rollback has no check") };
         let source = &described.sources[0];
@@ -165,7 +172,16 @@ impl Server {
             return self.conclude(env, &attempt, Err(Problem::unavailable("no listing")));
         };
         let wanted = request.bundles.clone().map(BundleId);
-        let bundles: BundleSet = wanted.filter(|it| listing.covered.contains(*it)).collect();
+        let mut bundles: BundleSet = wanted.filter(|it| listing.covered.contains(*it)).collect();
+        let (stages, mut block_column) = (stages::of(request), BLOCK_COLUMN);
+        let is_update = described.target.as_ref().is_some_and(|it| it.id == source.id);
+        if env.scenario.has_stages && !is_update && !stages.is_empty() {
+            if make_whole_table(&stages) {
+                (bundles, block_column) = (Chosen::whole_table().bundles, NO_BLOCK_COLUMN);
+            }
+            let read = BlockSet::from(&listing.covered).hull();
+            described.staging = read.map(|read| Box::new(Staging::new(stages, read)));
+        }
         let checked = CheckedRun {
             watched: Default::default(),
             clearance: None,
@@ -186,7 +202,7 @@ impl Server {
             },
             described,
             bundles,
-            block_column: BLOCK_COLUMN.into(),
+            block_column: block_column.into(),
             new_table: TableId(env.dice.uuid()),
         };
         self.submit(env, attempt, Submitted::Function(Box::new(checked)));

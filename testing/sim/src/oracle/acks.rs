@@ -116,7 +116,13 @@ impl Oracle {
         let (span, told) = (self.results[job][&(attempt.task, start)], &self.told[&job.run]);
         let is_kept =
             |kept: Vec<(_, Span)>| kept.iter().any(|it| heard.is_rival(self, *it, attempt, span));
+        // A partial is of no use once all of its run's bundles are sealed or have failed.
+        let is_past_work =
+            |bundle| stored_results(durable, &JobId { bundle, ..job.clone() }).is_none();
+        let is_useless = job.bundle.as_partial().is_some()
+            && self.runs[&job.run].open.bundles.iter().all(is_past_work);
         if told.cancels + told.resumes > 0
+            || is_useless
             || stored_results(durable, job).is_none_or(is_kept)
             || self.cannot_finish(&job.run)
         {

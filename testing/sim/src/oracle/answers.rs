@@ -85,7 +85,9 @@ impl Oracle {
 
     /// This job's slot was killed under it, which may count as its function's failure.
     pub fn excuse(&mut self, job: &JobId) {
-        self.excused.insert((job.run.clone(), job.bundle));
+        let all =
+            self.runs[&job.run].open.bundles.iter().filter(|_| job.bundle.as_partial().is_some());
+        self.excused.extend(all.chain([job.bundle]).map(|it| (job.run.clone(), it)));
     }
 
     fn has_no_generation_left(&self, run: &RunId, bundle: BundleId) -> bool {
@@ -95,6 +97,7 @@ impl Oracle {
 
     fn is_doomed(&self, id: &RunId, bundle: BundleId) -> bool {
         self.runs[id].function.is_some_and(|function| function.fails_on(bundle))
+            || self.stages.doomed.contains(id)
             || self.has_no_generation_left(id, bundle)
             || of_run(&self.jobs, id).any(|(job, it)| {
                 job.bundle == bundle && matches!(it.outcome, Outcome::Conflicted { .. })

@@ -204,7 +204,8 @@ impl Oracle {
     ) -> Option<String> {
         let is_pinned = |pin: &TablePin| pin.id == table && has(pin.version);
         let mut unclosed = self.runs.iter().filter(|(_, run)| !run.is_closed);
-        let (reader, _) = unclosed.find(|(_, run)| run.sources().iter().any(is_pinned))?;
+        let (reader, _) =
+            unclosed.find(|(_, run)| run.function.is_some() && is_pinned(run.source()))?;
         Some(format!("the unclosed run {reader} reads it"))
     }
 

@@ -75,7 +75,7 @@ impl Oracle {
         // One function over one table writes rows of one kind, whichever run it was.
         let kind = |job: &JobId| {
             let run = &self.runs[&job.run];
-            (run.function, run.sources()[0].id, run.updates().map(|_| job.clone()))
+            (run.function, run.source().id, run.updates().map(|_| job.clone()))
         };
         if !replay.clone().map(kind).eq(behind.iter().copied().map(kind)) {
             return Some(format!(
@@ -98,7 +98,7 @@ impl Oracle {
             let is_alike = |other: &Run| {
                 run.updates().is_none()
                     && other.function == run.function
-                    && other.sources()[0].id == run.sources()[0].id
+                    && other.source().id == run.source().id
             };
             run.function.is_some()
                 && run.open.bundles.contains(bundle)

@@ -22,15 +22,21 @@ impl Oracle {
         ensure!(self.tasks.insert(task.id), Promise::Rule2, "task {} was leased twice", task.id);
         self.by_blocks.extend(task.by_blocks.then_some(task.id));
         for job in &task.jobs {
-            let run = self.runs.get(&job.run).filter(|run| run.open.bundles.contains(job.bundle));
+            let is_partial = job.bundle.as_partial().is_some();
+            let run = self
+                .runs
+                .get(&job.run)
+                .filter(|run| is_partial || run.open.bundles.contains(job.bundle));
             ensure!(run.is_some(), Promise::P5, "{job} was leased, and is not open");
             self.check_generation(job)?;
+            self.check_stage(task, durable)?;
             if let Some(durable) = durable {
                 let mut kept = stored_results(durable, job).unwrap_or_default();
                 // What was only digested is computed again, to be written.
                 let writes = !task.only_digests(job);
                 kept.retain(|(by, span)| {
-                    !(writes && self.fileless.contains(&(*by, job.clone(), *span)))
+                    !(writes && self.fileless.contains(&(*by, job.clone(), *span))
+                        || self.stages.lost.contains(job))
                 });
                 self.coverage.hit_if(!kept.is_empty(), Seen::LeasedBesideStoredResult);
                 ensure!(

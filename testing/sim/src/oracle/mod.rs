@@ -12,6 +12,7 @@ mod messages;
 mod order;
 mod refusals;
 mod shrink;
+mod stages;
 mod swaps;
 mod unchanged;
 mod undo;
@@ -75,6 +76,8 @@ pub enum Promise {
     Refusals,
     #[display("an inspection gets its own facts once, unless it keeps crashing")]
     Facts,
+    #[display("a stage reads all of its input, from one attempt of each job")]
+    Stages,
     #[display("progress once the faults end")]
     Progress,
     #[display("collection of all garbage")]
@@ -104,6 +107,7 @@ pub(crate) use ensure;
 #[derive(Default)]
 pub struct Oracle {
     pub coverage: Coverage,
+    pub stages: stages::Stages,
     /// None where clocks jump, since retention is a time on the catalog's clock.
     retention: Option<Duration>,
     limits: rebundle_scheduler_core::Config,
@@ -197,6 +201,14 @@ impl Run {
         match &self.open.kind {
             OpenKind::Function { sources, .. } | OpenKind::Repair { sources, .. } => sources,
             OpenKind::Rollback(_) | OpenKind::Restore(_) => &[],
+        }
+    }
+
+    /// A function's only one, however it reads it.
+    fn source(&self) -> &TablePin {
+        match &self.open.kind {
+            OpenKind::Function { whole, .. } if !whole.is_empty() => &whole[0],
+            _ => &self.sources()[0],
         }
     }
 
