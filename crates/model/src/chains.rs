@@ -13,6 +13,7 @@ use utoipa::ToSchema;
 
 use crate::census::Reads;
 use crate::flow::Flow;
+use crate::table::TableVersion;
 use crate::{BUNDLE_BLOCKS, BlockSet, BundleId, Problem, TableId, TableName, list_ranges};
 
 /// 32 bits of a block's hash. 0 stands for none.
@@ -131,6 +132,8 @@ pub type ChainsByBundle = BTreeMap<BundleId, BundleChains>;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ChainQuestion {
     pub reads: Reads,
+    /// The tables with blocks that it reads whole.
+    pub whole: Vec<(TableId, TableVersion)>,
     pub allow_other_chain: bool,
     /// Until it is known, the function is taken to overwrite all that it can.
     pub flow: Option<Flow>,

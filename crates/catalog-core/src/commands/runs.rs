@@ -192,6 +192,7 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
                 &coverage::of_run(txn, &read, &request.bundles)?,
             );
             let mut behind = provenance::of_run(txn, &read, table.id, &request.bundles)?;
+            whole::add_imports(txn, whole_pins, &request.bundles, &mut behind.whole)?;
             let flow = Flow::or_unknown(flow.as_deref(), columns, sources.len());
             behind.roles = provenance::roles(txn, &read, &flow, block_column, &request.bundles)?;
             let (digest, bundles) = (&request.digest, &request.bundles);

@@ -40,6 +40,7 @@ pub fn of_run(
         for (maker, its) in summaries::by_maker(&held) {
             let behind = Provenance::of_run(records, maker)?;
             if id == target { &mut all.kept } else { &mut all.read }.inherit(&behind, &its);
+            all.whole.extend(&behind.whole, &its);
             // A table that the run reads itself comes with its own rows.
             let unread =
                 behind.supplanted.iter().filter(|it| sources.iter().all(|(id, _)| id != *it));

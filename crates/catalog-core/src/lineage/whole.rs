@@ -1,12 +1,13 @@
 //! The tables that a run reads whole. Each of its bundles rests on all of their rows.
 //!
-//! They give a run no blocks, so the rules on gaps, chains and erasure pass them over.
+//! They give a run no blocks, so the rules on gaps and erasure pass them over.
 
 use rebundle_model::table::TablePin;
 use rebundle_model::{BundleId, BundleSet};
 
-use crate::lineage::{coverage, inputs};
+use crate::lineage::{coverage, inputs, provenance};
 use crate::state::marks::Input;
+use crate::state::provenance::Imports;
 use crate::state::store::Typed;
 use crate::state::{keys, summaries};
 use crate::{Records, Result};
@@ -18,6 +19,21 @@ pub(crate) fn bundles(records: &dyn Records, pin: &TablePin) -> Result<BundleSet
     }
     let table = coverage::retained(records, pin.id, pin.version)?;
     Ok(coverage::at(records, &table, pin.version, &summaries::every_bundle())?.blocks.bundles())
+}
+
+/// Adds to `imports` those behind these tables. A run's own `bundles` of them show their chain and fork.
+pub(crate) fn add_imports(
+    records: &dyn Records,
+    pins: &[TablePin],
+    bundles: &BundleSet,
+    imports: &mut Imports,
+) -> Result<()> {
+    for pin in pins.iter().filter(|it| !it.is_lookup()) {
+        let behind = provenance::of_run(records, &[(pin.id, pin.version)], pin.id, bundles)?;
+        imports.extend(&behind.kept, bundles);
+        imports.extend(&behind.whole, bundles);
+    }
+    Ok(())
 }
 
 /// What a replay reads in the place of a table that was read whole, under the name that it had. If

@@ -50,6 +50,9 @@ pub struct Provenance {
     /// What the imports of `read` had become by the run's open, where a table between is older. One
     /// that had been dropped is here as it was read too, with the import that had taken its name.
     pub latest: Imports,
+    /// Behind the tables that it read whole, or that were read whole to make its sources.
+    #[serde(default, skip_serializing_if = "Imports::is_empty")]
+    pub whole: Imports,
     pub roles: Roles,
     /// For a run whose only source is a target: the runs from whose rows its own follow, by way of
     /// such runs alone.
@@ -194,6 +197,16 @@ impl Imports {
 
     pub fn add(&mut self, id: TableId, name: &TableName, dataset: Option<Dataset>, stamps: Stamps) {
         self.merge(StampedImport { id, name: name.clone(), dataset, stamps, is_patch: false });
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn extend(&mut self, others: &Self, bundles: &BundleSet) {
+        for (import, name, dataset, stamps) in others.iter() {
+            self.add(import, name, dataset, stamps.within(bundles));
+        }
     }
 
     /// Adds what is behind these bundles of a run.

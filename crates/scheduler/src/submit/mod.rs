@@ -315,13 +315,17 @@ impl Submitter {
         let wanted =
             if is_whole_table { BundleSet::default() } else { bundles::wanted(request, &sources)? };
         if let Some(read) = &read {
-            self.check_all_of(request, pins, &listings, [read, &wanted]).await?;
+            self.check_all_of(request, (pins, &described.whole), &listings, [read, &wanted])
+                .await?;
         }
         let (mut held, mut chains) = Default::default();
         if !is_whole_table {
             let relevant = target.filter(|_| bundles::needs_target(&request.blocks, &sources));
             held = self.targets.coverage(relevant).await?;
-            chains = self.targets.check_chains(request, pins, wanted.clone(), None).await?;
+            chains = self
+                .targets
+                .check_chains(request, (pins, &described.whole), wanted.clone(), None)
+                .await?;
         }
         let forks = std::mem::take(&mut chains.forks);
         let choose = |shortfalls: &[_]| match is_whole_table {
@@ -360,7 +364,10 @@ impl Submitter {
             self.targets.shortfalls(target, pins, wanted.clone(), flow).await?;
         let chosen = choose(&shortfalls)?;
         if chains.depends_on_plan() {
-            chains = self.targets.check_chains(request, pins, wanted, Some(&checked)).await?;
+            chains = self
+                .targets
+                .check_chains(request, (pins, &described.whole), wanted, Some(&checked))
+                .await?;
         }
         if let Some(refusal) = chains.overwrite {
             return Err(refusal);
@@ -391,17 +398,18 @@ impl Submitter {
     async fn check_all_of(
         &self,
         request: &FunctionRun,
-        sources: &[TablePin],
+        (sources, whole): (&[TablePin], &[TablePin]),
         listings: &[Arc<Listing>],
         [read, written]: [&BundleSet; 2],
     ) -> Result<(), Problem> {
         for (pin, listing) in sources.iter().zip(listings) {
             whole::input(pin, listing, listings, written)?;
         }
-        if sources.len() < 2 {
+        if sources.len() + whole.len() < 2 {
             return Ok(());
         }
-        let chains = self.targets.check_chains(request, sources, read.clone(), None).await?;
+        let chains =
+            self.targets.check_chains(request, (sources, whole), read.clone(), None).await?;
         chains.forks.first().map_or(Ok(()), |fork| Err(fork.refusal().hint(fork.way_on())))
     }
 

@@ -58,7 +58,7 @@ impl Targets {
     pub async fn check_chains(
         &self,
         request: &FunctionRun,
-        sources: &[TablePin],
+        (sources, whole): (&[TablePin], &[TablePin]),
         bundles: BundleSet,
         checked: Option<&Checked>,
     ) -> Result<ChainCheck, Problem> {
@@ -71,6 +71,11 @@ impl Targets {
         let digest = checked.map(|it| super::digest(request, it));
         let question = ChainQuestion {
             reads,
+            whole: whole
+                .iter()
+                .filter(|it| !it.is_lookup())
+                .map(|it| (it.id, it.version))
+                .collect(),
             allow_other_chain: request.allow_other_chain,
             flow,
             digest,

@@ -14,6 +14,7 @@ mod orphans;
 mod overwrites;
 mod rows;
 mod succession;
+mod whole;
 
 use std::collections::BTreeSet;
 
@@ -55,6 +56,8 @@ struct Source {
     table: Table,
     version: TableVersion,
     inputs: Vec<Input>,
+    /// Behind the tables that were read whole to make it.
+    whole: Vec<Input>,
     supplanted: BTreeSet<TableId>,
 }
 
@@ -82,6 +85,7 @@ impl<'a> Check<'a> {
     ) -> Result<ChainCheck> {
         let ChainQuestion {
             reads: Reads { sources, bundles },
+            whole,
             allow_other_chain,
             flow,
             digest,
@@ -89,12 +93,13 @@ impl<'a> Check<'a> {
         } = question;
         let mut clearance = Clearance::default();
         let target = target.filter(|_| !allow_other_chain);
-        if sources.len() < 2 && target.is_none() {
+        if sources.len() + whole.len() < 2 && target.is_none() {
             let clearance = (!allow_other_chain).then_some(clearance);
             return Ok(ChainCheck { clearance, ..ChainCheck::default() });
         }
         let pins = sources;
         let sources: Vec<_> = pins.iter().map(|it| self.source(*it)).try_collect()?;
+        let whole = self.read_whole(question, &sources)?;
         let mut forks = self.forks(&sources, bundles)?;
         forks.retain(|it| !(it.is_presumed && *allow_other_chain));
         let refusal = |cause| {
@@ -115,6 +120,8 @@ impl<'a> Check<'a> {
             };
             let new = Givers::of_run(self.records, &run)?;
             clearance = self.replace(target, (&sources, &new), bundles, &gaps)?.map_err(refusal)?;
+            self.replace_whole(target, (&sources, &whole), &bundles.difference(&gaps))?
+                .map_err(refusal)?;
             if digest.is_some() && pins.iter().all(|it| it.0 != target.id) {
                 self.refuse_other_blends(target, (&inputs_of(&sources), &new), bundles)?;
             }
@@ -141,9 +148,14 @@ impl<'a> Check<'a> {
         Ok(ChainCheck { forks, clearance, overwrite, may_change_sides })
     }
 
-    fn forks(&self, sources: &[Source], bundles: &BundleSet) -> Result<Vec<Fork>> {
+    fn forks<'s>(
+        &self,
+        sources: impl IntoIterator<Item = &'s Source>,
+        bundles: &BundleSet,
+    ) -> Result<Vec<Fork>> {
         let mut forks = Vec::<Fork>::new();
-        for [one, other] in sources.iter().map(|it| &it.inputs).array_combinations() {
+        let sources = sources.into_iter().map(Source::all_inputs).collect_vec();
+        for [one, other] in sources.iter().array_combinations() {
             // Where both imports name a chain alike, it is none of their others.
             let named = other.iter().filter(|it| it.chain.is_given());
             let named = BTreeSet::from_iter(named.map(|it| (it.import, &it.chain)));
@@ -171,6 +183,7 @@ impl<'a> Check<'a> {
         };
         self.replace(old, (&sources, &new), &every_bundle(), &BundleSet::default())?
             .map_err(refusal)?;
+        self.replace_whole(old, (&sources, &[]), &every_bundle())?.map_err(refusal)?;
         self.refuse_other_blends(old, (&sources[0].inputs, &new), &every_bundle())
     }
 
@@ -178,7 +191,8 @@ impl<'a> Check<'a> {
         let table = coverage::retained(self.records, id, version)?;
         let behind = provenance::of_run(self.records, &[(id, version)], id, &every_bundle())?;
         let inputs = self.load(&table.name, &behind.kept)?;
-        Ok(Source { table, version, inputs, supplanted: behind.supplanted })
+        let whole = self.load(&table.name, &behind.whole)?;
+        Ok(Source { table, version, inputs, whole, supplanted: behind.supplanted })
     }
 
     fn load(&mut self, table: &TableName, imports: &Imports) -> Result<Vec<Input>> {
@@ -343,11 +357,7 @@ fn occupants(
     let behind = records.find_many(makers.iter().map(|(run, _)| keys::provenance(run)))?;
     for ((_, bundles), behind) in makers.iter().zip(behind) {
         let Provenance { read, kept, .. } = behind.unwrap_or_default();
-        for (import, name, dataset, stamps) in
-            (if kept == Imports::default() { read } else { kept }).iter()
-        {
-            imports.add(import, name, dataset, stamps.within(bundles));
-        }
+        imports.extend(if kept.is_empty() { &read } else { &kept }, bundles);
     }
     Ok((imports, BundleSet::covering(makers.iter().flat_map(|it| it.1.ranges()).copied())))
 }

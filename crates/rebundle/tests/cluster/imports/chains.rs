@@ -3,6 +3,7 @@
 mod blends;
 mod rows;
 mod updates;
+mod whole;
 
 use std::ops::Range;
 use std::sync::Arc;

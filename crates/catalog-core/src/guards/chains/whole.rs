@@ -1,0 +1,85 @@
+//! The tables that a run reads whole, and those that were read whole to make its sources.
+
+use itertools::Itertools;
+use rebundle_model::chains::ChainQuestion;
+use rebundle_model::{BundleSet, Problem, list_ranges};
+
+use super::input::Input;
+use super::{Check, Source, inputs_of, makers, occupants};
+use crate::Result;
+use crate::state::keys;
+use crate::state::provenance::Imports;
+use crate::state::records::Table;
+use crate::state::store::Typed;
+use crate::state::summaries::every_bundle;
+
+impl Source {
+    pub(super) fn all_inputs(&self) -> Vec<Input> {
+        [&self.inputs[..], &self.whole].concat()
+    }
+}
+
+impl Check<'_> {
+    /// The inputs behind the tables that the run reads whole. Any bundle may need any of their rows, so
+    /// a fork in any block is a refusal, and no gap.
+    pub(super) fn read_whole(
+        &mut self,
+        question: &ChainQuestion,
+        sources: &[Source],
+    ) -> Result<Vec<Input>> {
+        let whole: Vec<_> = question.whole.iter().map(|it| self.source(*it)).try_collect()?;
+        for (at, one) in whole.iter().enumerate() {
+            // A table that is read in both ways has no quarrel with itself.
+            for other in sources.iter().chain(&whole[..at]).filter(|it| it.table.id != one.table.id)
+            {
+                let mut forks = self.forks([one, other], &every_bundle())?.into_iter();
+                if let Some(fork) = forks.find(|it| !(it.is_presumed && question.allow_other_chain))
+                {
+                    let ([own, its], blocks) = (&fork.inputs, list_ranges(fork.blocks.ranges()));
+                    return Err(Problem::invalid(format!(
+                        "the function reads {own} whole, and that and {its} are on different \
+                         forks, as their block hashes differ in blocks {blocks}"
+                    ))
+                    .hint(fork.way_on()));
+                }
+            }
+        }
+        Ok(whole.iter().flat_map(Source::all_inputs).collect())
+    }
+
+    /// As [`Self::replace`], with what was and would be read `whole` among the inputs.
+    pub(super) fn replace_whole(
+        &mut self,
+        target: &Table,
+        (sources, whole): (&[Source], &[Input]),
+        bundles: &BundleSet,
+    ) -> Result<std::result::Result<(), String>> {
+        let makers = makers(self.records, target, bundles)?;
+        let behind = self.records.find_many(makers.iter().map(|it| keys::provenance(&it.0)))?;
+        let mut imports = Imports::default();
+        for ((_, bundles), behind) in makers.iter().zip(behind) {
+            imports.extend(&behind.unwrap_or_default().whole, bundles);
+        }
+        // No record says which columns they gave, so an update may overwrite them all.
+        let others = sources.iter().filter(|it| it.table.id != target.id);
+        let whole = others.flat_map(|it| &it.whole).chain(whole).cloned().collect_vec();
+        let was_whole = self.load(&target.name, &imports)?;
+        if whole.is_empty() && was_whole.is_empty() {
+            return Ok(Ok(()));
+        }
+        let (imports, bundles) = occupants(self.records, target, bundles)?;
+        let mut old = self.load(&target.name, &imports)?;
+        for input in was_whole {
+            // Its rows went into every bundle, wherever they lay.
+            let with_rows = input.stamps.bundles();
+            let mut input = input.widened(self.records, &with_rows)?;
+            input.with_rows = with_rows;
+            old.push(input);
+        }
+        let new = [inputs_of(sources), whole].concat();
+        match self.displaced(&old, &new, &bundles)? {
+            Some(cause) => Ok(Err(cause)),
+            None => self.refuse_orphans(&old, &new, &bundles).map(Ok),
+        }
+    }
+}
