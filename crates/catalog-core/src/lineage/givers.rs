@@ -13,7 +13,9 @@ use rebundle_model::{BundleSet, RunId, TableId};
 use crate::lineage::coverage::retained;
 use crate::state::provenance::{Blend, Giver, Provenance};
 use crate::state::records::{Table, TableKind};
-use crate::state::summaries;
+use crate::state::store::Typed;
+use crate::state::writers::is_one_function;
+use crate::state::{keys, summaries};
 use crate::{Records, Result};
 
 /// Of each group of imports, at least one gave values in those bundles.
@@ -40,6 +42,8 @@ struct Made {
     givers: Vec<Giver>,
     bases: Groups,
     blends: Blends,
+    /// Of its function, if it has several imports.
+    digest: Option<String>,
     bundles: BundleSet,
 }
 
@@ -65,9 +69,25 @@ impl Givers {
     pub fn of_makers(records: &dyn Records, makers: &[(RunId, BundleSet)]) -> Result<Self> {
         let made = makers.iter().map(|(run, bundles)| {
             let behind = Provenance::of_run(records, run)?;
-            let (imports, bases) = (imports(&behind), behind.bases.into_iter().collect());
-            let blends = behind.blends.into_iter().collect();
-            Ok(Made { imports, givers: behind.givers, bases, blends, bundles: bundles.clone() })
+            let (imports, bases) = (imports(&behind), Groups::from_iter(behind.bases));
+            let maker = if imports.len() > 1 { records.find(&keys::run(run))? } else { None };
+            let (digest, mut blends) =
+                (maker.map(|it| it.digest), Blends::from_iter(behind.blends));
+            // A run from before an upgrade has recorded no plan, so any of its imports may have met.
+            if let Some(digest) = digest.as_ref().filter(|_| bases.is_empty()) {
+                for [a, b] in imports.iter().array_combinations() {
+                    let sides = vec![[*a].into(), [*b].into()];
+                    add(&mut blends, Blend { digest: digest.clone(), sides }, bundles);
+                }
+            }
+            Ok(Made {
+                imports,
+                givers: behind.givers,
+                bases,
+                blends,
+                digest,
+                bundles: bundles.clone(),
+            })
         });
         made.try_collect().map(Self)
     }
@@ -75,6 +95,10 @@ impl Givers {
     /// Of the rows that a `run` would make.
     pub fn of_run(records: &dyn Records, run: &Planned) -> Result<Self> {
         Ok(Self(vec![made(records, run)?]))
+    }
+
+    pub fn is_made_by(&self, digest: &str) -> bool {
+        self.0.iter().all(|it| it.digest.as_ref().is_some_and(|it| is_one_function(it, digest)))
     }
 
     pub fn blends(&self) -> Blends {
@@ -162,7 +186,14 @@ fn made(records: &dyn Records, run: &Planned) -> Result<Made> {
     }
     let imports = read.iter().flat_map(|it| &it.0).flat_map(|it| &it.imports).copied().collect();
     let (bases, blends) = (bases(flow, &read), blends(run, &read));
-    Ok(Made { imports, givers, bases, blends, bundles: bundles.clone() })
+    Ok(Made {
+        imports,
+        givers,
+        bases,
+        blends,
+        digest: Some(run.digest.into()),
+        bundles: bundles.clone(),
+    })
 }
 
 /// An update's own table is in none of the new ones, since its columns show what may overwrite them.

@@ -276,3 +276,22 @@ fn only_the_first_join_reads_all_hashes_and_a_rerun_reads_none() {
     });
     assert_eq!(reads, [0, 500, 1500, 0]);
 }
+
+#[test]
+fn a_table_of_two_chains_from_before_an_upgrade_is_made_again_only_by_its_function() {
+    let mut catalog = imported();
+    catalog.make_from(&["main", "other"], "t", 0..2);
+    let mut records = catalog.state.records.iter_mut();
+    let (key, stored) = records.find(|it| it.0.starts_with("provenance/")).unwrap();
+    let mut older: serde_json::Map<_, _> = serde_json::from_slice(stored).unwrap();
+    older.retain(|field, _| !["givers", "bases", "blends"].contains(&field.as_str()));
+    *stored = serde_json::to_vec(&older).unwrap();
+    let own = key.replace("provenance/", "digest of ");
+    let check = |digest: &str| {
+        let question = catalog.question(&["main", "other"], 0..2);
+        let question = ChainQuestion { digest: Some(digest.into()), ..question };
+        Check::new(&catalog.state, &Memo::default()).submit(&question, Some(&catalog.table("t")))
+    };
+    check(&own).unwrap();
+    assert!(check("edited").unwrap_err().message.contains("whose rows it returns"));
+}

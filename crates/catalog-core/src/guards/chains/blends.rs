@@ -30,20 +30,22 @@ impl Check<'_> {
         new: Side,
         bundles: &BundleSet,
     ) -> Result<()> {
-        let makers = makers(self.records, target, bundles)?;
-        let (inputs, givers) = self.behind(target, &makers)?;
+        let mut others = Vec::new();
+        for (run, its) in makers(self.records, target, bundles)? {
+            // Of a run from before an upgrade, only the function is known.
+            if !(Provenance::of_run(self.records, &run)?.bases.is_empty()
+                && self
+                    .records
+                    .find(&keys::run(&run))?
+                    .is_some_and(|it| new.1.is_made_by(&it.digest)))
+            {
+                others.push((run, its));
+            }
+        }
+        let stake = BundleSet::covering(others.iter().flat_map(|it| it.1.ranges()).copied());
+        let (inputs, givers) = self.behind(target, &others)?;
         let (had, has) = (self.of_two_chains((&inputs, &givers))?, self.of_two_chains(new)?);
         for blend in &has {
-            let mut stake = BundleSet::default();
-            for (run, its) in &makers {
-                // Runs from before an upgrade have recorded no blends.
-                let maker = self.records.find(&keys::run(run))?;
-                if maker.is_none_or(|it| !is_one_function(&it.digest, &blend.digest))
-                    || !Provenance::of_run(self.records, run)?.bases.is_empty()
-                {
-                    stake = stake.union(its);
-                }
-            }
             blend.refuse(target, &stake.intersection(&self.without_equal(blend, &had)?))?;
         }
         for blend in &had {
