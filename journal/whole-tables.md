@@ -28,8 +28,10 @@ The proof for bundles already treats constant rows rightly: they may be probed, 
 such a constant. The footprints are only proposed, by following the output's block column down the plan, and the proof then
 judges the result. A wrong proposal is a refusal, never wrong rows.
 
-Whole tables are recorded beside a run's sources, not among them. Every rule on gaps, chains and erasure reads the sources, and so
-passes them over with no change. The cost is that a pool of another chain or fork is not noticed.
+Whole tables are recorded beside a run's sources, not among them. The rules on gaps and erasure read the sources, and so pass
+them over. So at first did those on chains, and pools from before a reorg went unnoticed. Now a run also records the imports behind
+such tables, within its own bundles, which keeps the record as small as a source's. Refusing every join to a second chain would need no
+record, but a bridge is just that join. Nothing says which columns a whole table gave, so an update that drops one and brings another chain's needs the option once.
 
 A bundle records the marks of the whole table. So any new version makes every bundle stale, though most would come out the same.
 

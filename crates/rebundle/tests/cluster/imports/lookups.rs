@@ -156,3 +156,12 @@ fn parquet_with_or_without_blocks_is_a_lookup_whose_export_imports_again() {
     cluster.ok("import flat blocks --lookup");
     assert_eq!(rows(&cluster, "flat"), rows(&cluster, "numbers"));
 }
+
+/// The same bytes are a list of one row, with the columns `USDC` and `stable`.
+#[test]
+#[should_panic(expected = "exit code 0")]
+fn known_issue_a_row_of_nothing_but_words_is_taken_for_a_header() {
+    let cluster = Cluster::start("");
+    cluster.write("a.csv", "USDC,stable\nWETH,wrapped\n");
+    cluster.run("import a a.csv --lookup").exits(2);
+}
