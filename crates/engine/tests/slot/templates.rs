@@ -284,6 +284,23 @@ libc.pthread_self.restype = ctypes.c_void_p";
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_no_timer_interrupts_the_opening_of_a_file() {
+    let top = "import ctypes, signal
+def is_interrupted(opens, may):
+    libc = ctypes.CDLL(None)
+    signal.signal(signal.SIGALRM, lambda *_: None); signal.siginterrupt(signal.SIGALRM, may)
+    signal.setitimer(signal.ITIMER_REAL, 0.001, 0.001)
+    found = any(libc.close(libc.open(b'/dev/null', 0)) for _ in range(opens))
+    signal.setitimer(signal.ITIMER_REAL, 0)
+    return found";
+    let mut bench = Bench::new();
+    assert_eq!(bench.see(top, "is_interrupted(1000, False)").values, ["False"; TASKS]);
+    let seen = bench.see(top, "is_interrupted(100_000, True)");
+    assert_eq!(seen.values, ["False"; TASKS], "known issue");
+}
+
+#[test]
 fn a_seed_or_a_timer_that_the_file_has_set_holds_in_every_task() {
     let mut bench = Bench::new();
     for (top, value, wanted) in [
