@@ -295,3 +295,16 @@ fn a_table_of_two_chains_from_before_an_upgrade_is_made_again_only_by_its_functi
     check(&own).unwrap();
     assert!(check("edited").unwrap_err().message.contains("whose rows it returns"));
 }
+
+#[test]
+fn of_two_submits_at_once_that_read_other_chains_whole_the_second_is_checked_again() {
+    let mut catalog = imported();
+    let [first, second] = ["reorged", "other"].map(|name| {
+        let mut open = catalog.cleared(&["main"], "t", 0..2);
+        let OpenKind::Function { whole, .. } = &mut open.kind else { panic!() };
+        whole.push(catalog.table(name).pin());
+        open
+    });
+    catalog.try_open(&first).unwrap();
+    assert_eq!(catalog.try_open(&second).unwrap_err().kind, ProblemKind::Outdated);
+}

@@ -120,8 +120,13 @@ impl<'a> Check<'a> {
             };
             let new = Givers::of_run(self.records, &run)?;
             clearance = self.replace(target, (&sources, &new), bundles, &gaps)?.map_err(refusal)?;
-            self.replace_whole(target, (&sources, &whole), &bundles.difference(&gaps))?
-                .map_err(refusal)?;
+            self.replace_whole(
+                target,
+                (&sources, &whole),
+                &bundles.difference(&gaps),
+                &mut clearance,
+            )?
+            .map_err(refusal)?;
             if digest.is_some() && pins.iter().all(|it| it.0 != target.id) {
                 self.refuse_other_blends(target, (&inputs_of(&sources), &new), bundles)?;
             }
@@ -183,7 +188,8 @@ impl<'a> Check<'a> {
         };
         self.replace(old, (&sources, &new), &every_bundle(), &BundleSet::default())?
             .map_err(refusal)?;
-        self.replace_whole(old, (&sources, &[]), &every_bundle())?.map_err(refusal)?;
+        self.replace_whole(old, (&sources, &[]), &every_bundle(), &mut Clearance::default())?
+            .map_err(refusal)?;
         self.refuse_other_blends(old, (&sources[0].inputs, &new), &every_bundle())
     }
 
@@ -299,6 +305,12 @@ pub(crate) fn refuse_if_outdated(
     behind: &Provenance,
     bundles: &BundleSet,
 ) -> Result<()> {
+    let cleared = BTreeSet::from_iter(&cleared.censuses);
+    let own = BTreeSet::from_iter(whole::censuses(&behind.whole));
+    let is_new = |census| !cleared.contains(&census) && !own.contains(&census);
+    if whole::censuses(&whole::read_for(records, target, bundles)?).any(is_new) {
+        return Err(Problem::outdated(&target.name));
+    }
     let inputs = |imports| Input::all(records, &target.name, imports);
     let mut new = inputs(&behind.read)?;
     if new.is_empty() {
@@ -306,7 +318,6 @@ pub(crate) fn refuse_if_outdated(
     }
     new.extend(inputs(&behind.kept)?);
     let (imports, with_rows) = occupants(records, target, bundles)?;
-    let cleared = BTreeSet::from_iter(&cleared.censuses);
     match clearance(&inputs(&imports)?, &new, &with_rows)
         .censuses
         .iter()

@@ -1,17 +1,19 @@
 //! The tables that a run reads whole, and those that were read whole to make its sources.
 
+use std::mem::take;
+
 use itertools::Itertools;
-use rebundle_model::chains::ChainQuestion;
+use rebundle_model::chains::{ChainQuestion, Clearance};
 use rebundle_model::{BundleSet, Problem, list_ranges};
 
 use super::input::Input;
 use super::{Check, Source, inputs_of, makers, occupants};
-use crate::Result;
 use crate::state::keys;
 use crate::state::provenance::Imports;
 use crate::state::records::Table;
 use crate::state::store::Typed;
 use crate::state::summaries::every_bundle;
+use crate::{Records, Result};
 
 impl Source {
     pub(super) fn all_inputs(&self) -> Vec<Input> {
@@ -53,13 +55,13 @@ impl Check<'_> {
         target: &Table,
         (sources, whole): (&[Source], &[Input]),
         bundles: &BundleSet,
+        cleared: &mut Clearance,
     ) -> Result<std::result::Result<(), String>> {
-        let makers = makers(self.records, target, bundles)?;
-        let behind = self.records.find_many(makers.iter().map(|it| keys::provenance(&it.0)))?;
-        let mut imports = Imports::default();
-        for ((_, bundles), behind) in makers.iter().zip(behind) {
-            imports.extend(&behind.unwrap_or_default().whole, bundles);
-        }
+        // A table without blocks has one bundle, which is made from all.
+        let bundles = &if target.pin().is_lookup() { every_bundle() } else { bundles.clone() };
+        let imports = read_for(self.records, target, bundles)?;
+        cleared.censuses =
+            censuses(&imports).chain(take(&mut cleared.censuses)).sorted().dedup().collect();
         // No record says which columns they gave, so an update may overwrite them all.
         let others = sources.iter().filter(|it| it.table.id != target.id);
         let whole = others.flat_map(|it| &it.whole).chain(whole).cloned().collect_vec();
@@ -67,7 +69,8 @@ impl Check<'_> {
         if whole.is_empty() && was_whole.is_empty() {
             return Ok(Ok(()));
         }
-        let (imports, bundles) = occupants(self.records, target, bundles)?;
+        let (imports, with_rows) = occupants(self.records, target, bundles)?;
+        let bundles = was_whole.iter().fold(with_rows, |all, it| all.union(&it.stamps.bundles()));
         let mut old = self.load(&target.name, &imports)?;
         for input in was_whole {
             // Its rows went into every bundle, wherever they lay.
@@ -82,4 +85,23 @@ impl Check<'_> {
             None => self.refuse_orphans(&old, &new, &bundles).map(Ok),
         }
     }
+}
+
+/// The imports that were read whole for a target's rows in these `bundles`, or are being.
+pub(super) fn read_for(
+    records: &dyn Records,
+    target: &Table,
+    bundles: &BundleSet,
+) -> Result<Imports> {
+    let makers = makers(records, target, bundles)?;
+    let behind = records.find_many(makers.iter().map(|it| keys::provenance(&it.0)))?;
+    let (mut imports, has_blocks) = (Imports::default(), !target.pin().is_lookup());
+    for ((_, own), behind) in makers.iter().zip(behind).filter(|it| !it.0.1.is_empty()) {
+        imports.extend(&behind.unwrap_or_default().whole, if has_blocks { own } else { bundles });
+    }
+    Ok(imports)
+}
+
+pub(super) fn censuses(imports: &Imports) -> impl Iterator<Item = u64> {
+    imports.iter().flat_map(|it| it.3.iter()).map(|(_, stamp)| stamp.census.0)
 }
