@@ -188,6 +188,7 @@ fn picks_among_ties_do_not_depend_on_the_order_in_which_a_sides_rows_come() {
         "select min_by(token, venue) token, sum(price) x from (select * from Q union all select * from Q)",
         "select token, venue x from Q order by minute limit 5",
         "select token, venue x from Q limit 5 offset 2",
+        "select token, array_agg(map([venue], [struct(price)]))[1]::varchar x from Q group by 1",
         "select distinct token, (select venue from Q limit 1 offset 1) x from Q",
         "select a.token, b.venue x from (select * from Q where venue < 9) a asof join Q b \
          match_condition (a.minute >= b.minute) on a.token = b.token",
@@ -256,6 +257,11 @@ fn what_one_query_would_answer_otherwise_is_refused() {
         (
             "select block_number, (select factor from k where odd <= n order by odd desc limit 1) n from numbers",
             "subquery",
+        ),
+        (
+            "with recursive r as (select odd from k union all select odd + 2 from r where odd < 9) \
+             select block_number, n from numbers join (select * from r limit 3) on odd = n",
+            "`LIMIT` over a recursion",
         ),
         ("select block_number, (select odd from k) as n from numbers", "gives several rows"),
         (

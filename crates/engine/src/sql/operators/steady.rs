@@ -8,8 +8,7 @@
 use std::sync::Arc;
 
 use arrow::compute::BatchCoalescer;
-use arrow::datatypes::Field;
-use arrow::row::{RowConverter, SortField};
+use datafusion::common::plan_err;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::config::ConfigOptions;
 use datafusion::error::Result;
@@ -65,7 +64,7 @@ pub struct Steady;
 
 impl Steady {
     /// Gives a limit a sort to read from. In a physical plan, any operator may have taken a limit in.
-    pub fn limit(mut node: LogicalPlan) -> LogicalPlan {
+    pub fn limit(mut node: LogicalPlan) -> Result<LogicalPlan> {
         fn is_sorted(node: &LogicalPlan) -> bool {
             use LogicalPlan::{Filter, Limit, Projection, SubqueryAlias};
             matches!(node, LogicalPlan::Sort(_) | Limit(_))
@@ -73,15 +72,19 @@ impl Steady {
                     && is_sorted(node.inputs()[0])
         }
         let by_all = |input: &LogicalPlan| {
-            let columns = input.schema().iter().filter(|it| is_sortable(it.1));
-            Vec::from_iter(columns.map(|it| Expr::from(it).sort(true, false)))
+            Vec::from_iter(input.schema().iter().map(|it| Expr::from(it).sort(true, false)))
         };
-        // Only the limit may end it.
-        let recurs = |it: &LogicalPlan| matches!(it, LogicalPlan::RecursiveQuery(_));
         match &mut node {
             LogicalPlan::TableScan(scan) => scan.fetch = None,
             LogicalPlan::Sort(sort) => sort.expr.extend(by_all(&sort.input)),
-            LogicalPlan::Limit(it) if !is_sorted(&it.input) && !any_node(&it.input, recurs) => {
+            LogicalPlan::Limit(it) if !is_sorted(&it.input) => {
+                // Only the limit may end it, and then no sort would.
+                if any_node(&it.input, |it| matches!(it, LogicalPlan::RecursiveQuery(_))) {
+                    return plan_err!(
+                        "a `LIMIT` over a recursion could keep other rows in each slot; end the \
+                         recursion with `WHERE`, and give the limit an `ORDER BY`"
+                    );
+                }
                 let (expr, input) = (by_all(&it.input), Arc::clone(&it.input));
                 if !expr.is_empty() {
                     it.input = Arc::new(LogicalPlan::Sort(Sort { expr, input, fetch: None }));
@@ -89,7 +92,7 @@ impl Steady {
             }
             _ => {}
         }
-        node
+        Ok(node)
     }
 }
 
@@ -134,10 +137,6 @@ impl PhysicalOptimizerRule for Steady {
     }
 }
 
-fn is_sortable(field: &Field) -> bool {
-    RowConverter::supports_fields(&[SortField::new(field.data_type().clone())])
-}
-
 /// By these `keys`, and then by every column.
 fn sorted(
     input: &Arc<dyn ExecutionPlan>,
@@ -145,7 +144,7 @@ fn sorted(
     fetch: Option<usize>,
 ) -> Arc<dyn ExecutionPlan> {
     let (schema, input) = (input.schema(), Arc::clone(input));
-    let columns = schema.fields().iter().enumerate().filter(|it| is_sortable(it.1));
+    let columns = schema.fields().iter().enumerate();
     let columns = columns.map(|(at, it)| Arc::new(Column::new(it.name(), at)));
     let columns = columns.map(|it| PhysicalSortExpr::new_default(it).nulls_last());
     let Some(order) = LexOrdering::new(keys.iter().cloned().chain(columns)) else { return input };

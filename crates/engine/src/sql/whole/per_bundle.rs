@@ -118,7 +118,7 @@ impl Sides {
         if needs_steadying(&plan) {
             session.config_mut().set_extension(Arc::new(Steady));
             plan = plan
-                .transform_up_with_subqueries(|it| Ok(Transformed::yes(Steady::limit(it))))?
+                .transform_up_with_subqueries(|it| Steady::limit(it).map(Transformed::yes))?
                 .data;
         }
         let mut scans = Vec::new();
