@@ -188,7 +188,7 @@ fn picks_among_ties_do_not_depend_on_the_order_in_which_a_sides_rows_come() {
         "select min_by(token, venue) token, sum(price) x from (select * from Q union all select * from Q)",
         "select token, venue x from Q order by minute limit 5",
         "select token, venue x from Q limit 5 offset 2",
-        "select token, array_agg(map([venue], [struct(price)]))[1]::varchar x from Q group by 1",
+        "select token, map_keys(m)[1] x from (select token, map([venue], [price]) m from Q limit 5)",
         "select distinct token, (select venue from Q limit 1 offset 1) x from Q",
         "select a.token, b.venue x from (select * from Q where venue < 9) a asof join Q b \
          match_condition (a.minute >= b.minute) on a.token = b.token",
