@@ -4,7 +4,7 @@ use rebundle_client::Client;
 use rebundle_model::api::tables::{IcebergLocation, Publish, TableDetail, TableSummary, Written};
 use rebundle_model::api::undo::{Restored, Stale};
 use rebundle_model::schema::{ColumnKind, Columns};
-use rebundle_model::{TableName, layout, list_ranges};
+use rebundle_model::{BlockRange, TableName, layout, list_ranges};
 
 use super::waiting::on_workers;
 use crate::exit::Exit;
@@ -147,19 +147,21 @@ fn describe(detail: &TableDetail) -> String {
         }
     };
     let mut sections = vec![output::fields(facts), output::table(["COLUMN", "TYPE"], columns)];
+    let show =
+        |blocks: &BlockRange| if table.pin.is_lookup() { "all".into() } else { blocks.to_string() };
     if !detail.written.is_empty() {
         let row = |Written { blocks, run, user, digest, inputs, restored_by, .. }: &Written| {
             let restored = restored_by.as_ref().map(|by| format!(", put back by {by}"));
             let inputs: Vec<_> =
                 inputs.iter().map(|it| format!("{} v{}", it.table, it.version.0)).collect();
             let run = format!("{run}{}", restored.unwrap_or_default());
-            [blocks.to_string(), run, user.to_string(), digest.clone(), inputs.join(", ")]
+            [show(blocks), run, user.to_string(), digest.clone(), inputs.join(", ")]
         };
         let heading = ["BLOCKS", "RUN", "USER", "FUNCTION", "INPUTS"];
         sections.push(output::table(heading, detail.written.iter().map(row)));
     }
     if !detail.stale.is_empty() {
-        let row = |Stale { blocks, reason }: &Stale| [blocks.to_string(), reason.clone()];
+        let row = |Stale { blocks, reason }: &Stale| [show(blocks), reason.clone()];
         sections.push(output::table(["STALE", "BECAUSE"], detail.stale.iter().map(row)));
     }
     if let Some(IcebergLocation { location, metadata_location }) = detail.iceberg.clone() {

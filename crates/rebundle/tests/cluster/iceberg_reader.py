@@ -26,7 +26,7 @@ def catalog(uri=None):
     return RestCatalog("rebundle", uri=uri, token=connection["iceberg_token"], **STORE)
 
 
-def read(table, uri=None, run=None, blocks=(0, 2**62)):
+def read(table, uri=None, run=None, blocks=(0, 2**62), column="block_number"):
     """`table` is a name in the catalog, or a place in the store."""
     if table.startswith("s3://"):
         loaded = StaticTable.from_metadata(table, STORE)
@@ -34,13 +34,13 @@ def read(table, uri=None, run=None, blocks=(0, 2**62)):
         loaded = catalog(uri).load_table(table)
     snapshot = loaded.snapshot_by_name(run).snapshot_id if run else None
     start, end = blocks
-    scan = loaded.scan(f"block_number >= {start} and block_number < {end}", snapshot_id=snapshot)
+    scan = loaded.scan(f"{column} >= {start} and {column} < {end}", snapshot_id=snapshot)
     source = table if table.endswith(".metadata.json") else loaded
     frame = pl.scan_iceberg(source, snapshot_id=snapshot, storage_options=STORE)
-    frame = frame.filter((pl.col("block_number") >= start) & (pl.col("block_number") < end))
+    frame = frame.filter((pl.col(column) >= start) & (pl.col(column) < end))
     return {
-        "pyiceberg": scan.to_arrow().sort_by("block_number").to_pylist(),
-        "polars": frame.sort("block_number").collect().to_arrow().to_pylist(),
+        "pyiceberg": scan.to_arrow().sort_by(column).to_pylist(),
+        "polars": frame.sort(column).collect().to_arrow().to_pylist(),
     }
 
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use rebundle_model::plan::Language;
 use rebundle_model::slot_link::Footprints;
+use rebundle_model::stages::make_whole_table;
 use rebundle_model::table::{Listing, TablePin, WholeInput};
 use rebundle_model::{BlockSet, BundleSet, Problem, list_ranges};
 use rebundle_scheduler_core::Described;
@@ -27,7 +28,7 @@ pub fn divide(
     if language == Language::Python {
         return Err(Problem::invalid(format!("`{name}` is a lookup, which only SQL can read"))
             .hint("join it in a `SOURCE` query, whose rows the function then gets"));
-    } else if sources.is_empty() && footprints.is_none_or(|it| it.stages.is_empty()) {
+    } else if sources.is_empty() && footprints.is_none_or(|it| !make_whole_table(&it.stages)) {
         return Err(Problem::invalid(format!(
             "the function reads `{name}` whole, and no table that would give its rows a block"
         ))

@@ -107,10 +107,11 @@ async fn copy_version(
     };
     let names = for_each_file("copying", files, progress, |(place, (input, record))| {
         let blocks = match stands_for(input.file.blocks, &coverage, &empty) {
-            Some(BlockRange { start, end }) => format!("{start:010}_to_{:010}", end - 1),
-            None => format!("{:010}", input.file.blocks.start),
+            _ if version.pin.is_lookup() => String::new(),
+            Some(BlockRange { start, end }) => format!("{start:010}_to_{:010}_", end - 1),
+            None => format!("{:010}_", input.file.blocks.start),
         };
-        let name = format!("{blocks}_part{place:06}.parquet");
+        let name = format!("{blocks}part{place:06}.parquet");
         let (files, schema) = (staging.files(), schema.clone());
         async move {
             let file = files.make(&name, |path| File::create(path))?;
