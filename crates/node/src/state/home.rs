@@ -10,7 +10,7 @@ use rebundle_model::state::StateVersion;
 use rebundle_model::{Epoch, FORMAT_VERSION};
 use slatedb::admin::Admin;
 use slatedb::config::{
-    CompactionWorkerOptions, CompactorOptions, GarbageCollectorDirectoryOptions,
+    CompactionWorkerOptions, CompactorOptions, CompressionCodec, GarbageCollectorDirectoryOptions,
     GarbageCollectorOptions,
 };
 use slatedb::{Db, DbBuilder, ErrorKind};
@@ -254,6 +254,8 @@ fn settings() -> slatedb::Settings {
     slatedb::Settings {
         // The writer flushes each group itself.
         flush_interval: None,
+        // Records are JSON, and their neighbours have the same fields.
+        compression_codec: Some(CompressionCodec::Zstd),
         manifest_poll_interval: POLL_INTERVAL,
         l0_sst_size_bytes: MEMTABLE_BYTES,
         max_unflushed_bytes: 8 * MEMTABLE_BYTES,

@@ -28,8 +28,32 @@ async fn flush(state: &State, changes: impl Iterator<Item = Change>) {
     sleep(Duration::from_secs(1)).await;
 }
 
+/// Random, so that they are as large in the store.
 fn records(count: usize, bytes: usize) -> impl Iterator<Item = Change> {
-    (0..count).map(move |place| Change { key: key(place), value: Some(vec![b'1'; bytes]) })
+    (0..count).map(move |place| Change { key: key(place), value: Some(noise(bytes)) })
+}
+
+fn noise(bytes: usize) -> Vec<u8> {
+    let mut noise = vec![0; bytes];
+    rand::fill(&mut noise[..]);
+    noise
+}
+
+#[tokio::test(start_paused = true)]
+async fn records_of_one_shape_take_a_fraction_of_their_size_in_the_store() {
+    let record = |place| {
+        let outcome = serde_json::json!({ "committed": { "rows": rand::random::<u16>() } });
+        let job = serde_json::json!({ "manifest": { "files": [] }, "outcome": outcome });
+        Change::put(key(place), &serde_json::json!({ "bundle": place, "generations": [job] }))
+    };
+    let (world, records) = (World::new().await, Vec::from_iter((0..10_000).map(record)));
+    let (store, state) = world.active("a").await;
+    let bytes: usize = records.iter().flat_map(|it| &it.value).map(Vec::len).sum();
+    flush(&state, records.into_iter()).await;
+    let before = store.table_bytes_read();
+    assert_eq!(state.scan("job/").await.unwrap().len(), 10_000);
+    let share = (store.table_bytes_read() - before) as f64 / bytes as f64;
+    assert!((0.02..0.25).contains(&share), "{share}");
 }
 
 #[tokio::test(start_paused = true)]
