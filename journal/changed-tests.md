@@ -72,6 +72,8 @@ Found by someone who wrote none of it, by reading. No fault test was removed or 
 The simulator's rule on acknowledgements had let any stored result in the other unit excuse one. A rival must now have reached the scheduler
 after the acknowledged task's lease. That holds within one unit too, where the first rule took any overlap. No one else has read this change.
 
+The two tests of the state's scans store random bytes in place of ones, since blocks are now compressed. Their limits are the same.
+
 The test that finds twin subqueries without their patch has another query, as the first one's are now read whole.
 
 A Python file now runs in each task. So the tests in `templates.rs` count the templates that tasks were forked from, where they counted

@@ -87,4 +87,4 @@ The 32 s are the shrink guard's: the slots must first make a tenth of the table'
 
 - Two fifths of the catalog's CPU are SlateDB's point reads, three or four for each commit.
 - A durable write is three requests in a row: the log, the look for a successor, and the mark.
-- An import still sends and checks its whole listing, and outcomes are kept as a record for each job.
+- An append still checks its whole listing.
