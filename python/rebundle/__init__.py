@@ -8,8 +8,18 @@ cluster.query("select count(*) from swaps")
 """
 
 from .cluster import Cluster, connect
-from .errors import Error, OutcomeUnknown, Overloaded, Refused, RunFailed
-from .shapes import Counts, ImportOptions, Run, RunOptions, Table
+from .errors import Error, OutcomeUnknown, Overloaded, RefreshFailed, Refused, RunFailed
+from .shapes import (
+    Counts,
+    ImportOptions,
+    Refresh,
+    RefreshOptions,
+    Run,
+    RunOptions,
+    StaleRange,
+    Table,
+    TableRefresh,
+)
 
 __all__ = [
     "Cluster",
@@ -18,10 +28,15 @@ __all__ = [
     "ImportOptions",
     "OutcomeUnknown",
     "Overloaded",
+    "Refresh",
+    "RefreshFailed",
+    "RefreshOptions",
     "Refused",
     "Run",
     "RunFailed",
     "RunOptions",
+    "StaleRange",
     "Table",
+    "TableRefresh",
     "connect",
 ]

@@ -6,7 +6,17 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any, Unpack, cast
 
 from .command import call, find_binary, flags
-from .shapes import Duration, ImportOptions, Run, RunOptions, StrPath, Table
+from .shapes import (
+    Duration,
+    ImportOptions,
+    Refresh,
+    RefreshOptions,
+    Run,
+    RunOptions,
+    StaleRange,
+    StrPath,
+    Table,
+)
 
 if TYPE_CHECKING:
     import pyarrow
@@ -59,6 +69,17 @@ class Cluster:
     def resume(self, run: str) -> Run:
         """Goes on with a failed or cancelled run, and does not wait for its end."""
         return cast(Run, self._call("resume", run))
+
+    def refresh(self, *tables: str, **options: Unpack[RefreshOptions]) -> Refresh:
+        """Makes the stale bundles of these tables and their inputs, and returns once all are fresh.
+
+        A known `id` attaches to its refresh, which is how to wait for one that was detached.
+        """
+        return cast(Refresh, self._call("refresh", *tables, **options))
+
+    def stale(self, table: str) -> list[StaleRange]:
+        """The blocks that a refresh may have to make."""
+        return cast(list[StaleRange], self._call("stale", table))
 
     def import_table(self, name: str, location: StrPath, **options: Unpack[ImportOptions]) -> Table:
         """Registers a file, a folder or an `s3://` prefix as a source."""

@@ -11,7 +11,7 @@ from datetime import timedelta
 from importlib import metadata
 from typing import Any
 
-from .errors import Error, OutcomeUnknown, Overloaded, Refused, RunFailed
+from .errors import Error, OutcomeUnknown, Overloaded, RefreshFailed, Refused, RunFailed
 
 log = logging.getLogger("rebundle")
 
@@ -94,5 +94,6 @@ def call(arguments: Sequence[str]) -> Any:
         raise OutcomeUnknown(f"`rebundle` ended with code {code} before it gave an answer")
     message = "".join(failure).removeprefix("error: ").rstrip()
     if code == 1 and printed:
-        raise RunFailed(message, json.loads(printed))
+        ended = json.loads(printed)
+        raise (RefreshFailed if "tables" in ended else RunFailed)(message, ended)
     raise ERRORS.get(code, Error)(message)

@@ -1,10 +1,13 @@
 """One exception for each thing that a caller can do about a failure."""
 
-from .shapes import Run
+from .shapes import Refresh, Run
 
 
 class Error(Exception):
     """The base of the others. By itself: a run was undone, or something broke on this machine."""
+
+    def __str__(self) -> str:
+        return str(self.args[0])
 
 
 class RunFailed(Error):
@@ -15,8 +18,13 @@ class RunFailed(Error):
         super().__init__(message, run)
         self.run = run
 
-    def __str__(self) -> str:
-        return str(self.args[0])
+
+class RefreshFailed(Error):
+    """A table is blocked, or the refresh was cancelled. What it committed stays."""
+
+    def __init__(self, message: str, refresh: Refresh) -> None:
+        super().__init__(message, refresh)
+        self.refresh = refresh
 
 
 class Refused(Error):

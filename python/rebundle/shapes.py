@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from datetime import timedelta
 from os import PathLike
-from typing import Any, Literal, TypedDict
+from typing import Any, Literal, NotRequired, TypedDict
 
 StrPath = str | PathLike[str]
 Blocks = str | range | Sequence[str | range]
@@ -44,6 +44,18 @@ class ImportOptions(TypedDict, total=False):
     raw_bytes: str | Sequence[str]
 
 
+class RefreshOptions(TypedDict, total=False):
+    """The flags of `rebundle refresh`."""
+
+    id: str | None
+    downstream: bool
+    using: str | None
+    allow_shrink: bool
+    dry_run: bool
+    detach: bool
+    give_up_after: Duration
+
+
 class Counts(TypedDict):
     """A run's bundles, by state."""
 
@@ -80,3 +92,28 @@ class Table(TypedDict):
     files: int
     rows: int
     bytes: int
+
+
+class StaleRange(TypedDict):
+    start: int
+    end: int
+    cause: str
+
+
+class TableRefresh(TypedDict):
+    table: str
+    state: Literal["waiting", "running", "fresh", "blocked"]
+    bundles: int
+    unchanged: int
+    runs: list[str]
+    later: list[dict[str, int]]
+    blocked_by: dict[str, str] | None
+
+
+class Refresh(TypedDict):
+    """A dry run has no `run` or `state`."""
+
+    run: NotRequired[str]
+    state: NotRequired[Literal["running", "done", "failed", "cancelled"]]
+    tables: list[TableRefresh]
+    left_out: list[str]

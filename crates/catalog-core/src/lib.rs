@@ -39,7 +39,7 @@ pub use state::sabotage::Sabotage;
 pub use state::sabotage::Sabotaged;
 pub use state::store::Records;
 pub use state::{records, summaries, writers};
-pub use views::{fates, read, repairs};
+pub use views::{fates, read, refresh, repairs};
 
 /// A refusal, or with [`ProblemKind::Unavailable`] a failure to read the records.
 pub type Result<T> = std::result::Result<T, Problem>;

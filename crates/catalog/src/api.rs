@@ -1,5 +1,7 @@
 //! The users' API, as `rebundle_model::api::tables` lists it, and the faults.
 
+pub mod refresh;
+
 use std::sync::Arc;
 
 use axum::Router;
@@ -43,6 +45,7 @@ const BYTES_PER_UPLOAD: u64 = 2 << 10;
     pin,
     listings::files_in,
     table_coverage,
+    refresh::stale,
     mend_metadata,
     crate::verify::verify,
     job,
@@ -79,6 +82,7 @@ pub fn routes(shared: Shared, collector: Arc<Collector>) -> Router {
         .route("/api/v1/tables/{table}/pin", get(pin))
         .route("/api/v1/versions/{id}/{version}", get(listings::files_in))
         .route("/api/v1/tables/{table}/coverage", get(table_coverage))
+        .route("/api/v1/tables/{table}/stale", get(refresh::stale))
         .route("/api/v1/tables/{table}/mend-metadata", post(mend_metadata))
         .route("/api/v1/tables/{table}/verify", post(crate::verify::verify))
         .route("/api/v1/tables/{table}/draft", draft)

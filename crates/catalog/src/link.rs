@@ -32,6 +32,10 @@ pub fn routes(shared: Shared) -> Router {
             link::HASHES_PATH,
             post(crate::hash_keys::of_submit).layer(DefaultBodyLimit::disable()),
         )
+        .route(
+            link::REFRESHES_PATH,
+            post(crate::api::refresh::plan).layer(DefaultBodyLimit::disable()),
+        )
         .route(link::REPAIRS_PATH, post(crate::verify::plan_repair))
         .with_state(shared)
 }

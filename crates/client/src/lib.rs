@@ -6,6 +6,7 @@
 
 mod error;
 mod http;
+mod refresh;
 mod service;
 
 use std::collections::BTreeMap;

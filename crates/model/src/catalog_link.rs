@@ -13,6 +13,7 @@ use crate::chains::Clearance;
 use crate::digest::{DigestKey, RowDigest};
 use crate::flow::Flow;
 use crate::job::{DataFile, Manifest, Outcome};
+use crate::refresh::{Mandate, Remaking};
 use crate::schema::Column;
 use crate::table::TablePin;
 use crate::{
@@ -123,6 +124,11 @@ pub struct Open {
 }
 
 impl Open {
+    pub fn remaking(&self) -> Option<&Remaking> {
+        let OpenKind::Function { mandate, .. } = &self.kind else { return None };
+        mandate.as_ref()?.remaking()
+    }
+
     pub fn rolls_back(&self) -> Option<&RunId> {
         if let OpenKind::Rollback(undone) = &self.kind { Some(undone) } else { None }
     }
@@ -151,6 +157,8 @@ pub enum OpenKind {
         meaning: u32,
         /// The target's identity, if this run creates it.
         new_table: TableId,
+        /// None for a run that was accepted before this was recorded.
+        mandate: Option<Box<Mandate>>,
     },
     /// Undoes that run, with [`Manifest::Restore`]. The catalog chooses the bundles.
     Rollback(RunId),

@@ -20,6 +20,7 @@ pub mod inspection_link;
 pub mod job;
 pub mod layout;
 pub mod plan;
+pub mod refresh;
 pub mod release;
 pub mod replay;
 pub mod schema;

@@ -29,6 +29,8 @@ pub struct ReplayPlan {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PlannedStep {
     pub run: RunId,
+    /// Which of its steps, if that run was itself a replay.
+    pub step: usize,
     pub bundles: BundleSet,
     /// Those that the run was opened with.
     pub columns: Vec<Column>,
@@ -125,6 +127,11 @@ impl ReplayStep {
 }
 
 impl StepSource {
+    /// What a step that has no choice reads.
+    pub fn read(mut self) -> TablePin {
+        self.readable.versions.pop().map_or(self.pin, |it| it.pin)
+    }
+
     fn inputs<'a>(
         &'a self,
         bundle: BundleId,

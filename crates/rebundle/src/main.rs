@@ -16,7 +16,7 @@ use std::process::ExitCode;
 use clap::{CommandFactory, Parser, Subcommand};
 use rebundle_model::{JobId, RunId, TableName};
 
-use commands::{cluster, files, query, runs, setup, submit, tables, tokens, users};
+use commands::{cluster, files, query, refresh, runs, setup, submit, tables, tokens, users};
 use global::Global;
 
 #[global_allocator]
@@ -83,6 +83,14 @@ enum Command {
     },
     /// Start a new run with an earlier run's function
     Redo(submit::RedoArgs),
+    /// Make the stale and missing bundles of tables, each with the function that it has
+    Refresh(refresh::RefreshArgs),
+    /// List the blocks of a table that a refresh may have to make, and why
+    #[command(after_help = "Example:\n  rebundle stale volume --json | jq length")]
+    Stale {
+        /// [NAMESPACE.]NAME
+        table: TableName,
+    },
     /// Undo a run, copying no data
     Rollback(submit::RollbackArgs),
     /// Undo a table's last drop, publish or import, or put it back as a run left it
@@ -196,6 +204,8 @@ async fn dispatch(command: Command, global: &Global) -> anyhow::Result<()> {
         Command::Resume { run } => runs::resume(global, &run).await,
         Command::Close { run } => runs::close(global, &run).await,
         Command::Redo(args) => submit::redo(global, args).await,
+        Command::Refresh(args) => refresh::refresh(global, args).await,
+        Command::Stale { table } => refresh::stale(global, &table).await,
         Command::Rollback(args) => submit::rollback(global, args).await,
         Command::Restore(args) => submit::restore(global, args).await,
         Command::Runs { all } => runs::list(global, all).await,

@@ -159,8 +159,13 @@ pub struct Submission {
 pub enum Submitted {
     Function(Box<CheckedRun>),
     Rollback(RunId),
-    Restore { table: TableName, to: RunId },
+    Restore {
+        table: TableName,
+        to: RunId,
+    },
     Repair(Box<crate::CheckedRepair>),
+    /// A refresh's, with what the check of its request found.
+    Pass(Box<CheckedRun>, Box<crate::refresh::PreparedPass>),
 }
 
 /// A request whose function has passed its check.

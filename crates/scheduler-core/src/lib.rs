@@ -17,6 +17,7 @@ mod meter;
 mod outbox;
 mod rare;
 mod recover;
+pub mod refresh;
 mod repair;
 mod run;
 mod runs;

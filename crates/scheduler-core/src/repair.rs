@@ -8,7 +8,7 @@ use rebundle_model::replay::{PlannedStep, ReplayPlan, ReplayStep, StepSource};
 use rebundle_model::schema::Columns;
 use rebundle_model::state::Record;
 use rebundle_model::table::TablePin;
-use rebundle_model::{BundleSet, Problem, RunId, TableId, list_ranges};
+use rebundle_model::{BundleSet, Problem, RunId, TableId, UnixMillis, list_ranges};
 
 use crate::stored::{self, FunctionSpec, Purpose, Staging};
 
@@ -31,16 +31,12 @@ impl CheckedRepair {
     ) -> Result<Self, Problem> {
         let (mut replay, mut last) = (Vec::new(), None);
         for (planned, (status, records)) in steps.into_iter().zip_eq(runs) {
-            let spec = stored::decode_run(&planned.run, records)
-                .map_err(|corrupt| Problem::unavailable(corrupt.to_string()))?;
-            let Purpose::Function(spec) = spec.0.purpose else {
-                panic!("{} made rows without a function", planned.run)
-            };
+            let spec = spec(&planned.run, records)?.of_step(planned.step);
             if spec.staging.is_some() {
-                let function = staged(&planned, *spec, runs.len())?;
+                let function = staged(&planned, spec, runs.len())?;
                 return Ok(Self { request, digest: status.digest.clone(), bundles, function });
             }
-            replay.push(step(planned, table, &spec, status)?);
+            replay.push(step(planned, table, &spec, status.submitted_at)?);
             last = Some((spec, status.digest.clone()));
         }
         let (last, digest) = last.expect("a replay has a step");
@@ -61,7 +57,8 @@ impl CheckedRepair {
             rewrite: true,
             redo: None,
             replay,
-            ..*last
+            mandate: None,
+            ..last
         };
         Ok(Self { request, digest, bundles, function })
     }
@@ -92,6 +89,7 @@ fn staged(step: &PlannedStep, spec: FunctionSpec, steps: usize) -> Result<Functi
         staging: spec.staging.map(|it| Staging::new(it.stages, it.read)),
         rewrite: true,
         redo: None,
+        mandate: None,
         ..spec
     })
 }
@@ -114,11 +112,33 @@ fn readable(
     each.collect()
 }
 
-fn step(
-    PlannedStep { run, bundles, mut columns, sources, whole }: PlannedStep,
+/// Of a run that has made rows, from the record at its [`stored::spec_key`].
+pub(crate) fn spec(run: &RunId, records: &[Record]) -> Result<FunctionSpec, Problem> {
+    let spec =
+        stored::decode_run(run, records).map_err(|it| Problem::unavailable(it.to_string()))?;
+    let Purpose::Function(spec) = spec.0.purpose else {
+        panic!("{run} made rows without a function")
+    };
+    Ok(*spec)
+}
+
+impl FunctionSpec {
+    /// As if a run that was a replay had been only this step of it.
+    fn of_step(mut self, step: usize) -> Self {
+        let Some(step) = std::mem::take(&mut self.replay).into_iter().nth(step) else {
+            return self;
+        };
+        let ReplayStep { function, lock, splitting, sources, whole, task_timeout, .. } = step;
+        let sources = sources.into_iter().map(|it| it.read()).collect();
+        Self { function, lock, splitting, sources, whole, task_timeout, ..self }
+    }
+}
+
+pub(crate) fn step(
+    PlannedStep { run, bundles, mut columns, sources, whole, .. }: PlannedStep,
     table: TableId,
     spec: &FunctionSpec,
-    status: &RunStatus,
+    submitted_at: UnixMillis,
 ) -> Result<ReplayStep, Problem> {
     let source = |pin: &TablePin| {
         let planned = sources.iter().find(|(id, _)| *id == pin.id);
@@ -142,7 +162,7 @@ fn step(
         sources: spec.sources.iter().map(source).collect(),
         columns,
         block_column: spec.block_column.clone(),
-        submitted_at: status.submitted_at,
+        submitted_at,
         task_timeout: spec.task_timeout,
     })
 }

@@ -10,6 +10,7 @@ mod driver;
 mod links;
 mod listings;
 mod metrics;
+mod refreshes;
 mod runs;
 mod server;
 mod submit;

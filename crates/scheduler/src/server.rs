@@ -12,6 +12,7 @@ use rebundle_slot::Launcher;
 use crate::api::{self, App, Health};
 use crate::driver::Core;
 use crate::listings::Listings;
+use crate::refreshes::Refreshes;
 use crate::runs::Runs;
 use crate::submit::{Checker, Submitter, Targets};
 use crate::web::sessions::Sessions;
@@ -50,11 +51,15 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let runs = Runs::new(core.clone(), state.clone());
     let checker = Checker::new(launcher, node.settings().scheduler.sample_time);
     let submitter = Submitter::new(core.clone(), runs.clone(), listings, targets, checker);
+    let refreshes =
+        Refreshes::recover(core.clone(), state.clone(), runs.clone(), submitter.clone());
+    let refreshes = refreshes.await.map_err(|error| state.explain(error))?;
     tokio::spawn(metrics::keep_current(node.clone(), core.clone()));
     let app = Arc::new(App {
         core: core.clone(),
         state: state.clone(),
         runs,
+        refreshes,
         submitter,
         catalogs,
         token,

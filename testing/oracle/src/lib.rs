@@ -4,9 +4,11 @@
 //! - `drivers` play that on the product.
 //! - `judge` knows the true chain. It asks that no row is lost or doubled, that neither a repair
 //!   nor a refusal changes one, and that plain work is never refused.
+//! - `refreshes` has histories and a judge of its own, on the same product.
 
 mod drivers;
 mod judge;
+pub mod refreshes;
 mod scenes;
 mod script;
 

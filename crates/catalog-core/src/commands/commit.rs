@@ -15,7 +15,8 @@ use rebundle_model::{BundleId, JobId, RunId, TableId, UnixMillis};
 
 use self::ruling::Ruling;
 use crate::commands::evolution::Makers;
-use crate::commands::{repair, runs, undo};
+use crate::commands::remake::Setbacks;
+use crate::commands::{remake, repair, runs, undo};
 use crate::guards::erasure::Swaps;
 use crate::guards::staged::{Checked, ToCheck, Verdict};
 use crate::lineage::history::History;
@@ -40,6 +41,7 @@ pub struct CommitTxn<'t, 'a> {
     /// For each run that reads its own target, the version that it reads.
     updates: BTreeMap<RunId, TableVersion>,
     makers: Makers,
+    setbacks: Setbacks,
     erasure: Swaps,
     /// The swaps that their tables' summaries do not show yet.
     swapped: BTreeMap<TableId, BTreeMap<BundleId, Extent>>,
@@ -64,9 +66,19 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
         txn.preload(
             outcomes.chain(partitions).chain(summaries::keys_above(bundles).map(Into::into)),
         )?;
-        let (histories, updates, makers, erasure, swapped) = Default::default();
-        let mut loaded =
-            Self { txn, sabotaged, runs, tables, histories, updates, makers, erasure, swapped };
+        let (histories, updates, makers, setbacks, erasure, swapped) = Default::default();
+        let mut loaded = Self {
+            txn,
+            sabotaged,
+            runs,
+            tables,
+            histories,
+            updates,
+            makers,
+            setbacks,
+            erasure,
+            swapped,
+        };
         loaded.load_histories(commits)?;
         loaded.load_origins(commits)?;
         let jobs =
@@ -103,7 +115,8 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
         for (run, _) in load::runs(self.txn, newer.iter())?.values() {
             let writer = self.txn.find(&keys::writer(run.opened.table, run.opened.seq))?;
             let is_repair = writer.is_some_and(|it| it.recipe().is_some_and(|it| it.is_repair));
-            entangled.extend((run.builds_on_target() || is_repair).then_some(run.opened.table));
+            let may_keep_rows = run.builds_on_target() || is_repair || run.remakes.is_some();
+            entangled.extend(may_keep_rows.then_some(run.opened.table));
         }
         for table in entangled {
             self.histories.insert(table, History::load(self.txn, table)?);
@@ -242,7 +255,7 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
             && new.same_since.is_some()
             && self.makers.differ_in_type(self.txn, [old, new])?
         {
-            new.same_since = None;
+            (new.same_since, new.same_since_remake) = (None, None);
         }
         let content = content.clone();
         let (run, progress) = self.runs.get_mut(&job.run).expect("the run was ruled on");
@@ -262,11 +275,16 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
             totals.rows += new.rows();
             totals.bytes += new.bytes();
         }
+        let mut seq = run.opened.seq;
+        if let Some(terms) = &run.remakes {
+            seq = replaced.iter().map(|it| it.seq).fold(terms.remade.recipe[0], Ord::max);
+            remake::note_swap(self.txn, table.id, job, &terms.remade)?;
+        }
         // The replaced content's reference moves from the partition to this step.
         self.txn.advance(table, StepKind::Swap { bundle: job.bundle, replaced });
         progress.first_swap.get_or_insert(table.version);
         content.iter().try_for_each(|content| self.makers.admit(self.txn, table, content))?;
-        let held = Held { job: job.clone(), seq: run.opened.seq, version: table.version, content };
+        let held = Held { job: job.clone(), seq, version: table.version, content };
         self.txn.put(keys::partition(table.id, job.bundle), &held);
         self.swapped.entry(table.id).or_default().insert(job.bundle, Extent::of(&held));
         Ok(())
@@ -285,6 +303,8 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
         let mut restored = Vec::new();
         let own = content.as_ref().filter(|content| content.made_by() == job);
         let same_since = own.and_then(|content| content.same_since.clone());
+        let same_since_remake = own.and_then(|content| content.same_since_remake);
+        let remade = own.and_then(|content| content.remade.clone());
         let kept_from = own.map(|content| content.staged_by.clone()).filter(|it| it != job);
         match content {
             Some(content) if content.staged_by == *job => jobs.references = 1,
@@ -304,12 +324,19 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
             restored,
             kept_from,
             same_since,
+            same_since_remake,
+            remade,
         });
         self.txn.put(key, &jobs);
 
         if !outcome.allows_successor() && !matches!(outcome, Outcome::Conflicted { .. }) {
             let (run, progress) = self.runs.get_mut(&job.run).expect("the run was ruled on");
             progress.settled += 1;
+            if let Some(TableKind::Target(target)) =
+                self.tables.get_mut(&run.opened.table).map(|it| &mut it.kind)
+            {
+                target.turn += u64::from(run.repairs.is_none() && run.remakes.is_none());
+            }
             if let Some(history) = self.histories.get_mut(&run.opened.table) {
                 history.take_effect(run.opened.seq);
             }

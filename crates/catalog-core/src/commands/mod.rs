@@ -15,6 +15,7 @@ pub mod kinds;
 pub mod late_counts;
 pub mod pending_censuses;
 pub mod recheck;
+pub mod remake;
 pub mod repair;
 pub mod requests;
 pub mod reservations;

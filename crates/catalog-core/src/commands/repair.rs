@@ -99,7 +99,11 @@ pub(crate) fn way_on(
     blocks: &str,
 ) -> Result<String> {
     let bases = history.bases_of(marks::marked(&BundleSet::from_iter([bundle]), run));
-    let runs = || bases.of(bundle).iter().rev().map(|it| &history.get(*it).run);
+    let steps = match records.find(&keys::remake(history.table, run))? {
+        Some(remake) => remake.steps.into_iter().map(|(run, _)| run).collect_vec(),
+        None => bases.of(bundle).iter().rev().copied().collect(),
+    };
+    let runs = || steps.iter().map(|it| &history.get(*it).run);
     let TableKind::Target(target) = records.require(&keys::table(history.table))?.kind else {
         panic!("a run wrote to a source")
     };
@@ -136,8 +140,7 @@ pub(crate) fn rule(
             if known.iter().any(|it| it.has_same_rows(*digest))
                 || sabotaged.by(Sabotage::RepairWithAnyRows) =>
         {
-            let (staged_by, files, digest) = (job.clone(), files.clone(), Some(*digest));
-            return Ok(Ok(Content { staged_by, files, kept_by: None, digest, same_since: None }));
+            return Ok(Ok(Content::staged(job.clone(), files.clone(), Some(*digest))));
         }
         Rows::Retained(known, _) if known.is_empty() => NO_DIGEST,
         Rows::Retained(..) => OTHER_ROWS,

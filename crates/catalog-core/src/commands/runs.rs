@@ -7,12 +7,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use rebundle_model::api::runs::Redo;
 use rebundle_model::catalog_link::{Call, CallAnswer, Open, OpenKind, Opened, RequestId};
 use rebundle_model::flow::Flow;
+use rebundle_model::refresh::Mandate;
 use rebundle_model::schema::Column;
 use rebundle_model::table::{TablePin, TableVersion};
 use rebundle_model::{Problem, RunId, RunSeq, TableId, TableName, size};
 
 use crate::commands::undo::Plan;
-use crate::commands::{collect, evolution, recheck, repair, reservations, unchanged, undo};
+use crate::commands::{collect, evolution, recheck, remake, repair, reservations, unchanged, undo};
 use crate::guards::redo::Newcomer;
 use crate::guards::{chains, columns, overwrites, redo, redo_sources, revisions, shrink};
 use crate::lineage::whole;
@@ -20,6 +21,7 @@ use crate::lineage::{coverage, givers, inputs, provenance};
 use crate::state::records::{
     Area, FinishedRun, Guard, Progress, Run, Schema, Table, TableKind, Target, Totals, Use,
 };
+use crate::state::remakes::Terms;
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
 use crate::state::writers::{Act, Application, Recipe, Writer};
@@ -121,7 +123,11 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
             other_digests,
             meaning,
             new_table,
+            mandate,
         } => {
+            if let Some(remaking) = request.remaking() {
+                remake::refuse_if_outdated(remaking, request, existing.as_ref())?;
+            }
             let redo = redo.as_ref();
             let other_digests = &redo::digests(txn, redo, request, other_digests)?;
             let input = |pin, request: &Open| match redo {
@@ -160,6 +166,9 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
                 redo_from: redo.filter(|_| redo_of.is_none()).map(|it| it.run.clone()),
                 is_repair: false,
                 meaning: *meaning,
+                asked: mandate.as_deref().and_then(Mandate::ask).cloned(),
+                is_at_tip: coverage::ends_with(txn, sources, &request.bundles)?,
+                builds_on: remake::read_by(txn, sources, existing.as_ref(), &request.bundles)?,
             };
             let table = match existing {
                 Some(mut table) => {
@@ -171,17 +180,27 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
                         block_column,
                         *evolve_schema,
                     )?);
-                    Newcomer {
-                        records: txn,
-                        table: &table,
-                        request,
-                        recipe: &recipe,
-                        redo,
-                        other_digests,
+                    // A remake only gives bundles the rows that users' runs have decided on.
+                    if request.remaking().is_none() {
+                        remake::refuse_if_overtaken(txn, &table, &recipe, &request.bundles)?;
+                        Newcomer {
+                            records: txn,
+                            table: &table,
+                            request,
+                            recipe: &recipe,
+                            redo,
+                            other_digests,
+                        }
+                        .check()?;
+                        let origin = redo.map(|it| &it.run);
+                        evolution::refuse_to_erase(
+                            txn,
+                            &table,
+                            &request.bundles,
+                            left_null,
+                            origin,
+                        )?;
                     }
-                    .check()?;
-                    let origin = redo.map(|it| &it.run);
-                    evolution::refuse_to_erase(txn, &table, &request.bundles, left_null, origin)?;
                     table
                 }
                 None => create_target(txn, request, *new_table, columns, block_column),
@@ -219,16 +238,22 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
     let seq = reservations::take(txn, request, table.id, place)?;
     let rows_before = Some(overwrites::rows(txn, &table, &request.bundles, seq)?);
     let TableKind::Target(target) = &mut table.kind else { panic!("a run wrote to a source") };
-    if txn.find(&keys::run(&target.newest_run))?.is_some_and(|newest| newest.opened.seq > seq) {
-        txn.rare(Rare::OpenedBehindNewerRun);
+    if let (Some(remaking), Act::Function(read)) = (request.remaking(), &act) {
+        remake::record(txn, (&request.run, seq), remaking, read)?;
     } else {
-        target.newest_run = request.run.clone();
+        if txn.find(&keys::run(&target.newest_run))?.is_some_and(|newest| newest.opened.seq > seq) {
+            txn.rare(Rare::OpenedBehindNewerRun);
+        } else {
+            target.newest_run = request.run.clone();
+        }
+        target.turn += 1;
+        let writer =
+            Writer { run: request.run.clone(), seq, bundles: request.bundles.clone(), act };
+        txn.put(keys::writer(table.id, seq), &writer);
     }
     let columns = written.unwrap_or_else(|| target.columns().to_vec());
     let digest_key = unchanged::key(txn, config.fresh_key)?;
     let opened = Opened { seq, table: table.id, rows_before, columns, digest_key, undoing };
-    let writer = Writer { run: request.run.clone(), seq, bundles: request.bundles.clone(), act };
-    txn.put(keys::writer(table.id, seq), &writer);
     revisions::raise(txn, keys::name_revision(&table.name))?;
     txn.put(keys::table(table.id), &table);
     let run = record(txn, request, &opened, &pins, rolls_back);
@@ -255,6 +280,7 @@ pub(crate) fn record(
         bundles: request.bundles.clone(),
         sources: pins.keys().copied().collect(),
         rolls_back,
+        remakes: request.remaking().map(|it| Terms::of(it, opened.seq)),
         repairs: if let OpenKind::Repair { of, .. } = &request.kind {
             Some(of.clone())
         } else {
@@ -270,7 +296,8 @@ pub(crate) fn record(
     }
     txn.put(keys::run(id), &run);
     txn.put(keys::open_run(id), id);
-    let guard = request.guarded.then(Guard::default);
+    // No older run can add rows beneath a remake, so its release is all that it needs.
+    let guard = (request.guarded && run.remakes.is_none()).then(Guard::default);
     txn.put(keys::progress(id), &Progress { guard, ..Progress::default() });
     collect::schedule(txn, Area::Run(opened.table, id.clone()));
     txn.note(Note::Opened(id.clone(), opened.seq));
@@ -304,6 +331,7 @@ fn create_target(
             schemas: vec![Schema { since: version, columns }],
             last_field_id,
             newest_run: request.run.clone(),
+            turn: 0,
         }),
         block_column: block_column.into(),
         version,

@@ -70,14 +70,15 @@ pub fn content(
     let same =
         now.filter(|now| now.digest().zip(digest).is_some_and(|(its, own)| its.is_identical(own)));
     // With more blocks behind them, the same rows say more, and a table made from them is stale.
-    let same_since = match same {
-        Some(same) if coverage::same_blocks(txn, [same.made_by(), job])? => {
-            Some(same.changed_by().clone())
-        }
+    let since = match same {
+        Some(same) if coverage::same_blocks(txn, [same.made_by(), job])? => Some(same),
         _ => None,
     };
-    let files = manifest.files().to_vec();
-    let staged = Content { staged_by: job.clone(), files, kept_by: None, digest, same_since };
+    let staged = Content {
+        same_since: since.map(|it| it.changed_by().clone()),
+        same_since_remake: since.and_then(Content::changed_by_remake),
+        ..Content::staged(job.clone(), manifest.files().to_vec(), digest)
+    };
     if !matches!(manifest, Manifest::Unchanged(_)) {
         return Ok(Some(staged));
     }
@@ -92,10 +93,18 @@ pub fn content(
 
 /// What a function's committed job put in its bundle, from its record.
 pub fn committed_by(id: JobId, job: Job) -> Content {
-    let Job { manifest, restored, kept_from, same_since, .. } = job;
+    let Job { manifest, restored, kept_from, same_since, same_since_remake, remade, .. } = job;
     let (staged_by, files, kept_by) = match kept_from {
         Some(origin) => (origin, restored, Some(id)),
         None => (id, manifest.files().to_vec(), None),
     };
-    Content { staged_by, files, kept_by, digest: manifest.digest(), same_since }
+    Content {
+        staged_by,
+        files,
+        kept_by,
+        digest: manifest.digest(),
+        same_since,
+        same_since_remake,
+        remade,
+    }
 }

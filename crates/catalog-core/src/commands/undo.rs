@@ -16,7 +16,7 @@ use rebundle_model::{
 };
 
 use crate::commands::evolution::Makers;
-use crate::commands::{restore, unchanged};
+use crate::commands::{remake, restore, unchanged};
 use crate::guards::overwrites::BUNDLES_PER_SCAN;
 use crate::lineage::half_rewritten;
 use crate::lineage::history::History;
@@ -32,6 +32,9 @@ use crate::{Records, Result};
 
 /// Of a bundle's standing runs, the newest few are all that an undo mostly has to look at.
 const RUNS_READ_AHEAD: usize = 3;
+const OF_A_REFRESH: &str =
+    "it is part of a refresh, whose rows belong to the runs that it replayed";
+const NAME_A_RUN: &str = "name one of the runs that `rebundle table` lists";
 const RERUN: &str = "run the function that you want over those blocks instead";
 
 /// A rollback or a restore that may open.
@@ -101,6 +104,16 @@ impl Obstacle {
 }
 
 impl Plan {
+    /// Adds the bundles that a refresh has made with the function of a run to undo.
+    fn with_remakes(mut self, records: &dyn Records, seq: RunSeq) -> Result<Self> {
+        let (run, bundles, act) = (self.subject.0.clone(), BundleSet::default(), self.act.clone());
+        let history =
+            History::load(records, self.table.id)?.with(Writer { run, seq, bundles, act });
+        let remade = remake::undone(records, &self.table, &history)?;
+        self.undoing.bundles = self.undoing.bundles.union(&remade);
+        Ok(Self { concerns: self.concerns.union(&remade), ..self })
+    }
+
     /// Refuses an undo that would leave some bundle with the wrong rows.
     pub fn check(&self, txn: &Txn, run: &RunId, seq: RunSeq) -> Result<()> {
         let (bundles, act) = (self.undoing.bundles.clone(), self.act.clone());
@@ -160,7 +173,9 @@ pub(crate) fn preload<'h>(
     txn: &mut Txn,
     bundles: impl Iterator<Item = (&'h History, BundleId)>,
 ) -> Result<()> {
-    let due = bundles.flat_map(|(history, bundle)| {
+    let bundles = bundles.collect_vec();
+    txn.preload(bundles.iter().map(|(history, it)| keys::last_remakes(history.table, *it)))?;
+    let due = bundles.into_iter().flat_map(|(history, bundle)| {
         let standing = history.standing_in(bundle).take(RUNS_READ_AHEAD);
         standing.map(move |(writer, _)| keys::jobs(&writer.run, bundle))
     });
@@ -178,6 +193,8 @@ pub(crate) fn plan_rollback(records: &dyn Records, id: &RunId, name: &TableName)
     if let Some(of) = &run.repairs {
         return Err(refuse("it is a repair, and changed no rows")
             .hint(format!("`rebundle rollback {of}` undoes the run that made them")));
+    } else if run.remakes.is_some() {
+        return Err(refuse(OF_A_REFRESH).hint(NAME_A_RUN));
     }
     let Some(table) = table_of(records, &run, name)? else {
         let why = format!("`{name}` has since been dropped or published");
@@ -193,14 +210,9 @@ pub(crate) fn plan_rollback(records: &dyn Records, id: &RunId, name: &TableName)
         return Err(refuse("the versions that it replaced have expired").hint(RERUN));
     }
     let (seq, undoing) = (run.opened.seq, Undoing { bundles, runs: vec![id.clone()] });
-    Ok(Plan {
-        table,
-        subject: (id.clone(), seq),
-        act: Act::Rollback(seq),
-        undoing,
-        concerns: run.bundles,
-        cannot,
-    })
+    let (subject, act) = ((id.clone(), seq), Act::Rollback(seq));
+    let plan = Plan { table, subject, act, undoing, concerns: run.bundles, cannot };
+    plan.with_remakes(records, RunSeq(u64::MAX))
 }
 
 /// `own` is the restore's place in the order of runs. It spares those that were sent after it.
@@ -216,6 +228,8 @@ pub(crate) fn plan_restore(
     if let Some(of) = &run.repairs {
         return Err(refuse("it is a repair, and changed no rows")
             .hint(format!("name the run whose rows you want, such as `{of}`")));
+    } else if run.remakes.is_some() {
+        return Err(refuse(OF_A_REFRESH).hint(NAME_A_RUN));
     }
     let Some(table) = table_of(records, &run, name)? else {
         return Err(refuse("that run wrote another table").hint(way_back(records, &run, name)?));
@@ -246,14 +260,8 @@ pub(crate) fn plan_restore(
     }
     let concerns = BundleSet::covering(ranges);
     let undoing = Undoing { bundles: concerns.clone(), runs: later.into_keys().collect() };
-    Ok(Plan {
-        table,
-        subject: (to.clone(), seq),
-        act: Act::Restore(seq),
-        undoing,
-        concerns,
-        cannot,
-    })
+    let (subject, act) = ((to.clone(), seq), Act::Restore(seq));
+    Plan { table, subject, act, undoing, concerns, cannot }.with_remakes(records, own)
 }
 
 /// For a run whose table no longer has this name.
@@ -279,6 +287,7 @@ pub(crate) fn due(
     history: &History,
     bundle: BundleId,
 ) -> Result<std::result::Result<Option<Content>, Obstacle>> {
+    let remade = last_remade(records, history, bundle)?;
     let (mut newest, mut passed) = (None, None);
     // An update that has been passed, and the run whose rows it read.
     let mut update: Option<(&RunId, Option<RunSeq>)> = None;
@@ -299,6 +308,9 @@ pub(crate) fn due(
             return Ok(Err(Obstacle::Redo(run.clone())));
         }
         if newest.is_none() {
+            if let Some((_, content)) = remade.as_ref().filter(|(of, _)| *of >= age) {
+                return Ok(Ok(Some(content.clone())));
+            }
             newest = match content_of(records, run, jobs)? {
                 Ok(content) => Some(content),
                 Err(fate) => {
@@ -311,11 +323,30 @@ pub(crate) fn due(
         if update.is_none() {
             break;
         }
+        if let Some(recipe) = update.and_then(|(_, read)| history.recipe_of_remake(read?)) {
+            let stands = remake::stands(records, history, recipe, age, bundle)?;
+            return Ok(if stands { Ok(newest) } else { Err(Obstacle::Update(run.clone())) });
+        }
     }
     Ok(match update {
         Some((update, Some(_))) => Err(Obstacle::Update(update.clone())),
-        Some((_, None)) | None => Ok(newest),
+        Some((_, None)) | None => Ok(newest.or(remade.map(|(_, content)| content))),
     })
+}
+
+/// The retained rows that a refresh last made with the newest recipe that stands, and its newest run.
+fn last_remade(
+    records: &dyn Records,
+    history: &History,
+    bundle: BundleId,
+) -> Result<Option<(RunSeq, Content)>> {
+    for (of, run) in remake::standing(records, history, bundle)?.into_iter().rev() {
+        let jobs = records.require(&keys::jobs(&run, bundle))?;
+        if let Ok(content) = content_of(records, &run, jobs)? {
+            return Ok(Some((of, content)));
+        }
+    }
+    Ok(None)
 }
 
 fn content_of(

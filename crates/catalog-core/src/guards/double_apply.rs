@@ -58,8 +58,8 @@ impl Change<'_> {
             let is_alike =
                 |run| hashes(&history.recipe(run).digest).any(|it| self.hashes.contains(it));
             then.extend(is_own.then(|| (opened.seq, self.origin.bundles.clone())));
-            let now = ancestry::runs_behind(history, now);
-            let then = ancestry::runs_behind(history, then);
+            let now = ancestry::runs_behind(records, history, now)?;
+            let then = ancestry::runs_behind(records, history, then)?;
             for (run, new) in beyond(history, &now, &then) {
                 if is_own && !is_origin(run) && self.is_earlier_text(history, run, &new)? {
                     return Ok(true);
@@ -123,7 +123,7 @@ impl Change<'_> {
             let ancestry = makers::ancestry_elsewhere(self.records, origin, input, &bundles)?;
             had.extend(ancestry.runs_of(history.table, &bundles));
         }
-        let had = ancestry::runs_behind(history, had);
+        let had = ancestry::runs_behind(self.records, history, had)?;
         Ok(!beyond(history, &[(run, bundles)].into(), &had).is_empty())
     }
 }

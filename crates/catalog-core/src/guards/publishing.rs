@@ -89,7 +89,7 @@ fn staged_in(
     for (run, its) in ancestry.runs_of(between, &staged.clone()) {
         let marks = marks::marked(&its, run);
         let bases = history.bases_of(makers::of_marks(records, &newest, &history, &marks)?);
-        let lowest = bases.iter().map(|(it, basis)| (it.start..it.end, basis[basis.len() - 1].0));
+        let lowest = bases.lowest_makers().map(|(it, run)| (it.start..it.end, run.0));
         let lowest = history.bases_of(lowest.collect::<MarkMap>());
         let from_old = ancestry::behind(records, &history, &lowest)?.made_from(old.id);
         let all = ancestry::behind(records, &history, &bases)?;

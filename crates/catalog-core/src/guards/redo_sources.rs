@@ -3,13 +3,13 @@
 use rebundle_model::api::runs::Redo;
 use rebundle_model::catalog_link::Open;
 use rebundle_model::table::TablePin;
-use rebundle_model::{Problem, TableName};
+use rebundle_model::{Problem, RunId, TableName};
 
 use crate::guards::double_apply::Change;
 use crate::guards::redo::{ANOTHER_RUN, redone};
 use crate::lineage::inputs;
 use crate::state::marks::Input;
-use crate::state::records::Run;
+use crate::state::records::{Run, Table};
 use crate::state::store::Typed;
 use crate::state::writers::hashes;
 use crate::state::{keys, load};
@@ -18,23 +18,23 @@ use crate::{Records, Result};
 /// The table that a redo's function means by a `name`, pinned under that name.
 pub(crate) fn source(records: &dyn Records, redo: &Redo, name: &TableName) -> Result<TablePin> {
     let table = match input_of(records, &redone(records, redo)?, name)? {
-        Some(then) => {
-            let read = load::whole_table(records, then.id)?.filter(|it| it.retired.is_none());
-            match (read, then.table_now(records)?) {
-                (Some(read), Some(now)) if read.id != now.id => {
-                    return Err(Problem::conflict(format!(
-                        "the `{name}` that run `{}` read is `{}` now, and another table has its name",
-                        redo.run, read.name
-                    ))
-                    .hint("give `rebundle run` the function, with the source that you mean"));
-                }
-                (read, now) => read.or(now),
-            }
-        }
-        None => None,
+        Some(then) => in_place_of(records, &redo.run, &then)?,
+        None => load::table(records, name)?,
     };
-    let table = table.map_or_else(|| load::table(records, name), Ok)?;
     Ok(TablePin { name: name.clone(), ..table.pin() })
+}
+
+/// The table that a run's function would now read, where it read that one `then`.
+pub(crate) fn in_place_of(records: &dyn Records, run: &RunId, then: &Input) -> Result<Table> {
+    let read = load::whole_table(records, then.id)?.filter(|it| it.retired.is_none());
+    match (read, then.table_now(records)?) {
+        (Some(read), Some(now)) if read.id != now.id => Err(Problem::conflict(format!(
+            "the `{}` that run `{run}` read is `{}` now, and another table has its name",
+            then.name, read.name
+        ))
+        .hint("give `rebundle run` the function, with the source that you mean")),
+        (read, now) => read.or(now).map_or_else(|| load::table(records, &then.name), Ok),
+    }
 }
 
 /// What a redo reads of a source. Refused if that has its origin's change already.

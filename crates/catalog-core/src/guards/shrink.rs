@@ -29,6 +29,11 @@ pub fn release(txn: &mut Txn, id: &RunId, made: &[(BundleId, u64)]) -> Result<Ro
         before: replaced.iter().map(|it| it.rows).sum(),
         after: made.iter().filter(|(bundle, _)| !spared.contains(*bundle)).map(|it| it.1).sum(),
     };
+    // Its table's other stale bundles may be about to shrink too, so their rows count as lost.
+    if let Some(whole) = run.remakes.map(|it| it.premise.rows) {
+        let whole = RowCount { after: whole.after + count.after, ..whole };
+        return Ok(if count.shrinks() { whole } else { count });
+    }
     // A late copy of an earlier call takes nothing back.
     if !count.shrinks() && progress.first_swap.is_none() && !progress.closed {
         let guard = progress.guard.get_or_insert_default();

@@ -4,10 +4,12 @@ use std::collections::BTreeMap;
 
 use rebundle_model::{BundleSet, RunSeq};
 
+use crate::lineage::applied::{self, Applied};
 use crate::lineage::history::{Bases, History};
-use crate::state::ancestry::Ancestry;
+use crate::state::ancestry::{Ancestry, unite};
 use crate::state::records::{Table, TableKind};
-use crate::state::summaries;
+use crate::state::store::Typed;
+use crate::state::{keys, summaries};
 use crate::{Records, Result};
 
 /// Of a table's present rows.
@@ -23,8 +25,8 @@ pub(crate) fn of(records: &dyn Records, table: &Table) -> Result<Ancestry> {
 /// Of the rows with these `bases`. An update's own table is followed through the basis.
 pub(crate) fn behind(records: &dyn Records, history: &History, bases: &Bases) -> Result<Ancestry> {
     let mut parts = Vec::new();
-    for (run, bundles) in bases.by_run() {
-        let others = history.get(run).inputs().iter().filter(|it| it.id != history.table);
+    for Applied { recipe, bundles, .. } in applied::of(records, history, bases)? {
+        let others = recipe.inputs.iter().filter(|it| it.id != history.table);
         parts.extend(others.map(|input| (input.ancestry.clone(), bundles.clone())));
     }
     Ancestry::joined(records, &parts)
@@ -34,17 +36,34 @@ pub(crate) fn behind(records: &dyn Records, history: &History, bases: &Bases) ->
 pub(crate) type Runs = BTreeMap<RunSeq, BundleSet>;
 
 /// These runs of a table, and its others whose rows they read, directly or through other tables.
-pub(crate) fn runs_behind(history: &History, mut pending: Vec<(RunSeq, BundleSet)>) -> Runs {
-    let mut found = Runs::new();
+/// A remake counts as the runs of its recipe.
+pub(crate) fn runs_behind(
+    records: &dyn Records,
+    history: &History,
+    mut pending: Vec<(RunSeq, BundleSet)>,
+) -> Result<Runs> {
+    let (mut found, mut replayed) = (Runs::new(), Runs::new());
     while let Some((run, bundles)) = pending.pop() {
         let known = found.entry(run).or_default();
         let bundles = bundles.difference(known);
         *known = known.union(&bundles);
-        let Some(writer) = history.find(run).filter(|_| !bundles.is_empty()) else { continue };
-        pending.extend(history.read_by(run, &bundles));
-        for input in writer.inputs().iter().filter(|it| it.id != history.table) {
+        let mut inputs = Vec::new();
+        if bundles.is_empty() {
+            continue;
+        } else if let Some(writer) = history.find(run) {
+            pending.extend(history.read_by(run, &bundles));
+            inputs.extend_from_slice(writer.inputs());
+        } else if let Some(remake) = records.find(&keys::remake(history.table, run))? {
+            for (step, recipe) in remake.steps {
+                unite(&mut replayed, step, &bundles);
+                inputs.extend(recipe.inputs);
+            }
+        }
+        for input in inputs.iter().filter(|it| it.id != history.table) {
             pending.extend(input.ancestry.runs_of(history.table, &bundles));
         }
     }
-    found
+    found.retain(|run, _| history.find(*run).is_some());
+    replayed.iter().for_each(|(&run, its)| unite(&mut found, run, its));
+    Ok(found)
 }

@@ -1,11 +1,12 @@
 //! Where a run only copied its source, by the digests of both.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use rebundle_model::digest::RowDigest;
 use rebundle_model::job::Outcome;
 use rebundle_model::{BundleId, BundleSet, RunId, RunSeq};
 
+use crate::lineage::applied;
 use crate::state::long_reads::long_read;
 use crate::state::records::Jobs;
 use crate::state::store::Typed;
@@ -22,10 +23,10 @@ pub fn copied(records: &dyn Records, writer: &Writer, bundles: &BundleSet) -> Re
 fn compare(records: &dyn Records, writer: &Writer, bundles: &BundleSet) -> Result<BundleSet> {
     let (inputs, run) = (writer.inputs(), load::run(records, &writer.run)?);
     let ([input], [_]) = (inputs, &run.sources[..]) else { return Ok(BundleSet::default()) };
-    let (marks, mut read) = (input.marks.map(), BTreeMap::new());
-    for mark in marks.iter().map(|(_, mark)| RunSeq(*mark)).collect::<BTreeSet<_>>() {
-        if let Some(maker) = records.find(&keys::writer(input.id, mark))? {
-            read.extend(digests(records, &maker.run, &marks::with_mark(&marks, mark, bundles))?);
+    let mut read = BTreeMap::new();
+    for (mark, its) in marks::by_mark(&marks::within(&input.marks.map(), bundles)) {
+        if let Some(maker) = applied::marker(records, input.id, RunSeq(mark))? {
+            read.extend(digests(records, &maker, &its)?);
         }
     }
     let made = digests(records, &writer.run, &read.keys().copied().collect())?;
@@ -36,7 +37,7 @@ fn compare(records: &dyn Records, writer: &Writer, bundles: &BundleSet) -> Resul
 }
 
 /// Each that is known of what a run has committed in `bundles`.
-fn digests(
+pub(super) fn digests(
     records: &dyn Records,
     run: &RunId,
     bundles: &BundleSet,

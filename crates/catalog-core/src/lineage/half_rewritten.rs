@@ -8,8 +8,10 @@ use rebundle_model::table::TableVersion;
 use rebundle_model::{BundleSet, Problem, RunSeq, TableName, list_ranges};
 
 use crate::lineage::ancestry::Runs;
+use crate::lineage::applied::{self, Applied};
 use crate::lineage::history::{Bases, History};
 use crate::lineage::reach;
+use crate::state::ancestry::unite;
 use crate::state::records::{Table, TableKind};
 use crate::state::writers::{Recipe, hashes, is_one_build};
 use crate::state::{load, summaries};
@@ -19,13 +21,22 @@ pub(crate) struct Leftover {
     pub bundles: BundleSet,
     /// The run whose rows should be there or, if it is undone, should not.
     pub run: RunSeq,
+    /// They are that run's, but a refresh has made its others from other input.
+    is_of_a_refresh: bool,
 }
 
 impl Leftover {
+    fn new(run: RunSeq, bundles: BundleSet) -> Self {
+        Self { bundles, run, is_of_a_refresh: false }
+    }
+
     pub fn reason(&self, history: &History) -> String {
         let run = &history.get(self.run).run;
         match history.undoer(self.run) {
             Some(by) => format!("run `{}` has not undone the rows of `{run}` there", by.run),
+            None if self.is_of_a_refresh => {
+                "a refresh has not replaced the older rows there".into()
+            }
             None => format!("run `{run}` has not replaced the older rows there"),
         }
     }
@@ -39,6 +50,7 @@ impl Leftover {
         let (blocks, run) = (list_ranges(self.bundles.ranges()), &history.get(self.run).run);
         let hint = match history.undoer(self.run) {
             Some(_) => format!("roll `{run}` back again, or run a function over those `--blocks`"),
+            None if self.is_of_a_refresh => format!("finish it with `rebundle refresh {name}`"),
             None => format!(
                 "finish it with `rebundle resume {run}` or a new run over those `--blocks`, or undo \
                  it with `rebundle rollback {run}`"
@@ -59,11 +71,12 @@ pub(crate) fn leftovers(
 ) -> Result<Vec<Leftover>> {
     let mut found = Vec::new();
     for (run, bundles) in bases.by_run() {
-        found.extend(history.undone_origins(run).map(|origin| Leftover {
-            run: origin.seq,
-            bundles: bundles.intersection(&origin.bundles),
-        }));
-        found.extend(history.undoer(run).map(|_| Leftover { run, bundles }));
+        found.extend(
+            history
+                .undone_origins(run)
+                .map(|origin| Leftover::new(origin.seq, bundles.intersection(&origin.bundles))),
+        );
+        found.extend(history.undoer(run).map(|_| Leftover::new(run, bundles)));
     }
 
     let missed = history.standing().map(|(it, _)| (it, history.missed_by(it.seq, bases)));
@@ -92,10 +105,26 @@ pub(crate) fn leftovers(
         let is_mixed = |basis: &[RunSeq]| {
             !basis.iter().filter(|it| history.age(**it) < writer.seq).all(is_alike)
         };
-        found.push(Leftover { run: writer.seq, bundles: bases.bundles(&bundles, is_mixed) });
+        found.push(Leftover::new(writer.seq, bases.bundles(&bundles, is_mixed)));
+    }
+    if bases.by_run().keys().any(|it| can_move_rows(history.recipe(*it))) {
+        found.extend(of_refreshes(applied::of(records, history, bases)?));
     }
     found.retain(|it| !it.bundles.is_empty());
     Ok(found)
+}
+
+/// Where a function that can move rows has read other input than in its last remake.
+fn of_refreshes(mut applied: Vec<Applied>) -> Vec<Leftover> {
+    applied.retain(|it| can_move_rows(&it.recipe));
+    let read =
+        |it: &Applied| it.recipe.whole.iter().map(|it| (it.id, it.marks.clone())).collect_vec();
+    let remade = applied.iter().filter(|it| it.remake.is_some());
+    let last: BTreeMap<_, _> = remade.map(|it| (it.run, read(it))).collect();
+    applied.retain(|it| last.get(&it.run).is_some_and(|last| *last != read(it)));
+    let leftover =
+        |it: Applied| Leftover { is_of_a_refresh: true, ..Leftover::new(it.run, it.bundles) };
+    applied.into_iter().map(leftover).collect()
 }
 
 /// As a group or a window does: one bundle's input decides whether another gets a row.
@@ -140,18 +169,21 @@ pub(crate) fn refuse_while_half_repaired(
 
 /// The runs whose function has also been run in this table under a later meaning. They hold up
 /// nothing, or no new blocks could be added to such a table.
-pub(crate) fn older_meanings(history: &History, bases: &Bases) -> Runs {
+pub(crate) fn older_meanings(history: &History, applied: &[Applied]) -> Runs {
     // A redo has its origin's function, though they may share no hash.
     let known_by = |run: RunSeq| {
         let both = [run, history.first_origin(run)].into_iter();
         both.flat_map(|it| hashes(&history.recipe(it).digest))
     };
-    let meaning = |run: RunSeq| history.recipe(run).meaning;
-    let mut runs = bases.by_run();
-    let in_order = runs.keys().sorted_by_key(|it| meaning(**it));
+    let in_order = applied.iter().sorted_by_key(|it| it.recipe.meaning);
     let latest: BTreeMap<_, _> =
-        in_order.flat_map(|&run| known_by(run).map(move |hash| (hash, meaning(run)))).collect();
-    runs.retain(|&run, _| known_by(run).any(|hash| latest[hash] > meaning(run)));
+        in_order.flat_map(|it| known_by(it.run).map(|hash| (hash, it.recipe.meaning))).collect();
+    let mut runs = Runs::new();
+    for Applied { run, recipe, bundles, .. } in applied {
+        if known_by(*run).any(|hash| latest[hash] > recipe.meaning) {
+            unite(&mut runs, *run, bundles);
+        }
+    }
     runs
 }
 

@@ -15,6 +15,7 @@ use rebundle_model::{BlockRange, BundleId, BundleSet, RunId, RunSeq, TableId};
 
 use crate::state::marks::{MarkMap, overlap};
 use crate::state::records::Table;
+use crate::state::remakes::Remade;
 use crate::state::store::Typed;
 use crate::state::summaries::Extent;
 use crate::state::writers::{Act, Recipe, Writer, is_one_function};
@@ -29,6 +30,8 @@ pub struct History {
     functions: Arc<[RunSeq]>,
     /// For each update, the runs whose rows it read.
     beneath: Arc<BTreeMap<RunSeq, MarkMap>>,
+    /// The recipes of the remakes among those.
+    remade: Arc<BTreeMap<RunSeq, Vec<RunSeq>>>,
     /// For each update that has committed, the version from which its table was partly updated.
     begun: Arc<BTreeMap<RunSeq, TableVersion>>,
     /// Undos that have settled no job. They have told nobody anything, and may never go on, so they
@@ -40,7 +43,12 @@ pub struct History {
 
 /// From blocks to the runs behind their rows: the maker, then the run beneath each update, down to
 /// one that wrote them whole.
-pub(crate) struct Bases(RangeMap<u64, Vec<RunSeq>>);
+pub(crate) struct Bases {
+    /// Users' runs. A remake's recipe stands in its place.
+    runs: RangeMap<u64, Vec<RunSeq>>,
+    /// With the remakes themselves, which know what was read.
+    makers: RangeMap<u64, Vec<RunSeq>>,
+}
 
 impl History {
     /// Also of a purged table. It is empty for an import.
@@ -60,12 +68,22 @@ impl History {
             Some((it.seq, it.inputs().iter().find(|input| input.id == table)?.marks.map()))
         };
         let beneath: BTreeMap<_, _> = updates().filter_map(own_rows).collect();
+        let remade = updates().filter_map(Writer::recipe).flat_map(|it| &it.builds_on);
+        let remade = Arc::new(remade.map(|it| (it.by, it.recipe.clone())).collect());
         let undoers = undoers(writers.values(), &idle);
         let mut functions: Vec<_> =
             writers.values().rev().filter(|it| it.recipe().is_some()).map(|it| it.seq).collect();
         let (writers, beneath) = (writers.into(), beneath.into());
-        let history =
-            Self { table, writers, functions: Arc::default(), beneath, begun, idle, undoers };
+        let history = Self {
+            table,
+            writers,
+            functions: Arc::default(),
+            beneath,
+            remade,
+            begun,
+            idle,
+            undoers,
+        };
         functions.sort_by_cached_key(|it| Reverse(history.age(*it)));
         Ok(Self { functions: functions.into(), ..history })
     }
@@ -150,6 +168,11 @@ impl History {
         self.beneath.get(&update)?.get(&bundle.first_block()).copied().map(RunSeq)
     }
 
+    /// None unless that is a remake whose rows an update has read.
+    pub(crate) fn recipe_of_remake(&self, run: RunSeq) -> Option<&[RunSeq]> {
+        self.remade.get(&run).map(Vec::as_slice)
+    }
+
     /// The runs whose rows an update read among `bundles`, and where.
     pub(crate) fn read_by(&self, update: RunSeq, bundles: &BundleSet) -> Vec<(RunSeq, BundleSet)> {
         let marks = self.beneath.get(&update).into_iter().flat_map(RangeMap::iter);
@@ -181,8 +204,10 @@ impl History {
         self.origins(sent).skip(1).filter(is_undone).map(|it| self.get(it))
     }
 
-    /// How new a function run's rows are. A repair's are as old as those that it made again.
+    /// How new a function run's rows are. A repair's are as old as those that it made again, and a
+    /// remake's as its recipe.
     pub(crate) fn age(&self, run: RunSeq) -> RunSeq {
+        let run = self.recipe_of_remake(run).map_or(run, |recipe| recipe[0]);
         let origin = |it: &RunSeq| self.find(*it)?.recipe().filter(|it| it.is_repair)?.redo_of;
         std::iter::successors(Some(run), origin).last().unwrap_or(run)
     }
@@ -231,14 +256,21 @@ impl History {
     /// Marks each bundle with the place in the order of one of the runs in its content.
     pub(crate) fn marks(&self, held: &[Extent], run: fn(&Extent) -> &RunId) -> MarkMap {
         let (places, present) = (self.places(), held.iter().filter(|it| it.by.made.is_some()));
-        present.map(|it| (it.blocks.start..it.blocks.end, places[run(it)].0)).collect()
+        let place = |it: &Extent| it.remake_named(run(it)).unwrap_or_else(|| places[run(it)]);
+        present.map(|it| (it.blocks.start..it.blocks.end, place(it).0)).collect()
     }
 
     pub(crate) fn bases(&self, held: &[Extent]) -> Bases {
-        self.bases_of(self.marks(held, Extent::maker))
+        let remade = held.iter().filter_map(Extent::remade).map(|it| (it.by, it)).collect();
+        self.bases_with(self.marks(held, Extent::maker), &remade)
     }
 
+    /// A remake among the `makers` themselves is not replaced by its recipe.
     pub(crate) fn bases_of(&self, makers: MarkMap) -> Bases {
+        self.bases_with(makers, &BTreeMap::new())
+    }
+
+    fn bases_with(&self, makers: MarkMap, remade: &BTreeMap<RunSeq, &Remade>) -> Bases {
         let tops = makers.into_iter().map(|(blocks, maker)| (blocks, vec![RunSeq(maker)]));
         let (mut bases, mut pending) = (RangeMap::new(), tops.collect::<Vec<_>>());
         while let Some((blocks, basis)) = pending.pop() {
@@ -250,7 +282,13 @@ impl History {
             // The longer ones come later, and take their parts of this.
             bases.insert(blocks, basis);
         }
-        Bases(bases)
+        let of_users = |run: &RunSeq| {
+            let recipe = remade.get(run).map(|it| &it.recipe[..]).or(self.recipe_of_remake(*run));
+            recipe.map_or(vec![*run], <[_]>::to_vec)
+        };
+        let runs =
+            bases.iter().map(|(it, basis)| (it.clone(), basis.iter().flat_map(of_users).collect()));
+        Bases { runs: runs.collect(), makers: bases }
     }
 
     /// Of those of `bundles` that the table had at `version`.
@@ -266,18 +304,18 @@ impl History {
 }
 
 impl Bases {
-    /// In block order. No basis is empty.
-    pub fn iter(&self) -> impl Iterator<Item = (BlockRange, &[RunSeq])> {
-        self.0.iter().map(|(&Range { start, end }, basis)| (BlockRange { start, end }, &basis[..]))
+    /// The run or remake that wrote each range's rows whole.
+    pub fn lowest_makers(&self) -> impl Iterator<Item = (BlockRange, RunSeq)> {
+        ranges(&self.makers).map(|(blocks, makers)| (blocks, makers[makers.len() - 1]))
     }
 
     pub fn of(&self, bundle: BundleId) -> &[RunSeq] {
-        self.0.get(&bundle.first_block()).map_or(&[], Vec::as_slice)
+        self.runs.get(&bundle.first_block()).map_or(&[], Vec::as_slice)
     }
 
-    /// Those of [`Self::iter`] in `blocks`, cut to fit.
+    /// In block order, and cut to fit. No basis is empty.
     pub fn within(&self, blocks: Range<u64>) -> impl Iterator<Item = (Range<u64>, &[RunSeq])> {
-        let parts = self.0.overlapping(blocks.clone());
+        let parts = self.runs.overlapping(blocks.clone());
         parts.map(move |(part, basis)| (overlap(part, &blocks), &basis[..]))
     }
 
@@ -293,12 +331,25 @@ impl Bases {
 
     /// Each run that is in a basis, and where.
     pub fn by_run(&self) -> BTreeMap<RunSeq, BundleSet> {
-        let mut ranges = BTreeMap::<_, Vec<_>>::new();
-        for (blocks, basis) in self.iter() {
-            basis.iter().for_each(|run| ranges.entry(*run).or_default().push(blocks));
-        }
-        ranges.into_iter().map(|(run, ranges)| (run, BundleSet::covering(ranges))).collect()
+        by_run(&self.runs)
     }
+
+    /// Likewise, but with each remake in the place of its recipe.
+    pub fn by_maker(&self) -> BTreeMap<RunSeq, BundleSet> {
+        by_run(&self.makers)
+    }
+}
+
+fn ranges(bases: &RangeMap<u64, Vec<RunSeq>>) -> impl Iterator<Item = (BlockRange, &[RunSeq])> {
+    bases.iter().map(|(&Range { start, end }, basis)| (BlockRange { start, end }, &basis[..]))
+}
+
+fn by_run(bases: &RangeMap<u64, Vec<RunSeq>>) -> BTreeMap<RunSeq, BundleSet> {
+    let mut found = BTreeMap::<_, Vec<_>>::new();
+    for (blocks, basis) in ranges(bases) {
+        basis.iter().for_each(|run| found.entry(*run).or_default().push(blocks));
+    }
+    found.into_iter().map(|(run, ranges)| (run, BundleSet::covering(ranges))).collect()
 }
 
 /// A run stands unless a standing undo covers it. A rollback covers its subject, and a restore all

@@ -118,15 +118,17 @@ impl Found {
         known: &MarkMap,
     ) -> Result<Self> {
         let standing = || history.standing_before(reader.opened.seq);
+        let places = history.places();
         let (makers, mut kept) = (newest(records, standing(), bundles)?, Vec::new());
         for writer in standing() {
             let made = marks::with_mark(&makers, writer.seq, &writer.bundles);
             let unknown = made.difference(&marks::with_mark(known, writer.seq, &made));
             let jobs = last_jobs(records, &writer.run, &unknown)?.into_iter();
-            kept.extend(jobs.filter_map(|(bundle, job)| Some((bundle, job.same_since?))));
+            let mark = |job: Job| job.same_since_remake.or_else(|| Some(places[&job.same_since?]));
+            kept.extend(jobs.filter_map(|(bundle, job)| Some((bundle, mark(job)?.0))));
         }
-        let (mut marks, places) = (makers.clone(), history.places());
-        marks.extend(marks::joined(kept.iter().sorted().map(|(it, run)| (*it, places[run].0))));
+        let mut marks = makers.clone();
+        marks.extend(marks::joined(kept.into_iter().sorted()));
         Ok(Self { makers, marks })
     }
 }

@@ -1,6 +1,7 @@
 //! What each bundle was made from, and what has changed since.
 
 pub mod ancestry;
+pub mod applied;
 pub mod copies;
 pub mod coverage;
 pub mod givers;
@@ -11,6 +12,8 @@ pub mod makers;
 pub mod names;
 pub mod provenance;
 pub mod reach;
+pub mod recipes;
 pub mod replay;
+pub mod same_rows;
 pub mod stale;
 pub mod whole;

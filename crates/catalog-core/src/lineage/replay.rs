@@ -7,6 +7,7 @@ use rebundle_model::replay::{PlannedStep, Readable, ReadableVersion};
 use rebundle_model::table::{TablePin, TableVersion};
 use rebundle_model::{BundleSet, TableId};
 
+use crate::lineage::applied::{self, Applied};
 use crate::lineage::history::{Bases, History};
 use crate::lineage::{inputs, whole};
 use crate::state::marks::{Input, Marks};
@@ -22,15 +23,16 @@ pub(crate) fn steps(
     bases: &Bases,
 ) -> Result<Vec<PlannedStep>> {
     let mut steps = Vec::new();
-    for (seq, bundles) in bases.by_run() {
+    for Applied { run: seq, recipe, bundles, remake } in applied::of(records, history, bases)? {
         let (writer, mut sources) = (history.get(seq), Vec::new());
-        for then in writer.inputs() {
+        for then in &recipe.inputs {
             sources.push((then.id, readable(records, history.table, then, &bundles)?));
         }
         let columns = records.require(&keys::run(&writer.run))?.opened.columns;
-        let whole = history.recipe(seq).whole.iter().map(|then| whole::readable(records, then));
+        let whole = recipe.whole.iter().map(|then| whole::readable(records, then));
         let whole = whole.flatten_ok().try_collect()?;
-        steps.push(PlannedStep { run: writer.run.clone(), bundles, columns, sources, whole });
+        let (run, step) = remake.map_or((writer.run.clone(), 0), |(run, step, _)| (run, step));
+        steps.push(PlannedStep { run, step, bundles, columns, sources, whole });
     }
     Ok(steps)
 }

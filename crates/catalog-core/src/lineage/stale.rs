@@ -7,24 +7,29 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
 use rebundle_model::api::undo::Stale;
-use rebundle_model::{BlockRange, BundleSet, RunSeq, TableId, TableName};
+use rebundle_model::table::TableVersion;
+use rebundle_model::{BundleSet, RunSeq, TableId, TableName};
 
+use crate::lineage::applied::{self, Applied};
 use crate::lineage::history::{Bases, History};
+use crate::lineage::same_rows::Digests;
 use crate::lineage::{ancestry, half_rewritten, inputs};
-use crate::state::ancestry::Ancestry;
+use crate::state::ancestry::{Ancestry, unite};
 use crate::state::marks::{Input, MarkMap, Marks};
 use crate::state::records::{Dependence, Inherited, Table, TableKind};
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
 use crate::state::writers::{Recipe, Writer};
-use crate::state::{keys, load, summaries};
+use crate::state::{keys, load, marks, summaries};
 use crate::{Records, Result};
 
+/// From each reason to the bundles that it makes stale.
+pub(crate) type Causes = BTreeMap<String, BundleSet>;
+
 /// Other tables only: an update's own is followed through the basis.
-fn direct(history: &History, bases: &Bases) -> Vec<Dependence> {
+fn direct(history: &History, applied: &[Applied]) -> Vec<Dependence> {
     let mut all = Vec::new();
-    for (run, bundles) in bases.by_run() {
-        let recipe = history.recipe(run);
+    for Applied { recipe, bundles, .. } in applied {
         for (inputs, is_whole) in [(&recipe.inputs, false), (&recipe.whole, true)] {
             let others = inputs.iter().filter(|it| it.id != history.table);
             let others = others.map(|it| Input { ancestry: Ancestry::default(), ..it.clone() });
@@ -44,7 +49,7 @@ fn direct_of(records: &dyn Records, table: &Table) -> Result<Vec<Dependence>> {
     }
     let history = History::load(records, table.id)?;
     let held = summaries::current(records, table)?;
-    Ok(direct(&history, &history.bases(&held)))
+    Ok(direct(&history, &applied::of(records, &history, &history.bases(&held))?))
 }
 
 /// What `dependence` comes to, once the table that it names has given way to its heir.
@@ -88,7 +93,10 @@ pub(crate) fn inherit(txn: &mut Txn, heir: &Table) -> Result<()> {
     // An undo may bring back the rows of any run.
     let writers = txn.all(keys::writers_after(heir.id, RunSeq(0)))?;
     let mut seen = BTreeMap::from([(heir.id, None)]);
-    for input in writers.iter().filter_map(Writer::recipe).flat_map(Recipe::tables) {
+    let remakes = txn.all(keys::remakes(heir.id))?;
+    let replayed = remakes.iter().flat_map(|it| &it.steps).map(|(_, recipe)| recipe);
+    for input in writers.iter().filter_map(Writer::recipe).chain(replayed).flat_map(Recipe::tables)
+    {
         if let Some(inherited) = legacy(txn, heir, input, &mut seen)? {
             txn.put(keys::inherited(heir.id, input.id), &inherited);
         }
@@ -166,23 +174,34 @@ pub(crate) fn stale(
     history: &History,
     bases: &Bases,
 ) -> Result<Vec<Stale>> {
-    let mut by_reason = BTreeMap::<String, Vec<BlockRange>>::new();
-    let mut note = |reason, bundles: &BundleSet| {
-        by_reason.entry(reason).or_default().extend(bundles.ranges());
-    };
-    let mut half_rewritten = BundleSet::default();
+    let applied = applied::of(records, history, bases)?;
+    let mut causes = outdated(&mut Sources::new(records), table, history, &applied)?;
     for leftover in half_rewritten::leftovers(records, history, bases, table.version)? {
-        note(leftover.reason(history), &leftover.bundles);
-        half_rewritten = half_rewritten.union(&leftover.bundles);
+        for (_, its) in causes.iter_mut().filter(|(cause, _)| cause.ends_with(OTHER_MEANING)) {
+            *its = its.difference(&leftover.bundles);
+        }
+        unite(&mut causes, leftover.reason(history), &leftover.bundles);
     }
-    for (run, bundles) in half_rewritten::older_meanings(history, bases) {
+    Ok(listed(&causes))
+}
+
+const OTHER_MEANING: &str = "the same function may give other rows in this one";
+
+/// The bundles in which the `applied` functions might now give other rows.
+pub(crate) fn outdated(
+    sources: &mut Sources,
+    table: &Table,
+    history: &History,
+    applied: &[Applied],
+) -> Result<Causes> {
+    let (records, mut causes) = (sources.records, Causes::new());
+    let mut note = |reason, bundles: &BundleSet| unite(&mut causes, reason, bundles);
+    for (run, bundles) in half_rewritten::older_meanings(history, applied) {
         let run = &history.get(run).run;
-        let doubt = "the same function may give other rows in this one";
-        let reason = format!("an earlier release accepted run `{run}`, and {doubt}");
-        note(reason, &bundles.difference(&half_rewritten));
+        note(format!("an earlier release accepted run `{run}`, and {OTHER_MEANING}"), &bundles);
     }
     let mut inherited = records.all(keys::all_inherited(table.id))?;
-    let (mut sources, mut pending) = (Sources::new(records), direct(history, bases));
+    let mut pending = direct(history, applied);
     let mut own = pending.len();
     while let Some(dependence) = pending.pop() {
         let Dependence { bundles, input, .. } = &dependence;
@@ -227,46 +246,82 @@ pub(crate) fn stale(
                     note(reason("has changed"), &sources.changed(&dependence, &old)?);
                 }
             }
-            Some(now) if now.id != input.id => note(reason("has been replaced"), bundles),
+            Some(now) if now.id != input.id => {
+                note(reason("has been replaced"), &sources.changed(&dependence, &now)?);
+            }
             Some(now) => note(reason("has changed"), &sources.changed(&dependence, &now)?),
         }
     }
+    Ok(causes)
+}
+
+/// In block order.
+pub(crate) fn listed(causes: &Causes) -> Vec<Stale> {
     let mut stale = Vec::new();
-    for (reason, ranges) in by_reason {
+    for (reason, bundles) in causes {
         let entry = |&blocks| Stale { blocks, reason: reason.clone() };
-        stale.extend(BundleSet::covering(ranges).ranges().iter().map(entry));
+        stale.extend(bundles.ranges().iter().map(entry));
     }
     stale.sort_by_key(|it| it.blocks);
-    Ok(stale)
+    stale
 }
 
 /// Sources as they are now, each read once.
-struct Sources<'a> {
+pub(crate) struct Sources<'a> {
     records: &'a dyn Records,
+    /// Imports to take at these versions instead.
+    pinned: BTreeMap<TableId, TableVersion>,
+    digests: Digests,
     tables: BTreeMap<(TableName, TableId), Option<Table>>,
     marks: BTreeMap<TableId, MarkMap>,
 }
 
 impl<'a> Sources<'a> {
     fn new(records: &'a dyn Records) -> Self {
-        Self { records, tables: BTreeMap::new(), marks: BTreeMap::new() }
+        Self::at(records, BTreeMap::new())
+    }
+
+    pub fn at(records: &'a dyn Records, pinned: BTreeMap<TableId, TableVersion>) -> Self {
+        let (digests, tables, marks) = Default::default();
+        Self { records, pinned, digests, tables, marks }
     }
 
     fn table(&mut self, input: &Input) -> Result<Option<Table>> {
         Ok(match self.tables.entry((input.name.clone(), input.id)) {
             Entry::Occupied(known) => known.get().clone(),
-            Entry::Vacant(place) => place.insert(input.table_now(self.records)?).clone(),
+            Entry::Vacant(place) => {
+                let pinned = |it: Table| Table {
+                    version: *self.pinned.get(&it.id).unwrap_or(&it.version),
+                    ..it
+                };
+                place.insert(input.table_now(self.records)?.map(pinned)).clone()
+            }
         })
     }
 
-    /// `now` is the table that `dependence` read.
+    /// `now` is the table that `dependence` read, or has taken its place.
     fn changed(&mut self, dependence: &Dependence, now: &Table) -> Result<BundleSet> {
-        if now.version == dependence.input.version {
+        let Dependence { bundles, input, is_whole } = dependence;
+        if (now.id, now.version) == (input.id, input.version) {
             return Ok(BundleSet::default());
         }
-        Ok(dependence.changed(match self.marks.entry(now.id) {
+        let present = match self.marks.entry(now.id) {
             Entry::Occupied(known) => known.into_mut(),
             Entry::Vacant(place) => place.insert(inputs::marks(self.records, now)?),
-        }))
+        };
+        let suspect =
+            if now.id == input.id { dependence.changed(present) } else { bundles.clone() };
+        if suspect.is_empty() || matches!(now.kind, TableKind::Imported(_)) {
+            return Ok(suspect);
+        }
+        let then = &input.marks.map();
+        let both = [(input.id, then), (now.id, &*present)];
+        if !is_whole {
+            return Ok(suspect.difference(&self.digests.same(self.records, both, &suspect)?));
+        }
+        let read = marks::bundles_of(then);
+        let is_same = read == marks::bundles_of(present)
+            && read == self.digests.same(self.records, both, &read)?;
+        Ok(if is_same { BundleSet::default() } else { suspect })
     }
 }

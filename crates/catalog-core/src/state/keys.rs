@@ -24,6 +24,7 @@ use crate::state::records::{
     Area, FaultsRecord, FinishedRun, Held, Inherited, Jobs, LoggedEdit, Offer, Progress, Refusal,
     Reservation, Reserved, Run, Step, Sweep, Table, UnorderedRun, Upload, Use,
 };
+use crate::state::remakes::{LastRemakes, Remake};
 use crate::state::summaries::RangeSummary;
 use crate::state::writers::{Application, Writer};
 
@@ -283,6 +284,19 @@ pub fn writer(table: TableId, run: RunSeq) -> Key<Writer> {
 
 pub fn writers_after(table: TableId, run: RunSeq) -> Keys<Writer> {
     between(writer(table, RunSeq(run.0.saturating_add(1))), writer(table, RunSeq(u64::MAX)))
+}
+
+/// Outside [`contents`], so that it is not purged.
+pub fn remake(table: TableId, run: RunSeq) -> Key<Remake> {
+    key(format!("remake/{table}/{:020}", run.0))
+}
+
+pub fn remakes(table: TableId) -> Keys<Remake> {
+    under(&format!("remake/{table}"))
+}
+
+pub fn last_remakes(table: TableId, bundle: BundleId) -> Key<LastRemakes> {
+    key(format!("in/{table}/remade/{:020}", bundle.0))
 }
 
 pub fn application(digest: &str, run: RunSeq) -> Key<Application> {

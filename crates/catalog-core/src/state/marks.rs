@@ -4,6 +4,7 @@
 //! them; in an import, the version that last changed its files. Neighbours mostly share one, so marks
 //! are kept as ranges. They outlive the versions that they speak of.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use derive_more::{From, Into};
@@ -132,6 +133,15 @@ pub(crate) fn marked(bundles: &BundleSet, run: RunSeq) -> MarkMap {
 /// Those of `bundles` that have this mark.
 pub(crate) fn with_mark(marks: &MarkMap, run: RunSeq, bundles: &BundleSet) -> BundleSet {
     bundles_of(&within(marks, bundles).into_iter().filter(|(_, mark)| *mark == run.0).collect())
+}
+
+pub(crate) fn by_mark(marks: &MarkMap) -> BTreeMap<u64, BundleSet> {
+    let ranges = marks.iter().map(|(&Range { start, end }, &it)| (it, BlockRange { start, end }));
+    ranges
+        .into_group_map()
+        .into_iter()
+        .map(|(mark, its)| (mark, BundleSet::covering(its)))
+        .collect()
 }
 
 /// Those that have a mark.

@@ -11,6 +11,7 @@ pub mod marks;
 pub mod notes;
 pub mod provenance;
 pub mod records;
+pub mod remakes;
 pub mod roles;
 pub mod sabotage;
 pub mod store;

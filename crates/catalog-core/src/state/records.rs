@@ -20,6 +20,7 @@ use crate::state::chains::ChainIndex;
 use crate::state::listings::{Page, PageRef, PageUse};
 use crate::state::marks::MarksRecord;
 use crate::state::provenance::{Holes, Provenance};
+use crate::state::remakes::{LastRemakes, Remake};
 use crate::state::summaries::RangeSummary;
 use crate::state::writers::{Application, Writer};
 
@@ -49,6 +50,7 @@ stored_records![
     IndexPart,
     Inherited,
     Jobs,
+    LastRemakes,
     LoggedEdit,
     MarksRecord,
     Offer,
@@ -60,6 +62,7 @@ stored_records![
     Provenance,
     RangeSummary,
     Refusal,
+    Remake,
     Reserved,
     Run,
     RunId,

@@ -17,6 +17,8 @@ pub enum Sabotage {
     NoInputRule,
     NoOutputRule,
     RepairWithAnyRows,
+    /// A refresh's commit lands, whatever users have done since its plan.
+    RemakeOverAnyRows,
 }
 
 /// The bug that one instance plays. Without the `sabotage` feature there is never one.

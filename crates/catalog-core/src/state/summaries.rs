@@ -15,6 +15,7 @@ use utoipa::ToSchema;
 
 use crate::state::keys::{self, Key};
 use crate::state::records::{Content, Held, Table};
+use crate::state::remakes::Remade;
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
 use crate::state::versions;
@@ -51,13 +52,21 @@ pub struct Authorship {
 pub struct Made {
     pub by: RunId,
     pub changed_by: RunId,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub remade: Option<Remade>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub changed_by_remake: Option<RunSeq>,
 }
 
 impl Extent {
     pub fn of(held: &Held) -> Self {
         let content = held.content.as_ref();
-        let made = content
-            .map(|it| Made { by: it.made_by().run.clone(), changed_by: it.changed_by().clone() });
+        let made = content.map(|it| Made {
+            by: it.made_by().run.clone(),
+            changed_by: it.changed_by().clone(),
+            remade: it.remade.clone(),
+            changed_by_remake: it.changed_by_remake(),
+        });
         Self {
             blocks: held.job.bundle.blocks(),
             by: Authorship { holder: held.job.run.clone(), seq: held.seq, made },
@@ -74,6 +83,16 @@ impl Extent {
     /// The run that last changed the rows, or the rollback that left none.
     pub fn changed_by(&self) -> &RunId {
         self.by.made.as_ref().map_or(&self.by.holder, |made| &made.changed_by)
+    }
+
+    pub fn remade(&self) -> Option<&Remade> {
+        self.by.made.as_ref()?.remade.as_ref()
+    }
+
+    /// The number of either of those two runs, if it is a remake.
+    pub(crate) fn remake_named(&self, run: &RunId) -> Option<RunSeq> {
+        let made = self.by.made.as_ref()?;
+        if made.by == *run { Some(made.remade.as_ref()?.by) } else { made.changed_by_remake }
     }
 }
 

@@ -1,5 +1,6 @@
 //! The record of each run that has written a target. [`crate::lineage::history`] says what they add up to.
 
+use rebundle_model::refresh::Ask;
 use rebundle_model::{BundleSet, RunId, RunSeq, TableId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -8,6 +9,7 @@ use crate::state::keys;
 use crate::state::keys::Key;
 use crate::state::marks::Input;
 use crate::state::records::Run;
+use crate::state::remakes::Remade;
 
 /// One run in its target's history. It outlasts the table, and only its meaning can change.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -50,6 +52,15 @@ pub struct Recipe {
     /// The [meaning](rebundle_model::plan::Language::meaning) that its rows were made under.
     #[serde(default)]
     pub meaning: u32,
+    /// None if that is not known.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub asked: Option<Ask>,
+    /// Its last bundle was the last that one of its sources had.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_at_tip: bool,
+    /// For an update, the remakes whose rows it read.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub builds_on: Vec<Remade>,
 }
 
 /// A function run, kept under its function's digest. Unlike its [`Writer`], it outlasts its table.
@@ -64,7 +75,8 @@ impl Application {
     /// With each of its keys. None for an undo.
     pub(crate) fn of(run: &Run) -> impl Iterator<Item = (Key<Self>, Self)> {
         let (table, seq) = (run.opened.table, run.opened.seq);
-        let hashes = hashes(&run.digest).filter(|_| run.rolls_back.is_none());
+        let hashes =
+            hashes(&run.digest).filter(|_| run.rolls_back.is_none() && run.remakes.is_none());
         hashes.map(move |it| {
             (keys::application(it, seq), Self { table, seq, bundles: run.bundles.clone() })
         })
@@ -89,7 +101,7 @@ pub(crate) fn is_one_build(digest: &str, other: &str) -> bool {
 
 impl Recipe {
     /// However it read them. A table that it read in both ways comes twice.
-    pub fn tables(&self) -> impl Iterator<Item = &Input> {
+    pub fn tables(&self) -> impl Iterator<Item = &Input> + Clone {
         self.inputs.iter().chain(&self.whole)
     }
 }

@@ -48,13 +48,15 @@ fn fate(table: Option<&(Table, History)>, run: RunSeq, settled: u64) -> Fate {
     }
 }
 
-/// None if its table has been dropped or replaced.
+/// None if its table has been dropped or replaced, or if it is for the next refresh to finish.
 pub fn remains(records: &dyn Records, id: &RunId) -> Result<Option<Remains>> {
     let (run, progress) = load::run_and_progress(records, id)?;
     let table = load::table_with_id(records, run.opened.table)?;
     let Some(table) = table.filter(|it| it.retired.is_none()) else { return Ok(None) };
     let TableKind::Target(target) = &table.kind else { panic!("a run wrote to a source") };
-    if run.repairs.is_some() {
+    if run.remakes.is_some() {
+        return Ok(None);
+    } else if run.repairs.is_some() {
         return Ok(Some(Remains {
             is_undone: false,
             is_update: false,

@@ -2,4 +2,5 @@
 
 pub mod fates;
 pub mod read;
+pub mod refresh;
 pub mod repairs;

@@ -208,6 +208,7 @@ pub fn replaced(records: &dyn Records, id: &RunId) -> Result<Vec<Written>> {
     let mut held = summaries::held(records, run.opened.table, &committed)?;
     let id = run.repairs.as_ref().unwrap_or(id);
     held.retain(|it| ![&it.by.holder, it.maker()].contains(&id));
+    held.retain(|it| it.remade().is_none_or(|it| it.recipe[0] != run.opened.seq));
     // Here it is the swap that counts, and not whose rows it brought.
     held.iter_mut().for_each(|it| it.by.made = None);
     let history = History::load(records, run.opened.table)?;
@@ -221,7 +222,8 @@ fn written(
     bases: &Bases,
     held: &[Extent],
 ) -> Result<Vec<Written>> {
-    let runs = load::runs(records, held.iter().map(Extent::maker))?;
+    let replayed = held.iter().filter_map(Extent::remade).map(|it| &history.get(it.recipe[0]).run);
+    let runs = load::runs(records, held.iter().map(Extent::maker).chain(replayed))?;
     let mut ranges = RangeMap::new();
     for extent in held {
         let (blocks, runs) =
@@ -230,19 +232,27 @@ fn written(
         ranges.extend(bases.within(blocks).map(|(part, basis)| (part, (runs, &basis[1..]))));
     }
     let ranges = ranges.into_iter().map(|(Range { start, end }, ((holder, maker), beneath))| {
-        let (run, _) = &runs[maker];
-        let inputs = history.find(run.opened.seq).and_then(Writer::recipe).map(Recipe::tables);
-        Written {
+        let (seq, mut owner, mut remake) = (runs[maker].0.opened.seq, maker, None);
+        if let Some(terms) = &runs[maker].0.remakes {
+            owner = &history.get(terms.remade.recipe[0]).run;
+            remake = records.require(&keys::remake(history.table, seq))?.steps.pop();
+        }
+        let run =
+            runs.get(owner).map_or_else(|| load::run(records, owner), |it| Ok(it.0.clone()))?;
+        let recipe = remake.as_ref().map(|it| &it.1).or(history.find(seq).and_then(Writer::recipe));
+        let inputs = recipe.map(Recipe::tables);
+        Ok(Written {
             blocks: BlockRange { start, end },
-            run: maker.clone(),
+            run: owner.clone(),
+            refreshed_by: (owner != maker).then(|| maker.clone()),
             user: run.user.clone(),
             digest: run.digest.clone(),
             inputs: inputs.into_iter().flatten().unique_by(|it| it.id).map(Input::shown).collect(),
             restored_by: (holder != maker).then(|| holder.clone()),
             beneath: beneath.iter().map(|it| history.get(*it).run.clone()).collect(),
-        }
+        })
     });
-    Ok(ranges.collect())
+    ranges.collect()
 }
 
 /// The runs whose functions made the rows that `id` had put in a table by `version`: itself,
@@ -255,6 +265,9 @@ pub fn makers(
 ) -> Result<BTreeMap<RunId, Run>> {
     let own = run(records, id)?;
     if let Some(of) = own.repairs {
+        return makers(records, table, version, &of);
+    } else if let Some(terms) = own.remakes {
+        let of = records.require(&keys::writer(table.id, terms.remade.recipe[0]))?.run;
         return makers(records, table, version, &of);
     } else if own.rolls_back.is_none() {
         return Ok([(id.clone(), own)].into());

@@ -278,6 +278,7 @@ impl Harness {
             target: id(target),
             bundles: bundles.map(BundleId).collect(),
             kind: OpenKind::Function {
+                mandate: None,
                 clearance: None,
                 flow: None,
                 sources: sources.iter().map(|source| self.table(source).pin()).collect(),

@@ -142,6 +142,7 @@ impl Cluster {
             target: id(target),
             bundles: bundles.map(BundleId).collect(),
             kind: OpenKind::Function {
+                mandate: None,
                 clearance: None,
                 flow: None,
                 sources: Vec::new(),

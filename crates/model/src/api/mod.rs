@@ -4,6 +4,7 @@ pub mod drafts;
 pub mod import_pages;
 pub mod nodes;
 pub mod receipts;
+pub mod refresh;
 pub mod repair;
 pub mod reservations;
 pub mod revisions;

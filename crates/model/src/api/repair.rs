@@ -25,8 +25,9 @@ impl Repair {
     /// One for each series of runs behind the `damaged` bundles of a table that is so `written`.
     pub fn of_damage(table: &TableName, written: &[Written], damaged: &BundleSet) -> Vec<Self> {
         let mut by_basis = BTreeMap::<_, Vec<_>>::new();
-        for Written { blocks, run, beneath, .. } in written {
-            by_basis.entry((run, beneath)).or_default().push(*blocks);
+        for Written { blocks, run, refreshed_by, beneath, .. } in written {
+            let maker = refreshed_by.as_ref().unwrap_or(run);
+            by_basis.entry((maker, beneath)).or_default().push(*blocks);
         }
         let bounds = |it: &BlockRange| BlockBounds { start: Some(it.start), end: Some(it.end) };
         let repairs = by_basis.into_iter().map(|((run, _), ranges)| {
@@ -39,10 +40,7 @@ impl Repair {
 
     /// Those that `blocks` name.
     pub fn bundles(&self) -> BundleSet {
-        BundleSet::covering(self.blocks.iter().map(|BlockBounds { start, end }| BlockRange {
-            start: start.unwrap_or(0),
-            end: end.unwrap_or(u64::MAX),
-        }))
+        BundleSet::covering(self.blocks.iter().map(|it| it.widest()))
     }
 
     pub fn command(&self) -> String {

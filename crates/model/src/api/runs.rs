@@ -143,6 +143,13 @@ pub struct BlockBounds {
     pub end: Option<u64>,
 }
 
+impl BlockBounds {
+    /// All the blocks that they could come to.
+    pub fn widest(self) -> BlockRange {
+        BlockRange { start: self.start.unwrap_or(0), end: self.end.unwrap_or(u64::MAX) }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct DryRun {
     pub bundles: BundleSet,

@@ -82,6 +82,9 @@ pub struct Written {
     pub inputs: Vec<InputVersion>,
     /// The rollback or restore that put these rows back.
     pub restored_by: Option<RunId>,
+    /// The run of a refresh that made these rows, with the functions of `run` and those beneath it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub refreshed_by: Option<RunId>,
     /// For an update, the run whose rows it changed, and so on down to one that wrote them whole.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub beneath: Vec<RunId>,

@@ -21,6 +21,7 @@ use rebundle_model::census::{Forecast, ShortfallQuestion};
 use rebundle_model::chains::{ChainCheck, ChainQuestion};
 use rebundle_model::connection::Secret;
 use rebundle_model::hash_keys::HashQuestion;
+use rebundle_model::refresh::{PlanQuestion, RefreshPlan};
 use rebundle_model::replay::ReplayPlan;
 use rebundle_model::table::{Listing, TableVersion};
 use rebundle_model::{Coverage, Problem, ProblemKind, RunId, RunSeq, TableId, TableName};
@@ -31,7 +32,8 @@ use url::Url;
 use super::peer::{PROBE_DEADLINE, Peer, bearer, only};
 use crate::Settings;
 use crate::link::{
-    CHAINS_PATH, HASHES_PATH, LISTINGS_PATH, REPAIRS_PATH, RESUMES_PATH, SHORTFALLS_PATH,
+    CHAINS_PATH, HASHES_PATH, LISTINGS_PATH, REFRESHES_PATH, REPAIRS_PATH, RESUMES_PATH,
+    SHORTFALLS_PATH,
 };
 
 const CALL_DEADLINE: Duration = Duration::from_secs(30);
@@ -184,6 +186,17 @@ impl Catalogs {
         let caller = bearer(token);
         let request = self.active(&caller).await?.request(Method::POST, REPAIRS_PATH, &caller);
         send(request.json(repair), LISTING_DEADLINE).await
+    }
+
+    pub async fn plan_refresh(
+        &self,
+        question: &PlanQuestion,
+        token: &Secret,
+    ) -> Result<RefreshPlan, Problem> {
+        let request = |peer: &Peer, caller: &_| {
+            peer.request(Method::POST, REFRESHES_PATH, caller).json(question)
+        };
+        self.until_replaced(request, token, LISTING_DEADLINE).await
     }
 
     /// Who now holds what `run` committed.

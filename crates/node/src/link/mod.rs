@@ -35,6 +35,7 @@ pub const RESUMES_PATH: &str = "/link/v1/resumes";
 /// Whether hashes can serve as a function's keys.
 pub const HASHES_PATH: &str = "/link/v1/hashes";
 pub const REPAIRS_PATH: &str = "/link/v1/repairs";
+pub const REFRESHES_PATH: &str = "/link/v1/refreshes";
 /// Where the scheduler accepts workers.
 pub const WORKER_PATH: &str = "/link/v1/worker";
 

@@ -23,9 +23,9 @@ const BAR_REFRESH_MS: u64 = 200;
 /// Where stderr is a log, progress is a line this often.
 const LINE_REFRESH_MS: u64 = 10_000;
 /// Short, so that the bar says what is wrong and the connection file is read again. The loop goes on.
-const PATIENCE: Patience =
+pub const PATIENCE: Patience =
     Patience { down: Duration::from_secs(1), takeover: Duration::from_secs(3) };
-const RECONNECT_PAUSE: Duration = Duration::from_millis(200);
+pub const RECONNECT_PAUSE: Duration = Duration::from_millis(200);
 /// The most causes of failure that are printed. `status --json` has them all.
 const CAUSES_SHOWN: usize = 10;
 
@@ -111,19 +111,35 @@ async fn follow(
                     progress.show(settled(&status.counts), describe_progress(&status));
                 }
             }
-            Err(error) => match global.connection() {
-                // A local cluster that comes back may have had to take other ports.
-                Ok(moved) if moved != *client.connection() => client = Client::new(moved)?,
-                _ if matches!(error, Error::Refused(_)) => return Err(error),
-                _ if silent_since.get_or_insert(asked).elapsed() >= args.give_up_after => {
-                    return Err(error);
-                }
-                _ => {
+            Err(error) => {
+                let since = *silent_since.get_or_insert(asked);
+                if let Some(error) = ride_out(global, &mut client, error, since, args)? {
                     progress.show(settled(&status.counts), format!("still trying; {error}"));
                     tokio::time::sleep(RECONNECT_PAUSE).await;
                 }
-            },
+            }
         }
+    }
+}
+
+/// For a failed request. It gives what to say while waiting, or nothing if the next try is due at once.
+pub fn ride_out(
+    global: &Global,
+    client: &mut Client,
+    error: Error,
+    silent_since: Instant,
+    args: &FollowArgs,
+) -> Result<Option<Error>, Error> {
+    match global.connection() {
+        // A local cluster that comes back may have had to take other ports.
+        Ok(moved) if moved != *client.connection() => {
+            *client = Client::new(moved)?;
+            Ok(None)
+        }
+        _ if matches!(error, Error::Refused(_)) || silent_since.elapsed() >= args.give_up_after => {
+            Err(error)
+        }
+        _ => Ok(Some(error)),
     }
 }
 
@@ -146,14 +162,14 @@ async fn within<T>(
 }
 
 /// A bar on a terminal, and otherwise a line whenever there is news.
-struct Progress {
+pub struct Progress {
     bar: ProgressBar,
     total: u64,
     last_line: String,
 }
 
 impl Progress {
-    fn new(total: u64) -> Self {
+    pub fn new(total: u64) -> Self {
         let style =
             ProgressStyle::with_template("{bar:16.green/dim} {human_pos}/{human_len} {wide_msg}")
                 .expect("the template is valid")
@@ -162,11 +178,16 @@ impl Progress {
         Self { bar, total, last_line: String::new() }
     }
 
-    fn refresh_ms(&self) -> u64 {
+    pub fn set_total(&mut self, total: u64) {
+        self.total = total;
+        self.bar.set_length(total);
+    }
+
+    pub fn refresh_ms(&self) -> u64 {
         if self.bar.is_hidden() { LINE_REFRESH_MS } else { BAR_REFRESH_MS }
     }
 
-    fn show(&mut self, settled: u64, message: String) {
+    pub fn show(&mut self, settled: u64, message: String) {
         if self.bar.is_hidden() {
             let line = format!("{}/{} {message}", number(settled), number(self.total));
             if line != self.last_line {

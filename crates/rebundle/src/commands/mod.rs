@@ -4,6 +4,7 @@ pub mod cluster;
 pub mod files;
 pub mod follow;
 pub mod query;
+pub mod refresh;
 pub mod runs;
 pub mod setup;
 pub mod submit;

@@ -14,6 +14,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::timeout;
 
 use super::follow::{self, FollowArgs, describe_counts, describe_errors, describe_progress};
+use super::refresh;
 use crate::exit::Exit;
 use crate::global::Global;
 use crate::output::{self, note, number, or_dash, print, print_json, printable};
@@ -78,8 +79,12 @@ async fn with_fates(client: Client, runs: Vec<RunStatus>) -> Vec<Shown> {
 pub async fn status(global: &Global, args: StatusArgs) -> anyhow::Result<()> {
     let query = StatusQuery { bundles: args.bundles, wait_ms: 0 };
     let client = global.client()?;
-    let status = (client.status(&args.run, query).await)
-        .map_err(|error| Exit::asking(error, &format!("rebundle status {}", args.run)))?;
+    let failed = |error| Exit::asking(error, &format!("rebundle status {}", args.run));
+    let status = client.status(&args.run, query).await;
+    if let Some(it) = refresh::instead(&client, &args.run, &status).await.map_err(failed)? {
+        return refresh::show(global, &it);
+    }
+    let status = status.map_err(failed)?;
     global.show(&with_fates(client, vec![status]).await[0], describe)
 }
 
@@ -87,8 +92,13 @@ const UNDONE_PATIENCE: std::time::Duration = std::time::Duration::from_secs(2);
 
 pub async fn wait(global: &Global, args: WaitArgs) -> anyhow::Result<()> {
     let client = global.client()?;
-    let status = (client.status(&args.run, StatusQuery::default()).await)
-        .map_err(|error| Exit::asking(error, &format!("rebundle wait {}", args.run)))?;
+    let failed = |error| Exit::asking(error, &format!("rebundle wait {}", args.run));
+    let status = client.status(&args.run, StatusQuery::default()).await;
+    if let Some(it) = refresh::instead(&client, &args.run, &status).await.map_err(failed)? {
+        let ctrl_c = signal(SignalKind::interrupt())?;
+        return refresh::to_the_end(global, client, it, &args.follow, ctrl_c).await;
+    }
+    let status = status.map_err(failed)?;
     // A run that somebody has undone still exits as it ended.
     if status.state.has_ended()
         && let Ok(Ok(Some(undone))) = timeout(UNDONE_PATIENCE, client.undone(&args.run)).await
@@ -101,8 +111,13 @@ pub async fn wait(global: &Global, args: WaitArgs) -> anyhow::Result<()> {
 
 pub async fn cancel(global: &Global, run: &RunId) -> anyhow::Result<()> {
     // "No such run" would not tell whether its submit has been withdrawn.
-    let cancelled = (global.client()?.cancel(run).await)
-        .map_err(|error| Exit::asking(error, &format!("rebundle cancel {run}")))?;
+    let failed = |error| Exit::asking(error, &format!("rebundle cancel {run}"));
+    let client = global.client()?;
+    let cancelled = client.cancel(run).await;
+    if refresh::instead(&client, run, &cancelled).await.map_err(failed)?.is_some() {
+        return refresh::cancel(global, &client, run).await;
+    }
+    let cancelled = cancelled.map_err(failed)?;
     global.show(&cancelled, |cancelled| {
         let Cancelled::Run(status) = cancelled else {
             return format!("Run {run} had not been accepted, and its submit is withdrawn");

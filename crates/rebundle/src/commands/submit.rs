@@ -300,7 +300,7 @@ async fn start(
 }
 
 /// Such as `swaps-0105-k3f9xq`: what it is for, the day, and enough chance to be unique.
-fn new_id(subject: &str) -> RunId {
+pub fn new_id(subject: &str) -> RunId {
     const UNMISTAKABLE: &[u8] = b"23456789abcdefghjkmnpqrstuvwxyz";
     let chance: String =
         UNMISTAKABLE.sample(&mut rand::rng(), 6).copied().map(char::from).collect();

@@ -40,6 +40,7 @@ mod python_types;
 mod reading;
 mod readme;
 mod real_data;
+mod refresh;
 mod refusals;
 mod repairs;
 mod resuming;

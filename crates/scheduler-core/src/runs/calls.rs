@@ -86,7 +86,9 @@ impl Scheduler {
             }
             Command::Submit(submission) => {
                 let fingerprint = fingerprint(&match &submission.work {
-                    Submitted::Function(checked) => Submit::Function(checked.request.clone()),
+                    Submitted::Function(checked) | Submitted::Pass(checked, _) => {
+                        Submit::Function(checked.request.clone())
+                    }
                     Submitted::Repair(checked) => Submit::Repair(checked.request.clone()),
                     Submitted::Rollback(undone) => Submit::Rollback(undone.clone()),
                     Submitted::Restore { table, to } => {

@@ -135,7 +135,7 @@ impl Scheduler {
         for link in run.told.iter().copied().filter(|link| self.fleet.worker_on(*link).is_some()) {
             self.out.act(Action::ToWorker { link, message: ToWorker::Forget(id.clone()) });
         }
-        if let Some(table) = run.table().filter(|_| run.header.repairs.is_none()) {
+        if let Some(table) = run.table().filter(|_| run.header.is_ordered()) {
             self.recent_writes.push(self.now.tick, table, run.spec.bundles);
         }
         if run.header.closing {

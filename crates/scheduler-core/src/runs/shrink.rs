@@ -195,7 +195,7 @@ impl Scheduler {
         if !count.shrinks() {
             return self.lift_guard(id);
         }
-        run.held_back.overtaken_rows = offer.rows - count.after;
+        run.held_back.overtaken_rows = offer.rows.saturating_sub(count.after);
         if offer != run.held_back.offer() || !run.has_held_back_all_it_has_left() {
             return self.ask_for_release(id);
         }

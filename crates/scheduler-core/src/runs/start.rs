@@ -139,6 +139,6 @@ impl Scheduler {
 /// Whether both write rows to one table, and `run` comes first in the catalog's order.
 pub(super) fn is_older(run: &Header, other: &Header) -> bool {
     let both = run.opened.as_ref().zip(other.opened.as_ref());
-    [run, other].iter().all(|it| it.repairs.is_none())
+    [run, other].iter().all(|it| it.is_ordered())
         && both.is_some_and(|(run, other)| run.table == other.table && run.seq < other.seq)
 }

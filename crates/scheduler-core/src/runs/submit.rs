@@ -7,15 +7,19 @@ use std::collections::{BTreeMap, VecDeque};
 
 use rebundle_model::api::runs::MAX_RUN_BUNDLES;
 use rebundle_model::catalog_link::{Open, OpenKind, Opened, RequestId, Undoing};
+use rebundle_model::refresh::{Ask, Mandate};
 use rebundle_model::schema::Columns;
 use rebundle_model::state::Change;
 use rebundle_model::table::TablePin;
-use rebundle_model::{BlockRange, BundleSet, Problem, RunId, TableId, TableName, Tick, size};
+use rebundle_model::{
+    BlockRange, BundleSet, Problem, RunId, TableId, TableName, Tick, UnixMillis, size,
+};
 
 use crate::outbox::Then;
+use crate::refresh::PreparedPass;
 use crate::run::{Phase, Run};
 use crate::stored::{self, Cost, FunctionSpec, Header, Purpose, Spec};
-use crate::{CallId, CheckedRepair, CheckedRun, Rare, Scheduler, Submission, Submitted};
+use crate::{CallId, CheckedRepair, CheckedRun, Described, Rare, Scheduler, Submission, Submitted};
 
 const MAX_RECENT_WRITES: usize = 1024;
 
@@ -54,14 +58,14 @@ impl Scheduler {
         undone: Option<&Header>,
     ) -> Result<(), Problem> {
         let Submission { run: id, seq, user, submitted_at, work } = submission;
-        let guarded = matches!(&work, Submitted::Function(run) if !run.request.allow_shrink);
+        let guarded = matches!(&work, Submitted::Function(run) | Submitted::Pass(run, _) if !run.request.allow_shrink);
         // With `--skip-gaps`, the user has asked for whichever bundles can be written.
-        let awaits_trial = matches!(&work, Submitted::Function(run)
-            if !run.request.skip_gaps && run.watched.intersects(&run.bundles));
+        let awaits_trial = matches!(&work, Submitted::Function(run) | Submitted::Pass(run, _) if !run.request.skip_gaps && run.watched.intersects(&run.bundles));
         let repairs =
             if let Submitted::Repair(it) = &work { Some(it.request.run.clone()) } else { None };
         let Particulars { target, digest, priority, skipped, spec } = match work {
             Submitted::Function(checked) => self.check_function(*checked)?,
+            Submitted::Pass(checked, pass) => self.check_pass(*checked, *pass, submitted_at)?,
             Submitted::Repair(checked) => {
                 let CheckedRepair { request, digest, bundles, function } = *checked;
                 let spec = Spec { bundles, purpose: Purpose::Function(Box::new(function)) };
@@ -84,6 +88,7 @@ impl Scheduler {
             digest,
             restores: !matches!(spec.purpose, Purpose::Function(_)),
             repairs,
+            remakes: matches!(&spec.purpose, Purpose::Function(it) if it.is_remake()),
             fingerprint,
             submit: RequestId { epoch: self.epoch, serial: self.next_serial() },
             reserved: seq,
@@ -148,6 +153,7 @@ impl Scheduler {
         let columns: Vec<_> = checked.columns.iter().chain(&left_null).collect();
         size::check_columns("the target's", &columns, size::MAX_TABLE_COLUMN_BYTES)?;
         let function = FunctionSpec {
+            mandate: Some(Mandate::User(Ask::of(&request))),
             meaning: request.function.language.meaning(),
             function: request.function,
             lock: checked.lock,
@@ -173,6 +179,37 @@ impl Scheduler {
         };
         let spec = Spec { bundles, purpose: Purpose::Function(Box::new(function)) };
         Ok(Particulars { target: request.into, digest, priority: request.priority, skipped, spec })
+    }
+
+    /// Its plan is outdated if any run has since begun to write what it reads or writes.
+    fn check_pass(
+        &mut self,
+        run: CheckedRun,
+        pass: PreparedPass,
+        at: UnixMillis,
+    ) -> Result<Particulars, Problem> {
+        let Described { sources, whole, target, .. } = &run.described;
+        let is_in_the_way = |other: &Run| {
+            let writes = |pin: &TablePin| {
+                other.table().map_or(other.header.target == pin.name, |it| it == pin.id)
+            };
+            let is_rival = target.iter().any(writes) && other.spec.bundles.intersects(&run.bundles);
+            other.header.repairs.is_none() && (is_rival || sources.iter().chain(whole).any(writes))
+        };
+        if self.runs.values().any(is_in_the_way) {
+            return Err(Problem::outdated(&run.request.into));
+        }
+        let mut particulars = self.check_function(run)?;
+        if let Purpose::Function(spec) = &mut particulars.spec.purpose {
+            pass.apply_to(spec, at)?;
+        }
+        Ok(particulars)
+    }
+
+    /// The table of each unfinished run that may change rows.
+    pub fn writers_by_run(&self) -> BTreeMap<RunId, TableName> {
+        let headers = self.runs.values().map(|it| &it.header).filter(|it| it.repairs.is_none());
+        headers.map(|it| (it.run.clone(), it.target.clone())).collect()
     }
 
     fn check_source(
@@ -251,7 +288,7 @@ impl Scheduler {
     }
 
     fn writers(&self) -> impl Iterator<Item = &Run> {
-        self.runs.values().filter(|run| run.header.repairs.is_none())
+        self.runs.values().filter(|run| run.header.is_ordered())
     }
 
     pub(crate) fn on_recorded(&mut self, id: &RunId) {
@@ -290,6 +327,7 @@ impl Scheduler {
                     evolve_schema: function.evolve_schema,
                     clearance: function.clearance.clone(),
                     new_table: function.new_table,
+                    mandate: function.mandate.clone().map(Box::new),
                 },
                 (Purpose::Rollback(undone), _) => OpenKind::Rollback(undone.clone()),
                 (Purpose::Restore(to), _) => OpenKind::Restore(to.clone()),

@@ -39,6 +39,7 @@ pub(crate) use self::job::LogRecord;
 pub use self::run::Staging;
 pub(crate) use self::run::{Cost, Ending, FunctionSpec, Header, Purpose, Spec, Stop, Summary};
 use crate::job::Job;
+use crate::refresh::Refresh;
 
 pub const LIVE: &str = "live/";
 pub(crate) const CLOSED: &str = "closed/";
@@ -54,7 +55,7 @@ pub struct Corrupt {
     reason: String,
 }
 
-stored_records![Header, Spec, JobRecord, LogRecord, HotBundlesRecord, WorkerId, u64];
+stored_records![Header, Spec, JobRecord, LogRecord, HotBundlesRecord, Refresh, WorkerId, u64];
 
 /// The bundles of a source that cost far more than their size says.
 #[derive(Serialize, Deserialize, ToSchema)]

@@ -8,6 +8,7 @@ use rebundle_model::catalog_link::{Opened, RequestId};
 use rebundle_model::chains::Clearance;
 use rebundle_model::flow::Flow;
 use rebundle_model::plan::{Function, Splitting};
+use rebundle_model::refresh::Mandate;
 use rebundle_model::replay::ReplayStep;
 use rebundle_model::schema::Column;
 use rebundle_model::stages::{self, Stage};
@@ -37,6 +38,9 @@ pub(crate) struct Header {
     /// For a repair, the run whose files it makes again. It writes no rows, so it is no other run's rival.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub repairs: Option<RunId>,
+    /// It replays a recipe for a refresh. Its commits give way to any other run's, so it is no rival either.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub remakes: bool,
     /// SHA-256 of the submit's body, which a repeated submit must match.
     pub fingerprint: String,
     /// Also the recorded order of submits.
@@ -199,6 +203,8 @@ pub(crate) struct FunctionSpec {
     pub watched: BundleSet,
     pub new_table: TableId,
     #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mandate: Option<Mandate>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub redo: Option<RedoRecord>,
     /// For a redo, those that its function is also known by.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -211,6 +217,10 @@ pub(crate) struct FunctionSpec {
 }
 
 impl FunctionSpec {
+    pub fn is_remake(&self) -> bool {
+        matches!(self.mandate, Some(Mandate::Refresh(_)))
+    }
+
     /// Every version that it reads.
     pub fn pins(&self) -> impl Iterator<Item = &TablePin> {
         self.sources.iter().chain(&self.whole)
@@ -297,6 +307,11 @@ impl From<RedoRecord> for Redo {
 }
 
 impl Header {
+    /// Whether it has a place among the runs of its table.
+    pub fn is_ordered(&self) -> bool {
+        self.repairs.is_none() && !self.remakes
+    }
+
     pub fn save(&self) -> Change {
         put(live_key(&self.run), self)
     }

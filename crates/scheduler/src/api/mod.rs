@@ -8,6 +8,7 @@
 mod fates;
 mod health;
 mod nodes;
+mod refreshes;
 mod runs;
 
 use std::sync::Arc;
@@ -31,6 +32,7 @@ use utoipa_axum::router::OpenApiRouter;
 
 pub use self::health::Health;
 use crate::driver::Core;
+use crate::refreshes::Refreshes;
 use crate::runs::Runs;
 use crate::submit::Submitter;
 use crate::web::sessions::{self, SessionEnd, Sessions};
@@ -57,6 +59,7 @@ pub struct App {
     pub core: Core,
     pub state: rebundle_node::State,
     pub runs: Runs,
+    pub refreshes: Arc<Refreshes>,
     pub submitter: Arc<Submitter>,
     pub catalogs: Catalogs,
     /// The schedulers' own.
@@ -129,6 +132,7 @@ fn described_routes() -> OpenApiRouter<Arc<App>> {
         .merge_from(rebundle_node::users::Description::openapi());
     OpenApiRouter::with_openapi(Description::openapi().merge_from(passed_on))
         .merge(runs::routes())
+        .merge(refreshes::routes())
         .merge(fates::routes())
         .merge(nodes::routes())
         .routes(utoipa_axum::routes!(begin_session, end_session))

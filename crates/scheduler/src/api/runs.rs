@@ -13,7 +13,7 @@ use rebundle_model::api::runs::{
     MAX_FUNCTION_BYTES, RunLogs, RunStatus, StatusQuery, Stretch, Submit,
 };
 use rebundle_model::schema::Column;
-use rebundle_model::{BUNDLE_BLOCKS, BundleId, Problem, ProblemKind, RunId};
+use rebundle_model::{BUNDLE_BLOCKS, BundleId, Problem, ProblemKind, RunId, UserName};
 use rebundle_node::http::{
     ApiResult, BodyCredit, Credit, EncodedResult, Json, Path, Query, Revision, body_limit,
 };
@@ -28,7 +28,7 @@ use super::{App, Shared};
 
 /// Leaves room for JSON's escapes around the largest function.
 const MAX_SUBMIT_BYTES: usize = 4 * MAX_FUNCTION_BYTES;
-const LONGEST_WAIT: Duration = Duration::from_secs(60);
+pub(super) const LONGEST_WAIT: Duration = Duration::from_secs(60);
 /// A run's status must stay readable while the catalog is down.
 const REPLACED_DEADLINE: Duration = Duration::from_secs(2);
 /// One bundle's record, its decoded form and its JSON, all in memory at once.
@@ -77,6 +77,9 @@ async fn submit(
         Submit::Restore { table, .. } => table.clone(),
     };
     caller.require_write(&table)?;
+    refuse_a_refresh(&app, &run)
+        .await
+        .map_err(|it| it.hint("choose another `--id`, or leave it out"))?;
     if seq.is_none() && is_unknown(&app.runs.status(&run).await)? {
         seq = Some(app.catalogs.reserve(&run, &headers).await?);
     }
@@ -322,11 +325,31 @@ async fn give(
 }
 
 async fn owned(app: &App, caller: &Caller, run: &RunId, deed: &str) -> Result<RunStatus, Problem> {
-    let status = app.runs.status(run).await?;
-    if status.user == caller.name() || caller.require_operator().is_ok() {
-        return Ok(status);
+    let status = app.runs.status(run).await;
+    if is_unknown(&status)? {
+        refuse_a_refresh(app, run).await?;
     }
-    let owner = status.user;
+    let status = status?;
+    require_owner(caller, run, &status.user, deed).map(|()| status)
+}
+
+async fn refuse_a_refresh(app: &App, id: &RunId) -> Result<(), Problem> {
+    app.refreshes.find(id).await?.map_or(Ok(()), |_| {
+        Err(Problem::conflict(format!("`{id}` is a refresh, and no run")).hint(
+            "the next refresh finishes its work, and its rows are undone with their recipe's run",
+        ))
+    })
+}
+
+pub(super) fn require_owner(
+    caller: &Caller,
+    run: &RunId,
+    owner: &UserName,
+    deed: &str,
+) -> Result<(), Problem> {
+    if *owner == caller.name() || caller.require_operator().is_ok() {
+        return Ok(());
+    }
     Err(Problem::new(ProblemKind::Forbidden, format!("run `{run}` belongs to `{owner}`"))
         .hint(format!("only its owner or the operator can {deed}")))
 }

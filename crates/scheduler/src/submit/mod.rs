@@ -8,6 +8,7 @@
 
 mod checker;
 mod limits;
+mod passes;
 mod sample;
 mod stages;
 mod target;
@@ -38,6 +39,7 @@ use rebundle_node::http::BodyCredit;
 use rebundle_node::users::Bearer;
 use rebundle_node::{FairSemaphore, Turns, now};
 use rebundle_scheduler_core::bundles::{self, Chosen};
+use rebundle_scheduler_core::refresh::PreparedPass;
 use rebundle_scheduler_core::stored::Staging;
 use rebundle_scheduler_core::{
     CheckedRepair, CheckedRun, Command, Described, Submission, Submitted,
@@ -78,6 +80,34 @@ struct Examined {
     block_column: String,
     checked: Checked,
     other_digests: Vec<String>,
+}
+
+impl Examined {
+    fn into_run(self, request: FunctionRun) -> Box<CheckedRun> {
+        let Examined {
+            described,
+            chosen,
+            watched,
+            clearance,
+            block_column,
+            checked,
+            other_digests,
+            ..
+        } = self;
+        Box::new(CheckedRun {
+            digest: digest(&request, &checked),
+            other_digests,
+            request,
+            checked,
+            described,
+            bundles: chosen.bundles,
+            skipped: chosen.skipped_gaps.len(),
+            watched,
+            clearance,
+            block_column,
+            new_table: TableId(Uuid::new_v4()),
+        })
+    }
 }
 
 impl Submitter {
@@ -135,7 +165,7 @@ impl Submitter {
     pub async fn dry_run(&self, user: &UserName, request: &FunctionRun) -> Result<DryRun, Problem> {
         limits::check_request(request)?;
         let Examined { described, listings, chosen, block_column, checked, .. } =
-            until_current(|| self.examine(user, request, now().wall, PREVIEW_ROWS)).await?;
+            until_current(|| self.examine(user, request, None, now().wall, PREVIEW_ROWS)).await?;
         // What the catalog would refuse when the run opened.
         columns::check(&checked.columns, &block_column)?;
         if let Some(target) = &described.target {
@@ -192,30 +222,9 @@ impl Submitter {
             Submit::Rollback(earlier) => Submitted::Rollback(earlier),
             Submit::Restore { table, to } => Submitted::Restore { table, to },
             Submit::Function(request) => {
-                let Examined {
-                    described,
-                    chosen,
-                    watched,
-                    clearance,
-                    block_column,
-                    checked,
-                    other_digests,
-                    ..
-                } = self.examine(user, &request, submitted_at, 0).await?;
-                advice.clone_from(&checked.python.advice);
-                Submitted::Function(Box::new(CheckedRun {
-                    digest: digest(&request, &checked),
-                    other_digests,
-                    request,
-                    checked,
-                    described,
-                    bundles: chosen.bundles,
-                    skipped: chosen.skipped_gaps.len(),
-                    watched,
-                    clearance,
-                    block_column,
-                    new_table: TableId(Uuid::new_v4()),
-                }))
+                let examined = self.examine(user, &request, None, submitted_at, 0).await?;
+                advice.clone_from(&examined.checked.python.advice);
+                Submitted::Function(examined.into_run(request))
             }
         };
         bearer.caller().await?;
@@ -241,6 +250,7 @@ impl Submitter {
         &self,
         user: &UserName,
         request: &FunctionRun,
+        pass: Option<&PreparedPass>,
         submitted_at: UnixMillis,
         preview_rows: usize,
     ) -> Result<Examined, Problem> {
@@ -266,8 +276,10 @@ impl Submitter {
             }
             None => limits::python_sources(request)?,
         };
-        let other_digests = self.other_digests(request).await?;
+        let other_digests =
+            if pass.is_none() { self.other_digests(request).await? } else { Vec::new() };
         let mut described = self.core.describe(sources, request).await?;
+        pass.iter().try_for_each(|it| it.pin(&mut described))?;
         let target = described.target.as_ref();
         let mut target_columns = target.map(target_columns).transpose()?;
         // A Python function that gives no sample rows is taken to return just these.
@@ -304,6 +316,10 @@ impl Submitter {
             footprints,
             sql.as_ref().map_or(Language::Python, |it| it.language),
         )?;
+
+        // The guards judge all that a pass reads, and the check only its first step.
+        let (own_sources, own_whole) = (described.sources.len(), described.whole.len());
+        pass.iter().for_each(|it| it.add_sources_of_updates(&mut described));
 
         let (pins, target) = (&described.sources, described.target.as_ref());
         let listings = try_join_all(pins.iter().map(|pin| self.listings.of(pin))).await?;
@@ -342,22 +358,26 @@ impl Submitter {
             whole.push(whole::input(pin, &listing, &listings, &written)?);
         }
 
+        whole.truncate(own_whole);
         let check = Check {
             stages,
             function: request.function.clone(),
-            sources: pins.clone(),
+            sources: pins[..own_sources].to_vec(),
             whole,
             target: target_columns,
             block_column: block_column.clone(),
             submitted_at,
             per_bundle: request.per_bundle,
-            samples: sample::pick(read, &listings),
+            samples: sample::pick(read, &listings[..own_sources]),
             earlier_lock,
             preview_rows,
             sample_time: self.checker.sample_time,
         };
         tracing::info!(table = %request.into, "trying a function");
         let mut checked = self.checker.check(user, &check).await?;
+        if pass.is_some_and(PreparedPass::has_updates) {
+            (checked.flow, checked.extends) = Default::default();
+        }
         let flow = Flow::or_unknown(checked.flow.as_ref(), &checked.columns, pins.len());
         let target = target.filter(|_| !is_whole_table);
         let Forecast { shortfalls, watched } =

@@ -7,6 +7,7 @@ use rebundle_model::chains::{ChainCheck, ChainQuestion};
 use rebundle_model::connection::Secret;
 use rebundle_model::flow::Flow;
 use rebundle_model::hash_keys::HashQuestion;
+use rebundle_model::refresh::{PlanQuestion, RefreshPlan};
 use rebundle_model::replay::ReplayPlan;
 use rebundle_model::slot_link::Checked;
 use rebundle_model::table::TablePin;
@@ -28,6 +29,10 @@ impl Targets {
 
     pub async fn plan_repair(&self, repair: &Repair) -> Result<ReplayPlan, Problem> {
         self.catalogs.plan_repair(repair, &self.token).await
+    }
+
+    pub async fn plan_refresh(&self, question: &PlanQuestion) -> Result<RefreshPlan, Problem> {
+        self.catalogs.plan_refresh(question, &self.token).await
     }
 
     pub async fn check_hashes(&self, question: &HashQuestion) -> Result<bool, Problem> {

@@ -73,7 +73,12 @@ impl<'a> CommandLine<'a> {
         let waited = self.cluster.run(&format!("wait {id}"));
         assert!(waited.code <= 1, "{waited}");
         let status: Value = self.cluster.json(&format!("status {id} --bundles"));
-        let state = |it: &Value| (it["first_block"].as_u64().unwrap(), it["state"] == "committed");
+        let state = |it: &Value| {
+            (
+                it["first_block"].as_u64().unwrap(),
+                serde_json::from_value(it["state"].clone()).unwrap(),
+            )
+        };
         Outcome::of_run(
             status["state"] == "done",
             status["resumable"] == true,

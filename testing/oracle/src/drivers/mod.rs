@@ -10,10 +10,11 @@ use std::path::PathBuf;
 use std::rc::Rc;
 
 use rebundle_catalog_core::Sabotaged;
+use rebundle_model::api::runs::BundleState;
 
 use self::command_line::CommandLine;
 use self::compared::Compared;
-use self::in_process::InProcess;
+pub use self::in_process::InProcess;
 use crate::script::chain::{BUNDLE_BLOCKS, BUNDLES, Chain, Row};
 use crate::script::{Name, Step};
 
@@ -59,6 +60,7 @@ pub struct Outcome {
     pub bundles: BTreeSet<usize>,
     /// Those that it has committed so far.
     pub committed: BTreeSet<usize>,
+    pub superseded: BTreeSet<usize>,
     /// An import has raised its source's version.
     pub is_new_version: bool,
     /// The cause, unless it is done.
@@ -82,19 +84,26 @@ impl Outcome {
         Self { end: End::Refused, said: said.to_string(), ..Self::default() }
     }
 
-    /// With each bundle's first block, and whether it is committed.
-    fn of_run(is_done: bool, is_resumable: bool, states: &[(u64, bool)], said: String) -> Self {
+    /// With each bundle's first block, and its state.
+    fn of_run(
+        is_done: bool,
+        is_resumable: bool,
+        states: &[(u64, BundleState)],
+        said: String,
+    ) -> Self {
         let end = match (is_done, is_resumable) {
             (true, _) => End::Done,
             (false, true) => End::Stopped,
             (false, false) => End::Failed,
         };
-        let bundle = |(block, _): &(u64, bool)| (block / u64::from(BUNDLE_BLOCKS)) as usize;
-        let committed = states.iter().filter(|it| it.1).map(bundle).collect();
+        let bundle = |(block, _): &(u64, BundleState)| (block / u64::from(BUNDLE_BLOCKS)) as usize;
+        let [committed, superseded] = [BundleState::Committed, BundleState::Superseded]
+            .map(|state| states.iter().filter(|it| it.1 == state).map(bundle).collect());
         Self {
             end,
             bundles: states.iter().map(bundle).collect(),
             committed,
+            superseded,
             said,
             ..Self::default()
         }

@@ -75,6 +75,12 @@ impl CommitTxn<'_, '_> {
                 },
             );
         }
+        if let Some(terms) = &run.remakes
+            && let Some(outcome) = terms.breach(&self.tables[&run.opened.table], held.as_ref())
+            && !self.sabotaged.by(Sabotage::RemakeOverAnyRows)
+        {
+            return Ok(Ruling::Refuse(outcome));
+        }
         if let Some(by) = newer
             && (*manifest == Manifest::Yield || !self.sabotaged.by(Sabotage::NoRunOrder))
         {
@@ -110,7 +116,14 @@ impl CommitTxn<'_, '_> {
                     return Ok(Ruling::Refuse(Outcome::Failed { reason }));
                 }
                 let now = held.as_ref().and_then(|held| held.content.as_ref());
-                let content = unchanged::content(self.txn, self.sabotaged, job, manifest, now)?;
+                let mut content = unchanged::content(self.txn, self.sabotaged, job, manifest, now)?;
+                if let Some(terms) = &run.remakes {
+                    content.iter_mut().for_each(|it| it.remade = Some(terms.remade.clone()));
+                } else if let Some(outcome) =
+                    self.setbacks.objection(self.txn, run, held.as_ref())?
+                {
+                    return Ok(Ruling::Refuse(outcome));
+                }
                 let Some(new) = &content else {
                     return Ok(Ruling::Refuse(Outcome::Failed { reason: unchanged::GONE.into() }));
                 };

@@ -7,6 +7,8 @@ use rebundle_model::{BundleId, JobId, RunId, RunSeq, UnixMillis};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::state::remakes::Remade;
+
 /// One bundle of a target, and the job that last swapped it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Held {
@@ -31,6 +33,11 @@ pub struct Content {
     /// An earlier run that made the same rows, which the bundle has had ever since.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub same_since: Option<RunId>,
+    /// The number of that run, if it is a remake.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub same_since_remake: Option<RunSeq>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub remade: Option<Remade>,
 }
 
 impl Held {
@@ -41,6 +48,12 @@ impl Held {
 }
 
 impl Content {
+    /// New rows, in the files that this job staged.
+    pub fn staged(staged_by: JobId, files: Vec<DataFile>, digest: Option<RowDigest>) -> Self {
+        let (kept_by, same_since, same_since_remake, remade) = Default::default();
+        Self { staged_by, files, kept_by, digest, same_since, same_since_remake, remade }
+    }
+
     /// The job whose function last made these rows.
     pub fn made_by(&self) -> &JobId {
         self.kept_by.as_ref().unwrap_or(&self.staged_by)
@@ -49,6 +62,14 @@ impl Content {
     /// The run that last changed the rows.
     pub fn changed_by(&self) -> &RunId {
         self.same_since.as_ref().unwrap_or(&self.made_by().run)
+    }
+
+    /// The number of that run, if it is a remake.
+    pub fn changed_by_remake(&self) -> Option<RunSeq> {
+        match self.same_since {
+            Some(_) => self.same_since_remake,
+            None => self.remade.as_ref().map(|it| it.by),
+        }
     }
 
     pub fn digest(&self) -> Option<RowDigest> {

@@ -2,11 +2,12 @@
 
 use rebundle_model::digest::RowDigest;
 use rebundle_model::job::{DataFile, Manifest, Outcome};
-use rebundle_model::{BundleId, JobId, RunId};
+use rebundle_model::{BundleId, JobId, RunId, RunSeq};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::state::records::Content;
+use crate::state::remakes::Remade;
 
 /// The recorded jobs of one run and bundle. They are never forgotten.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -71,9 +72,13 @@ pub struct Job {
     /// The job that staged what a [`Manifest::Unchanged`] kept.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub kept_from: Option<JobId>,
-    /// As in the [`Content`] that a function's job committed.
+    /// These three are as in the [`Content`] that a function's job committed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub same_since: Option<RunId>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub same_since_remake: Option<RunSeq>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub remade: Option<Remade>,
 }
 
 /// Where one job stands, by its run's records.

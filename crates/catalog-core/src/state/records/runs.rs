@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::state::records::{Jobs, Standing};
+use crate::state::remakes::Terms;
 
 /// An opened run. It never changes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -24,6 +25,9 @@ pub struct Run {
     /// The run whose files a repair replaces. A repair is in no table's history.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub repairs: Option<RunId>,
+    /// For a remake, which is in no table's history either.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub remakes: Option<Terms>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

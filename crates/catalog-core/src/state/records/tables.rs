@@ -39,6 +39,9 @@ pub struct Target {
     /// Counts those that runs have reserved, which no schema may have.
     pub last_field_id: i32,
     pub newest_run: RunId,
+    /// Rises whenever a user's run opens or settles a job, so no bundle's recipe changes without it.
+    #[serde(default)]
+    pub turn: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -146,3 +146,24 @@ for command, options in [('run', rebundle.RunOptions), ('import', rebundle.Impor
     assert typed <= set(re.findall(r'(?m)^ +(--[a-z-]+)', text)), text";
     passes(&cluster, script);
 }
+
+#[test]
+fn a_daily_task_refreshes_what_is_stale_and_says_which_table_is_blocked() {
+    let cluster = crate::with_numbers("", 1);
+    cluster.write("same.py", "def transform(batch):\n    return batch\n");
+    cluster.ok("run double.sql --into t");
+    cluster.ok("run same.py --from t --into u");
+    cluster.import_numbers("numbers", [1]);
+    let script = "
+assert [(it['start'], it['end']) for it in cluster.stale('u')] == [(1000, 2000)]
+done = cluster.refresh('numbers', downstream=True)
+assert [(it['table'], it['bundles']) for it in done['tables']] == [('t', 1), ('u', 1)]
+assert cluster.stale('u') == []";
+    passes(&cluster, script);
+    assert_eq!(cluster.numbers("u"), numbers(0..2, |n| n * 2));
+    cluster.ok("drop t");
+    let script = "
+error = raises(rebundle.RefreshFailed, 'no table `t`', cluster.refresh, 'u')
+assert error.refresh['tables'][0]['state'] == 'blocked'";
+    passes(&cluster, script);
+}

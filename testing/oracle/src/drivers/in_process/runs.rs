@@ -2,12 +2,14 @@
 
 use itertools::Itertools;
 use rebundle_catalog_core::{self as catalog, coverage, erasure, read, redo};
-use rebundle_model::api::runs::{BlockBounds, BundleState, FunctionRun, Redo, RunState, RunStatus};
+use rebundle_model::api::runs::{BlockBounds, FunctionRun, Redo, RunState, RunStatus};
 use rebundle_model::census::{Reads, ShortfallQuestion};
+use rebundle_model::flow::Flow;
 use rebundle_model::plan::Splitting;
 use rebundle_model::schema::{Column, ColumnType};
 use rebundle_model::slot_link::Checked;
 use rebundle_model::{DEFAULT_BLOCK_COLUMN, Problem, RunId};
+use rebundle_scheduler_core::refresh::PreparedPass;
 use rebundle_scheduler_core::{
     Answer, CheckedRun, Command, Lookup, Order, Submission, Submitted, bundles, stored,
 };
@@ -22,7 +24,7 @@ use crate::script::RunOptions;
 use crate::script::chain::blocks_of;
 use crate::script::function::{Function, Shape};
 
-const USER: &str = "analyst";
+pub const USER: &str = "analyst";
 
 fn with_options(request: FunctionRun, options: &RunOptions) -> FunctionRun {
     let blocks = options.bundles.clone().map(blocks_of).map_or(request.blocks, |it| {
@@ -45,7 +47,8 @@ impl Cluster {
             "per_bundle": function.shape == Shape::BundleTotal,
         });
         self.worker.functions.insert(sql, function.clone());
-        self.check(with_options(serde_json::from_value(request).unwrap(), options))
+        self.check(with_options(serde_json::from_value(request).unwrap(), options), None)
+            .map(Submitted::Function)
     }
 
     pub fn redo(&mut self, run: RunId, options: &RunOptions) -> Result<Submitted, Problem> {
@@ -56,16 +59,27 @@ impl Cluster {
         let redo =
             Redo { same_table: true, spare_newer: options.bundles.is_none(), ..Redo::of(run) };
         let request = FunctionRun { into, redo: Some(redo), rewrite: true, ..earlier };
-        self.check(with_options(request, options))
+        self.check(with_options(request, options), None).map(Submitted::Function)
     }
 
-    fn check(&mut self, request: FunctionRun) -> Result<Submitted, Problem> {
+    pub fn check(
+        &mut self,
+        request: FunctionRun,
+        pass: Option<&PreparedPass>,
+    ) -> Result<Box<CheckedRun>, Problem> {
         let function = &self.worker.functions[&request.function.text];
         let sources = function.sources.iter().map(parsed).collect();
         let (flow, redo) = (function.shape.flow(), request.redo.clone());
         let answer =
             self.call(Command::Describe { sources, target: request.into.clone(), redo })?;
-        let Answer::Described(described) = answer else { panic!("no tables in {answer:?}") };
+        let Answer::Described(mut described) = answer else { panic!("no tables in {answer:?}") };
+        let columns = [DEFAULT_BLOCK_COLUMN, "k", "v"].map(|it| Column::new(it, ColumnType::Long));
+        if let Some(pass) = pass {
+            pass.pin(&mut described)?;
+            pass.add_sources_of_updates(&mut described);
+        }
+        let flow = Some(&flow).filter(|_| !pass.is_some_and(PreparedPass::has_updates));
+        let flow = Flow::or_unknown(flow, &columns, described.sources.len());
 
         let (records, pins) = (&self.records, &described.sources);
         let listings = pins.iter().map(|it| read::listing(records, it.id, it.version, DATA_BUCKET));
@@ -83,9 +97,7 @@ impl Cluster {
         }
         let chosen = bundles::choose(&request, &sources, &held, &found.shortfalls, &[])?;
         let checked = Checked {
-            columns: [DEFAULT_BLOCK_COLUMN, "k", "v"]
-                .map(|it| Column::new(it, ColumnType::Long))
-                .into(),
+            columns: columns.into(),
             splitting: Splitting::Never,
             lock: None,
             explain: String::new(),
@@ -95,7 +107,7 @@ impl Cluster {
             python: Default::default(),
             preview: Vec::new(),
         };
-        Ok(Submitted::Function(Box::new(CheckedRun {
+        Ok(Box::new(CheckedRun {
             digest: format!("{:064x}", xxh3_128(request.function.text.as_bytes())),
             other_digests: Vec::new(),
             request,
@@ -107,7 +119,7 @@ impl Cluster {
             clearance: None,
             block_column: DEFAULT_BLOCK_COLUMN.into(),
             new_table: self.new_table(),
-        })))
+        }))
     }
 
     pub fn submit(
@@ -126,7 +138,8 @@ impl Cluster {
         let catalog::Answer::Reserved(seq) = answer else { panic!("no number in {answer:?}") };
         let (seq, user, submitted_at) = (Some(seq), parsed(USER), self.now.wall);
         let submission = Submission { run: run.clone(), seq, user, submitted_at, work };
-        self.worker.tasks_left = cancel_after;
+        // A refresh's tasks stay where they are until this run has opened.
+        self.worker.tasks_left = self.worker.tasks_left.or(cancel_after);
         let accepted = self.call(Command::Submit(Box::new(submission)));
         if accepted.is_ok() && cancel_after.is_some() {
             self.pause();
@@ -145,13 +158,14 @@ impl Cluster {
     }
 
     pub fn wait(&mut self, run: &RunId) -> Outcome {
+        self.worker.tasks_left = None;
         let status = self.until(|it| it.status(run).ok().filter(|it| it.state.has_ended()));
         let records = self.look_up(&Lookup::Prefix(stored::run_prefix(run)));
         let bundles = stored::bundles(run, &records).unwrap().into_iter();
         Outcome::of_run(
             status.state == RunState::Done,
             status.resumable,
-            &bundles.map(|it| (it.first_block, it.state == BundleState::Committed)).collect_vec(),
+            &bundles.map(|it| (it.first_block, it.state)).collect_vec(),
             status.errors.iter().map(|it| &it.failure.cause).join("; "),
         )
     }

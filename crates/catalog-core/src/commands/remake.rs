@@ -1,0 +1,227 @@
+//! The rules of [remakes](crate::state::remakes), which keep them out of the order of runs.
+//!
+//! A remake's commit lands only on what its plan saw. Its rows then count as those of the recipe's
+//! runs: they fence older runs as those would, and go when one of those is undone.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+
+use itertools::{Itertools, iproduct};
+use rebundle_model::catalog_link::Open;
+use rebundle_model::job::Outcome;
+use rebundle_model::refresh::{Remaking, RemakingStep};
+use rebundle_model::table::TablePin;
+use rebundle_model::{BundleId, BundleSet, JobId, Problem, RunId, RunSeq, TableId};
+
+use crate::lineage::history::History;
+use crate::state::marks::Input;
+use crate::state::records::{Held, Run, Table, TableKind};
+use crate::state::remakes::{LastRemakes, Remade, Remake, Terms};
+use crate::state::store::Typed;
+use crate::state::txn::Txn;
+use crate::state::writers::{Act, Recipe};
+use crate::state::{keys, summaries};
+use crate::{Records, Result};
+
+impl Terms {
+    pub(crate) fn of(remaking: &Remaking, by: RunSeq) -> Self {
+        let recipe = remaking.steps.iter().rev().map(|it| it.run).collect();
+        Self { remade: Remade { by, recipe }, premise: remaking.premise }
+    }
+
+    /// What a job comes to if its bundle's rows or recipe may no longer be as planned.
+    pub(crate) fn breach(&self, table: &Table, held: Option<&Held>) -> Option<Outcome> {
+        let TableKind::Target(target) = &table.kind else { panic!("a run wrote to a source") };
+        let swapper = held.filter(|it| it.version > self.premise.version).map(|it| &it.job.run);
+        let by = swapper.or((target.turn != self.premise.turn).then_some(&target.newest_run))?;
+        Some(Outcome::Superseded { by: by.clone() })
+    }
+}
+
+/// Its commits would not land.
+pub(crate) fn refuse_if_outdated(
+    remaking: &Remaking,
+    request: &Open,
+    target: Option<&Table>,
+) -> Result<()> {
+    match target.filter(|it| it.id == remaking.table).map(|it| &it.kind) {
+        Some(TableKind::Target(it)) if it.turn == remaking.premise.turn => Ok(()),
+        _ => Err(Problem::outdated(&request.target)),
+    }
+}
+
+/// `read` has the inputs of all its steps.
+pub(crate) fn record(
+    txn: &mut Txn,
+    (run, seq): (&RunId, RunSeq),
+    remaking: &Remaking,
+    read: &Recipe,
+) -> Result<()> {
+    let mut steps = Vec::new();
+    for RemakingStep { run, tables, meaning } in &remaking.steps {
+        let Act::Function(origin) = txn.require(&keys::writer(remaking.table, *run))?.act else {
+            panic!("the undo {run} is in a recipe")
+        };
+        let own = |all: &[Input]| {
+            let named = iproduct!(all, tables).filter(|(input, (_, id))| input.id == **id);
+            named.map(|(it, (name, _))| Input { name: name.clone(), ..it.clone() }).collect()
+        };
+        let (inputs, whole) = (own(&read.inputs), own(&read.whole));
+        steps.push((*run, Recipe { inputs, whole, meaning: *meaning, ..origin }));
+    }
+    let remake = Remake { run: run.clone(), at: remaking.at, steps };
+    txn.put(keys::remake(remaking.table, seq), &remake);
+    Ok(())
+}
+
+/// So that an undo finds the rows that this job has just swapped in.
+pub(crate) fn note_swap(txn: &mut Txn, table: TableId, job: &JobId, remade: &Remade) -> Result<()> {
+    let key = keys::last_remakes(table, job.bundle);
+    let LastRemakes(mut all) = txn.find(&key)?.unwrap_or_default();
+    all.retain(|(_, it)| it.recipe != remade.recipe);
+    all.push((job.run.clone(), remade.clone()));
+    txn.put(key, &LastRemakes(all));
+    Ok(())
+}
+
+/// The remakes whose rows a bundle may be given back, each with the newest run of its recipe. The one
+/// to prefer is the last.
+pub(crate) fn standing(
+    records: &dyn Records,
+    history: &History,
+    bundle: BundleId,
+) -> Result<Vec<(RunSeq, RunId)>> {
+    let LastRemakes(all) =
+        records.find(&keys::last_remakes(history.table, bundle))?.unwrap_or_default();
+    let mut found = Vec::new();
+    for (run, Remade { recipe, .. }) in all {
+        if stands(records, history, &recipe, recipe[0], bundle)? {
+            found.push((recipe[0], run));
+        }
+    }
+    found.sort_by_key(|it| it.0);
+    Ok(found)
+}
+
+/// Whether all runs of a recipe stand, and it lacks none `before` that one which has written the bundle.
+pub(crate) fn stands(
+    records: &dyn Records,
+    history: &History,
+    recipe: &[RunSeq],
+    before: RunSeq,
+    bundle: BundleId,
+) -> Result<bool> {
+    let between = recipe[recipe.len() - 1]..before;
+    for (writer, _) in history.standing_in(bundle) {
+        let age = history.age(writer.seq);
+        if between.contains(&age)
+            && !recipe.contains(&age)
+            && records.find(&keys::jobs(&writer.run, bundle))?.is_some_and(|it| it.is_settled())
+        {
+            return Ok(false);
+        }
+    }
+    Ok(recipe.iter().all(|it| history.undoer(*it).is_none()))
+}
+
+/// Where a remake has applied the function of a run that does not stand in this `history`.
+pub(crate) fn undone(records: &dyn Records, table: &Table, history: &History) -> Result<BundleSet> {
+    let bases = history.bases(&summaries::current(records, table)?);
+    let remade = bases.lowest_makers().filter(|(_, run)| history.find(*run).is_none());
+    let remade = BundleSet::covering(remade.map(|(blocks, _)| blocks));
+    Ok(bases.bundles(&remade, |basis| basis.iter().any(|it| history.undoer(*it).is_some())))
+}
+
+/// The remakes whose rows a run reads of its own `target`.
+pub(crate) fn read_by(
+    records: &dyn Records,
+    sources: &[TablePin],
+    target: Option<&Table>,
+    bundles: &BundleSet,
+) -> Result<Vec<Remade>> {
+    let Some((pin, table)) = iproduct!(sources, target).find(|(pin, it)| pin.id == it.id) else {
+        return Ok(Vec::new());
+    };
+    let read = summaries::at(records, table, pin.version, bundles)?;
+    Ok(read.iter().filter_map(|it| it.remade()).unique_by(|it| it.by).cloned().collect())
+}
+
+/// For a user's run that is about to open. A refresh has got ahead of its check.
+pub(crate) fn refuse_if_overtaken(
+    records: &dyn Records,
+    table: &Table,
+    recipe: &Recipe,
+    bundles: &BundleSet,
+) -> Result<()> {
+    // Only a version that is no longer the present one can be earlier than a remake's.
+    let present = records.find_many(recipe.tables().map(|it| keys::table(it.id)))?;
+    let moved = recipe.tables().zip(present.iter().flatten());
+    let Some((source, _)) = moved.into_iter().find(|(read, now)| read.version < now.version) else {
+        return Ok(());
+    };
+    let own = recipe.inputs.iter().find(|it| it.id == table.id);
+    for extent in summaries::held(records, table.id, bundles)? {
+        let Some(remade) = extent.remade() else { continue };
+        let remake = records.require(&keys::remake(table.id, remade.by))?;
+        if own.is_some_and(|it| it.version < extent.version)
+            || !behind(recipe, &remake, &BundleSet::covering([extent.blocks])).is_empty()
+        {
+            return Err(Problem::outdated(&source.name));
+        }
+    }
+    Ok(())
+}
+
+/// Those of `bundles` in which a run would read earlier rows of some table than a remake did.
+fn behind(recipe: &Recipe, remake: &Remake, bundles: &BundleSet) -> BundleSet {
+    let mut found = BundleSet::default();
+    for (_, later) in &remake.steps {
+        for (own, its) in iproduct!(recipe.tables(), later.tables()) {
+            if own.id != its.id || own.version >= its.version {
+                continue;
+            } else if !(recipe.whole.contains(own) && later.whole.contains(its)) {
+                found = found.union(&bundles.difference(&own.shared_with(its, bundles)));
+            } else if own.marks != its.marks {
+                return bundles.clone();
+            }
+        }
+    }
+    found
+}
+
+/// Keeps users' runs from taking a refreshed bundle back to earlier input. It compares each pair of a
+/// run and a remake once for all the commits of a request.
+#[derive(Default)]
+pub(crate) struct Setbacks(RefCell<BTreeMap<(RunSeq, RunSeq), (Recipe, Remake)>>);
+
+impl Setbacks {
+    pub fn objection(
+        &self,
+        records: &dyn Records,
+        run: &Run,
+        held: Option<&Held>,
+    ) -> Result<Option<Outcome>> {
+        let content = held.and_then(|it| it.content.as_ref());
+        let Some((content, remade)) = content.and_then(|it| Some((it, it.remade.as_ref()?))) else {
+            return Ok(None);
+        };
+        let (table, seq, job) = (run.opened.table, run.opened.seq, content.made_by());
+        let mut known = self.0.borrow_mut();
+        let (recipe, remake) = match known.entry((seq, remade.by)) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(place) => match records.require(&keys::writer(table, seq))?.act {
+                Act::Function(recipe) => {
+                    place.insert((recipe, records.require(&keys::remake(table, remade.by))?))
+                }
+                Act::Rollback(_) | Act::Restore(_) => return Ok(None),
+            },
+        };
+        if behind(recipe, remake, &BundleSet::from_iter([job.bundle])).is_empty() {
+            return Ok(None);
+        }
+        let reason = "a refresh has made these rows from later input than this run pinned; \
+                      run the function again on these `--blocks`";
+        Ok(Some(Outcome::Conflicted { reason: reason.into() }))
+    }
+}

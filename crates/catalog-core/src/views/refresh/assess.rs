@@ -1,0 +1,204 @@
+//! A bundle is stale unless the records show that it has its recipe's rows, on the pinned imports.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use itertools::Itertools;
+use rebundle_model::refresh::PlanQuestion;
+use rebundle_model::{BlockRange, BlockSet, BundleId, BundleSet, RunSeq, TableId, UnixMillis};
+
+use super::Imports;
+use super::graph::{Graph, Node};
+use crate::lineage::applied::{self, Applied};
+use crate::lineage::history::Bases;
+use crate::lineage::stale::{Causes, Sources};
+use crate::lineage::{coverage, stale};
+use crate::state::ancestry::unite;
+use crate::state::summaries;
+use crate::{Records, Result};
+
+pub(super) struct Assessor<'a> {
+    records: &'a dyn Records,
+    at: UnixMillis,
+    pub imports: Imports,
+    sources: Sources<'a>,
+    held: BTreeMap<TableId, (Bases, Vec<Applied>)>,
+    /// Imports too.
+    assessed: BTreeMap<TableId, Rc<Assessment>>,
+}
+
+#[derive(Default)]
+pub(super) struct Assessment {
+    pub causes: Causes,
+    pub stale: BundleSet,
+    pub has_stale_input: bool,
+    /// The blocks that it will have once it is fresh.
+    blocks: BlockSet,
+    /// Those beyond them that only some of its inputs have.
+    pub later: BlockSet,
+}
+
+impl<'a> Assessor<'a> {
+    pub fn new(records: &'a dyn Records, graph: &Graph, question: &PlanQuestion) -> Result<Self> {
+        let mut held = BTreeMap::new();
+        for Node { table, history, .. } in &graph.nodes {
+            let bases = history.bases(&summaries::current(records, table)?);
+            let applied = applied::of(records, history, &bases)?;
+            held.insert(table.id, (bases, applied));
+        }
+        let imports = pin(graph, question, held.values().flat_map(|it| &it.1));
+        let mut assessed = BTreeMap::new();
+        for pin in imports.values() {
+            let blocks = coverage::recorded(records, pin.id, pin.version)?.blocks;
+            assessed.insert(pin.id, Rc::new(Assessment { blocks, ..Assessment::default() }));
+        }
+        let sources =
+            Sources::at(records, imports.values().map(|it| (it.id, it.version)).collect());
+        Ok(Self { records, at: question.at, imports, sources, held, assessed })
+    }
+
+    /// Its inputs must have been assessed.
+    pub fn assess(&mut self, node: &Node) -> Result<Rc<Assessment>> {
+        let Node { table, history, recipes, .. } = node;
+        let (bases, applied) = self.held.remove(&table.id).expect("each is assessed once");
+        let has = coverage::of(self.records, table)?.blocks;
+        let causes = stale::outdated(&mut self.sources, table, history, &applied)?;
+        let mut found = Assessment { causes, blocks: has.clone(), ..Assessment::default() };
+        for Applied { recipe, bundles, remake, .. } in &applied {
+            let clock = recipe.asked.as_ref().and_then(|it| it.clock);
+            if clock.is_some_and(|own| remake.as_ref().map_or(own, |it| it.2) < self.at) {
+                found.note("its rows depend on `now()`", bundles);
+            }
+        }
+        let mut unclaimed = has.bundles();
+        for (recipe, bundles) in &recipes.bundles {
+            unclaimed = unclaimed.difference(bundles);
+            let differs =
+                |basis: &[RunSeq]| !basis.iter().map(|it| history.age(*it)).eq(recipe.clone());
+            let known =
+                recipes.unknown.iter().fold(bundles.clone(), |all, it| all.difference(&it.bundles));
+            let run = &history.get(recipe[0]).run;
+            found.note(format!("run `{run}` claims it"), &bases.bundles(&known, differs));
+            self.follow_inputs(node, (recipe, bundles), &has, &mut found);
+        }
+        found.note("no run that stands claims it", &unclaimed);
+        if let Some(unknown) = &recipes.unknown {
+            if node.using.is_none() {
+                self.follow_inputs(node, (&unknown.claimed, &unknown.bundles), &has, &mut found);
+            }
+            let there = unknown.bundles.intersection(&found.blocks.bundles());
+            found.note("its function is unknown", &there);
+        }
+        found.stale =
+            BundleSet::covering(found.causes.values().flat_map(BundleSet::ranges).copied());
+        let found = Rc::new(found);
+        self.assessed.insert(table.id, found.clone());
+        Ok(found)
+    }
+
+    /// Notes what the inputs of a recipe will add to a table that `has` these blocks, or may change.
+    fn follow_inputs(
+        &self,
+        node: &Node,
+        (recipe, bundles): (&[RunSeq], &BundleSet),
+        has: &BlockSet,
+        found: &mut Assessment,
+    ) {
+        let (made, mut bundled) = (has.bundles().intersection(bundles), Vec::new());
+        for step in recipe.iter().map(|it| node.history.recipe(*it)) {
+            for (inputs, is_whole) in [(&step.inputs, false), (&step.whole, true)] {
+                for source in inputs.iter().filter_map(|it| node.source(it)) {
+                    let Assessment { stale, blocks, .. } = &*self.assessed[&source.id];
+                    bundled.extend((!is_whole).then_some(blocks));
+                    if !stale.is_empty() {
+                        let reached =
+                            if is_whole { made.clone() } else { made.intersection(stale) };
+                        found.note(format!("the source `{}` is stale", source.name), &reached);
+                        found.has_stale_input = true;
+                    }
+                }
+            }
+        }
+        if node.obstacle.is_some() {
+            return;
+        }
+        let Growth { sound, gaps, later } = Growth::of(&bundled, &bundles.into());
+        let lacking = sound.difference(has).bundles();
+        found.note("it is due, and not made", &lacking.difference(&made));
+        let noted = found.causes.values().fold(lacking, |left, it| left.difference(it));
+        found.note("its sources have more of its blocks", &noted);
+        if !node.skips_gaps(recipe) {
+            found.note("it is due, but a source has a gap", &gaps.difference(&made));
+        }
+        (found.blocks, found.later) = (found.blocks.union(&sound), found.later.union(&later));
+    }
+}
+
+impl Assessment {
+    fn note(&mut self, cause: impl Into<String>, bundles: &BundleSet) {
+        unite(&mut self.causes, cause.into(), bundles);
+    }
+}
+
+impl Node {
+    pub(super) fn skips_gaps(&self, recipe: &[RunSeq]) -> bool {
+        recipe
+            .iter()
+            .any(|it| self.history.recipe(*it).asked.as_ref().is_some_and(|it| it.skip_gaps))
+    }
+}
+
+/// How far a recipe's bundled inputs reach into the blocks that it claims.
+#[derive(Default)]
+struct Growth {
+    sound: BlockSet,
+    gaps: BundleSet,
+    later: BlockSet,
+}
+
+impl Growth {
+    fn of(inputs: &[&BlockSet], claimed: &BlockSet) -> Self {
+        let none = BlockRange { start: 0, end: 0 };
+        let hulls = inputs.iter().map(|it| it.hull().unwrap_or(none)).collect_vec();
+        let both = |a: BlockRange, b: &BlockRange| BlockRange {
+            start: a.start.max(b.start),
+            end: a.end.min(b.end),
+        };
+        let Some(first) = hulls.first() else { return Self::default() };
+        let BlockRange { mut start, end } = hulls.iter().fold(*first, both);
+        // Where they begin apart, no run could write the first bundle.
+        let bundle = BundleId::of_block(start).blocks();
+        let before = BlockRange { end: start, ..bundle };
+        if before.start < start && inputs.iter().any(|it| it.overlaps(before)) {
+            start = bundle.end;
+        }
+        let wanted = claimed.intersection(&BlockRange { start, end }.into());
+        let beyond = claimed.intersection(&BlockRange { start: end, end: u64::MAX }.into());
+        let any = |part: &dyn Fn(&BlockSet) -> BlockSet| {
+            inputs.iter().fold(BlockSet::default(), |all, it| all.union(&part(it)))
+        };
+        let gaps = any(&|it| wanted.difference(it));
+        let later = any(&|it| beyond.intersection(it));
+        Self { sound: wanted.difference(&gaps.widened()), gaps: gaps.bundles(), later }
+    }
+}
+
+/// The question's imports, unless one is gone or missing, or some rows were made from a later version.
+/// Then all are pinned again.
+fn pin<'a>(
+    graph: &Graph,
+    question: &PlanQuestion,
+    applied: impl Iterator<Item = &'a Applied>,
+) -> Imports {
+    let mut pinned: Imports = question.imports.iter().map(|it| (it.id, it.clone())).collect();
+    let present: BTreeMap<_, _> =
+        graph.nodes.iter().flat_map(Node::imports).map(|it| (it.id, it)).collect();
+    pinned.retain(|id, pin| present.get(id).is_some_and(|it| it.retains(pin.version)));
+    let mut read = applied.flat_map(|it| it.recipe.tables());
+    if pinned.len() < present.len()
+        || read.any(|input| pinned.get(&input.id).is_some_and(|it| it.version < input.version))
+    {
+        return present.into_iter().map(|(id, table)| (id, table.pin())).collect();
+    }
+    pinned
+}

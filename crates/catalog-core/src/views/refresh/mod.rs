@@ -1,0 +1,75 @@
+//! What is stale through any number of tables, and what a refresh is to do next.
+//!
+//! - `graph`: the tables that a refresh covers, with their recipes and sources.
+//! - `assess`: the stale bundles of each, inputs first.
+//! - `passes`: the runs that would make them.
+
+mod assess;
+mod graph;
+mod passes;
+
+use std::collections::BTreeMap;
+
+use rebundle_model::api::refresh::{RefreshRequest, StaleRange};
+use rebundle_model::api::undo::Stale;
+use rebundle_model::refresh::{PlanQuestion, RefreshPlan, TablePlan};
+use rebundle_model::table::TablePin;
+use rebundle_model::{BlockRange, TableId, TableName, UnixMillis};
+
+use self::assess::Assessor;
+use self::graph::Graph;
+use crate::lineage::stale;
+use crate::state::load;
+use crate::{Records, Result};
+
+/// The version of each import that a refresh reads.
+type Imports = BTreeMap<TableId, TablePin>;
+
+pub fn plan(records: &dyn Records, question: &PlanQuestion) -> Result<RefreshPlan> {
+    let graph = Graph::load(records, question)?;
+    let mut assessor = Assessor::new(records, &graph, question)?;
+    let mut tables = Vec::new();
+    for node in &graph.nodes {
+        let found = assessor.assess(node)?;
+        tables.push(TablePlan {
+            name: node.table.name.clone(),
+            inputs: node.inputs().map(|it| it.name.clone()).collect(),
+            stale: found.stale.len(),
+            later: found.later.clone(),
+            passes: crate::unless_unreadable(passes::of(
+                records,
+                question,
+                &assessor.imports,
+                node,
+                &found,
+            ))?,
+        });
+    }
+    let is_behind = graph
+        .nodes
+        .iter()
+        .flat_map(|it| it.imports())
+        .any(|it| assessor.imports[&it.id].version < it.version);
+    let imports = assessor.imports.into_values().collect();
+    Ok(RefreshPlan { imports, is_behind, tables, left_out: graph.left_out })
+}
+
+/// With all that a stale input might change. In block order.
+pub fn stale(records: &dyn Records, name: &TableName, at: UnixMillis) -> Result<Vec<StaleRange>> {
+    let request = RefreshRequest { tables: vec![name.clone()], ..RefreshRequest::default() };
+    let question = PlanQuestion { request, at, ..PlanQuestion::default() };
+    let (id, graph) = (load::table(records, name)?.id, Graph::load(records, &question)?);
+    let mut assessor = Assessor::new(records, &graph, &question)?;
+    for node in &graph.nodes {
+        let found = assessor.assess(node)?;
+        if node.table.id == id {
+            let range = |Stale { blocks: BlockRange { start, end }, reason: cause }| StaleRange {
+                start,
+                end,
+                cause,
+            };
+            return Ok(stale::listed(&found.causes).into_iter().map(range).collect());
+        }
+    }
+    Ok(Vec::new())
+}

@@ -1,0 +1,32 @@
+//! What is stale, for users, and the plans that the scheduler's refreshes follow.
+
+use axum::extract::State;
+use rebundle_catalog_core::refresh;
+use rebundle_model::api::refresh::StaleRange;
+use rebundle_model::refresh::{PlanQuestion, RefreshPlan};
+use rebundle_model::{Problem, TableName};
+use rebundle_node::http::{Json, Path};
+use rebundle_node::{ApiResult, Caller, now};
+
+use crate::Shared;
+use crate::api::answer;
+
+/// List the blocks that a refresh may have to make, through any number of tables
+#[utoipa::path(get, path = "/api/v1/tables/{table}/stale", params(("table" = String, Path)),
+    responses((status = OK, body = [StaleRange]), (status = "default", body = Problem)))]
+pub async fn stale(
+    State(shared): State<Shared>,
+    caller: Caller,
+    Path(name): Path<TableName>,
+) -> ApiResult<Vec<StaleRange>> {
+    answer(&shared, &caller, move |records| refresh::stale(records, &name, now().wall)).await
+}
+
+pub async fn plan(
+    State(shared): State<Shared>,
+    caller: Caller,
+    Json(question): Json<PlanQuestion>,
+) -> ApiResult<RefreshPlan> {
+    caller.require_scheduler()?;
+    Ok(Json(shared.read(move |records| refresh::plan(records, &question)).await?))
+}

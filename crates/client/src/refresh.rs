@@ -1,0 +1,38 @@
+//! The requests that `rebundle_model::api::refresh` lists.
+
+use std::time::Duration;
+
+use rebundle_model::api::refresh::{RefreshRequest, RefreshStatus, Refreshed, StaleRange};
+use rebundle_model::{RunId, TableName};
+use reqwest::Method;
+
+use crate::service::{Effect, Request};
+use crate::{Client, Result, SLOW};
+
+impl Client {
+    pub async fn stale(&self, table: &TableName) -> Result<Vec<StaleRange>> {
+        self.catalog(Request::get(format!("tables/{table}/stale"))).await
+    }
+
+    /// Starts a refresh, or attaches to it if it has this ID and body already.
+    pub async fn refresh(&self, id: &RunId, request: &RefreshRequest) -> Result<RefreshStatus> {
+        let put = Request::new(Method::PUT, format!("refreshes/{id}"), Effect::Idempotent);
+        self.scheduler(put.json(request).taking(SLOW)).await
+    }
+
+    pub async fn dry_refresh(&self, request: &RefreshRequest) -> Result<Refreshed> {
+        let post = Request::new(Method::POST, "dry-refresh", Effect::Reads);
+        self.scheduler(post.json(request).taking(SLOW)).await
+    }
+
+    /// Once it has ended, or after `wait_ms`.
+    pub async fn refresh_status(&self, id: &RunId, wait_ms: u64) -> Result<RefreshStatus> {
+        let get = Request::get(format!("refreshes/{id}?wait_ms={wait_ms}"));
+        self.scheduler(get.taking(Duration::from_millis(wait_ms))).await
+    }
+
+    pub async fn cancel_refresh(&self, id: &RunId) -> Result<RefreshStatus> {
+        let path = format!("refreshes/{id}/cancel");
+        self.scheduler(Request::new(Method::POST, path, Effect::Idempotent)).await
+    }
+}

@@ -1,0 +1,97 @@
+//! Keeping tables current. The scheduler serves refreshes, and the catalog what is stale.
+//!
+//! | Request | Body | Answer |
+//! |---|---|---|
+//! | `GET /api/v1/tables/{table}/stale` | | a list of [`StaleRange`] |
+//! | `PUT /api/v1/refreshes/{run}` | [`RefreshRequest`] | [`RefreshStatus`], once it is accepted |
+//! | `GET /api/v1/refreshes/{run}` | [`WaitQuery`] | [`RefreshStatus`] |
+//! | `POST /api/v1/refreshes/{run}/cancel` | | [`RefreshStatus`], once recorded |
+//! | `POST /api/v1/dry-refresh` | [`RefreshRequest`] | [`Refreshed`] |
+
+use serde::{Deserialize, Serialize};
+use strum::Display;
+use utoipa::{IntoParams, ToSchema};
+
+use super::runs::RunState;
+use crate::{BlockSet, Problem, RunId, TableName, UnixMillis, UserName};
+
+/// Blocks `[start, end)`, which a refresh may have to make.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StaleRange {
+    pub start: u64,
+    pub end: u64,
+    pub cause: String,
+}
+
+/// The same ID with an equal body attaches to the refresh. With another body it is refused.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RefreshRequest {
+    /// Their inputs are covered too.
+    pub tables: Vec<TableName>,
+    /// First add the tables that are made from those, and that the caller may write.
+    #[serde(default)]
+    pub downstream: bool,
+    /// The run whose recipe is to make the blocks of its table whose function is unknown.
+    #[serde(default)]
+    pub using: Option<RunId>,
+    /// Lets a table lose nine tenths of its rows, or more.
+    #[serde(default)]
+    pub allow_shrink: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, Deserialize, IntoParams)]
+#[serde(default)]
+#[into_params(parameter_in = Query)]
+pub struct WaitQuery {
+    /// Hold the answer until the refresh ends, for at most this long.
+    pub wait_ms: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RefreshStatus {
+    pub run: RunId,
+    /// It fails if a table is blocked.
+    pub state: RunState,
+    pub user: UserName,
+    pub submitted_at: UnixMillis,
+    pub ended_at: Option<UnixMillis>,
+    /// Why it could not go on at all, as when one of its tables was dropped.
+    pub error: Option<Problem>,
+    #[serde(flatten)]
+    pub progress: Refreshed,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Refreshed {
+    /// Inputs first. Imports are not listed.
+    pub tables: Vec<TableRefresh>,
+    /// Tables downstream that the caller may not write.
+    pub left_out: Vec<TableName>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TableRefresh {
+    pub table: TableName,
+    pub state: TableState,
+    /// The bundles that have been computed and committed. In a dry run, all that might be.
+    pub bundles: u64,
+    /// Those of them whose rows came out the same.
+    pub unchanged: u64,
+    /// The runs that the refresh has started in this table.
+    pub runs: Vec<RunId>,
+    /// Blocks that only some of its inputs have yet. They are not due.
+    pub later: BlockSet,
+    pub blocked_by: Option<Problem>,
+}
+
+#[derive(Clone, Copy, Debug, Display, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum TableState {
+    /// It is stale, or something is writing it or its inputs.
+    Waiting,
+    Running,
+    Fresh,
+    Blocked,
+}

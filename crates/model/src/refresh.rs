@@ -1,0 +1,149 @@
+//! What the scheduler and the catalog tell each other about a [refresh](crate::api::refresh).
+//!
+//! The catalog plans from one snapshot. Each [`Pass`] of the plan becomes a run, whose [`Mandate`]
+//! says what the plan rested on.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::api::refresh::RefreshRequest;
+use crate::api::runs::FunctionRun;
+use crate::api::users::TablePattern;
+use crate::catalog_link::RowCount;
+use crate::schema::Column;
+use crate::table::{TablePin, TableVersion};
+use crate::{
+    BlockRange, BlockSet, BundleSet, Problem, RunId, RunSeq, TableId, TableName, UnixMillis,
+};
+
+/// On whose word a function runs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Mandate {
+    User(Ask),
+    /// The run has no place in its table's history.
+    Refresh(Remaking),
+}
+
+impl Mandate {
+    pub fn ask(&self) -> Option<&Ask> {
+        if let Self::User(ask) = self { Some(ask) } else { None }
+    }
+
+    pub fn remaking(&self) -> Option<&Remaking> {
+        if let Self::Refresh(remaking) = self { Some(remaking) } else { None }
+    }
+}
+
+/// What a user's run was asked to do, beyond the bundles that it could write at once.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Ask {
+    /// A bound that was left out is as wide as can be.
+    pub blocks: BundleSet,
+    pub skip_gaps: bool,
+    /// It claims just these blocks, as `refresh --using` does.
+    pub is_claim: bool,
+    /// Its `now()`, if that has a say in which rows it makes.
+    pub clock: Option<UnixMillis>,
+}
+
+impl Ask {
+    pub fn of(FunctionRun { blocks, skip_gaps, .. }: &FunctionRun) -> Self {
+        let all = blocks.is_empty().then_some(BlockRange { start: 0, end: u64::MAX });
+        let blocks = BundleSet::covering(blocks.iter().map(|it| it.widest()).chain(all));
+        Self { blocks, skip_gaps: *skip_gaps, ..Self::default() }
+    }
+}
+
+/// A recipe to replay, and the state of the table in which it was found.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Remaking {
+    pub table: TableId,
+    pub premise: Premise,
+    /// What `now()` returns.
+    pub at: UnixMillis,
+    /// Oldest first.
+    pub steps: Vec<RemakingStep>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Premise {
+    pub version: TableVersion,
+    /// The table's count of what users' runs have done. No recipe changes unless that does.
+    pub turn: u64,
+    /// The table's rows, and those of them in bundles that are not stale.
+    pub rows: RowCount,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RemakingStep {
+    pub run: RunSeq,
+    /// What each name in its function stands for, but for its own table's.
+    #[schema(value_type = BTreeMap<String, TableId>)]
+    pub tables: BTreeMap<TableName, TableId>,
+    /// As in [`Language::meaning`](crate::plan::Language::meaning). Only the scheduler knows it.
+    pub meaning: u32,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PlanQuestion {
+    pub request: RefreshRequest,
+    /// None for the operator.
+    #[schema(value_type = Option<Vec<String>>)]
+    pub writable: Option<Vec<TablePattern>>,
+    /// Those of the last plan.
+    pub imports: Vec<TablePin>,
+    /// When the refresh was accepted.
+    pub at: UnixMillis,
+}
+
+impl PlanQuestion {
+    pub fn may_write(&self, table: &TableName) -> bool {
+        self.writable.as_ref().is_none_or(|all| all.iter().any(|it| it.matches(table)))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RefreshPlan {
+    /// The question's, or else the present version of each.
+    pub imports: Vec<TablePin>,
+    /// Some import has a later version than that.
+    pub is_behind: bool,
+    /// Inputs first.
+    pub tables: Vec<TablePlan>,
+    pub left_out: Vec<TableName>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TablePlan {
+    pub name: TableName,
+    /// The targets that it reads. None if it is in a cycle.
+    pub inputs: Vec<TableName>,
+    /// With all that a stale input might change.
+    pub stale: u64,
+    pub later: BlockSet,
+    /// None while an input is stale. An error blocks the table.
+    pub passes: Result<Vec<Pass>, Problem>,
+}
+
+/// The stale bundles that have one recipe.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pass {
+    pub target: TablePin,
+    pub bundles: BundleSet,
+    pub skip_gaps: bool,
+    /// Oldest first.
+    pub steps: Vec<PassStep>,
+    pub mandate: Mandate,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PassStep {
+    pub run: RunId,
+    /// Under the names that its function has for them.
+    pub tables: Vec<TablePin>,
+    /// Those that the run was opened with.
+    pub columns: Vec<Column>,
+}

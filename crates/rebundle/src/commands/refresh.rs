@@ -1,0 +1,244 @@
+//! `stale` and `refresh`, and what `status`, `wait` and `cancel` do with a refresh's ID.
+
+use std::time::Instant;
+
+use rebundle_client::{Client, Error};
+use rebundle_model::api::refresh::{
+    RefreshRequest, RefreshStatus, Refreshed, StaleRange, TableRefresh, TableState,
+};
+use rebundle_model::api::runs::RunState;
+use rebundle_model::{ProblemKind, RunId, TableName, list_ranges};
+use tokio::signal::unix::{Signal, SignalKind, signal};
+
+use super::follow::{FollowArgs, PATIENCE, Progress, RECONNECT_PAUSE};
+use super::submit::new_id;
+use crate::exit::{Code, Exit};
+use crate::global::Global;
+use crate::output::{self, counted, note, number};
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  rebundle import logs ./today --append && rebundle refresh logs --downstream
+  rebundle refresh volume --dry-run
+  rebundle refresh swaps --using fix-swaps")]
+pub struct RefreshArgs {
+    /// The tables to bring up to date. Those that they are made from are covered too
+    #[arg(required = true, value_name = "TABLE")]
+    tables: Vec<TableName>,
+    /// Also cover the tables that are made from these, and that you may write
+    #[arg(long)]
+    downstream: bool,
+    /// Where a table's function for new blocks is unknown, run this run's there, and keep to it
+    #[arg(long, value_name = "RUN")]
+    using: Option<RunId>,
+    /// Let a table lose nine tenths of its rows, or more
+    #[arg(long)]
+    allow_shrink: bool,
+    /// Show how many bundles of each table might be computed. Nothing is written
+    #[arg(long, conflicts_with_all = ["id", "detach"])]
+    dry_run: bool,
+    /// The refresh's ID. With the same arguments, a known ID attaches to that refresh
+    #[arg(long)]
+    id: Option<RunId>,
+    /// Print the ID once the refresh is accepted, and don't wait for its end
+    #[arg(long)]
+    detach: bool,
+    #[command(flatten)]
+    follow: FollowArgs,
+}
+
+pub async fn stale(global: &Global, table: &TableName) -> anyhow::Result<()> {
+    let ranges = global.client()?.stale(table).await?;
+    if ranges.is_empty() && !global.json {
+        note(format_args!("Nothing in {table} is stale"));
+        return Ok(());
+    }
+    let row =
+        |StaleRange { start, end, cause }: &StaleRange| [format!("{start}:{end}"), cause.clone()];
+    global.show(&ranges, |ranges| output::table(["BLOCKS", "CAUSE"], ranges.iter().map(row)))
+}
+
+pub async fn refresh(global: &Global, args: RefreshArgs) -> anyhow::Result<()> {
+    let RefreshArgs { tables, downstream, using, allow_shrink, .. } = args;
+    let id = args.id.unwrap_or_else(|| new_id(&format!("refresh-{}", tables[0].name())));
+    let request = RefreshRequest { tables, downstream, using, allow_shrink };
+    let client = global.client()?;
+    if args.dry_run {
+        let found = client.dry_refresh(&request).await?;
+        global.show(&found, describe)?;
+        return Ok(blocked("the refresh would fail", &found).map_or(Ok(()), Err)?);
+    }
+    let mut ctrl_c = signal(SignalKind::interrupt())?;
+    let ask = format!("rebundle status {id}");
+    let status = tokio::select! {
+        status = client.refresh(&id, &request) => status.map_err(|it| Exit::asking(it, &ask))?,
+        _ = ctrl_c.recv() => {
+            let message = format!("Interrupted. Refresh {id} may or may not have been accepted.");
+            return Err(Exit::new(Code::Interrupted, message, format!("`{ask}` tells")).into());
+        }
+    };
+    note(format_args!("Refresh {id}"));
+    if status.state.has_ended() {
+        note("It has ended already, and is not run again. For a new one, leave out `--id`");
+    }
+    if args.detach {
+        return global.show(&status, |_| id.to_string());
+    }
+    to_the_end(global, client, status, &args.follow, ctrl_c).await
+}
+
+/// The refresh with this ID, if the `answer` about it was that no run has it.
+pub async fn instead<T>(
+    client: &Client,
+    id: &RunId,
+    answer: &Result<T, Error>,
+) -> Result<Option<RefreshStatus>, Error> {
+    let is_unknown =
+        |it: &Error| matches!(it, Error::Refused(it) if it.kind == ProblemKind::NotFound);
+    if !answer.as_ref().is_err_and(is_unknown) {
+        return Ok(None);
+    }
+    match client.refresh_status(id, 0).await {
+        Err(error) if is_unknown(&error) => Ok(None),
+        status => status.map(Some),
+    }
+}
+
+pub fn show(global: &Global, status: &RefreshStatus) -> anyhow::Result<()> {
+    global.show(status, |status| {
+        let facts = [
+            ("refresh", status.run.to_string()),
+            ("state", status.state.to_string()),
+            ("user", status.user.to_string()),
+            ("submitted", output::local_time(status.submitted_at)),
+        ];
+        let failure = conclusion(status).filter(|_| status.state == RunState::Failed);
+        let failure = failure.map(|it| output::printable(&it.message));
+        let sections = [output::fields(facts), describe(&status.progress)];
+        Vec::from_iter(sections.into_iter().chain(failure)).join("\n\n")
+    })
+}
+
+pub async fn cancel(global: &Global, client: &Client, id: &RunId) -> anyhow::Result<()> {
+    let status = (client.cancel_refresh(id).await)
+        .map_err(|error| Exit::asking(error, &format!("rebundle cancel {id}")))?;
+    global.show(&status, |status| match status.state.has_ended() {
+        true => format!("Refresh {id} is {}", status.state),
+        false => format!("Refresh {id} starts no more work, and ends once its commits are settled"),
+    })
+}
+
+/// Reports the refresh's end. Anything but `done` is an error.
+pub async fn to_the_end(
+    global: &Global,
+    client: Client,
+    status: RefreshStatus,
+    args: &FollowArgs,
+    mut ctrl_c: Signal,
+) -> anyhow::Result<()> {
+    let id = status.run.clone();
+    let hint = format!("`rebundle wait {id}` follows it, and `rebundle cancel {id}` stops it");
+    let status = tokio::select! {
+        status = follow(global, client, status, args) => status.map_err(|error| {
+            Exit::new(Code::Unknown, format!("cannot follow refresh {id}, which goes on: {error}"), hint)
+        })?,
+        _ = ctrl_c.recv() => {
+            let message = format!("Detached. Refresh {id} goes on.");
+            return Err(Exit::new(Code::Interrupted, message, hint).into());
+        }
+    };
+    global.show(&status, |status| describe(&status.progress))?;
+    if let Some(failure) = conclusion(&status) {
+        return Err(failure.into());
+    }
+    let bundles = counted(status.progress.tables.iter().map(|it| it.bundles).sum(), "bundle");
+    let took = status.ended_at.unwrap_or(status.submitted_at) - status.submitted_at;
+    note(format_args!("Done in {}: {bundles} computed", output::duration(took)));
+    Ok(())
+}
+
+async fn follow(
+    global: &Global,
+    mut client: Client,
+    mut status: RefreshStatus,
+    args: &FollowArgs,
+) -> Result<RefreshStatus, Error> {
+    let (mut progress, mut heard) = (Progress::new(0), Instant::now());
+    while !status.state.has_ended() {
+        let hasty = client.clone().with_patience(PATIENCE);
+        let trouble = match hasty.refresh_status(&status.run, progress.refresh_ms()).await {
+            Ok(latest) => {
+                (status, heard) = (latest, Instant::now());
+                None
+            }
+            Err(error) => super::follow::ride_out(global, &mut client, error, heard, args)?,
+        };
+        let tables = &status.progress.tables;
+        let running = tables.iter().filter(|it| it.state == TableState::Running);
+        let running = running.map(|it| format!("{} ({})", it.table, counted(it.bundles, "bundle")));
+        let news = match (&trouble, Vec::from_iter(running)) {
+            (Some(error), _) => format!("still trying; {error}"),
+            (None, running) if running.is_empty() => "tables, waiting for other runs".into(),
+            (None, running) => format!("tables, making {}", running.join(", ")),
+        };
+        if !status.state.has_ended() {
+            let settled = [TableState::Fresh, TableState::Blocked];
+            progress.set_total(tables.len() as u64);
+            progress
+                .show(tables.iter().filter(|it| settled.contains(&it.state)).count() as u64, news);
+        }
+        if trouble.is_some() {
+            tokio::time::sleep(RECONNECT_PAUSE).await;
+        }
+    }
+    Ok(status)
+}
+
+fn describe(Refreshed { tables, left_out }: &Refreshed) -> String {
+    let row = |it: &TableRefresh| {
+        let later = (!it.later.is_empty()).then(|| list_ranges(it.later.ranges()));
+        let (table, state) = (it.table.to_string(), it.state.to_string());
+        [table, state, number(it.bundles), number(it.unchanged), output::or_dash(later)]
+    };
+    let heading = ["TABLE", "STATE", "BUNDLES", "UNCHANGED", "NOT IN ALL SOURCES YET"];
+    let mut text = match tables.is_empty() {
+        true => {
+            "No table is covered. `--downstream` adds those that are made from a source.".into()
+        }
+        false => output::table(heading, tables.iter().map(row)),
+    };
+    if !left_out.is_empty() {
+        let names = Vec::from_iter(left_out.iter().map(ToString::to_string)).join(", ");
+        text += &format!("\n\nLeft out, since you may not write them: {names}");
+    }
+    text
+}
+
+/// None if it is done.
+fn conclusion(RefreshStatus { run, state, error, progress, .. }: &RefreshStatus) -> Option<Exit> {
+    let hint = "what it committed stays, and the next refresh finishes its work";
+    match (state, error) {
+        (RunState::Cancelled, _) => {
+            Some(Exit::new(Code::Failed, format!("refresh {run} was cancelled"), hint))
+        }
+        (_, Some(error)) => {
+            Some(Exit::new(Code::Failed, format!("refresh {run} failed: {error}"), hint))
+        }
+        (_, None) => blocked(&format!("refresh {run} failed"), progress),
+    }
+}
+
+/// Each cause has its own way on, so those are part of the message.
+fn blocked(subject: &str, Refreshed { tables, .. }: &Refreshed) -> Option<Exit> {
+    let causes = tables.iter().filter_map(|TableRefresh { table, blocked_by, .. }| {
+        let cause = blocked_by.as_ref()?;
+        let way_on = cause.hint.as_ref().map(|it| format!("\n    {it}")).unwrap_or_default();
+        Some(format!("\n  {table}: {cause}{way_on}"))
+    });
+    let causes = Vec::from_iter(causes);
+    let count = counted(causes.len() as u64, "blocked table");
+    let message = format!("{subject}, with {count}:{}", causes.concat());
+    let hint = "that stops no other table; mend those, and refresh again";
+    (!causes.is_empty()).then(|| Exit::new(Code::Failed, message, hint))
+}

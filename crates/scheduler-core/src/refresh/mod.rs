@@ -1,0 +1,315 @@
+//! One refresh, as a state machine of its own.
+//!
+//! It keeps no list of work. Each step takes the catalog's latest plan, and starts the passes of every
+//! table whose inputs are fresh and at rest. It is done once one plan finds nothing stale, so that is
+//! true of all its tables together. Whatever a user did meanwhile is just part of the next plan.
+//!
+//! The whole machine is one record. A run's ID follows from its pass, and is recorded before the run is
+//! submitted. So a takeover neither loses a run nor starts one twice.
+
+mod pass;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rebundle_model::api::refresh::{RefreshStatus, Refreshed, TableRefresh, TableState};
+use rebundle_model::api::runs::{RunState, RunStatus};
+use rebundle_model::refresh::{Pass, PlanQuestion, RefreshPlan, TablePlan};
+use rebundle_model::state::{Change, Record};
+use rebundle_model::{Problem, ProblemKind, RunId, TableName, UnixMillis, UserName, list_ranges};
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+use utoipa::ToSchema;
+
+pub use self::pass::PreparedPass;
+use crate::Order;
+use crate::stored::{self, Corrupt};
+
+/// Holds those that have not ended, which a takeover reads.
+pub const UNFINISHED: &str = "refreshing/";
+
+/// The keys at which a refresh may be, in the order in which it moves through them.
+pub fn keys(id: &RunId) -> [String; 2] {
+    [format!("{UNFINISHED}{id}"), format!("refreshed/{id}")]
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Refresh {
+    question: PlanQuestion,
+    status: RefreshStatus,
+    is_cancelled: bool,
+    has_pinned_again: bool,
+    runs: Vec<Begun>,
+}
+
+/// A run that has been submitted, or is about to be.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+struct Begun {
+    run: RunId,
+    table: TableName,
+    /// Stands for its functions and their input, whatever its bundles.
+    subject: String,
+    committed: u64,
+    unchanged: u64,
+    end: Option<PassEnd>,
+}
+
+/// Each says why its table is blocked, should a plan ask for the same again.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum PassEnd {
+    /// Other bundles may fare better, and so may these once more of the table is fresh.
+    Pass(Problem),
+    /// Its functions are not to be tried on that input again.
+    Subject(Problem),
+}
+
+impl Refresh {
+    pub fn new(run: RunId, user: UserName, question: PlanQuestion) -> Self {
+        let (ended_at, error, progress) = Default::default();
+        let (state, submitted_at) = (RunState::Running, question.at);
+        let status = RefreshStatus { run, state, user, submitted_at, ended_at, error, progress };
+        Self { question, status, is_cancelled: false, has_pinned_again: false, runs: Vec::new() }
+    }
+
+    pub fn decode((key, value): &Record) -> Result<Self, Corrupt> {
+        stored::decode(key, value)
+    }
+
+    /// These must be durable before a run is started, or the status is shown.
+    pub fn save(&self) -> Vec<Change> {
+        let [unfinished, ended] = keys(&self.status.run);
+        match self.status.state.has_ended() {
+            true => vec![Change::delete(unfinished), stored::put(ended, self)],
+            false => vec![stored::put(unfinished, self)],
+        }
+    }
+
+    pub fn status(&self) -> &RefreshStatus {
+        &self.status
+    }
+
+    pub fn question(&self) -> &PlanQuestion {
+        &self.question
+    }
+
+    pub fn cancel(&mut self) {
+        self.is_cancelled |= !self.status.state.has_ended();
+    }
+
+    /// It starts nothing more, and needs no plan.
+    pub fn is_stopping(&self) -> bool {
+        self.is_cancelled || self.status.error.is_some()
+    }
+
+    /// The runs that [`Self::observe`] has yet to see the end of.
+    pub fn awaited(&self) -> Vec<RunId> {
+        self.runs.iter().filter(|it| it.end.is_none()).map(|it| it.run.clone()).collect()
+    }
+
+    /// Takes a run's status, if it has one, and whether the scheduler still `keeps` it. No submit of it
+    /// may be under way. Returns the order to give it.
+    #[must_use]
+    pub fn observe(
+        &mut self,
+        run: &RunId,
+        status: Option<&RunStatus>,
+        is_kept: bool,
+    ) -> Option<Order> {
+        let Some(status) = status else {
+            self.runs.retain(|it| it.run != *run || is_kept);
+            return None;
+        };
+        let begun = self.runs.iter_mut().find(|it| it.run == *run).expect("it is awaited");
+        (begun.committed, begun.unchanged) = (status.counts.committed, status.unchanged);
+        if status.state == RunState::Done || (status.state.has_ended() && !is_kept) {
+            begun.end = Some(PassEnd::of(status));
+            return None;
+        } else if status.state.has_ended() {
+            // Until then it holds its tables.
+            return Some(Order::Close);
+        }
+        // Once one commit has found the plan outdated, most others will.
+        let is_pointless = self.is_stopping() || status.counts.superseded > 0;
+        (is_pointless && !status.stopping).then_some(Order::Cancel)
+    }
+
+    /// Takes the refusal of a submit. Unless that is for good, the next plan will ask again.
+    pub fn refuse(&mut self, run: &RunId, problem: Problem) {
+        if let Some(begun) = self.runs.iter_mut().find(|it| it.run == *run && lasts(&problem)) {
+            begun.end = Some(PassEnd::Pass(problem));
+        }
+    }
+
+    /// Ends a refresh that is stopping, once its runs have ended.
+    pub fn wind_up(&mut self, now: UnixMillis) {
+        for table in &mut self.status.progress.tables {
+            count(table, &self.runs);
+        }
+        if self.awaited().is_empty() {
+            let tables = self.status.progress.tables.iter_mut();
+            tables
+                .filter(|it| it.state == TableState::Running)
+                .for_each(|it| it.state = TableState::Waiting);
+            self.end(if self.is_cancelled { RunState::Cancelled } else { RunState::Failed }, now);
+        }
+    }
+
+    /// Gives the runs to start. `busy` has each table that a run was writing just before the last
+    /// [`Self::observe`], or just after the plan was made.
+    pub fn advance(
+        &mut self,
+        now: UnixMillis,
+        plan: Result<RefreshPlan, Problem>,
+        busy: &BTreeSet<TableName>,
+    ) -> Vec<(RunId, Pass)> {
+        let RefreshPlan { mut imports, is_behind, tables, left_out } = match plan {
+            _ if self.is_stopping() => return Vec::new(),
+            Ok(plan) => plan,
+            Err(problem) => {
+                self.status.error = Some(problem).filter(lasts);
+                return Vec::new();
+            }
+        };
+        let mut starts = Vec::new();
+        let mut tables = judge(tables, |table, passes| {
+            if self.runs.iter().any(|it| it.table == *table && it.end.is_none()) {
+                return Ok(TableState::Running);
+            } else if busy.contains(table) {
+                return Ok(TableState::Waiting);
+            }
+            self.start(passes?, &mut starts)
+        });
+        tables.iter_mut().for_each(|it| count(it, &self.runs));
+        let any = |state| tables.iter().any(|it| it.state == state);
+        if !any(TableState::Waiting) && self.awaited().is_empty() {
+            if !any(TableState::Blocked) {
+                self.end(RunState::Done, now);
+            } else if is_behind && !std::mem::replace(&mut self.has_pinned_again, true) {
+                // A guard may object only to what an import has gained since it was pinned.
+                imports.clear();
+            } else {
+                self.end(RunState::Failed, now);
+            }
+        }
+        (self.question.imports, self.status.progress) = (imports, Refreshed { tables, left_out });
+        starts
+    }
+
+    /// A table is blocked only once each of its passes has got as far as it can.
+    fn start(
+        &mut self,
+        passes: Vec<Pass>,
+        starts: &mut Vec<(RunId, Pass)>,
+    ) -> Result<TableState, Problem> {
+        let (mut stuck, before) = (None, starts.len());
+        for pass in passes {
+            let (own, premise) = (&self.status.run, pass.mandate.remaking().map(|it| it.premise));
+            let read =
+                pass.steps.iter().flat_map(|it| &it.tables).filter(|it| it.id != pass.target.id);
+            let read = Vec::from_iter(read.map(|it| (it.id, it.version)));
+            let recipe = Vec::from_iter(pass.steps.iter().map(|it| &it.run));
+            let subject = hash(&(recipe, read, premise.map(|it| it.turn)));
+            let detail = hash(&(own, &subject, &pass.bundles, premise.map(|it| it.rows)));
+            let run: RunId =
+                format!("{:.100}-{detail}", own.as_str()).parse().expect("it is short");
+            let earlier = self.runs.iter().find_map(|it| match it.end.as_ref()? {
+                PassEnd::Pass(problem) => (it.run == run).then_some(problem),
+                PassEnd::Subject(problem) => (it.subject == subject).then_some(problem),
+            });
+            if let Some(problem) = earlier {
+                stuck.get_or_insert(problem.clone());
+                continue;
+            }
+            let (table, (committed, unchanged, end)) =
+                (pass.target.name.clone(), Default::default());
+            self.runs.push(Begun { run: run.clone(), table, subject, committed, unchanged, end });
+            starts.push((run, pass));
+        }
+        match starts.len() > before {
+            true => Ok(TableState::Running),
+            false => stuck.map_or(Ok(TableState::Fresh), Err),
+        }
+    }
+
+    fn end(&mut self, state: RunState, now: UnixMillis) {
+        (self.status.state, self.status.ended_at) = (state, Some(now));
+    }
+}
+
+/// What a refresh with this first plan might compute, and which tables it would find blocked at once.
+pub fn dry_run(RefreshPlan { tables, left_out, .. }: RefreshPlan) -> Refreshed {
+    let stale = Vec::from_iter(tables.iter().map(|it| it.stale));
+    let mut tables = judge(tables, |_, passes| {
+        Ok(if passes?.is_empty() { TableState::Fresh } else { TableState::Waiting })
+    });
+    for (table, stale) in tables.iter_mut().zip(stale).filter(|it| it.0.blocked_by.is_none()) {
+        table.bundles = stale;
+    }
+    Refreshed { tables, left_out }
+}
+
+/// `own` decides for each table whose inputs are all fresh.
+fn judge(
+    plans: Vec<TablePlan>,
+    mut own: impl FnMut(&TableName, Result<Vec<Pass>, Problem>) -> Result<TableState, Problem>,
+) -> Vec<TableRefresh> {
+    let mut states = BTreeMap::new();
+    let each = plans.into_iter().map(|TablePlan { name: table, inputs, later, passes, .. }| {
+        let verdict = match inputs.iter().find(|it| states[*it] == TableState::Blocked) {
+            Some(input) => Err(Problem::conflict(format!("its source `{input}` is blocked"))),
+            None if inputs.iter().any(|it| states[it] != TableState::Fresh) => {
+                Ok(TableState::Waiting)
+            }
+            None => own(&table, passes),
+        };
+        let state = *verdict.as_ref().unwrap_or(&TableState::Blocked);
+        states.insert(table.clone(), state);
+        let (bundles, unchanged, runs) = Default::default();
+        TableRefresh { table, state, bundles, unchanged, runs, later, blocked_by: verdict.err() }
+    });
+    each.collect()
+}
+
+fn count(table: &mut TableRefresh, runs: &[Begun]) {
+    let own = runs.iter().filter(|it| it.table == table.table);
+    table.bundles = own.clone().map(|it| it.committed).sum();
+    table.unchanged = own.clone().map(|it| it.unchanged).sum();
+    let exists = |it: &&Begun| it.committed > 0 || !matches!(it.end, Some(PassEnd::Pass(_)));
+    table.runs = own.filter(exists).map(|it| it.run.clone()).collect();
+}
+
+/// Whether asking again would get the same answer.
+fn lasts(problem: &Problem) -> bool {
+    use ProblemKind::{Outdated, Overloaded, Unavailable};
+    !matches!(problem.kind, Outdated | Overloaded | Unavailable)
+}
+
+fn hash(value: &impl Serialize) -> String {
+    const_hex::encode(&Sha256::digest(serde_json::to_vec(value).expect("it has no map"))[..6])
+}
+
+impl PassEnd {
+    fn of(status: &RunStatus) -> Self {
+        let RunStatus { run, table, .. } = status;
+        if let Some((before, after)) = status.rows_before.zip(status.rows_refused) {
+            let message =
+                format!("the refresh would leave {after} of the {before} rows of `{table}`");
+            let hint = "check what became of its sources; if that is meant, pass `--allow-shrink`";
+            return Self::Pass(Problem::conflict(message).hint(hint));
+        }
+        let problem = |what: String| {
+            let problem = Problem::conflict(format!("run `{run}` {what}"));
+            problem.hint(format!("`rebundle status {run}` says more; the next refresh tries again"))
+        };
+        match status.errors.first() {
+            _ if status.state == RunState::Done || status.counts.superseded > 0 => {
+                Self::Pass(problem("has left its bundles stale".into()))
+            }
+            Some(first) => {
+                let (blocks, cause) = (list_ranges(first.bundles.ranges()), &first.failure.cause);
+                Self::Subject(problem(format!("failed in blocks {blocks}: {cause}")))
+            }
+            None => Self::Subject(problem("was cancelled".into())),
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! Refreshes. Any user may look at any; only its owner or the operator may cancel one.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rebundle_model::api::refresh::{RefreshRequest, RefreshStatus, Refreshed, WaitQuery};
+use rebundle_model::refresh::PlanQuestion;
+use rebundle_model::{Problem, RunId};
+use rebundle_node::http::{ApiResult, Json, Path, Query};
+use rebundle_node::{Caller, now};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::runs::{LONGEST_WAIT, require_owner};
+use super::{App, Shared};
+use crate::driver::stopping;
+
+const MAX_NAMED_TABLES: usize = 10_000;
+
+pub fn routes() -> OpenApiRouter<Arc<App>> {
+    OpenApiRouter::new()
+        .routes(routes!(refresh, refresh_status))
+        .routes(routes!(dry_refresh))
+        .routes(routes!(cancel_refresh))
+}
+
+/// Start a refresh, or attach to it
+///
+/// Safe to repeat: the same ID with an equal body attaches, and with another body is refused. It needs
+/// no reservation, since it has no place in the order of runs.
+#[utoipa::path(put, path = "/api/v1/refreshes/{run}", tag = "refreshes", request_body = RefreshRequest,
+    params(("run" = RunId, Path)),
+    responses((status = OK, body = RefreshStatus), (status = "default", body = Problem)))]
+async fn refresh(
+    app: Shared,
+    caller: Caller,
+    Path(run): Path<RunId>,
+    Json(request): Json<RefreshRequest>,
+) -> ApiResult<RefreshStatus> {
+    let begin = app.refreshes.clone().begin(run, caller.name(), question(caller, request)?);
+    Ok(Json(tokio::spawn(begin).await.map_err(stopping)??))
+}
+
+/// Show what a refresh might compute, changing nothing
+#[utoipa::path(post, path = "/api/v1/dry-refresh", tag = "refreshes", request_body = RefreshRequest,
+    responses((status = OK, body = Refreshed), (status = "default", body = Problem)))]
+async fn dry_refresh(
+    app: Shared,
+    caller: Caller,
+    Json(request): Json<RefreshRequest>,
+) -> ApiResult<Refreshed> {
+    Ok(Json(app.refreshes.dry_run(&question(caller, request)?).await?))
+}
+
+/// Show a refresh, or wait for its end
+///
+/// A wait is cut to 60 s.
+#[utoipa::path(get, path = "/api/v1/refreshes/{run}", tag = "refreshes",
+    params(("run" = RunId, Path), WaitQuery),
+    responses((status = OK, body = RefreshStatus), (status = "default", body = Problem)))]
+async fn refresh_status(
+    app: Shared,
+    Path(run): Path<RunId>,
+    Query(WaitQuery { wait_ms }): Query<WaitQuery>,
+) -> ApiResult<RefreshStatus> {
+    Ok(Json(app.refreshes.status(&run, Duration::from_millis(wait_ms).min(LONGEST_WAIT)).await?))
+}
+
+/// Stop a refresh
+///
+/// What it has committed stays. Final, and safe to repeat.
+#[utoipa::path(post, path = "/api/v1/refreshes/{run}/cancel", tag = "refreshes",
+    params(("run" = RunId, Path)),
+    responses((status = OK, body = RefreshStatus), (status = "default", body = Problem)))]
+async fn cancel_refresh(
+    app: Shared,
+    caller: Caller,
+    Path(run): Path<RunId>,
+) -> ApiResult<RefreshStatus> {
+    let owner = app.refreshes.status(&run, Duration::ZERO).await?.user;
+    require_owner(&caller, &run, &owner, "cancel it")?;
+    Ok(Json(tokio::spawn(app.refreshes.clone().cancel(run)).await.map_err(stopping)??))
+}
+
+fn question(caller: Caller, request: RefreshRequest) -> Result<PlanQuestion, Problem> {
+    if !(1..=MAX_NAMED_TABLES).contains(&request.tables.len()) {
+        return Err(Problem::invalid(format!("a refresh names 1 to {MAX_NAMED_TABLES} tables"))
+            .hint("name a source, and set `downstream`"));
+    }
+    let writable = match caller {
+        Caller::Operator => None,
+        Caller::Analyst { writable, .. } => Some(writable),
+        Caller::Worker | Caller::Scheduler => Some(Vec::new()),
+    };
+    Ok(PlanQuestion { request, writable, imports: Vec::new(), at: now().wall })
+}

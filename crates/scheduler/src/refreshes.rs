@@ -1,0 +1,243 @@
+//! Drives each unfinished [`Refresh`]: it fetches plans, submits runs and watches them.
+//!
+//! A task of this term does that, so neither a client nor an earlier term is needed. Every change to a
+//! machine is durable before anything acts on it or shows it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use rebundle_model::api::refresh::{RefreshStatus, Refreshed};
+use rebundle_model::refresh::{Pass, PlanQuestion};
+use rebundle_model::{Problem, ProblemKind, RunId, TableName, UserName};
+use rebundle_node::{State, Turns, now};
+use rebundle_scheduler_core::Command;
+use rebundle_scheduler_core::refresh::{self, Refresh};
+use tokio::sync::{Mutex, watch};
+use tokio::time::{sleep, timeout};
+
+use crate::driver::Core;
+use crate::runs::Runs;
+use crate::submit::Submitter;
+
+/// How often progress is noted, and whatever was put off is tried again.
+const ROUND: Duration = Duration::from_secs(1);
+/// Runs that end together then share one plan.
+const GATHER: Duration = Duration::from_millis(20);
+/// Enough for the tables of one level to arrive together, and share their scans.
+const SUBMITS_AT_ONCE: usize = 64;
+const MAX_UNFINISHED_PER_USER: usize = 100;
+
+pub struct Refreshes {
+    core: Core,
+    state: State,
+    runs: Runs,
+    submitter: Arc<Submitter>,
+    unfinished: parking_lot::Mutex<BTreeMap<RunId, Arc<Machine>>>,
+    turns: Turns<RunId>,
+}
+
+struct Machine {
+    durable: watch::Sender<Refresh>,
+    changing: Mutex<()>,
+}
+
+impl Refreshes {
+    /// Goes on with those that earlier terms have left.
+    pub async fn recover(
+        core: Core,
+        state: State,
+        runs: Runs,
+        submitter: Arc<Submitter>,
+    ) -> anyhow::Result<Arc<Self>> {
+        let records = state.scan(refresh::UNFINISHED).await?;
+        let (unfinished, turns) = Default::default();
+        let all = Arc::new(Self { core, state, runs, submitter, unfinished, turns });
+        for record in &records {
+            all.drive(Refresh::decode(record)?);
+        }
+        Ok(all)
+    }
+
+    pub async fn dry_run(&self, question: &PlanQuestion) -> Result<Refreshed, Problem> {
+        Ok(refresh::dry_run(self.submitter.plan_refresh(question).await?))
+    }
+
+    /// Not to be dropped half way, or a recorded refresh would wait for the next term.
+    pub async fn begin(
+        self: Arc<Self>,
+        id: RunId,
+        user: UserName,
+        mut question: PlanQuestion,
+    ) -> Result<RefreshStatus, Problem> {
+        let _turn = self.turns.take(&id).await;
+        let taken = || {
+            Problem::conflict(format!("`{id}` exists, as a run or with other arguments"))
+                .hint("choose another `--id`, or leave it out")
+        };
+        if let Some(known) = self.find(&id).await? {
+            let is_same = known.question().request == question.request;
+            return is_same.then(|| known.status().clone()).ok_or_else(taken);
+        } else if unless_unknown(self.runs.status(&id).await)?.is_some() {
+            return Err(taken());
+        }
+        let is_own = |it: &&Arc<Machine>| it.durable.borrow().status().user == user;
+        if self.unfinished.lock().values().filter(is_own).count() >= MAX_UNFINISHED_PER_USER {
+            let message = format!(
+                "`{user}` has {MAX_UNFINISHED_PER_USER} unfinished refreshes, the most that one user may"
+            );
+            return Err(Problem::new(ProblemKind::Overloaded, message)
+                .hint("nothing was started; try again when one has ended"));
+        }
+        question.imports = self.submitter.plan_refresh(&question).await?.imports;
+        let refresh = Refresh::new(id, user, question);
+        self.state.commit(refresh.save()).await?;
+        let status = refresh.status().clone();
+        tracing::info!(run = %status.run, user = %status.user, "accepted a refresh");
+        self.drive(refresh);
+        Ok(status)
+    }
+
+    pub async fn find(&self, id: &RunId) -> Result<Option<Refresh>, Problem> {
+        if let Some(machine) = self.machine(id) {
+            return Ok(Some(machine.durable.borrow().clone()));
+        }
+        let [_, key] = refresh::keys(id);
+        let record = self.state.get(&key).await?.map(|value| Refresh::decode(&(key, value)));
+        record.transpose().map_err(|corrupt| Problem::unavailable(corrupt.to_string()))
+    }
+
+    /// Once it has ended, or after `patience`.
+    pub async fn status(&self, id: &RunId, patience: Duration) -> Result<RefreshStatus, Problem> {
+        if let Some(mut changes) = self.machine(id).map(|it| it.durable.subscribe()) {
+            let _ = timeout(patience, changes.wait_for(|it| it.status().state.has_ended())).await;
+        }
+        let unknown = || Problem::not_found(format!("there is no refresh `{id}`"));
+        Ok(self.find(id).await?.ok_or_else(unknown)?.status().clone())
+    }
+
+    /// Not to be dropped half way.
+    pub async fn cancel(self: Arc<Self>, id: RunId) -> Result<RefreshStatus, Problem> {
+        if let Some(machine) = self.machine(&id) {
+            self.change(&machine, Refresh::cancel).await?;
+        }
+        self.status(&id, Duration::ZERO).await
+    }
+
+    fn machine(&self, id: &RunId) -> Option<Arc<Machine>> {
+        self.unfinished.lock().get(id).cloned()
+    }
+
+    fn drive(self: &Arc<Self>, refresh: Refresh) {
+        let (all, id) = (self.clone(), refresh.status().run.clone());
+        let machine = Machine { durable: watch::Sender::new(refresh), changing: Mutex::new(()) };
+        let machine = Arc::new(machine);
+        self.unfinished.lock().insert(id.clone(), machine.clone());
+        tokio::spawn(async move {
+            while let Err(problem) = all.see_through(&machine).await {
+                tracing::warn!(run = %id, %problem, "a refresh has to wait");
+                sleep(ROUND).await;
+            }
+            all.unfinished.lock().remove(&id);
+        });
+    }
+
+    async fn change<T>(
+        &self,
+        machine: &Machine,
+        change: impl FnOnce(&mut Refresh) -> T,
+    ) -> Result<T, Problem> {
+        let _turn = machine.changing.lock().await;
+        let mut next = machine.durable.borrow().clone();
+        let answer = change(&mut next);
+        if next != *machine.durable.borrow() {
+            self.state.commit(next.save()).await?;
+            machine.durable.send_replace(next);
+        }
+        Ok(answer)
+    }
+
+    async fn see_through(&self, machine: &Machine) -> Result<(), Problem> {
+        let (mut endings, mut changes) = (self.core.endings(), machine.durable.subscribe());
+        // The runs that the last plan waits for. While all are at work, another would say the same.
+        let mut waits_for = BTreeSet::new();
+        loop {
+            endings = endings.resubscribe();
+            let mut writers = self.core.query(|core, _| core.writers_by_run()).await?;
+            self.observe(machine).await?;
+            let refresh = machine.durable.borrow().clone();
+            if refresh.is_stopping() {
+                self.change(machine, |it| it.wind_up(now().wall)).await?;
+            } else if waits_for.is_empty() || waits_for.iter().any(|it| !writers.contains_key(it)) {
+                let plan = self.submitter.plan_refresh(refresh.question()).await;
+                writers.extend(self.core.query(|core, _| core.writers_by_run()).await?);
+                let covered = plan.iter().flat_map(|it| &it.tables).map(|it| &it.name);
+                let covered: BTreeSet<&TableName> = covered.collect();
+                writers.retain(|_, table| covered.contains(table));
+                let busy = writers.values().cloned().collect();
+                let starts = self.change(machine, |it| it.advance(now().wall, plan, &busy)).await?;
+                waits_for =
+                    writers.into_keys().chain(starts.iter().map(|it| it.0.clone())).collect();
+                self.start(machine, starts).await?;
+            }
+            if machine.durable.borrow().status().state.has_ended() {
+                return Ok(());
+            }
+            let stopped = async {
+                drop(changes.wait_for(|it| it.is_stopping() && !refresh.is_stopping()).await);
+            };
+            tokio::select! {
+                _ = timeout(ROUND, endings.recv()) => sleep(GATHER).await,
+                () = stopped => {}
+            }
+        }
+    }
+
+    async fn observe(&self, machine: &Machine) -> Result<(), Problem> {
+        let (awaited, mut seen) = (machine.durable.borrow().awaited(), Vec::new());
+        for run in awaited {
+            // In this order, a run that has no status and is not kept was never recorded.
+            let id = run.clone();
+            let is_kept = self.core.query(move |core, _| core.keeps(&id)).await?;
+            seen.push((unless_unknown(self.runs.status(&run).await)?, run, is_kept));
+        }
+        let observe = |refresh: &mut Refresh| {
+            let orders = seen.into_iter().filter_map(|(status, run, is_kept)| {
+                let order = refresh.observe(&run, status.as_ref(), is_kept)?;
+                Some(Command::Order { run, order, revision: status?.revision })
+            });
+            Vec::from_iter(orders)
+        };
+        for order in self.change(machine, observe).await? {
+            self.core.call_on_run(order).await?;
+        }
+        Ok(())
+    }
+
+    async fn start(&self, machine: &Machine, starts: Vec<(RunId, Pass)>) -> Result<(), Problem> {
+        let refresh = &machine.durable.borrow().clone();
+        let each = stream::iter(starts).map(|(run, pass)| async move {
+            let mut changes = machine.durable.subscribe();
+            let stopped = async { drop(changes.wait_for(Refresh::is_stopping).await) };
+            let checked = tokio::select! {
+                checked = self.submitter.check_pass(refresh, &run, pass) => checked,
+                () = stopped => return None,
+            };
+            let submit = async { self.core.call_on_run(Command::Submit(Box::new(checked?))).await };
+            let problem = submit.await.err()?;
+            tracing::info!(%run, problem = problem.message, "did not accept a refresh's run");
+            Some((run, problem))
+        });
+        let refusals: Vec<_> = each.buffer_unordered(SUBMITS_AT_ONCE).collect().await;
+        let refusals = refusals.into_iter().flatten();
+        self.change(machine, |it| refusals.for_each(|(run, why)| it.refuse(&run, why))).await
+    }
+}
+
+fn unless_unknown<T>(found: Result<T, Problem>) -> Result<Option<T>, Problem> {
+    match found {
+        Err(problem) if problem.kind == ProblemKind::NotFound => Ok(None),
+        found => found.map(Some),
+    }
+}

@@ -1,0 +1,287 @@
+//! Seeded histories of appends, fixes, updates, partial runs, undos and publishes, with refreshes between
+//! and across them.
+//!
+//! After every move, each bundle that `stale` does not list must have its recipe's rows from scratch. A
+//! refresh that is done must have left no other, and one that fails must have had a cause.
+
+mod model;
+mod users;
+
+use std::collections::BTreeMap;
+use std::fmt::Write;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::rc::Rc;
+
+use itertools::{Itertools, iproduct};
+use rebundle_model::BundleId;
+use rebundle_model::api::refresh::{RefreshRequest, TableRefresh};
+use rebundle_model::api::runs::RunState;
+use rebundle_model::refresh::Mandate;
+use rebundle_scheduler_core::refresh::Refresh;
+
+use self::model::{Imports, Model};
+use self::users::{IMPORTS, Move, Refreshing, TARGETS};
+use crate::drivers::{Driver, End, InProcess, Tables};
+use crate::script::chain::{BUNDLE_BLOCKS, BUNDLES, Chain, Density, Row};
+use crate::script::{Name, Step};
+use rebundle_catalog_core::Sabotaged;
+
+/// A refresh that takes more is stuck.
+const MAX_ROUNDS: usize = 40;
+
+/// A history as it was played, up to its first violation.
+pub struct Played {
+    pub commands: String,
+    pub violation: Option<String>,
+    /// How often each scene came up that the histories are meant to reach.
+    pub scenes: BTreeMap<&'static str, u64>,
+}
+
+struct Game<'a> {
+    product: InProcess<'a>,
+    model: Model,
+    tables: Tables,
+    imports: Imports,
+    /// The runs of the recipe that a bundle's rows were last made with, by its table's identity.
+    owners: BTreeMap<(usize, usize), Vec<String>>,
+    played: &'a mut Played,
+}
+
+pub fn play(seed: u64, sabotaged: Sabotaged) -> Played {
+    play_moves(seed, sabotaged, &users::moves(seed))
+}
+
+/// Leaves out every move without which the seed still fails, but no import, which would leave a gap.
+pub fn shrunk(seed: u64, sabotaged: Sabotaged) -> Played {
+    let mut moves = users::moves(seed);
+    for place in (0..moves.len()).rev().cycle().take(2 * moves.len()) {
+        if moves.get(place).is_some_and(|it| !it.imports()) {
+            let fewer = [&moves[..place], &moves[place + 1..]].concat();
+            if play_moves(seed, sabotaged, &fewer).violation.is_some() {
+                moves = fewer;
+            }
+        }
+    }
+    play_moves(seed, sabotaged, &moves)
+}
+
+fn play_moves(seed: u64, sabotaged: Sabotaged, moves: &[Move]) -> Played {
+    let chain = Chain::new(seed, [Density { max_step: 30, max_rows: 2, is_keyed: true }; 2]);
+    let mut played = Played { commands: String::new(), violation: None, scenes: BTreeMap::new() };
+    let verdict = catch_unwind(AssertUnwindSafe(|| {
+        let (product, (model, tables, imports, owners)) =
+            (InProcess::start(sabotaged, &chain), Default::default());
+        let mut game = Game { product, model, tables, imports, owners, played: &mut played };
+        for next in moves {
+            match next {
+                Move::Command(step) => game.command(step),
+                Move::Refresh(refreshing) => game.refresh(refreshing),
+            }
+        }
+    }));
+    let text = |panic: Box<dyn std::any::Any + Send>| {
+        let text = panic.downcast_ref::<&str>().map(ToString::to_string);
+        text.or(panic.downcast_ref().cloned()).unwrap_or_default()
+    };
+    Played { violation: verdict.err().map(text), ..played }
+}
+
+impl Game<'_> {
+    fn command(&mut self, step: &Step) {
+        writeln!(self.played.commands, "{step}").unwrap();
+        let outcome = self.product.perform(step);
+        if outcome.end != End::Done {
+            let (end, committed, said) = (outcome.end, &outcome.committed, &outcome.said);
+            writeln!(self.played.commands, "    {end}, with commits {committed:?}: {said}")
+                .unwrap();
+        }
+        self.count(outcome.said.contains("from later input"), "a resumed run kept off later input");
+        let before = self.tables.clone();
+        self.model.take(step, &outcome);
+        self.tables = self.product.read();
+        if let (Step::Import(import), End::Done) = (step, outcome.end) {
+            let bundles = 0..import.export.blocks.end.div_ceil(BUNDLE_BLOCKS) as usize;
+            self.imports.insert(
+                import.name,
+                bundles.map(|it| self.rows(import.name, it).to_vec()).collect(),
+            );
+        }
+        if let (Step::Rollback { .. } | Step::RestoreTo { .. }, End::Done) = (step, outcome.end) {
+            self.check_undo(&outcome.committed);
+        }
+        for (name, bundle) in self.bundles() {
+            if before.get(&name).map(|it| &it[bundle]) != Some(&self.tables[&name][bundle])
+                || outcome.committed.contains(&bundle)
+            {
+                self.owners.remove(&(self.model.names[&name], bundle));
+            }
+        }
+        self.check_stale();
+    }
+
+    fn check_undo(&mut self, committed: &model::Bundles) {
+        for ((_, bundle), owners) in self.owners.clone() {
+            if let Some(undone) = owners.iter().find(|it| !self.model.stands(it)) {
+                assert!(
+                    committed.contains(&bundle),
+                    "bundle {bundle} keeps refreshed rows of {undone}"
+                );
+                self.count(true, "refreshed rows undone");
+            }
+        }
+    }
+
+    fn check_stale(&self) {
+        for &name in self.model.names.keys() {
+            let stale = self.product.stale(name);
+            for bundle in (0..BUNDLES).filter(|it| !stale.contains(it)) {
+                let is_right = self.is_right(&self.imports, name, bundle);
+                assert!(
+                    is_right,
+                    "bundle {bundle} of {name} lacks its recipe's rows, and is not stale"
+                );
+            }
+        }
+    }
+
+    fn refresh(&mut self, how: &Refreshing) {
+        let named = how.table.map_or(IMPORTS.into(), |it| vec![it]);
+        let request = RefreshRequest {
+            tables: named.iter().map(|it| it.to_string().parse().unwrap()).collect(),
+            downstream: how.table.is_none(),
+            using: how.using.map(|it| it.to_string().parse().unwrap()),
+            allow_shrink: false,
+        };
+        let using = how.using.iter().map(|it| format!(" --using {it}")).join("");
+        writeln!(self.played.commands, "refresh {}{using}", named.iter().join(" ")).unwrap();
+        let Ok(first) = self.product.begin_refresh(request.clone()) else {
+            return how.meanwhile.iter().for_each(|step| self.command(step));
+        };
+        // Each with the imports that it began with.
+        let (mut all, mut is_raced) =
+            (vec![(first, self.imports.clone())], !how.meanwhile.is_empty());
+        for round in 0.. {
+            assert!(round < MAX_ROUNDS, "a refresh is stuck: {:#?}", all[0].0);
+            let tasks = (is_raced && round == how.round).then_some(how.tasks);
+            all.retain_mut(|(refresh, imports)| self.round(refresh, imports, tasks));
+            if is_raced && (tasks.is_some() || all.is_empty()) {
+                is_raced = false;
+                writeln!(self.played.commands, "# in round {round}, after {tasks:?} tasks:")
+                    .unwrap();
+                self.count(
+                    all.iter().any(|it| !it.0.awaited().is_empty()),
+                    "a command beside a refresh",
+                );
+                self.owners.clear();
+                how.meanwhile.iter().for_each(|step| self.command(step));
+                if how.is_cancelled {
+                    all.iter_mut().for_each(|it| it.0.cancel());
+                }
+                let second = how.is_overtaken.then(|| self.product.begin_refresh(request.clone()));
+                all.extend(second.and_then(Result::ok).map(|it| (it, self.imports.clone())));
+            }
+            if all.is_empty() {
+                return;
+            }
+        }
+    }
+
+    /// Returns whether the refresh goes on.
+    fn round(&mut self, refresh: &mut Refresh, began_with: &Imports, tasks: Option<usize>) -> bool {
+        let before = self.tables.clone();
+        for (run, pass) in self.product.round(refresh, tasks) {
+            self.count(pass.steps.len() > 1, "updates replayed");
+            if let Mandate::User(ask) = pass.mandate {
+                let asked =
+                    (0..BUNDLES).filter(|it| ask.blocks.contains(BundleId(*it as u64))).collect();
+                let outcome = self.product.outcome_of(&run);
+                self.model.again(run, &pass.steps[0].run, (asked, true), &outcome);
+                self.owners.clear();
+                self.count(true, "a run of --using");
+            }
+        }
+        self.tables = self.product.read();
+        for (name, bundle) in self.bundles() {
+            let (key, recipe) =
+                ((self.model.names[&name], bundle), self.model.runs_of_recipe(name, bundle));
+            if before[&name][bundle] != self.tables[&name][bundle] {
+                self.owners.insert(key, recipe);
+            } else if self.owners.get(&key) != Some(&recipe) {
+                self.owners.remove(&key);
+            }
+        }
+        self.check_stale();
+        let status = refresh.status();
+        if matches!(status.state, RunState::Done | RunState::Failed) {
+            self.check_end(&status.progress.tables, began_with, status.error.is_some());
+        }
+        self.count(status.state == RunState::Cancelled, "cancelled");
+        !status.state.has_ended()
+    }
+
+    fn check_end(&mut self, tables: &[TableRefresh], began_with: &Imports, is_cut_short: bool) {
+        let name = |it: &TableRefresh| it.table.name().parse::<Name>().unwrap();
+        if is_cut_short {
+            return assert!(!self.model.names.contains_key(&Name::U), "it has failed as a whole");
+        }
+        let fresh = tables.iter().filter(|it| it.blocked_by.is_none()).map(name).collect_vec();
+        let first_wrong = |imports| {
+            iproduct!(&fresh, 0..BUNDLES)
+                .find(|(name, bundle)| !self.is_right(imports, **name, *bundle))
+        };
+        let wrong = first_wrong(began_with).and(first_wrong(&self.imports));
+        assert!(wrong.is_none(), "{wrong:?} lacks its recipe's rows after the refresh");
+        for (&name, bundle) in iproduct!(&fresh, 0..BUNDLES) {
+            let is_guessed =
+                self.model.has_rival(name, bundle).1 && !self.rows(name, bundle).is_empty();
+            assert!(!is_guessed, "the function for bundle {bundle} of {name} was guessed");
+        }
+        self.count(
+            tables.iter().filter(|it| it.bundles > 0).count() == TARGETS.len(),
+            "three tables made",
+        );
+        for (table, cause) in
+            tables.iter().filter_map(|it| Some((name(it), &it.blocked_by.as_ref()?.message)))
+        {
+            writeln!(self.played.commands, "    {table} is blocked: {cause}").unwrap();
+            let lacks_input = |bundle| {
+                bundle < self.imports[&Name::Logs].len()
+                    && !self.model.runs_of_recipe(table, bundle).is_empty()
+                    && self.model.rows(&self.imports, table, bundle).is_none()
+            };
+            let has_rival = self.model.has_rival(table, 0).0;
+            let causes = [
+                ("is blocked", true),
+                ("is unknown", has_rival),
+                (
+                    "no run claims",
+                    (0..BUNDLES).any(|it| self.model.runs_of_recipe(table, it).is_empty()),
+                ),
+                ("half rewritten", self.model.has_stopped_run()),
+                ("has a gap", has_rival || (0..BUNDLES).any(lacks_input)),
+                ("holds no bundle", (0..BUNDLES).any(lacks_input)),
+            ];
+            let found = causes.into_iter().find(|(words, may_be)| cause.contains(words) && *may_be);
+            self.count(
+                true,
+                found.unwrap_or_else(|| panic!("{table} is blocked for nothing: {cause}")).0,
+            );
+        }
+    }
+
+    fn is_right(&self, imports: &Imports, name: Name, bundle: usize) -> bool {
+        *self.rows(name, bundle) == self.model.rows(imports, name, bundle).unwrap_or_default()
+    }
+
+    fn rows(&self, name: Name, bundle: usize) -> Rc<[Row]> {
+        self.tables[&name][bundle].clone().expect("no file is lost")
+    }
+
+    fn bundles(&self) -> Vec<(Name, usize)> {
+        iproduct!(self.model.names.keys().copied(), 0..BUNDLES).collect()
+    }
+
+    fn count(&mut self, has_happened: bool, scene: &'static str) {
+        *self.played.scenes.entry(scene).or_default() += u64::from(has_happened);
+    }
+}

@@ -1,0 +1,168 @@
+//! What users do around refreshes. `s` is made from imports, `t` from `s`, and `u` either from `t` or
+//! as the next `s`.
+
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::script::chain::{BLOCKS, BUNDLE_BLOCKS};
+use crate::script::export::{Export, Flaw, Layout};
+use crate::script::function::{Function, Shape};
+use crate::script::{Import, Mode, Name, RunNo, RunOptions, Step};
+
+pub const IMPORTS: [Name; 2] = [Name::Logs, Name::Txs];
+pub const TARGETS: [Name; 3] = [Name::S, Name::T, Name::U];
+const MOVES: usize = 16;
+
+#[derive(Clone, Debug)]
+pub enum Move {
+    Command(Step),
+    Refresh(Refreshing),
+}
+
+#[derive(Clone, Debug)]
+pub struct Refreshing {
+    /// None for all that is downstream of the imports.
+    pub table: Option<Name>,
+    pub using: Option<RunNo>,
+    /// These are done in that round, once so many of its tasks have been.
+    pub meanwhile: Vec<Step>,
+    pub round: usize,
+    pub tasks: usize,
+    /// So is another refresh.
+    pub is_overtaken: bool,
+    pub is_cancelled: bool,
+}
+
+impl Move {
+    pub fn imports(&self) -> bool {
+        let steps = match self {
+            Self::Command(step) => std::slice::from_ref(step),
+            Self::Refresh(it) => &it.meanwhile,
+        };
+        steps.iter().any(|it| matches!(it, Step::Import(_)))
+    }
+}
+
+struct Users {
+    rng: ChaCha8Rng,
+    is_staging: bool,
+    end: u32,
+    runs: Vec<(RunNo, Name)>,
+}
+
+pub fn moves(seed: u64) -> Vec<Move> {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    let mut users = Users { is_staging: rng.random(), rng, end: 0, runs: Vec::new() };
+    let mut steps = users.append(1000);
+    steps.extend(TARGETS.map(|into| users.run(into, false, RunOptions::default())));
+    let mut moves = Vec::from_iter(steps.into_iter().map(Move::Command));
+    for _ in 0..MOVES {
+        match users.rng.random_ratio(2, 5) {
+            true => moves.push(Move::Refresh(users.refresh())),
+            false => moves.extend(users.command().into_iter().map(Move::Command)),
+        }
+    }
+    moves
+}
+
+impl Users {
+    fn refresh(&mut self) -> Refreshing {
+        let table = self.rng.random_ratio(1, 4).then(|| self.pick(&TARGETS));
+        let using = self.rng.random_ratio(1, 4).then(|| self.earlier().0);
+        let is_raced = using.is_none() && self.rng.random_ratio(2, 5);
+        Refreshing {
+            table,
+            using,
+            meanwhile: if is_raced { self.command() } else { Vec::new() },
+            round: self.pick(&[0, 0, 1]),
+            tasks: self.pick(&[0, 0, 1]),
+            is_overtaken: is_raced && self.rng.random_ratio(1, 3),
+            is_cancelled: is_raced && self.rng.random_ratio(1, 6),
+        }
+    }
+
+    fn command(&mut self) -> Vec<Step> {
+        let (into, (of, table)) = (self.pick(&TARGETS), self.earlier());
+        vec![match self.rng.random_range(0..20) {
+            0..4 if self.end < BLOCKS => return self.append(0),
+            0..6 => self.export_again(),
+            6..13 => {
+                let (is_update, options) = (self.rng.random_ratio(2, 5), self.options());
+                self.run(into, is_update, options)
+            }
+            13 => Step::Redo { id: self.id(table), of, options: self.options() },
+            14 => Step::Resume(of),
+            15 => Step::RestoreTo { id: self.id(table), table, to: of },
+            16 if self.is_staging => {
+                Step::Publish { table: Name::U, name: Name::S, allow_shrink: false }
+            }
+            _ => Step::Rollback { id: self.id(table), of },
+        }]
+    }
+
+    fn append(&mut self, at_least: u32) -> Vec<Step> {
+        let start = self.end;
+        self.end = (start + at_least.max(self.pick(&[500, 500, 1000, 1500]))).min(BLOCKS);
+        let mode = if start == 0 { Mode::Plain } else { Mode::Append };
+        IMPORTS.map(|name| self.import(name, start, mode, None)).into()
+    }
+
+    /// With other rows in some blocks, which the user vouches for.
+    fn export_again(&mut self) -> Step {
+        let (name, start) = (self.pick(&IMPORTS), self.rng.random_range(50..self.end - 250));
+        self.import(name, 0, Mode::Replace, Some(Flaw::Hole(start..start + 200)))
+    }
+
+    fn import(&self, name: Name, start: u32, mode: Mode, flaw: Option<Flaw>) -> Step {
+        let (blocks, files) = (start..self.end, (self.end - start) / 500);
+        let export = Export { blocks, layout: Layout::Ranges, files, load: 0, flaw };
+        Step::Import(Import {
+            name,
+            export,
+            mode,
+            declares_blocks: true,
+            allow_missing_shards: false,
+        })
+    }
+
+    fn run(&mut self, into: Name, is_update: bool, options: RunOptions) -> Step {
+        let above = match into {
+            Name::T => Name::S,
+            Name::U if !self.is_staging => Name::T,
+            _ => Name::Logs,
+        };
+        let shapes =
+            [Shape::Copy, Shape::Filter(3), Shape::BlockTotals, Shape::Union, Shape::LeftJoin];
+        let (shape, other) = (self.pick(&shapes), self.pick(&[Name::Txs, Name::Txs, above]));
+        let sources = [if is_update { into } else { above }, other][..shape.sources()].to_vec();
+        let function = Function { shape, sources, plus: self.rng.random_range(0..3) };
+        Step::Run { id: self.id(into), function, into, options }
+    }
+
+    fn options(&mut self) -> RunOptions {
+        let bundles = self.end.div_ceil(BUNDLE_BLOCKS) as usize;
+        let start = self.rng.random_range(0..bundles);
+        let some = start..self.rng.random_range(start + 1..=bundles);
+        RunOptions {
+            bundles: self.rng.random_ratio(2, 5).then_some(some),
+            cancel_after: self.rng.random_ratio(1, 6).then(|| self.pick(&[0, 1, 1])),
+            ..RunOptions::default()
+        }
+    }
+
+    fn id(&mut self, table: Name) -> RunNo {
+        self.runs.push((RunNo(self.runs.len()), table));
+        RunNo(self.runs.len() - 1)
+    }
+
+    /// Mostly one of the last few.
+    fn earlier(&mut self) -> (RunNo, Name) {
+        let among = self.pick(&[1, 3, self.runs.len()]);
+        *self.runs[self.runs.len() - among..].choose(&mut self.rng).unwrap()
+    }
+
+    fn pick<T: Copy>(&mut self, among: &[T]) -> T {
+        *among.choose(&mut self.rng).unwrap()
+    }
+}

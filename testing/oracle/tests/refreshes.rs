@@ -1,0 +1,40 @@
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use rayon::prelude::*;
+use rebundle_catalog_core::{Sabotage, Sabotaged};
+use rebundle_oracle::refreshes::{play, shrunk};
+
+/// `REBUNDLE_REFRESH_SEEDS=A:B` plays others.
+fn seeds() -> Range<u64> {
+    let range = std::env::var("REBUNDLE_REFRESH_SEEDS").unwrap_or("0:200".into());
+    let (first, end) = range.split_once(':').unwrap();
+    first.parse().unwrap()..end.parse().unwrap()
+}
+
+#[test]
+fn a_refresh_leaves_each_recipes_rows_from_scratch_after_any_history() {
+    let all: Vec<_> =
+        seeds().into_par_iter().map(|seed| (seed, play(seed, Sabotaged(None)))).collect();
+    let failed = Vec::from_iter(all.iter().filter(|it| it.1.violation.is_some()).map(|it| it.0));
+    let show = |&seed: &u64| {
+        let short = shrunk(seed, Sabotaged(None));
+        format!("\nseed {seed}:\n{}BROKEN: {}\n", short.commands, short.violation.unwrap())
+    };
+    assert!(
+        failed.is_empty(),
+        "seeds {failed:?}{}",
+        String::from_iter(failed.iter().take(5).map(show))
+    );
+    let mut scenes = BTreeMap::<_, u64>::new();
+    for (scene, count) in all.iter().flat_map(|(_, it)| &it.scenes) {
+        *scenes.entry(*scene).or_default() += count;
+    }
+    assert!(scenes.contains_key("is unknown") && scenes.values().all(|it| *it > 0), "{scenes:#?}");
+}
+
+#[test]
+fn a_refresh_that_commits_over_a_users_command_is_caught() {
+    let bug = Sabotaged(Some(Sabotage::RemakeOverAnyRows));
+    assert!(seeds().par_bridge().any(|seed| play(seed, bug).violation.is_some()));
+}
