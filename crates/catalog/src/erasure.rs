@@ -1,22 +1,20 @@
 //! Applies the core's [`erasure`] rule to a submit or a publish, beside the catalog's loop.
 
 use axum::extract::State;
-use futures::future::try_join;
-use rebundle_catalog_core::erasure::{self, Comparison, Findings};
+use rebundle_catalog_core::erasure::{self, Findings};
 use rebundle_catalog_core::records::{Table, TableKind};
 use rebundle_catalog_core::{Records, Result, read};
 use rebundle_model::TableName;
-use rebundle_model::census::{BlockCounts, Forecast, Shortfall, ShortfallQuestion};
-use rebundle_model::inspection::CountRows;
+use rebundle_model::census::{Forecast, Shortfall, ShortfallQuestion};
+use rebundle_model::inspection::{CompareRows, Difference, Sides};
 use rebundle_model::inspection_link::Asker;
-use rebundle_model::job::DataFile;
 use rebundle_node::http::{Json, Path};
 use rebundle_node::{ApiResult, Caller};
 
 use crate::{Shared, late_counts, publish, stored};
 
-/// Their counts are in memory together.
-const BUNDLES_AT_ONCE: usize = 8192;
+/// So many are compared before a refusal can end the work.
+const BUNDLES_AT_ONCE: usize = 2048;
 
 /// Where a run could erase its target's rows. Each commit is checked again.
 pub async fn of_submit(
@@ -53,39 +51,23 @@ pub async fn refuse_to_publish(
     };
     refuse(shortfalls.first())?;
     for comparisons in comparisons.chunks(BUNDLES_AT_ONCE) {
-        let files = |side: fn(&Comparison) -> &Vec<DataFile>| {
-            Vec::from_iter(comparisons.iter().flat_map(side).cloned())
-        };
-        let held = count(shared, &asker, &old, files(|it| &it.held));
-        let (held, made) = try_join(held, count(shared, &asker, &new, files(|it| &it.new))).await?;
-        let (mut held, mut made) = (&held[..], &made[..]);
+        let sides = comparisons.iter().map(|it| Sides::clone(&it.sides)).collect();
+        let question = |bundles| CompareRows { bundles, patience: None };
+        let found =
+            shared.inspector.ask_in_batches(asker.clone(), sides, Sides::bytes, question).await?;
         for it in comparisons {
-            let counts = held.split_off(..it.held.len()).zip(made.split_off(..it.new.len()));
-            let (held, made) = counts.expect("each file has its count");
-            refuse(it.shortfall(held, made).as_ref())?;
+            match &found[&it.sides.key] {
+                Difference::Found { fewer_rows, column } => {
+                    refuse(it.shortfall(fewer_rows, *column).as_ref())?
+                }
+                Difference::Unreadable(key) => {
+                    let table = if it.sides.held.has(key) { &old } else { &new };
+                    return Err(publish::damaged(&table.name, &format!("{key} cannot be read")));
+                }
+            }
         }
     }
     Ok(())
-}
-
-async fn count(
-    shared: &Shared,
-    asker: &Asker,
-    table: &Table,
-    files: Vec<DataFile>,
-) -> Result<Vec<BlockCounts>> {
-    let question =
-        |files| CountRows { files, block_column: table.block_column.clone(), patience: None };
-    let counts = shared
-        .inspector
-        .ask_in_batches(asker.clone(), files.clone(), |it| it.bytes, question)
-        .await?;
-    let unreadable =
-        |file: DataFile| publish::damaged(&table.name, &format!("{} cannot be read", file.key));
-    files
-        .into_iter()
-        .map(|file| counts[&file.key].clone().ok_or_else(|| unreadable(file)))
-        .collect()
 }
 
 async fn once_counted(

@@ -15,16 +15,16 @@ use moka::future::Cache;
 use object_store::{GetOptions, ObjectStore};
 
 use rebundle_catalog_core::{Lookup, Sighting};
-use rebundle_model::inspection::{CheckFiles, Condition};
+use rebundle_model::inspection::{CheckFiles, Condition, Difference};
 use rebundle_model::job::DataFile;
 use rebundle_model::{JobId, RunId};
 use rebundle_s3::{ErrorKind, Missing};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 
+use crate::comparisons::Comparer;
 use crate::inspector::{Inspector, batches};
 use crate::reading::Reading;
-use crate::row_counts::RowCounter;
 
 /// At 25 ms each, this allows 20,000 a second.
 pub const LOOKUPS_AT_ONCE: usize = 512;
@@ -42,7 +42,7 @@ pub struct FileChecks {
     store: Arc<dyn ObjectStore>,
     lookups: Semaphore,
     inspector: Inspector,
-    counter: RowCounter,
+    comparer: Comparer,
     /// By job and key. Each job has its files looked at anew.
     begun: Cache<(JobId, String), Look>,
 }
@@ -52,7 +52,7 @@ impl FileChecks {
         Self {
             store,
             lookups: Semaphore::new(LOOKUPS_AT_ONCE),
-            counter: RowCounter::new(inspector.clone()),
+            comparer: Comparer::new(inspector.clone()),
             inspector,
             begun: Cache::builder().time_to_idle(KEPT_FOR).build(),
         }
@@ -61,11 +61,11 @@ impl FileChecks {
     /// One sighting for each file, in order.
     pub async fn for_commits(self: Arc<Self>, lookups: Vec<Lookup>) -> Vec<Sighting> {
         let deadline = Instant::now() + ROUND;
-        let mut counts = self.counter.looks(&lookups).await.into_iter();
+        let mut compared = self.comparer.looks(&lookups).await.into_iter();
         let (mut looks, mut readings) = (Vec::new(), self.readings(&lookups));
         for lookup in &lookups {
-            looks.push(match lookup.count_by {
-                Some(_) => counts.next().expect("each count has a look"),
+            looks.push(match lookup.sides {
+                Some(_) => compared.next().expect("each comparison has a look"),
                 None => self.look(lookup, readings.remove(&subject(lookup))).await,
             });
         }
@@ -88,16 +88,20 @@ impl FileChecks {
     /// And what has failed, so that it is tried anew.
     async fn forget_used(&self, lookups: &[Lookup], found: &[Option<Sighting>]) {
         let is_final = |it: &Sighting| {
-            matches!(it, Sighting::Found { .. } | Sighting::Damaged(_) | Sighting::Counted(_))
+            matches!(
+                it,
+                Sighting::Found { .. }
+                    | Sighting::Damaged(_)
+                    | Sighting::Compared(Difference::Found { .. })
+            )
         };
         let unknown = lookups.iter().zip(found).filter(|it| !it.1.as_ref().is_some_and(is_final));
-        let unknown =
-            unknown.filter(|(lookup, found)| lookup.count_by.is_none() || found.is_none());
+        let unknown = unknown.filter(|(lookup, found)| lookup.sides.is_none() || found.is_none());
         let undecided: HashSet<_> = unknown.map(|(lookup, _)| &lookup.job).collect();
         for (lookup, found) in lookups.iter().zip(found) {
             let Some(found) = found else { continue };
-            match lookup.count_by {
-                Some(_) if !is_final(found) => self.counter.forget(&lookup.file.key).await,
+            match &lookup.sides {
+                Some(sides) if !is_final(found) => self.comparer.forget(sides).await,
                 None if !is_final(found) || !undecided.contains(&lookup.job) => {
                     self.begun.invalidate(&subject(lookup)).await;
                 }
@@ -108,7 +112,7 @@ impl FileChecks {
 
     /// For each file that has to be read. Runs share none, so that they take turns on the workers.
     fn readings(&self, lookups: &[Lookup]) -> HashMap<(JobId, String), Reading<Condition>> {
-        let due = lookups.iter().filter(|it| it.is_read && it.count_by.is_none());
+        let due = lookups.iter().filter(|it| it.is_read && it.sides.is_none());
         let due = due.filter(|it| !self.begun.contains_key(&subject(it)));
         let mut readings = HashMap::new();
         for (run, due) in due.into_group_map_by(|lookup| &lookup.job.run) {
@@ -230,7 +234,7 @@ mod tests {
             let (checksum, blocks) = (String::new(), job.bundle.blocks());
             let file =
                 DataFile { key, bytes: 1, rows: 1, checksum, etag, footer_crc: None, blocks };
-            lookups.push(Lookup { file, job: job.clone(), is_read: false, count_by: None });
+            lookups.push(Lookup { file, job: job.clone(), is_read: false, sides: None });
         }
         (Arc::new(FileChecks::new(Arc::new(store), Inspector::default())), lookups)
     }

@@ -122,7 +122,7 @@ async fn look_up(
             Sighting::Refused(why) => {
                 return Err(Problem::conflict(format!("the store refuses to show {key}: {why}")));
             }
-            Sighting::StoreError | Sighting::Pending | Sighting::Counted(_) => continue,
+            Sighting::StoreError | Sighting::Pending | Sighting::Compared(_) => continue,
         };
         return Err(damaged(table, &flaw));
     }

@@ -7,9 +7,8 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use rebundle_catalog_core::Sighting;
-use rebundle_model::inspection::Question;
+use rebundle_model::inspection::{Question, Subject};
 use rebundle_model::inspection_link::Asker;
-use rebundle_model::job::DataFile;
 use rebundle_model::{Problem, ProblemKind, RunId};
 
 use crate::inspector::Inspector;
@@ -29,11 +28,11 @@ pub struct Reading<F> {
 
 impl<F: Clone + Send + Sync + 'static> Reading<F> {
     /// `question` takes the files, and its patience.
-    pub fn new<Q: Question<Facts = BTreeMap<String, F>>>(
+    pub fn new<S: Subject, Q: Question<Facts = BTreeMap<String, F>>>(
         inspector: &Inspector,
         run: &RunId,
-        mut files: Vec<DataFile>,
-        question: impl Fn(Vec<DataFile>, Option<Duration>) -> Q + Send + 'static,
+        mut files: Vec<S>,
+        question: impl Fn(Vec<S>, Option<Duration>) -> Q + Send + 'static,
     ) -> Self {
         let ask = |inspector: Inspector, asker: Asker, question: Q| async move {
             inspector.ask(asker, question).await.map(Arc::new)
@@ -43,7 +42,7 @@ impl<F: Clone + Send + Sync + 'static> Reading<F> {
         let (inspector, earlier) = (inspector.clone(), first.clone());
         let rest = async move {
             let known = earlier.await?;
-            files.retain(|file| !known.contains_key(&file.key));
+            files.retain(|file| !known.contains_key(file.key()));
             let patient = question(files, None);
             ask(inspector, Asker::SlowFiles, patient).await
         };

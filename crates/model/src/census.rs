@@ -94,6 +94,15 @@ impl RowCounts {
         Self(bundles.collect())
     }
 
+    /// The blocks in which `other` has more rows.
+    pub fn fewer_than(&self, other: &Self) -> BlockSet {
+        BlockSet::of_blocks(other.0.iter().flat_map(|(bundle, its)| {
+            let own = self.0.get(bundle).cloned().unwrap_or_default().unpack();
+            let blocks = zip(bundle.first_block().., zip(own, its.unpack()));
+            blocks.filter(|(_, (own, its))| own < its).map(|(block, _)| block)
+        }))
+    }
+
     pub fn merge(&mut self, other: Self) {
         for (bundle, more) in other.0 {
             let add = |own: &mut BlockCounts| *own = [&*own, &more].into_iter().sum();
@@ -215,10 +224,15 @@ pub enum Sign {
     /// It comes through a table that was made before it gained rows.
     Outdated,
     FewerRows,
-    /// It takes the place of this other import, whose counts it does not have.
+    /// It takes the place of this other import, which had more rows.
     InPlaceOf(TableName),
     /// The function has made fewer rows from it.
     LessOutput,
+    /// The function has changed a `column` in which it may take the place of a `former` import.
+    OtherValues {
+        former: TableName,
+        column: String,
+    },
 }
 
 impl Shortfall {
@@ -238,6 +252,10 @@ impl Shortfall {
             }
             Sign::InPlaceOf(former) => format!(
                 "nothing vouches for its blocks {blocks}, where `{target}` was made from `{former}`"
+            ),
+            Sign::OtherValues { former, column } => format!(
+                "nothing vouches for its blocks {blocks}, where `{target}` was made from `{former}`, \
+                 and column `{column}` would get other values"
             ),
             Sign::Uncounted => format!(
                 "its files of blocks {blocks} were lost before they could be counted, and \

@@ -27,10 +27,7 @@ pub struct ColumnFlow {
     pub from: BTreeSet<Origin>,
     /// What gives it no values, but has a say in them: the keys of a join, or what repeats a total's rows.
     pub keyed_by: BTreeSet<Origin>,
-    /// The sources whose column of the same name it copies, fills in or computes with, and never
-    /// exchanges for other values.
-    pub builds_on: BTreeSet<usize>,
-    /// Those of them that lose none of their rows on the way.
+    /// The sources whose column of the same name it copies, and none of whose rows it leaves out.
     pub keeps_all: BTreeSet<usize>,
 }
 

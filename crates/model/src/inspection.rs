@@ -10,17 +10,16 @@ use derive_more::From;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::BundleSet;
-use crate::Problem;
 use crate::api::drafts::{Draft, DraftRequest};
 use crate::api::tables::{Import, ImportFlags};
-use crate::census::{BlockCounts, LateCount, Recount};
+use crate::census::{LateCount, Recount};
 use crate::chains::ChainsByBundle;
 use crate::digest::{DigestKey, RowDigest};
 use crate::hash_keys::HashInspection;
 use crate::job::DataFile;
 use crate::schema::{Column, Digits, SourceColumn};
 use crate::table::SourceFile;
+use crate::{BlockSet, BundleSet, Problem};
 
 pub trait Question: Into<Inspection> + Send + 'static {
     type Facts: Serialize + DeserializeOwned + Send + 'static;
@@ -39,7 +38,7 @@ pub enum Inspection {
     #[from]
     DigestRows(DigestRows),
     #[from]
-    CountRows(CountRows),
+    CompareRows(CompareRows),
     #[from(CountImport)]
     CountImport(Box<CountImport>),
     #[from]
@@ -96,18 +95,87 @@ impl Question for FindChecksums {
     type Facts = Vec<SourceFile>;
 }
 
-/// Counts the rows in each block of files that runs have written.
+/// Finds what the new rows of some bundles lack of their held ones.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct CountRows {
-    pub files: Vec<DataFile>,
-    pub block_column: String,
+pub struct CompareRows {
+    pub bundles: Vec<Sides>,
     /// As in [`CheckFiles`].
     pub patience: Option<Duration>,
 }
 
-impl Question for CountRows {
-    /// By key. None if the file is lost or damaged.
-    type Facts = BTreeMap<String, Option<BlockCounts>>;
+impl Question for CompareRows {
+    /// By [`Sides::key`].
+    type Facts = BTreeMap<String, Difference>;
+}
+
+/// A bundle's held rows, and those that would replace them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sides {
+    /// Stands for all the rest.
+    pub key: String,
+    pub held: Side,
+    pub new: Side,
+    pub columns: Vec<Survival>,
+}
+
+impl Sides {
+    pub fn files(&self) -> impl Iterator<Item = &DataFile> {
+        self.held.files.iter().chain(&self.new.files)
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.files().map(|it| it.bytes).sum()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Side {
+    pub files: Vec<DataFile>,
+    pub block_column: Column,
+}
+
+impl Side {
+    pub fn has(&self, key: &str) -> bool {
+        self.files.iter().any(|it| it.key == key)
+    }
+}
+
+/// It holds if one of the new columns `heirs` has each value of the `held` one, in the same block and at
+/// least as often. A null is no value.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Survival {
+    pub held: Column,
+    pub heirs: Vec<Column>,
+    /// It must have no others.
+    pub is_exact: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Difference {
+    Found {
+        fewer_rows: BlockSet,
+        /// The first of [`Sides::columns`] that does not hold.
+        column: Option<usize>,
+    },
+    /// The file with this key is lost or damaged.
+    Unreadable(String),
+}
+
+/// One of several things that a question asks about, whose fact comes under its key.
+pub trait Subject: Clone + Send + 'static {
+    fn key(&self) -> &str;
+}
+
+impl Subject for DataFile {
+    fn key(&self) -> &str {
+        &self.key
+    }
+}
+
+impl Subject for Sides {
+    fn key(&self) -> &str {
+        &self.key
+    }
 }
 
 /// Reads files of a target whole, and compares each with what its job recorded.

@@ -26,34 +26,17 @@ fn histories_that_once_broke_a_promise_keep_it() {
     }
 }
 
-/// It stops failing as soon as one of the `seeds` holds, which a change to the generator also brings.
-#[track_caller]
-fn assert_one_holds(seeds: &[u64]) {
-    let holds = |seed: &u64| play(SOUND, Script::new(*seed)).violation.is_none();
-    assert!(seeds.iter().any(holds), "known issue");
-}
-
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_an_edit_may_make_fewer_rows_while_it_moves_to_a_longer_export() {
-    assert_one_holds(&[40_009_716, 40_022_145, 40_037_180, 40_048_743]);
-}
-
-#[test]
-fn a_table_between_stops_vouching_once_its_import_is_dropped_and_made_fuller() {
-    assert_one_holds(&[40_005_373]);
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_rerun_does_not_leave_out_an_import_that_gave_only_a_totals_keys() {
-    assert_one_holds(&[40_066_795, 40_073_030]);
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_new_function_may_read_other_exports_than_its_table_had() {
-    assert_one_holds(&[40_006_136, 40_007_177, 40_061_267, 40_084_381, 40_090_129, 40_094_132]);
+fn seeds_that_once_broke_a_promise_keep_it() {
+    let seeds = [
+        3268, 9870, 29542, 43709, 79923, 98945, 66795, 73030, 31728, 91016, 5373, 12308, 4082,
+        4863, 9949, 13807, 16559, 36508, 40751, 50686, 67072, 67445, 70554, 77718, 82254, 86720,
+        89821, 95728, 100456, 102461, 9716, 22145, 37180, 48743, 75512, 83413, 6136, 7177, 61267,
+        84381, 90129, 94132,
+    ];
+    let verdict = |seed| Some(format!("{seed}: {}", play(SOUND, Script::new(seed)).violation?));
+    let broken: Vec<_> = seeds.par_iter().filter_map(|it| verdict(40_000_000 + it)).collect();
+    assert!(broken.is_empty(), "{}", broken.join("\n"));
 }
 
 #[test]

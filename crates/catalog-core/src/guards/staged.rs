@@ -2,10 +2,9 @@
 //! be either. It makes no difference whether its job staged them or puts them back.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::iter::repeat;
 use std::time::Duration;
 
-use rebundle_model::census::BlockCounts;
+use rebundle_model::inspection::{Difference, Sides};
 use rebundle_model::job::{DataFile, MISSES_NEEDED, MISSING_FOR, Manifest};
 use rebundle_model::{JobId, TableId, Tick, layout};
 
@@ -24,8 +23,8 @@ pub struct Lookup {
     /// The job would keep it or put it back. It is then read, since damage on the store's disk
     /// changes neither size nor ETag.
     pub is_read: bool,
-    /// It is not to be checked, but to have its rows counted by this block column.
-    pub count_by: Option<String>,
+    /// It is not to be checked, but stands for these, which are to be compared.
+    pub sides: Option<Box<Sides>>,
 }
 
 /// What one [`Lookup`] found.
@@ -35,10 +34,9 @@ pub enum Sighting {
         bytes: u64,
         etag: String,
     },
-    Counted(BlockCounts),
+    Compared(Difference),
     /// Its bytes are not the recorded ones, or the store has lost them. This says which.
     Damaged(String),
-    /// For a count, also if it cannot be read.
     NotFound,
     /// The store will say nothing of it until someone sees to this.
     Refused(String),
@@ -70,15 +68,15 @@ pub struct ToCheck {
 
 impl ToCheck {
     pub fn lookups(&self, job: &JobId) -> Vec<Lookup> {
-        let counted =
-            self.comparison.iter().flat_map(|it| it.files().zip(repeat(Some(&it.block_column))));
-        let lookup = |(file, count_by): (&DataFile, Option<&String>)| Lookup {
+        let lookup = |file: &DataFile, sides: Option<&Sides>| Lookup {
             file: file.clone(),
             job: job.clone(),
             is_read: self.is_read,
-            count_by: count_by.cloned(),
+            sides: sides.cloned().map(Box::new),
         };
-        self.files.iter().zip(repeat(None)).chain(counted).map(lookup).collect()
+        let compared =
+            self.comparison.iter().map(|it| lookup(&it.sides.held.files[0], Some(&it.sides)));
+        self.files.iter().map(|it| lookup(it, None)).chain(compared).collect()
     }
 }
 
@@ -98,7 +96,7 @@ pub struct Suspects(BTreeMap<(String, Miss), Misses>);
 enum Miss {
     NotFound,
     Refused,
-    Uncounted,
+    Uncompared,
 }
 
 struct Misses {
@@ -127,32 +125,27 @@ impl Suspects {
         comparison: &Comparison,
         sightings: &mut impl Iterator<Item = Sighting>,
     ) -> Verdict {
-        let mut counts = Vec::new();
-        for (file, sighting) in Vec::from_iter(comparison.files().zip(sightings)) {
-            match sighting {
-                Sighting::Counted(its) => counts.push(its),
-                Sighting::NotFound
-                    if !self.has_missed(now, &file.key, Miss::Uncounted, MISSING_FOR) =>
-                {
-                    return Verdict::Suspect;
-                }
-                Sighting::NotFound if comparison.held.contains(file) && comparison.is_replay => {
-                    return Verdict::Sound;
-                }
-                Sighting::NotFound if comparison.held.contains(file) => {
-                    return Verdict::Short(comparison.unreadable(file));
-                }
-                Sighting::NotFound => {
-                    return Verdict::Bad(format!("file {} cannot be read", file.key));
-                }
-                Sighting::Pending => return Verdict::Suspect,
-                _ => return Verdict::Unchecked,
+        match sightings.next() {
+            Some(Sighting::Compared(Difference::Found { fewer_rows, column })) => {
+                let found = comparison.shortfall(&fewer_rows, column);
+                found.map_or(Verdict::Sound, |it| {
+                    Verdict::Short(erasure::reason(&it, &comparison.target))
+                })
             }
+            Some(Sighting::Compared(Difference::Unreadable(key))) => {
+                if !self.has_missed(now, &key, Miss::Uncompared, MISSING_FOR) {
+                    Verdict::Suspect
+                } else if !comparison.sides.held.has(&key) {
+                    Verdict::Bad(format!("file {key} cannot be read"))
+                } else if comparison.is_replay {
+                    Verdict::Sound
+                } else {
+                    Verdict::Short(comparison.unreadable(&key))
+                }
+            }
+            Some(Sighting::Pending) => Verdict::Suspect,
+            _ => Verdict::Unchecked,
         }
-        let (held, new) = counts.split_at(comparison.held.len());
-        let reason =
-            comparison.shortfall(held, new).map(|it| erasure::reason(&it, &comparison.target));
-        reason.map_or(Verdict::Sound, Verdict::Short)
     }
 
     fn judge(
@@ -178,7 +171,7 @@ impl Suspects {
     fn judge_file(&mut self, now: Tick, file: &DataFile, sighting: Sighting) -> Verdict {
         let key = &file.key;
         match sighting {
-            Sighting::StoreError | Sighting::Counted(_) => Verdict::Unchecked,
+            Sighting::StoreError | Sighting::Compared(_) => Verdict::Unchecked,
             Sighting::Damaged(flaw) => Verdict::Bad(format!("file {flaw}")),
             Sighting::Found { bytes, etag } => {
                 if !self.0.is_empty() {

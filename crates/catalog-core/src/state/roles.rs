@@ -1,4 +1,4 @@
-//! What each import behind a run has given to its rows and to each of its columns.
+//! Which imports a run's rows, and each of its columns, may depend on.
 //!
 //! A run's [`Flow`] says that of its sources, and their runs' records of the imports behind them.
 
@@ -15,42 +15,65 @@ pub struct Role {
     pub paths: u64,
     /// How many runs the longest of them has.
     pub steps: u32,
-    /// It gave rows, or decided which of them stay.
-    pub shapes_rows: bool,
-    /// It may have made a row come more than once.
-    pub repeats_rows: bool,
-    /// Those that it feeds. The block column is not among them.
+    /// In which rows there are.
+    pub rows: Option<Share>,
+    /// The block column is not among them.
     pub columns: BTreeMap<String, Share>,
 }
 
-/// An import's part in one column. The lesser is the surer.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema,
-)]
+/// An import's part in the rows, or in one column.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Share {
-    /// None of the values is its own. They have been cleared, or looked up by its keys, or they are totals
-    /// over a table whose rows it may have repeated.
-    pub is_faint: bool,
-    /// How often other values may since have taken the place of its own.
-    pub overridden: u32,
-    /// A function without a plan has read it, and may not have used it here.
-    pub is_presumed: bool,
-    /// A run has taken out some of the values that a table had of it.
+    /// How many of its paths lead here. With none, it can only have repeated rows, as the right side of a
+    /// `LEFT JOIN` does. Or its values have been cleared.
+    pub paths: u64,
+    /// It may have given values, and not only the keys by which others' were joined.
+    pub has_values: bool,
+    /// How often another import may have overwritten or refilled the values that a table had of it.
+    pub exposures: u32,
+    /// A run may have taken out some of the values that a table had of it.
     pub is_thinned: bool,
-    /// And a later one has let another source feed the column.
-    pub is_refilled: bool,
+}
+
+impl Share {
+    fn with(self, other: Self, paths: fn(u64, u64) -> u64) -> Self {
+        Self {
+            paths: paths(self.paths, other.paths),
+            has_values: self.has_values || other.has_values,
+            exposures: self.exposures.max(other.exposures),
+            is_thinned: self.is_thinned || other.is_thinned,
+        }
+    }
+
+    fn add(&mut self, other: Self) {
+        *self = self.with(other, u64::saturating_add);
+    }
 }
 
 impl Role {
-    /// None unless it feeds this `part` of its table.
+    pub fn shapes_rows(&self) -> bool {
+        self.rows.is_some_and(|it| it.paths > 0)
+    }
+
+    /// As if the `other` import were this one.
+    pub fn absorb(&mut self, other: &Self) {
+        self.paths = self.paths.saturating_add(other.paths);
+        self.steps = self.steps.max(other.steps);
+        other.rows.into_iter().for_each(|it| self.rows.get_or_insert_default().add(it));
+        other
+            .columns
+            .iter()
+            .for_each(|(name, it)| self.columns.entry(name.clone()).or_default().add(*it));
+    }
+
     fn share_in(&self, part: &Part) -> Option<Share> {
-        let rows = self.shapes_rows.then(Share::default);
-        let repeats = self.repeats_rows.then_some(Share { is_faint: true, ..Share::default() });
         match part {
-            Part::Rows => rows,
-            Part::Repeats => repeats,
+            Part::Rows => self.rows.filter(|it| it.paths > 0),
+            Part::Repeats => self.rows.filter(|it| it.paths == 0),
             Part::Column(name) => self.columns.get(name).copied(),
-            Part::Any => self.columns.values().copied().min().or(rows).or(repeats),
+            Part::Any => {
+                self.columns.values().copied().chain(self.rows).reduce(|a, b| a.with(b, u64::max))
+            }
         }
     }
 }
@@ -133,68 +156,81 @@ fn through(flow: &Flow, block_column: &str, sources: &[Read<&Cast>]) -> Cast {
             role.steps = role.steps.max(steps + 1);
         }
     }
-    for (id, _) in flow.rows.iter().flat_map(|it| behind(sources, it)) {
-        all.entry(id).or_default().shapes_rows = true;
+    for id in shares(sources, &flow.repeats, |_, it| it).into_keys() {
+        all.entry(id).or_default().rows = Some(Share::default());
     }
-    for origin in &flow.repeats {
-        // An import repeats none of its own rows.
-        if origin.part != Part::Repeats || matches!(sources[origin.source], Read::Target(_)) {
-            behind(sources, origin)
-                .iter()
-                .for_each(|(id, _)| all.entry(*id).or_default().repeats_rows = true);
-        }
+    let only_paths = |it: Share| Share { paths: it.paths, ..Share::default() };
+    for (id, share) in shares(sources, &flow.rows, |_, it| only_paths(it)) {
+        all.entry(id).or_default().rows = Some(share);
     }
+    let blocks = Part::Column(block_column.into());
     for (name, column) in flow.columns.iter().filter(|it| it.0 != block_column) {
-        for (id, share) in shares(name, column, sources) {
-            let least = all.entry(id).or_default().columns.entry(name.clone()).or_insert(share);
-            *least = share.min(*least);
+        let ColumnFlow { from, keyed_by, keeps_all, .. } = column;
+        let had = |source: usize| match sources[source] {
+            Read::Import(_) => Vec::new(),
+            Read::Target(_) => {
+                behind(sources, &Origin { source, part: Part::Column(name.clone()) })
+            }
+        };
+        // As when a table's column is computed from another of its own, which has other imports.
+        let widens = Vec::from_iter((0..sources.len()).map(|source| {
+            let (had, own) = (had(source), from.iter().filter(|it| it.source == source));
+            own.flat_map(|it| behind(sources, it)).any(|(id, _)| had.iter().all(|it| it.0 != id))
+        }));
+        let origins = from.iter().chain(keyed_by.iter().filter(|it| it.part != blocks));
+        let mut found = shares(sources, origins, |origin, was| {
+            if !from.contains(origin) {
+                return only_paths(was);
+            }
+            if matches!(sources[origin.source], Read::Import(_)) {
+                return was;
+            }
+            let is_kept = keeps_all.contains(&origin.source);
+            let meets_others =
+                from.iter().any(|it| it.source != origin.source) && (!is_kept || was.is_thinned);
+            Share {
+                exposures: was.exposures
+                    + u32::from(meets_others)
+                    + u32::from(widens[origin.source]),
+                is_thinned: was.is_thinned || !is_kept && !had(origin.source).is_empty(),
+                ..was
+            }
+        });
+        // A column that is cleared remembers its imports, for the run that fills it again.
+        if found.is_empty() {
+            let cleared = Share { is_thinned: true, ..Share::default() };
+            found.extend((0..sources.len()).flat_map(had).map(|(id, _)| (id, cleared)));
+        }
+        for (id, share) in found {
+            all.entry(id).or_default().columns.insert(name.clone(), share);
         }
     }
     all
 }
 
-/// An import comes once for each way by which it feeds the column.
-fn shares(name: &str, column: &ColumnFlow, sources: &[Read<&Cast>]) -> Vec<(TableId, Share)> {
-    let ColumnFlow { from, keyed_by, builds_on, keeps_all } = column;
-    let namesake = Part::Column(name.into());
-    let mut all = Vec::new();
-    for origin @ Origin { source, part } in from {
-        let Read::Target(cast) = sources[*source] else {
-            all.extend(behind(sources, origin));
-            continue;
-        };
-        let is_presumed = *part == Part::Any;
-        let has_others = from.iter().any(|it| it.source != *source);
-        let may_swap = is_presumed
-            && cast.values().any(|it| !it.columns.is_empty() && !it.columns.contains_key(name));
-        let may_give_way = has_others && !builds_on.contains(source) || may_swap;
-        let thins = (is_presumed || *part == namesake) && !keeps_all.contains(source);
-        all.extend(behind(sources, origin).into_iter().map(|(id, was)| {
-            let share = Share {
-                is_faint: was.is_faint,
-                overridden: was.overridden + u32::from(may_give_way),
-                is_presumed: was.is_presumed || is_presumed,
-                is_thinned: was.is_thinned || thins,
-                is_refilled: was.is_refilled || was.is_thinned && has_others,
-            };
-            (id, share)
-        }));
-    }
-    let faint = Share { is_faint: true, ..Share::default() };
-    all.extend(keyed_by.iter().flat_map(|it| behind(sources, it)).map(|(id, _)| (id, faint)));
-    // A column that is cleared remembers its imports, for the run that fills it again.
-    for source in sources.iter().filter(|_| from.is_empty()) {
-        if let Read::Target(cast) = source {
-            let had = cast.iter().filter(|(_, role)| role.columns.contains_key(name));
-            all.extend(had.map(|(id, _)| (*id, Share { is_thinned: true, ..faint })));
+/// Of the imports behind these `origins`. Each source is one path, however many of its columns are read.
+fn shares<'a>(
+    sources: &[Read<&Cast>],
+    origins: impl IntoIterator<Item = &'a Origin>,
+    pass_on: impl Fn(&Origin, Share) -> Share,
+) -> BTreeMap<TableId, Share> {
+    let mut by_source = BTreeMap::<_, Share>::new();
+    for origin in origins {
+        for (id, share) in behind(sources, origin) {
+            let known = by_source.entry((origin.source, id)).or_default();
+            *known = known.with(pass_on(origin, share), u64::max);
         }
     }
+    let mut all = BTreeMap::<_, Share>::new();
+    by_source.into_iter().for_each(|((_, id), share)| all.entry(id).or_default().add(share));
     all
 }
 
 fn behind(sources: &[Read<&Cast>], Origin { source, part }: &Origin) -> Vec<(TableId, Share)> {
     match sources[*source] {
-        Read::Import(id) => vec![(id, Share::default())],
+        // An import repeats none of its own rows.
+        Read::Import(_) if *part == Part::Repeats => Vec::new(),
+        Read::Import(id) => vec![(id, Share { paths: 1, has_values: true, ..Share::default() })],
         Read::Target(cast) => {
             cast.iter().filter_map(|(id, role)| Some((*id, role.share_in(part)?))).collect()
         }

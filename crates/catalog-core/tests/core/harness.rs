@@ -16,7 +16,8 @@ use rebundle_model::catalog_link::{
     Call, CallAnswer, Commit, JobAnswer, Open, OpenKind, Opened, ReplyBody, Request, RequestBody,
     RequestId,
 };
-use rebundle_model::census::BlockCounts;
+use rebundle_model::census::{BlockCounts, RowCounts};
+use rebundle_model::inspection::{Difference, Sides};
 use rebundle_model::job::{DataFile, Manifest, Outcome};
 use rebundle_model::plan::Language;
 use rebundle_model::schema::{Column, ColumnType, SourceColumn};
@@ -89,7 +90,9 @@ pub struct Harness {
     pub bucket: BTreeMap<String, Sighting>,
     /// Of the files that a test has given real rows.
     pub counts: BTreeMap<String, BlockCounts>,
-    pub files_counted: usize,
+    /// The files that have the values of the rows that they would replace.
+    pub with_held_values: BTreeSet<String>,
+    pub comparisons: usize,
     /// While set, nothing becomes durable.
     pub hold_writes: bool,
     /// While set, no file check ends.
@@ -120,7 +123,8 @@ impl Harness {
             state,
             bucket: BTreeMap::new(),
             counts: BTreeMap::new(),
-            files_counted: 0,
+            with_held_values: BTreeSet::new(),
+            comparisons: 0,
             hold_writes: false,
             hold_checks: false,
             hold_long_reads: false,
@@ -173,13 +177,29 @@ impl Harness {
 
     fn finish_check(&mut self) -> Option<Event> {
         let (check, lookups) = self.checks.pop_front_if(|_| !self.hold_checks)?;
-        self.files_counted += lookups.iter().filter(|it| it.count_by.is_some()).count();
-        let sight = |Lookup { file, count_by, .. }| match count_by {
-            Some(_) => self.counts.get(&file.key).cloned().map(Sighting::Counted),
+        self.comparisons += lookups.iter().filter(|it| it.sides.is_some()).count();
+        let sight = |Lookup { file, sides, .. }| match sides {
+            Some(sides) => Some(Sighting::Compared(self.compare(&sides))),
             None => self.bucket.get(&file.key).cloned(),
         };
         let sightings = lookups.into_iter().map(|it| sight(it).unwrap_or(Sighting::NotFound));
         Some(Event::FilesChecked(check, sightings.collect()))
+    }
+
+    /// Files have no values here. They count as other ones, unless a test has said otherwise.
+    pub fn compare(&self, sides: &Sides) -> Difference {
+        if let Some(lost) = sides.files().find(|it| !self.counts.contains_key(&it.key)) {
+            return Difference::Unreadable(lost.key.clone());
+        }
+        let [held, new] = [&sides.held, &sides.new].map(|side| {
+            let blocks = |it: &DataFile| (it.blocks.start..).zip(self.counts[&it.key].unpack());
+            RowCounts::of(side.files.iter().flat_map(blocks))
+        });
+        let (fewer_rows, has_more) = (new.fewer_than(&held), held != new);
+        let has_all = fewer_rows.is_empty()
+            && sides.new.files.iter().all(|it| self.with_held_values.contains(&it.key));
+        let column = sides.columns.iter().position(|it| !has_all || it.is_exact && has_more);
+        Difference::Found { fewer_rows, column }
     }
 
     fn finish_write(&mut self) -> Option<Event> {

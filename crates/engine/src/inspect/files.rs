@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use object_store::ObjectStore;
 use rebundle_columnar::Footer;
-use rebundle_model::inspection::{CheckFiles, Condition};
+use rebundle_model::inspection::{CheckFiles, Condition, Subject};
 use rebundle_model::job::DataFile;
 use rebundle_model::{Problem, ProblemKind};
 use rebundle_sources::steps::FILES_AT_ONCE;
@@ -25,17 +25,21 @@ pub async fn check(
     by_key(files, patience, |file| condition(store.clone(), file, counts_rows)).await
 }
 
-/// Stops once no file has been finished for `patience`.
-pub async fn by_key<T: Send + 'static, F: Future<Output = anyhow::Result<T>> + Send + 'static>(
-    files: Vec<DataFile>,
+/// Stops once nothing has been finished for `patience`.
+pub async fn by_key<
+    S: Subject,
+    T: Send + 'static,
+    F: Future<Output = anyhow::Result<T>> + Send + 'static,
+>(
+    subjects: Vec<S>,
     patience: Option<Duration>,
-    read: impl Fn(DataFile) -> F,
+    read: impl Fn(S) -> F,
 ) -> anyhow::Result<BTreeMap<String, T>> {
-    let begin = |file: DataFile| {
-        let (key, read) = (file.key.clone(), read(file));
+    let begin = |subject: S| {
+        let (key, read) = (subject.key().to_owned(), read(subject));
         AbortOnDropHandle::new(tokio::spawn(async { read.await.map(|fact| (key, fact)) }))
     };
-    let mut reads = stream::iter(files).map(begin).buffer_unordered(FILES_AT_ONCE);
+    let mut reads = stream::iter(subjects).map(begin).buffer_unordered(FILES_AT_ONCE);
     let mut facts = BTreeMap::new();
     while let Ok(Some(read)) = timeout(patience.unwrap_or(Duration::MAX), reads.next()).await {
         facts.extend([read??]);

@@ -1,5 +1,6 @@
 //! Answers the questions of [`rebundle_model::inspection`].
 
+mod comparisons;
 mod counts;
 mod digests;
 mod files;
@@ -70,7 +71,9 @@ pub(crate) async fn inspect_with(
         Inspection::DraftImport(it) => answer(*it, |it| import::draft(&store, it)).await,
         Inspection::CheckImport(it) => answer(*it, |it| import::check(&store, it)).await,
         Inspection::CountImport(it) => answer(*it, |it| counts::import(&store, it)).await,
-        Inspection::CountRows(it) => answer(it, |it| counts::rows(&store, it)).await,
+        Inspection::CompareRows(it) => {
+            answer(it, |it| comparisons::of_bundles(&store, room.budget().operators(), it)).await
+        }
         Inspection::ReadDigits(it) => {
             answer(it, |it| digits::read(&store, it.files, it.known)).await
         }

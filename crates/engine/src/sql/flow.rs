@@ -5,13 +5,13 @@
 
 mod bases;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::iter::zip;
 
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, JoinType};
 use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison};
-use datafusion::logical_expr::{Case, Expr, Join, LogicalPlan};
+use datafusion::logical_expr::{Expr, Join, LogicalPlan};
 use itertools::Itertools;
 use rebundle_model::flow::{ColumnFlow, Flow, Origin, Part};
 use rebundle_sql::any_node;
@@ -20,9 +20,6 @@ use super::table::SourceTable;
 
 /// A flow is stored with its run. One with more counts as unknown.
 const MAX_ORIGINS: usize = 20_000;
-
-/// The dialect's own operators. Those for words have their types behind, as in `add[uint256,uint256]`.
-const ARITHMETIC: [&str; 5] = ["add", "subtract", "multiply", "divide", "total"];
 
 type Origins = BTreeSet<Origin>;
 
@@ -37,17 +34,8 @@ struct Traced {
 struct Values {
     from: Origins,
     keyed_by: Origins,
-    /// It is null where an outer join has found no match.
-    is_optional: bool,
-    /// The sources' columns that each value is copied or computed from.
-    builds_on: BTreeMap<Origin, Rows>,
-}
-
-/// How a node's rows stand to a source's. An upsert has neither property.
-#[derive(Clone, Copy)]
-struct Rows {
-    has_all: bool,
-    has_no_others: bool,
+    /// The sources' columns of which it has every value.
+    keeps: Origins,
 }
 
 /// Takes an optimised plan.
@@ -55,7 +43,7 @@ pub fn of(plan: &LogicalPlan) -> Option<Flow> {
     let Traced { rows, repeats, mut columns } = trace(plan);
     // What is read and has not been followed anywhere counts for every column.
     let mut astray = scanned(plan);
-    let followed = columns.iter().fold(rows.clone(), |all, it| &all | &it.origins());
+    let followed = columns.iter().fold(&rows | &repeats, |all, it| &all | &it.origins());
     astray.retain(|it| {
         !followed.contains(it) && !followed.contains(&Origin { part: Part::Any, ..*it })
     });
@@ -63,18 +51,13 @@ pub fn of(plan: &LogicalPlan) -> Option<Flow> {
     if columns.iter().map(|it| it.from.len() + it.keyed_by.len()).sum::<usize>() > MAX_ORIGINS {
         return None;
     }
-    let columns = zip(plan.schema().fields(), columns).map(
-        |(field, Values { from, keyed_by, builds_on, .. })| {
+    let columns =
+        zip(plan.schema().fields(), columns).map(|(field, Values { from, keyed_by, keeps })| {
             let namesake = Part::Column(field.name().clone());
-            let sources = |holds: fn(&Rows) -> bool| {
-                let own = builds_on.iter().filter(|(it, rows)| it.part == namesake && holds(rows));
-                own.map(|(it, _)| it.source).collect()
-            };
-            let (builds_on, keeps_all) =
-                (sources(|it| it.has_all || it.has_no_others), sources(|it| it.has_all));
-            (field.name().clone(), ColumnFlow { from, keyed_by, builds_on, keeps_all })
-        },
-    );
+            let keeps_all =
+                keeps.iter().filter(|it| it.part == namesake).map(|it| it.source).collect();
+            (field.name().clone(), ColumnFlow { from, keyed_by, keeps_all })
+        });
     Some(Flow {
         bases: bases::of(plan),
         meetings: bases::meetings(plan),
@@ -93,7 +76,7 @@ fn trace(plan: &LogicalPlan) -> Traced {
         LogicalPlan::Sort(it) if it.fetch.is_none() => Some(trace(&it.input)),
         LogicalPlan::Filter(_) | LogicalPlan::Limit(_) | LogicalPlan::Sort(_) => {
             let input = plan.inputs()[0];
-            let mut traced = trace(input).with_rows(false, true);
+            let mut traced = trace(input).thinned();
             for expr in plan.expressions() {
                 traced.rows.extend(traced.values(&expr, input.schema()).origins());
             }
@@ -105,7 +88,7 @@ fn trace(plan: &LogicalPlan) -> Traced {
             Some(Traced { columns: columns.collect(), ..input })
         }
         LogicalPlan::Aggregate(it) => {
-            let (mut input, schema) = (trace(&it.input), it.input.schema());
+            let (mut input, schema) = (trace(&it.input).thinned(), it.input.schema());
             let keys = it.group_expr.iter().map(|key| input.values(key, schema)).collect_vec();
             input.rows.extend(keys.iter().flat_map(Values::origins));
             let totals = it.aggr_expr.iter().map(|total| input.total(total, schema));
@@ -120,7 +103,7 @@ fn trace(plan: &LogicalPlan) -> Traced {
             Some(input)
         }
         LogicalPlan::Unnest(it) => {
-            let mut input = trace(&it.input).with_rows(false, true);
+            let mut input = trace(&it.input).thinned();
             for (at, _) in &it.list_type_columns {
                 input.rows.extend(input.columns[*at].origins());
             }
@@ -151,8 +134,8 @@ fn join(join: &Join) -> Traced {
     let matches = &(&left.rows | &right.rows) | &keys;
     let mut repeats = &left.repeats | &right.repeats;
     match join.join_type {
-        Left => repeats.extend(right.rows.clone()),
-        Right => repeats.extend(left.rows.clone()),
+        Left => repeats.extend(&right.rows | &keys),
+        Right => repeats.extend(&left.rows | &keys),
         _ => {}
     }
     let beside = |rows, left: Traced, right: Traced| Traced {
@@ -164,21 +147,20 @@ fn join(join: &Join) -> Traced {
         for values in &mut side.columns {
             values.from.extend(side.rows.clone());
             values.keyed_by.extend(keys.clone());
-            values.is_optional = true;
         }
-        side.with_rows(keeps_all, false)
+        if keeps_all { side } else { side.thinned() }
     };
     let marked = |mut side: Traced, from| {
         side.columns.push(Values { from, ..Values::default() });
         side
     };
     match join.join_type {
-        Inner => beside(matches, left.with_rows(false, true), right.with_rows(false, true)),
+        Inner => beside(matches, left.thinned(), right.thinned()),
         Left => beside(left.rows.clone(), left, optional(right, false)),
         Right => beside(right.rows.clone(), optional(left, false), right),
         Full => beside(matches, optional(left, true), optional(right, true)),
-        LeftSemi | LeftAnti => Traced { rows: matches, ..left.with_rows(false, true) },
-        RightSemi | RightAnti => Traced { rows: matches, ..right.with_rows(false, true) },
+        LeftSemi | LeftAnti => Traced { rows: matches, ..left.thinned() },
+        RightSemi | RightAnti => Traced { rows: matches, ..right.thinned() },
         LeftMark => marked(left, matches),
         RightMark => marked(right, matches),
     }
@@ -194,40 +176,23 @@ impl Traced {
     fn source(source: usize, schema: &DFSchema) -> Self {
         let columns = schema.fields().iter().map(|it| {
             let origin = Origin { source, part: Part::Column(it.name().clone()) };
-            let rows = Rows { has_all: true, has_no_others: true };
-            Values {
-                from: [origin.clone()].into(),
-                builds_on: [(origin, rows)].into(),
-                ..Values::default()
-            }
+            Values { from: [origin.clone()].into(), keeps: [origin].into(), ..Values::default() }
         });
         let [rows, repeats] =
             [Part::Rows, Part::Repeats].map(|part| [Origin { source, part }].into());
         Self { rows, repeats, columns: columns.collect() }
     }
 
-    fn with_rows(mut self, keeps_all: bool, adds_none: bool) -> Self {
-        for rows in self.columns.iter_mut().flat_map(|it| it.builds_on.values_mut()) {
-            rows.has_all &= keeps_all;
-            rows.has_no_others &= adds_none;
-        }
+    fn thinned(mut self) -> Self {
+        self.columns.iter_mut().for_each(|it| it.keeps.clear());
         self
     }
 
     fn union(self, other: Self) -> Self {
-        let columns = zip(self.columns, other.columns).map(|(a, b)| {
-            let builds_on = a.builds_on.keys().chain(b.builds_on.keys()).map(|origin| {
-                let arms = [&a, &b].map(|it| it.builds_on.get(origin));
-                let has_all = arms.iter().any(|it| it.is_some_and(|it| it.has_all));
-                let has_no_others = arms.iter().all(|it| it.is_some_and(|it| it.has_no_others));
-                (origin.clone(), Rows { has_all, has_no_others })
-            });
-            Values {
-                builds_on: builds_on.collect(),
-                from: &a.from | &b.from,
-                keyed_by: &a.keyed_by | &b.keyed_by,
-                is_optional: a.is_optional || b.is_optional,
-            }
+        let columns = zip(self.columns, other.columns).map(|(a, b)| Values {
+            keeps: &a.keeps | &b.keeps,
+            from: &a.from | &b.from,
+            keyed_by: &a.keyed_by | &b.keyed_by,
         });
         Self {
             columns: columns.collect(),
@@ -257,15 +222,9 @@ impl Traced {
             }
             Ok(TreeNodeRecursion::Continue)
         });
-        let columns =
-            |exprs: Vec<&Expr>| Vec::from_iter(exprs.iter().filter_map(|it| column(it, schema)));
-        let mut optional = columns(null_carriers(expr));
-        optional.retain(|at| self.columns[*at].is_optional);
-        // A missing match would erase the other operands' values.
-        let kept =
-            columns(operands(expr)).into_iter().filter(|at| optional.iter().all(|it| it == at));
-        let builds_on = kept.flat_map(|at| self.columns[at].builds_on.clone()).collect();
-        Values { from, keyed_by, builds_on, is_optional: !optional.is_empty() }
+        let keeps =
+            copied(expr, schema).map(|at| self.columns[at].keeps.clone()).unwrap_or_default();
+        Values { from, keyed_by, keeps }
     }
 
     fn total(&self, expr: &Expr, schema: &DFSchema) -> Values {
@@ -276,61 +235,12 @@ impl Traced {
     }
 }
 
-/// The columns that have a part in every value of `expr`, unless they are null. Any other function of
-/// two columns may choose between them, as `greatest` does.
-fn operands(expr: &Expr) -> Vec<&Expr> {
+fn copied(expr: &Expr, schema: &DFSchema) -> Option<usize> {
     match expr {
-        Expr::Column(_) => vec![expr],
-        Expr::Alias(it) => operands(&it.expr),
-        Expr::Cast(it) => operands(&it.expr),
-        Expr::TryCast(it) => operands(&it.expr),
-        Expr::Negative(it) => operands(it),
-        Expr::BinaryExpr(it) => [operands(&it.left), operands(&it.right)].concat(),
-        Expr::AggregateFunction(it) if it.func.name() == "sum" && it.params.filter.is_none() => {
-            operands(&it.params.args[0])
-        }
-        Expr::ScalarFunction(it) if it.name() == "nullif" => Vec::new(),
-        Expr::ScalarFunction(it) if it.name() == "coalesce" => operands(&it.args[0]),
-        Expr::ScalarFunction(it)
-            if it.name().split('[').next().is_some_and(|name| ARITHMETIC.contains(&name))
-                || it.args.iter().filter(|it| it.any_column_refs()).count() == 1 =>
-        {
-            it.args.iter().flat_map(operands).collect()
-        }
-        Expr::Case(Case { expr: None, when_then_expr: arms, else_expr }) => {
-            // Each column is followed through the arms that it can reach with a value.
-            let all = arms.iter().map(|it| &it.1).chain(else_expr).flat_map(|it| operands(it));
-            let is_in_all = |column: &&Expr| {
-                let has = |it: &Expr| operands(it).contains(column);
-                let is_it = |it: &Expr| operands(it) == [*column];
-                for (when, then) in arms {
-                    match &**when {
-                        Expr::IsNull(it) if is_it(it) => {}
-                        Expr::IsNotNull(it) if is_it(it) => return has(then),
-                        _ if !has(then) => return false,
-                        _ => {}
-                    }
-                }
-                else_expr.as_deref().is_some_and(has)
-            };
-            all.unique().filter(is_in_all).collect()
-        }
-        _ => Vec::new(),
+        Expr::Alias(it) => copied(&it.expr, schema),
+        Expr::Cast(it) => copied(&it.expr, schema),
+        _ => column(expr, schema),
     }
-}
-
-/// The columns whose nulls may come through, as no `coalesce` or `CASE` stands around them.
-fn null_carriers(expr: &Expr) -> Vec<&Expr> {
-    let mut found = Vec::new();
-    let _cannot_fail = expr.apply(|expr| {
-        found.extend(Some(expr).filter(|it| it.try_as_col().is_some()));
-        Ok(match expr {
-            Expr::ScalarFunction(it) if it.name() == "coalesce" => TreeNodeRecursion::Jump,
-            Expr::Case(_) => TreeNodeRecursion::Jump,
-            _ => TreeNodeRecursion::Continue,
-        })
-    });
-    found
 }
 
 fn column(expr: &Expr, schema: &DFSchema) -> Option<usize> {

@@ -106,21 +106,6 @@ impl Content {
         inputs.filter(|it| it.recipe.is_none()).flat_map(|it| &it.reads).map(|it| &**it)
     }
 
-    /// Whether they are made from the `old` ones, and exchange none of their values.
-    pub fn builds_on(&self, old: &Self) -> bool {
-        self.recipe.as_ref().is_some_and(|(shape, inputs)| {
-            *shape != Shape::Lookup && (std::ptr::eq(&*inputs[0], old) || inputs[0].builds_on(old))
-        })
-    }
-
-    /// Whether a run on the way has taken rows or values out of a table, which a later one may refill.
-    pub fn follows_a_removal(&self) -> bool {
-        self.ancestors.iter().filter_map(|(_, it)| it.recipe.as_ref()).any(|(shape, inputs)| {
-            !matches!(shape, Shape::Copy | Shape::Union | Shape::LeftJoin | Shape::Enrich)
-                && inputs.iter().any(|it| it.recipe.is_some())
-        })
-    }
-
     /// By how many paths that import is behind them.
     pub fn paths_of(&self, table: usize) -> u64 {
         match &self.recipe {

@@ -42,6 +42,11 @@ fn counter(trace: &[Row]) -> impl Fn(&Row) -> usize {
 
 impl Swap<'_> {
     pub fn loss(&self) -> Loss {
+        // Whatever they were made from, the table still has them all.
+        let mut rows = self.new.rows.iter();
+        if self.old.rows.iter().all(|old| rows.any(|it| it == old)) {
+            return Loss::None;
+        }
         self.loss_of_a_source().map_or_else(|| self.loss_by_a_short_export(), Loss::Evident)
     }
 

@@ -39,7 +39,7 @@ pub fn replacement(tables: &[Table], table: usize, new: &Content, bundle: usize)
     let may_be_a_partition = |now: &Version| {
         let is_fuller = |was: &Version| !now.compares(was, all.clone(), |now, was| now >= was);
         now.blocks(all.clone()).iter().any(|it| it.is_vouched_by_name)
-            && (!old.reads_table(now.table)
+            && (new.paths_of(now.table) > old.paths_of(now.table)
                 || new.paths[now.dataset as usize] > old.paths[now.dataset as usize])
             && old.reads.iter().any(|was| is_fuller(was))
     };
@@ -74,7 +74,7 @@ pub fn replacement(tables: &[Table], table: usize, new: &Content, bundle: usize)
     let may_overwrite = datasets(&old.reads).len() > 1
         && ((0..2).any(|it| new.paths[it] > old.paths[it])
             || old.reads.iter().any(|it| new.paths_of(it.table) > old.paths_of(it.table)))
-        && (!new.builds_on(old) || new.follows_a_removal());
+        && new.rows != old.rows;
     let has_same_input = datasets(&needed) == datasets(&new.reads)
         && !may_overwrite
         && needed.iter().all(|before| new.reads.iter().any(|now| follows(now, before)))

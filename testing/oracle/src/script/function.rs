@@ -61,7 +61,7 @@ impl Shape {
             Self::Union | Self::Patch => vec![repeats(0), repeats(1)],
             Self::Join => vec![repeats(0)],
             Self::LeftJoin | Self::Lookup | Self::Enrich => {
-                vec![repeats(0), rows(1), column(1, "k")]
+                vec![repeats(0), rows(1), column(0, "k"), column(1, "k")]
             }
         };
         let (rows, k, v) = match self {
@@ -78,17 +78,17 @@ impl Shape {
         };
         let columns = [("k", k), ("v", v)].map(|(name, from)| {
             let from = from.concat();
-            let is_kept =
-                |it: &usize| from.contains(&column(*it, name)) && (*it == 0 || self == Self::Union);
-            let builds_on = (0..2).filter(is_kept).collect();
+            // Every value has something added to it.
+            let is_kept = |it: &usize| {
+                name == "k"
+                    && from.contains(&column(*it, name))
+                    && (*it == 0 || self == Self::Union)
+            };
             let filters = matches!(self, Self::Filter(_) | Self::Join);
             let keeps_all = (0..2).filter(|it| is_kept(it) && !filters).collect();
             let is_keyed = matches!((self, name), (Self::LeftJoin | Self::Lookup, "v"));
             let keyed_by = (0..2).filter(|_| is_keyed).map(|it| column(it, "k")).collect();
-            (
-                name.into(),
-                ColumnFlow { from: from.into_iter().collect(), keyed_by, builds_on, keeps_all },
-            )
+            (name.into(), ColumnFlow { from: from.into_iter().collect(), keyed_by, keeps_all })
         });
         Flow {
             rows: rows.into_iter().flatten().collect(),

@@ -1,6 +1,6 @@
 //! Tries commits against the rule on less output, and swaps nothing.
 //!
-//! Counting the files takes longer than a call may, so a trial is put off until they are counted.
+//! Comparing the files takes longer than a call may, so a trial is put off until that is done.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -29,7 +29,7 @@ pub struct Trials {
 struct Trial {
     asked: Tick,
     comparison: Comparison,
-    /// None while its files are being counted.
+    /// None while its files are being compared.
     verdict: Option<Verdict>,
 }
 
@@ -70,7 +70,7 @@ impl Trials {
         }
         Ok(match is_known {
             true => Ok(CallAnswer::Tried(refused)),
-            false => Err(Problem::unavailable("the rows are being counted")),
+            false => Err(Problem::unavailable("the rows are being compared")),
         })
     }
 

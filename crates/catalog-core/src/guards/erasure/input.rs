@@ -28,23 +28,6 @@ impl Input<'_> {
         self.blocks.iter().all(|it| it.rows.is_some())
     }
 
-    pub fn has_rows(&self) -> bool {
-        self.blocks.iter().any(|it| it.may_have_rows())
-    }
-
-    pub fn may_have_columns_of(&self, other: &Self) -> bool {
-        self.reading.dataset.zip(other.reading.dataset).is_none_or(|(own, its)| own == its)
-    }
-
-    /// Whether it has the columns and counts of one of an import's `states`, and no fewer rows than any.
-    pub fn is_export_of(&self, states: &[&Self]) -> bool {
-        let mut blocks = states.iter().flat_map(|was| zip(&self.blocks, &was.blocks));
-        states
-            .iter()
-            .any(|was| self.may_have_columns_of(was) && has_counts(&self.blocks, &was.blocks))
-            && !blocks.any(|(own, was)| own.has_fewer_than(*was))
-    }
-
     /// What vouched for a block was wrong if the same import has had more rows in it `since`.
     pub fn outdate(&mut self, since: &Self) {
         for (own, since) in zip(&mut self.blocks, &since.blocks) {
@@ -65,12 +48,6 @@ impl Input<'_> {
             self.blocks[at].rows = Some(0);
         }
     }
-}
-
-/// Whether `own` has the same count wherever `was` had rows.
-pub fn has_counts(own: &[Block], was: &[Block]) -> bool {
-    zip(own, was)
-        .all(|(own, was)| !was.may_have_rows() || own.rows.is_some() && own.rows == was.rows)
 }
 
 #[derive(Clone, Copy)]
@@ -96,7 +73,9 @@ impl Block {
     }
 }
 
-/// Those among `all` that are of the same import.
-pub fn states<'a, 'r>(all: &'a [Input<'r>], of: &Input) -> Vec<&'a Input<'r>> {
-    all.iter().filter(|it| it.reading.import == of.reading.import).collect()
+impl Reading {
+    /// Whether they are known to have the same column names.
+    pub(super) fn is_like(&self, other: &Self) -> bool {
+        self.dataset.is_some() && self.dataset == other.dataset
+    }
 }

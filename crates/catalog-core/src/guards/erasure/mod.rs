@@ -19,7 +19,6 @@ use rebundle_model::census::{Census, Reads, Shortfall, ShortfallQuestion};
 use rebundle_model::{BundleId, BundleSet, Problem, RunId, TableId, TableName};
 
 pub use self::output::Comparison;
-use self::rivals::Changes;
 use self::rule::{Finding, Replacement};
 pub(crate) use self::swaps::{Objection, Swaps};
 use crate::lineage::provenance;
@@ -27,6 +26,7 @@ use crate::state::censuses::Trust;
 use crate::state::keys::{self, Key};
 use crate::state::provenance::{Holes, Provenance, Reading};
 use crate::state::records::{Content, Table};
+use crate::state::roles::Cast;
 use crate::state::store::Typed;
 use crate::state::summaries;
 use crate::{Records, Result};
@@ -64,7 +64,7 @@ pub fn of_publish(records: &dyn Records, new: &Table, old: &Table) -> Result<Fin
     let whole = summaries::every_bundle();
     let mut behind = provenance::of_run(records, &[(new.id, new.version)], old.id, &whole)?;
     behind.roles = provenance::roles_in(records, new, new.version, &whole)?;
-    examine(records, old, &behind, false, Some(new.id))
+    examine(records, old, &behind, false, Some(new))
 }
 
 pub fn publish_refusal(new: &TableName, old: &TableName, shortfall: &Shortfall) -> Problem {
@@ -86,7 +86,7 @@ fn examine(
     target: &Table,
     new: &Provenance,
     is_update: bool,
-    output: Option<TableId>,
+    output: Option<&Table>,
 ) -> Result<Findings> {
     // An update may move one of its table's imports into another's column.
     let has_several = new.kept.iter().nth(1).is_some();
@@ -100,27 +100,31 @@ fn examine(
     held.retain(|it| it.rows > 0);
     let (mut found, mut short) = (Findings::default(), BTreeMap::<_, Vec<_>>::new());
     let mut unknown = Vec::new();
-    for (maker, bundles) in summaries::by_maker(&held) {
-        let maker = Behind::load(records, maker)?;
+    let authors = held.iter().map(|it| ((it.maker(), it.changed_by()), it.blocks));
+    for ((maker, changed_by), blocks) in BTreeMap::from_iter(authors.into_group_map()) {
+        let (maker, bundles) = (Behind::load(records, maker)?, BundleSet::covering(blocks));
         for bundles in &bundles.iter().chunks(BUNDLES_PER_READ) {
-            let each = bundles.map(|it| maker.replaced_by(new, is_update, it)).collect_vec();
+            let each =
+                bundles.map(|it| maker.replaced_by(new, is_update, (it, changed_by))).collect_vec();
             let mut findings = judge(records, &each, &mut found.uncounted)?;
             findings.retain(|(_, it)| *it != Finding::Safe);
             let bundles = || findings.iter().map(|(bundle, _)| *bundle);
             let old = contents(records, target.id, bundles())?;
-            let made = output.map(|it| contents(records, it, bundles())).transpose()?;
+            let made =
+                output.map(|it| contents(records, it.id, bundles())).transpose()?.zip(output);
             for (bundle, finding) in findings.into_iter().filter(|it| old[&it.0].rows() > 0) {
                 match (finding, &made) {
                     (Finding::Short(Shortfall { import, sign, blocks }), _) => {
                         short.entry((sign, import)).or_default().extend(blocks.ranges());
                     }
-                    (Finding::DependsOnOutput(_), _) if maker.has_root_of(new, &old[&bundle]) => {}
                     (Finding::DependsOnOutput(_), None) => unknown.push(bundle),
-                    (Finding::DependsOnOutput(watched), Some(made)) => {
+                    (Finding::DependsOnOutput(watches), Some((made, table))) => {
+                        let new = (&made[&bundle], output::columns_of(table), &*table.block_column);
                         found.comparisons.extend(Comparison::of(
                             target,
-                            [&old[&bundle], &made[&bundle]],
-                            watched,
+                            &old[&bundle],
+                            new,
+                            watches,
                         ));
                     }
                     (Finding::Safe, _) => {}
@@ -191,23 +195,32 @@ impl Behind {
         self.holes.within(&bundle.blocks().into())
     }
 
-    fn replaced_by(&self, new: &Provenance, is_update: bool, bundle: BundleId) -> Replacement {
-        let (before, mut now) = (self.provenance.at(bundle), new.read.at(bundle));
-        let (missing, latest) = (self.holes_in(bundle).missing, new.latest.at(bundle));
-        let roles = self.provenance.roles.at(bundle).zip(new.roles.at(bundle));
-        let roles = roles.map(|(was, is)| Changes::between(was, is)).unwrap_or_default();
+    /// The `bundle`'s rows were last `changed_by` that run.
+    fn replaced_by<'a>(
+        &'a self,
+        new: &'a Provenance,
+        is_update: bool,
+        (bundle, changed_by): (BundleId, &RunId),
+    ) -> Replacement<'a> {
+        static NOBODY: Cast = Cast::new();
+        let old = &self.provenance;
+        let mut it = Replacement {
+            bundle,
+            before: old.at(bundle),
+            missing: self.holes_in(bundle).missing,
+            now: new.read.at(bundle),
+            latest: new.latest.at(bundle),
+            is_update,
+            has_same_root: new.root(bundle) == Some(old.root(bundle).unwrap_or(changed_by)),
+            casts: [old, new].map(|it| it.roles.at(bundle).unwrap_or(&NOBODY)),
+            rivalries: Vec::new(),
+        };
+        it.rivalries = it.rivalries_of(it.casts[1]);
         let mut moved = new.kept.at(bundle);
-        moved.retain(|it| {
-            roles.is_rival(it.import) && now.iter().all(|own| own.import != it.import)
+        moved.retain(|kept| {
+            it.is_rival(kept.import) && it.now.iter().all(|own| own.import != kept.import)
         });
-        now.extend(moved);
-        Replacement { bundle, before, missing, now, latest, is_update, roles }
-    }
-
-    /// Whether the `new` rows follow from the very rows that the `held` ones do, and from no others.
-    /// Then only their functions differ, and no import is the cause if they are fewer.
-    fn has_root_of(&self, new: &Provenance, held: &Content) -> bool {
-        let bundle = held.staged_by.bundle;
-        new.root(bundle) == Some(self.provenance.root(bundle).unwrap_or(held.changed_by()))
+        it.now.extend(moved);
+        it
     }
 }

@@ -15,13 +15,14 @@ use crate::state::provenance::Reading;
 
 /// Takes back what such names vouch for, in the `censuses` that the `replacement` needs.
 pub fn discount(replacement: &Replacement, censuses: &mut [Option<Census>]) {
-    let Replacement { before, now, roles, .. } = replacement;
+    let Replacement { before, now, rivalries, .. } = replacement;
     let Some((old, new)) = censuses.split_at_mut_checked(before.len()) else { return };
     let is_new = |one: &Reading| before.iter().all(|it| it.import != one.import);
     let is_replaced = |was: &Reading, new: &Reading| {
-        roles.rivalries.iter().any(|it| (it.old, it.new) == (was.import, new.import))
+        rivalries.iter().any(|it| (it.old, it.new) == (was.import, new.import))
     };
-    for (reading, census) in zip(now, new).filter(|(it, _)| is_new(it) || roles.is_rival(it.import))
+    for (reading, census) in
+        zip(now, new).filter(|(it, _)| is_new(it) || replacement.is_rival(it.import))
     {
         let Some(census) = census.as_mut().filter(|it| !it.vouching.named.is_empty()) else {
             continue;

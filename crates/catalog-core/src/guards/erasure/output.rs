@@ -1,59 +1,94 @@
-//! Compares a bundle's rows, block by block, with those that would replace them.
+//! Says what workers are to compare of a bundle's rows and those that would replace them, and what
+//! their answer means.
 
-use itertools::izip;
-use rebundle_model::census::{BlockCounts, Shortfall};
+use itertools::Itertools;
+use rebundle_model::BlockSet;
+use rebundle_model::TableName;
+use rebundle_model::census::Shortfall;
+use rebundle_model::inspection::{Side, Sides, Survival};
 use rebundle_model::job::DataFile;
-use rebundle_model::{BlockSet, BundleId, TableName};
+use rebundle_model::schema::Column;
+use xxhash_rust::xxh3::xxh3_128;
 
-use crate::state::records::{Content, Table};
+use super::rivals::Stake;
+use crate::state::records::{Content, Table, TableKind};
 
-/// Its files have to be counted before the new ones may replace the held ones.
+/// A `shortfall` that holds if the target would lose what is at `stake`. Rows count only in its blocks.
+/// Values count in any, since a total need not stand under the blocks that it counts.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Watch {
+    pub stake: Stake,
+    pub shortfall: Shortfall,
+}
+
+/// It has to be made before the new files may replace the held ones.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Comparison {
     pub(crate) target: TableName,
-    /// The target's.
-    pub block_column: String,
-    bundle: BundleId,
-    pub held: Vec<DataFile>,
-    pub new: Vec<DataFile>,
-    watched: Vec<Shortfall>,
+    pub sides: Box<Sides>,
+    of_rows: Vec<Shortfall>,
+    /// One for each of [`Sides::columns`].
+    of_columns: Vec<Shortfall>,
     /// The held rows were made by the same function from the same files. If they are lost, the new ones
     /// are what they had been.
     pub(crate) is_replay: bool,
 }
 
+/// A bundle's rows, with their columns and the name of their block column.
+pub(super) type Rows<'a> = (&'a Content, &'a [Column], &'a str);
+
+pub(super) fn columns_of(table: &Table) -> &[Column] {
+    match &table.kind {
+        TableKind::Target(it) => it.columns(),
+        TableKind::Imported(_) => &[],
+    }
+}
+
 impl Comparison {
-    /// None if the records show that no `watched` block loses rows.
+    /// None if the records show that nothing is lost.
     pub(super) fn of(
         target: &Table,
-        [held, new]: [&Content; 2],
-        watched: Vec<Shortfall>,
+        held: &Content,
+        new: Rows,
+        watches: Vec<Watch>,
     ) -> Option<Self> {
-        let (bundle, block_column) = (held.staged_by.bundle, target.block_column.clone());
-        let is_same = held.digest().zip(new.digest()).is_some_and(|(a, b)| a.has_same_rows(b));
-        let is_watched =
-            |file: &&DataFile| watched.iter().any(|it| it.blocks.overlaps(file.blocks));
-        let [held, new] =
-            [held, new].map(|it| Vec::from_iter(it.files.iter().filter(is_watched).cloned()));
-        let target = target.name.clone();
-        (!is_same && !held.is_empty()).then_some(Self {
-            target,
-            block_column,
-            bundle,
-            held,
-            new,
-            watched,
-            is_replay: false,
-        })
+        let is_same = held.digest().zip(new.0.digest()).is_some_and(|(a, b)| a.has_same_rows(b));
+        let named = |all: &[Column], name: &str| all.iter().find(|it| it.name == name).cloned();
+        let (mut of_rows, mut of_columns, mut columns) = (Vec::new(), Vec::new(), Vec::new());
+        for Watch { stake, shortfall } in watches {
+            let Stake::Values { column, heirs, is_exact } = stake else {
+                of_rows.push(shortfall);
+                continue;
+            };
+            let heirs = heirs.iter().filter_map(|it| named(new.1, it)).collect();
+            let survival =
+                named(columns_of(target), &column).map(|held| Survival { held, heirs, is_exact });
+            if let Some(survival) = survival.filter(|it| !columns.contains(it)) {
+                columns.push(survival);
+                of_columns.push(shortfall);
+            }
+        }
+        let is_watched = |file: &&DataFile| {
+            !columns.is_empty() || of_rows.iter().any(|it| it.blocks.overlaps(file.blocks))
+        };
+        let side = |(content, columns, block_column): Rows| Side {
+            files: content.files.iter().filter(is_watched).cloned().collect(),
+            block_column: named(columns, block_column).expect("a target has its block column"),
+        };
+        let (held, new) = (side((held, columns_of(target), &target.block_column)), side(new));
+        if is_same || held.files.is_empty() {
+            return None;
+        }
+        let keys = [&held, &new].map(|it| it.files.iter().map(|it| &it.key).collect_vec());
+        let key = format!("{:x}", xxh3_128(format!("{keys:?}{columns:?}").as_bytes()));
+        let (target, sides) = (target.name.clone(), Sides { key, held, new, columns }.into());
+        Some(Self { target, sides, of_rows, of_columns, is_replay: false })
     }
 
-    pub(crate) fn files(&self) -> impl Iterator<Item = &DataFile> {
-        self.held.iter().chain(&self.new)
-    }
-
-    /// Why the bundle stays as it is, if this `held` file cannot be read.
-    pub(crate) fn unreadable(&self, DataFile { key, .. }: &DataFile) -> String {
-        let (target, import) = (&self.target, &self.watched[0].import);
+    /// Why the bundle stays as it is, if the held file with this `key` cannot be read.
+    pub(crate) fn unreadable(&self, key: &str) -> String {
+        let watched = self.of_rows.iter().chain(&self.of_columns).next();
+        let (target, import) = (&self.target, &watched.expect("something is compared").import);
         format!(
             "source `{import}` may have a gap, and {key}, whose rows would show it, cannot be read; \
              repair it as `rebundle verify {target}` says. If that has failed, vouch for the \
@@ -61,14 +96,12 @@ impl Comparison {
         )
     }
 
-    /// From the counts of the held files and of the new ones.
-    pub fn shortfall(&self, held: &[BlockCounts], new: &[BlockCounts]) -> Option<Shortfall> {
-        let [held, new] = [held, new].map(|it| it.iter().sum::<BlockCounts>().unpack());
-        let fewer =
-            izip!(self.bundle.first_block().., held, new).filter(|(_, held, new)| new < held);
-        let fewer = BlockSet::of_blocks(fewer.map(|(block, ..)| block));
-        self.watched.iter().find_map(|it| {
-            Some(Shortfall { blocks: it.blocks.intersection(&fewer).hull()?.into(), ..it.clone() })
-        })
+    /// From what was [found](rebundle_model::inspection::Difference::Found).
+    pub fn shortfall(&self, fewer_rows: &BlockSet, column: Option<usize>) -> Option<Shortfall> {
+        let of_rows = self.of_rows.iter().find_map(|it| {
+            let blocks = it.blocks.intersection(fewer_rows).hull()?.into();
+            Some(Shortfall { blocks, ..it.clone() })
+        });
+        column.map(|at| self.of_columns[at].clone()).or(of_rows)
     }
 }

@@ -1,92 +1,136 @@
-//! Which import would take another's place in a column, by the [roles](Role) that they have now and
-//! would have then. Counts play no part here.
+//! Where an import may have taken another's place, by the [roles](Role) that they had and would have.
+//!
+//! A function may change what it makes of the same imports, so there is no rivalry unless one is gone,
+//! is read by a further path, or is moved by an update. What the function computes plays no part: a
+//! rivalry only says what has to be compared.
 
-use itertools::iproduct;
+use std::collections::BTreeSet;
+
+use itertools::{Itertools, iproduct};
 use rebundle_model::TableId;
 
 use crate::state::roles::{Cast, Role, Share};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Rivalry {
     pub old: TableId,
     pub new: TableId,
-    /// The old one stood beside another in that column, as a shard does. Otherwise any export with its
-    /// counts may stand for it.
-    pub has_peer: bool,
-    /// The new one is read once more or by a further run. Otherwise the old one is merely left out.
-    pub is_active: bool,
+    pub stake: Stake,
+    /// The old one has no part in that any more.
+    pub is_ousted: bool,
 }
 
-#[derive(Default)]
-pub struct Changes {
-    pub rivalries: Vec<Rivalry>,
-    /// The imports that have had no part in which rows there are.
-    pub were_only_joined: Vec<TableId>,
-    /// Those that have had none in any column, and so can only have filtered the rows.
-    pub fed_nothing: Vec<TableId>,
-    /// Those that would have no part in which rows there are. However short they are, the target loses no row by them.
-    pub are_only_joined: Vec<TableId>,
+/// What the target would lose if the new import were short.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Stake {
+    Rows,
+    /// As in a [`Survival`](rebundle_model::inspection::Survival).
+    Values {
+        column: String,
+        heirs: Vec<String>,
+        is_exact: bool,
+    },
 }
 
-impl Changes {
-    /// Whether this import would come into another's column.
-    pub fn is_rival(&self, import: TableId) -> bool {
-        self.rivalries.iter().any(|it| it.new == import && it.is_active)
-    }
-
-    pub fn between(before: &Cast, now: &Cast) -> Self {
-        let [were_only_joined, are_only_joined] = [before, now]
-            .map(|it| it.iter().filter(|it| !it.1.shapes_rows).map(|it| *it.0).collect());
-        let fed_nothing =
-            before.iter().filter(|it| it.1.columns.is_empty()).map(|it| *it.0).collect();
-        Self { rivalries: rivalries(before, now), fed_nothing, were_only_joined, are_only_joined }
-    }
+pub struct Casts<'a> {
+    pub before: &'a Cast,
+    pub now: &'a Cast,
+    /// The new rows are made from the held ones, or from the very rows that those were.
+    pub builds_on_held: bool,
+    /// Whether two imports have columns as two exports of one dataset would.
+    pub are_alike: &'a dyn Fn(TableId, TableId) -> bool,
 }
 
-fn rivalries(before: &Cast, now: &Cast) -> Vec<Rivalry> {
-    if before == now {
-        return Vec::new();
+/// The rows, or a held column and one that the new rows have in its place.
+type Place<'a> = Option<[&'a String; 2]>;
+
+impl Casts<'_> {
+    pub fn rivalries(&self) -> Vec<Rivalry> {
+        let Self { before, now, .. } = *self;
+        if before == now || before.keys().chain(now.keys()).all_equal() {
+            return Vec::new();
+        }
+        let [had, has] = [before, now]
+            .map(|it| BTreeSet::from_iter(it.values().flat_map(|it| it.columns.keys())));
+        let mut found = self.in_place(None, &[]);
+        // A column that is no longer written does not count, unless it may have been renamed.
+        for &column in &had {
+            let heirs = match has.contains(column) {
+                true => vec![column.clone()],
+                false => has.difference(&had).map(|it| it.to_string()).collect(),
+            };
+            found.extend(heirs.iter().flat_map(|it| self.in_place(Some([column, it]), &heirs)));
+        }
+        found
     }
-    let nothing = Role::default();
-    let change = |import| Change {
-        was: before.get(import).unwrap_or(&nothing),
-        is: now.get(import).unwrap_or(&nothing),
-    };
-    let feeds = |cast: &Cast, column: &str| cast.values().any(|it| it.columns.contains_key(column));
-    let pairs = iproduct!(before.keys(), now.keys()).filter(|(old, new)| old != new);
-    let found = pairs.filter_map(|(old_id, new_id)| {
-        let (old, new) = (change(old_id), change(new_id));
-        let may_rename = |column: &str| {
-            (new.is_added() || new.was.columns.contains_key(column))
-                && !feeds(now, column)
-                && new.is.columns.keys().any(|it| !feeds(before, it))
+
+    fn in_place(&self, place: Place, heirs: &[String]) -> Vec<Rivalry> {
+        let (before, now, nothing) = (self.before, self.now, Role::default());
+        let change = |import: &TableId| {
+            let [was, is] = [before, now].map(|it| it.get(import).unwrap_or(&nothing));
+            let (had, has) = place.map_or((was.rows, is.rows), |[old, new]| {
+                (was.columns.get(old).copied(), is.columns.get(new).copied())
+            });
+            Change { import: *import, was, is, had, has }
         };
-        let taken = old.was.columns.iter().filter(|(column, share)| {
-            // A rerun may leave out an import that gave none of the values, unless it leaves its peer.
-            let is_left_out = old.is_gone() && (!share.is_faint || new.was_faint_in(column));
-            let is_at_stake = new.is_added() || new.is_moved_into(column) || is_left_out;
-            is_at_stake && old.gives_way(column) && (new.feeds(column) || may_rename(column))
-                || new.enters(column) && new.is_added() && old.is_refilled(column)
-        });
-        let has_peer = |(column, share): (&String, &Share)| {
-            before.values().filter(|it| it.columns.get(column) == Some(share)).count() > 1
+        let [olds, news] = [before, now].map(|it| it.keys().map(change).collect_vec());
+        let has_newcomer = news.iter().any(Change::is_newcomer);
+        let has_added = news.iter().any(Change::is_added);
+        let (is_column, is_renamed) = (place.is_some(), place.is_some_and(|[old, new]| old != new));
+        let rivalry = |(old, new): (&Change, &Change)| {
+            let is_rival = if old.is_gone() {
+                let fills_in = new.has.is_some() || !has_newcomer;
+                // One that has chosen the rows may have chosen any of their values.
+                let had_a_part = gives(old.had) || gives(old.was.rows) && !is_renamed;
+                let is_peer = old.had.is_some() && new.has.is_some() && !gives(new.has);
+                (had_a_part && fills_in || is_peer || old.had.is_some() && new.is_newcomer())
+                    && (!is_renamed || new.has.is_some() && (new.is_added() || new.had.is_some()))
+            } else if new.is_added() {
+                new.gains_on(old) && (!is_column || old.may_give_way())
+            } else {
+                let came_later = new.was.steps < old.was.steps;
+                let is_suspect = || came_later && (self.are_alike)(old.import, new.import);
+                (self.builds_on_held || has_added && came_later)
+                    && is_column
+                    && new.is_moved_in()
+                    && has_values(old.had)
+                    && (!has_values(old.has) || is_suspect())
+            };
+            if !is_rival || old.import == new.import {
+                return None;
+            }
+            // As by an upsert in two steps, which first deletes and then inserts.
+            let is_exact = old.had.is_some_and(|it| it.is_thinned) && new.is_newcomer();
+            let stake = place.map_or(Stake::Rows, |[column, _]| Stake::Values {
+                column: column.clone(),
+                heirs: heirs.into(),
+                is_exact: is_exact && !old.is_gone(),
+            });
+            let is_ousted = old.had.is_some()
+                && old.has.is_none()
+                && (old.is_gone() || !is_renamed)
+                && (is_column || new.is_newcomer());
+            Some(Rivalry { old: old.import, new: new.import, stake, is_ousted })
         };
-        let is_active = new.is_added() || !old.is_gone();
-        Some(Rivalry {
-            is_active,
-            old: *old_id,
-            new: *new_id,
-            has_peer: taken.map(has_peer).max()?,
-        })
-    });
-    found.collect()
+        iproduct!(&olds, &news).filter_map(rivalry).collect()
+    }
 }
 
-/// Of one import's role. A function may always change what it makes of the very same sources, so there
-/// is no rivalry unless one import [is added](Self::is_added), [moved](Self::is_moved_into) or gone.
+/// Of one import's role, and of its share in one place.
 struct Change<'a> {
+    import: TableId,
     was: &'a Role,
     is: &'a Role,
+    had: Option<Share>,
+    has: Option<Share>,
+}
+
+fn gives(share: Option<Share>) -> bool {
+    share.is_some_and(|it| it.paths > 0)
+}
+
+fn has_values(share: Option<Share>) -> bool {
+    share.is_some_and(|it| it.has_values)
 }
 
 impl Change<'_> {
@@ -98,42 +142,36 @@ impl Change<'_> {
         self.is.paths == 0
     }
 
-    fn feeds(&self, column: &str) -> bool {
-        self.is
-            .columns
-            .get(column)
-            .is_some_and(|it| !it.is_faint || self.is_added() || self.was_faint_in(column))
+    fn enters(&self) -> bool {
+        let weight = |share: Option<Share>| share.map(|it| (it.paths > 0, it.has_values));
+        weight(self.has) > weight(self.had)
     }
 
-    fn was_faint_in(&self, column: &str) -> bool {
-        self.was.columns.get(column).is_some_and(|it| it.is_faint)
-    }
-
-    fn enters(&self, column: &str) -> bool {
-        let has_values = |it: &Role| it.columns.get(column).is_some_and(|it| !it.is_faint);
-        has_values(self.is) && !has_values(self.was)
+    fn is_newcomer(&self) -> bool {
+        self.is_added() && self.enters()
     }
 
     /// By a further run, as when an update puts one column in the place of another.
-    fn is_moved_into(&self, column: &str) -> bool {
-        self.is.steps > self.was.steps
-            && self.enters(column)
-            && !self.is.columns[column].is_presumed
+    fn is_moved_in(&self) -> bool {
+        self.is.steps > self.was.steps && self.enters() && has_values(self.has)
     }
 
-    /// Whether it has less of a part in this `column` than it had. One that is read afresh for it has not.
-    fn gives_way(&self, column: &str) -> bool {
-        let Self { was, is } = self;
-        let had = was.columns[column];
-        is.columns.get(column).is_none_or(|has| {
-            has.is_faint && !had.is_faint
-                || is.paths < was.paths
-                || is.paths == was.paths && has.overridden > had.overridden
+    /// In a column. One that a rerun reads for it as before does not, whatever is read beside it.
+    fn may_give_way(&self) -> bool {
+        self.had.zip(self.has).is_none_or(|(had, has)| {
+            has.paths < had.paths
+                || had.has_values && !has.has_values
+                || has.exposures > had.exposures
         })
     }
 
-    /// As by an upsert in two steps, which first deletes and then inserts.
-    fn is_refilled(&self, column: &str) -> bool {
-        self.is.columns.get(column).is_some_and(|it| it.is_refilled)
+    /// One that only repeats rows takes nothing from one that still gives values.
+    fn gains_on(&self, old: &Self) -> bool {
+        let paths = |share: Option<Share>| i128::from(share.map_or(0, |it| it.paths));
+        let gain = |it: &Self| paths(it.has) - paths(it.had);
+        self.has.is_some()
+            && old.had.is_some()
+            && (gives(self.has) || !gives(old.has))
+            && (old.has.is_none() || self.enters() || gain(self) > gain(old))
     }
 }

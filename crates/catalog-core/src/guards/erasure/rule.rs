@@ -4,26 +4,28 @@
 //! vouch for them.
 //!
 //! 1. **Input.** Such an import may have no fewer rows than it had, and may not be both new and
-//!    unsure. Nor may it [displace](super::succession) another, unless it has just that one's counts.
-//! 2. **Output.** Where one that shapes the rows is new or unsure, or another has gone, the target may
-//!    not get fewer rows. Beside a new import, that holds in blocks without old input too.
+//!    unsure. A new one with an old one's counts [stands for it](super::succession).
+//! 2. **Output.** Where it is unsure, the target may not get fewer rows. Where it
+//!    [may take another's place](super::rivals), the target may lose neither rows nor values.
 
 use std::iter::zip;
 
 use itertools::Itertools;
 use rebundle_model::census::{Census, Shortfall};
 use rebundle_model::chains::BundleChains;
-use rebundle_model::{BlockSet, BundleId};
+use rebundle_model::{BlockSet, BundleId, TableId};
 
 use super::input::{BLOCKS, Block, Input};
-use super::rivals::Changes;
+use super::output::Watch;
+use super::rivals::{Casts, Rivalry};
 use super::signs::Case;
-use super::succession::{Heir, Succession};
+use super::succession::stand_ins;
 use crate::state::censuses::Trust;
 use crate::state::provenance::Reading;
+use crate::state::roles::{Cast, Role};
 
 /// New rows for a bundle that has some.
-pub struct Replacement {
+pub struct Replacement<'a> {
     pub bundle: BundleId,
     pub before: Vec<Reading>,
     /// What `before` was recorded to lack.
@@ -33,30 +35,52 @@ pub struct Replacement {
     /// What has become of those of `now` that come through an older table.
     pub latest: Vec<Reading>,
     pub is_update: bool,
-    pub roles: Changes,
+    /// The new rows follow from the very rows that the held ones do, and from no others.
+    pub has_same_root: bool,
+    /// The old one, and the new one.
+    pub casts: [&'a Cast; 2],
+    /// As if no import stood for another.
+    pub rivalries: Vec<Rivalry>,
 }
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Finding {
     Safe,
     Short(Shortfall),
-    /// Each holds for those of its blocks in which the target would get fewer rows.
-    DependsOnOutput(Vec<Shortfall>),
+    DependsOnOutput(Vec<Watch>),
 }
 
-impl Replacement {
+impl Replacement<'_> {
+    pub fn rivalries_of(&self, now: &Cast) -> Vec<Rivalry> {
+        let reading = |import| self.before.iter().find(|it| it.import == import);
+        let are_alike = &|a, b| reading(a).zip(reading(b)).is_some_and(|(a, b)| a.is_like(b));
+        let builds_on_held = self.is_update || self.has_same_root;
+        Casts { before: self.casts[0], now, builds_on_held, are_alike }.rivalries()
+    }
+
+    /// Whether this import may take another's place, and not just because that one is left out.
+    pub fn is_rival(&self, import: TableId) -> bool {
+        let [had, has] = self.casts.map(|it| it.get(&import).map(|it| it.paths));
+        let mut own = self.rivalries.iter().filter(|it| it.new == import);
+        own.any(|it| has > had || self.casts[1].contains_key(&it.old))
+    }
+
     /// The readings whose censuses [`Self::judge`] needs. Most bundles need none.
     pub fn needs(&self) -> Vec<&Reading> {
         let Self { before, now, latest, .. } = self;
-        let stays = |it: &Reading| it.is_among(now) || self.is_update && !it.is_patch;
-        let is_as_before = self.roles.rivalries.is_empty()
+        let stays =
+            |it: &Reading| it.is_among(now) || now.iter().all(|own| own.import != it.import);
+        let is_as_before = self.rivalries.is_empty()
             && now.iter().all(|it| it.is_among(before))
             && before.iter().all(stays);
         let trust = now.iter().map(|it| it.stamp.trust).min().unwrap_or(Trust::Vouched);
         // Where a sole import is unsure, the old input had no rows.
         let is_safe = trust == Trust::Vouched && latest.is_empty()
             || before.is_empty()
-            || is_as_before && (trust >= Trust::Sure && latest.is_empty() || before.len() == 1);
+            || is_as_before
+                && (trust >= Trust::Sure && latest.is_empty()
+                    || before.len() == 1
+                    || self.has_same_root);
         if is_safe { Vec::new() } else { before.iter().chain(now).chain(latest).collect() }
     }
 
@@ -92,34 +116,57 @@ impl Replacement {
     }
 
     fn compare(&self, before: &[Input], now: &[Input]) -> Finding {
-        let Succession { heirs, given_up } =
-            Succession::of(before, now, &self.roles, self.is_update);
-        let cases = heirs.into_iter().map(|heir| self.case(heir, before)).collect_vec();
+        let was_missing = |at| self.missing.contains(self.bundle.first_block() + at as u64);
+        let stand_ins = stand_ins(before, now, self.casts[1], was_missing);
+        let known_as = |import: TableId| stand_ins.get(&import).copied().unwrap_or(import);
+        let mut cast = Cast::new();
+        self.casts[1]
+            .iter()
+            .for_each(|(id, role)| cast.entry(known_as(*id)).or_default().absorb(role));
+        let rivalries = self.rivalries_of(&cast);
+        let cases =
+            now.iter().map(|it| self.case(it, known_as(it.reading.import), before, &rivalries));
+        let cases = cases.collect_vec();
         let short = cases.iter().flat_map(Case::shortfalls).filter(|it| !it.blocks.is_empty());
         // Of two imports with one sign, a new one is the likelier cause.
         let was_read = |it: &Shortfall| self.before.iter().any(|was| was.name == it.import);
         if let Some(shortfall) = short.min_by_key(|it| (it.sign.clone(), was_read(it))) {
             return Finding::Short(shortfall);
         }
-        let is_joined =
-            |it: &Case| self.roles.are_only_joined.contains(&it.heir.input.reading.import);
-        let shaping = cases.iter().filter(|it| !is_joined(it));
+        let shapes_rows =
+            |it: &&Case| self.casts[1].get(&it.input.reading.import).is_none_or(Role::shapes_rows);
+        // From the same rows only the functions differ, and no hole is the cause if there are fewer.
+        let shaping = cases.iter().filter(|it| shapes_rows(it) && !self.has_same_root);
         let has_new = shaping.clone().any(|it| it.is_new);
-        let watched = shaping.map(|it| it.watched(&given_up, has_new));
-        let watched = watched.filter(|it| !it.blocks.is_empty()).collect_vec();
-        if watched.is_empty() { Finding::Safe } else { Finding::DependsOnOutput(watched) }
+        let watches = shaping.map(|it| it.watch_of_holes(has_new));
+        let watches = watches.chain(cases.iter().flat_map(Case::watches_of_rivals));
+        let watches = watches.filter(|it| !it.shortfall.blocks.is_empty());
+        let watches = watches.sorted_by_key(|it| was_read(&it.shortfall)).collect_vec();
+        if watches.is_empty() { Finding::Safe } else { Finding::DependsOnOutput(watches) }
     }
 
-    fn case<'a>(&'a self, mut heir: Heir<'a>, before: &[Input]) -> Case<'a> {
-        let (input, is_new) = (heir.input, heir.formers.is_empty());
+    /// The old rows know that `input` as this `import`.
+    fn case<'a>(
+        &self,
+        input: &'a Input,
+        import: TableId,
+        before: &'a [Input],
+        rivalries: &'a [Rivalry],
+    ) -> Case<'a> {
+        let mut formers = before.iter().filter(|it| it.reading.import == import).collect_vec();
+        let is_new = formers.is_empty();
         // States that are all read again take nothing from each other.
         if input.reading.is_among(&self.before) {
-            let is_own = |it: &Input| it.reading.import == input.reading.import;
-            heir.formers.retain(|it| !(is_own(it) && it.reading.is_among(&self.now)));
+            formers.retain(|it| !it.reading.is_among(&self.now));
         }
+        let rivals = before.iter().map(|was| {
+            let pair = (was.reading.import, import);
+            (was, rivalries.iter().filter(|it| (it.old, it.new) == pair).collect_vec())
+        });
+        let rivals = rivals.filter(|(_, its)| !its.is_empty()).collect();
         let had_rows = |at: &usize| before.iter().any(|it| it.blocks[*at].may_have_rows());
         let open = (0..BLOCKS).filter(|at| !input.blocks[*at].is_vouched).filter(had_rows);
-        Case { bundle: self.bundle, missing: &self.missing, heir, is_new, open: open.collect() }
+        Case { bundle: self.bundle, input, formers, is_new, rivals, open: open.collect() }
     }
 
     fn input<'a>(&self, reading: &'a Reading, census: Option<&Census>) -> Input<'a> {

@@ -4,15 +4,18 @@ use rebundle_model::census::{Shortfall, Sign};
 use rebundle_model::{BlockSet, BundleId};
 
 use super::input::{BLOCKS, Block, Input};
-use super::succession::Heir;
+use super::output::Watch;
+use super::rivals::{Rivalry, Stake};
 
 pub struct Case<'a> {
     pub bundle: BundleId,
-    /// What the old input was recorded to lack.
-    pub missing: &'a BlockSet,
-    pub heir: Heir<'a>,
-    /// It succeeds no import, not even itself.
+    pub input: &'a Input<'a>,
+    /// The earlier states of its own import, or of the one that it stands for.
+    pub formers: Vec<&'a Input<'a>>,
+    /// It has none, and not because they are all read again.
     pub is_new: bool,
+    /// Each old input whose place it may take, and where.
+    pub rivals: Vec<(&'a Input<'a>, Vec<&'a Rivalry>)>,
     /// The places that it does not vouch for, and in which the old input had rows.
     pub open: Vec<usize>,
 }
@@ -29,7 +32,7 @@ impl Case<'_> {
             self.open_where(|at| self.at(at).is_unsure && (self.is_new || self.falls(at)));
         let stretches = self.set((0..BLOCKS).filter(|at| self.at(*at).is_unsure));
         let stretches = stretches.ranges().iter().copied().filter(|it| lacking.overlaps(*it));
-        let sign = if self.heir.input.is_counted() { Sign::NoRows } else { Sign::Uncounted };
+        let sign = if self.input.is_counted() { Sign::NoRows } else { Sign::Uncounted };
         self.shortfall(sign, stretches.collect())
     }
 
@@ -39,59 +42,69 @@ impl Case<'_> {
         self.shortfall(Sign::Outdated, span(&blocks))
     }
 
-    /// It may not have fewer rows than it had, or than an import that it succeeds.
+    /// It may not have fewer rows than it had.
     fn fewer_rows(&self) -> Shortfall {
-        let blocks = self.open_where(|at| self.falls_below(&self.heir.formers, at));
+        let blocks = self.open_where(|at| self.formers.iter().any(|it| self.falls_below(it, at)));
         self.shortfall(Sign::FewerRows, span(&blocks))
     }
 
-    /// It may not displace an import that had rows, however many it has itself.
+    /// Nor than one with much the same columns that it ousts. The output would show that too, but later.
     fn displacements(&self) -> impl Iterator<Item = Shortfall> {
-        self.heir.displaced.iter().map(|was| {
-            let mut blocks = self.open_where(|at| self.falls_below(&[was], at));
-            if blocks.is_empty() {
-                blocks = self.open_where(|at| was.blocks[at].may_have_rows());
-            }
+        self.ousted().filter(|was| was.reading.is_like(self.input.reading)).map(|was| {
+            let blocks = self.open_where(|at| self.falls_below(was, at));
             self.shortfall(Sign::InPlaceOf(was.reading.name.clone()), span(&blocks))
         })
     }
 
-    /// The target may not get fewer rows where it is new, unsure or out of date, or where an import that
-    /// had shaped the rows is `given_up`. `has_new` says whether any input of the bundle is new.
-    pub fn watched(&self, given_up: &[&Input], has_new: bool) -> Shortfall {
-        let is_doubted = |at: usize| self.is_new || self.at(at).is_unsure || self.at(at).has_grown;
-        let may_be_another = self.may_be_another();
-        let is_new_in = |at: usize| may_be_another && !self.had_rows(at);
-        let has_lost_one = |at: usize| given_up.iter().any(|it| it.blocks[at].may_have_rows());
-        let blocks = self.open_where(|at| is_doubted(at) || is_new_in(at) || has_lost_one(at));
-        // A new join may drop a total that stands under a block in which no input had rows.
-        let quiet = (0..BLOCKS).filter(|at| has_new && !self.at(*at).is_vouched && is_doubted(*at));
-        self.shortfall(Sign::LessOutput, blocks.union(&self.set(quiet)))
+    /// For one that shapes the rows. The target may not get fewer where it is unsure or out of date.
+    /// Beside a new input, that goes for a total under a block in which no input had rows too.
+    pub fn watch_of_holes(&self, has_new: bool) -> Watch {
+        let is_doubted = |at: usize| self.at(at).is_unsure || self.at(at).has_grown;
+        let blocks = match has_new {
+            true => self.set(self.unvouched().filter(|at| is_doubted(*at))),
+            false => self.open_where(is_doubted),
+        };
+        Watch { stake: Stake::Rows, shortfall: self.shortfall(Sign::LessOutput, blocks) }
     }
 
-    /// Its counts may equal its formers' by chance if it has other columns, or rows where they had none.
-    fn may_be_another(&self) -> bool {
-        let Heir { input, is_first_read, formers, .. } = &self.heir;
-        let more = (0..BLOCKS).filter(|at| self.at(*at).may_have_rows() && !self.had_rows(*at));
-        *is_first_read
-            && !(formers.iter().any(|it| input.may_have_columns_of(it))
-                && self.set(more).difference(self.missing).is_empty())
+    /// The target may lose nothing in which it may take another's place.
+    pub fn watches_of_rivals(&self) -> impl Iterator<Item = Watch> {
+        self.rivals.iter().flat_map(move |(was, rivalries)| {
+            let mut doubted = self.open_where(|at| self.falls_below(was, at));
+            if doubted.is_empty() {
+                doubted = self.open_where(|at| was.blocks[at].may_have_rows());
+            }
+            rivalries.iter().map(move |Rivalry { stake, .. }| {
+                let shortfall = match stake {
+                    Stake::Rows => self.shortfall(Sign::LessOutput, self.set(self.unvouched())),
+                    Stake::Values { column, .. } => {
+                        let (former, column) = (was.reading.name.clone(), column.clone());
+                        self.shortfall(Sign::OtherValues { former, column }, span(&doubted))
+                    }
+                };
+                Watch { stake: stake.clone(), shortfall }
+            })
+        })
     }
 
-    fn had_rows(&self, at: usize) -> bool {
-        self.heir.formers.iter().any(|it| it.blocks[at].may_have_rows())
+    fn ousted(&self) -> impl Iterator<Item = &Input<'_>> {
+        self.rivals.iter().filter(|(_, its)| its.iter().any(|it| it.is_ousted)).map(|it| it.0)
     }
 
     fn at(&self, at: usize) -> Block {
-        self.heir.input.blocks[at]
+        self.input.blocks[at]
     }
 
     fn falls(&self, at: usize) -> bool {
-        self.falls_below(&self.heir.formers, at) || self.falls_below(&self.heir.displaced, at)
+        self.formers.iter().copied().chain(self.ousted()).any(|it| self.falls_below(it, at))
     }
 
-    fn falls_below(&self, others: &[&Input], at: usize) -> bool {
-        others.iter().any(|it| self.at(at).has_fewer_than(it.blocks[at]))
+    fn falls_below(&self, other: &Input, at: usize) -> bool {
+        self.at(at).has_fewer_than(other.blocks[at])
+    }
+
+    fn unvouched(&self) -> impl Iterator<Item = usize> {
+        (0..BLOCKS).filter(|at| !self.at(*at).is_vouched)
     }
 
     fn open_where(&self, holds: impl Fn(usize) -> bool) -> BlockSet {
@@ -103,7 +116,7 @@ impl Case<'_> {
     }
 
     fn shortfall(&self, sign: Sign, blocks: BlockSet) -> Shortfall {
-        Shortfall { import: self.heir.input.reading.name.clone(), sign, blocks }
+        Shortfall { import: self.input.reading.name.clone(), sign, blocks }
     }
 }
 

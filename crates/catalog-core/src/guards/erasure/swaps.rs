@@ -40,13 +40,16 @@ impl Swaps {
     ) -> Result<()> {
         let mut censuses = Vec::new();
         for (job, run) in jobs {
-            let Provenance { read, latest, .. } = &self.behind(txn, job)?.provenance;
+            let new = &self.behind(txn, job)?.provenance;
+            let Provenance { read, latest, .. } = new;
             let is_open = read.at(job.bundle).iter().any(|it| it.stamp.trust < Trust::Vouched);
             if (is_open || !latest.at(job.bundle).is_empty())
                 && let Some(Held { content: Some(held), .. }) =
                     txn.find(&keys::partition(run.opened.table, job.bundle))?
             {
-                censuses.extend(census_keys(&self.replacement(txn, run, job, &held)?));
+                let (old, rows) =
+                    (self.behind(txn, held.made_by())?, (job.bundle, held.changed_by()));
+                censuses.extend(census_keys(&old.replaced_by(new, run.builds_on_target(), rows)));
             }
         }
         txn.preload(censuses)
@@ -62,8 +65,9 @@ impl Swaps {
         new: &Content,
     ) -> Result<Option<Objection>> {
         let job = new.made_by();
-        let Holes { missing, unsure } = self.behind(records, held.made_by())?.holes_in(job.bundle);
-        let lacking = self.behind(records, job)?.holes_in(job.bundle).missing;
+        let (old, behind) = (self.behind(records, held.made_by())?, self.behind(records, job)?);
+        let Holes { missing, unsure } = old.holes_in(job.bundle);
+        let lacking = behind.holes_in(job.bundle).missing;
         let lacking = lacking.difference(&missing.union(&unsure));
         if !lacking.is_empty() {
             let blocks = list_ranges(lacking.ranges());
@@ -73,40 +77,28 @@ impl Swaps {
         if held.files.is_empty() {
             return Ok(None);
         }
-        let (replacement, mut uncounted) =
-            (self.replacement(records, run, job, held)?, BTreeSet::new());
+        let (rows, mut uncounted) = ((job.bundle, held.changed_by()), BTreeSet::new());
+        let replacement = old.replaced_by(&behind.provenance, run.builds_on_target(), rows);
         let (_, finding) = judge(records, from_ref(&replacement), &mut uncounted)?.remove(0);
         for import in uncounted {
             if records.find(&keys::uncounted(import))?.is_some_and(|it| !it.was_tried) {
                 return Ok(Some(Objection::Uncounted));
             }
         }
-        let (old, behind) = (self.behind(records, held.made_by())?, self.behind(records, job)?);
         Ok(match finding {
-            Finding::DependsOnOutput(_) if old.has_root_of(&behind.provenance, held) => None,
             Finding::Short(it) if !sabotaged.by(Sabotage::NoInputRule) => {
                 Some(Objection::Refused(reason(&it, &target.name)))
             }
-            Finding::DependsOnOutput(watched) if !sabotaged.by(Sabotage::NoOutputRule) => {
+            Finding::DependsOnOutput(watches) if !sabotaged.by(Sabotage::NoOutputRule) => {
                 let is_replay = is_replay(records, run, held, &replacement)?;
-                Comparison::of(target, [held, new], watched).map(|mut it| {
+                let new = (new, &run.opened.columns[..], &*target.block_column);
+                Comparison::of(target, held, new, watches).map(|mut it| {
                     it.is_replay = is_replay;
                     Objection::Uncompared(it)
                 })
             }
             Finding::Safe | Finding::Short(_) | Finding::DependsOnOutput(_) => None,
         })
-    }
-
-    fn replacement(
-        &self,
-        records: &dyn Records,
-        run: &Run,
-        job: &JobId,
-        held: &Content,
-    ) -> Result<Replacement> {
-        let (old, new) = (self.behind(records, held.made_by())?, self.behind(records, job)?);
-        Ok(old.replaced_by(&new.provenance, run.builds_on_target(), job.bundle))
     }
 
     fn behind(&self, records: &dyn Records, job: &JobId) -> Result<Rc<Behind>> {

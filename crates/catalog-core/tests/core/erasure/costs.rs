@@ -21,7 +21,7 @@ fn a_rerun_on_the_same_imports_or_on_vouched_ones_reads_no_census_and_counts_no_
     }
     catalog.accepts(FILTER, &["joined"], "joined");
     catalog.accepts(COPY, &["named"], "joined");
-    assert_eq!(catalog.files_counted, 0);
+    assert_eq!(catalog.comparisons, 0);
 }
 
 #[test]
@@ -32,7 +32,7 @@ fn a_sparse_join_that_makes_the_same_rows_counts_no_file() {
     let [_, mut again] = catalog.begin(COPY, &["logs", "rare"], "t");
     again.manifest = Manifest::Unchanged(first[1].manifest.digest().unwrap());
     catalog.finish(&[again]);
-    assert_eq!(catalog.files_counted, 0);
+    assert_eq!(catalog.comparisons, 0);
 }
 
 #[test]

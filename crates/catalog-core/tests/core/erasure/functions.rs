@@ -12,6 +12,14 @@ pub struct Function {
     plan: Plan,
     /// Without one, each run counts as another function's.
     pub digest: Option<&'static str>,
+    /// Its rows have the values of those that they replace.
+    pub keeps_values: bool,
+}
+
+impl Function {
+    pub const fn keeping_values(self) -> Self {
+        Self { keeps_values: true, ..self }
+    }
 }
 
 /// A table that comes first has its other columns passed on.
@@ -32,11 +40,12 @@ enum Plan {
 }
 
 /// Or a `LEFT JOIN`.
-pub const COPY: Function = Function { rows: |_, rows| rows[0], plan: Plan::LeftJoin, digest: None };
+pub const COPY: Function =
+    Function { rows: |_, rows| rows[0], plan: Plan::LeftJoin, digest: None, keeps_values: false };
 pub const JOIN: Function =
     Function { rows: |_, rows| *rows.iter().min().unwrap(), plan: Plan::InnerJoin, ..COPY };
 pub const UNION: Function =
-    Function { rows: |_, rows| rows.iter().sum(), plan: Plan::Union, ..COPY };
+    Function { rows: |_, rows| rows.iter().sum(), plan: Plan::Union, ..COPY.keeping_values() };
 /// Takes the rows of its second source where its first has none.
 pub const FILL: Function =
     Function { rows: |_, rows| if rows[0] > 0 { rows[0] } else { rows[1] }, ..UNION };
@@ -48,7 +57,7 @@ pub const UPSERT_TOTAL: Function = Function { plan: Plan::Upsert, ..TOTAL };
 pub const PYTHON_TOTAL: Function = Function { plan: Plan::Unknown, ..TOTAL };
 
 /// The harness's own column, and those that joins fill.
-const COLUMNS: [&str; 6] = [VALUE, "data", "time", "price", "gas", "status"];
+pub const COLUMNS: [&str; 6] = [VALUE, "data", "time", "price", "gas", "status"];
 const VALUE: &str = "amount";
 
 impl Harness {
@@ -64,7 +73,7 @@ impl Harness {
         for name in COLUMNS.into_iter().filter(|_| has_table) {
             let passed = flow.columns.entry(name.into()).or_default();
             passed.from.insert(column(0, name));
-            passed.builds_on.insert(0);
+            passed.keeps_all.insert(0);
         }
         for (source, name) in exported.iter().enumerate() {
             let is_joined = source > 0 && has_table;
@@ -82,9 +91,9 @@ impl Harness {
                 Plan::Total | Plan::Sum | Plan::Upsert => (VALUE, rows.clone()),
             };
             let written = flow.columns.entry(into.into()).or_default();
-            if is_joined && !matches!(plan, Plan::Union | Plan::Sum) {
-                written.builds_on.clear();
-                if !matches!(plan, Plan::Upsert | Plan::Unknown) {
+            if is_joined && plan != Plan::Union {
+                written.keeps_all.clear();
+                if !matches!(plan, Plan::Sum | Plan::Upsert | Plan::Unknown) {
                     written.from.retain(|it| it.source > 0);
                 }
             }
@@ -96,8 +105,8 @@ impl Harness {
                 flow.rows.insert(rows);
             }
         }
-        for column in flow.columns.values_mut().filter(|_| plan != Plan::InnerJoin) {
-            column.keeps_all = column.builds_on.clone();
+        for column in flow.columns.values_mut().filter(|_| plan == Plan::InnerJoin) {
+            column.keeps_all.clear();
         }
         flow
     }

@@ -57,7 +57,7 @@ fn a_refusal_names_the_import_and_what_it_lacks() {
 fn a_second_chain_does_not_hide_a_lost_shard() {
     let mut catalog = decoded(logs());
     catalog.load("both", logs().with(1000..2000, 6 + 5));
-    catalog.stops(COPY, &["both"], "t", "1000:2000");
+    catalog.alters(COPY, &["both"], "t", "1000:2000");
 
     catalog.load("other", logs());
     catalog.accepts(TOTAL, &["logs", "other"], "totals");
@@ -102,7 +102,7 @@ fn an_import_may_grow_be_mended_or_be_exported_again_for_longer() {
     }
     catalog.load("longer", export(9).with(1700..2000, 3));
     catalog.accepts(TOTAL, &["longer"], "t");
-    assert_eq!(catalog.files_counted, 0);
+    assert_eq!(catalog.comparisons, 0);
 }
 
 #[test]

@@ -140,7 +140,7 @@ fn no_run_erases_the_rows_that_an_update_has_patched_into_a_hole() {
         }
         catalog.load("holey", logs());
         catalog.accepts(JOIN, &["holey", "whole"], "staging");
-        catalog.accepts(JOIN, first, "t");
+        catalog.accepts(JOIN.keeping_values(), first, "t");
     }
 }
 
@@ -177,7 +177,7 @@ fn a_source_is_dropped_only_beside_one_that_vouches() {
         catalog.load("arm", export(0).with(1000..2000, 3).of(column));
         for (function, table) in [(UNION, "t"), (TOTAL, "totals")] {
             catalog.accepts(function, &["logs", "arm"], table);
-            catalog.stops(function, &["logs"], table, "1000:2000");
+            catalog.alters(function, &["logs"], table, "1000:2000");
         }
         catalog.load("logs", logs().vouched());
         catalog.accepts(TOTAL, &["logs"], "totals");
@@ -186,12 +186,10 @@ fn a_source_is_dropped_only_beside_one_that_vouches() {
     let mut catalog = joined();
     catalog.load("short", logs().with(1200..1208, 0));
     catalog.load("patch", Export { column: "decoded", ..export(0).with(1200..1208, 8).vouched() });
-    for (other, blocks) in [("patch", "1200:1208"), ("logs", "0:1000, 1200:1208")] {
+    for other in ["patch", "logs"] {
         let table = format!("with_{other}");
         catalog.accepts(TOTAL, &["short", other], &table);
-        assert!(catalog.shortfalls(COPY, &["short"], &table)[0].contains(blocks));
-        let [_, second] = catalog.begin(TOTAL, &["short"], &table);
-        catalog.turns_away(&second, &table, "1200:1208");
+        catalog.withstands(TOTAL, &["short"], &table, "1200:1208");
     }
 }
 
@@ -225,7 +223,7 @@ pub(super) fn a_filter_below_the_join(mut catalog: Harness) {
     catalog.accepts(COPY, &["copy"], "below");
     catalog.accepts(FILTER, &["below"], "next");
     assert_eq!(catalog.unpublishable("next", "below"), "none");
-    assert_eq!(catalog.files_counted, 0);
+    assert_eq!(catalog.comparisons, 0);
 
     catalog.accepts(JOIN, &["logs", "rare"], "inner");
     catalog.fails(COPY, &["inner"], "below", "1100:1900");

@@ -74,7 +74,7 @@ fn a_partial_last_bundle_whose_input_is_unknown_is_made_again_once_its_source_fi
 #[should_panic(expected = "known issue")]
 fn known_issue_a_fix_may_filter_by_joining_a_whole_export() {
     let mut catalog = joined();
-    catalog.load("txs", logs().of("status"));
+    catalog.load("txs", export(9).of("status"));
     catalog.accepts(COPY, &["logs"], "t");
     assert!(catalog.lets_through(FILTER, &["logs", "txs"], "t"), "known issue");
 }
@@ -89,20 +89,19 @@ fn known_issue_a_column_may_be_taken_from_another_whole_dataset() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_table_is_made_again_after_python_has_only_added_a_column() {
+fn a_table_is_made_again_after_python_has_only_added_a_column() {
     let mut catalog = joined();
     catalog.load("prices", export(1).of("price").vouched());
     catalog.accepts(TOTAL, &["logs"], "totals");
     catalog.accepts(PYTHON_TOTAL, &["totals", "prices"], "totals");
-    assert!(catalog.lets_through(TOTAL, &["logs"], "totals"), "known issue");
+    catalog.alters(TOTAL, &["logs"], "totals", "1000:2000");
+    catalog.accepts(TOTAL.keeping_values(), &["logs"], "totals");
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_join_may_drop_its_prices() {
+fn a_join_may_drop_its_prices() {
     let mut catalog = joined();
     catalog.load("prices", export(1).of("price"));
     catalog.accepts(COPY, &["logs", "prices"], "t");
-    assert!(catalog.lets_through(COPY, &["logs"], "t"), "known issue");
+    catalog.accepts(COPY, &["logs"], "t");
 }

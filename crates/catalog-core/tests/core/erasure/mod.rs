@@ -20,9 +20,10 @@ use rebundle_model::api::tables::Import;
 use rebundle_model::catalog_link::{Commit, JobAnswer, OpenKind};
 use rebundle_model::census::{BlockCounts, Reads, Recount, RowCounts, ShortfallQuestion, Vouching};
 use rebundle_model::digest::RowDigest;
-use rebundle_model::job::{DataFile, Manifest, Outcome};
+use rebundle_model::inspection::Difference;
+use rebundle_model::job::{Manifest, Outcome};
 use rebundle_model::layout::Digest;
-use rebundle_model::schema::SourceColumn;
+use rebundle_model::schema::{Column, ColumnType, SourceColumn};
 use rebundle_model::table::{Listing, SourceFile};
 use rebundle_model::{BlockRange, BlockSet, BundleId, Coverage, list_ranges};
 
@@ -151,7 +152,9 @@ impl Harness {
     /// Opens a run, and stages what it makes of both bundles.
     fn begin(&mut self, function: Function, sources: &[&str], into: &str) -> [Commit; 2] {
         let run = format!("run-{}", self.fresh().0.serial);
-        let mut open = self.submit(&run, into, 0..2, columns(), sources);
+        let joined = COLUMNS[1..].iter().map(|it| Column::new(*it, ColumnType::Long));
+        let mut open =
+            self.submit(&run, into, 0..2, columns().into_iter().chain(joined).collect(), sources);
         open.digest = function.digest.map_or(open.digest, Into::into);
         let OpenKind::Function { flow, .. } = &mut open.kind else { panic!() };
         *flow = Some(self.flow(function, sources).into());
@@ -171,6 +174,8 @@ impl Harness {
             let files =
                 Vec::from_iter((digest.rows > 0).then(|| self.upload(&job, 1, digest.rows)));
             self.counts.extend(files.iter().map(|it| (it.key.clone(), counts(&rows))));
+            self.with_held_values
+                .extend(files.iter().map(|it| it.key.clone()).filter(|_| function.keeps_values));
             Commit { job: id(&job), manifest: Manifest::Digested { files, digest } }
         })
     }
@@ -239,16 +244,32 @@ impl Harness {
         assert!(self.turns_away(&second, into, blocks).contains("would lose rows"));
     }
 
+    /// Or values.
+    #[track_caller]
+    fn alters(&mut self, function: Function, sources: &[&str], into: &str, blocks: &str) {
+        assert!(self.findings(function, sources, into).watched.contains(BundleId(1)));
+        let [_, second] = self.begin(function, sources, into);
+        assert!(self.turns_away(&second, into, blocks).contains("would get other values"));
+    }
+
+    /// By its input or by its output.
+    #[track_caller]
+    fn withstands(&mut self, function: Function, sources: &[&str], into: &str, blocks: &str) {
+        match self.shortfalls(function, sources, into).is_empty() {
+            true => self.alters(function, sources, into, blocks),
+            false => _ = self.stops(function, sources, into, blocks),
+        }
+    }
+
     /// The blocks that stand in the way of a publish.
     fn unpublishable(&self, new: &str, old: &str) -> String {
         let found = erasure::of_publish(&self.state, &self.table(new), &self.table(old)).unwrap();
-        let counts = |files: &[DataFile]| {
-            Vec::from_iter(files.iter().map(|it| self.counts[&it.key].clone()))
-        };
-        let compared = found
-            .comparisons
-            .iter()
-            .filter_map(|it| it.shortfall(&counts(&it.held), &counts(&it.new)));
+        let compared = found.comparisons.iter().filter_map(|it| {
+            let Difference::Found { fewer_rows, column } = self.compare(&it.sides) else {
+                panic!()
+            };
+            it.shortfall(&fewer_rows, column)
+        });
         let all = found.shortfalls.into_iter().chain(compared);
         list_ranges(all.fold(BlockSet::default(), |all, it| all.union(&it.blocks)).ranges())
     }

@@ -4,15 +4,15 @@ use itertools::iproduct;
 
 use super::*;
 
-const RECOMPUTE: [Function; 3] = [TOTAL, UPSERT_TOTAL, PYTHON_TOTAL];
+const RECOMPUTE: [Function; 4] = [TOTAL, ADD_TO_TOTAL, UPSERT_TOTAL, PYTHON_TOTAL];
 
 impl Harness {
     /// Neither as an update, nor by way of a copy.
     #[track_caller]
     fn keeps_totals_from(&mut self, function: Function, source: &str) {
-        self.stops(function, &["totals", source], "totals", "1000:2000");
+        self.withstands(function, &["totals", source], "totals", "1000:2000");
         self.accepts(function, &["totals", source], "draft");
-        self.stops(COPY, &["draft"], "totals", "1000:2000");
+        self.withstands(COPY, &["draft"], "totals", "1000:2000");
         assert_eq!(self.unpublishable("draft", "totals"), "1000:2000");
     }
 }
@@ -36,7 +36,8 @@ fn no_totals_are_computed_again_from_one_of_their_two_shards() {
         let mut catalog = joined();
         catalog.load("last_shard", export(rows));
         catalog.accepts(TOTAL, &["logs", "last_shard"], "totals");
-        assert_eq!(catalog.shortfalls(function, &["totals", "logs"], "totals").len(), 1);
+        let [_, second] = catalog.begin(function, &["totals", "logs"], "totals");
+        catalog.turns_away(&second, "totals", "1000:2000");
         catalog.accepts(function, &["totals", "logs"], "draft");
         assert_eq!(catalog.unpublishable("draft", "totals"), "0:2000");
         for _ in 0..2 {
@@ -66,7 +67,7 @@ fn a_short_export_lowers_no_totals_beside_a_table_of_the_whole_one() {
         catalog.load("equal", logs());
         catalog.accepts(COPY, &["logs"], "staging");
         catalog.accepts(function, &["staging", "logs"], "totals");
-        catalog.stops(function, &["staging", "short"], "totals", "1000:2000");
+        catalog.withstands(function, &["staging", "short"], "totals", "1000:2000");
         catalog.accepts(function, &["staging", "equal"], "totals");
     }
 }
@@ -74,8 +75,6 @@ fn a_short_export_lowers_no_totals_beside_a_table_of_the_whole_one() {
 #[test]
 fn an_update_may_add_another_dataset_with_the_same_column_names() {
     let mut catalog = joined();
-    catalog.accepts(TOTAL, &["logs"], "totals");
-    catalog.accepts(ADD_TO_TOTAL, &["totals", "whole"], "totals");
     catalog.accepts(COPY, &["logs"], "t");
     catalog.accepts(COPY, &["logs"], "u");
     catalog.accepts(JOIN, &["t", "whole"], "t");

@@ -24,11 +24,12 @@ fn an_update_reads_no_short_export_of_what_its_table_was_made_from() {
     for table in ["t", "joined"] {
         catalog.accepts(COPY, &[table, "prices"], table);
         for source in ["short", "two_chains", "staging"] {
-            catalog.stops(COPY, &[table, source], table, "1000:2000");
+            catalog.withstands(COPY, &[table, source], table, "1000:2000");
         }
-        for source in ["equal", "equal", "logs", "prices"] {
+        for source in ["equal", "equal", "prices"] {
             catalog.accepts(COPY, &[table, source], table);
         }
+        catalog.accepts(COPY.keeping_values(), &[table, "logs"], table);
     }
     catalog.load("short", logs().with(1000..2000, 6).vouched());
     catalog.accepts(COPY, &["t", "short"], "t");
@@ -39,11 +40,11 @@ fn neither_an_update_nor_a_rerun_leaves_out_a_shard_that_an_update_has_added() {
     let mut catalog = enriched(export(1));
     catalog.load("shard", export(0).with(1000..2000, 3).vouched());
     catalog.accepts(COPY, &["t", "logs", "shard"], "t");
-    catalog.stops(COPY, &["t", "logs"], "t", "1000:2000");
+    catalog.alters(COPY, &["t", "logs"], "t", "1000:2000");
 
     catalog.accepts(TOTAL, &["logs"], "totals");
     catalog.accepts(TOTAL, &["totals", "shard"], "totals");
-    catalog.stops(TOTAL, &["logs"], "totals", "1000:2000");
+    catalog.alters(TOTAL, &["logs"], "totals", "1000:2000");
 }
 
 #[test]
@@ -68,7 +69,8 @@ fn a_rerun_keeps_what_a_patch_with_other_columns_may_have_added() {
     catalog.turns_away(&second, "t", "1000:2000");
 
     catalog.accepts(UNION, &["t", "logs"], "t");
-    assert!(catalog.shortfalls(COPY, &["blocks"], "t")[1].contains("made from `logs`"));
+    let [first, _] = catalog.begin(COPY, &["blocks"], "t");
+    assert!(catalog.turns_away(&first, "t", "0:1000").contains("made from `logs`"));
     let [_, second] = catalog.begin(COPY, &["blocks"], "t");
     catalog.turns_away(&second, "t", "1200:1400");
 

@@ -175,7 +175,7 @@ fn an_unknown_input_gives_way_to_its_own_source_where_that_is_sure_or_to_one_tha
     catalog.stops(COPY, &["logs", "rare"], "joined", "1200:1400");
     catalog.stops(COPY, &["logs"], "t", "1200:1400");
     catalog.load("other", logs());
-    catalog.stops(COPY, &["other"], "t", "1000:2000");
+    catalog.alters(COPY, &["other"], "t", "1000:2000");
     catalog.load("other", logs().vouched());
     catalog.accepts(COPY, &["other"], "t");
     catalog.load("logs", logs());

@@ -2,7 +2,7 @@
 //! on works.
 
 mod columns;
-mod known_issues;
+mod values;
 mod vouching;
 
 use std::ops::Range;
@@ -42,6 +42,18 @@ fn spares(cluster: &Cluster, sql: &str, into: &str, code: i32, cause: &str) {
     let before = cluster.numbers(into);
     cluster.write("f.sql", sql);
     cluster.run(&format!("run f.sql --into {into}")).exits(code).says(cause).says("--blocks");
+    assert!(cluster.numbers(into) == before, "{sql} has changed `{into}`");
+}
+
+/// By the submit, or by the trial of its output.
+#[track_caller]
+fn is_refused(cluster: &Cluster, sql: &str, into: &str, cause: &str) {
+    let before = cluster.numbers(into);
+    cluster.write("f.sql", sql);
+    let run = cluster.run(&format!("run f.sql --per-bundle --into {into}"));
+    let code =
+        if format!("{}{}", run.stdout, run.stderr).contains("has changed nothing") { 1 } else { 2 };
+    run.exits(code).says(cause).says("--blocks");
     assert!(cluster.numbers(into) == before, "{sql} has changed `{into}`");
 }
 

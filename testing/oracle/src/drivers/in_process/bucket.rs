@@ -5,10 +5,12 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use futures::executor::block_on;
+use itertools::Itertools;
 use object_store::memory::InMemory;
 use object_store::{ObjectStore, ObjectStoreExt};
 use rebundle_catalog_core::{Lookup, Sighting};
-use rebundle_model::census::{BlockCounts, RowCounts};
+use rebundle_model::census::RowCounts;
+use rebundle_model::inspection::{Difference, Side, Sides, Survival};
 use rebundle_model::job::DataFile;
 use rebundle_model::table::SourceFile;
 use rebundle_model::{BlockRange, BundleId, Problem};
@@ -71,16 +73,30 @@ impl Bucket {
         Some(rows)
     }
 
-    pub fn count(&self, file: &DataFile) -> Option<BlockCounts> {
-        let blocks = self.rows.get(&file.key)?.chunk_by(|a, b| a.block == b.block);
-        let counts = RowCounts::of(blocks.map(|rows| (rows[0].block.into(), rows.len() as u64)));
-        Some(counts.0.values().sum())
+    pub fn compare(&self, sides: &Sides) -> Difference {
+        if let Some(lost) = sides.files().find(|it| !self.rows.contains_key(&it.key)) {
+            return Difference::Unreadable(lost.key.clone());
+        }
+        let rows =
+            |side: &Side| side.files.iter().flat_map(|it| &*self.rows[&it.key]).collect_vec();
+        let both = [&sides.held, &sides.new].map(rows);
+        let [held, new] =
+            both.each_ref().map(|it| RowCounts::of(it.iter().map(|it| (it.block.into(), 1))));
+        let fails = |Survival { held, is_exact, .. }: &Survival| {
+            let value =
+                |it: &&Row| (it.block, if held.name == "v" { it.value } else { it.index.into() });
+            let [held, new] = both.each_ref().map(|it| it.iter().map(value).counts());
+            held.iter().any(|(value, times)| new.get(value) < Some(times))
+                || *is_exact && held != new
+        };
+        let column = sides.columns.iter().position(fails);
+        Difference::Found { fewer_rows: new.fewer_than(&held), column }
     }
 
-    pub fn sight(&self, Lookup { file, count_by, .. }: Lookup) -> Sighting {
-        match count_by {
-            _ if !self.rows.contains_key(&file.key) => Sighting::NotFound,
-            Some(_) => Sighting::Counted(self.count(&file).expect("it is there")),
+    pub fn sight(&self, Lookup { file, sides, .. }: Lookup) -> Sighting {
+        match sides {
+            Some(sides) => Sighting::Compared(self.compare(&sides)),
+            None if !self.rows.contains_key(&file.key) => Sighting::NotFound,
             None => Sighting::Found { bytes: file.bytes, etag: file.etag },
         }
     }

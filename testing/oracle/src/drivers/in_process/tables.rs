@@ -2,7 +2,7 @@
 
 use itertools::Itertools;
 use rebundle_catalog_core::{Answer, Command, Edit, collect, erasure, read, restore};
-use rebundle_model::job::DataFile;
+use rebundle_model::inspection::Difference;
 use rebundle_model::table::SourceFile;
 use rebundle_model::{BundleId, Problem, TableName};
 
@@ -30,11 +30,12 @@ impl Cluster {
         if let Some(old) = read::find_table(&self.records, &name)?.filter(|_| !allow_shrink) {
             let new = read::table(&self.records, &table)?;
             let mut found = erasure::of_publish(&self.records, &new, &old)?;
-            let count = |files: &[DataFile]| -> Result<Vec<_>, _> {
-                files.iter().map(|it| self.bucket.count(it).ok_or_else(damaged)).collect()
-            };
             for it in found.comparisons {
-                found.shortfalls.extend(it.shortfall(&count(&it.held)?, &count(&it.new)?));
+                let Difference::Found { fewer_rows, column } = self.bucket.compare(&it.sides)
+                else {
+                    return Err(damaged());
+                };
+                found.shortfalls.extend(it.shortfall(&fewer_rows, column));
             }
             if let Some(shortfall) = found.shortfalls.first() {
                 return Err(erasure::publish_refusal(&table, &name, shortfall));

@@ -3,7 +3,7 @@
 use super::*;
 
 /// The ways to write an update of `totals` that takes its `n` from the count of `source`.
-fn recomputations(source: &str) -> [String; 9] {
+fn recomputations(source: &str) -> [String; 10] {
     let (counts, on) = (format!("({TOTAL} {source} group by 1) c"), "using (block_number)");
     let joined =
         |n: &str| format!("select block_number, {n} as n from totals t left join {counts} {on}");
@@ -13,6 +13,7 @@ fn recomputations(source: &str) -> [String; 9] {
         joined("case when c.n > 0 then c.n else t.n end"),
         joined("least(t.n, c.n)"),
         joined("t.n * c.n"),
+        joined("t.n + coalesce(c.n - t.n, 0)"),
         format!("select block_number, c.n from {counts} join totals {on}"),
         format!(
             "select block_number, (select max(n) from {counts} where c.block_number = t.block_number) as n from totals t"
@@ -30,8 +31,7 @@ fn recomputations(source: &str) -> [String; 9] {
 #[track_caller]
 fn keeps_totals(cluster: &Cluster, sql: &str, cause: &str) {
     let before = cluster.numbers("totals");
-    cluster.write("f.sql", sql);
-    cluster.run("run f.sql --per-bundle --into totals").exits(2).says(cause);
+    is_refused(cluster, sql, "totals", cause);
     cluster.ok("run f.sql --per-bundle --into draft");
     cluster.run("publish draft --as totals").exits(2).says(cause);
     cluster.ok("drop draft");
@@ -52,7 +52,7 @@ fn no_update_or_published_copy_computes_totals_from_a_short_export_or_one_shard(
         )
     };
     runs(&cluster, &beside("logs"), "twice");
-    spares(&cluster, &beside("short"), "twice", 2, "`twice` was made from `logs`");
+    spares(&cluster, &beside("short"), "twice", 1, "`twice` was made from `logs`");
 
     runs(
         &cluster,
@@ -65,8 +65,7 @@ fn no_update_or_published_copy_computes_totals_from_a_short_export_or_one_shard(
 }
 
 #[test]
-fn an_update_that_builds_on_its_tables_values_may_read_any_export_and_a_rerun_keeps_what_it_added()
-{
+fn an_update_may_read_any_export_if_its_values_stay_and_a_rerun_keeps_what_it_added() {
     let cluster = decoded();
     import(&cluster, "other", &logs(0..3000, 2), "");
     let counts = format!("({TOTAL} other group by 1) c");
@@ -75,21 +74,23 @@ fn an_update_that_builds_on_its_tables_values_may_read_any_export_and_a_rerun_ke
             "select block_number, {n} as n from totals t left join {counts} using (block_number)"
         )
     };
-    let updates = [
+    for n in
+        ["coalesce(t.n, c.n)", "case when t.n is null then c.n else t.n end", "greatest(t.n, c.n)"]
+    {
+        runs(&cluster, &joined(n), "totals --per-bundle");
+    }
+    let additions = [
         joined("t.n + coalesce(c.n, 0)"),
-        joined("coalesce(t.n, c.n)"),
-        joined("case when t.n is null then c.n else t.n end"),
         joined("case when c.n > 0 then t.n + c.n else t.n end"),
         format!(
             "select block_number, sum(n) as n from (select * from totals union all select * from {counts}) group by 1"
         ),
     ];
-    for sql in updates {
-        cluster.write("f.sql", &sql);
-        cluster.ok("run f.sql --per-bundle --into totals");
-    }
+    additions.iter().for_each(|it| is_refused(&cluster, it, "totals", "column `n`"));
+    cluster.ok("import other other --blocks 0:3000");
+    additions.iter().for_each(|it| runs(&cluster, it, "totals --per-bundle"));
     assert_eq!(cluster.numbers("totals"), [0, 1000, 2000].map(|it| (it, 11_000)));
-    spares(&cluster, &format!("{TOTAL} logs group by 1"), "totals", 2, "was made from `other`");
+    spares(&cluster, &format!("{TOTAL} logs group by 1"), "totals", 1, "was made from `other`");
 }
 
 #[test]
@@ -132,18 +133,19 @@ fn two_updates_take_out_no_more_than_one_may() {
     for source in ["short", "named"] {
         first(&joined("t.n, c.n as m", source));
         keeps_totals(&cluster, "select block_number, m as n, m from totals", cause);
+        keeps_totals(&cluster, "select block_number, n + (m - n) as n, m from totals", cause);
         keeps_totals(&cluster, &joined("c.n, m", source), cause);
     }
     for cleared in ["null::bigint", "case when block_number = 0 then n end", "nullif(n, 5000)"] {
         first(&format!("select block_number, {cleared} as n from totals"));
-        for filled in ["c.n", "coalesce(t.n, c.n) as n"] {
+        for (filled, code) in [("c.n", 2), ("coalesce(t.n, c.n) as n", 1)] {
             cluster.write("f.sql", joined(filled, "short"));
-            cluster.run("run f.sql --per-bundle --into totals").exits(2).says(cause);
+            cluster.run("run f.sql --per-bundle --into totals").exits(code).says(cause);
         }
     }
     runs(&cluster, &format!("{COPY} t where n % 2 = 0"), "t");
     let insert = format!("{COPY} t union all {COPY} short where n % 2 = 1");
-    spares(&cluster, &insert, "t", 2, "`t` was made from `logs`");
+    spares(&cluster, &insert, "t", 1, "`t` was made from `logs`");
 }
 
 #[test]
@@ -168,17 +170,18 @@ fn a_column_is_made_from_the_keys_of_its_joins_too_and_python_may_swap_any() {
 
     runs(&cluster, &format!("{COPY} logs join prices using (block_number, n)"), "u");
     let overwrite = "select block_number, coalesce(s.n, 0) as n from u left join short s using (block_number, n)";
-    spares(&cluster, overwrite, "u", 2, "`u` was made from `logs`");
+    spares(&cluster, overwrite, "u", 1, "`u` was made from `logs`");
 
     let both = format!(
         "select t.*, c.n as m from totals t left join ({TOTAL} short group by 1) c using (block_number)"
     );
     runs(&cluster, &both, "both --per-bundle");
+    spares(&cluster, "select block_number, n + (m - n) as n from both", "totals", 1, "column `n`");
     cluster.write(
         "f.py",
         "def transform(it):\n    return it.drop_columns('n').rename_columns({'m': 'n'})\n",
     );
-    cluster.run("run f.py --from both --into totals").exits(2).says("was made from `logs`");
+    cluster.run("run f.py --from both --into totals").exits(1).says("was made from `logs`");
 }
 
 #[test]
@@ -195,7 +198,7 @@ fn names_do_not_vouch_for_a_short_export_that_has_gained_or_lost_columns() {
         let sql = format!("{TOTAL} {short} group by 1");
         keeps_totals(&cluster, &sql, "`totals` was made from `logs`");
     }
-    spares(&cluster, &format!("{COPY} wide"), "t", 2, "`t` was made from `logs`");
+    spares(&cluster, &format!("{COPY} wide"), "t", 1, "`t` was made from `logs`");
 
     // A smaller import may be joined, and a whole or longer export may take over.
     let joined =

@@ -1,0 +1,81 @@
+//! Where an import may take another's place, the target's own rows and values decide.
+
+use super::*;
+
+#[test]
+fn the_sides_of_a_join_may_be_exchanged_through_a_table_between() {
+    let cluster = decoded();
+    import(&cluster, "rare", &logs(0..3000, 1), "");
+    let join = |l: &str, r: &str| {
+        format!(
+            "select block_number, l.n from {l} l left join {r} r using (block_number, log_index)"
+        )
+    };
+    runs(&cluster, &join("rare", "logs"), "joined");
+    runs(&cluster, &join("logs", "rare"), "staged");
+    runs(&cluster, &format!("{COPY} staged"), "joined");
+    assert!(cluster.numbers("joined") == cluster.numbers("staged"));
+}
+
+#[test]
+fn a_rerun_does_not_leave_out_an_import_that_has_anothers_columns_and_counts() {
+    let cluster = decoded();
+    write_logs(&cluster, "fixes/data", &whole(), &[INDEX, ("n", |_, _| 7)]);
+    cluster.ok("import fixes fixes");
+    runs(&cluster, "select * from logs", "fixed");
+    let update = "select block_number, log_index, f.n from fixed \
+                  left join fixes f using (block_number, log_index)";
+    runs(&cluster, update, "fixed");
+    spares(&cluster, "select * from logs", "fixed", 1, "made from `fixes`, and column `n`");
+}
+
+#[test]
+fn a_join_drops_no_rows_in_a_short_hole_of_an_export_that_only_added_some() {
+    let cluster = decoded();
+    import(&cluster, "holed", &without(884..885), "");
+    runs(&cluster, "select * from logs", "patched");
+    let patch = "select * from patched union all select h.* from holed h \
+                 left anti join patched using (block_number, log_index)";
+    runs(&cluster, patch, "patched");
+    let join = "select p.* from patched p join holed using (block_number, log_index)";
+    spares(&cluster, join, "patched", 1, "blocks 884:885, where `patched` would lose rows");
+}
+
+#[test]
+fn a_fuller_export_takes_over_if_it_has_every_value_and_not_if_it_only_has_more() {
+    let cluster = decoded();
+    import(&cluster, "fuller", &logs(0..3000, 7), "");
+    let others = Vec::from_iter(logs(0..3000, 7).into_iter().filter(|it| *it != (1500, 2)));
+    import(&cluster, "others", &others, "");
+    spares(&cluster, &format!("{COPY} others"), "t", 1, "column `n` would get other values");
+    for (source, code) in [("others", 2), ("fuller", 0)] {
+        runs(
+            &cluster,
+            &format!("select block_number, log_index, n as renamed from {source}"),
+            &format!("of_{source}"),
+        );
+        cluster.run(&format!("publish of_{source} --as t")).exits(code);
+    }
+}
+
+#[test]
+fn python_adds_a_column_from_any_export_beside_values_of_any_type_and_changes_none() {
+    let cluster = decoded_with(&format!("--python {}", rebundle_testkit::python()));
+    import(&cluster, "short", &logs(0..3000, 4), "");
+    let wide = "select block_number, n, [n, null] as list, {'a': n} as fields, map(['a'], [n]) as pairs, \
+                n / 3e0 as ratio, case when n % 2 = 0 then n::text end as words from logs";
+    runs(&cluster, wide, "wide");
+    let update = |body: &str| {
+        let rows = "wide.append_column('seen', pa.repeat(len(short.read_all()), len(wide)))";
+        let head =
+            "import pyarrow as pa\ndef transform_bundle(wide, short):\n    wide = wide.read_all()";
+        cluster.write("f.py", format!("{head}\n    it = {rows}\n    return {body}\n"));
+        cluster.run("run f.py --from wide --from short --into wide --evolve-schema")
+    };
+    for (at, name) in (1..).zip(["n", "list", "fields", "pairs", "ratio", "words"]) {
+        let body = format!("it.set_column({at}, '{name}', it[{at}].take(pa.repeat(0, len(it))))");
+        update(&body).exits(1).says(&format!("column `{name}` would get other values"));
+    }
+    update("it").exits(0);
+    runs(&cluster, &wide.replace(" from logs", ", null::bigint as seen from logs"), "wide");
+}
