@@ -23,6 +23,7 @@ use crate::state::records::{
 };
 use crate::state::remakes::Terms;
 use crate::state::store::Typed;
+use crate::state::summaries::every_bundle;
 use crate::state::txn::Txn;
 use crate::state::writers::{Act, Application, Recipe, Writer};
 use crate::state::{keys, load};
@@ -211,7 +212,9 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
                 &coverage::of_run(txn, &read, &request.bundles)?,
             );
             let mut behind = provenance::of_run(txn, &read, table.id, &request.bundles)?;
-            whole::add_imports(txn, whole_pins, &request.bundles, &mut behind.whole)?;
+            // A table without blocks has no source that is read by the bundle.
+            let shown = if sources.is_empty() { &every_bundle() } else { &request.bundles };
+            whole::add_imports(txn, whole_pins, shown, &mut behind.whole)?;
             let flow = Flow::or_unknown(flow.as_deref(), columns, sources.len());
             behind.roles = provenance::roles(txn, &read, &flow, block_column, &request.bundles)?;
             let (digest, bundles) = (&request.digest, &request.bundles);

@@ -308,3 +308,19 @@ fn of_two_submits_at_once_that_read_other_chains_whole_the_second_is_checked_aga
     catalog.try_open(&first).unwrap();
     assert_eq!(catalog.try_open(&second).unwrap_err().kind, ProblemKind::Outdated);
 }
+
+#[test]
+fn a_table_without_blocks_keeps_its_chain() {
+    let mut catalog = imported();
+    let mut open = catalog.submit("first", "top", 0..1, columns(), &[]);
+    let OpenKind::Function { whole, block_column, .. } = &mut open.kind else { panic!() };
+    (*whole, *block_column) = (vec![catalog.table("main").pin()], String::new());
+    catalog.try_open(&open).unwrap();
+    let check = |name| {
+        let whole = catalog.question(&[name], 0..0).reads.sources;
+        let question = ChainQuestion { whole, ..catalog.question(&[], 0..0) };
+        Check::new(&catalog.state, &Memo::default()).submit(&question, Some(&catalog.table("top")))
+    };
+    check("reorged").unwrap();
+    assert!(check("other").unwrap_err().message.contains("another chain"));
+}

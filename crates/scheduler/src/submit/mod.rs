@@ -334,15 +334,14 @@ impl Submitter {
             self.check_all_of(request, (pins, &described.whole), &listings, [read, &wanted])
                 .await?;
         }
-        let (mut held, mut chains) = Default::default();
+        let all = [&pins[..], &described.whole].concat();
+        let (mut held, mut tables) = (Default::default(), (&[][..], &all[..]));
         if !is_whole_table {
             let relevant = target.filter(|_| bundles::needs_target(&request.blocks, &sources));
             held = self.targets.coverage(relevant).await?;
-            chains = self
-                .targets
-                .check_chains(request, (pins, &described.whole), wanted.clone(), None)
-                .await?;
+            tables = (pins, &described.whole);
         }
+        let mut chains = self.targets.check_chains(request, tables, wanted.clone(), None).await?;
         let forks = std::mem::take(&mut chains.forks);
         let choose = |shortfalls: &[_]| match is_whole_table {
             true => Ok(Chosen::whole_table()),

@@ -96,8 +96,9 @@ pub(super) fn read_for(
     let makers = makers(records, target, bundles)?;
     let behind = records.find_many(makers.iter().map(|it| keys::provenance(&it.0)))?;
     let (mut imports, has_blocks) = (Imports::default(), !target.pin().is_lookup());
+    let all = every_bundle();
     for ((_, own), behind) in makers.iter().zip(behind).filter(|it| !it.0.1.is_empty()) {
-        imports.extend(&behind.unwrap_or_default().whole, if has_blocks { own } else { bundles });
+        imports.extend(&behind.unwrap_or_default().whole, if has_blocks { own } else { &all });
     }
     Ok(imports)
 }
