@@ -4,7 +4,10 @@ import { get } from "./api.js";
 import { facts, faint, h, link, prose, table } from "./dom.js";
 import { blocks, bundleOf, bundlesIn, number, size, typeName } from "./format.js";
 
-const kind = ({ columns }) => (columns.imported ? "imported" : "target");
+function kind({ columns, block_column }) {
+  if (columns.imported) return block_column ? "imported" : "lookup";
+  return block_column ? "target" : "whole";
+}
 
 export async function tablesView() {
   const columns = {

@@ -152,6 +152,7 @@ impl BlockBounds {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct DryRun {
+    /// None if the output has no block column, and replaces its table whole.
     pub bundles: BundleSet,
     pub skipped_gaps: BundleSet,
     /// An estimate, from the sample.

@@ -316,12 +316,16 @@ fn describe_dry_run(dry: &DryRun) -> String {
         Splitting::Blocks => "between blocks",
         Splitting::Never => "never: one slot does a whole bundle",
     };
-    let mut facts = vec![
-        ("bundles", output::number(dry.bundles.len())),
-        ("blocks", list_ranges(dry.bundles.ranges())),
-        ("reads", format!("about {}", output::size(dry.bytes_to_read))),
-        ("splits", splitting.to_owned()),
-    ];
+    let reads = ("reads", format!("about {}", output::size(dry.bytes_to_read)));
+    let mut facts = match dry.bundles.len() {
+        0 => vec![("writes", "the whole table, which has no block column".to_owned()), reads],
+        bundles => vec![
+            ("bundles", output::number(bundles)),
+            ("blocks", list_ranges(dry.bundles.ranges())),
+            reads,
+            ("splits", splitting.to_owned()),
+        ],
+    };
     if !dry.read_whole.is_empty() {
         let names: Vec<_> = dry.read_whole.iter().map(ToString::to_string).collect();
         facts.push(("reads whole", names.join(", ")));

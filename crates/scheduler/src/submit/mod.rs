@@ -182,8 +182,9 @@ impl Submitter {
             .filter(|file| is_staged || chosen.bundles.overlaps(file.blocks))
             .map(|file| file.bytes)
             .sum();
+        let is_whole_table = described.staging.is_some_and(|it| it.makes_whole_table());
         Ok(DryRun {
-            bundles: chosen.bundles,
+            bundles: if is_whole_table { BundleSet::default() } else { chosen.bundles },
             skipped_gaps: chosen.skipped_gaps,
             bytes_to_read: (bytes as f64 * checked.read_share) as u64,
             read_whole: staged.chain(described.whole).map(|it| it.name).unique().collect(),
