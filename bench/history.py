@@ -35,7 +35,9 @@ def write(rows: pl.DataFrame, form: str, file: Path) -> None:
         return
     if form == "hex":
         rows = rows.with_columns(("0x" + pl.col(pl.Binary).bin.encode("hex")).name.keep())
-    table, plain = rows.to_arrow(), {pa.large_binary(): pa.binary(), pa.large_string(): pa.string()}
+    # As views, since Polars would also copy the gigabytes that can lie under a large bundle's nulls.
+    table = rows.to_arrow(compat_level=pl.CompatLevel.newest())
+    plain = {pa.binary_view(): pa.binary(), pa.string_view(): pa.string()}
     schema = pa.schema((field.name, plain.get(field.type, field.type)) for field in table.schema)
     pq.write_table(table.cast(schema), file, compression="snappy" if form == "hex" else "lz4")
 
