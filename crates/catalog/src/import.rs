@@ -15,7 +15,9 @@ use rebundle_catalog_core::{
 use rebundle_model::api::drafts::{Draft, DraftRequest};
 use rebundle_model::api::tables::{Import, ImportFlags};
 use rebundle_model::census::Recount;
-use rebundle_model::inspection::{CheckFooters, CheckImport, DraftImport, FindChecksums};
+use rebundle_model::inspection::{
+    CheckFooters, CheckImport, DraftImport, FindChecksums, Precheck, PrecheckFiles,
+};
 use rebundle_model::inspection_link::Asker;
 use rebundle_model::{Problem, ProblemKind, TableId, TableName, layout, size};
 use rebundle_node::settings::KeyPair;
@@ -58,7 +60,8 @@ pub async fn check(
     let rehashed =
         hashed.map(|it| block_hashes::with_other_files([it, &import])).unwrap_or_default();
     let in_new_files = block_hashes::in_new_files(&import, previous.as_ref());
-    let question = CheckImport { import, previous, flags };
+    let found = precheck(shared, caller, (&import, previous.as_ref()), flags).await?;
+    let question = CheckImport { import, previous, flags, found };
     let (import, recount) =
         shared.inspector.ask_with(keys.clone(), Asker::User(caller.name()), question).await?;
     let recount = Recount { rehashed, ..recount };
@@ -135,6 +138,28 @@ async fn add_checksums(
         }
     }
     Ok(())
+}
+
+/// Shares between workers the reading of the new files' rows, unless one would get them all.
+async fn precheck(
+    shared: &Shared,
+    caller: &Caller,
+    (import, previous): (&Import, Option<&Import>),
+    flags: ImportFlags,
+) -> Result<Option<Precheck>> {
+    let batches = batches(rebundle_sources::precheck::due(import, previous), |it| it.bytes);
+    if batches.len() < 2 {
+        return Ok(None);
+    }
+    let questions = batches.into_iter().map(|files| PrecheckFiles {
+        files,
+        columns: import.columns.clone(),
+        block_column: import.block_column.clone(),
+        allow_duplicates: flags.allow_duplicates,
+    });
+    let (keys, asker) = (keys_of(caller, shared.node.settings())?, Asker::User(caller.name()));
+    let found = shared.inspector.ask_all(keys, asker, questions.collect()).await?;
+    Ok(tokio::task::block_in_place(|| found.into_iter().reduce(Precheck::merge)))
 }
 
 /// Refuses to undo an import if the files that it replaced have been overwritten or deleted since.

@@ -3,6 +3,8 @@
 //!
 //! Each kind is a [`Question`], a variant of [`Inspection`], and an arm in the engine's `inspect`.
 
+mod precheck;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -10,6 +12,7 @@ use derive_more::From;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+pub use self::precheck::{Precheck, PrecheckFiles};
 use crate::api::drafts::{Draft, DraftRequest};
 use crate::api::tables::{Import, ImportFlags};
 use crate::census::{LateCount, Recount};
@@ -44,6 +47,8 @@ pub enum Inspection {
     #[from]
     FindChecksums(FindChecksums),
     #[from]
+    PrecheckFiles(PrecheckFiles),
+    #[from]
     ReadChains(ReadChains),
     #[from]
     ReadDigits(ReadDigits),
@@ -67,6 +72,7 @@ pub struct CheckImport {
     pub import: Import,
     pub previous: Option<Import>,
     pub flags: ImportFlags,
+    pub found: Option<Precheck>,
 }
 
 impl Question for CheckImport {

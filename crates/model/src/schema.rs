@@ -91,6 +91,13 @@ pub enum ColumnKind {
 pub struct Digits(pub BTreeMap<String, bool>);
 
 impl Digits {
+    /// Adds what other files of the table show.
+    pub fn merge(&mut self, other: &Self) {
+        self.0.retain(|name, has_shorter| {
+            other.0.get(name).inspect(|it| *has_shorter |= **it).is_some()
+        });
+    }
+
     /// Once all of a table's files have been read.
     pub fn is_decimal(&self, column: &str) -> bool {
         self.0.get(column) == Some(&true)

@@ -13,10 +13,12 @@ use rebundle_columnar::{Input, Scan, ScanOptions};
 use rebundle_model::Problem;
 use rebundle_model::api::tables::Import;
 use rebundle_model::connection::StoreAccess;
+use rebundle_model::inspection::Precheck;
 use rebundle_model::schema::{ColumnKind, Columns, Digits};
 use rebundle_model::table::SourceFile;
 
 use crate::columns::find;
+use crate::precheck::{self, identity};
 use crate::steps::scanning;
 use crate::stores::{inputs, read_problem, unless_unreadable};
 
@@ -32,15 +34,16 @@ pub async fn mark(
     access: &StoreAccess,
     import: &mut Import,
     previous: Option<&Import>,
+    found: Option<&Precheck>,
 ) -> anyhow::Result<()> {
-    fn identity(file: &SourceFile) -> [&str; 3] {
-        [&file.bucket, &file.key, &file.etag]
-    }
     let earlier: HashSet<_> =
         previous.iter().flat_map(|it| &it.listing.files).map(identity).collect();
     let (kept, new): (Vec<_>, _) =
         import.listing.files.iter().cloned().partition(|it| earlier.contains(&identity(it)));
-    let found = read(access, new, unread(&Columns::Imported(import.columns.clone()))?).await?;
+    let found = match precheck::of(found, new.iter()) {
+        Some(found) => found.digits.clone(),
+        None => read(access, new, unread(&Columns::Imported(import.columns.clone()))?).await?,
+    };
 
     // While all of the earlier files are kept, what they showed stands.
     let before = previous.filter(|_| kept.len() == earlier.len()).map_or(&[][..], |it| &it.columns);
@@ -74,9 +77,7 @@ pub async fn read(
             }
         };
         for found in scanning(files.by_ref().take(at_once).collect(), || (), of_file).await? {
-            known.0.retain(|name, has_shorter| {
-                found.0.get(name).inspect(|it| *has_shorter |= **it).is_some()
-            });
+            known.merge(&found);
         }
         at_once *= 8;
     }

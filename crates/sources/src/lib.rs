@@ -18,6 +18,7 @@ mod losses;
 mod meanings;
 pub mod names;
 mod passes;
+pub mod precheck;
 mod shards;
 pub mod steps;
 pub mod stores;
@@ -28,6 +29,7 @@ use arrow::datatypes::{FieldRef, SchemaRef};
 use itertools::Itertools;
 use rebundle_columnar::{Content, Footer, Input};
 use rebundle_model::api::tables::{Import, ImportFlags};
+use rebundle_model::inspection::Precheck;
 use rebundle_model::layout::UploadKey;
 use rebundle_model::schema::SourceColumn;
 use rebundle_model::table::NO_BLOCK_COLUMN;
@@ -114,6 +116,8 @@ pub struct Version<'a> {
     pub columns: &'a [SourceColumn],
     pub block_column: &'a str,
     pub coverage: &'a Coverage,
+    /// What is known already of all of the new files.
+    pub found: Option<&'a Precheck>,
 }
 
 impl Version<'_> {

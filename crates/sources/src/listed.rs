@@ -9,6 +9,7 @@ use object_store::path::Path;
 use rebundle_columnar::{Input, LITTLE_ENDIAN, WORD};
 use rebundle_model::api::tables::{Import, ImportFlags};
 use rebundle_model::census::{Recount, Vouching};
+use rebundle_model::inspection::Precheck;
 use rebundle_model::layout::{UPLOAD_PLACES, UploadKey};
 use rebundle_model::schema::SourceColumn;
 use rebundle_model::table::{Listing, SourceFile};
@@ -18,7 +19,9 @@ use crate::checksums::{self, Recorded};
 use crate::steps::{concurrently, scanning};
 use crate::stores::{Buckets, footer, inputs, store_problem};
 use crate::vouching::{self, Witness};
-use crate::{File, Survey, Version, blocks, columns, counting, coverage, datasets, lookups, names};
+use crate::{
+    File, Survey, Version, blocks, columns, counting, coverage, datasets, lookups, names, precheck,
+};
 
 /// The version that appending makes. A file that is listed again is there once.
 pub fn with_previous(mut import: Import, previous: &Import) -> Result<Import, Problem> {
@@ -73,6 +76,7 @@ pub async fn check_listing(
     import: &Import,
     previous: Option<&Import>,
     flags: ImportFlags,
+    found: Option<&Precheck>,
 ) -> anyhow::Result<(Listing, Recount)> {
     let Import { columns, block_column, listing } = import;
     if let Some((_, key)) = listing.files.iter().map(place).duplicates().next() {
@@ -153,7 +157,10 @@ pub async fn check_listing(
     if !is_lookup {
         crate::mark_counted(&mut files, &[]).await?;
     }
-    let version = Version { access, files: &files, columns, block_column, coverage: &coverage };
+    let new = files.iter().filter(|it| it.schema.is_some()).map(|it| &it.input.file);
+    let found = precheck::of(found, new);
+    let version =
+        Version { access, files: &files, columns, block_column, coverage: &coverage, found };
     version.check(previous, flags, &()).await?;
     let mut checked: HashMap<_, _> =
         files.iter().map(|it| (place(&it.input.file), &it.input.file)).collect();

@@ -4,7 +4,7 @@ use rebundle_model::api::drafts::Draft;
 use rebundle_model::api::tables::Import;
 use rebundle_model::census::Recount;
 use rebundle_model::connection::StoreAccess;
-use rebundle_model::inspection::{CheckFooters, CheckImport, DraftImport};
+use rebundle_model::inspection::{CheckFooters, CheckImport, DraftImport, Precheck, PrecheckFiles};
 use rebundle_model::{Problem, ProblemKind};
 use rebundle_sources::steps::concurrently;
 use rebundle_sources::stores::{footer, inputs};
@@ -17,12 +17,20 @@ pub async fn check(
     store: &StoreAccess,
     question: CheckImport,
 ) -> anyhow::Result<(Import, Recount)> {
-    let CheckImport { import, previous, flags } = question;
+    let CheckImport { import, previous, flags, found } = question;
     let (listing, recount) =
-        rebundle_sources::check_listing(store, &import, previous.as_ref(), flags).await?;
+        rebundle_sources::check_listing(store, &import, previous.as_ref(), flags, found.as_ref())
+            .await?;
     let mut import = Import { listing, ..import };
-    rebundle_sources::digits::mark(store, &mut import, previous.as_ref()).await?;
+    rebundle_sources::digits::mark(store, &mut import, previous.as_ref(), found.as_ref()).await?;
     Ok((import, recount))
+}
+
+pub async fn precheck(
+    store: &StoreAccess,
+    question: PrecheckFiles,
+) -> anyhow::Result<Vec<Precheck>> {
+    Ok(Vec::from_iter(rebundle_sources::precheck::read(store, question).await))
 }
 
 pub async fn footers(store: &StoreAccess, question: CheckFooters) -> anyhow::Result<Vec<Problem>> {

@@ -70,6 +70,7 @@ pub(crate) async fn inspect_with(
     match question.decode()? {
         Inspection::DraftImport(it) => answer(*it, |it| import::draft(&store, it)).await,
         Inspection::CheckImport(it) => answer(*it, |it| import::check(&store, it)).await,
+        Inspection::PrecheckFiles(it) => answer(it, |it| import::precheck(&store, it)).await,
         Inspection::CountImport(it) => answer(*it, |it| counts::import(&store, it)).await,
         Inspection::CompareRows(it) => {
             answer(it, |it| comparisons::of_bundles(&store, room.budget().operators(), it)).await

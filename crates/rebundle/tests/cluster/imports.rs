@@ -11,6 +11,7 @@ mod incomplete;
 mod lakes;
 mod listings;
 mod lookups;
+mod many_files;
 mod meanings;
 mod missing_shards;
 mod mixed_folders;

@@ -44,17 +44,21 @@ pub(crate) async fn refuse(
     let (new, contested) = new_and_contested(version.files);
     let touched = Comparison::of(version, &new, progress).await?;
     let overlapping = touched.only(|file, _| contested.overlaps(file.input.file.blocks));
+    let is_each_sound = version.found.is_some_and(|it| it.has_no_copies);
+    let unread = if is_each_sound { &contested } else { &new };
     let (mut key, mut is_keyed) = (Vec::new(), false);
     if let Some((index, kind)) = Kind::of(version.columns) {
         let (all, rivals) = (touched.with_column(&index), overlapping.with_column(&index));
-        let repeats = all.repeats(&new, slice::from_ref(&index)).await?;
+        let repeats = all.repeats(unread, slice::from_ref(&index)).await?;
         (key, is_keyed) =
             rivals.refuse_keys(&repeats.intersection(&contested), &index, kind).await?;
         is_keyed &= rivals.files.len() == overlapping.files.len();
-        all.refuse_keys_in_one_file(&repeats, &index, kind).await?;
+        if !is_each_sound {
+            all.refuse_keys_in_one_file(&repeats, &index, kind).await?;
+        }
     }
     if let Some(hash) = block_hash(version.columns) {
-        touched.with_column(&hash).refuse_forks(&new, hash).await?;
+        touched.with_column(&hash).refuse_forks(unread, hash).await?;
     }
     if !is_keyed {
         overlapping.refuse_rows(&contested).await?;

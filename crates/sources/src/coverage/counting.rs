@@ -65,9 +65,14 @@ pub(crate) async fn of_changes(
     let afresh = Arc::new(BundleSet::covering(gone.map(|it| it.blocks)));
 
     let files = version.files.iter().filter(|File { input, schema, .. }| {
-        input.file.rows > 0 && (schema.is_some() || afresh.overlaps(input.file.blocks))
+        input.file.rows > 0
+            && match schema {
+                Some(_) => version.found.is_none(),
+                None => afresh.overlaps(input.file.blocks),
+            }
     });
     let (total, column) = (Total::default(), block_column(version.columns, version.block_column));
+    total.add(version.found.map(|it| it.rows.clone()).unwrap_or_default());
     let count = |File { input, schema, .. }| {
         let (total, column, afresh) = (total.clone(), column.clone(), afresh.clone());
         async move {

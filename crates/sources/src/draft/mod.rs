@@ -137,8 +137,14 @@ pub async fn begin(
     // A worker checks files that are in the store already just as well.
     if files.iter().any(is_local) {
         let (files, block_column) = (&[&kept[..], &files].concat(), &block_column);
-        let version =
-            Version { access, files, columns: &columns, block_column, coverage: &coverage };
+        let version = Version {
+            access,
+            files,
+            columns: &columns,
+            block_column,
+            coverage: &coverage,
+            found: None,
+        };
         version.check(previous.as_ref(), flags, progress).await?;
     }
     if !(again.is_empty() || is_lookup || flags.allow_missing_shards) {
@@ -150,8 +156,14 @@ pub async fn begin(
         crate::mark_counted(&mut all, &empty).await?;
         all.extend(kept.into_iter().filter(|it| !copies.contains(&it.input.file.key)));
         let (files, block_column) = (&all, &block_column);
-        let version =
-            Version { access, files, columns: &columns, block_column, coverage: &coverage };
+        let version = Version {
+            access,
+            files,
+            columns: &columns,
+            block_column,
+            coverage: &coverage,
+            found: None,
+        };
         shards::refuse(&version, flags.allow_duplicates).await?;
     }
     // The catalog has these already, and terabytes' worth would not fit one request.

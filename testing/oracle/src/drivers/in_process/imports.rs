@@ -140,7 +140,7 @@ impl Destination for Importer<'_> {
             import = rebundle_sources::with_previous(import, previous)?;
         }
         let (listing, recount) =
-            rebundle_sources::check_listing(&self.uploads, &import, previous.as_ref(), flags)
+            rebundle_sources::check_listing(&self.uploads, &import, previous.as_ref(), flags, None)
                 .await?;
 
         let mut cluster = self.cluster.borrow_mut();
