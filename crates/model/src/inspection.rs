@@ -121,6 +121,7 @@ pub struct Sides {
     pub key: String,
     pub held: Side,
     pub new: Side,
+    /// A held row without a null in any of them must keep its values together, too.
     pub columns: Vec<Survival>,
 }
 

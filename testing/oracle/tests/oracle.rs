@@ -35,7 +35,12 @@ fn seeds_that_once_broke_a_promise_keep_it() {
         84381, 90129, 94132,
     ];
     let verdict = |seed| Some(format!("{seed}: {}", play(SOUND, Script::new(seed)).violation?));
-    let broken: Vec<_> = seeds.par_iter().filter_map(|it| verdict(40_000_000 + it)).collect();
+    let later = [
+        50_006_222, 50_007_057, 50_024_386, 51_000_351, 51_014_106, 51_019_132, 51_021_412,
+        51_041_165,
+    ];
+    let seeds = [&seeds.map(|it| 40_000_000 + it)[..], &later].concat();
+    let broken: Vec<_> = seeds.into_par_iter().filter_map(verdict).collect();
     assert!(broken.is_empty(), "{}", broken.join("\n"));
 }
 

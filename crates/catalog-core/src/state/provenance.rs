@@ -128,8 +128,7 @@ impl Provenance {
     }
 }
 
-/// An import comes more than once where two paths have found a bundle in two states, or only one by an
-/// update.
+/// An import comes more than once where two paths have found a bundle in two states.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Imports(Vec<StampedImport>);
 
@@ -139,7 +138,6 @@ struct StampedImport {
     name: TableName,
     dataset: Option<Dataset>,
     stamps: Stamps,
-    is_patch: bool,
 }
 
 /// Stands for the names of an import's columns. Two exports of one dataset have the same.
@@ -163,8 +161,6 @@ pub struct Reading {
     /// None if its columns are not known.
     pub dataset: Option<Dataset>,
     pub stamp: Stamp,
-    /// It came in by an update, of this table or of one behind it.
-    pub is_patch: bool,
 }
 
 impl Reading {
@@ -185,7 +181,6 @@ impl Imports {
                 import: it.id,
                 name: it.name.clone(),
                 dataset: it.dataset,
-                is_patch: it.is_patch,
             })
         };
         self.0.iter().filter_map(reading).collect()
@@ -196,7 +191,7 @@ impl Imports {
     }
 
     pub fn add(&mut self, id: TableId, name: &TableName, dataset: Option<Dataset>, stamps: Stamps) {
-        self.merge(StampedImport { id, name: name.clone(), dataset, stamps, is_patch: false });
+        self.merge(StampedImport { id, name: name.clone(), dataset, stamps });
     }
 
     pub fn is_empty(&self) -> bool {
@@ -211,26 +206,17 @@ impl Imports {
 
     /// Adds what is behind these bundles of a run.
     pub fn inherit(&mut self, maker: &Provenance, bundles: &BundleSet) {
-        for (imports, are_patches) in
-            [(&maker.kept, false), (&maker.read, !maker.kept.0.is_empty())]
-        {
-            for it in &imports.0 {
-                let (stamps, is_patch) = (it.stamps.within(bundles), it.is_patch || are_patches);
-                self.merge(StampedImport { name: it.name.clone(), stamps, is_patch, ..*it });
-            }
+        for (id, name, dataset, stamps) in maker.imports() {
+            self.add(id, name, dataset, stamps.within(bundles));
         }
     }
 
     fn merge(&mut self, mut new: StampedImport) {
         for known in self.0.iter_mut().filter(|it| it.id == new.id) {
             let shared = new.stamps.shared_with(&known.stamps);
-            if known.is_patch == new.is_patch {
-                let taken = known.stamps.bundles().difference(&shared);
-                known.stamps = new.stamps.iter().chain(known.stamps.iter()).collect();
-                new.stamps = new.stamps.within(&taken);
-            } else if new.is_patch {
-                new.stamps = new.stamps.within(&new.stamps.bundles().difference(&shared));
-            }
+            let taken = known.stamps.bundles().difference(&shared);
+            known.stamps = new.stamps.iter().chain(known.stamps.iter()).collect();
+            new.stamps = new.stamps.within(&taken);
         }
         if new.stamps != Stamps::default() {
             self.0.push(new);

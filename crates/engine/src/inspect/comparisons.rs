@@ -1,7 +1,6 @@
 //! Finds what a bundle's new rows lack of its held ones.
 
 use std::collections::{BTreeMap, HashMap};
-use std::iter::zip;
 use std::sync::Arc;
 
 use arrow::array::AsArray;
@@ -9,6 +8,7 @@ use arrow::compute::cast;
 use arrow::datatypes::{DataType, Int64Type};
 use arrow::error::ArrowError;
 use arrow::row::{RowConverter, SortField};
+use itertools::Itertools;
 use rebundle_columnar::{Input, Scan, ScanOptions, scan_schema};
 use rebundle_model::Problem;
 use rebundle_model::census::RowCounts;
@@ -18,7 +18,7 @@ use rebundle_model::schema::{Column, Columns, SourceColumn};
 use rebundle_sources::counting;
 use rebundle_sources::stores::{Buckets, read_problem, unless_unreadable};
 use tokio::sync::Mutex;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::files::by_key;
 
@@ -67,12 +67,24 @@ struct Reader {
 impl Reader {
     async fn difference(&self, sides: &Sides) -> Result<Difference, Failure> {
         let fewer_rows = self.count(&sides.new).await?.fewer_than(&self.count(&sides.held).await?);
-        for (at, survival) in sides.columns.iter().enumerate() {
-            if !self.holds(sides, survival).await? {
-                return Ok(Difference::Found { fewer_rows, column: Some(at) });
+        Ok(Difference::Found { fewer_rows, column: self.changed_column(sides).await? })
+    }
+
+    async fn changed_column(&self, sides: &Sides) -> Result<Option<usize>, Failure> {
+        let (mut olds, mut news) = (Vec::new(), Vec::new());
+        'columns: for (at, Survival { held, heirs, is_exact }) in sides.columns.iter().enumerate() {
+            for heir in heirs {
+                if self.keeps(sides, [&[held], &[heir]], *is_exact).await? {
+                    olds.push(held);
+                    news.push(heir);
+                    continue 'columns;
+                }
             }
+            return Ok(Some(at));
         }
-        Ok(Difference::Found { fewer_rows, column: None })
+        // Each value may be there, but in another row.
+        let are_together = olds.len() < 2 || self.keeps(sides, [&olds, &news], false).await?;
+        Ok((!are_together).then_some(0))
     }
 
     async fn count(&self, side: &Side) -> Result<RowCounts, Failure> {
@@ -83,30 +95,31 @@ impl Reader {
         Ok(counts)
     }
 
-    async fn holds(&self, sides: &Sides, survival: &Survival) -> Result<bool, Failure> {
+    /// Whether the new rows have in their `columns` what the held ones have in theirs.
+    async fn keeps(
+        &self,
+        sides: &Sides,
+        [held, new]: [&[&Column]; 2],
+        is_exact: bool,
+    ) -> Result<bool, Failure> {
         let at_once = self.values_at_once.lock().await;
         let passes = sides.files().map(|it| it.rows).sum::<u64>().div_ceil(*at_once);
-        'heirs: for heir in &survival.heirs {
-            for pass in 0..passes {
-                let mut surplus = Tally::new();
-                for (side, column, sign) in
-                    [(&sides.held, &survival.held, -1), (&sides.new, heir, 1)]
-                {
-                    let read = |input| tally(input, [&side.block_column, column], pass, passes);
-                    let add = |its: Tally| {
-                        for (hash, times) in its {
-                            *surplus.entry(hash).or_default() += sign * times;
-                        }
-                    };
-                    self.each_file(side, read, add).await?;
-                }
-                if surplus.values().any(|it| *it < 0 || *it > 0 && survival.is_exact) {
-                    continue 'heirs;
-                }
+        for pass in 0..passes {
+            let mut surplus = Tally::new();
+            for (side, columns, sign) in [(&sides.held, held, -1), (&sides.new, new, 1)] {
+                let read = |input| tally(input, &side.block_column, columns, pass, passes);
+                let add = |its: Tally| {
+                    for (hash, times) in its {
+                        *surplus.entry(hash).or_default() += sign * times;
+                    }
+                };
+                self.each_file(side, read, add).await?;
             }
-            return Ok(true);
+            if surplus.values().any(|it| *it < 0 || *it > 0 && is_exact) {
+                return Ok(false);
+            }
         }
-        Ok(false)
+        Ok(true)
     }
 
     async fn each_file<T, F: Future<Output = Result<T, Problem>>>(
@@ -126,26 +139,35 @@ impl Reader {
     }
 }
 
-/// Of the values in the second of these `columns` that belong to this `pass`. A null is no value.
+/// Of the rows that belong to this `pass`, and have no null in these `columns`.
 async fn tally(
     input: Input,
-    columns: [&Column; 2],
+    block_column: &Column,
+    columns: &[&Column],
     pass: u64,
     passes: u64,
 ) -> Result<Tally, Problem> {
     let invalid = |error: ArrowError| Problem::invalid(error.to_string());
-    let schema = scan_schema(&Columns::Target(columns.map(Column::clone).into()))?;
+    let read = [block_column]
+        .into_iter()
+        .chain(columns.iter().copied())
+        .unique_by(|it| &it.name)
+        .cloned()
+        .collect();
+    let schema = scan_schema(&Columns::Target(read))?;
     let (mut scan, mut tally) = (Scan::start(vec![input], ScanOptions::new(schema)), Tally::new());
     while let Some(read) = scan.next().await.map_err(read_problem)? {
         let blocks = cast(read.batch.column(0), &DataType::Int64).map_err(invalid)?;
-        let values = &read.batch.columns()[1..];
-        let converter = RowConverter::new(vec![SortField::new(values[0].data_type().clone())]);
-        let rows = converter.and_then(|it| it.convert_columns(values)).map_err(invalid)?;
-        for (at, (block, row)) in
-            zip(blocks.as_primitive::<Int64Type>().values(), &rows).enumerate()
-        {
-            let hash = xxh3_64_with_seed(row.data(), block.cast_unsigned());
-            if values[0].is_valid(at) && hash % passes == pass {
+        let values = columns.iter().map(|it| read.batch[&it.name].clone()).collect_vec();
+        let fields = values.iter().map(|it| SortField::new(it.data_type().clone())).collect();
+        let rows = RowConverter::new(fields)
+            .and_then(|it| it.convert_columns(&values))
+            .map_err(invalid)?;
+        for (at, block) in blocks.as_primitive::<Int64Type>().values().iter().enumerate() {
+            let hash = xxh3_64(
+                [block.to_le_bytes(), xxh3_64(rows.row(at).data()).to_le_bytes()].as_flattened(),
+            );
+            if values.iter().all(|it| it.is_valid(at)) && hash % passes == pass {
                 *tally.entry(hash).or_default() += 1;
             }
         }

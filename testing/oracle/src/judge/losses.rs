@@ -42,9 +42,15 @@ fn counter(trace: &[Row]) -> impl Fn(&Row) -> usize {
 
 impl Swap<'_> {
     pub fn loss(&self) -> Loss {
-        // Whatever they were made from, the table still has them all.
-        let mut rows = self.new.rows.iter();
-        if self.old.rows.iter().all(|old| rows.any(|it| it == old)) {
+        // Whatever they were made from, the table still has them all. A total has no index.
+        let are_totals =
+            [self.old, self.new].iter().any(|it| it.rows.iter().all(|it| it.index == 0));
+        let [had, has] = [self.old, self.new].map(|it| {
+            it.rows
+                .iter()
+                .counts_by(|row| (row.block, row.value, (!are_totals).then_some(row.index)))
+        });
+        if had.iter().all(|(row, times)| has.get(row) >= Some(times)) {
             return Loss::None;
         }
         self.loss_of_a_source().map_or_else(|| self.loss_by_a_short_export(), Loss::Evident)
@@ -65,7 +71,7 @@ impl Swap<'_> {
             })
         };
         let mut dropped =
-            old.reads.iter().filter(|it| !new.reads_table(it.table) && !has_successor(it));
+            old.givers.iter().filter(|it| !new.reads_table(it.table) && !has_successor(it));
         dropped.find_map(|before| {
             let (had, has) = (counter(&old.trace), counter(&new.trace));
             let lost = in_bundle(&before.rows, self.bundle)
@@ -125,12 +131,7 @@ impl Swap<'_> {
             return Some("an earlier version of the source had more rows");
         }
         let is_new = |it: &Version| !old.reads_table(it.table);
-        let has_given_way = |before: &Version| {
-            // An update may join any one of the sources that its table was made from.
-            let is_built_on =
-                !is_new(short) && new.reads_table(before.table) && old.is_based_on(before.table);
-            !is_built_on && reads.iter().all(|it| it.table != before.table)
-        };
+        let has_given_way = |before: &Version| reads.iter().all(|it| it.table != before.table);
         let is_made_up_for = |before: &Version| {
             reads.iter().any(|it| it.dataset == short.dataset && rows(it) >= rows(before))
         };
@@ -156,7 +157,12 @@ impl Swap<'_> {
                     && !it.lacks_rows(block, it.present(self.tables))
             })
         };
-        let mut fuller = exports().filter(|it| rows(it) > rows(short) && !is_meant_to_fall(it));
+        // A rerun may leave out one that gave nothing, as it could be of any dataset.
+        let counts = |it: &Version| {
+            new.reads_table(it.table) || old.givers.iter().any(|giver| giver.table == it.table)
+        };
+        let mut fuller =
+            exports().filter(|it| rows(it) > rows(short) && counts(it) && !is_meant_to_fall(it));
         if fuller.any(|it| has_fallen(it) && !has_look_alike(it)) {
             return Some("the export that was read before had more rows");
         }

@@ -71,10 +71,9 @@ pub fn replacement(tables: &[Table], table: usize, new: &Content, bundle: usize)
         reads.iter().unique_by(|it| it.table).map(|it| it.dataset as usize).sorted().collect_vec()
     };
     // One of its imports is read once more, perhaps in the place of another.
-    let may_overwrite = datasets(&old.reads).len() > 1
-        && ((0..2).any(|it| new.paths[it] > old.paths[it])
-            || old.reads.iter().any(|it| new.paths_of(it.table) > old.paths_of(it.table)))
-        && new.rows != old.rows;
+    let reads_again = (0..2).any(|it| new.paths[it] > old.paths[it])
+        || old.reads.iter().any(|it| new.paths_of(it.table) > old.paths_of(it.table));
+    let may_overwrite = datasets(&old.reads).len() > 1 && reads_again && new.rows != old.rows;
     let has_same_input = datasets(&needed) == datasets(&new.reads)
         && !may_overwrite
         && needed.iter().all(|before| new.reads.iter().any(|now| follows(now, before)))
@@ -83,7 +82,7 @@ pub fn replacement(tables: &[Table], table: usize, new: &Content, bundle: usize)
     // Where one source has rows and another may have a hole, fewer rows can mean either.
     let is_ambiguous = |block: u32| {
         new.reads.iter().any(|it| it.block(block).may_be_doubted())
-            && old.reads.iter().any(|it| it.block(block).rows > 0)
+            && (reads_again || old.reads.iter().any(|it| it.block(block).rows > 0))
             && (is_uncountable || new.rows_in(block) < old.rows_in(block))
     };
     if !has_same_input || blocks.into_iter().any(is_ambiguous) {
@@ -109,7 +108,12 @@ fn is_whole(version: &Version, blocks: Range<u32>) -> bool {
         !version.block(before).is_exported && version.block(blocks.start).may_be_doubted()
     });
     let blocks = version.blocks(blocks);
+    // Nor that an earlier export reaches into this bundle, if its rows end before it.
+    let first_named = blocks.iter().position(|it| it.is_named).filter(|it| *it > 0);
+    let begins_late =
+        first_named.is_some_and(|at| blocks[..at].iter().all(|it| it.rows == 0 && !it.is_vouched));
     !continues_a_hole
+        && !begins_late
         && blocks.iter().all(|it| it.is_exported)
         && (blocks.iter().any(|it| it.rows > 0) || blocks.iter().all(|it| it.is_vouched))
 }

@@ -41,7 +41,7 @@ pub struct Block {
     /// Or of an earlier version, from which no row was taken.
     was_vouched: bool,
     /// The names of numbered parts include it, so rows can be missing only with a whole part.
-    is_named: bool,
+    pub is_named: bool,
     silence: Silence,
 }
 

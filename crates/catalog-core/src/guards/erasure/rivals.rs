@@ -5,6 +5,7 @@
 //! rivalry only says what has to be compared.
 
 use std::collections::BTreeSet;
+use std::sync::LazyLock;
 
 use itertools::{Itertools, iproduct};
 use rebundle_model::TableId;
@@ -41,9 +42,6 @@ pub struct Casts<'a> {
     pub are_alike: &'a dyn Fn(TableId, TableId) -> bool,
 }
 
-/// The rows, or a held column and one that the new rows have in its place.
-type Place<'a> = Option<[&'a String; 2]>;
-
 impl Casts<'_> {
     pub fn rivalries(&self) -> Vec<Rivalry> {
         let Self { before, now, .. } = *self;
@@ -52,67 +50,133 @@ impl Casts<'_> {
         }
         let [had, has] = [before, now]
             .map(|it| BTreeSet::from_iter(it.values().flat_map(|it| it.columns.keys())));
-        let mut found = self.in_place(None, &[]);
+        let mut found = Place::of(self, None).rivalries(&[]);
         // A column that is no longer written does not count, unless it may have been renamed.
         for &column in &had {
             let heirs = match has.contains(column) {
                 true => vec![column.clone()],
                 false => has.difference(&had).map(|it| it.to_string()).collect(),
             };
-            found.extend(heirs.iter().flat_map(|it| self.in_place(Some([column, it]), &heirs)));
+            for heir in &heirs {
+                found.extend(Place::of(self, Some([column, heir])).rivalries(&heirs));
+            }
         }
         found
     }
+}
 
-    fn in_place(&self, place: Place, heirs: &[String]) -> Vec<Rivalry> {
-        let (before, now, nothing) = (self.before, self.now, Role::default());
+/// The rows, or one column.
+struct Place<'a> {
+    casts: &'a Casts<'a>,
+    /// Its held name, and its new one.
+    column: Option<[&'a String; 2]>,
+    /// The imports behind the held rows, and behind the new ones.
+    olds: Vec<Change<'a>>,
+    news: Vec<Change<'a>>,
+}
+
+impl<'a> Place<'a> {
+    fn of(casts: &'a Casts, column: Option<[&'a String; 2]>) -> Self {
+        static NOTHING: LazyLock<Role> = LazyLock::new(Role::default);
         let change = |import: &TableId| {
-            let [was, is] = [before, now].map(|it| it.get(import).unwrap_or(&nothing));
-            let (had, has) = place.map_or((was.rows, is.rows), |[old, new]| {
+            let [was, is] = [casts.before, casts.now].map(|it| it.get(import).unwrap_or(&NOTHING));
+            let (had, has) = column.map_or((was.rows, is.rows), |[old, new]| {
                 (was.columns.get(old).copied(), is.columns.get(new).copied())
             });
             Change { import: *import, was, is, had, has }
         };
-        let [olds, news] = [before, now].map(|it| it.keys().map(change).collect_vec());
-        let has_newcomer = news.iter().any(Change::is_newcomer);
-        let has_added = news.iter().any(Change::is_added);
-        let (is_column, is_renamed) = (place.is_some(), place.is_some_and(|[old, new]| old != new));
+        let [olds, news] = [casts.before, casts.now].map(|it| it.keys().map(change).collect());
+        Self { casts, column, olds, news }
+    }
+
+    fn rivalries(&self, heirs: &[String]) -> Vec<Rivalry> {
+        let pairs = iproduct!(&self.olds, &self.news).filter(|(old, new)| {
+            old.import != new.import
+                && match (old.is_gone(), new.is_added()) {
+                    (true, _) => self.is_left_without(new, old),
+                    (false, true) => self.is_added_over(new, old),
+                    (false, false) => self.is_moved_over(new, old),
+                }
+        });
         let rivalry = |(old, new): (&Change, &Change)| {
-            let is_rival = if old.is_gone() {
-                let fills_in = new.has.is_some() || !has_newcomer;
-                // One that has chosen the rows may have chosen any of their values.
-                let had_a_part = gives(old.had) || gives(old.was.rows) && !is_renamed;
-                let is_peer = old.had.is_some() && new.has.is_some() && !gives(new.has);
-                (had_a_part && fills_in || is_peer || old.had.is_some() && new.is_newcomer())
-                    && (!is_renamed || new.has.is_some() && (new.is_added() || new.had.is_some()))
-            } else if new.is_added() {
-                new.gains_on(old) && (!is_column || old.may_give_way())
-            } else {
-                let came_later = new.was.steps < old.was.steps;
-                let is_suspect = || came_later && (self.are_alike)(old.import, new.import);
-                (self.builds_on_held || has_added && came_later)
-                    && is_column
-                    && new.is_moved_in()
-                    && has_values(old.had)
-                    && (!has_values(old.has) || is_suspect())
-            };
-            if !is_rival || old.import == new.import {
-                return None;
-            }
             // As by an upsert in two steps, which first deletes and then inserts.
-            let is_exact = old.had.is_some_and(|it| it.is_thinned) && new.is_newcomer();
-            let stake = place.map_or(Stake::Rows, |[column, _]| Stake::Values {
+            let is_exact =
+                old.had.is_some_and(|it| it.is_thinned) && !old.is_gone() && new.is_newcomer();
+            let stake = self.column.map_or(Stake::Rows, |[column, _]| Stake::Values {
                 column: column.clone(),
                 heirs: heirs.into(),
-                is_exact: is_exact && !old.is_gone(),
+                is_exact,
             });
             let is_ousted = old.had.is_some()
                 && old.has.is_none()
-                && (old.is_gone() || !is_renamed)
-                && (is_column || new.is_newcomer());
-            Some(Rivalry { old: old.import, new: new.import, stake, is_ousted })
+                && (old.is_gone() || !self.is_renamed())
+                && (self.column.is_some() || new.is_newcomer());
+            Rivalry { old: old.import, new: new.import, stake, is_ousted }
         };
-        iproduct!(&olds, &news).filter_map(rivalry).collect()
+        pairs.map(rivalry).collect()
+    }
+
+    fn is_renamed(&self) -> bool {
+        self.column.is_some_and(|[old, new]| old != new)
+    }
+
+    /// A dropped import is missed beside all that remain. Where another comes in its place, it is missed
+    /// only beside those that have a part there.
+    fn is_left_without(&self, new: &Change, old: &Change) -> bool {
+        let (weight, takes_part) = (Weight::of(old.had), new.has.is_some());
+        if self.is_renamed()
+            && !(old.had.is_some() && takes_part && (new.is_added() || new.had.is_some()))
+        {
+            return false;
+        }
+        // More than a filter has chosen the rows, and so may have chosen any of their values.
+        let was_a_base = old.was.shapes_rows()
+            && (!old.was.columns.is_empty() || new.is.shapes_rows() && !new.was.shapes_rows());
+        if weight >= Weight::Keys || was_a_base {
+            return takes_part || !self.news.iter().any(Change::is_newcomer);
+        }
+        weight == Weight::Repeats && (new.is_newcomer() || Weight::of(new.has) == weight)
+    }
+
+    /// It gains on an import that gives way. One that only repeats rows takes nothing from a weightier one.
+    fn is_added_over(&self, new: &Change, old: &Change) -> bool {
+        old.had.is_some()
+            && Weight::of(new.has) >= Weight::of(old.has).clamp(Weight::Repeats, Weight::Keys)
+            && (old.has.is_none() || new.enters() || new.gain() > old.gain())
+            && (self.column.is_none() || old.may_give_way())
+    }
+
+    /// An update puts one column in the place of another. Or it mixes into a column what may be a later
+    /// export of that column's import.
+    fn is_moved_over(&self, new: &Change, old: &Change) -> bool {
+        let came_later = new.was.steps < old.was.steps;
+        let may_update =
+            self.casts.builds_on_held || came_later && self.news.iter().any(Change::is_added);
+        may_update
+            && new.is.steps > new.was.steps
+            && new.enters()
+            && [new.has, old.had].map(Weight::of) == [Weight::Values; 2]
+            && (old.fades() || came_later && (self.casts.are_alike)(old.import, new.import))
+    }
+}
+
+/// The most that an import can have given to a place. The rows have no values.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Weight {
+    Nothing,
+    Repeats,
+    Keys,
+    Values,
+}
+
+impl Weight {
+    fn of(share: Option<Share>) -> Self {
+        match share {
+            None => Self::Nothing,
+            Some(Share { paths: 0, .. }) => Self::Repeats,
+            Some(Share { has_values: false, .. }) => Self::Keys,
+            Some(_) => Self::Values,
+        }
     }
 }
 
@@ -125,14 +189,6 @@ struct Change<'a> {
     has: Option<Share>,
 }
 
-fn gives(share: Option<Share>) -> bool {
-    share.is_some_and(|it| it.paths > 0)
-}
-
-fn has_values(share: Option<Share>) -> bool {
-    share.is_some_and(|it| it.has_values)
-}
-
 impl Change<'_> {
     fn is_added(&self) -> bool {
         self.is.paths > self.was.paths
@@ -143,35 +199,26 @@ impl Change<'_> {
     }
 
     fn enters(&self) -> bool {
-        let weight = |share: Option<Share>| share.map(|it| (it.paths > 0, it.has_values));
-        weight(self.has) > weight(self.had)
+        Weight::of(self.has) > Weight::of(self.had)
+    }
+
+    fn fades(&self) -> bool {
+        Weight::of(self.has) < Weight::of(self.had)
     }
 
     fn is_newcomer(&self) -> bool {
         self.is_added() && self.enters()
     }
 
-    /// By a further run, as when an update puts one column in the place of another.
-    fn is_moved_in(&self) -> bool {
-        self.is.steps > self.was.steps && self.enters() && has_values(self.has)
+    /// In paths to this place.
+    fn gain(&self) -> i128 {
+        let [had, has] = [self.had, self.has].map(|it| i128::from(it.map_or(0, |it| it.paths)));
+        has - had
     }
 
-    /// In a column. One that a rerun reads for it as before does not, whatever is read beside it.
+    /// One that a rerun reads for a column as before does not, whatever is read beside it.
     fn may_give_way(&self) -> bool {
-        self.had.zip(self.has).is_none_or(|(had, has)| {
-            has.paths < had.paths
-                || had.has_values && !has.has_values
-                || has.exposures > had.exposures
-        })
-    }
-
-    /// One that only repeats rows takes nothing from one that still gives values.
-    fn gains_on(&self, old: &Self) -> bool {
-        let paths = |share: Option<Share>| i128::from(share.map_or(0, |it| it.paths));
-        let gain = |it: &Self| paths(it.has) - paths(it.had);
-        self.has.is_some()
-            && old.had.is_some()
-            && (gives(self.has) || !gives(old.has))
-            && (old.has.is_none() || self.enters() || gain(self) > gain(old))
+        let [had, has] = [self.had, self.has].map(|it| it.map(|it| it.exposures));
+        self.fades() || self.gain() < 0 || has > had
     }
 }

@@ -65,6 +65,12 @@ impl Replacement<'_> {
         own.any(|it| has > had || self.casts[1].contains_key(&it.old))
     }
 
+    /// Whether this new `cast` reads once more an import that shapes its rows.
+    fn adds_a_path(&self, cast: &Cast) -> bool {
+        let had = |import| self.casts[0].get(import).map_or(0, |it| it.paths);
+        cast.iter().any(|(import, role)| role.shapes_rows() && role.paths > had(import))
+    }
+
     /// The readings whose censuses [`Self::judge`] needs. Most bundles need none.
     pub fn needs(&self) -> Vec<&Reading> {
         let Self { before, now, latest, .. } = self;
@@ -79,7 +85,7 @@ impl Replacement<'_> {
             || before.is_empty()
             || is_as_before
                 && (trust >= Trust::Sure && latest.is_empty()
-                    || before.len() == 1
+                    || before.len() == 1 && !self.adds_a_path(self.casts[1])
                     || self.has_same_root);
         if is_safe { Vec::new() } else { before.iter().chain(now).chain(latest).collect() }
     }
@@ -137,8 +143,8 @@ impl Replacement<'_> {
             |it: &&Case| self.casts[1].get(&it.input.reading.import).is_none_or(Role::shapes_rows);
         // From the same rows only the functions differ, and no hole is the cause if there are fewer.
         let shaping = cases.iter().filter(|it| shapes_rows(it) && !self.has_same_root);
-        let has_new = shaping.clone().any(|it| it.is_new);
-        let watches = shaping.map(|it| it.watch_of_holes(has_new));
+        let is_added = self.adds_a_path(&cast);
+        let watches = shaping.map(|it| it.watch_of_holes(is_added));
         let watches = watches.chain(cases.iter().flat_map(Case::watches_of_rivals));
         let watches = watches.filter(|it| !it.shortfall.blocks.is_empty());
         let watches = watches.sorted_by_key(|it| was_read(&it.shortfall)).collect_vec();

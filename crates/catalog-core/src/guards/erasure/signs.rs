@@ -48,19 +48,22 @@ impl Case<'_> {
         self.shortfall(Sign::FewerRows, span(&blocks))
     }
 
-    /// Nor than one with much the same columns that it ousts. The output would show that too, but later.
+    /// Nor may a new one have fewer than one with its columns that it ousts. That is the commonest loss, and
+    /// the output would show it only after the work.
     fn displacements(&self) -> impl Iterator<Item = Shortfall> {
-        self.ousted().filter(|was| was.reading.is_like(self.input.reading)).map(|was| {
-            let blocks = self.open_where(|at| self.falls_below(was, at));
-            self.shortfall(Sign::InPlaceOf(was.reading.name.clone()), span(&blocks))
-        })
+        self.ousted().filter(|was| self.is_new && was.reading.is_like(self.input.reading)).map(
+            |was| {
+                let blocks = self.open_where(|at| self.falls_below(was, at));
+                self.shortfall(Sign::InPlaceOf(was.reading.name.clone()), span(&blocks))
+            },
+        )
     }
 
     /// For one that shapes the rows. The target may not get fewer where it is unsure or out of date.
-    /// Beside a new input, that goes for a total under a block in which no input had rows too.
-    pub fn watch_of_holes(&self, has_new: bool) -> Watch {
+    /// If one `is_added`, that goes for a total under a block in which no input had rows too.
+    pub fn watch_of_holes(&self, is_added: bool) -> Watch {
         let is_doubted = |at: usize| self.at(at).is_unsure || self.at(at).has_grown;
-        let blocks = match has_new {
+        let blocks = match is_added {
             true => self.set(self.unvouched().filter(|at| is_doubted(*at))),
             false => self.open_where(is_doubted),
         };

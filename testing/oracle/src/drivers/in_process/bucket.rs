@@ -10,7 +10,7 @@ use object_store::memory::InMemory;
 use object_store::{ObjectStore, ObjectStoreExt};
 use rebundle_catalog_core::{Lookup, Sighting};
 use rebundle_model::census::RowCounts;
-use rebundle_model::inspection::{Difference, Side, Sides, Survival};
+use rebundle_model::inspection::{Difference, Side, Sides};
 use rebundle_model::job::DataFile;
 use rebundle_model::table::SourceFile;
 use rebundle_model::{BlockRange, BundleId, Problem};
@@ -82,14 +82,16 @@ impl Bucket {
         let both = [&sides.held, &sides.new].map(rows);
         let [held, new] =
             both.each_ref().map(|it| RowCounts::of(it.iter().map(|it| (it.block.into(), 1))));
-        let fails = |Survival { held, is_exact, .. }: &Survival| {
+        let keeps = |names: &[&str], is_exact: bool| {
+            let has = |name| names.contains(&name);
             let value =
-                |it: &&Row| (it.block, if held.name == "v" { it.value } else { it.index.into() });
+                |it: &&Row| (it.block, has("k").then_some(it.index), has("v").then_some(it.value));
             let [held, new] = both.each_ref().map(|it| it.iter().map(value).counts());
-            held.iter().any(|(value, times)| new.get(value) < Some(times))
-                || *is_exact && held != new
+            held == new || !is_exact && held.iter().all(|(it, times)| new.get(it) >= Some(times))
         };
-        let column = sides.columns.iter().position(fails);
+        let names = sides.columns.iter().map(|it| &*it.held.name).collect_vec();
+        let column = sides.columns.iter().position(|it| !keeps(&[&it.held.name], it.is_exact));
+        let column = column.or((names.len() > 1 && !keeps(&names, false)).then_some(0));
         Difference::Found { fewer_rows: new.fewer_than(&held), column }
     }
 

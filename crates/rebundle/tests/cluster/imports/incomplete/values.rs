@@ -79,3 +79,35 @@ fn python_adds_a_column_from_any_export_beside_values_of_any_type_and_changes_no
     update("it").exits(0);
     runs(&cluster, &wide.replace(" from logs", ", null::bigint as seen from logs"), "wide");
 }
+
+#[test]
+fn values_that_are_there_in_other_rows_do_not_count() {
+    let cluster = decoded();
+    let turned: Column = ("log_index", |_, index| 5 - index);
+    write_logs(&cluster, "turned/data", &logs(0..3000, 6), &[turned, N]);
+    cluster.ok("import turned turned");
+    runs(&cluster, "select * from logs", "both");
+    spares(&cluster, "select * from turned", "both", 1, "would get other values");
+    runs(&cluster, &format!("{COPY} turned"), "t");
+}
+
+#[test]
+fn one_changed_value_is_found_among_more_than_a_slot_can_hold() {
+    let cluster = decoded_with("--slot-memory 256MiB");
+    import(&cluster, "short", &logs(0..3000, 4), "");
+    let wide = "select block_number, n * 100 + i as n from logs, unnest(range(100)) r(i)";
+    runs(&cluster, wide, "wide --blocks 0:1000");
+    let update = |n: &str| {
+        format!(
+            "select block_number, coalesce({n}, c.n) as n from wide w \
+             left join ({TOTAL} short group by 1) c using (block_number) union all {COPY} short"
+        )
+    };
+    let into = "run f.sql --per-bundle --into wide --blocks 0:1000";
+    for lost in [7, 8, 9] {
+        cluster.write("f.sql", update(&format!("nullif(w.n, {lost})")));
+        cluster.run(into).exits(1).says("column `n`");
+    }
+    cluster.write("f.sql", update("w.n"));
+    cluster.ok(into);
+}
