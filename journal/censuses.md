@@ -64,7 +64,7 @@ Each pair has the same records. We refuse, and `import --blocks` is the way on.
 | The first block of a fork has no logs | The new export lacks that block |
 | A table filters more, after its sparse inner join has changed | That join had kept the rows in its hole before |
 
-Five more pairs involved updates, and [their columns' imports](column-roles.md) now tell them apart.
+Five more pairs involved updates, and [their columns' imports](column-roles.md) now tell them apart. [The output](surviving-values.md) tells the first pair here apart.
 The refusals that we reproduced are [open](bugs/sound-runs-look-like-losses.md).
 
 ## Where the facts are kept

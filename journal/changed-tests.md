@@ -83,6 +83,18 @@ file is now a cluster test, since the remedy is in the slot. No one else has rea
 `each_way_of_vouching_lets_a_smaller_export_take_over` lost its case of a range in a name. That case was a smaller export with a renamed
 column, which is the very loss that is now refused. For the same reason the oracle's `may_be_a_partition` no longer asks for equal columns.
 
+## With [the comparison of values](surviving-values.md)
+
+No one else has read these changes. [The oracle's page](oracle.md#after-values-were-compared) has those to its judge.
+
+| Test | Change |
+|---|---|
+| Many of `erasure/` and `imports/incomplete/` | A refusal that came at the submit now comes from the trial, with exit code 1. The table must still be unchanged |
+| `an_update_that_builds_on_its_tables_values...`, `an_update_may_add_another_dataset...` | **Weaker for plain work:** an update that adds an unvouched import to a total was accepted. It is now refused until that is vouched for |
+| `no_run_erases_the_rows_that_an_update_has_patched...`, `an_update_reads_no_short_export...` | **Weaker for plain work:** to drop a patch after a mend, or to go back to an equal export, the function must now keep the values |
+| `known_issue_a_fix_may_filter_by_joining_a_whole_export` | Its export had the other's counts, which now passes. It has other counts |
+| The harness of `erasure/` | Its tables have the columns that its flows name. Its files have no values, and count as changed unless a test says otherwise |
+
 ## Still on the clock
 
 - Most cluster tests give a sample 3 s. Three more that assert its rows now give it two minutes.

@@ -4,6 +4,8 @@
 of the table's source, and any other for an addition. So [totals fell](bugs/updates-lower-totals.md) when the names differed, and
 sound updates were refused when they did not.
 
+This is the design of 1d8bb01c, in which roles decided. Now they only say [which values to compare](surviving-values.md).
+
 ## What is recorded
 
 A SQL plan gives a function's *flow*: what each column is made from, what decides the rows, and whether a column builds on a source's

@@ -15,6 +15,8 @@ The scheduler keeps finished jobs unsealed, as the shrink guard does, and asks a
 call off while workers count. Jobs with unchanged rows are not asked about. `--skip-gaps` asks for whichever bundles can be written, so it
 has no trial.
 
+Workers now [compare values](surviving-values.md) too.
+
 The price is that such a run commits nothing before its last bundle, and that its files are counted again at the swap if ten minutes
 have passed. Neither was measured. Few runs pay it, since only imports that [shape the rows](column-roles.md) are watched: a sparse
 `LEFT JOIN` needs no trial.

@@ -14,7 +14,8 @@
 
 **Cause:** To the rule, each looks the same as a loss.
 
-**Fix:** [The columns' imports](../column-roles.md) ended those of left joins, dropped filters and lost files. The rest are
+**Fix:** [The columns' imports](../column-roles.md) ended those of left joins, dropped filters and lost files.
+[Comparing values](../surviving-values.md) ended those in which the table keeps them. The rest are
 [refused before any change](../output-trials.md). None loses a row, and the README gives a way on for each. In the last, `import --blocks` helps only if it names the whole
 bundle, which is untrue of a source that ends inside it.
 

@@ -1,0 +1,61 @@
+# Comparing a table's values
+
+## The problem
+
+[Roles](column-roles.md) decided from a plan and from counts whether a run takes anything away. The oracle and tests by hand found them wrong both ways.
+
+| They inferred | It went wrong for |
+|---|---|
+| Arithmetic builds on a column | `total + (new - total)` |
+| An import with a dropped one's columns and counts is its export | A table of corrections |
+| An import that fed no column only filtered | One whose blocks were the rows of a total |
+| An import that was read before is safe to read again | An inner join over a hole of one block |
+| Python, a `GROUP BY` or an earlier release may have overwritten any column | Every such function that only adds one |
+
+## The design
+
+Roles no longer decide. They say where one import may have taken another's place, and a worker finds out whether the table loses anything there.
+For a column, each held value must be in the same block of the new rows, at least as often. Rows without nulls must also keep those values together.
+So the trace of a plan knows no arithmetic, `CASE` or `coalesce` any more: only what a column depends on, and whether it is a plain copy.
+
+The worker hashes one column at a time into a map of counts. If the bundle's rows could outgrow a third of its memory, it makes several passes, each for a
+share of the hashes. Equal values share an entry, so a constant column does not skew them. A rerun on the same imports reads no census and compares
+no values, and rows with the held digest are never compared. The cost of a comparison was not measured.
+
+A new import now stands for an old one only if their counts are equal in every block, except where the old input had no rows. That replaced the matching
+by spare counts, whose chance matches had each needed a rule.
+
+## Options
+
+The figures are from 40 losing and 19 sound histories that an independent test wrote, on a cluster.
+
+| Design | Losses | Sound ones refused |
+|---|--:|--:|
+| Roles decide (1d8bb01c) | 2 | 14 |
+| **Roles choose, and values decide** (39c73b24) | 1 | 9 |
+
+The loss that stays drops an arm of a union beside vouched input, which is an [assumption](../docs/promises.md#assumptions).
+
+| Not chosen | Why not |
+|---|---|
+| No roles: compare every column whenever the imports differ | Not built. A fix to one joined column could not change another. And an update that moves a column over another has the same imports |
+| Compare every column that a new import enters | Tried, and not committed. Totals could not be run again over a second chain or a late shard. So an import that is still read for its column as before is taken not to give way |
+| Pass an import that has more rows in some block | Not built. Two exports that lack different shards each have, and so has a short one with a second chain in it |
+| Compare the two imports' values, to learn whether they are one dataset | Not built. Logs and transactions share their hashes, and two shards share no row. Any threshold between is another guess, and a wrong one loses rows |
+| Pass an import with other columns and one row in each block | Not built. It would end six of the nine refusals, and pass a renamed export that has kept one row of each block |
+| Leave even a plainly shorter export to the trial | It is the commonest loss, and a submit or `--dry-run` should name it at once |
+
+## The price
+
+The rule is no shorter. With its roles and the trace it has 1,672 lines for 1,654, and the comparison adds 176.
+
+An update that computes a column with an unvouched import, such as `value * price`, now needs `import --blocks`. Its plan has the same dependencies as
+`total + (new - total)`, and both change every value.
+
+## Wrong guesses
+
+| We thought | But |
+|---|---|
+| Each column can be compared alone | In seed 50024386 a row's index and its value both survived, in different rows |
+| A dropped import that shaped the rows may have chosen any value | A table below a rolled-back filter could not be made again. That holds only if it fed a column, or another takes over the rows |
+| A sole import cannot lose rows where it is unsure | A total stands under its bundle's first block, and a join to its own import dropped it there (51021412) |
