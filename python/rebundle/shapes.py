@@ -36,6 +36,7 @@ class ImportOptions(TypedDict, total=False):
     only: str
     blocks: Blocks | None
     append: bool
+    from_block: int
     replace: bool
     allow_duplicates: bool
     allow_missing_columns: bool

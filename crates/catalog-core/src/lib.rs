@@ -29,11 +29,12 @@ pub use commands::{
 };
 pub use guards::staged::{Lookup, Sighting};
 pub use guards::{chains, columns, erasure, redo};
-pub use lineage::{coverage, inputs};
+pub use lineage::{coverage, inputs, retracted};
 pub use machine::{Catalog, rehearse};
 pub use messages::{Action, CheckId, Event, Peer};
 pub use state::long_reads::{LongRead, LongReadResult, RECORDS_PER_TURN};
 pub use state::notes::{Note, Rare};
+pub use state::retractions::Retraction;
 #[cfg(feature = "sabotage")]
 pub use state::sabotage::Sabotage;
 pub use state::sabotage::Sabotaged;

@@ -6,7 +6,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use rebundle_catalog_core::censuses::Stamps;
 use rebundle_catalog_core::chains::{Check, Memo, refuse_broken_links};
 use rebundle_catalog_core::records::{Table, TableKind};
-use rebundle_catalog_core::{Records, Result, block_hashes, read};
+use rebundle_catalog_core::{Records, Result, block_hashes, read, retracted};
 use rebundle_model::api::tables::{Import, ImportFlags};
 use rebundle_model::chains::{ChainCheck, ChainQuestion};
 use rebundle_model::connection::KeyPair;
@@ -83,7 +83,10 @@ pub async fn of_submit(
 ) -> ApiResult<ChainCheck> {
     caller.require_scheduler()?;
     let checked = once_counted(&shared, move |records, check| {
-        check.submit(&question, target(records, &name)?.as_ref())
+        let target = target(records, &name)?;
+        let checked = check.submit(&question, target.as_ref())?;
+        let retracted = target.map(|it| retracted::beyond(records, &it, &question.reads.sources));
+        Ok(ChainCheck { retracted: retracted.transpose()?.unwrap_or_default(), ..checked })
     });
     Ok(Json(checked.await?))
 }

@@ -4,6 +4,7 @@
 //! import's revision is out of date, and the core refuses it.
 
 pub mod pages;
+mod retraction;
 
 use std::collections::HashMap;
 
@@ -35,7 +36,7 @@ pub async fn check(
     caller: &Caller,
     name: &TableName,
     mut import: Import,
-    flags: ImportFlags,
+    mut flags: ImportFlags,
 ) -> Result<Edit> {
     if flags.append && flags.replace {
         return Err(Problem::invalid("an import either appends or replaces").hint("choose one"));
@@ -48,7 +49,18 @@ pub async fn check(
         let problem = Problem::invalid(format!("{} belongs to a table that runs write", file.key));
         return Err(problem.hint("a run can read that table by its name, with no import"));
     }
-    let (table, previous) = current(shared, name).await?.unzip();
+    let (table, mut previous) = current(shared, name).await?.unzip();
+    let mut retraction = None;
+    if let Some(from) = flags.from_block {
+        let previous = Import::to_retract(previous.as_mut(), name)?;
+        let source = (table.as_ref().expect("it has a version"), previous);
+        retraction = Some(
+            retraction::apply(shared, caller, source, &mut import, (from, flags.replace)).await?,
+        );
+        (flags.append, flags.replace) = (true, false);
+    } else if let Some(previous) = previous.as_ref().filter(|_| flags.append) {
+        retraction::refuse_to_bring_back(previous, &import)?;
+    }
     if let Some(previous) = previous.as_ref().filter(|_| flags.append) {
         import = rebundle_sources::with_previous(import, previous)?;
     }
@@ -64,7 +76,8 @@ pub async fn check(
     let question = CheckImport { import, previous, flags, found };
     let (import, recount) =
         shared.inspector.ask_with(keys.clone(), Asker::User(caller.name()), question).await?;
-    let recount = Recount { rehashed, ..recount };
+    let recount =
+        Recount { rehashed, retracted: retraction.as_ref().map(|it| it.blocks), ..recount };
 
     let (new_table, coverage) = (TableId(Uuid::new_v4()), import.listing.coverage());
     let (id, census) = (table.as_ref().map_or(new_table, |it| it.id), CensusId(rand::random()));
@@ -83,7 +96,7 @@ pub async fn check(
     chains::refuse_discontinuity(shared, reader, source, version, change).await?;
     shared.inbox.commands(censuses::batches(id, changed)).await?;
     let mut import = Box::new(tokio::task::block_in_place(|| PagedImport::new(import))?);
-    import.pending = pending;
+    (import.pending, import.retraction) = (pending, retraction);
     Ok(Edit::Import {
         name: name.clone(),
         import,

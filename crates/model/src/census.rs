@@ -158,11 +158,25 @@ pub struct Census {
     /// Blocks that it lacks, or may.
     #[serde(default, skip_serializing_if = "BlockSet::is_empty")]
     pub unsure: BlockSet,
+    /// How often blocks of its bundle had been retracted.
+    #[serde(default)]
+    pub retractions: usize,
+}
+
+impl Census {
+    /// Takes away what it says of the blocks of its `bundle` from that one on.
+    pub fn retract(&mut self, bundle: BundleId, from: u64) {
+        let kept = (bundle.first_block()..from).zip(self.rows.unpack()).filter(|it| it.1 > 0);
+        self.rows = RowCounts::of(kept.collect::<Vec<_>>()).0.remove(&bundle).unwrap_or_default();
+        self.vouching = self.vouching.within(&crate::BlockRange { start: 0, end: from }.into());
+    }
 }
 
 /// What a pass over an import's files adds to the censuses of the version before.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Recount {
+    /// These blocks are taken away first.
+    pub retracted: Option<crate::BlockRange>,
     pub rows: RowCounts,
     /// In these bundles, `rows` are all the rows. In others, they are those of the new files.
     pub afresh: BundleSet,

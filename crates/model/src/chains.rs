@@ -146,6 +146,8 @@ pub struct ChainQuestion {
 /// The answer, unless it is that the run would replace another chain's rows.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChainCheck {
+    /// The blocks that the target has beyond its sources, and only from blocks that were retracted.
+    pub retracted: BlockSet,
     pub forks: Vec<Fork>,
     /// None if the run may replace any chain's rows.
     pub clearance: Option<Clearance>,

@@ -149,6 +149,11 @@ impl Coverage {
         Self::new(self.blocks.union(&other.blocks), self.known.union(&other.known))
     }
 
+    #[must_use]
+    pub fn without(&self, blocks: &BlockSet) -> Self {
+        Self::new(self.blocks.difference(blocks), self.known.difference(blocks))
+    }
+
     /// Of `bundles`, less `missing`.
     pub fn of(bundles: &BundleSet, missing: &BlockSet, unsure: &BlockSet) -> Self {
         let blocks = BlockSet::from(bundles).difference(missing);

@@ -32,6 +32,10 @@ impl Mandate {
         if let Self::User(ask) = self { Some(ask) } else { None }
     }
 
+    pub fn is_of_a_refresh(&self) -> bool {
+        self.ask().is_none_or(|it| it.is_claim)
+    }
+
     pub fn remaking(&self) -> Option<&Remaking> {
         if let Self::Refresh(remaking) = self { Some(remaking) } else { None }
     }
@@ -125,7 +129,24 @@ pub struct TablePlan {
     pub stale: u64,
     pub later: BlockSet,
     /// None while an input is stale. An error blocks the table.
-    pub passes: Result<Vec<Pass>, Problem>,
+    pub work: Result<Vec<Work>, Problem>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Work {
+    Pass(Box<Pass>),
+    Removal(Removal),
+}
+
+/// Bundles that a table is no longer to have.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Removal {
+    pub name: TableName,
+    /// That table, and then its sources, as the plan found them.
+    pub tables: Vec<(TableId, TableVersion)>,
+    /// As in a [`Premise`].
+    pub turn: u64,
+    pub bundles: BundleSet,
 }
 
 /// The stale bundles that have one recipe.

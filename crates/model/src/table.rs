@@ -1,5 +1,7 @@
 //! Tables as runs see them: a pinned version, and the files in it.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -7,7 +9,7 @@ use crate::api::tables::Import;
 use crate::census::Vouching;
 use crate::layout::UploadKey;
 use crate::schema::Columns;
-use crate::{BlockRange, BlockSet, BundleSet, Coverage, TableId, TableName};
+use crate::{BUNDLE_BLOCKS, BlockRange, BlockSet, BundleSet, Coverage, TableId, TableName};
 
 /// The block column of a lookup. That covers no bundle, and each of its files stands for blocks `0:0`.
 pub const NO_BLOCK_COLUMN: &str = "";
@@ -47,6 +49,17 @@ impl TablePin {
 }
 
 impl Import {
+    /// The present version of a source, unless no blocks could be retracted from it.
+    pub fn to_retract<'a>(
+        version: Option<&'a mut Self>,
+        name: &TableName,
+    ) -> Result<&'a mut Self, crate::Problem> {
+        version.filter(|it| !it.is_lookup()).ok_or_else(|| {
+            crate::Problem::invalid(format!("there is no source `{name}` with blocks to retract"))
+                .hint("leave out `--from-block`")
+        })
+    }
+
     pub fn is_lookup(&self) -> bool {
         self.block_column == NO_BLOCK_COLUMN
     }
@@ -80,7 +93,23 @@ pub struct SourceFile {
     pub origin: Origin,
 }
 
+/// Tells a file from others, wherever it is and whatever it is called.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct FileMark {
+    pub bytes: u64,
+    pub footer_crc: u32,
+    /// Of its [`Origin::chunk_crcs`].
+    pub chunks: u64,
+}
+
 impl SourceFile {
+    pub fn mark(&self) -> Option<FileMark> {
+        let mix = |all: u64, it: &u32| all.wrapping_mul(0x100_0000_01b3) ^ u64::from(*it);
+        let chunks = self.origin.chunk_crcs.iter().fold(0, mix);
+        Some(FileMark { bytes: self.bytes, footer_crc: self.footer_crc?, chunks })
+    }
+
     /// Whether only the digest in its key can show that it is damaged.
     pub fn is_unchecked_upload(&self) -> bool {
         self.rows > 0 && self.origin.chunk_crcs.is_empty() && UploadKey::parse(&self.key).is_some()
@@ -108,6 +137,10 @@ pub struct Origin {
     /// Imported under stored format 1, when nobody was asked what ClickHouse's columns hold.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_unchecked: bool,
+    /// Only in a task: the rows from this block on are not to be read.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(ignore)]
+    pub read_until: Option<u64>,
 }
 
 impl Origin {
@@ -131,6 +164,9 @@ pub struct Listing {
     /// Only in an import with `vouch`: what it vouches for, if not for all blocks that it is sure of.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub vouching: Option<Vouching>,
+    /// Files that an append leaves out, since `from_block` has retracted rows of theirs or taken only some.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub passed_over: Vec<FileMark>,
     /// Sorted by first block, and otherwise as they were named or written. This order defines
     /// positions in a bundle's input.
     pub files: Vec<SourceFile>,
@@ -140,12 +176,49 @@ impl Listing {
     pub fn new(coverage: &Coverage, mut files: Vec<SourceFile>) -> Self {
         files.sort_by_key(|file| file.blocks.start);
         let (missing, unsure) = (coverage.missing(), coverage.unsure());
-        Self { covered: coverage.blocks.bundles(), missing, unsure, vouching: None, files }
+        Self {
+            covered: coverage.blocks.bundles(),
+            missing,
+            unsure,
+            vouching: None,
+            passed_over: Vec::new(),
+            files,
+        }
     }
 
     /// Of bundles that lack no block.
     pub fn whole(covered: BundleSet, files: Vec<SourceFile>) -> Self {
         Self { covered, files, ..Self::default() }
+    }
+
+    /// Where the shortest ends inside a bundle, ends the others there too.
+    pub fn end_together(all: &mut [Arc<Self>]) {
+        let end_of = |it: &Arc<Self>| it.coverage().blocks.hull().map_or(0, |it| it.end);
+        let end = all.iter().map(end_of).min().unwrap_or(0);
+        for listing in all.iter_mut().filter(|it| end % BUNDLE_BLOCKS != 0 && end_of(it) > end) {
+            let mut files = listing.files.clone();
+            files.retain(|it| it.blocks.start < end);
+            files
+                .iter_mut()
+                .for_each(|it| it.origin.read_until = (it.blocks.end > end).then_some(end));
+            let later = BlockRange { start: end, end: u64::MAX }.into();
+            *listing = Arc::new(Self::new(&listing.coverage().without(&later), files));
+        }
+    }
+
+    /// Ends it at that block. Gives the files that `go`, whose earlier rows the `copies` have.
+    pub fn retract(
+        &mut self,
+        from: u64,
+        goes: impl Fn(&SourceFile) -> bool,
+        copies: Vec<SourceFile>,
+    ) -> Vec<SourceFile> {
+        let (Coverage { blocks, known }, earlier) =
+            (self.coverage(), BlockRange { start: 0, end: from }.into());
+        let (gone, kept): (Vec<_>, _) = self.files.drain(..).partition(goes);
+        let coverage = Coverage::new(blocks.intersection(&earlier), known.intersection(&earlier));
+        *self = Self::new(&coverage, [kept, copies].concat());
+        gone
     }
 
     pub fn coverage(&self) -> Coverage {

@@ -13,7 +13,7 @@ use rebundle_model::refresh::{Pass, PlanQuestion};
 use rebundle_model::{Problem, ProblemKind, RunId, TableName, UserName};
 use rebundle_node::{State, Turns, now};
 use rebundle_scheduler_core::Command;
-use rebundle_scheduler_core::refresh::{self, Refresh};
+use rebundle_scheduler_core::refresh::{self, Refresh, Steps};
 use tokio::sync::{Mutex, watch};
 use tokio::time::{sleep, timeout};
 
@@ -176,10 +176,18 @@ impl Refreshes {
                 let covered: BTreeSet<&TableName> = covered.collect();
                 writers.retain(|_, table| covered.contains(table));
                 let busy = writers.values().cloned().collect();
-                let starts = self.change(machine, |it| it.advance(now().wall, plan, &busy)).await?;
+                let Steps { runs: starts, removals } =
+                    self.change(machine, |it| it.advance(now().wall, plan, &busy)).await?;
                 waits_for =
                     writers.into_keys().chain(starts.iter().map(|it| it.0.clone())).collect();
                 self.start(machine, starts).await?;
+                for removal in &removals {
+                    self.submitter.remove(removal).await?;
+                }
+                if !removals.is_empty() {
+                    waits_for.clear();
+                    continue;
+                }
             }
             if machine.durable.borrow().status().state.has_ended() {
                 return Ok(());

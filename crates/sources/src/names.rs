@@ -5,6 +5,7 @@
 
 use std::sync::LazyLock;
 
+use rebundle_model::table::SourceFile;
 use rebundle_model::{BUNDLE_BLOCKS, BlockRange};
 use regex::Regex;
 
@@ -22,6 +23,25 @@ pub struct Named<'a> {
     pub dataset: &'a str,
     /// What follows the range.
     pub rest: &'a str,
+}
+
+impl Named<'_> {
+    /// A name beside its own `path` for a file that has only its rows of these blocks.
+    pub fn within(&self, blocks: BlockRange, path: &str) -> String {
+        let (start, end) = (self.blocks.start.max(blocks.start), self.blocks.end.min(blocks.end));
+        let (folder, range) =
+            (path.rsplit_once('/').map_or(".", |it| it.0), format!("{start}_to_{}", end - 1));
+        match TO.is_match(path) {
+            true => format!("{folder}/{}{range}{}", self.dataset, self.rest),
+            false => format!("{folder}/{range}.parquet"),
+        }
+    }
+}
+
+/// Whether a listed file has rows from that block on, or its name says that it may.
+pub fn reaches(file: &SourceFile, block: u64) -> bool {
+    let named = parse(file.origin.name.as_ref().unwrap_or(&file.key)).map(|it| it.blocks);
+    file.blocks.end > block || named.is_some_and(|it| it.overlaps(file.blocks) && it.end > block)
 }
 
 fn pattern(text: &str) -> Regex {

@@ -7,18 +7,23 @@ mod csv;
 mod destination;
 mod find;
 mod lakes;
+mod retraction;
 mod upload;
 mod wanted;
 
+use std::mem::take;
+
 use itertools::Itertools;
 use rebundle_model::api::drafts::{Draft, DraftOptions, DraftRequest, StoredFile};
-use rebundle_model::api::tables::TableSummary;
+use rebundle_model::api::tables::{Import, TableSummary};
 use rebundle_model::table::NO_BLOCK_COLUMN;
 use rebundle_model::{BlockSet, TableName};
 use rebundle_sources::draft::{self, Found};
+use rebundle_sources::names::reaches;
 use serde::Serialize;
 
 pub use self::destination::Destination;
+use self::retraction::Cut;
 use crate::steps::Progress;
 
 /// Where the files are, and the [`DraftOptions`].
@@ -53,7 +58,7 @@ pub async fn import(
     options: &ImportOptions,
     progress: &dyn Progress,
 ) -> anyhow::Result<Imported> {
-    let (revision, previous) = cluster.current(table).await?;
+    let (revision, mut previous) = cluster.current(table).await?;
     let earlier = previous.as_ref().map(|it| &it.block_column);
     let block_column = options.draft.block_column.as_ref().or(earlier);
     let is_lookup = block_column.is_some_and(|it| it == NO_BLOCK_COLUMN);
@@ -65,9 +70,24 @@ pub async fn import(
         let earlier = earlier.map_or(&[][..], |it| &it.columns);
         csv::convert(&mut found, earlier, folder.path()).await?;
     }
-    let (mut flags, options) = (options.draft.flags, options.draft.clone());
+    let (mut flags, mut options) = (options.draft.flags, options.draft.clone());
+    let (mut cut, mut copies) = (None, Vec::new());
+    if let Some(from) = flags.from_block {
+        let previous = Import::to_retract(previous.as_mut(), table)?;
+        let cut = cut.insert(Cut::at(from, cluster.buckets(), previous, found).await?);
+        found = take(&mut cut.found);
+        copies = cluster.place(table, (false, revision), take(&mut cut.copies), progress).await?;
+        previous.listing.retract(from, |it| reaches(it, from), copies.clone());
+        options.blocks.iter_mut().for_each(|it| it.start = it.start.max(from));
+        (options.flags.append, options.flags.replace) = (true, false);
+    } else if let Some(Import { listing, block_column, .. }) =
+        previous.as_ref().filter(|_| flags.append)
+    {
+        found = retraction::without(found, listing.passed_over.clone(), block_column).await?;
+    }
 
     let draft = if let Ok(Some(bucket)) = found.iter().map(|it| it.bucket.clone()).all_equal_value()
+        && cut.is_none()
     {
         let files = found.into_iter().map(stored).collect();
         cluster.draft(table, DraftRequest { bucket, files, options }).await?
@@ -84,7 +104,9 @@ pub async fn import(
         draft::finish(draft, cluster.place(table, (is_new, revision), files, progress).await?)
     };
 
-    let Draft { import, partial_columns, bundles_dropped, unplaced } = draft;
+    let Draft { mut import, partial_columns, bundles_dropped, unplaced } = draft;
+    import.listing.files.extend(copies);
+    import.listing.passed_over.extend(cut.iter().flat_map(|it| &it.passed_over));
     let table = cluster.record(table, &import, flags, revision).await?;
     let coverage = import.listing.coverage();
     let (gaps, holes, partial) = (coverage.blocks.gaps(), coverage.missing(), coverage.partial());

@@ -6,13 +6,14 @@
 use std::iter::zip;
 
 use itertools::Itertools;
-use rebundle_model::census::{BlockCounts, Census, Recount, Vouching};
-use rebundle_model::{BlockSet, BundleId, Coverage, TableId};
+use rebundle_model::census::{BlockCounts, Census, Recount, RowCounts, Vouching};
+use rebundle_model::{BlockSet, BundleId, BundleSet, Coverage, Problem, TableId};
 
 use crate::lineage::coverage;
 pub use crate::state::censuses::{CensusId, Stamp, Stamps, Trust};
 use crate::state::keys;
 use crate::state::records::Table;
+use crate::state::retractions::Retractions;
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
 use crate::{Command, Records, Result};
@@ -43,10 +44,12 @@ pub fn plan(
     recount: Recount,
     id: CensusId,
 ) -> Result<(Vec<NewCensus>, Stamps)> {
-    let Recount { mut rows, afresh, rehashed, vouching, withdrawn, replaces } = recount;
+    let Recount { mut rows, afresh, rehashed, vouching, withdrawn, replaces, retracted } = recount;
     let (covered, known) = (coverage.blocks.bundles(), &coverage.known);
     let (mut stamps, mut was_known) = (Stamps::default(), BlockSet::default());
+    let (mut earlier, cut) = (Retractions::default(), BundleSet::covering(retracted));
     if let Some(table) = previous {
+        earlier = Retractions::load(records, table.id)?;
         coverage::retained(records, table.id, table.version)?;
         stamps = Stamps::load(records, table.id, table.version)?.within(&covered);
         was_known = coverage::of(records, table)?.known;
@@ -54,7 +57,7 @@ pub fn plan(
     let claimed = vouching.whole.union(&vouching.where_rows).union(&vouching.named).bundles();
     let touched = [
         rows.0.keys().copied().collect(),
-        afresh.union(&rehashed),
+        afresh.union(&rehashed).union(&cut),
         withdrawn.bundles(),
         known.union(&was_known).difference(&known.intersection(&was_known)).bundles(),
         claimed.difference(&stamps.with_trust(Trust::Vouched)),
@@ -76,7 +79,12 @@ pub fn plan(
                 uncounted.extend(added.map(|_| (bundle.blocks(), stamp)));
                 continue;
             }
-            let (was_uncounted, old) = (old == Some(None), old.flatten());
+            let (was_uncounted, mut old) = (old == Some(None), old.flatten());
+            if let Some((old, blocks)) =
+                old.as_mut().zip(retracted).filter(|_| cut.contains(bundle))
+            {
+                old.retract(bundle, blocks.start);
+            }
             let kept = old.iter().filter(|_| !is_afresh).map(|it| &it.rows);
             let rows: BlockCounts = kept.chain(&added).sum();
             let carried = match &old {
@@ -86,7 +94,8 @@ pub fn plan(
             };
             let carried = carried.within(&BlockSet::from(bundle.blocks()).difference(&withdrawn));
             let vouching = vouching.within(&bundle.blocks().into()).union(&carried);
-            let census = census(bundle, rows, &vouching, known);
+            let retractions = earlier.count_in(bundle) + usize::from(cut.contains(bundle));
+            let census = Census { retractions, ..census(bundle, rows, &vouching, known) };
             if old.as_ref() != Some(&census) || rehashed.contains(bundle) {
                 changed.push(NewCensus { id, bundle, census });
             }
@@ -125,7 +134,34 @@ pub(super) fn census(
 ) -> Census {
     let blocks = BlockSet::from(bundle.blocks());
     let unsure = blocks.difference(known);
-    Census { rows, vouching: vouching.within(&blocks.difference(&unsure)), unsure }
+    Census { rows, vouching: vouching.within(&blocks.difference(&unsure)), unsure, retractions: 0 }
+}
+
+/// Refuses unless these `rows` are what a source has in `bundles`, before that block.
+pub fn refuse_other_rows(
+    records: &dyn Records,
+    source: &Table,
+    bundles: &BundleSet,
+    rows: &RowCounts,
+    before: u64,
+) -> Result<()> {
+    let stamps = Stamps::load(records, source.id, source.version)?;
+    for (bundle, stamp) in bundles.iter().filter_map(|it| Some((it, stamps.at(it)?))) {
+        let Some(census) = records.find(&keys::census(source.id, stamp.census, bundle))? else {
+            continue;
+        };
+        let both =
+            zip(census.rows.unpack(), rows.0.get(&bundle).cloned().unwrap_or_default().unpack());
+        if let Some((block, (had, has))) =
+            zip(bundle.first_block()..before, both).find(|(_, (a, b))| a != b)
+        {
+            let message =
+                format!("the files have {has} rows of block {block}, and the source has {had}");
+            return Err(Problem::conflict(message)
+                .hint(format!("if that block has changed too, pass `--from-block {block}`")));
+        }
+    }
+    Ok(())
 }
 
 /// The commands that store an import's censuses.

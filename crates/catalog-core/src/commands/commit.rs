@@ -262,19 +262,7 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
         let table = self.tables.get_mut(&run.opened.table).expect("an open job has a table");
         progress.guard =
             progress.guard.map(|it| it.after_swap(replaced.as_ref(), content.as_ref()));
-        let totals = &mut table.totals;
-        if let Some(old) = replaced.as_ref().and_then(|held| held.content.as_ref()) {
-            totals.bundles -= 1;
-            totals.files -= old.files.len() as u64;
-            totals.rows -= old.rows();
-            totals.bytes -= old.bytes();
-        }
-        if let Some(new) = &content {
-            totals.bundles += 1;
-            totals.files += new.files.len() as u64;
-            totals.rows += new.rows();
-            totals.bytes += new.bytes();
-        }
+        table.totals.swap(replaced.as_ref().and_then(|it| it.content.as_ref()), content.as_ref());
         let mut seq = run.opened.seq;
         if let Some(terms) = &run.remakes {
             seq = replaced.iter().map(|it| it.seq).fold(terms.remade.recipe[0], Ord::max);

@@ -16,6 +16,7 @@ pub mod late_counts;
 pub mod pending_censuses;
 pub mod recheck;
 pub mod remake;
+pub mod removal;
 pub mod repair;
 pub mod requests;
 pub mod reservations;

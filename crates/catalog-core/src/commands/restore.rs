@@ -159,8 +159,15 @@ pub(crate) fn restore(
             let (coverage, seen) =
                 (coverage::of_import(txn, table.id, before)?, load::revision(txn)?);
             let (files, uploads) = (Tree::of_version(txn, table.id, before)?, BTreeSet::new());
-            let import =
-                &PagedImport { columns, block_column, coverage, files, uploads, pending: None };
+            let import = &PagedImport {
+                columns,
+                block_column,
+                coverage,
+                files,
+                uploads,
+                pending: None,
+                retraction: None,
+            };
             let stamps = &Stamps::load(txn, table.id, before)?;
             let table =
                 tables::import(txn, name.clone(), import, stamps, table.id, data_bucket, seen)?;

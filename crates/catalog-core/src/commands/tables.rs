@@ -15,11 +15,12 @@ use rebundle_model::{
 
 use crate::commands::{late_counts, pending_censuses, reservations, uploads};
 use crate::guards::{publishing, revisions};
-use crate::lineage::{coverage, half_rewritten, stale};
+use crate::lineage::{coverage, half_rewritten, retracted, stale};
 use crate::state::censuses::{CensusId, Stamps, Trust};
 use crate::state::listings::{PageRef, Tree};
 use crate::state::provenance::Holes;
 use crate::state::records::{Retired, Run, StepKind, Table, TableKind, Totals};
+use crate::state::retractions::{Retraction, Retractions};
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
 use crate::state::{keys, load, summaries};
@@ -39,6 +40,7 @@ pub struct PagedImport {
     pub(crate) uploads: BTreeSet<Digest>,
     /// What it has stored its new censuses under, if it has any.
     pub pending: Option<CensusId>,
+    pub retraction: Option<Retraction>,
 }
 
 impl PagedImport {
@@ -58,7 +60,15 @@ impl PagedImport {
         let uploads =
             files.iter().filter_map(|it| Some(UploadKey::parse(&it.key)?.digest)).collect();
         let files = Tree::new(Listing::new(&coverage, files).files);
-        Ok(Self { columns, block_column, coverage, files, uploads, pending: None })
+        Ok(Self {
+            columns,
+            block_column,
+            coverage,
+            files,
+            uploads,
+            pending: None,
+            retraction: None,
+        })
     }
 }
 
@@ -137,6 +147,11 @@ pub fn import(
     txn.put(keys::imported_bundles(table.id, table.version), &covered);
     let holes = Holes { missing: import.coverage.missing(), unsure: import.coverage.unsure() };
     txn.put(keys::imported_holes(table.id, table.version), &holes);
+    if let Some(retraction) = import.retraction.clone() {
+        let mut all = Retractions::load(txn, table.id)?;
+        all.push(retraction, table.version);
+        txn.put(keys::retractions(table.id), &all);
+    }
     late_counts::store_stamps(txn, &table, stamps)?;
     uploads::list(txn, &table, table.version, &import.files)?;
     // Any other import that is under way will be refused, since the source has moved on.
@@ -208,6 +223,7 @@ fn refuse_to_shrink(txn: &Txn, new: &Table, old: &Table) -> Result<()> {
     let with_rows: BlockSet = absent.iter().filter(|it| it.rows > 0).map(|it| it.blocks).collect();
     let lacking =
         before.known.difference(&after.blocks).union(&with_rows.intersection(&before.blocks));
+    let lacking = lacking.difference(&retracted::among(txn, old.id, &lacking)?);
     let (from, name, rows, rows_before) = (&new.name, &old.name, new.totals.rows, old.totals.rows);
     let message = if !lacking.is_empty() {
         format!("`{from}` lacks blocks {}, which `{name}` has", list_ranges(lacking.ranges()))

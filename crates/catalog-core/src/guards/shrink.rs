@@ -7,6 +7,7 @@ use rebundle_model::catalog_link::RowCount;
 use rebundle_model::{BundleId, BundleSet, RunId};
 
 use crate::Result;
+use crate::lineage::retracted;
 use crate::state::records::{Content, Guard, Held};
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
@@ -25,10 +26,16 @@ pub fn release(txn: &mut Txn, id: &RunId, made: &[(BundleId, u64)]) -> Result<Ro
     let (replaced, spared): (Vec<_>, Vec<_>) =
         held.iter().partition(|it| it.by.seq < run.opened.seq && it.version <= read);
     let spared = BundleSet::covering(spared.iter().map(|it| it.blocks));
-    let count = RowCount {
+    let mut count = RowCount {
         before: replaced.iter().map(|it| it.rows).sum(),
         after: made.iter().filter(|(bundle, _)| !spared.contains(*bundle)).map(|it| it.1).sum(),
     };
+    if count.shrinks() {
+        let replaced = replaced.iter().map(|it| it.blocks).collect();
+        let retracted = retracted::among(txn, table.id, &replaced)?.bundles();
+        count.before -=
+            summaries::held(txn, table.id, &retracted)?.iter().map(|it| it.rows).sum::<u64>();
+    }
     // Its table's other stale bundles may be about to shrink too, so their rows count as lost.
     if let Some(whole) = run.remakes.map(|it| it.premise.rows) {
         let whole = RowCount { after: whole.after + count.after, ..whole };

@@ -14,10 +14,12 @@ use rebundle_model::{BUNDLE_BLOCKS, BundleSet, Problem, TableId, TableName};
 
 use crate::lineage::half_rewritten::Leftover;
 use crate::lineage::history::History;
+use crate::lineage::recipes::onwards;
 use crate::lineage::{ancestry, half_rewritten};
 use crate::state::ancestry::Ancestry;
 use crate::state::marks::{Input, MarkMap, Marks};
 use crate::state::records::{Table, TableKind};
+use crate::state::retractions::Retractions;
 use crate::state::store::Typed;
 use crate::state::summaries::Extent;
 use crate::state::txn::Txn;
@@ -85,7 +87,13 @@ pub(crate) fn mark_import(txn: &mut Txn, old: &Table, new: &Table) -> Result<()>
         let mut kept = marks::within(&import_marks(txn, old.id, old.version)?, &covered);
         let [before, after] =
             listings::unshared(txn, new.id, [old.version, new.version])?.map(identify);
-        let changed = BundleSet::covering(before.symmetric_difference(&after).map(|file| file.0));
+        let mut changed =
+            BundleSet::covering(before.symmetric_difference(&after).map(|file| file.0));
+        // Before a retraction, other files have the same rows.
+        if let Some(blocks) = Retractions::load(txn, new.id)?.of_version(new.version) {
+            changed =
+                changed.intersection(&onwards(blocks.start)).union(&BundleSet::covering([blocks]));
+        }
         changed.ranges().iter().for_each(|it| kept.remove(it.start..it.end));
         marks.extend(kept);
     }
@@ -94,6 +102,7 @@ pub(crate) fn mark_import(txn: &mut Txn, old: &Table, new: &Table) -> Result<()>
 
 /// For a source whose current version has just the files of `earlier`.
 pub(crate) fn mark_as(txn: &mut Txn, table: &Table, earlier: TableVersion) -> Result<()> {
+    Retractions::undo_after(txn, table.id, earlier)?;
     let marks = import_marks(txn, table.id, earlier)?;
     Marks::of(&marks).store(txn, table)
 }

@@ -14,6 +14,7 @@ pub mod provenance;
 pub mod reach;
 pub mod recipes;
 pub mod replay;
+pub mod retracted;
 pub mod same_rows;
 pub mod stale;
 pub mod whole;

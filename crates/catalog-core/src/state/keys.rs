@@ -25,6 +25,7 @@ use crate::state::records::{
     Reservation, Reserved, Run, Step, Sweep, Table, UnorderedRun, Upload, Use,
 };
 use crate::state::remakes::{LastRemakes, Remake};
+use crate::state::retractions::Retractions;
 use crate::state::summaries::RangeSummary;
 use crate::state::writers::{Application, Writer};
 
@@ -228,6 +229,11 @@ pub fn last_chain_index() -> Key<u64> {
 
 pub fn chain_index(import: TableId, id: CensusId) -> Key<ChainIndex> {
     key(format!("chains/{import}/{:x}", id.0))
+}
+
+/// Outside [`contents`], so that it is not purged.
+pub fn retractions(import: TableId) -> Key<Retractions> {
+    key(format!("retractions/{import}"))
 }
 
 pub fn uncounted(import: TableId) -> Key<Uncounted> {

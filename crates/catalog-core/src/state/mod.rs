@@ -12,6 +12,7 @@ pub mod notes;
 pub mod provenance;
 pub mod records;
 pub mod remakes;
+pub mod retractions;
 pub mod roles;
 pub mod sabotage;
 pub mod store;

@@ -21,6 +21,7 @@ use crate::state::listings::{Page, PageRef, PageUse};
 use crate::state::marks::MarksRecord;
 use crate::state::provenance::{Holes, Provenance};
 use crate::state::remakes::{LastRemakes, Remake};
+use crate::state::retractions::Retractions;
 use crate::state::summaries::RangeSummary;
 use crate::state::writers::{Application, Writer};
 
@@ -64,6 +65,7 @@ stored_records![
     Refusal,
     Remake,
     Reserved,
+    Retractions,
     Run,
     RunId,
     RunSeq,

@@ -19,6 +19,7 @@ use crate::lineage::history::{Bases, History};
 use crate::lineage::{coverage, stale};
 use crate::state::marks::Input;
 use crate::state::records::{FinishedRun, Held, Run, Standing, StepKind, Table, TableKind};
+use crate::state::retractions::Retractions;
 use crate::state::store::Typed;
 use crate::state::summaries::Extent;
 use crate::state::versions::expired;
@@ -64,7 +65,9 @@ pub fn files(records: &dyn Records, name: &TableName) -> Result<TableFiles> {
     let table = table(records, name)?;
     let content = match table.kind {
         TableKind::Imported(_) => {
-            TableContent::Imported(coverage::import_listing(records, table.id, table.version)?)
+            let listing = coverage::import_listing(records, table.id, table.version)?;
+            let passed_over = Retractions::load(records, table.id)?.files();
+            TableContent::Imported(Listing { passed_over, ..listing })
         }
         TableKind::Target(_) => {
             let held = partitions(records, &table, table.version, EVERY_BUNDLE)?.into_iter();

@@ -1,9 +1,9 @@
 //! What is stale, for users, and the plans that the scheduler's refreshes follow.
 
 use axum::extract::State;
-use rebundle_catalog_core::refresh;
+use rebundle_catalog_core::{Command, refresh};
 use rebundle_model::api::refresh::StaleRange;
-use rebundle_model::refresh::{PlanQuestion, RefreshPlan};
+use rebundle_model::refresh::{PlanQuestion, RefreshPlan, Removal};
 use rebundle_model::{Problem, TableName};
 use rebundle_node::http::{Json, Path};
 use rebundle_node::{ApiResult, Caller, now};
@@ -29,4 +29,13 @@ pub async fn plan(
 ) -> ApiResult<RefreshPlan> {
     caller.require_scheduler()?;
     Ok(Json(shared.read(move |records| refresh::plan(records, &question)).await?))
+}
+
+pub async fn remove(
+    State(shared): State<Shared>,
+    caller: Caller,
+    Json(removal): Json<Removal>,
+) -> ApiResult<()> {
+    caller.require_scheduler()?;
+    Ok(Json(shared.command_of(&caller, Command::Remove(removal)).await.map(drop)?))
 }

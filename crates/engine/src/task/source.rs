@@ -92,7 +92,13 @@ impl Source {
 
     /// Whether its files have no rows of other blocks.
     pub fn lies_in(&self, blocks: BlockRange) -> bool {
+        let blocks = self.to_read(blocks);
         self.files().all(|it| blocks.start <= it.blocks.start && it.blocks.end <= blocks.end)
+    }
+
+    fn to_read(&self, blocks: BlockRange) -> BlockRange {
+        let end = self.files().filter_map(|it| it.origin.read_until).fold(blocks.end, u64::min);
+        BlockRange { start: blocks.start.min(end), end }
     }
 
     /// The same files, read for one route alone.
@@ -118,7 +124,8 @@ impl Source {
     /// Starts to fetch the rows of `blocks`, with these options unless `adjust` changes them.
     pub fn scan(&self, blocks: BlockRange, adjust: impl FnOnce(&mut ScanOptions)) -> Scan {
         let mut options = self.options.clone();
-        options.keep = Some(Keep { column: self.block_column.clone(), blocks });
+        options.keep =
+            Some(Keep { column: self.block_column.clone(), blocks: self.to_read(blocks) });
         adjust(&mut options);
         let inputs = self.files.iter().cloned();
         let inputs = inputs.map(|(store, file)| rebundle_columnar::Input { store, file });

@@ -169,6 +169,9 @@ pub struct ImportFlags {
     pub append: bool,
     /// Accept a version that lacks blocks or rows of the current one.
     pub replace: bool,
+    /// Retract the blocks from this one on, and append. The listing also has a copy of the earlier rows of
+    /// each file that reaches the block. With this, `replace` only lets over 1,000 blocks be lost.
+    pub from_block: Option<u64>,
     /// Accept files that hold the same rows.
     pub allow_duplicates: bool,
     /// Accept columns that look like one column under two names, and are null in each other's files.

@@ -21,7 +21,7 @@ use rebundle_model::census::{Forecast, ShortfallQuestion};
 use rebundle_model::chains::{ChainCheck, ChainQuestion};
 use rebundle_model::connection::Secret;
 use rebundle_model::hash_keys::HashQuestion;
-use rebundle_model::refresh::{PlanQuestion, RefreshPlan};
+
 use rebundle_model::replay::ReplayPlan;
 use rebundle_model::table::{Listing, TableVersion};
 use rebundle_model::{Coverage, Problem, ProblemKind, RunId, RunSeq, TableId, TableName};
@@ -32,8 +32,7 @@ use url::Url;
 use super::peer::{PROBE_DEADLINE, Peer, bearer, only};
 use crate::Settings;
 use crate::link::{
-    CHAINS_PATH, HASHES_PATH, LISTINGS_PATH, REFRESHES_PATH, REPAIRS_PATH, RESUMES_PATH,
-    SHORTFALLS_PATH,
+    CHAINS_PATH, HASHES_PATH, LISTINGS_PATH, REPAIRS_PATH, RESUMES_PATH, SHORTFALLS_PATH,
 };
 
 const CALL_DEADLINE: Duration = Duration::from_secs(30);
@@ -188,14 +187,15 @@ impl Catalogs {
         send(request.json(repair), LISTING_DEADLINE).await
     }
 
-    pub async fn plan_refresh(
+    /// For one of the paths of the [link](crate::link).
+    pub async fn ask<T: DeserializeOwned>(
         &self,
-        question: &PlanQuestion,
+        path: &str,
+        question: &impl Serialize,
         token: &Secret,
-    ) -> Result<RefreshPlan, Problem> {
-        let request = |peer: &Peer, caller: &_| {
-            peer.request(Method::POST, REFRESHES_PATH, caller).json(question)
-        };
+    ) -> Result<T, Problem> {
+        let request =
+            |peer: &Peer, caller: &_| peer.request(Method::POST, path, caller).json(question);
         self.until_replaced(request, token, LISTING_DEADLINE).await
     }
 

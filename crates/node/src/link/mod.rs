@@ -36,6 +36,7 @@ pub const RESUMES_PATH: &str = "/link/v1/resumes";
 pub const HASHES_PATH: &str = "/link/v1/hashes";
 pub const REPAIRS_PATH: &str = "/link/v1/repairs";
 pub const REFRESHES_PATH: &str = "/link/v1/refreshes";
+pub const REMOVALS_PATH: &str = "/link/v1/removals";
 /// Where the scheduler accepts workers.
 pub const WORKER_PATH: &str = "/link/v1/worker";
 

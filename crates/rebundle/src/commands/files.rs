@@ -24,6 +24,7 @@ Examples:
   rebundle import logs ./cryo --only '*__logs__*'
   rebundle import logs s3://chains/ethereum/logs --block-column block_num
   rebundle import logs ./today --append
+  rebundle import logs ./fork --from-block 18000123
   rebundle import tokens tokens.csv --lookup
 
 Importing again makes a new version, of exactly the files that are there now. It is refused if that
@@ -53,6 +54,9 @@ pub struct ImportArgs {
     /// Make these files the source, even if it then has fewer blocks or rows
     #[arg(long)]
     replace: bool,
+    /// After a reorg: retract the source's blocks from N on, and add these files' rows from there
+    #[arg(long, value_name = "N", value_parser = block_number, conflicts_with_all = ["lookup", "block_column"])]
+    from_block: Option<u64>,
     /// All the blocks that the files hold every row of, whatever their names say; repeat for several
     #[arg(long, value_name = "A:B", value_parser = closed_range)]
     blocks: Vec<BlockRange>,
@@ -93,6 +97,10 @@ fn source_name(text: &str) -> Result<TableName, Problem> {
             problem
         }
     })
+}
+
+fn block_number(text: &str) -> Result<u64, Problem> {
+    parse_bounds(&format!("{text}:"))?.start.ok_or_else(|| Problem::invalid("it names no block"))
 }
 
 fn closed_range(text: &str) -> Result<BlockRange, Problem> {
@@ -151,6 +159,7 @@ pub async fn import(global: &Global, args: ImportArgs) -> anyhow::Result<()> {
         allow_missing_columns,
         allow_missing_shards: args.allow_missing_shards,
         allow_other_chain: args.allow_other_chain,
+        from_block: args.from_block,
         vouch: true,
     };
     let block_column = block_column.or(args.lookup.then(|| NO_BLOCK_COLUMN.into()));

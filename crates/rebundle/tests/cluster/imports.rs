@@ -16,6 +16,7 @@ mod meanings;
 mod missing_shards;
 mod mixed_folders;
 mod reorgs;
+mod retractions;
 mod source_versions;
 
 use std::fs;

@@ -185,3 +185,40 @@ fn a_recipe_keeps_its_parameters_and_follows_its_lookup() {
     cluster.ok("refresh keys --downstream");
     assert_eq!(cluster.numbers("t"), numbers(0..2, |n| n * 7 + i64::from(n == 3 || n == 15)));
 }
+
+#[test]
+fn a_table_grows_to_where_its_shortest_input_ends_even_inside_a_bundle() {
+    let cluster = with_numbers("", 1);
+    let append = |table: &str, start: u64, end: u64| {
+        let file = format!("{table}{end}.parquet");
+        let rows = format!("select value as block_number, value as n from range({start}, {end})");
+        cluster.ok(&format!("query '{rows}' --out {file}"));
+        cluster.ok(&format!("import {table} {file} --append --blocks {start}:{end}"));
+    };
+    let rows = |table: &str| cluster.numbers(table).len();
+    append("l", 0, 1000);
+    append("r", 0, 1000);
+    cluster.write("both.sql", "select * from l union all select * from r");
+    cluster.write("left.sql", "select l.* from l left join r using (block_number, n)");
+    cluster.write("alone.sql", "select * from l");
+    cluster.write("more.sql", "select * from edited union all select * from r");
+    for (function, table) in [
+        ("both", "both"),
+        ("left", "joined"),
+        ("alone", "alone"),
+        ("alone", "edited"),
+        ("more", "edited"),
+    ] {
+        cluster.ok(&format!("run {function}.sql --into {table}"));
+    }
+    let tables = ["both", "joined", "alone", "edited"];
+
+    append("l", 1000, 2600);
+    append("r", 1000, 1300);
+    cluster.ok("refresh l --downstream");
+    assert_eq!(tables.map(rows), [2600, 1300, 2600, 2600]);
+    assert_eq!(stale(&cluster, "both"), []);
+    append("r", 1300, 2900);
+    cluster.ok("refresh l --downstream");
+    assert_eq!(tables.map(rows), [5200, 2600, 2600, 5200]);
+}

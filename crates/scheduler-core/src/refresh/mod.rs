@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rebundle_model::api::refresh::{RefreshStatus, Refreshed, TableRefresh, TableState};
 use rebundle_model::api::runs::{RunState, RunStatus};
-use rebundle_model::refresh::{Pass, PlanQuestion, RefreshPlan, TablePlan};
+use rebundle_model::refresh::{Pass, PlanQuestion, RefreshPlan, Removal, TablePlan, Work};
 use rebundle_model::state::{Change, Record};
 use rebundle_model::{Problem, ProblemKind, RunId, TableName, UnixMillis, UserName, list_ranges};
 use serde::{Deserialize, Serialize};
@@ -39,6 +39,14 @@ pub struct Refresh {
     is_cancelled: bool,
     has_pinned_again: bool,
     runs: Vec<Begun>,
+}
+
+/// What to do next.
+#[derive(Default)]
+pub struct Steps {
+    pub runs: Vec<(RunId, Pass)>,
+    /// These need no record, since the catalog carries each out at once or not at all.
+    pub removals: Vec<Removal>,
 }
 
 /// A run that has been submitted, or is about to be.
@@ -154,23 +162,23 @@ impl Refresh {
         }
     }
 
-    /// Gives the runs to start. `busy` has each table that a run was writing just before the last
+    /// `busy` has each table that a run was writing just before the last
     /// [`Self::observe`], or just after the plan was made.
     pub fn advance(
         &mut self,
         now: UnixMillis,
         plan: Result<RefreshPlan, Problem>,
         busy: &BTreeSet<TableName>,
-    ) -> Vec<(RunId, Pass)> {
+    ) -> Steps {
         let RefreshPlan { mut imports, is_behind, tables, left_out } = match plan {
-            _ if self.is_stopping() => return Vec::new(),
+            _ if self.is_stopping() => return Steps::default(),
             Ok(plan) => plan,
             Err(problem) => {
                 self.status.error = Some(problem).filter(lasts);
-                return Vec::new();
+                return Steps::default();
             }
         };
-        let mut starts = Vec::new();
+        let mut starts = Steps::default();
         let mut tables = judge(tables, |table, passes| {
             if self.runs.iter().any(|it| it.table == *table && it.end.is_none()) {
                 return Ok(TableState::Running);
@@ -196,13 +204,16 @@ impl Refresh {
     }
 
     /// A table is blocked only once each of its passes has got as far as it can.
-    fn start(
-        &mut self,
-        passes: Vec<Pass>,
-        starts: &mut Vec<(RunId, Pass)>,
-    ) -> Result<TableState, Problem> {
-        let (mut stuck, before) = (None, starts.len());
-        for pass in passes {
+    fn start(&mut self, work: Vec<Work>, starts: &mut Steps) -> Result<TableState, Problem> {
+        let (mut stuck, before) = (None, starts.runs.len());
+        for work in work {
+            let pass = match work {
+                Work::Pass(pass) => *pass,
+                Work::Removal(removal) => {
+                    starts.removals.push(removal);
+                    return Ok(TableState::Waiting);
+                }
+            };
             let (own, premise) = (&self.status.run, pass.mandate.remaking().map(|it| it.premise));
             let read =
                 pass.steps.iter().flat_map(|it| &it.tables).filter(|it| it.id != pass.target.id);
@@ -223,9 +234,9 @@ impl Refresh {
             let (table, (committed, unchanged, end)) =
                 (pass.target.name.clone(), Default::default());
             self.runs.push(Begun { run: run.clone(), table, subject, committed, unchanged, end });
-            starts.push((run, pass));
+            starts.runs.push((run, pass));
         }
-        match starts.len() > before {
+        match starts.runs.len() > before {
             true => Ok(TableState::Running),
             false => stuck.map_or(Ok(TableState::Fresh), Err),
         }
@@ -251,16 +262,16 @@ pub fn dry_run(RefreshPlan { tables, left_out, .. }: RefreshPlan) -> Refreshed {
 /// `own` decides for each table whose inputs are all fresh.
 fn judge(
     plans: Vec<TablePlan>,
-    mut own: impl FnMut(&TableName, Result<Vec<Pass>, Problem>) -> Result<TableState, Problem>,
+    mut own: impl FnMut(&TableName, Result<Vec<Work>, Problem>) -> Result<TableState, Problem>,
 ) -> Vec<TableRefresh> {
     let mut states = BTreeMap::new();
-    let each = plans.into_iter().map(|TablePlan { name: table, inputs, later, passes, .. }| {
+    let each = plans.into_iter().map(|TablePlan { name: table, inputs, later, work, .. }| {
         let verdict = match inputs.iter().find(|it| states[*it] == TableState::Blocked) {
             Some(input) => Err(Problem::conflict(format!("its source `{input}` is blocked"))),
             None if inputs.iter().any(|it| states[it] != TableState::Fresh) => {
                 Ok(TableState::Waiting)
             }
-            None => own(&table, passes),
+            None => own(&table, work),
         };
         let state = *verdict.as_ref().unwrap_or(&TableState::Blocked);
         states.insert(table.clone(), state);

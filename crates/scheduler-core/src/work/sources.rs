@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use rebundle_model::plan::Splitting;
+use rebundle_model::refresh::Mandate;
 use rebundle_model::stages::{BUCKETS, Stage};
 use rebundle_model::table::{Listing, SourceFile, TableVersion, WholeInput};
 use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BundleId, Span, TableId};
@@ -67,6 +68,16 @@ impl Sources {
             versions.iter().map(|key| self.0[key].clone()).collect::<Option<_>>()?;
         let whole = sources.split_off(function.sources.len());
         versions.truncate(sources.len());
+        let is_refresh = function.mandate.as_ref().is_some_and(Mandate::is_of_a_refresh);
+        if is_refresh && function.staging.is_none() && sources.len() > 1 {
+            let mut listings = sources.iter().map(|it| it.listing.clone()).collect_vec();
+            Listing::end_together(&mut listings);
+            for (source, listing) in sources.iter_mut().zip(listings) {
+                if !Arc::ptr_eq(&source.listing, &listing) {
+                    *source = Source::new(listing);
+                }
+            }
+        }
         let scanned_by = |stage: &Stage| {
             function.sources.iter().map(|it| stage.tables.contains(&it.name)).collect()
         };
@@ -78,10 +89,7 @@ impl Sources {
 
     pub fn arrived(&mut self, table: TableId, version: TableVersion, listing: Arc<Listing>) {
         if let Some(awaited @ None) = self.0.get_mut(&(table, version)) {
-            let wide = listing.files.iter().positions(is_wide).collect();
-            let bytes = listing.files.iter().map(|file| file.bytes).fold(0, u64::saturating_add);
-            let mean_bytes = bytes / listing.covered.len().max(1);
-            *awaited = Some(Arc::new(Source { listing, wide, mean_bytes }));
+            *awaited = Some(Source::new(listing));
         }
     }
 
@@ -102,6 +110,13 @@ fn is_wide(file: &SourceFile) -> bool {
 }
 
 impl Source {
+    fn new(listing: Arc<Listing>) -> Arc<Self> {
+        let wide = listing.files.iter().positions(is_wide).collect();
+        let bytes = listing.files.iter().map(|file| file.bytes).fold(0, u64::saturating_add);
+        let mean_bytes = bytes / listing.covered.len().max(1);
+        Arc::new(Self { listing, wide, mean_bytes })
+    }
+
     fn files(&self, bundle: BundleId) -> impl Iterator<Item = &SourceFile> {
         self.files_in(bundle.blocks())
     }

@@ -323,7 +323,10 @@ impl Submitter {
         pass.iter().for_each(|it| it.add_sources_of_updates(&mut described));
 
         let (pins, target) = (&described.sources, described.target.as_ref());
-        let listings = try_join_all(pins.iter().map(|pin| self.listings.of(pin))).await?;
+        let mut listings = try_join_all(pins.iter().map(|pin| self.listings.of(pin))).await?;
+        if pass.is_some() && stages.is_empty() {
+            Listing::end_together(&mut listings);
+        }
         let staging = stages::staging(stages.clone(), &listings)?;
         let read = staging.as_ref().map(|it| BundleSet::covering([it.read]));
         let is_whole_table = staging.as_ref().is_some_and(Staging::makes_whole_table);
@@ -343,6 +346,7 @@ impl Submitter {
             tables = (pins, &described.whole);
         }
         let mut chains = self.targets.check_chains(request, tables, wanted.clone(), None).await?;
+        let held = rebundle_model::Coverage::without(&held, &chains.retracted);
         let forks = std::mem::take(&mut chains.forks);
         let choose = |shortfalls: &[_]| match is_whole_table {
             true => Ok(Chosen::whole_table()),

@@ -1,7 +1,8 @@
 //! The runs of a refresh pass the checks and guards of any other.
 
-use rebundle_model::refresh::{Pass, PlanQuestion, RefreshPlan};
+use rebundle_model::refresh::{Pass, PlanQuestion, RefreshPlan, Removal};
 use rebundle_model::{Problem, RunId};
+use rebundle_node::link::{REFRESHES_PATH, REMOVALS_PATH};
 use rebundle_scheduler_core::refresh::{PreparedPass, Refresh};
 use rebundle_scheduler_core::{Submission, Submitted};
 
@@ -9,7 +10,11 @@ use super::Submitter;
 
 impl Submitter {
     pub async fn plan_refresh(&self, question: &PlanQuestion) -> Result<RefreshPlan, Problem> {
-        self.targets.plan_refresh(question).await
+        self.targets.ask(REFRESHES_PATH, question).await
+    }
+
+    pub async fn remove(&self, removal: &Removal) -> Result<(), Problem> {
+        self.targets.ask(REMOVALS_PATH, removal).await
     }
 
     pub async fn check_pass(

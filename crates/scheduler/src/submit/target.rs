@@ -7,13 +7,15 @@ use rebundle_model::chains::{ChainCheck, ChainQuestion};
 use rebundle_model::connection::Secret;
 use rebundle_model::flow::Flow;
 use rebundle_model::hash_keys::HashQuestion;
-use rebundle_model::refresh::{PlanQuestion, RefreshPlan};
+
 use rebundle_model::replay::ReplayPlan;
 use rebundle_model::slot_link::Checked;
 use rebundle_model::table::TablePin;
 use rebundle_model::{BundleSet, Coverage, Problem};
 use rebundle_node::Settings;
 use rebundle_node::http::Catalogs;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 /// It asks over HTTP, where the catalog answers from a snapshot and no commit waits behind it.
 pub struct Targets {
@@ -31,8 +33,12 @@ impl Targets {
         self.catalogs.plan_repair(repair, &self.token).await
     }
 
-    pub async fn plan_refresh(&self, question: &PlanQuestion) -> Result<RefreshPlan, Problem> {
-        self.catalogs.plan_refresh(question, &self.token).await
+    pub async fn ask<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        question: &impl Serialize,
+    ) -> Result<T, Problem> {
+        self.catalogs.ask(path, question, &self.token).await
     }
 
     pub async fn check_hashes(&self, question: &HashQuestion) -> Result<bool, Problem> {

@@ -18,12 +18,14 @@ use rebundle_model::census::Vouching;
 use rebundle_model::table::{Listing, NO_BLOCK_COLUMN, SourceFile};
 use rebundle_model::{BlockRange, BlockSet, Coverage, DEFAULT_BLOCK_COLUMN, Problem, list_ranges};
 
+pub use self::inspect::inspect;
 use crate::checksums::Recorded;
 use crate::steps::{Progress, for_each_file};
 use crate::stores::{Buckets, inputs};
 use crate::vouching::{self, Witness};
 use crate::{File, Survey, Version, columns, datasets, lookups, names, shards};
 
+#[derive(Clone)]
 pub struct Found {
     /// As the user would write it.
     pub name: String,

@@ -253,10 +253,6 @@ impl Game<'_> {
             let causes = [
                 ("is blocked", true),
                 ("is unknown", has_rival),
-                (
-                    "no run claims",
-                    (0..BUNDLES).any(|it| self.model.runs_of_recipe(table, it).is_empty()),
-                ),
                 ("half rewritten", self.model.has_stopped_run()),
                 ("has a gap", has_rival || (0..BUNDLES).any(lacks_input)),
                 ("holds no bundle", (0..BUNDLES).any(lacks_input)),

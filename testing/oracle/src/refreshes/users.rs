@@ -63,6 +63,14 @@ pub fn moves(seed: u64) -> Vec<Move> {
             false => moves.extend(users.command().into_iter().map(Move::Command)),
         }
     }
+    // Chance seldom puts both new input and a refresh between a run's stop and its resume.
+    if seed.is_multiple_of(5) {
+        let options = RunOptions { cancel_after: Some(1), ..RunOptions::default() };
+        let steps = [users.run(Name::S, false, options), users.export_again()];
+        moves.extend(steps.map(Move::Command));
+        let resume = Step::Resume(RunNo(users.runs.len() - 1));
+        moves.extend([Move::Refresh(users.refresh()), Move::Command(resume)]);
+    }
     moves
 }
 

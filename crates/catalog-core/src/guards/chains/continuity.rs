@@ -87,7 +87,7 @@ pub fn refuse_broken_links(
         block + 1
     ))
     .hint(
-        "after a reorg, extract the blocks before it again, and import all of the files with \
-         `--replace`. If the source is meant to hold both, pass `--allow-other-chain`",
+        "after a reorg, extract the blocks before it again, and import them with \
+         `--from-block`. If the source is meant to hold both, pass `--allow-other-chain`",
     ))
 }

@@ -150,7 +150,7 @@ impl<'a> Check<'a> {
         let may_change_sides = target.is_some() && are_of_several_imports(&inputs_of(&sources));
         clearance.supplanted = supplanted.into();
         let clearance = (!allow_other_chain).then_some(clearance);
-        Ok(ChainCheck { forks, clearance, overwrite, may_change_sides })
+        Ok(ChainCheck { forks, clearance, overwrite, may_change_sides, ..ChainCheck::default() })
     }
 
     fn forks<'s>(

@@ -26,6 +26,7 @@ use crate::state::censuses::Trust;
 use crate::state::keys::{self, Key};
 use crate::state::provenance::{Holes, Provenance, Reading};
 use crate::state::records::{Content, Table};
+use crate::state::retractions::Retractions;
 use crate::state::roles::Cast;
 use crate::state::store::Typed;
 use crate::state::summaries;
@@ -159,6 +160,7 @@ fn judge(
         let needs = replacement.needs();
         let mut found = censuses.by_ref().take(needs.len()).collect_vec();
         names::discount(replacement, &mut found);
+        leave_out_retracted(records, replacement, &mut found)?;
         let lacking = needs.iter().zip(&found).filter(|(_, census)| census.is_none());
         uncounted.extend(lacking.map(|(reading, _)| reading.import));
         let mut finding = replacement.judge(&found, &[]);
@@ -170,6 +172,25 @@ fn judge(
         Ok((replacement.bundle, finding))
     });
     each.collect()
+}
+
+/// The old input counts as having had no rows in the blocks that have been retracted since.
+fn leave_out_retracted(
+    records: &dyn Records,
+    it: &Replacement,
+    censuses: &mut [Option<Census>],
+) -> Result<()> {
+    if censuses.iter().flatten().all(|it| it.retractions == 0) {
+        return Ok(());
+    }
+    let before = &mut censuses[..it.before.len()];
+    for (place, reading) in it.before.iter().enumerate() {
+        let retractions = Retractions::load(records, reading.import)?;
+        if let Some(blocks) = retractions.since(it.bundle, before[place].as_ref()) {
+            before.iter_mut().flatten().for_each(|census| census.retract(it.bundle, blocks.start));
+        }
+    }
+    Ok(())
 }
 
 fn census_keys(replacement: &Replacement) -> impl Iterator<Item = Key<Census>> {

@@ -9,6 +9,7 @@ use rebundle_model::{JobId, RunId, list_ranges};
 
 use super::rule::{Finding, Replacement};
 use super::{Behind, Comparison, census_keys, judge, reason};
+use crate::lineage::retracted;
 use crate::state::censuses::Trust;
 use crate::state::keys;
 use crate::state::provenance::{Holes, Provenance};
@@ -69,6 +70,8 @@ impl Swaps {
         let Holes { missing, unsure } = old.holes_in(job.bundle);
         let lacking = behind.holes_in(job.bundle).missing;
         let lacking = lacking.difference(&missing.union(&unsure));
+        let lacking =
+            lacking.difference(&retracted::behind(records, &old.provenance, &lacking.bundles())?);
         if !lacking.is_empty() {
             let blocks = list_ranges(lacking.ranges());
             let reason = format!("the input lacks blocks {blocks}, which the table has");

@@ -7,6 +7,8 @@ use rebundle_model::{RunId, TableId, TableName, UnixMillis};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use super::Content;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Table {
     pub id: TableId,
@@ -87,6 +89,23 @@ impl Table {
 
     pub fn retains(&self, version: TableVersion) -> bool {
         (self.oldest..=self.version).contains(&version)
+    }
+}
+
+impl Totals {
+    pub(crate) fn swap(&mut self, old: Option<&Content>, new: Option<&Content>) {
+        if let Some(old) = old {
+            self.bundles -= 1;
+            self.files -= old.files.len() as u64;
+            self.rows -= old.rows();
+            self.bytes -= old.bytes();
+        }
+        if let Some(new) = new {
+            self.bundles += 1;
+            self.files += new.files.len() as u64;
+            self.rows += new.rows();
+            self.bytes += new.bytes();
+        }
     }
 }
 

@@ -12,7 +12,7 @@ use super::graph::{Graph, Node};
 use crate::lineage::applied::{self, Applied};
 use crate::lineage::history::Bases;
 use crate::lineage::stale::{Causes, Sources};
-use crate::lineage::{coverage, stale};
+use crate::lineage::{coverage, retracted, stale};
 use crate::state::ancestry::unite;
 use crate::state::summaries;
 use crate::{Records, Result};
@@ -32,6 +32,8 @@ pub(super) struct Assessment {
     pub causes: Causes,
     pub stale: BundleSet,
     pub has_stale_input: bool,
+    /// Those of the stale bundles that it is no longer to have.
+    pub surplus: BundleSet,
     /// The blocks that it will have once it is fresh.
     blocks: BlockSet,
     /// Those beyond them that only some of its inputs have.
@@ -79,12 +81,14 @@ impl<'a> Assessor<'a> {
                 recipes.unknown.iter().fold(bundles.clone(), |all, it| all.difference(&it.bundles));
             let run = &history.get(recipe[0]).run;
             found.note(format!("run `{run}` claims it"), &bases.bundles(&known, differs));
-            self.follow_inputs(node, (recipe, bundles), &has, &mut found);
+            self.follow_inputs(node, (recipe, bundles), &has, &mut found)?;
         }
         found.note("no run that stands claims it", &unclaimed);
+        found.blocks = found.blocks.difference(&(&unclaimed).into());
+        found.surplus = has.bundles().difference(&found.blocks.bundles());
         if let Some(unknown) = &recipes.unknown {
             if node.using.is_none() {
-                self.follow_inputs(node, (&unknown.claimed, &unknown.bundles), &has, &mut found);
+                self.follow_inputs(node, (&unknown.claimed, &unknown.bundles), &has, &mut found)?;
             }
             let there = unknown.bundles.intersection(&found.blocks.bundles());
             found.note("its function is unknown", &there);
@@ -103,7 +107,7 @@ impl<'a> Assessor<'a> {
         (recipe, bundles): (&[RunSeq], &BundleSet),
         has: &BlockSet,
         found: &mut Assessment,
-    ) {
+    ) -> Result<()> {
         let (made, mut bundled) = (has.bundles().intersection(bundles), Vec::new());
         for step in recipe.iter().map(|it| node.history.recipe(*it)) {
             for (inputs, is_whole) in [(&step.inputs, false), (&step.whole, true)] {
@@ -119,8 +123,8 @@ impl<'a> Assessor<'a> {
                 }
             }
         }
-        if node.obstacle.is_some() {
-            return;
+        if node.obstacle.is_some() || bundled.is_empty() {
+            return Ok(());
         }
         let Growth { sound, gaps, later } = Growth::of(&bundled, &bundles.into());
         let lacking = sound.difference(has).bundles();
@@ -130,7 +134,12 @@ impl<'a> Assessor<'a> {
         if !node.skips_gaps(recipe) {
             found.note("it is due, but a source has a gap", &gaps.difference(&made));
         }
-        (found.blocks, found.later) = (found.blocks.union(&sound), found.later.union(&later));
+        let unfounded = has.intersection(&bundles.into()).difference(&sound);
+        let retracted = retracted::among(self.records, node.table.id, &unfounded)?;
+        found.note("it was made from blocks that were retracted", &retracted.bundles());
+        found.blocks = found.blocks.difference(&retracted).union(&sound);
+        found.later = found.later.union(&later);
+        Ok(())
     }
 }
 
@@ -149,7 +158,6 @@ impl Node {
 }
 
 /// How far a recipe's bundled inputs reach into the blocks that it claims.
-#[derive(Default)]
 struct Growth {
     sound: BlockSet,
     gaps: BundleSet,
@@ -164,8 +172,8 @@ impl Growth {
             start: a.start.max(b.start),
             end: a.end.min(b.end),
         };
-        let Some(first) = hulls.first() else { return Self::default() };
-        let BlockRange { mut start, end } = hulls.iter().fold(*first, both);
+
+        let BlockRange { mut start, end } = hulls.iter().fold(hulls[0], both);
         // Where they begin apart, no run could write the first bundle.
         let bundle = BundleId::of_block(start).blocks();
         let before = BlockRange { end: start, ..bundle };

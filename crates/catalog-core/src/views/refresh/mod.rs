@@ -36,7 +36,7 @@ pub fn plan(records: &dyn Records, question: &PlanQuestion) -> Result<RefreshPla
             inputs: node.inputs().map(|it| it.name.clone()).collect(),
             stale: found.stale.len(),
             later: found.later.clone(),
-            passes: crate::unless_unreadable(passes::of(
+            work: crate::unless_unreadable(passes::of(
                 records,
                 question,
                 &assessor.imports,

@@ -3,7 +3,7 @@
 use itertools::Itertools;
 use rebundle_model::catalog_link::RowCount;
 use rebundle_model::refresh::{
-    Ask, Mandate, Pass, PassStep, PlanQuestion, Premise, Remaking, RemakingStep,
+    Ask, Mandate, Pass, PassStep, PlanQuestion, Premise, Remaking, RemakingStep, Removal, Work,
 };
 use rebundle_model::table::TablePin;
 use rebundle_model::{BundleSet, Problem, ProblemKind, RunSeq, list_ranges};
@@ -17,6 +17,9 @@ use crate::state::records::TableKind;
 use crate::state::{load, summaries};
 use crate::{Records, Result};
 
+/// Each is one transaction in the catalog's loop.
+const BUNDLES_PER_REMOVAL: usize = 1000;
+
 struct Planner<'a> {
     records: &'a dyn Records,
     imports: &'a Imports,
@@ -28,13 +31,14 @@ pub(super) fn of(
     question: &PlanQuestion,
     imports: &Imports,
     node: &Node,
-    Assessment { stale, has_stale_input, .. }: &Assessment,
-) -> Result<Vec<Pass>> {
+    Assessment { stale, has_stale_input, surplus, .. }: &Assessment,
+) -> Result<Vec<Work>> {
     let (Node { table, recipes, .. }, planner) = (node, Planner { records, imports, node });
     if let Some(obstacle) = &node.obstacle {
         return Err(obstacle.clone());
     }
-    let unknown = recipes.unknown.as_ref().filter(|it| it.bundles.intersects(stale));
+    let unknown =
+        recipes.unknown.as_ref().filter(|it| it.bundles.intersects(&stale.difference(surplus)));
     if let (Some(unknown), None) = (unknown, &node.using) {
         return Err(unknown_function(node, unknown, stale));
     }
@@ -45,15 +49,21 @@ pub(super) fn of(
         let message = format!("`{}` is stale, and not yours to write", table.name);
         return Err(Problem::new(ProblemKind::Forbidden, message)
             .hint("ask one of its writers, or the operator, to refresh it"));
-    } else if let Some(pass) = own_run {
-        return Ok(vec![pass]);
     }
 
     let TableKind::Target(target) = &table.kind else { panic!("an import has no recipe") };
+    if !surplus.is_empty() {
+        let tables = [table].into_iter().chain(node.inputs()).chain(node.imports());
+        let (name, tables) = (table.name.clone(), tables.map(|it| (it.id, it.version)).collect());
+        let bundles = surplus.iter().rev().take(BUNDLES_PER_REMOVAL).collect();
+        return Ok(vec![Work::Removal(Removal { name, tables, turn: target.turn, bundles })]);
+    } else if let Some(pass) = own_run {
+        return Ok(vec![pass]);
+    }
     let replaced: u64 = summaries::held(records, table.id, stale)?.iter().map(|it| it.rows).sum();
     let rows = RowCount { before: table.totals.rows, after: table.totals.rows - replaced };
     let premise = Premise { version: table.version, turn: target.turn, rows };
-    let (mut passes, mut left) = (Vec::new(), stale.clone());
+    let mut passes = Vec::new();
     for (recipe, bundles) in recipes.bundles.iter().filter(|(_, its)| its.intersects(stale)) {
         let step = |&run| {
             let tables = planner.tables(run).filter(|it| it.id != table.id);
@@ -66,14 +76,8 @@ pub(super) fn of(
             bundles.intersection(stale),
             Mandate::Refresh(remaking),
         )?);
-        left = left.difference(bundles);
     }
-    if left.is_empty() {
-        return Ok(passes);
-    }
-    let (name, blocks) = (&table.name, list_ranges(left.ranges()));
-    Err(Problem::conflict(format!("since an undo, no run claims blocks {blocks} of `{name}`"))
-        .hint("run a function over those `--blocks`"))
+    Ok(passes)
 }
 
 fn unknown_function(node: &Node, unknown: &Unknown, stale: &BundleSet) -> Problem {
@@ -89,7 +93,7 @@ fn unknown_function(node: &Node, unknown: &Unknown, stale: &BundleSet) -> Proble
 
 impl Planner<'_> {
     /// The next of the runs that `--using` stands for. There is one for each step of its recipe.
-    fn own_run(&self, unknown: Option<&Unknown>, stale: &BundleSet) -> Result<Option<Pass>> {
+    fn own_run(&self, unknown: Option<&Unknown>, stale: &BundleSet) -> Result<Option<Work>> {
         let Node { history, recipes, using: Some(using), .. } = self.node else { return Ok(None) };
         let claim = |run: RunSeq| history.recipe(run).asked.as_ref().filter(|it| it.is_claim);
         let next_step = |(recipe, bundles): (&Vec<RunSeq>, &BundleSet)| {
@@ -111,7 +115,7 @@ impl Planner<'_> {
         self.pass(&[run], bundles, Mandate::User(ask)).map(Some)
     }
 
-    fn pass(&self, recipe: &[RunSeq], bundles: BundleSet, mandate: Mandate) -> Result<Pass> {
+    fn pass(&self, recipe: &[RunSeq], bundles: BundleSet, mandate: Mandate) -> Result<Work> {
         let step = |&seq: &RunSeq| -> Result<_> {
             let run = self.node.history.get(seq).run.clone();
             let columns = load::run(self.records, &run)?.opened.columns;
@@ -119,7 +123,7 @@ impl Planner<'_> {
         };
         let (target, skip_gaps) = (self.node.table.pin(), self.node.skips_gaps(recipe));
         let steps = recipe.iter().rev().map(step).try_collect()?;
-        Ok(Pass { target, bundles, skip_gaps, steps, mandate })
+        Ok(Work::Pass(Box::new(Pass { target, bundles, skip_gaps, steps, mandate })))
     }
 
     /// What a run's function is to read, under the names that it has for them.

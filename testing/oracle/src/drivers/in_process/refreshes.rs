@@ -7,7 +7,7 @@ use rebundle_catalog_core::refresh as planner;
 use rebundle_model::api::refresh::RefreshRequest;
 use rebundle_model::refresh::{Pass, PlanQuestion};
 use rebundle_model::{BlockRange, Problem, RunId};
-use rebundle_scheduler_core::refresh::{PreparedPass, Refresh};
+use rebundle_scheduler_core::refresh::{PreparedPass, Refresh, Steps};
 use rebundle_scheduler_core::{Command, Lookup, Submission, Submitted, stored};
 
 use super::runs::USER;
@@ -46,7 +46,10 @@ impl InProcess<'_> {
             refresh.wind_up(cluster.now.wall);
         }
         let plan = planner::plan(&cluster.records, refresh.question());
-        let mut starts = refresh.advance(cluster.now.wall, plan, &busy);
+        let Steps { runs: mut starts, removals } = refresh.advance(cluster.now.wall, plan, &busy);
+        for removal in removals {
+            cluster.command(rebundle_catalog_core::Command::Remove(removal)).unwrap();
+        }
         starts.retain(|(run, pass)| {
             let refusal = self.start_pass(refresh, run, pass.clone()).err();
             refusal.map(|problem| refresh.refuse(run, problem)).is_none()

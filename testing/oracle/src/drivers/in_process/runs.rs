@@ -83,7 +83,11 @@ impl Cluster {
 
         let (records, pins) = (&self.records, &described.sources);
         let listings = pins.iter().map(|it| read::listing(records, it.id, it.version, DATA_BUCKET));
-        let coverages: Vec<_> = listings.map_ok(|it| it.coverage()).try_collect()?;
+        let mut listings: Vec<_> = listings.map_ok(std::sync::Arc::new).try_collect()?;
+        if pass.is_some() {
+            rebundle_model::table::Listing::end_together(&mut listings);
+        }
+        let coverages = listings.iter().map(|it| it.coverage()).collect_vec();
         let sources = pins.iter().map(|it| &it.name).zip(&coverages).collect_vec();
         let (mut held, mut found) = (Default::default(), erasure::Findings::default());
         if let Some(target) = read::find_table(records, &request.into)? {

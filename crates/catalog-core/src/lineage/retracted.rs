@@ -1,0 +1,59 @@
+//! The blocks of a target that were made from retracted blocks, through any tables. No guard keeps them.
+
+use rebundle_model::table::TableVersion;
+use rebundle_model::{BlockRange, BlockSet, BundleSet, TableId};
+
+use crate::lineage::coverage;
+use crate::state::provenance::Provenance;
+use crate::state::records::Table;
+use crate::state::retractions::Retractions;
+use crate::state::store::Typed;
+use crate::state::{keys, summaries};
+use crate::{Records, Result};
+
+/// Those of `blocks`. It reads a census for each bundle that was ever retracted, so ask about few.
+pub fn among(records: &dyn Records, table: TableId, blocks: &BlockSet) -> Result<BlockSet> {
+    let mut found = BlockSet::default();
+    if !blocks.is_empty() {
+        for (maker, its) in
+            summaries::by_maker(&summaries::held(records, table, &blocks.bundles())?)
+        {
+            found = found.union(&behind(records, &Provenance::of_run(records, maker)?, &its)?);
+        }
+    }
+    Ok(found.intersection(blocks))
+}
+
+/// Those that lie beyond the end of one of these `sources`.
+pub fn beyond(
+    records: &dyn Records,
+    table: &Table,
+    sources: &[(TableId, TableVersion)],
+) -> Result<BlockSet> {
+    let mut start = u64::MAX;
+    for &(id, version) in sources {
+        let source = coverage::retained(records, id, version)?;
+        let blocks = coverage::at(records, &source, version, &summaries::every_bundle())?.blocks;
+        start = start.min(blocks.hull().map_or(0, |it| it.end));
+    }
+    among(records, table.id, &BlockRange { start, end: u64::MAX }.into())
+}
+
+/// In these `bundles` of a run with this provenance.
+pub(crate) fn behind(
+    records: &dyn Records,
+    run: &Provenance,
+    bundles: &BundleSet,
+) -> Result<BlockSet> {
+    let mut found = Vec::new();
+    for (import, .., stamps) in run.imports().filter(|_| !bundles.is_empty()) {
+        let retractions = Retractions::load(records, import)?;
+        for bundle in retractions.bundles().intersection(bundles).iter() {
+            if let Some(stamp) = stamps.at(bundle) {
+                let census = records.find(&keys::census(import, stamp.census, bundle))?;
+                found.extend(retractions.since(bundle, census.as_ref()));
+            }
+        }
+    }
+    Ok(found.into())
+}

@@ -1,0 +1,229 @@
+//! `--from-block`: cuts the source's files and the new ones at that block.
+//!
+//! What is left is an append, of files that have only later rows, to a source that has only earlier ones.
+
+use std::collections::{HashMap, HashSet};
+use std::hash::{BuildHasher, RandomState};
+use std::io::Write;
+use std::sync::Arc;
+
+use arrow::array::BooleanArray;
+use arrow::record_batch::RecordBatchReader;
+use arrow::row::{RowConverter, SortField};
+use itertools::Itertools;
+use object_store::ObjectStoreExt;
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use parquet::arrow::ArrowWriter;
+use parquet::arrow::arrow_reader::{ParquetRecordBatchReaderBuilder, RowSelection};
+use parquet::basic::Compression;
+use parquet::file::properties::WriterProperties;
+use rebundle_columnar::Input;
+use rebundle_model::api::tables::Import;
+use rebundle_model::schema::SourceColumn;
+use rebundle_model::table::{FileMark, SourceFile};
+use rebundle_model::{BlockRange, BlockSet, Problem};
+use rebundle_sources::draft::{Found, inspect};
+use rebundle_sources::names::{self, reaches};
+use rebundle_sources::{File, Survey, blocks};
+use tempfile::TempDir;
+
+use crate::steps::concurrently;
+use crate::stores::{Buckets, Content, inputs};
+
+/// Their hashes are held in memory.
+const MAX_EARLIER_ROWS: usize = 20_000_000;
+
+pub struct Cut {
+    /// The new files' rows from the block on.
+    pub found: Vec<Found>,
+    /// The earlier rows of each of the source's files that reaches the block.
+    pub copies: Vec<File>,
+    /// The new files that had earlier rows, and so are not listed as they are.
+    pub passed_over: Vec<FileMark>,
+    folder: TempDir,
+}
+
+/// Those that have none of these `marks`.
+pub async fn without(
+    found: Vec<Found>,
+    marks: Vec<FileMark>,
+    block_column: &str,
+) -> anyhow::Result<Vec<Found>> {
+    let marks = Arc::new(marks.into_iter().into_group_map_by(|it| it.bytes));
+    let sift = |found: Found| {
+        let (marks, block_column) = (marks.clone(), block_column.to_owned());
+        async move {
+            let Some(alike) = marks.get(&found.meta.size) else { return Ok(Some(found)) };
+            let mark = examine(found.clone(), block_column).await?.input.file.mark();
+            Ok(mark.is_none_or(|it| !alike.contains(&it)).then_some(found))
+        }
+    };
+    Ok(concurrently(found, || (), sift).await?.into_iter().flatten().collect())
+}
+
+/// As a local file is, so that it has its checksums.
+async fn examine(found: Found, block_column: String) -> anyhow::Result<File> {
+    inspect(Found { bucket: None, ..found }, None, block_column, Survey::default()).await
+}
+
+impl Cut {
+    pub async fn at(
+        from: u64,
+        access: &dyn Buckets,
+        previous: &Import,
+        mut found: Vec<Found>,
+    ) -> anyhow::Result<Self> {
+        let (earlier, later) =
+            (BlockRange { start: 0, end: from }, BlockRange { start: from, end: u64::MAX });
+        let (copies, passed_over) = Default::default();
+        let mut cut = Self { found: Vec::new(), copies, passed_over, folder: tempfile::tempdir()? };
+        let inspect = |found| examine(found, previous.block_column.clone());
+        let (gone, kept): (Vec<_>, Vec<_>) =
+            previous.listing.files.iter().partition(|it| reaches(it, from));
+
+        let in_place: HashSet<_> =
+            kept.iter().map(|it| (Some(&it.bucket), &*it.key, Some(&it.etag))).collect();
+        found.retain(|Found { bucket, meta, .. }| {
+            !in_place.contains(&(bucket.as_ref(), meta.location.as_ref(), meta.e_tag.as_ref()))
+        });
+        let found = without(
+            found,
+            kept.iter().filter_map(|it| it.mark()).collect(),
+            &previous.block_column,
+        )
+        .await?;
+        let mut with_earlier_rows = Vec::new();
+        for (file, found) in
+            concurrently(found.clone(), || (), inspect).await?.into_iter().zip(found)
+        {
+            let SourceFile { rows, blocks, .. } = file.input.file;
+            let named = names::parse(&file.name).map(|it| it.blocks);
+            let spans = named.into_iter().chain((rows > 0).then_some(blocks)).collect::<BlockSet>();
+            if !spans.overlaps(earlier) {
+                cut.found.push(found);
+                continue;
+            } else if spans.overlaps(later) {
+                cut.found.push(cut.copy(&file, previous, later).await?);
+            }
+            cut.passed_over.extend(file.input.file.mark().filter(|_| rows > 0));
+            with_earlier_rows.extend((rows > 0 && blocks.start < from).then_some(file));
+        }
+
+        // The rows of a file that was overwritten in place are gone. The catalog still compares their counts.
+        let mut source = previous.clone();
+        let is_overwritten = |old: &SourceFile, new: &File| old.key == new.input.file.key;
+        source
+            .listing
+            .files
+            .retain(|old| !with_earlier_rows.iter().any(|new| is_overwritten(old, new)));
+        let (mut to_copy, others): (Vec<_>, Vec<_>) = with_earlier_rows
+            .into_iter()
+            .partition(|new| gone.iter().any(|old| is_overwritten(old, new)));
+        refuse_new_rows(access, &source, &others, earlier).await?;
+
+        let straddling = source
+            .listing
+            .files
+            .into_iter()
+            .filter(|it| reaches(it, from) && it.blocks.start < from);
+        to_copy.extend(inputs(access, straddling)?.into_iter().map(File::kept));
+        for file in to_copy {
+            let copy = cut.copy(&file, previous, earlier).await?;
+            cut.copies.push(inspect(copy).await?);
+        }
+        Ok(cut)
+    }
+
+    /// A local file with its rows of these blocks, whose name claims no others.
+    async fn copy(
+        &self,
+        file: &File,
+        source: &Import,
+        wanted: BlockRange,
+    ) -> anyhow::Result<Found> {
+        let (Input { store, file: listed }, mut kept) = (&file.input, Vec::new());
+        let column = blocks::column(&source.columns, &source.block_column);
+        let choose = |_: &_, blocks: &[i64]| {
+            kept.extend(blocks.iter().map(|it| (wanted.start..wanted.end).contains(&(*it as u64))));
+            Ok(())
+        };
+        blocks::scan(file.input.clone(), column, &source.block_column, None, choose).await?;
+        let mut whole = tempfile::tempfile_in(&self.folder)?;
+        Content::read(store, &listed.key, Some(&listed.etag), |it| whole.write_all(it)).await?;
+
+        let selection = RowSelection::from_filters(&[BooleanArray::from(kept)]);
+        let rows = ParquetRecordBatchReaderBuilder::try_new(whole)?
+            .with_row_selection(selection)
+            .build()?;
+        let (out, path) = tempfile::NamedTempFile::new_in(&self.folder)?.keep()?;
+        let options =
+            WriterProperties::builder().set_compression(Compression::ZSTD(Default::default()));
+        let mut writer = ArrowWriter::try_new(out, rows.schema(), Some(options.build()))?;
+        for batch in rows {
+            writer.write(&batch?)?;
+        }
+        writer.close()?;
+
+        let name = match names::parse(&file.name).filter(|it| it.blocks.overlaps(wanted)) {
+            Some(named) => named.within(wanted, &file.name),
+            None => file.name.clone(),
+        };
+        let store = Arc::new(LocalFileSystem::new());
+        let meta = store.head(&Path::from_filesystem_path(path)?).await?;
+        Ok(Found { name, bucket: None, store, meta })
+    }
+}
+
+/// Refuses new `files` that have a row, in the `earlier` blocks, which the source lacks. The reorg is then
+/// deeper than was said.
+async fn refuse_new_rows(
+    access: &dyn Buckets,
+    source: &Import,
+    files: &[File],
+    earlier: BlockRange,
+) -> anyhow::Result<()> {
+    let is_in_all = |column: &&SourceColumn| {
+        files.iter().all(|file| file.contents().any(|(it, _)| *it.name() == column.name))
+    };
+    let columns = source.columns.iter().filter(is_in_all).cloned().collect_vec();
+    let spans = BlockSet::from_iter(files.iter().map(|it| it.input.file.blocks))
+        .intersection(&earlier.into());
+    let own = source.listing.files.iter().filter(|it| spans.overlaps(it.blocks)).cloned();
+    let new = files.iter().map(|it| (it.input.clone(), true));
+    let hasher = RandomState::new();
+    // By block and hash, how many more the new files have.
+    let mut surplus = HashMap::<(i64, u64), u64>::new();
+    for (input, is_new) in new.chain(inputs(access, own)?.into_iter().map(|it| (it, false))) {
+        let count = |batch: &arrow::array::RecordBatch, blocks: &[i64]| {
+            let types = batch.columns().iter().map(|it| SortField::new(it.data_type().clone()));
+            let rows = RowConverter::new(types.collect())
+                .and_then(|it| it.convert_columns(batch.columns()));
+            let rows = rows.map_err(|error| Problem::invalid(error.to_string()))?;
+            for (row, &block) in rows.iter().zip(blocks).filter(|it| (*it.1 as u64) < earlier.end) {
+                let key = (block, hasher.hash_one(row));
+                if is_new {
+                    *surplus.entry(key).or_default() += 1;
+                } else if let Some(more) = surplus.get_mut(&key) {
+                    *more = more.saturating_sub(1);
+                }
+            }
+            if surplus.len() > MAX_EARLIER_ROWS {
+                let message =
+                    format!("the new files have over {MAX_EARLIER_ROWS} rows before that block");
+                return Err(Problem::invalid(message).hint("choose the last files with `--only`"));
+            }
+            Ok(())
+        };
+        blocks::scan(input, columns.clone(), &source.block_column, None, count).await?;
+    }
+    let first =
+        surplus.into_iter().filter(|(_, more)| *more > 0).map(|((block, _), _)| block).min();
+    first.map_or(Ok(()), |block| {
+        let message = format!("the files have rows of block {block} that the source lacks");
+        let hint = format!(
+            "if that block has changed too, pass `--from-block {block}`; nothing was imported"
+        );
+        Err(Problem::conflict(message).hint(hint).into())
+    })
+}
