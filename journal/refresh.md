@@ -1,0 +1,51 @@
+# Refresh
+
+Every table that is made from another needed its own `run --blocks` each day, in the right order, and again after each fix.
+[`refresh`](../docs/refresh.md) does that. The hard part is that it runs unattended, beside people: a nightly job must never put
+yesterday's function back over a fix, nor keep a rollback from undoing a bad one.
+
+## Where a refresh's rows stand
+
+| Option | Why not |
+|---|---|
+| A `redo` of the last run | It is newer than a fix that was submitted before it. After a year, undoing a function means undoing 365 runs |
+| Reopening the recipe's run with more bundles | A run's pins, bundles and outcome are final, and much rests on that |
+| A new kind of job | It would need its own admission, guards, splitting, stages and outcomes |
+
+So a refresh starts ordinary runs, *remakes*, that get no entry in their table's history. A bundle keeps its recipe's place in the order, and
+an undo finds the remakes of the runs that it undoes. History does not grow by the day, and recipes are worked out from users' runs alone.
+
+Without a place in the order, a remake's commit needs another rule. It lands only if the bundle is as it was planned, and the table's
+`turn`, which counts what users' runs have done, is the same. That is coarser than comparing recipes, and costs only another plan.
+
+Updates are replayed as [a repair's](repair.md) are, in one job. A recipe without updates is split and shares scans like its author's run.
+
+## The machine
+
+It is one record: the request, the pinned imports and the runs that it awaits. Each round asks the catalog for a plan of one snapshot. So
+there is no queue to recover, and it is done when one snapshot has nothing stale. A remake's ID is a hash of what it is to do, so a new
+scheduler attaches to it. Before it fails, it pins once more, since a guard may object only to the old pin.
+
+The [shrink guard](shrink-guard.md) judges the whole table. A day without rows is no sign of a mistake.
+
+Inputs that end at different blocks of one bundle are a gap to a user's run. A refresh ends them together. The end is marked on a task's
+files, so scans are shared only between runs that agree on it.
+
+## Retraction
+
+`--from-block` could have been a mask on files, which every reader must apply, and Iceberg readers cannot. So the importer copies the earlier rows of
+the few files that reach the block. What is left is an append, with all its checks. The catalog compares the copies' counts with its census.
+
+Guards must forget retracted rows through any number of tables, after their versions have expired. [Censuses](censuses.md) already travel so.
+Each counts the retractions that had reached its bundle, which tells a guard those that have come since. Retracted files are remembered by their checksums,
+so the next `--append` of the same folder passes them over.
+
+## Wrong guesses
+
+The [oracle](oracle.md) has histories of its own for refreshes, whose model knows only users' commands. They showed that:
+
+- Blocks whose function is unknown were missed when only the claimed recipe's inputs had them.
+- An undo can leave bundles that no run claims. A refresh now removes them, as it does retracted ones.
+- An import beside a refresh made a guard refuse the refresh's older pin.
+
+The [simulator](simulator.md) has no refreshes, since its judge rests on the order of runs.
