@@ -39,6 +39,8 @@ enum Benchmark {
     Reruns(real::reruns::Args),
     /// Small requests, a rerun's first commit and takeovers, on a table of 420,000 bundles
     LargeTable(real::large_table::Args),
+    /// Appends and refreshes of 100 tables, three levels deep, beside a dozen reruns
+    Fresh(real::fresh::Args),
     /// Six runs through a catalog that limits swaps
     SwapLimit(real::swap_limit::Args),
     /// Another user's 20 bundles, while a dozen runs fill the cluster
@@ -65,6 +67,7 @@ fn main() {
         Benchmark::Dozen(args) => real::dozen::run(&args, seed),
         Benchmark::Reruns(args) => real::reruns::run(&args, seed),
         Benchmark::LargeTable(args) => real::large_table::run(&args),
+        Benchmark::Fresh(args) => real::fresh::run(&args),
         Benchmark::SwapLimit(args) => real::swap_limit::run(&args, seed),
         Benchmark::SmallRun(args) => real::small_run::run(&args, seed),
         Benchmark::OwnSmallRun(args) => real::own_small_run::run(&args, seed),

@@ -90,16 +90,25 @@ pub fn run(args: &Args) {
     figure("rows found right", expected.len());
 }
 
-fn write(rig: &Rig, folder: &str, bundles: Range<u64>) {
+pub fn write(rig: &Rig, folder: &str, bundles: Range<u64>) {
     let [start, end] = [bundles.start, bundles.end].map(|it| BundleId(it).first_block());
-    let (blocks, n): (Vec<_>, Vec<_>) = numbers(bundles, |n| n).into_iter().unzip();
+    write_rows(rig, folder, start..end, numbers(bundles, |n| n));
+}
+
+pub fn write_rows(
+    rig: &Rig,
+    folder: &str,
+    Range { start, end }: Range<u64>,
+    rows: Vec<(i64, i64)>,
+) {
+    let (blocks, n): (Vec<_>, Vec<_>) = rows.into_iter().unzip();
     let column = |values| Arc::new(Int64Array::from(values)) as ArrayRef;
     let rows = RecordBatch::try_from_iter([("block_number", column(blocks)), ("n", column(n))]);
     let path = rig.path(format!("{folder}/{start}_to_{}.parquet", end - 1));
     write_parquet(&path, &rows.expect("the columns are equally long"));
 }
 
-fn seconds<T>(action: impl FnOnce() -> T) -> f64 {
+pub fn seconds<T>(action: impl FnOnce() -> T) -> f64 {
     let began = Instant::now();
     action();
     began.elapsed().as_secs_f64()

@@ -1,6 +1,7 @@
 //! Benchmarks with real workers, whose every output row is checked against the generator's answers.
 
 pub mod dozen;
+pub mod fresh;
 pub mod hot;
 pub mod large_table;
 pub mod lone_bundle;

@@ -172,6 +172,11 @@ impl Game<'_> {
                     all.iter().any(|it| !it.0.awaited().is_empty()),
                     "a command beside a refresh",
                 );
+                if how.is_restarted {
+                    writeln!(self.played.commands, "# every node is killed").unwrap();
+                    self.product.restart();
+                    self.count(!all.is_empty(), "a restart during a refresh");
+                }
                 self.owners.clear();
                 how.meanwhile.iter().for_each(|step| self.command(step));
                 if how.is_cancelled {
@@ -253,6 +258,7 @@ impl Game<'_> {
             let causes = [
                 ("is blocked", true),
                 ("is unknown", has_rival),
+                ("has yet to write", has_rival && self.model.has_stopped_run()),
                 ("half rewritten", self.model.has_stopped_run()),
                 ("has a gap", has_rival || (0..BUNDLES).any(lacks_input)),
                 ("holds no bundle", (0..BUNDLES).any(lacks_input)),

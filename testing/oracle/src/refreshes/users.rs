@@ -32,6 +32,8 @@ pub struct Refreshing {
     /// So is another refresh.
     pub is_overtaken: bool,
     pub is_cancelled: bool,
+    /// Every node is killed first.
+    pub is_restarted: bool,
 }
 
 impl Move {
@@ -87,6 +89,7 @@ impl Users {
             tasks: self.pick(&[0, 0, 1]),
             is_overtaken: is_raced && self.rng.random_ratio(1, 3),
             is_cancelled: is_raced && self.rng.random_ratio(1, 6),
+            is_restarted: is_raced && self.runs.len().is_multiple_of(3),
         }
     }
 

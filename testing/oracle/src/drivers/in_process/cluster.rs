@@ -85,6 +85,24 @@ impl Cluster {
         cluster
     }
 
+    /// Kills the scheduler, the catalog and the worker, and starts others on what they had stored.
+    pub fn restart(&mut self) {
+        let mut records = self.look_up(&Lookup::Prefix(scheduler::stored::LIVE.into()));
+        for prefix in scheduler::stored::unfinished_prefixes(&records).unwrap() {
+            records.extend(self.look_up(&Lookup::Prefix(prefix)));
+        }
+        let (settings, epoch) = (
+            scheduler::Config { lease: LEASE, ..Default::default() },
+            Epoch(1 + self.next_serial()),
+        );
+        self.scheduler = Scheduler::recover(settings, epoch, self.now, records).unwrap();
+        self.catalog = Catalog::recover(self.config, &self.records).unwrap();
+        self.worker.forget_tasks();
+        self.events.clear();
+        self.tell_scheduler(scheduler::Event::CatalogUp);
+        self.hear_worker([Worker::hello()]);
+    }
+
     pub fn next_serial(&mut self) -> u64 {
         self.serial += 1;
         self.serial

@@ -59,6 +59,10 @@ impl InProcess<'_> {
         starts
     }
 
+    pub fn restart(&mut self) {
+        self.cluster.restart();
+    }
+
     pub fn outcome_of(&mut self, run: &RunId) -> Outcome {
         self.cluster.wait(run)
     }

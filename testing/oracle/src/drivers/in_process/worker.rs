@@ -55,6 +55,10 @@ impl Worker {
         None
     }
 
+    pub fn forget_tasks(&mut self) {
+        (self.plans, self.attempts) = Default::default();
+    }
+
     /// Does the next task, if it may.
     pub fn work(&mut self, bucket: &mut Bucket) -> Vec<ToScheduler> {
         let Some((attempt, task)) = self.attempts.pop_front_if(|_| self.tasks_left != Some(0))
