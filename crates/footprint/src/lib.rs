@@ -1,18 +1,28 @@
 //! The memory that a slot and its descendants hold, with the pages that they share counted once.
 //!
 //! A resident size costs microseconds to read, but a fork shows its parent's pages as its own. The
-//! exact share costs a walk of the page tables. So that is read only when the resident sizes are
-//! large, and is then used for as long as it gives an upper bound.
+//! exact share costs a walk of the page tables. So page faults bound what is still shared, and the
+//! exact share is read only if the resident sizes are over the limit.
 
+use std::collections::HashMap;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 
-use procfs::process::{Process, StatFlags, StatM};
+use procfs::FromRead;
+use procfs::process::{Process, Stat, StatFlags, StatM};
 
 /// A fault that brings in a huge page is taken for one of a small page. This bounds the error.
 const TRUSTED_FOR: Duration = Duration::from_secs(2);
+/// More than either of a process's files can hold.
+const FILE_BYTES: usize = 2048;
 
 #[derive(Default)]
-pub struct Footprint(Option<Sharing>);
+pub struct Footprint {
+    sharing: Option<Sharing>,
+    /// By process and name. To open one costs several times as much as to read it.
+    files: HashMap<(i32, &'static str), File>,
+}
 
 /// What was last measured exactly.
 struct Sharing {
@@ -22,76 +32,116 @@ struct Sharing {
     members: Vec<Member>,
 }
 
+/// One descendant at one moment, in bytes.
+#[derive(Clone, PartialEq)]
 struct Member {
     pid: i32,
+    /// The process that it is a fork of.
+    original: Option<i32>,
     anonymous: u64,
-    faults: u64,
+    mapped: u64,
+    /// A page for each fault.
+    faulted: u64,
 }
 
 impl Footprint {
     /// At least what they hold, and just that if it is above `limit`.
     pub fn bytes(&mut self, slot: &Process, descendants: &[&Process], limit: u64) -> u64 {
-        let resident = resident(slot, descendants);
-        if resident <= limit / 2 || descendants.len() < 2 {
+        let (resident, members) = self.read(slot, descendants);
+        if members.len() < 2 {
             return resident;
         }
-        let known = self.0.as_ref().filter(|sharing| sharing.at.elapsed() < TRUSTED_FOR);
-        let bound = known.map(|it| resident.saturating_sub(it.still_repeated(descendants)));
-        if let Some(bound) = bound.filter(|bound| *bound <= limit) {
+        let is_current = |it: &&Sharing| it.at.elapsed() < TRUSTED_FOR || it.members == members;
+        let repeated = match self.sharing.as_ref().filter(is_current) {
+            Some(sharing) => Some(sharing.still_repeated(&members)),
+            None => (resident <= limit).then(|| inherited(members.iter(), &members)),
+        };
+        if let Some(bound) = repeated.map(|it| resident.saturating_sub(it))
+            && bound <= limit
+        {
             return bound;
         }
-        let repeated = self.0.insert(Sharing::of(descendants)).repeated;
+        let repeated = self.sharing.insert(Sharing::of(descendants, members)).repeated;
         // Again, since one that has ended meanwhile was measured as sharing nothing.
-        resident.min(self::resident(slot, descendants)).saturating_sub(repeated)
+        resident.min(self.read(slot, descendants).0).saturating_sub(repeated)
     }
-}
 
-/// Interpreters map the same libraries, so only the one that maps most is charged for them.
-fn resident(slot: &Process, descendants: &[&Process]) -> u64 {
-    let sizes: Vec<_> = descendants.iter().flat_map(|process| process.statm()).collect();
-    let anonymous: u64 = sizes.iter().map(anonymous_pages).sum();
-    let mapped = sizes.iter().map(|it| it.shared).max().unwrap_or(0);
-    (slot.statm().map_or(0, |it| it.resident) + anonymous + mapped) * procfs::page_size()
+    /// The sum of the resident sizes, and the descendants that are alive.
+    fn read(&mut self, slot: &Process, descendants: &[&Process]) -> (u64, Vec<Member>) {
+        let is_listed = |pid| pid == slot.pid || descendants.iter().any(|it| it.pid == pid);
+        self.files.retain(|(pid, _), _| is_listed(*pid));
+        let members: Vec<_> = descendants.iter().filter_map(|it| self.member(it)).collect();
+        let own = self.parse::<StatM>(slot, "statm").map_or(0, |it| it.resident);
+        let anonymous: u64 = members.iter().map(|it| it.anonymous).sum();
+        // Interpreters map the same libraries, so only the one that maps most is charged for them.
+        let mapped = members.iter().map(|it| it.mapped).max().unwrap_or(0);
+        (own * procfs::page_size() + anonymous + mapped, members)
+    }
+
+    fn member(&mut self, process: &Process) -> Option<Member> {
+        let stat: Stat = self.parse(process, "stat")?;
+        let sizes = self.parse::<StatM>(process, "statm").filter(|it| it.resident > 0)?;
+        Some(Member {
+            pid: process.pid,
+            original: (stat.flags & StatFlags::PF_FORKNOEXEC.bits() != 0).then_some(stat.ppid),
+            anonymous: anonymous_pages(&sizes) * procfs::page_size(),
+            mapped: sizes.shared * procfs::page_size(),
+            faulted: stat.minflt * procfs::page_size(),
+        })
+    }
+
+    fn parse<T: FromRead>(&mut self, process: &Process, name: &'static str) -> Option<T> {
+        // One that fails is dropped, since its number may come to mean another process.
+        let kept = self.files.remove(&(process.pid, name));
+        let file = kept.or_else(|| process.open_relative(name).ok())?;
+        let mut text = [0; FILE_BYTES];
+        let length = file.read_at(&mut text, 0).ok()?;
+        self.files.insert((process.pid, name), file);
+        T::from_read(&text[..length]).ok()
+    }
 }
 
 impl Sharing {
-    fn of(processes: &[&Process]) -> Self {
-        let mut sharing = Self { at: Instant::now(), repeated: 0, members: Vec::new() };
-        for process in processes {
-            let (Ok(stat), Ok(rollup)) = (process.stat(), process.smaps_rollup()) else { continue };
-            let Some(sizes) = rollup.memory_map_rollup.0.first() else { continue };
-            let size = |name| sizes.extension.map.get(name).copied();
-            let Some((anonymous, share)) = size("Anonymous").zip(size("Pss_Anon")) else {
-                continue;
-            };
-            sharing.repeated += anonymous.saturating_sub(share);
-            sharing.members.push(Member { pid: process.pid, anonymous, faults: stat.minflt });
-        }
-        sharing
+    fn of(processes: &[&Process], members: Vec<Member>) -> Self {
+        let repeated = |process: &&Process| {
+            let rollup = process.smaps_rollup().ok()?;
+            let sizes = &rollup.memory_map_rollup.0.first()?.extension.map;
+            Some(sizes.get("Anonymous")?.saturating_sub(*sizes.get("Pss_Anon")?))
+        };
+        Self { at: Instant::now(), repeated: processes.iter().filter_map(repeated).sum(), members }
     }
 
     /// A page stops being shared when a process writes to it, which takes a fault, or ends.
-    fn still_repeated(&self, processes: &[&Process]) -> u64 {
-        let stats: Vec<_> =
-            processes.iter().flat_map(|it| it.stat()).filter(|it| it.rss > 0).collect();
-        let member = |pid| self.members.iter().find(|member| member.pid == pid);
-        let unshared = |member: &Member| {
-            let stat = stats.iter().find(|stat| stat.pid == member.pid);
-            let faults = stat.map(|stat| stat.minflt.saturating_sub(member.faults));
-            faults.map_or(member.anonymous, |it| (it * procfs::page_size()).min(member.anonymous))
+    fn still_repeated(&self, members: &[Member]) -> u64 {
+        let unshared = |then: &Member| match find(members, then.pid) {
+            Some(now) => now.faulted.saturating_sub(then.faulted).min(then.anonymous),
+            None => then.anonymous.min(self.relatives_of(then).map(|it| it.anonymous).sum()),
         };
-        // A fork that is newer began with the pages of its parent.
-        let inherited = |process: &&Process| {
-            let stat = stats.iter().find(|it| it.pid == process.pid && member(it.pid).is_none())?;
-            let is_fork = stat.flags & StatFlags::PF_FORKNOEXEC.bits() != 0;
-            let parent = processes.iter().find(|it| is_fork && it.pid == stat.ppid)?;
-            let pages =
-                anonymous_pages(&parent.statm().ok()?).min(anonymous_pages(&process.statm().ok()?));
-            Some(pages.saturating_sub(stat.minflt) * procfs::page_size())
-        };
-        let measured = self.repeated.saturating_sub(self.members.iter().map(unshared).sum());
-        measured + processes.iter().filter_map(inherited).sum::<u64>()
+        let newer = members.iter().filter(|it| find(&self.members, it.pid).is_none());
+        self.repeated.saturating_sub(self.members.iter().map(unshared).sum())
+            + inherited(newer, members)
     }
+
+    /// Those that it could share a page with: its original, its siblings and its forks.
+    fn relatives_of(&self, member: &Member) -> impl Iterator<Item = &Member> {
+        self.members.iter().filter(|it| it.pid != member.pid).filter(|it| {
+            member.original == Some(it.pid)
+                || [member.original, Some(member.pid)].contains(&it.original)
+        })
+    }
+}
+
+/// A fork begins with the pages of its original.
+fn inherited<'a>(forks: impl Iterator<Item = &'a Member>, all: &[Member]) -> u64 {
+    let kept = |fork: &Member| {
+        let original = find(all, fork.original?)?;
+        Some(original.anonymous.min(fork.anonymous).saturating_sub(fork.faulted))
+    };
+    forks.filter_map(kept).sum()
+}
+
+fn find(members: &[Member], pid: i32) -> Option<&Member> {
+    members.iter().find(|member| member.pid == pid)
 }
 
 pub fn anonymous_pages(sizes: &StatM) -> u64 {
