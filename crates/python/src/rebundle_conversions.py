@@ -214,11 +214,14 @@ def check_objects(pandas: Any, name: str, column: Any) -> None:
     if column.dtype.kind == "S":
         raise unstorable(name, "numpy's padded bytes", "keep them as objects: no `.astype(bytes)`")
     if column.dtype == "object":
-        check_alike(pandas, name, list(column))
+        check_alike(pandas, name, column.tolist())
 
 
 def check_alike(pandas: Any, name: str, values: list[Any]) -> None:
     absent = (type(None), type(pandas.NA), type(pandas.NaT))
+    # The usual columns need no loop in Python.
+    if set(map(type, values)).difference(absent) in ({bytes}, {str}, {int}, {decimal.Decimal}):
+        return
     values = [v for v in values if not (isinstance(v, absent) or isinstance(v, float) and isnan(v))]
     kinds = {kind_of(kind) for kind in set(map(type, values))}
     if kinds in ({"datetime"}, {"time"}):
