@@ -9,11 +9,12 @@
 //! code has not asked the clock or the processor for a seed, so each task runs it for itself.
 
 use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use rebundle_model::Problem;
+use sha2::{Digest, Sha256};
 
 use crate::children::{Stage, anonymous_bytes};
 use crate::environment::Environment;
@@ -24,12 +25,15 @@ use crate::{Description, Failure, Hold, Print, Session, Terms, Versions};
 
 /// A file whose loading takes less than this needs no room made for it.
 const SMALL_LOAD_BYTES: u64 = 32 << 20;
+const REMEMBERED_FILES: usize = 64;
 
 /// The templates that functions with the same packages share.
 pub struct Common {
     pub environment: Arc<Environment>,
     interpreter: Template,
     imports: Mutex<HashMap<Vec<String>, Arc<Template>>>,
+    /// The libraries that a file begins by importing, by the digest of its text.
+    modules: Mutex<HashMap<[u8; 32], Vec<String>>>,
     /// Lists of imports whose last one no template may hold.
     unfit: Mutex<HashSet<Vec<String>>>,
     /// The start-up hooks leave what forks would repeat or lose, as random numbers.
@@ -38,8 +42,9 @@ pub struct Common {
 
 impl Common {
     pub fn new(environment: Environment) -> Self {
-        let (interpreter, imports, unfit, has_unfit_hooks) = Default::default();
-        Self { environment: Arc::new(environment), interpreter, imports, unfit, has_unfit_hooks }
+        let (interpreter, imports, modules, unfit, has_unfit_hooks) = Default::default();
+        let environment = Arc::new(environment);
+        Self { environment, interpreter, imports, modules, unfit, has_unfit_hooks }
     }
 
     pub fn has_templates(&self) -> bool {
@@ -64,6 +69,14 @@ impl Common {
         };
         // None of the function's code has run yet.
         start.await.map_err(|failure| Failure { is_nodes: true, ..failure })
+    }
+
+    fn remember(&self, digest: [u8; 32], modules: Vec<String>) {
+        let mut all = self.modules.lock();
+        if all.len() == REMEMBERED_FILES {
+            all.clear();
+        }
+        all.insert(digest, modules);
     }
 
     fn can_fork(&self) -> bool {
@@ -110,15 +123,14 @@ pub struct Starter {
     common: Arc<Common>,
     text: String,
     hold: Hold,
-    modules: OnceLock<Vec<String>>,
     /// The file was last loaded within [`SMALL_LOAD_BYTES`].
     is_small: AtomicBool,
 }
 
 impl Starter {
     pub(crate) fn new(common: Arc<Common>, text: &str) -> Self {
-        let (hold, modules, is_small) = Default::default();
-        Self { common, text: text.to_owned(), hold, modules, is_small }
+        let (hold, is_small) = Default::default();
+        Self { common, text: text.to_owned(), hold, is_small }
     }
 
     /// A process that has run the function's file, and no call.
@@ -142,21 +154,29 @@ impl Starter {
         terms: &Terms,
         print: Print<'_>,
     ) -> Result<(Session, Description), Failure> {
-        let modules = self.modules(print).await?;
-        let mut session = self.common.importing(modules, &self.hold, print).await?;
+        let mut session = self.with_imports(print).await?;
         let small = anonymous_bytes(session.child.process()) + SMALL_LOAD_BYTES;
         let description = session.load(&self.text, terms, print).await?;
         self.is_small.store(anonymous_bytes(session.child.process()) < small, Relaxed);
         Ok((session, description))
     }
 
-    /// Those that the file begins by importing. A process of its own reads the text.
-    async fn modules(&self, print: Print<'_>) -> Result<&[String], Failure> {
-        if self.modules.get().is_none() && self.common.can_fork() {
-            let mut reader = self.common.interpreter(&self.hold, print).await?;
-            let _ = self.modules.set(reader.ask(kind::MODULES, &self.text, print).await?);
+    /// A process that has the libraries which the file begins by importing.
+    async fn with_imports(&self, print: Print<'_>) -> Result<Session, Failure> {
+        let (common, digest) = (&self.common, Sha256::digest(&self.text).into());
+        let known = common.modules.lock().get(&digest).cloned();
+        if let Some(modules) = known {
+            return common.importing(&modules, &self.hold, print).await;
         }
-        Ok(self.modules.get().map_or(&[], Vec::as_slice))
+        // It has had the text, so no template is made of it.
+        let mut reader = common.interpreter(&self.hold, print).await?;
+        let modules: Vec<String> = reader.ask(kind::MODULES, &self.text, print).await?;
+        common.remember(digest, modules.clone());
+        if modules.is_empty() || !common.can_fork() {
+            return Ok(reader);
+        }
+        drop(reader);
+        common.importing(&modules, &self.hold, print).await
     }
 
     /// Calls `give_back` if memory that the slot has freed would count towards the function's.
