@@ -4,7 +4,6 @@ It is imported before the start-up hooks have run, when there is only the standa
 """
 
 import ast
-import collections
 import contextlib
 import gc
 import importlib
@@ -30,9 +29,6 @@ LATE_IMPORTS = {
 RANDOM_DEVICE = ("libstdc++.so.6", "_ZNSt13random_device9_M_getvalEv")
 # Besides those of `time`, the built-in functions that tell one process from another.
 CLOCKS_AND_IDS = {"get_native_id", "getpid", "getrusage", "now", "times", "today", "utcnow"}
-HUGE_PAGE_BYTES, MADV_COLLAPSE = 2 << 20, 25
-# More than a template makes between two forks.
-LEAST_OBJECTS = 64
 TIMERS = (signal.ITIMER_REAL, signal.ITIMER_VIRTUAL, signal.ITIMER_PROF)
 
 # Those that imports have made without a seed.
@@ -158,17 +154,6 @@ def unforked_state() -> Callable[[], bool]:
     return lambda: state() == before
 
 
-def use_huge_pages() -> None:
-    """For those that hold the new objects. Each fork copies an entry for every page, and drops it."""
-    pages = collections.Counter(id(it) // HUGE_PAGE_BYTES for it in gc.get_objects())
-    with contextlib.suppress(ImportError):
-        import ctypes
-
-        for page in (page for page, objects in pages.items() if objects >= LEAST_OBJECTS):
-            place = map(ctypes.c_size_t, (page * HUGE_PAGE_BYTES, HUGE_PAGE_BYTES))
-            ctypes.CDLL(None).madvise(*place, MADV_COLLAPSE)  # A kernel before 6.1 refuses.
-
-
 def fork() -> bool:
     """True in the fork."""
     with contextlib.suppress(ChildProcessError):
@@ -176,7 +161,6 @@ def fork() -> bool:
             pass
     # Otherwise each fork's collector would write to every object, and so copy its page.
     gc.collect()
-    use_huge_pages()
     gc.freeze()
     with warnings.catch_warnings():
         warnings.simplefilter("ignore")  # About threads, which the slot has looked at.
