@@ -23,8 +23,6 @@ use crate::shared::Shared;
 /// Past this share of the slot's memory, children go. The rest is a lead over the worker's
 /// watchdog, which would end the whole slot.
 const CROWDED: f64 = 0.75;
-/// The same while a task's Python runs. It takes small pages, so it cannot grow as fast as SQL.
-const CROWDED_BY_PYTHON: f64 = 0.875;
 /// About what an interpreter takes once it has imported pyarrow and numpy.
 const NEWCOMER_BYTES: u64 = 100 << 20;
 const SHORTEST_PAUSE: Duration = Duration::from_millis(10);
@@ -52,7 +50,6 @@ pub enum Stage {
 
 pub struct Children {
     crowded: u64,
-    crowded_by_python: u64,
     all: Mutex<Vec<Weak<Child>>>,
     footprint: Mutex<Footprint>,
     /// They have ended. Each is its template's to wait for, or the slot's once that is gone.
@@ -83,10 +80,9 @@ struct State {
 
 impl Children {
     pub fn new(slot_memory: u64) -> Self {
-        let [crowded, crowded_by_python] =
-            [CROWDED, CROWDED_BY_PYTHON].map(|share| (slot_memory as f64 * share) as u64);
+        let crowded = (slot_memory as f64 * CROWDED) as u64;
         let (all, footprint, zombies, trimmed) = Default::default();
-        Self { crowded, crowded_by_python, all, footprint, zombies, trimmed, watching: Once::new() }
+        Self { crowded, all, footprint, zombies, trimmed, watching: Once::new() }
     }
 
     pub fn start(self: &Arc<Self>, mut command: Command, hold: &Hold) -> io::Result<Arc<Child>> {
@@ -157,10 +153,8 @@ impl Children {
             (worth.is_none(), worth, Reverse(child.born))
         });
         let Ok(slot) = Process::myself() else { return 0 };
-        let processes = Vec::from_iter(living.iter().map(|it| &it.process));
-        let is_running = living.iter().any(|child| child.state.lock().is_held());
-        let most = if is_running { self.crowded_by_python } else { self.crowded };
-        let most = most.saturating_sub(wanted);
+        let (processes, most) = (living.iter().map(|it| &it.process), self.crowded);
+        let (processes, most) = (Vec::from_iter(processes), most.saturating_sub(wanted));
         let (mut may_be_crowded, mut used) = (true, most);
         for child in living.iter().filter(|child| !child.state.lock().is_held()) {
             if may_be_crowded {
