@@ -12,16 +12,16 @@ use std::time::{Duration, Instant};
 use procfs::FromRead;
 use procfs::process::{Process, Stat, StatFlags, StatM};
 
-/// A fault that brings in a huge page is taken for one of a small page. This bounds the error.
+/// A huge page takes one fault, and so may hide copies of up to a template's size. This bounds how long.
 const TRUSTED_FOR: Duration = Duration::from_secs(2);
-/// More than either of a process's files can hold.
+/// More than any of the files that are read holds.
 const FILE_BYTES: usize = 2048;
 
 #[derive(Default)]
 pub struct Footprint {
     sharing: Option<Sharing>,
     /// By process and name. To open one costs several times as much as to read it.
-    files: HashMap<(i32, &'static str), File>,
+    files: HashMap<(i32, String), File>,
 }
 
 /// What was last measured exactly.
@@ -90,14 +90,25 @@ impl Footprint {
         })
     }
 
-    fn parse<T: FromRead>(&mut self, process: &Process, name: &'static str) -> Option<T> {
+    /// The children of a descendant's first thread.
+    pub fn forks(&mut self, process: &Process) -> Vec<i32> {
+        let text = self.text(process, format!("task/{}/children", process.pid)).unwrap_or_default();
+        String::from_utf8_lossy(&text).split_whitespace().flat_map(str::parse).collect()
+    }
+
+    fn parse<T: FromRead>(&mut self, process: &Process, name: &str) -> Option<T> {
+        T::from_read(self.text(process, name.to_owned())?.as_slice()).ok()
+    }
+
+    fn text(&mut self, process: &Process, name: String) -> Option<Vec<u8>> {
+        let key = (process.pid, name);
         // One that fails is dropped, since its number may come to mean another process.
-        let kept = self.files.remove(&(process.pid, name));
-        let file = kept.or_else(|| process.open_relative(name).ok())?;
-        let mut text = [0; FILE_BYTES];
+        let file = self.files.remove(&key).or_else(|| process.open_relative(&key.1).ok())?;
+        let mut text = vec![0; FILE_BYTES];
         let length = file.read_at(&mut text, 0).ok()?;
-        self.files.insert((process.pid, name), file);
-        T::from_read(&text[..length]).ok()
+        text.truncate(length);
+        self.files.insert(key, file);
+        Some(text)
     }
 }
 
@@ -113,21 +124,28 @@ impl Sharing {
 
     /// A page stops being shared when a process writes to it, which takes a fault, or ends.
     fn still_repeated(&self, members: &[Member]) -> u64 {
-        let unshared = |then: &Member| match find(members, then.pid) {
-            Some(now) => now.faulted.saturating_sub(then.faulted).min(then.anonymous),
-            None => then.anonymous.min(self.relatives_of(then).map(|it| it.anonymous).sum()),
+        let unshared = |then: &Member| {
+            let copied = |now: &Member| now.copied_since(then.faulted, then.anonymous);
+            find(members, then.pid).map_or(u64::MAX, copied).min(self.most_shared_by(then))
         };
         let newer = members.iter().filter(|it| find(&self.members, it.pid).is_none());
         self.repeated.saturating_sub(self.members.iter().map(unshared).sum())
             + inherited(newer, members)
     }
 
-    /// Those that it could share a page with: its original, its siblings and its forks.
-    fn relatives_of(&self, member: &Member) -> impl Iterator<Item = &Member> {
-        self.members.iter().filter(|it| it.pid != member.pid).filter(|it| {
-            member.original == Some(it.pid)
-                || [member.original, Some(member.pid)].contains(&it.original)
-        })
+    /// One that has no forks of its own shares only what it began with.
+    fn most_shared_by(&self, member: &Member) -> u64 {
+        let has_forks = self.members.iter().any(|it| it.original == Some(member.pid));
+        let original =
+            member.original.filter(|_| !has_forks).and_then(|it| find(&self.members, it));
+        member.anonymous.min(original.map_or(u64::MAX, |it| it.anonymous))
+    }
+}
+
+impl Member {
+    /// At most. A fault by which it has grown copied nothing.
+    fn copied_since(&self, faulted: u64, anonymous: u64) -> u64 {
+        self.faulted.saturating_sub(faulted + self.anonymous.saturating_sub(anonymous))
     }
 }
 
@@ -135,7 +153,12 @@ impl Sharing {
 fn inherited<'a>(forks: impl Iterator<Item = &'a Member>, all: &[Member]) -> u64 {
     let kept = |fork: &Member| {
         let original = find(all, fork.original?)?;
-        Some(original.anonymous.min(fork.anonymous).saturating_sub(fork.faulted))
+        Some(
+            original
+                .anonymous
+                .min(fork.anonymous)
+                .saturating_sub(fork.copied_since(0, original.anonymous)),
+        )
     };
     forks.filter_map(kept).sum()
 }

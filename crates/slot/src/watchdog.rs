@@ -48,7 +48,7 @@ pub async fn memory_and_threads(pid: i32, limit: u64) -> ExitCause {
                 return ExitCause::TooManyThreads { limit: MAX_THREADS };
             }
         }
-        add_forks(&mut processes);
+        add_forks(&mut processes, &mut footprint);
         let used = processes.split_first().map_or(0, |(slot, descendants)| {
             footprint.bytes(slot, &Vec::from_iter(descendants), limit)
         });
@@ -61,9 +61,8 @@ pub async fn memory_and_threads(pid: i32, limit: u64) -> ExitCause {
 }
 
 /// A fork needs no time to start, so it could use up the headroom before the next listing.
-fn add_forks(family: &mut Vec<Process>) {
-    let threads = family.iter().skip(1).flat_map(Process::task_main_thread);
-    let children = threads.flat_map(|thread| thread.children()).flatten().map(u32::cast_signed);
+fn add_forks(family: &mut Vec<Process>, footprint: &mut Footprint) {
+    let children = family.iter().skip(1).flat_map(|process| footprint.forks(process));
     let new = children.filter(|pid| family.iter().all(|known| known.pid != *pid));
     // One whose first thread has ended may be there already, by another thread.
     let new: Vec<_> = new.flat_map(Process::new).filter(Process::is_alive).collect();
