@@ -37,11 +37,36 @@ fn seeds_that_once_broke_a_promise_keep_it() {
     let verdict = |seed| Some(format!("{seed}: {}", play(SOUND, Script::new(seed)).violation?));
     let later = [
         50_006_222, 50_007_057, 50_024_386, 51_000_351, 51_014_106, 51_019_132, 51_021_412,
-        51_041_165,
+        51_041_165, 52_020_954, 52_021_702, 52_056_920, 52_072_913, 52_073_861, 52_083_330,
+        52_087_640,
     ];
     let seeds = [&seeds.map(|it| 40_000_000 + it)[..], &later].concat();
     let broken: Vec<_> = seeds.into_par_iter().filter_map(verdict).collect();
     assert!(broken.is_empty(), "{}", broken.join("\n"));
+}
+
+/// It stops failing as soon as the `seed` holds, which a change to the generator also brings.
+#[track_caller]
+fn assert_holds(seed: u64) {
+    assert!(play(SOUND, Script::new(seed)).violation.is_none(), "known issue");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_an_append_of_empty_files_under_other_names_adds_their_blocks() {
+    assert_holds(51_022_289);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_repeated_rollback_does_not_mark_a_redo_that_is_resumed_later() {
+    assert_holds(52_084_507);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_an_edit_may_move_to_a_longer_export_beside_one_that_was_longer_already() {
+    assert_holds(52_084_979);
 }
 
 #[test]

@@ -178,7 +178,7 @@ fn through(flow: &Flow, block_column: &str, sources: &[Read<&Cast>]) -> Cast {
             own.flat_map(|it| behind(sources, it)).any(|(id, _)| had.iter().all(|it| it.0 != id))
         }));
         let origins = from.iter().chain(keyed_by.iter().filter(|it| it.part != blocks));
-        let mut found = shares(sources, origins, |origin, was| {
+        let mut found = shares(sources, origins.clone(), |origin, was| {
             if !from.contains(origin) {
                 return only_paths(was);
             }
@@ -186,8 +186,8 @@ fn through(flow: &Flow, block_column: &str, sources: &[Read<&Cast>]) -> Cast {
                 return was;
             }
             let is_kept = keeps_all.contains(&origin.source);
-            let meets_others =
-                from.iter().any(|it| it.source != origin.source) && (!is_kept || was.is_thinned);
+            let meets_others = origins.clone().any(|it| it.source != origin.source)
+                && (!is_kept || was.is_thinned);
             Share {
                 exposures: was.exposures
                     + u32::from(meets_others)

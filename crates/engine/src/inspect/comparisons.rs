@@ -1,6 +1,6 @@
 //! Finds what a bundle's new rows lack of its held ones.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::array::AsArray;
@@ -17,16 +17,49 @@ use rebundle_model::inspection::{CompareRows, Difference, Side, Sides, Survival}
 use rebundle_model::schema::{Column, Columns, SourceColumn};
 use rebundle_sources::counting;
 use rebundle_sources::stores::{Buckets, read_problem, unless_unreadable};
-use tokio::sync::Mutex;
+use tokio::sync::Semaphore;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::files::by_key;
 
-/// What an entry of a [`Tally`] can take while its map grows, and is added to another.
-const BYTES_PER_VALUE: u64 = 96;
+/// What an entry of a [`Tally`] can take while that grows, and is added to another.
+const BYTES_PER_ROW: usize = 96;
 
-/// How often each value comes, by the hash of it and its block.
-type Tally = HashMap<u64, i64>;
+/// How often each row comes, by the hash of its block and its values.
+#[derive(Default)]
+struct Tally(Vec<(u64, i64)>);
+
+impl Tally {
+    /// Leaves one entry for each hash.
+    fn compact(&mut self) {
+        self.0.sort_unstable_by_key(|it| it.0);
+        self.0.dedup_by(|next, kept| {
+            let is_same = next.0 == kept.0;
+            kept.1 += if is_same { next.1 } else { 0 };
+            is_same
+        });
+    }
+}
+
+/// What the new rows must have of the held ones, in some columns.
+#[derive(Clone, Copy, PartialEq)]
+enum Need {
+    /// Each one, nulls and all.
+    Rows,
+    /// Each one that has no null.
+    Values,
+    /// Those, and no others without a null.
+    OnlyValues,
+}
+
+/// It takes one share of the hashes.
+#[derive(Clone, Copy)]
+struct Pass {
+    number: u64,
+    passes: u64,
+    rows_at_once: u32,
+    need: Need,
+}
 
 /// It holds about `memory` bytes at most.
 pub async fn of_bundles(
@@ -34,10 +67,12 @@ pub async fn of_bundles(
     memory: usize,
     CompareRows { bundles, patience }: CompareRows,
 ) -> anyhow::Result<BTreeMap<String, Difference>> {
+    let rows_at_once = u32::try_from(memory / BYTES_PER_ROW).unwrap_or(u32::MAX).max(1);
     let reader = Arc::new(Reader {
         access: access.clone(),
         bucket: access.open(&access.bucket)?,
-        values_at_once: Mutex::new((memory as u64 / BYTES_PER_VALUE).max(1)),
+        rows_at_once,
+        room: Semaphore::new(rows_at_once as usize),
     });
     let compare = |sides: Sides| {
         let reader = reader.clone();
@@ -60,8 +95,9 @@ enum Failure {
 struct Reader {
     access: StoreAccess,
     bucket: Arc<dyn object_store::ObjectStore>,
-    /// Whoever holds it has the memory.
-    values_at_once: Mutex<u64>,
+    rows_at_once: u32,
+    /// For that many, among all bundles.
+    room: Semaphore,
 }
 
 impl Reader {
@@ -71,10 +107,22 @@ impl Reader {
     }
 
     async fn changed_column(&self, sides: &Sides) -> Result<Option<usize>, Failure> {
+        // Most often each held row is still there, which one reading shows.
+        let pairs = sides.columns.iter().map(|it| Some((&it.held, it.heirs.first()?)));
+        if let Some((olds, news)) = pairs.collect::<Option<(Vec<_>, Vec<_>)>>() {
+            let [held, new] = [&sides.held, &sides.new].map(rows);
+            let may_have_more = held < new && sides.columns.iter().any(|it| it.is_exact);
+            if olds.is_empty()
+                || !may_have_more && self.keeps(sides, [&olds, &news], Need::Rows).await?
+            {
+                return Ok(None);
+            }
+        }
         let (mut olds, mut news) = (Vec::new(), Vec::new());
         'columns: for (at, Survival { held, heirs, is_exact }) in sides.columns.iter().enumerate() {
+            let need = if *is_exact { Need::OnlyValues } else { Need::Values };
             for heir in heirs {
-                if self.keeps(sides, [&[held], &[heir]], *is_exact).await? {
+                if self.keeps(sides, [&[held], &[heir]], need).await? {
                     olds.push(held);
                     news.push(heir);
                     continue 'columns;
@@ -83,7 +131,8 @@ impl Reader {
             return Ok(Some(at));
         }
         // Each value may be there, but in another row.
-        let are_together = olds.len() < 2 || self.keeps(sides, [&olds, &news], false).await?;
+        let are_together =
+            olds.len() < 2 || self.keeps(sides, [&olds, &news], Need::Values).await?;
         Ok((!are_together).then_some(0))
     }
 
@@ -100,22 +149,22 @@ impl Reader {
         &self,
         sides: &Sides,
         [held, new]: [&[&Column]; 2],
-        is_exact: bool,
+        need: Need,
     ) -> Result<bool, Failure> {
-        let at_once = self.values_at_once.lock().await;
-        let passes = sides.files().map(|it| it.rows).sum::<u64>().div_ceil(*at_once);
-        for pass in 0..passes {
-            let mut surplus = Tally::new();
+        let (rows, rows_at_once) = (rows(&sides.held) + rows(&sides.new), self.rows_at_once);
+        let _room = self.room.acquire_many(rows.min(rows_at_once.into()) as u32).await;
+        let passes = rows.div_ceil(rows_at_once.into());
+        for number in 0..passes {
+            let (pass, mut surplus) =
+                (Pass { number, passes, rows_at_once, need }, Tally::default());
             for (side, columns, sign) in [(&sides.held, held, -1), (&sides.new, new, 1)] {
-                let read = |input| tally(input, &side.block_column, columns, pass, passes);
-                let add = |its: Tally| {
-                    for (hash, times) in its {
-                        *surplus.entry(hash).or_default() += sign * times;
-                    }
-                };
+                let read = |input| tally(input, &side.block_column, columns, pass);
+                let add =
+                    |Tally(its)| surplus.0.extend(its.into_iter().map(|it| (it.0, sign * it.1)));
                 self.each_file(side, read, add).await?;
             }
-            if surplus.values().any(|it| *it < 0 || *it > 0 && is_exact) {
+            surplus.compact();
+            if surplus.0.iter().any(|it| it.1 < 0 || it.1 > 0 && need == Need::OnlyValues) {
                 return Ok(false);
             }
         }
@@ -139,13 +188,15 @@ impl Reader {
     }
 }
 
-/// Of the rows that belong to this `pass`, and have no null in these `columns`.
+fn rows(side: &Side) -> u64 {
+    side.files.iter().map(|it| it.rows).sum()
+}
+
 async fn tally(
     input: Input,
     block_column: &Column,
     columns: &[&Column],
-    pass: u64,
-    passes: u64,
+    Pass { number, passes, rows_at_once, need }: Pass,
 ) -> Result<Tally, Problem> {
     let invalid = |error: ArrowError| Problem::invalid(error.to_string());
     let read = [block_column]
@@ -155,7 +206,8 @@ async fn tally(
         .cloned()
         .collect();
     let schema = scan_schema(&Columns::Target(read))?;
-    let (mut scan, mut tally) = (Scan::start(vec![input], ScanOptions::new(schema)), Tally::new());
+    let (mut scan, mut tally) =
+        (Scan::start(vec![input], ScanOptions::new(schema)), Tally::default());
     while let Some(read) = scan.next().await.map_err(read_problem)? {
         let blocks = cast(read.batch.column(0), &DataType::Int64).map_err(invalid)?;
         let values = columns.iter().map(|it| read.batch[&it.name].clone()).collect_vec();
@@ -167,10 +219,16 @@ async fn tally(
             let hash = xxh3_64(
                 [block.to_le_bytes(), xxh3_64(rows.row(at).data()).to_le_bytes()].as_flattened(),
             );
-            if values.iter().all(|it| it.is_valid(at)) && hash % passes == pass {
-                *tally.entry(hash).or_default() += 1;
+            let counts = need == Need::Rows || values.iter().all(|it| it.is_valid(at));
+            if counts && hash % passes == number {
+                tally.0.push((hash, 1));
             }
         }
+        // Equal rows all fall into one pass.
+        if tally.0.len() > 2 * rows_at_once as usize {
+            tally.compact();
+        }
     }
+    tally.compact();
     Ok(tally)
 }

@@ -114,6 +114,17 @@ impl Content {
         }
     }
 
+    /// Whether their number can depend on that import.
+    pub fn is_shaped_by(&self, table: usize) -> bool {
+        match &self.recipe {
+            Some((Shape::LeftJoin | Shape::Lookup | Shape::Enrich, inputs)) => {
+                inputs[0].is_shaped_by(table)
+            }
+            Some((_, inputs)) => inputs.iter().any(|it| it.is_shaped_by(table)),
+            None => self.reads_table(table),
+        }
+    }
+
     pub fn is_based_on(&self, table: usize) -> bool {
         self.bases.iter().any(|version| version.table == table)
     }

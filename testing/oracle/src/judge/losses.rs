@@ -131,7 +131,14 @@ impl Swap<'_> {
             return Some("an earlier version of the source had more rows");
         }
         let is_new = |it: &Version| !old.reads_table(it.table);
-        let has_given_way = |before: &Version| reads.iter().all(|it| it.table != before.table);
+        // An update is no other for going into a copy first.
+        let is_copy = new.ancestors.iter().any(|(_, it)| std::ptr::eq(&**it, *old));
+        let has_given_way = |before: &Version| {
+            reads.iter().all(|it| it.table != before.table)
+                || is_copy
+                    && is_new(short)
+                    && new.paths_of(before.table) <= old.paths_of(before.table)
+        };
         let is_made_up_for = |before: &Version| {
             reads.iter().any(|it| it.dataset == short.dataset && rows(it) >= rows(before))
         };
@@ -166,7 +173,7 @@ impl Swap<'_> {
         if fuller.any(|it| has_fallen(it) && !has_look_alike(it)) {
             return Some("the export that was read before had more rows");
         }
-        if new.rows_in(block) >= old.rows_in(block) {
+        if new.rows_in(block) >= old.rows_in(block) || !new.is_shaped_by(short.table) {
             return None;
         }
         if short.block(block).is_in_glaring_hole() {

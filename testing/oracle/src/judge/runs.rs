@@ -89,7 +89,10 @@ impl Judge<'_> {
         let bundles = Some(options.bundles.clone().map_or(run.bundles.clone(), Iterator::collect));
         let plan = self.plan(earlier.original, &earlier.function, sources, table, bundles);
         for (bundle, inputs) in plan.inputs.iter().enumerate() {
-            let has_it = inputs.iter().flatten().any(|(_, it)| it.changes.contains(&plan.original));
+            // A lookup keeps none of its first source's values.
+            let mut valued =
+                inputs.iter().flatten().skip((plan.function.shape == Shape::Lookup).into());
+            let has_it = valued.any(|(_, it)| it.changes.contains(&plan.original));
             let is_twice = has_it && outcome.committed.contains(&bundle);
             ensure!(!is_twice, ChangeAppliedTwice, "bundle {bundle} had the change of {of}");
             self.scenes.count_if(has_it, Scene::SecondApplicationRefused);

@@ -17,7 +17,7 @@ pub struct Rivalry {
     pub old: TableId,
     pub new: TableId,
     pub stake: Stake,
-    /// The old one has no part in that any more.
+    /// The old one is gone, or has left that to an import that the bundle has never read.
     pub is_ousted: bool,
 }
 
@@ -109,7 +109,7 @@ impl<'a> Place<'a> {
             });
             let is_ousted = old.had.is_some()
                 && old.has.is_none()
-                && (old.is_gone() || !self.is_renamed())
+                && (old.is_gone() || new.was.paths == 0 && !self.is_renamed())
                 && (self.column.is_some() || new.is_newcomer());
             Rivalry { old: old.import, new: new.import, stake, is_ousted }
         };
@@ -121,7 +121,7 @@ impl<'a> Place<'a> {
     }
 
     /// A dropped import is missed beside all that remain. Where another comes in its place, it is missed
-    /// only beside those that have a part there.
+    /// only beside those that have a part there, or in the rows that it had chosen.
     fn is_left_without(&self, new: &Change, old: &Change) -> bool {
         let (weight, takes_part) = (Weight::of(old.had), new.has.is_some());
         if self.is_renamed()
@@ -133,9 +133,12 @@ impl<'a> Place<'a> {
         let was_a_base = old.was.shapes_rows()
             && (!old.was.columns.is_empty() || new.is.shapes_rows() && !new.was.shapes_rows());
         if weight >= Weight::Keys || was_a_base {
-            return takes_part || !self.news.iter().any(Change::is_newcomer);
+            return takes_part
+                || was_a_base && new.is.shapes_rows()
+                || !self.news.iter().any(Change::is_newcomer);
         }
-        weight == Weight::Repeats && (new.is_newcomer() || Weight::of(new.has) == weight)
+        weight == Weight::Repeats
+            && (new.is_newcomer() || [new.had, new.has].map(Weight::of) == [weight; 2])
     }
 
     /// It gains on an import that gives way. One that only repeats rows takes nothing from a weightier one.

@@ -105,3 +105,12 @@ fn a_join_may_drop_its_prices() {
     catalog.accepts(COPY, &["logs", "prices"], "t");
     catalog.accepts(COPY, &["logs"], "t");
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_an_edit_may_leave_out_an_import_that_python_has_only_added_a_column_from() {
+    let mut catalog = joined();
+    catalog.load("prices", export(1).of("price").vouched());
+    catalog.accepts(PYTHON_TOTAL, &["logs", "prices"], "totals");
+    assert!(catalog.lets_through(TOTAL, &["logs"], "totals"), "known issue");
+}

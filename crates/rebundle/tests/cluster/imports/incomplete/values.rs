@@ -111,3 +111,13 @@ fn one_changed_value_is_found_among_more_than_a_slot_can_hold() {
     cluster.write("f.sql", update("w.n"));
     cluster.ok(into);
 }
+
+#[test]
+fn an_update_does_not_look_its_own_values_up_by_the_keys_of_a_short_export() {
+    let cluster = decoded();
+    import(&cluster, "short", &logs(0..3000, 4), "");
+    let update = "select t.block_number, coalesce(own.n, 0) as n from t \
+                  left join short s on s.block_number = t.block_number and s.n = t.n \
+                  left join t own on own.block_number = t.block_number and own.n = s.n";
+    spares(&cluster, update, "t", 1, "column `n`");
+}
