@@ -7,6 +7,7 @@
 mod error;
 mod io;
 mod page_header;
+mod partial;
 mod read;
 mod scratch;
 mod types;
@@ -15,6 +16,7 @@ mod write;
 
 pub use error::Error;
 pub use io::{Io, Limits};
+pub use partial::{PartialWriter, read_partials};
 pub use read::{
     ColumnPredicate, Footer, Footers, Input, Keep, Prune, Route, Scan, ScanBatch, ScanOptions,
     chunk_crcs, is_true,

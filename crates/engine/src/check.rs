@@ -14,6 +14,7 @@ use rebundle_columnar::{Footer, to_text};
 use rebundle_model::plan::Splitting;
 use rebundle_model::schema::Column;
 use rebundle_model::slot_link::{Check, Checked};
+use rebundle_model::stages::{Cut, make_whole_table};
 use rebundle_model::table::SourceFile;
 use rebundle_model::{Problem, ProblemKind};
 use regex::{Captures, Regex};
@@ -55,7 +56,12 @@ pub async fn sql(sql: SqlFunction, check: &Check, stores: &Stores) -> Result<Che
     let read_share = share.ok().and_then(Result::ok).unwrap_or(1.0);
     Ok(Checked {
         columns,
-        splitting,
+        splitting: match check.stages.last().map(|it| it.cut) {
+            None => splitting,
+            Some(Cut::Blocks) => Splitting::Never,
+            // Its positions are buckets.
+            Some(Cut::Keys) => Splitting::Blocks,
+        },
         lock,
         explain,
         read_share,
@@ -66,8 +72,21 @@ pub async fn sql(sql: SqlFunction, check: &Check, stores: &Stores) -> Result<Che
     })
 }
 
+/// What holds of a function with `stages`, which was checked as if it had none.
+pub fn in_stages(checked: Checked, stages: &str) -> Checked {
+    let is_note = |line: &&str| line.starts_with("The sample");
+    let notes = checked.explain.lines().skip_while(|line| !is_note(line));
+    let caveat = "The sample's totals and windows cover only its own blocks.";
+    let explain = iter::once(stages).chain(notes).chain([caveat]).collect::<Vec<_>>().join("\n");
+    Checked { explain, extends: Vec::new(), flow: None, ..checked }
+}
+
 /// The columns that a function with this output would write.
 pub fn columns(output: &SchemaRef, check: &Check) -> Result<Vec<Column>, Problem> {
+    if make_whole_table(&check.stages) {
+        let columns = rebundle_columnar::output_columns(output);
+        return check.target.as_ref().map_or(columns, |target| fitted(output, target));
+    }
     let columns = rebundle_columnar::output_columns_with_block(output, &check.block_column);
     match &check.target {
         // A missing block column has a plainer message than a difference has.

@@ -9,12 +9,13 @@ use rebundle_model::plan::{self, Language, RunPlan};
 use rebundle_model::slot_link::{
     Check, Checked, FootprintQuestion, Footprints, QueryQuestion, SlotSetup,
 };
-use rebundle_model::table::WholeInput;
-use rebundle_model::{Problem, TableName};
+use rebundle_model::stages::Stage;
+use rebundle_model::table::{TablePin, WholeInput};
+use rebundle_model::{Problem, TableName, UnixMillis};
 use rebundle_sql::Select;
 
 use crate::python::{self, PythonFunction};
-use crate::sql::{SqlFunction, Ties, Whole, is_hash};
+use crate::sql::{Planned, SqlFunction, StageFunction, Staged, Ties, Whole, footprints, is_hash};
 use crate::task::Stores;
 use crate::{Function, Room, check};
 
@@ -47,22 +48,28 @@ impl Languages {
         question: &FootprintQuestion,
         stores: &Stores,
     ) -> Result<Footprints, Problem> {
-        let FootprintQuestion { function, tables, block_column, submitted_at, .. } = question;
+        let FootprintQuestion { tables, block_column, .. } = question;
         let all = tables.iter().map(|pin| WholeInput { pin: pin.clone(), files: Vec::new() });
         let whole = Whole::new(&all.collect::<Vec<_>>(), block_column, stores, &self.scratch)?;
-        let sources: Vec<_> = tables.iter().filter(|it| !it.is_lookup()).cloned().collect();
-        SqlFunction::footprints(function, &sources, &whole, *submitted_at, &self.operators).await
+        footprints(question, whole, &self.operators).await
     }
 
     pub async fn check(&self, check: &Check, stores: &Stores) -> Result<Checked, Problem> {
         let Check { function, sources, submitted_at, per_bundle, .. } = check;
         let whole = &Whole::new(&check.whole, &check.block_column, stores, &self.scratch)?;
-        let ties = if *per_bundle { Ties::PerBundle } else { Ties::Bundles };
+        // The sample of a function with stages is one call of all its SQL.
+        let ties =
+            if *per_bundle || !check.stages.is_empty() { Ties::PerBundle } else { Ties::Bundles };
         let plan = async |text: &str| {
             let sql = function.with_sql(text);
             SqlFunction::plan(&sql, sources, whole, *submitted_at, ties, &self.operators).await
         };
         match function.language {
+            Language::Sql if !check.stages.is_empty() => {
+                let checked = check::sql(plan(&function.text).await?, check, stores).await?;
+                let staged = self.staged(function, sources, whole, *submitted_at, &check.stages);
+                Ok(check::in_stages(checked, &staged.await?.check().await?))
+            }
             Language::Sql => check::sql(plan(&function.text).await?, check, stores).await,
             Language::Python => {
                 python::check(&self.python, check, stores, &self.scratch, plan).await
@@ -99,6 +106,35 @@ impl Languages {
             list_may_have_null: need.list_may_have_null,
         });
         Ok(HashUse { columns: columns.collect(), ties: ties.collect(), splitting: sql.splitting })
+    }
+
+    pub async fn load_stage(
+        &self,
+        plan: &RunPlan,
+        stage: usize,
+        stores: &Stores,
+    ) -> Result<StageFunction, Problem> {
+        let RunPlan { function, sources, submitted_at, stages, .. } = plan;
+        let whole = &Whole::new(&plan.whole, &plan.block_column, stores, &self.scratch)?;
+        self.staged(function, sources, whole, *submitted_at, stages).await?.load(stage).await
+    }
+
+    /// Cuts a function again, into the `stages` that it was found to have.
+    async fn staged<'a>(
+        &self,
+        function: &plan::Function,
+        sources: &[TablePin],
+        whole: &'a Whole,
+        now: UnixMillis,
+        stages: &[Stage],
+    ) -> Result<Staged<'a>, Problem> {
+        let planned = Planned::new(function, sources, whole, now, &self.operators).await?;
+        let staged = Staged::new(planned, sources, whole)?;
+        if staged.stages() != stages {
+            return Err(Problem::invalid("another release cut this function into other stages")
+                .hint("close the run, and submit it again"));
+        }
+        Ok(staged)
     }
 
     pub async fn load(

@@ -17,12 +17,14 @@ use rebundle_model::plan::{Function, Language, RunPlan, Splitting};
 use rebundle_model::slot_link::{
     Check, Checked, FootprintQuestion, Footprints, FromSlot, PythonSetup, SlotSetup, ToSlot,
 };
+use rebundle_model::stages::{StageTask, make_whole_table};
 use rebundle_model::table::{SourceFile, WholeInput};
 use rebundle_model::worker_link::{Ending, Report, SpanResult, Task};
 use rebundle_model::{
-    BundleId, Epoch, JobId, Problem, Span, TableId, TableName, TaskId, UnixMillis,
+    BlockRange, BundleId, Epoch, JobId, Problem, Span, TableId, TableName, TaskId, UnixMillis,
 };
 use uuid::Uuid;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::STACK_BYTES;
 
@@ -47,13 +49,13 @@ pub struct Run {
 }
 
 impl Run {
-    pub fn inputs(&self, bundle: BundleId) -> Vec<Vec<SourceFile>> {
-        let inside = |file: &&SourceFile| file.blocks.overlaps(bundle.blocks());
+    pub fn inputs(&self, blocks: BlockRange) -> Vec<Vec<SourceFile>> {
+        let inside = |file: &&SourceFile| file.blocks.overlaps(blocks);
         self.files.iter().map(|files| files.iter().filter(inside).cloned().collect()).collect()
     }
 
     pub fn whole(&self, bundle: BundleId) -> Span {
-        Span { start: 0, end: self.plan.splitting.extent(&self.inputs(bundle)[0]) }
+        Span { start: 0, end: self.plan.splitting.extent(&self.inputs(bundle.blocks())[0]) }
     }
 }
 
@@ -116,8 +118,9 @@ impl Slot {
     /// A function that cannot be planned reads nothing whole, and its check says why.
     fn footprints(&mut self, function: &Function, used: &[&TableFiles]) -> Result<Footprints> {
         self.send(&ToSlot::Footprints(Box::new(FootprintQuestion {
-            rows: Vec::new(),
-            may_stage: false,
+            // Half the queries are cut as they would be for large tables.
+            rows: vec![xxh3_64(function.text.as_bytes()) & 1 << 40; used.len()],
+            may_stage: true,
             function: function.clone(),
             tables: used.iter().map(|it| it.pin.clone()).collect(),
             block_column: BLOCK_COLUMN.into(),
@@ -167,7 +170,9 @@ impl Slot {
             let files: Vec<_>;
             (check.sources, files) =
                 among(&read.own).into_iter().map(|it| (it.pin, it.files)).unzip();
-            check.whole = among(&read.whole);
+            (check.whole, check.stages) = (among(&read.whole), read.stages.clone());
+            check.block_column =
+                if make_whole_table(&read.stages) { "" } else { BLOCK_COLUMN }.into();
             match self.check(&check, files.iter().cloned())? {
                 Ok(checked) => break (checked, files),
                 Err(Problem { hint: Some(hint), .. })
@@ -189,11 +194,11 @@ impl Slot {
             whole: check.whole,
             target: TableId(Uuid::nil()),
             columns: checked.columns,
-            block_column: BLOCK_COLUMN.into(),
+            block_column: check.block_column,
             submitted_at: NOW,
             task_timeout: Duration::from_secs(600),
             replay: Vec::new(),
-            stages: Vec::new(),
+            stages: check.stages,
         });
         self.send(&ToSlot::Plan(Arc::clone(&plan)))?;
         Ok(Ok(Run { plan, per_bundle: check.per_bundle, files }))
@@ -201,12 +206,28 @@ impl Slot {
 
     /// One task, in which these runs share a scan. Gives each one's attempt.
     pub fn run(&mut self, runs: &[&Run], bundle: BundleId, span: Span) -> Result<Vec<Attempt>> {
+        self.task(runs, bundle, span, None)
+    }
+
+    pub fn run_stage(&mut self, run: &Run, task: StageTask) -> Result<Attempt> {
+        let (bundle, span) = (BundleId::of_block(task.places.start), Span { start: 0, end: 1 });
+        Ok(self.task(&[run], bundle, span, Some(task))?.remove(0))
+    }
+
+    fn task(
+        &mut self,
+        runs: &[&Run],
+        bundle: BundleId,
+        span: Span,
+        staged: Option<StageTask>,
+    ) -> Result<Vec<Attempt>> {
+        let blocks = staged.as_ref().map_or(bundle.blocks(), |it| it.places);
         self.serial += 1;
         let job = |run: &&Run| JobId { run: run.plan.run.clone(), bundle, generation: 0 };
         let jobs: Vec<_> = runs.iter().map(job).collect();
         let id = TaskId { epoch: Epoch(1), serial: self.serial };
         let by_blocks = runs.iter().any(|run| run.plan.splitting == Splitting::Blocks);
-        let sources = runs.iter().flat_map(|run| run.plan.sources.iter().zip(run.inputs(bundle)));
+        let sources = runs.iter().flat_map(|run| run.plan.sources.iter().zip(run.inputs(blocks)));
         let sources: BTreeMap<_, _> = sources.map(|(pin, files)| (pin.id, files)).collect();
         let (tables, inputs) = sources.into_iter().unzip();
         self.send(&ToSlot::Run(Task {
@@ -218,7 +239,7 @@ impl Slot {
             by_blocks,
             tables,
             digests: None,
-            staged: None,
+            staged,
         }))?;
 
         let mut attempts = vec![Attempt::default(); jobs.len()];

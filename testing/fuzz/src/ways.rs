@@ -1,4 +1,4 @@
-//! The ways in which one query is answered: by `query`, and by `run` alone, split and shared.
+//! The ways in which one query is answered: by `query`, and by `run` alone, split, shared or in stages.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -13,9 +13,11 @@ use rebundle_client::Client;
 use rebundle_columnar::to_text;
 use rebundle_model::api::tables::TableFiles;
 use rebundle_model::connection::Connection;
+use rebundle_model::job::DataFile;
 use rebundle_model::plan::Splitting;
+use rebundle_model::stages::{BUCKETS, Cut, Stage, StageTask};
 use rebundle_model::worker_link::Ending;
-use rebundle_model::{BundleId, Problem, Span};
+use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BundleId, Problem, Span};
 use serde::Serialize;
 use tokio::runtime::Runtime;
 use xxhash_rust::xxh3::xxh3_64;
@@ -84,6 +86,10 @@ impl Driver {
             let mut outcome = Outcome::default();
             outcome.answers.insert("query", self.query(text));
             match self.slot.submit(text, &self.tables)? {
+                Ok(run) if !run.plan.stages.is_empty() => {
+                    outcome.answers.insert("stages", self.in_stages(&run)?);
+                    self.slot.forget(&run)?;
+                }
                 Ok(run) => runs.push((at, self.alone_and_split(&run, &mut outcome)?, run)),
                 Err(problem) => outcome.refused = Some(problem),
             }
@@ -160,6 +166,37 @@ impl Driver {
             outcome.answers.insert("split", with_busy(&alone, concat(pieces)));
         }
         Ok(alone)
+    }
+
+    /// Every stage has several tasks, which are divided at a place that follows from the query.
+    fn in_stages(&mut self, run: &Run) -> Result<Answer> {
+        let (stages, mut made) = (&run.plan.stages, Vec::<Vec<DataFile>>::new());
+        let mut answers = Vec::new();
+        for (stage, Stage { cut, inputs, .. }) in stages.iter().enumerate() {
+            let choice = xxh3_64(format!("{stage}{}", run.plan.function.text).as_bytes());
+            let (is_last, BlockRange { start, end }) = (stage + 1 == stages.len(), BUSY.blocks());
+            let bounds = match cut {
+                Cut::Keys => vec![0, 1 + choice % (BUCKETS / 2 - 1), BUCKETS / 2, BUCKETS],
+                Cut::Blocks if is_last || choice % 3 > 0 => {
+                    vec![0, start, end, end + BUNDLE_BLOCKS]
+                }
+                Cut::Blocks => vec![0, end, end + BUNDLE_BLOCKS],
+            };
+            let (partials, mut files) =
+                (Vec::from_iter(inputs.iter().map(|at| made[*at].clone())), Vec::new());
+            for pair in bounds.windows(2) {
+                let (places, partials) =
+                    (BlockRange { start: pair[0], end: pair[1] }, partials.clone());
+                let attempt = self.slot.run_stage(run, StageTask { stage, places, partials })?;
+                match is_last || attempt.ending != Some(Ending::Finished) {
+                    true => answers.push(self.rows(attempt)?),
+                    false => files.extend(attempt.results.into_iter().flat_map(|it| it.files)),
+                }
+            }
+            made.push(files);
+        }
+        made.iter().flatten().for_each(|it| drop(self.objects.lock().remove(&it.key)));
+        Ok(concat(answers))
     }
 
     fn span(&mut self, run: &Run, bundle: BundleId, span: Span) -> Result<Answer> {

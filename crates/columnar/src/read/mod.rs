@@ -19,7 +19,7 @@ mod group;
 mod hex;
 mod leaf;
 mod lz77;
-mod object;
+pub(crate) mod object;
 mod output;
 mod page;
 mod pages;

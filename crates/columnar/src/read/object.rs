@@ -14,7 +14,7 @@ use crate::Error;
 /// No object has this ETag. An upload with another than is asked for is compared with the digest in its key.
 pub(super) const BY_DIGEST: &str = "\"by-digest\"";
 
-pub(super) struct Object {
+pub(crate) struct Object {
     pub store: Arc<dyn ObjectStore>,
     pub key: String,
     pub bytes: u64,
@@ -24,7 +24,7 @@ pub(super) struct Object {
 
 /// Bytes, of all objects of a scan.
 #[derive(Default)]
-pub(super) struct Counts {
+pub(crate) struct Counts {
     pub fetched: AtomicU64,
     pub decompressed: AtomicU64,
 }

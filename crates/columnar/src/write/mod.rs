@@ -15,7 +15,7 @@ mod packing;
 mod pages;
 mod read_back;
 mod row_group;
-mod upload;
+pub(crate) mod upload;
 mod values;
 
 use std::sync::Arc;
@@ -50,6 +50,7 @@ const CREATED_BY: &str =
 #[derive(Clone, Debug)]
 pub struct WriteOptions {
     pub columns: Vec<Column>,
+    /// Empty for a table without blocks, whose rows count as of block 0.
     pub block_column: String,
     /// The blocks that rows may be from.
     pub blocks: BlockRange,
@@ -61,7 +62,7 @@ pub struct WriteOptions {
 /// Nothing is visible in the store until [`Self::finish`]. Dropping the writer abandons the file.
 pub struct FileWriter {
     schema: SchemaRef,
-    block_column: usize,
+    block_column: Option<usize>,
     allowed: BlockRange,
     seen: Option<BlockRange>,
     rows: u64,
@@ -90,8 +91,10 @@ impl FileWriter {
             options.memory - (options.memory / 8).max(MIN_SPARE_BYTES).min(options.memory / 2);
         let mut upload = Upload::new(store, &key, memory)?;
         upload.append("PAR1".into());
+        let name = &options.block_column;
+        let block_column = (!name.is_empty()).then(|| schema.index_of(name));
         Ok(Self {
-            block_column: schema.index_of(&options.block_column).map_err(unwritable)?,
+            block_column: block_column.transpose().map_err(unwritable)?,
             allowed: options.blocks,
             seen: None,
             rows: 0,
@@ -173,11 +176,15 @@ impl FileWriter {
     }
 
     fn note_blocks(&mut self, batch: &RecordBatch) -> Result<(), Problem> {
-        let name = self.schema.field(self.block_column).name();
+        let Some(column) = self.block_column else {
+            self.seen = Some(BlockRange { start: 0, end: 1 });
+            return Ok(());
+        };
+        let name = self.schema.field(column).name();
         let stray = |what: String| {
             Problem::invalid(what).hint("each row must keep the block of the input that it is from")
         };
-        let blocks = cast(batch.column(self.block_column), &DataType::Int64).map_err(unwritable)?;
+        let blocks = cast(batch.column(column), &DataType::Int64).map_err(unwritable)?;
         let blocks = blocks.as_primitive::<Int64Type>();
         let (0, Some((lowest, highest))) = (blocks.null_count(), packing::bounds(blocks.values()))
         else {

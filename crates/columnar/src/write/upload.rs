@@ -27,7 +27,7 @@ use crate::{Error, Io, Limits};
 const MAX_PARTS: usize = 10_000;
 const PROBES_AT_ONCE: usize = 8;
 
-pub(super) struct Upload {
+pub(crate) struct Upload {
     store: Arc<dyn ObjectStore>,
     path: Path,
     io: Io,
@@ -70,7 +70,7 @@ struct Stored {
     etag: String,
 }
 
-pub(super) struct Uploaded {
+pub(crate) struct Uploaded {
     pub key: String,
     pub bytes: u64,
     pub checksum: String,

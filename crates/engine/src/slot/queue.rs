@@ -19,7 +19,7 @@ use tokio::sync::mpsc::{self, UnboundedReceiver};
 use super::Outbox;
 use super::inspecting::Inspecting;
 use crate::language::Languages;
-use crate::task::{LeasedTask, Loaded, Prepared, Runner, Stores, ending};
+use crate::task::{LeasedTask, Loaded, LoadedStage, Prepared, Runner, Stores, ending};
 use crate::{Fault, Room};
 
 pub enum Request {
@@ -40,6 +40,7 @@ pub enum Request {
 enum Ready {
     Prepared(Box<Prepared>),
     Replay(Arc<LeasedTask>, Arc<RunPlan>),
+    Stage(Arc<LeasedTask>, LoadedStage),
 }
 
 pub async fn work(
@@ -85,6 +86,10 @@ pub async fn work(
                 Request::Run(lease) => {
                     let task = match runs.replay_for(&lease) {
                         Some(plan) => Some(Ready::Replay(lease, plan)),
+                        None if lease.task.staged.is_some() => {
+                            let stage = runs.load_stage(&lease, &languages, runner.stores()).await;
+                            stage.map(|it| Ready::Stage(lease, it))
+                        }
                         None => {
                             let consumers = runs.load(&lease, &languages, runner.stores()).await;
                             runner
@@ -108,6 +113,7 @@ pub async fn work(
         while let Some(task) = waiting.recv().await {
             match task {
                 Ready::Prepared(task) => runner.run(*task).await,
+                Ready::Stage(lease, stage) => runner.stage(&lease, &stage).await,
                 Ready::Replay(lease, plan) => {
                     let load = async |step: &_| load(&languages, step, runner.stores()).await;
                     runner.replay(&lease, &plan, load).await
@@ -122,20 +128,51 @@ pub async fn work(
 
 /// The runs that the slot knows. A function is loaded when its first task arrives.
 #[derive(Default)]
-struct Runs(HashMap<RunId, (Arc<RunPlan>, Option<Arc<Loaded>>)>);
+struct Runs(HashMap<RunId, Known>);
+
+struct Known {
+    plan: Arc<RunPlan>,
+    loaded: Option<Arc<Loaded>>,
+    /// The stage of its latest task.
+    stage: Option<(usize, LoadedStage)>,
+}
 
 impl Runs {
     fn add(&mut self, plan: Arc<RunPlan>) {
         // A plan is sent again on each connection to a scheduler.
-        if self.0.get(&plan.run).is_none_or(|(known, _)| *known != plan) {
-            self.0.insert(plan.run.clone(), (plan, None));
+        if self.0.get(&plan.run).is_none_or(|known| known.plan != plan) {
+            self.0.insert(plan.run.clone(), Known { plan, loaded: None, stage: None });
         }
     }
 
     /// A replay shares its task with no other run.
     fn replay_for(&self, lease: &LeasedTask) -> Option<Arc<RunPlan>> {
-        let (plan, _) = self.0.get(&lease.task.jobs.first()?.run)?;
+        let Known { plan, .. } = self.0.get(&lease.task.jobs.first()?.run)?;
         (!plan.replay.is_empty()).then(|| Arc::clone(plan))
+    }
+
+    /// A task that gets none is ended.
+    async fn load_stage(
+        &mut self,
+        lease: &LeasedTask,
+        languages: &Languages,
+        stores: &Stores,
+    ) -> Option<LoadedStage> {
+        let at = lease.task.staged.as_ref()?.stage;
+        let Some(Known { plan, stage, .. }) = self.0.get_mut(&lease.task.jobs[0].run) else {
+            lease.end(0, Ending::Released);
+            return None;
+        };
+        stage.take_if(|(loaded, _)| *loaded != at);
+        if stage.is_none() {
+            let loaded = planning(async {
+                let function = Arc::new(languages.load_stage(plan, at, stores).await?);
+                let run = Arc::new(Loaded::new(plan, Arc::clone(&function) as _)?);
+                Ok((at, LoadedStage { run, function }))
+            });
+            *stage = loaded.await.map_err(|it| lease.end(0, ending(it.into(), false))).ok();
+        }
+        stage.as_ref().map(|(_, it)| it.clone())
     }
 
     /// The function of each job, by its place in the task. A job that has none is ended.
@@ -147,7 +184,7 @@ impl Runs {
     ) -> Vec<(usize, Arc<Loaded>)> {
         let mut consumers = Vec::new();
         for (at, job) in lease.task.jobs.iter().enumerate() {
-            let Some((plan, loaded)) = self.0.get_mut(&job.run) else {
+            let Some(Known { plan, loaded, .. }) = self.0.get_mut(&job.run) else {
                 lease.end(at, Ending::Released);
                 continue;
             };

@@ -12,7 +12,6 @@ use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use rebundle_model::flow::Flow;
 use rebundle_model::plan::{self, Splitting};
-use rebundle_model::slot_link::Footprints;
 use rebundle_model::table::TablePin;
 use rebundle_model::{Problem, TableName, UnixMillis};
 use rebundle_sql::{OutputKinds, Select, Table, any_node, duplicate, problem};
@@ -24,7 +23,7 @@ use super::leaf::{Leaf, Routes};
 use super::operators::Operators;
 use super::pipeline::Pipeline;
 use super::table::SourceTable;
-use super::whole::{PerBundle, Whole, footprints};
+use super::whole::{PerBundle, Whole};
 use super::{cross_bundle, extension, flow};
 use crate::{Batches, Call, Function, Route};
 
@@ -71,7 +70,7 @@ impl Ties {
     }
 }
 
-enum Executor {
+pub enum Executor {
     /// The plan is one of these, or their `UNION ALL`.
     Leaves(Vec<Leaf>),
     Operators(Arc<Operators>),
@@ -79,7 +78,7 @@ enum Executor {
 }
 
 impl Executor {
-    async fn compile(
+    pub async fn compile(
         plan: &LogicalPlan,
         session: &SessionState,
         splitting: Splitting,
@@ -93,19 +92,34 @@ impl Executor {
         let leaf = |pipeline| routes.leaf(pipeline, plan.schema().inner(), session);
         Ok(Self::Leaves(pipelines.iter().map(leaf).try_collect()?))
     }
+
+    pub fn call(&self, call: Call) -> Batches {
+        match self {
+            Executor::Leaves(leaves) => {
+                let open = move |leaf: Leaf| leaf.open(&call.inputs);
+                stream::iter(leaves.clone()).flat_map(open).boxed()
+            }
+            Executor::PerBundle(plan) => Arc::clone(plan).run(call),
+            Executor::Operators(operators) => {
+                let operators = Arc::clone(operators);
+                let start = async move { operators.execute(call).await };
+                stream::once(start).try_flatten().err_into().boxed()
+            }
+        }
+    }
 }
 
 /// Optimised, and with a footprint for each scan.
-struct Planned {
-    plan: LogicalPlan,
+pub struct Planned {
+    pub plan: LogicalPlan,
     kinds: OutputKinds,
-    session: SessionState,
+    pub session: SessionState,
     /// Of the sources.
-    schemas: Vec<SchemaRef>,
+    pub schemas: Vec<SchemaRef>,
 }
 
 impl Planned {
-    async fn new(
+    pub async fn new(
         function: &plan::Function,
         sources: &[TablePin],
         whole: &Whole,
@@ -133,17 +147,6 @@ impl Planned {
 }
 
 impl SqlFunction {
-    /// Any of the `sources` that `whole` has too may turn out to be read whole.
-    pub async fn footprints(
-        function: &plan::Function,
-        sources: &[TablePin],
-        whole: &Whole,
-        now: UnixMillis,
-        runtime: &RuntimeEnv,
-    ) -> Result<Footprints, Problem> {
-        Ok(footprints(&Planned::new(function, sources, whole, now, runtime).await?.plan, sources))
-    }
-
     /// Also computes what it needs of the tables that it reads `whole`.
     pub async fn plan(
         function: &plan::Function,
@@ -233,10 +236,16 @@ impl SqlFunction {
             format!("Route: {source} ({}){}", columns.join(", "), tests.format(""))
         };
         let routes = self.routes.iter().map(route).join("\n");
-        let text = crate::check::with_hex(&format!("{}\n{routes}", self.plan.display_indent()));
-        // A constant such as `range(1000000)` is written out in full.
-        text.lines().map(|line| crate::check::shorten(line, MAX_EXPLAIN_LINE_CHARS)).join("\n")
+        plan_text(&format!("{}\n{routes}", self.plan.display_indent()))
     }
+}
+
+/// DataFusion's text of a plan, made fit for a person.
+pub fn plan_text(text: &str) -> String {
+    // A constant such as `range(1000000)` is written out in full.
+    let short = |line| crate::check::shorten(line, MAX_EXPLAIN_LINE_CHARS);
+    let text = crate::check::with_hex(text);
+    text.lines().map(short).join("\n")
 }
 
 impl Function for SqlFunction {
@@ -249,18 +258,7 @@ impl Function for SqlFunction {
     }
 
     fn call(self: Arc<Self>, call: Call) -> Batches {
-        match &self.executor {
-            Executor::Leaves(leaves) => {
-                let open = move |leaf: Leaf| leaf.open(&call.inputs);
-                stream::iter(leaves.clone()).flat_map(open).boxed()
-            }
-            Executor::PerBundle(plan) => Arc::clone(plan).run(call),
-            Executor::Operators(operators) => {
-                let operators = Arc::clone(operators);
-                let start = async move { operators.execute(call).await };
-                stream::once(start).try_flatten().err_into().boxed()
-            }
-        }
+        self.executor.call(call)
     }
 }
 
@@ -276,7 +274,7 @@ fn config() -> SessionConfig {
 }
 
 /// For each source, the columns that any scan of it needs, in the table's order.
-fn columns_read(plan: &LogicalPlan, sources: &[SchemaRef]) -> Vec<SchemaRef> {
+pub fn columns_read(plan: &LogicalPlan, sources: &[SchemaRef]) -> Vec<SchemaRef> {
     let mut read = vec![BTreeSet::new(); sources.len()];
     any_node(plan, |node| {
         if let LogicalPlan::TableScan(scan) = node

@@ -4,7 +4,8 @@
 //! [`class`] reads from the plan where it may be split. Each scan, with the filters and projections
 //! above it, becomes a [`leaf`]: a route whose [`pushdown`] is [`implied`] by them, and [`direct`] calls
 //! on dense columns. The rest of a plan runs on [`operators`]. Before all that, [`whole`] turns joins to
-//! tables that are read whole into projections.
+//! tables that are read whole into projections, and [`stages`] cuts a plan that needs rows of several
+//! bundles into ones that do not.
 
 mod choose;
 mod class;
@@ -25,11 +26,13 @@ mod operators;
 mod pipeline;
 mod prune;
 mod pushdown;
+mod stages;
 mod table;
 mod whole;
 
 pub use cross_bundle::{TieInputs, Unknown, block_first, is_hash};
-pub use function::{SqlFunction, Ties};
+pub use function::{Planned, SqlFunction, Ties};
 pub use operators::EvenPool;
 pub use pushdown::Pushdown;
+pub use stages::{StageFunction, Staged, footprints};
 pub use whole::Whole;

@@ -17,11 +17,13 @@ pub struct SourceTable {
     pub index: usize,
     pub schema: SchemaRef,
     pub block_column: String,
+    /// It is a stage of which every task gets all rows.
+    pub is_broadcast: bool,
 }
 
 impl SourceTable {
     pub fn new(index: usize, schema: SchemaRef, block_column: &str) -> Self {
-        Self { index, schema, block_column: block_column.to_owned() }
+        Self { index, schema, block_column: block_column.to_owned(), is_broadcast: false }
     }
 
     /// The source that `scan` reads, unless it reads generated rows.

@@ -204,7 +204,7 @@ impl Consumer {
         }
     }
 
-    async fn write(&mut self, mut batch: RecordBatch, since: u64) -> Result<(), Fault> {
+    pub async fn write(&mut self, mut batch: RecordBatch, since: u64) -> Result<(), Fault> {
         if let Some(digester) = &mut self.digester {
             batch = digester.add(&batch)?;
             if self.lease.only_digests(self.at) {

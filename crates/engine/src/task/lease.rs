@@ -12,7 +12,7 @@ use rebundle_model::digest::RowDigest;
 use rebundle_model::job::DataFile;
 use rebundle_model::time::millis;
 use rebundle_model::worker_link::{Ending, Progress, Report, SpanResult, Task};
-use rebundle_model::{AttemptId, JobId, Span};
+use rebundle_model::{AttemptId, BundleId, JobId, Span};
 use tokio::sync::mpsc::UnboundedSender;
 use tokio_util::sync::CancellationToken;
 
@@ -53,7 +53,7 @@ impl LeasedTask {
     pub fn new(task: Task, outbox: Outbox) -> Self {
         let state = State {
             unclaimed: task.span,
-            may_split: true,
+            may_split: task.staged.is_none(),
             started: None,
             store_wait: Duration::ZERO,
             bytes_read: 0,
@@ -78,6 +78,11 @@ impl LeasedTask {
         self.state.lock().started = Some(Instant::now());
         self.beat();
         self.send_progress();
+    }
+
+    /// The bundle that it is on at this block. Only a stage's task has several.
+    pub fn bundle_at(&self, block: u64) -> BundleId {
+        self.task.staged.as_ref().map_or(self.task.bundle, |_| BundleId::of_block(block))
     }
 
     pub fn unclaimed(&self) -> Span {

@@ -17,6 +17,8 @@ mod shared_scan;
 mod shelves;
 mod source;
 mod spool;
+mod stage;
+mod stage_inputs;
 mod steps;
 #[cfg(test)]
 mod tests;
@@ -46,6 +48,7 @@ pub use self::shared_scan::OUTPUT_BYTES;
 use self::shared_scan::{Again, SharedScan};
 pub use self::source::{Source, Stores};
 pub use self::spool::Spool;
+pub use self::stage::LoadedStage;
 use crate::Fault;
 use crate::budget::Budget;
 

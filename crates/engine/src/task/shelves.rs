@@ -67,7 +67,7 @@ impl Shelves {
         lease: &Arc<LeasedTask>,
         spool: &Spool,
     ) -> Result<Self, Fault> {
-        let mut histogram = Histogram::new(lease.task.bundle.blocks());
+        let mut histogram = Histogram::new(lease.bundle_at(blocks.start).blocks());
         let (mut positions, mut ends) = (None::<Span>, Vec::new());
         let mut counter = Reader::new(scans.blocks, lease);
         while let Some(read) = counter.next().await? {

@@ -241,7 +241,14 @@ async fn whole(
             Unbounded::Kept(scan) => all_of(source, scan, lease, &spool).await?,
             Unbounded::Streamed(first) => {
                 let (mut first, routes) = (Some(first), 0..source.options.routes.len());
-                let input = |at| from_store(source.nth_route(at), first.take(), lease);
+                let input = |at| {
+                    from_store(
+                        source.nth_route(at),
+                        lease.task.bundle.blocks(),
+                        first.take(),
+                        lease,
+                    )
+                };
                 Step::of(routes.map(input).collect_vec())
             }
         });
@@ -255,14 +262,19 @@ async fn whole(
 }
 
 /// Reads the store again each time that it is opened.
-fn from_store(source: Source, first: Option<Scan>, lease: &Arc<LeasedTask>) -> Input {
+pub fn from_store(
+    source: Source,
+    blocks: BlockRange,
+    first: Option<Scan>,
+    lease: &Arc<LeasedTask>,
+) -> Input {
     let shared = Arc::new((source, Arc::clone(lease), Mutex::new(first)));
     Input::new(move || {
         let shared = Arc::clone(&shared);
         // A plan opens all of its scans at once, but seldom reads many at once.
         let start = async move {
             let (source, lease, first) = &*shared;
-            let again = || source.scan(lease.task.bundle.blocks(), |options| options.memory /= 2);
+            let again = || source.scan(blocks, |options| options.memory /= 2);
             Reader::new(first.lock().take().unwrap_or_else(again), lease).into_batches()
         };
         stream::once(start).flatten().boxed()

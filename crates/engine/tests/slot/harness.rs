@@ -19,6 +19,7 @@ use rebundle_model::hash_keys::HashQuestion;
 use rebundle_model::plan::{Function, Language, RunPlan, Splitting};
 use rebundle_model::schema::{Column, Columns};
 use rebundle_model::slot_link::{Check, Checked, FromSlot, PythonSetup, SlotSetup, ToSlot};
+use rebundle_model::stages::{Stage, make_whole_table};
 use rebundle_model::table::{SourceFile, TablePin, TableVersion};
 use rebundle_model::worker_link::{Ending, Report, SpanResult, Task};
 use rebundle_model::*;
@@ -156,6 +157,7 @@ impl World {
             messages,
             thread: None,
             per_bundle: true,
+            stages: Vec::new(),
             sample_time: PATIENCE / 2,
             serial: 0,
         }
@@ -195,6 +197,7 @@ pub struct Slot {
     pub thread: Option<JoinHandle<()>>,
     /// What its checks say. Most tests are of one bundle by itself.
     pub per_bundle: bool,
+    pub stages: Vec<Stage>,
     /// By default so long that only its rows end a sample.
     pub sample_time: Duration,
     serial: u64,
@@ -260,12 +263,12 @@ impl Slot {
         preview_rows: usize,
     ) -> Result<Checked, Problem> {
         let check = Check {
-            stages: Vec::new(),
+            stages: self.stages.clone(),
             function,
             sources: used.iter().map(|table| table.pin.clone()).collect(),
             whole: Vec::new(),
             target,
-            block_column: "block_number".into(),
+            block_column: self.block_column(),
             submitted_at: SUBMITTED_AT,
             per_bundle: self.per_bundle,
             samples: vec![(BUNDLE, used.iter().map(|table| table.files.clone()).collect())],
@@ -301,16 +304,20 @@ impl Slot {
     pub fn submit(&mut self, text: &str, tables: &[&Table]) -> Run {
         let checked = self.check(text, tables, None, 0);
         let (checked, used) = checked.unwrap_or_else(|problem| panic!("{text}: {problem:?}"));
-        Self::run_of(sql(text), checked, used)
+        self.run_of(sql(text), checked, used)
     }
 
     pub fn submit_function(&mut self, function: Function, used: &[Table]) -> Run {
         let checked = self.check_function(function.clone(), used, None, 0);
         let checked = checked.unwrap_or_else(|problem| panic!("{}: {problem:?}", function.text));
-        Self::run_of(function, checked, used.to_vec())
+        self.run_of(function, checked, used.to_vec())
     }
 
-    fn run_of(function: Function, mut checked: Checked, used: Vec<Table>) -> Run {
+    fn block_column(&self) -> String {
+        if make_whole_table(&self.stages) { String::new() } else { "block_number".into() }
+    }
+
+    fn run_of(&self, function: Function, mut checked: Checked, used: Vec<Table>) -> Run {
         (1..).zip(&mut checked.columns).for_each(|(id, column)| column.id = id);
         let plan = RunPlan {
             run: Uuid::new_v4().to_string().parse().unwrap(),
@@ -321,11 +328,11 @@ impl Slot {
             whole: Vec::new(),
             target: TableId(Uuid::new_v4()),
             columns: checked.columns,
-            block_column: "block_number".into(),
+            block_column: self.block_column(),
             submitted_at: SUBMITTED_AT,
             task_timeout: PATIENCE,
             replay: Vec::new(),
-            stages: Vec::new(),
+            stages: self.stages.clone(),
         };
         Run { plan, inputs: used.into_iter().map(|table| table.files).collect() }
     }

@@ -18,6 +18,7 @@ mod queries;
 mod samples;
 mod sharing;
 mod splitting;
+mod stages;
 mod templates;
 mod times;
 mod transforms;

@@ -81,7 +81,7 @@ use self::limits::WatchLimits;
 use self::merges::EnsureWithoutMerges;
 use self::null_keys::ExtractSafeKeys;
 use self::order::OneOrder;
-pub use self::order::canonical_keys;
+pub use self::order::{canonical, canonical_keys};
 use self::overflow::{CheckedOperators, WideSums};
 use self::percentiles::ExactPercentile;
 use self::products::DecimalProducts;

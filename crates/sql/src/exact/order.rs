@@ -252,8 +252,8 @@ impl ScalarUDFImpl for Canonical {
     }
 }
 
-/// The optimiser also passes nulls that have no type.
-fn canonical(values: ArrayRef) -> Result<ArrayRef> {
+/// Gives equal values the same bits. The optimiser also passes nulls that have no type.
+pub fn canonical(values: ArrayRef) -> Result<ArrayRef> {
     // Adding zero turns minus zero into zero.
     Ok(match values.data_type() {
         DataType::Float32 => Arc::new(

@@ -14,7 +14,7 @@ mod words;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{DFSchema, JoinType, NullEquality};
 use datafusion::logical_expr::{
-    Aggregate, Expr, GroupingSet, LogicalPlan, RecursiveQuery, TableScan,
+    Aggregate, Expr, ExprSchemable, GroupingSet, LogicalPlan, RecursiveQuery, TableScan,
 };
 use itertools::Itertools;
 use rebundle_hashes::words::refusal;
@@ -45,7 +45,24 @@ pub fn is_key(plan: &LogicalPlan, expr: &Expr) -> bool {
 
 /// Whether `expr` is a block of the bundle that its row comes from.
 pub fn is_block(plan: &LogicalPlan, expr: &Expr) -> bool {
-    matches!(kind_of(plan, expr), Some(Kind::Block { divisor, factor }) if divisor == factor)
+    kind_of(plan, expr).is_some_and(is_in_bundle)
+}
+
+/// As [`is_block`], for an integer that no outer join has made null.
+pub fn is_own_block(plan: &LogicalPlan, expr: &Expr) -> bool {
+    let keys = Proof::of(plan).rows(plan).ok().flatten();
+    keys.and_then(|it| it.present(expr, plan.schema())).is_some_and(is_in_bundle)
+        && expr.get_type(plan.schema()).is_ok_and(|it| it.is_integer())
+}
+
+/// Whether `expr` lies in the bundle of one of the columns that are marked as `blocks`.
+pub fn stays_in_bundle(expr: &Expr, schema: &DFSchema, blocks: &[bool]) -> bool {
+    let keys = Keys::new(blocks.iter().map(|it| it.then_some((BLOCK, true))));
+    keys.of(expr, schema).is_some_and(|it| is_in_bundle(it.kind))
+}
+
+fn is_in_bundle(kind: Kind) -> bool {
+    matches!(kind, Kind::Block { divisor, factor } if divisor == factor)
 }
 
 fn kind_of(plan: &LogicalPlan, expr: &Expr) -> Option<Kind> {
@@ -110,7 +127,7 @@ impl<'a> Proof<'a> {
     }
 
     fn scan(&self, scan: &TableScan) -> Rows {
-        let Some(source) = SourceTable::of(scan) else {
+        let Some(source) = SourceTable::of(scan).filter(|it| !it.is_broadcast) else {
             let name = scan.table_name.table();
             let mut keys = self.work_tables.iter().rfind(|(work, _)| work == name)?.1.clone()?;
             if let Some(columns) = &scan.projection {

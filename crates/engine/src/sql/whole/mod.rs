@@ -35,7 +35,8 @@ use rebundle_model::table::{TablePin, WholeInput};
 use rebundle_model::{Problem, ProblemKind, TableName};
 use rebundle_sql::{Table, any_node, problem};
 
-use self::footprints::{Candidates, reads_a_bundle, with_inputs};
+use self::footprints::Candidates;
+pub use self::footprints::{reads_a_bundle, with_inputs};
 use self::joins::LookupJoin;
 use self::per_bundle::Bundle;
 pub use self::per_bundle::PerBundle;
@@ -97,6 +98,15 @@ impl Whole {
     ) -> Result<Self, Problem> {
         let tables = inputs.iter().map(|it| WholeTable::new(it, stores)).try_collect()?;
         Ok(Self { tables, block_column: block_column.to_owned(), scratch: scratch.to_owned() })
+    }
+
+    pub fn only_lookups(mut self) -> Self {
+        self.tables.retain(|it| it.version.pin.is_lookup());
+        self
+    }
+
+    pub fn block_column(&self) -> &str {
+        &self.block_column
     }
 
     /// For the planner. A source of the same name takes the place of one.
@@ -219,6 +229,19 @@ pub fn footprints(plan: &LogicalPlan, sources: &[TablePin]) -> Footprints {
     };
     let own = sources.iter().enumerate().filter(is_own).map(|(_, pin)| pin.name.clone()).collect();
     Footprints { own, whole, stages: Vec::new() }
+}
+
+/// The bundled tables that an assigned plan reads whole, for a group or a window.
+pub fn regrouped_whole(plan: &LogicalPlan) -> Vec<TableName> {
+    let mut tables = Vec::new();
+    any_node(plan, |node| {
+        if matches!(node, LogicalPlan::Aggregate(_) | LogicalPlan::Window(_)) && is_side(node) {
+            tables.extend(WholeTable::all_in(node));
+        }
+        false
+    });
+    let pins = tables.iter().map(|it| &it.version.pin).filter(|it| !it.is_lookup());
+    pins.map(|it| it.name.clone()).sorted().dedup().collect()
 }
 
 impl Sides {

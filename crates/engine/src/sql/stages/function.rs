@@ -1,0 +1,171 @@
+//! Checks a function's stages, and makes one of them ready to be called.
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::{Field, Schema, SchemaRef};
+use datafusion::common::tree_node::{Transformed, TransformedResult};
+use datafusion::datasource::provider_as_source;
+use datafusion::logical_expr::{LogicalPlan, TableScan};
+use itertools::Itertools;
+use rebundle_columnar::dense_type;
+use rebundle_model::Problem;
+use rebundle_model::plan::Splitting;
+use rebundle_model::stages::{Cut, Stage};
+use rebundle_model::table::TablePin;
+use rebundle_sql::problem;
+
+use super::cutter::is_ordered;
+use super::exchange::sent_schema;
+use super::placing::Placing;
+use super::{StagePlan, cut};
+use crate::sql::class::classify;
+use crate::sql::function::{Executor, Planned, columns_read, plan_text};
+use crate::sql::leaf::Routes;
+use crate::sql::lower::as_planned;
+use crate::sql::table::SourceTable;
+use crate::sql::whole::{PerBundle, Whole};
+use crate::{Batches, Call, Fault, Function, Route};
+
+/// A function that has been cut.
+pub struct Staged<'a> {
+    planned: Planned,
+    whole: &'a Whole,
+    stages: Vec<StagePlan>,
+}
+
+/// A call's inputs are the stage's partials, and then its routes.
+pub struct StageFunction {
+    /// Where its routes may be cut.
+    pub splitting: Splitting,
+    /// Only the task that has bucket 0 runs it.
+    pub is_single: bool,
+    /// The columns of each stage that it reads.
+    received: Vec<SchemaRef>,
+    /// With its columns as a partial holds them. None for the last stage.
+    sent: Option<(Placing, SchemaRef)>,
+    orders_rows: bool,
+    routes: Vec<Route>,
+    executor: Executor,
+}
+
+impl<'a> Staged<'a> {
+    /// Takes a plan in which no source has been chosen to be read `whole`.
+    pub fn new(planned: Planned, sources: &[TablePin], whole: &'a Whole) -> Result<Self, Problem> {
+        let stages = cut(&planned.plan, sources, whole.block_column(), &planned.session)?;
+        Ok(Self { planned, whole, stages })
+    }
+
+    pub fn stages(&self) -> Vec<Stage> {
+        self.stages.iter().map(|it| it.stage.clone()).collect()
+    }
+
+    /// Plans every stage, and describes them. It reads nothing.
+    pub async fn check(&self) -> Result<String, Problem> {
+        let mut text = Vec::new();
+        for (at, StagePlan { stage, plan, is_single, .. }) in self.stages.iter().enumerate() {
+            self.per_bundle(self.partials_first(stage, plan.clone())?, stage).await?;
+            let tasks = match stage.cut {
+                Cut::Blocks => "by ranges of bundles",
+                Cut::Keys if *is_single => "in one task",
+                Cut::Keys => "by ranges of a key's hash",
+            };
+            text.push(format!("Stage {}, {tasks}:", at + 1));
+            text.extend(plan.display_indent().to_string().lines().map(|it| format!("  {it}")));
+        }
+        Ok(plan_text(&text.join("\n")))
+    }
+
+    /// Also computes what this stage needs of the tables that it reads whole.
+    pub async fn load(&self, at: usize) -> Result<StageFunction, Problem> {
+        let StagePlan { stage, plan, piecewise, is_single, placing } = &self.stages[at];
+        let Planned { session, schemas, .. } = &self.planned;
+        let (bound, given) = (self.whole.bind(plan.clone(), session).await?, stage.inputs.len());
+        let beneath = (0..*piecewise).fold(&bound, |node, _| node.inputs()[0]);
+        let splitting = match given > 0 || stage.tables.is_empty() || self.whole.is_read_by(&bound)
+        {
+            true => Splitting::Never,
+            false => classify(beneath, stage.tables.len(), &[]),
+        };
+        let (is_unbound, bound) =
+            (self.whole.is_read_by(&bound), self.partials_first(stage, bound)?);
+        let received =
+            stage.inputs.iter().map(|at| sent_schema(&self.stages[*at].plan)).collect_vec();
+        let (executor, mut routes) = if is_unbound {
+            let reads = columns_read(&bound, &[&received[..], schemas].concat());
+            let executor = Executor::PerBundle(Arc::new(self.per_bundle(bound, stage).await?));
+            (executor, Route::each(&reads).split_off(given))
+        } else {
+            // Any piece is as small as a step of blocks.
+            let steps = splitting.in_task(true);
+            let mut routes = Routes::after(given);
+            let executor = Executor::compile(&bound, session, steps, &mut routes).await;
+            (executor.map_err(problem)?, routes.finish())
+        };
+        routes.iter_mut().for_each(|it| it.source -= given);
+        let dense = |it: &Arc<Field>| Field::clone(it).with_data_type(dense_type(it.data_type()));
+        let sent = Schema::new(sent_schema(plan).fields().iter().map(dense).collect_vec());
+        Ok(StageFunction {
+            splitting,
+            is_single: *is_single,
+            received,
+            sent: placing.clone().map(|it| (it, Arc::new(sent))),
+            orders_rows: stage.cut == Cut::Blocks && is_ordered(&self.planned.plan),
+            routes,
+            executor,
+        })
+    }
+
+    async fn per_bundle(&self, plan: LogicalPlan, stage: &Stage) -> Result<PerBundle, Problem> {
+        let inputs = stage.inputs.len() + self.planned.schemas.len();
+        PerBundle::new(plan, inputs, self.whole, &self.planned.session).await.map_err(problem)
+    }
+
+    /// Numbers the scans as [`Routes::after`] wants them.
+    fn partials_first(&self, stage: &Stage, plan: LogicalPlan) -> Result<LogicalPlan, Problem> {
+        let renumber = |node: LogicalPlan| {
+            let LogicalPlan::TableScan(scan) = &node else { return Ok(Transformed::no(node)) };
+            let Some(table) = SourceTable::of(scan) else { return Ok(Transformed::no(node)) };
+            let index = match table.index.checked_sub(self.planned.schemas.len()) {
+                Some(earlier) => stage.inputs.partition_point(|it| *it < earlier),
+                None => stage.inputs.len() + table.index,
+            };
+            let source = provider_as_source(Arc::new(SourceTable { index, ..table }));
+            Ok(Transformed::yes(LogicalPlan::TableScan(TableScan { source, ..scan.clone() })))
+        };
+        plan.transform_up_with_subqueries(renumber).data().map_err(problem)
+    }
+}
+
+impl StageFunction {
+    /// The columns of its partials, unless it is the last stage.
+    pub fn sent(&self) -> Option<&SchemaRef> {
+        self.sent.as_ref().map(|(_, schema)| schema)
+    }
+
+    /// Some of its output as a partial holds it, and each row's place.
+    pub fn place(&self, rows: &RecordBatch) -> Result<(RecordBatch, Vec<u64>), Fault> {
+        let (placing, schema) = self.sent.as_ref().expect("the last stage places nothing");
+        let rows = as_planned(rows, schema)?;
+        placing.places(&rows).map(|places| (rows, places))
+    }
+
+    /// Rows of a partial, as its `input` takes them.
+    pub fn receive(&self, input: usize, rows: &RecordBatch) -> Result<RecordBatch, Fault> {
+        Ok(as_planned(rows, &self.received[input])?)
+    }
+}
+
+impl Function for StageFunction {
+    fn routes(&self) -> &[Route] {
+        &self.routes
+    }
+
+    fn orders_rows(&self) -> bool {
+        self.orders_rows
+    }
+
+    fn call(self: Arc<Self>, call: Call) -> Batches {
+        self.executor.call(call)
+    }
+}

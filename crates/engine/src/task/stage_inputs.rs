@@ -1,0 +1,237 @@
+//! Reads what a task of a stage takes, from partials and from its sources, and cuts that into calls.
+
+use std::sync::{Arc, OnceLock};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
+use rebundle_columnar::{Error, read_partials};
+use rebundle_model::job::DataFile;
+use rebundle_model::plan::Splitting;
+use rebundle_model::stages::StageTask;
+use rebundle_model::table::SourceFile;
+use rebundle_model::worker_link::Task;
+use rebundle_model::{BlockRange, BundleId};
+
+use super::by_block::leading;
+use super::gather::{Gather, Size, Step};
+use super::routes::Reads;
+use super::shelves::{Scans, Shelves};
+use super::source::Reader;
+use super::stage::{LoadedStage, Pass};
+use super::steps::from_store;
+use super::{LeasedTask, Runner};
+use crate::{Fault, Function, Input};
+
+/// The rows of a source in one call. More of them leave fewer partial groups, until they leave the cache.
+const STEP_ROWS: u64 = 1 << 17;
+const FIRST_STEP_ROWS: u64 = 1 << 13;
+/// Each row may give a large value, or many rows.
+const FRUGAL_STEP_ROWS: u64 = 1 << 9;
+/// Where a broadcast's rows are.
+const BUCKET_ZERO: BlockRange = BlockRange { start: 0, end: 1 };
+
+pub struct StageInputs<'a> {
+    runner: &'a Runner,
+    pub lease: &'a Arc<LeasedTask>,
+    pub stage: &'a LoadedStage,
+    pub task: &'a StageTask,
+    lost: Arc<OnceLock<String>>,
+}
+
+impl<'a> StageInputs<'a> {
+    pub fn new(runner: &'a Runner, lease: &'a Arc<LeasedTask>, stage: &'a LoadedStage) -> Self {
+        let task = lease.task.staged.as_ref().expect("it is a task of a stage");
+        Self { runner, lease, stage, task, lost: Arc::default() }
+    }
+
+    /// The key of a partial that was found missing or damaged.
+    pub fn lost(&self) -> Option<String> {
+        self.lost.get().cloned()
+    }
+
+    pub async fn feed(&self, pass: &mut Pass<'_>) -> Result<(), Fault> {
+        if self.stage.run.plan.stages[self.task.stage].tables.is_empty() {
+            return self.all_at_once(self.task.places, pass).await;
+        }
+        match self.stage.function.splitting {
+            Splitting::Rows => self.by_rows(pass).await,
+            Splitting::Blocks => self.by_blocks(pass).await,
+            Splitting::Never => {
+                for bundle in self.bundles() {
+                    self.all_at_once(bundle.blocks(), pass).await?;
+                }
+                Ok(())
+            }
+        }
+    }
+
+    async fn by_rows(&self, pass: &mut Pass<'_>) -> Result<(), Fault> {
+        let reads = self.reads(self.task.places, false)?;
+        let (mut most, counts) = (FIRST_STEP_ROWS, self.rows(self.task.places));
+        for source in &reads.sources {
+            let mut reader = Reader::new(source.scan_in_steps(self.task.places, None), self.lease);
+            loop {
+                let (start, mut gather) =
+                    (reader.position, Gather::new(source, &self.runner.spool()));
+                gather.read(&mut reader, start + step_rows(most, pass)).await?;
+                if reader.position == start {
+                    break;
+                }
+                let step = gather.finish()?;
+                most = self.next_step_rows(&step, reader.position - start);
+                call_on(&step, &reads, &counts, pass).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn by_blocks(&self, pass: &mut Pass<'_>) -> Result<(), Fault> {
+        let start = |bundle: BundleId| {
+            let reads = self.reads(bundle.blocks(), true)?;
+            let scans =
+                reads.sources.iter().map(|it| Scans::start(it, bundle.blocks())).collect_vec();
+            Ok::<_, Fault>((bundle, reads, scans))
+        };
+        let (mut started, mut most) = (self.bundles().map(start).peekable(), FIRST_STEP_ROWS);
+        while let Some((bundle, reads, scans)) = started.next().transpose()? {
+            // The next bundle's first bytes are fetched meanwhile.
+            started.peek();
+            let (mut left, counts) = (bundle.blocks(), self.rows(bundle.blocks()));
+            let (mut shelves, dealt) = (Vec::new(), self.runner.spool().part(scans.len().max(1)));
+            for (source, scans) in reads.sources.iter().zip(scans) {
+                shelves.push(Shelves::open(source, scans, left, self.lease, &dealt).await?);
+            }
+            while left.start < left.end {
+                let rows_in = |block| shelves.iter().map(|it| it.histogram().rows_in(block)).sum();
+                let blocks = leading(left, step_rows(most, pass), rows_in);
+                let rows = (blocks.start..blocks.end).map(rows_in).sum();
+                let (mut step, spool) = (Step::default(), self.runner.spool());
+                for source in &mut shelves {
+                    step.extend(source.take(blocks, &spool).await?);
+                }
+                (most, left.start) = (self.next_step_rows(&step, rows), blocks.end);
+                call_on(&step, &reads, &counts, pass).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Operators hold several copies of their input.
+    fn next_step_rows(&self, step: &Step, rows: u64) -> u64 {
+        let bytes = step.sizes.iter().copied().sum::<Size>().bytes;
+        rows.max(1) * (self.runner.budget.operators() / 8) as u64 / bytes.max(1) as u64
+    }
+
+    async fn all_at_once(&self, places: BlockRange, pass: &mut Pass<'_>) -> Result<(), Fault> {
+        let reads = self.reads(places, false)?;
+        let routes = reads.sources.iter().flat_map(|source| {
+            let each = 0..source.options.routes.len();
+            each.map(|at| from_store(source.nth_route(at), places, None, self.lease))
+        });
+        let (routes, partials) = (routes.collect_vec(), 0..self.task.partials.len());
+        let partials: Vec<_> = partials.map(|at| self.partial(at, places)).try_collect()?;
+        let inputs = [partials, routed(&routes, &reads, &*self.stage.function)].concat();
+        pass.call(inputs, self.rows(places)).await
+    }
+
+    /// Those of the task's bundles that may have rows.
+    fn bundles(&self) -> impl Iterator<Item = BundleId> + use<> {
+        let places = self.task.places;
+        let placed = (0..self.task.partials.len()).filter(|at| !self.is_broadcast(*at));
+        let partials = placed.flat_map(|at| &self.task.partials[at]).map(|it| it.blocks);
+        let all = self.lease.task.inputs.iter().flatten().map(|it| it.blocks).chain(partials);
+        let each = all.filter(|it| it.overlaps(places)).map(|it| {
+            let [first, last] = [it.start.max(places.start), it.end.min(places.end) - 1];
+            BundleId::of_block(first).0..=BundleId::of_block(last).0
+        });
+        each.collect_vec().into_iter().kmerge().dedup().map(BundleId)
+    }
+
+    fn files(&self, blocks: BlockRange) -> Vec<Vec<SourceFile>> {
+        let inside = |files: &Vec<SourceFile>| {
+            files.iter().filter(|it| it.blocks.overlaps(blocks)).cloned().collect()
+        };
+        self.lease.task.inputs.iter().map(inside).collect()
+    }
+
+    fn reads(&self, blocks: BlockRange, by_block: bool) -> Result<Reads, Fault> {
+        let Task { jobs, tables, .. } = &self.lease.task;
+        let (inputs, jobs, tables) = (self.files(blocks), jobs.clone(), tables.clone());
+        let task = Task { inputs, jobs, tables, staged: None, digests: None, ..self.lease.task };
+        let Runner { stores, budget, .. } = self.runner;
+        Ok(Reads::plan(stores, &task, &[&self.stage.run], by_block, budget.scan())?)
+    }
+
+    /// In the files that have any of these `places`: of each stage that it reads, and then each source.
+    pub fn rows(&self, places: BlockRange) -> Vec<u64> {
+        let partials = (0..self.task.partials.len()).map(|at| self.partials(at, places).1);
+        let (files, sources) =
+            (self.files(places), self.lease.task.inputs_of(&self.stage.run.plan));
+        let sources = sources.into_iter().map(|at| files[at].iter().map(|it| it.rows).sum());
+        // A file's rows are taken to be spread evenly over its places.
+        let share = |it: &DataFile| {
+            let width = |range: BlockRange| (range.end - range.start) as f64;
+            (it.rows as f64 * (width(places) / width(it.blocks)).min(1.0)) as u64
+        };
+        partials.map(|files| files.iter().map(share).sum()).chain(sources).collect()
+    }
+
+    fn is_broadcast(&self, input: usize) -> bool {
+        let stages = &self.stage.run.plan.stages;
+        stages[stages[self.task.stage].inputs[input]].broadcasts
+    }
+
+    /// The places that an input gives to a call for these, and the files that have any.
+    fn partials(&self, input: usize, places: BlockRange) -> (BlockRange, Vec<DataFile>) {
+        let places = if self.is_broadcast(input) { BUCKET_ZERO } else { places };
+        let files = self.task.partials[input].iter().filter(|it| it.blocks.overlaps(places));
+        (places, files.cloned().collect())
+    }
+
+    fn partial(&self, input: usize, places: BlockRange) -> Result<Input, Fault> {
+        let (places, files) = self.partials(input, places);
+        let (store, io) = (self.runner.stores.data()?, self.runner.stores.io.clone());
+        let (lease, lost) = (Arc::clone(self.lease), Arc::clone(&self.lost));
+        let rows = Input::new(move || {
+            let counted = Arc::clone(&lease);
+            let count = move |bytes| counted.count_read(bytes);
+            let rows = read_partials(Arc::clone(&store), files.clone(), places, io.clone(), count);
+            let lost = Arc::clone(&lost);
+            let rows = rows.inspect_err(move |error| {
+                if let Error::Changed { key, .. } | Error::Corrupt { key, .. } = error {
+                    lost.get_or_init(|| key.clone());
+                }
+            });
+            let start = (rows.boxed(), Arc::clone(&lease));
+            let rows = stream::unfold(start, |(mut rows, lease)| async move {
+                let next = lease.with_store(rows.next()).await?;
+                Some((next, (rows, lease)))
+            });
+            rows.err_into().boxed()
+        });
+        let function = Arc::clone(&self.stage.function);
+        Ok(rows.map(move |batch| function.receive(input, &batch)))
+    }
+}
+
+fn step_rows(most: u64, pass: &Pass) -> u64 {
+    most.clamp(1, if pass.frugal { FRUGAL_STEP_ROWS } else { STEP_ROWS })
+}
+
+/// A function's own columns of its own routes.
+fn routed(routes: &[Input], reads: &Reads, function: &dyn Function) -> Vec<Input> {
+    let inputs = reads.inputs[0].iter().zip(function.routes());
+    inputs.map(|(at, route)| routes[*at].select(&route.schema)).collect()
+}
+
+async fn call_on(
+    step: &Step,
+    reads: &Reads,
+    rows: &[u64],
+    pass: &mut Pass<'_>,
+) -> Result<(), Fault> {
+    if step.sizes.iter().all(|it| it.rows == 0) {
+        return Ok(());
+    }
+    pass.call(routed(&step.inputs, reads, &*pass.inputs.stage.function), rows.to_vec()).await
+}
