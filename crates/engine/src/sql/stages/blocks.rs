@@ -59,6 +59,8 @@ fn is_block(expr: &Expr, schema: &DFSchema, blocks: &[bool]) -> bool {
         Expr::ScalarFunction(it) if ["greatest", "least"].contains(&it.name()) => {
             it.args.iter().all(of)
         }
+        Expr::ScalarSubquery(it) => of_sources(&it.subquery)[0],
+        Expr::Cast(it) if it.field.data_type().is_integer() => of(&it.expr),
         Expr::Case(it) => {
             it.when_then_expr.iter().map(|arm| &arm.1).chain(&it.else_expr).all(|arm| of(arm))
         }

@@ -60,7 +60,7 @@ pub fn cut(
         ))
         .hint(
             "output a block column unchanged, or its `min` or `max`; or give the column another name, \
-             and the result is a table without blocks",
+             for a table without blocks; or pass `--per-bundle` if each bundle by itself is meant",
         ));
     }
     Ok(cutter.stages)
