@@ -12,6 +12,7 @@ from tops import generate
 from tree import Sql
 
 BATCH = 25
+STAGED_CLUSTER = "cluster, where it may have stages"
 MOST_SHRINKING_TRIES = 400
 
 
@@ -55,7 +56,10 @@ class Judge:
                 if number in numbers[:by_commands]:
                     real = self.product.answer_by_commands(self.prefix + query.sql.text())
                     verdicts = [(bool(it["refused"]), it["per_bundle"]) for it in (real, outcome)]
-                    if verdicts[0] != verdicts[1]:
+                    has_stages = "stages" in outcome["answers"] and verdicts[0] == (False, False)
+                    if has_stages:
+                        real["answers"] = {STAGED_CLUSTER: real["answers"]["cluster"]}
+                    elif verdicts[0] != verdicts[1]:
                         self.report(number, query, f"the cluster gives {real}, unlike the driver")
                     outcome["answers"] |= real["answers"]
                 if wrong := self.difference(query, {}, outcome, self.tally):
@@ -68,11 +72,14 @@ class Judge:
         known: dict[tuple[bool, bool], Expected] = {}
 
         def differs(way: str, optimised: bool) -> str | None:
-            key = outcome["per_bundle"] and way != "query", optimised
+            key = (
+                outcome["per_bundle"] and way not in ("query", "stages", STAGED_CLUSTER),
+                optimised,
+            )
             if key not in known:
                 bundles = outcome["bundles"] if key[0] else None
                 known[key] = self.oracle.answer(duck, bundles, optimised)
-            ordered = query.ordered and way != "cluster"
+            ordered = query.ordered and way not in ("cluster", STAGED_CLUSTER)
             return known[key].difference(outcome["answers"][way]["Ok"], ordered)
 
         answers = outcome["answers"]

@@ -24,7 +24,6 @@ use rebundle_model::{
     BlockRange, BundleId, Epoch, JobId, Problem, Span, TableId, TableName, TaskId, UnixMillis,
 };
 use uuid::Uuid;
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::STACK_BYTES;
 
@@ -116,11 +115,16 @@ impl Slot {
     }
 
     /// A function that cannot be planned reads nothing whole, and its check says why.
-    fn footprints(&mut self, function: &Function, used: &[&TableFiles]) -> Result<Footprints> {
+    fn footprints(
+        &mut self,
+        function: &Function,
+        used: &[&TableFiles],
+        may_stage: bool,
+    ) -> Result<Footprints> {
         self.send(&ToSlot::Footprints(Box::new(FootprintQuestion {
-            // Half the queries are cut as they would be for large tables.
-            rows: vec![xxh3_64(function.text.as_bytes()) & 1 << 40; used.len()],
-            may_stage: true,
+            // Queries are cut as they would be for large tables.
+            rows: vec![1 << 40; used.len()],
+            may_stage,
             function: function.clone(),
             tables: used.iter().map(|it| it.pin.clone()).collect(),
             block_column: BLOCK_COLUMN.into(),
@@ -132,7 +136,12 @@ impl Slot {
     }
 
     /// Checks `text` over those of `tables` that it names, and tells the slot of the run.
-    pub fn submit(&mut self, text: &str, tables: &[TableFiles]) -> Result<Result<Run, Problem>> {
+    pub fn submit(
+        &mut self,
+        text: &str,
+        tables: &[TableFiles],
+        in_stages: bool,
+    ) -> Result<Result<Run, Problem>> {
         let function = Function::new(Language::Sql, text);
         self.send(&ToSlot::Sources(function.clone()))?;
         let names = match self.next()? {
@@ -144,7 +153,10 @@ impl Slot {
         let Some(used) = names.iter().map(table).collect::<Option<Vec<_>>>() else {
             return Ok(Err(Problem::not_found("there is no such table")));
         };
-        let mut read = self.footprints(&function, &used)?;
+        let mut read = self.footprints(&function, &used, in_stages)?;
+        if in_stages && read.stages.is_empty() {
+            return Ok(Err(Problem::not_found("it has no stages")));
+        }
         let mut check = Check {
             stages: Vec::new(),
             sample_time: rebundle_model::slot_link::SAMPLE_TIME,

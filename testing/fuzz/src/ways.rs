@@ -17,7 +17,7 @@ use rebundle_model::job::DataFile;
 use rebundle_model::plan::Splitting;
 use rebundle_model::stages::{BUCKETS, Cut, Stage, StageTask};
 use rebundle_model::worker_link::Ending;
-use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BundleId, Problem, Span};
+use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BundleId, Problem, ProblemKind, Span};
 use serde::Serialize;
 use tokio::runtime::Runtime;
 use xxhash_rust::xxh3::xxh3_64;
@@ -38,6 +38,7 @@ type Answer = Result<Vec<Vec<Option<String>>>, String>;
 pub struct Outcome {
     /// Why a run is refused at submit, even with `--per-bundle`.
     refused: Option<Problem>,
+    /// Whether it needs that flag where it may have no stages.
     per_bundle: bool,
     /// Those that a run covers.
     bundles: Vec<BundleId>,
@@ -85,11 +86,15 @@ impl Driver {
         for (at, text) in queries.iter().enumerate() {
             let mut outcome = Outcome::default();
             outcome.answers.insert("query", self.query(text));
-            match self.slot.submit(text, &self.tables)? {
-                Ok(run) if !run.plan.stages.is_empty() => {
+            match self.slot.submit(text, &self.tables, true)? {
+                Ok(run) => {
                     outcome.answers.insert("stages", self.in_stages(&run)?);
                     self.slot.forget(&run)?;
                 }
+                Err(problem) if problem.kind == ProblemKind::NotFound => {}
+                Err(problem) => drop(outcome.answers.insert("stages", Err(problem.message))),
+            }
+            match self.slot.submit(text, &self.tables, false)? {
                 Ok(run) => runs.push((at, self.alone_and_split(&run, &mut outcome)?, run)),
                 Err(problem) => outcome.refused = Some(problem),
             }
@@ -177,7 +182,7 @@ impl Driver {
             let (is_last, BlockRange { start, end }) = (stage + 1 == stages.len(), BUSY.blocks());
             let bounds = match cut {
                 Cut::Keys => vec![0, 1 + choice % (BUCKETS / 2 - 1), BUCKETS / 2, BUCKETS],
-                Cut::Blocks if is_last || choice % 3 > 0 => {
+                Cut::Blocks if is_last || !choice.is_multiple_of(3) => {
                     vec![0, start, end, end + BUNDLE_BLOCKS]
                 }
                 Cut::Blocks => vec![0, end, end + BUNDLE_BLOCKS],

@@ -139,7 +139,7 @@ impl Chain {
         let (ours, made) = self.run(&plan);
         let theirs = self.world.runtime.block_on(self.one_query(&plan));
         let mut pairs = ours.iter().sorted().zip_longest(theirs.iter().sorted());
-        let differ = pairs.find(|it| it.clone().both().is_none_or(|(a, b)| a != b));
+        let differ = pairs.find(|it| it.both().is_none_or(|(a, b)| a != b));
         assert_eq!(differ, None, "{text}");
         made
     }

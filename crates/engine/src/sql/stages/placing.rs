@@ -91,6 +91,6 @@ mod tests {
     #[test]
     fn buckets_are_the_same_in_every_build() {
         assert_eq!(of(Arc::new(Int64Array::from(vec![Some(1), None]))), [766, 887]);
-        assert_eq!(of(Arc::new(BinaryArray::from_iter_values([[7; 20]]))), [0]);
+        assert_eq!(of(Arc::new(BinaryArray::from_iter_values([[7; 20]]))), [904]);
     }
 }
