@@ -1,7 +1,6 @@
 //! Reads an argument that holds bytes, as binary of any kind or as hex text.
 
 use std::borrow::Cow;
-use std::iter::zip;
 
 use arrow::array::{
     Array, ArrayRef, AsArray, BinaryArray, BinaryViewArray, BooleanArray, FixedSizeBinaryArray,
@@ -11,6 +10,7 @@ use arrow::buffer::{NullBuffer, OffsetBuffer};
 use arrow::compute::{cast, nullif, take};
 use arrow::datatypes::DataType;
 use datafusion::error::{DataFusionError, Result};
+use rebundle_kernels::{even_offsets, into_text};
 
 use crate::fit::Word;
 use crate::rows::Rows;
@@ -143,19 +143,11 @@ pub fn cast_layout(array: &dyn Array, to: &DataType) -> Result<ArrayRef> {
         (Some(fixed), DataType::Binary | DataType::BinaryView) if fixed.null_count() == 0 => {
             fits_offsets(fixed.value_data().len())?;
             let width = fixed.value_length() as usize;
-            let offsets = OffsetBuffer::from_repeated_length(width, fixed.len());
+            let offsets = even_offsets(width, fixed.len());
             Ok(cast(&BinaryArray::try_new(offsets, fixed.values().clone(), None)?, to)?)
         }
         _ => Ok(cast(array, to)?),
     }
-}
-
-/// The length of every value, if there are some and they have the same.
-pub fn even_width(array: &BinaryArray) -> Option<usize> {
-    let offsets = &array.offsets()[..];
-    let width = offsets.get(1)? - offsets[0];
-    let differences = zip(offsets, &offsets[1..]).fold(0, |any, (a, b)| any | ((b - a) ^ width));
-    (differences == 0).then_some(width as usize)
 }
 
 /// Text that is not hex gives `invalid`.
@@ -215,7 +207,7 @@ pub fn texts(
         text.len() as i32
     }));
     fits_offsets(text.len())?;
-    Ok(StringArray::try_new(OffsetBuffer::new(offsets.into()), text.into(), nulls)?)
+    Ok(into_text(BinaryArray::try_new(OffsetBuffer::new(offsets.into()), text.into(), nulls)?)?)
 }
 
 /// Text as it is for a dense reader, and behind views for any other.

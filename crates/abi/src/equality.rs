@@ -11,10 +11,10 @@ use datafusion::logical_expr::{
     BinaryExpr, ColumnarValue, Expr, Operator, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl,
     Signature,
 };
+use rebundle_kernels::same;
 
 use crate::bytes::{ByteColumn, in_layout};
 use crate::decode::any_arguments;
-use crate::types::{ADDRESS, WORD};
 
 /// DataFusion looks a value up in a longer list, which is then quicker than comparing it with each.
 const MAX_CONSTANTS: usize = 8;
@@ -70,7 +70,9 @@ impl ScalarUDFImpl for Equal {
         let columns = columns.collect::<Result<Vec<_>>>()?;
         let equal = match &columns[..] {
             [left, right] => {
-                BooleanBuffer::collect_bool(rows, |row| same(left.value(row), right.value(row)))
+                in_layout!(left, left => in_layout!(right, right => {
+                    BooleanBuffer::collect_bool(rows, |row| same(left.value(row), right.value(row)))
+                }))
             }
             _ => in_layout!(&columns[0], array => BooleanBuffer::collect_bool(rows, |row| {
                 let value = array.value(row);
@@ -79,17 +81,5 @@ impl ScalarUDFImpl for Equal {
         };
         let nulls = NullBuffer::union_many(columns.iter().map(|column| column.array().nulls()));
         Ok(ColumnarValue::Array(Arc::new(BooleanArray::new(equal, nulls))))
-    }
-}
-
-/// At a width that the compiler knows, a comparison is no call.
-#[inline(always)]
-fn same(a: &[u8], b: &[u8]) -> bool {
-    if let (Some(a), Some(b)) = (a.as_array::<ADDRESS>(), b.as_array()) {
-        a == b
-    } else if let (Some(a), Some(b)) = (a.as_array::<WORD>(), b.as_array()) {
-        a == b
-    } else {
-        a == b
     }
 }

@@ -7,8 +7,8 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, BinaryViewArray, StringViewArray, StringViewBuilder, make_array,
-    make_comparator,
+    Array, ArrayRef, AsArray, BinaryViewArray, StringArray, StringViewArray, StringViewBuilder,
+    make_array, make_comparator,
 };
 use arrow::compute::{SortOptions, cast, interleave};
 use arrow::datatypes::{DataType, FieldRef, Int64Type};
@@ -17,6 +17,7 @@ use datafusion::error::Result;
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
 };
+use rebundle_kernels::hex::are_lower;
 
 use crate::bytes::{ByteColumn, after_prefix, in_layout, is_hex, list_item};
 use crate::decode::any_arguments;
@@ -27,6 +28,8 @@ pub const CANONICAL_HEX: &str = "canonical_hex";
 
 /// Fewer digits without `0x` are more likely a word than a selector or part of an address.
 const MIN_BARE_DIGITS: usize = 8;
+/// Before an address in a word.
+const PADDING: &str = "000000000000000000000000";
 
 /// `value` in its one spelling, at any depth.
 pub fn canonical(value: Expr) -> Expr {
@@ -100,12 +103,26 @@ fn regular_digits(text: &str) -> Option<&str> {
         let digits = digits.as_bytes().as_array::<N>();
         digits.is_some_and(|digits| digits.iter().fold(true, |all, it| all & is_digit(it)))
     }
-    const PADDING: &str = "000000000000000000000000";
     let digits = text.strip_prefix("0x")?;
     if is_lower_hex::<{ 2 * WORD }>(digits) {
         return digits.strip_prefix(PADDING).or(Some(digits));
     }
     is_lower_hex::<{ 2 * ADDRESS }>(digits).then_some(digits)
+}
+
+/// Whether all that are not empty are addresses, or all are hashes, in their one spelling.
+fn are_regular(texts: &StringArray) -> bool {
+    let offsets = &texts.offsets()[..];
+    let all = &texts.value_data()[offsets[0] as usize..offsets[texts.len()] as usize];
+    let lengths = || offsets.array_windows().map(|[start, end]| end - start);
+    let width = lengths().find(|length| *length > 0).unwrap_or(0);
+    let is_even = lengths().fold(true, |all, length| all & ((length == 0) | (length == width)));
+    let is_padded = |text: &[u8]| text[2..].starts_with(PADDING.as_bytes());
+    let width = width as usize;
+    is_even
+        && [2 + 2 * ADDRESS, 2 + 2 * WORD].contains(&width)
+        && are_lower(all, width)
+        && (width == 2 + 2 * ADDRESS || !all.chunks_exact(width).any(is_padded))
 }
 
 /// Most columns are spelt so already, and are then not copied.
@@ -114,7 +131,10 @@ fn respell_texts(values: &dyn Array) -> Result<ArrayRef> {
         Some(digits) => digits.len() + 2 == text.len(),
         None => matches!(canonical_text(text), Cow::Borrowed(_)),
     };
-    if values.as_string_opt::<i32>().is_some_and(|dense| dense.iter().flatten().all(is_own)) {
+    if values
+        .as_string_opt::<i32>()
+        .is_some_and(|dense| are_regular(dense) || dense.iter().flatten().all(is_own))
+    {
         return Ok(values.slice(0, values.len()));
     }
     let views = cast(values, &DataType::Utf8View)?;

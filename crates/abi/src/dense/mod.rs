@@ -11,7 +11,7 @@ use datafusion::logical_expr::Expr;
 pub use self::matching::{
     Decoded, Part, decided, decoded, is_beside, is_match, length_test, never_fails, parts,
 };
-pub use crate::bytes::{cast_layout, even_width};
+pub use crate::bytes::cast_layout;
 use crate::columns;
 use crate::decode::{Bound, Output};
 use crate::equality::Equal;

@@ -9,12 +9,13 @@ use bytes::Bytes;
 use multiversion::multiversion;
 use parquet::basic::Type;
 use parquet::errors::Result;
+use rebundle_kernels::NULL;
 
 use super::flat_page::{Decoded, FlatPage};
 use super::page::invalid;
 use super::pages::{Pages, StoredPage};
 use super::piece::{Dictionary, Values};
-use super::plain::{NULL, Plain};
+use super::plain::Plain;
 use crate::Error;
 
 pub(super) struct FlatDecoder {

@@ -14,11 +14,12 @@ use parquet::basic::{Encoding, Type};
 use parquet::data_type::{DoubleType, FloatType, Int32Type, Int64Type};
 use parquet::errors::Result;
 use parquet::schema::types::ColumnDescPtr;
+use rebundle_kernels::NULL;
 
 use super::leaf::PageQueue;
 use super::page::{Sections, invalid};
 use super::pages::StoredPage;
-use super::plain::{NULL, Plain};
+use super::plain::Plain;
 use super::runs::Runs;
 
 pub(super) struct FlatPage {

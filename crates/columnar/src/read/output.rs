@@ -11,12 +11,11 @@ use arrow::array::{Array, ArrayRef};
 use arrow::compute::{cast, concat};
 use arrow::datatypes::DataType;
 use parquet::errors::Result;
+use rebundle_kernels::{Gather, NULL, into_text};
 
 use super::demand::Wanted;
-use super::gather::Gather;
 use super::hex;
 use super::piece::{Piece, Values};
-use super::plain::NULL;
 use super::selection::{Selection, set_places};
 use crate::types::dense_type;
 use crate::weight::{Scale, weight};
@@ -80,6 +79,9 @@ impl Output {
         self.close()?;
         let (count, bytes) = std::mem::take(&mut self.seen);
         self.width = (bytes + self.width).div_ceil(count + 1);
+        if let Some((whole, _)) = self.arrays.pop_front_if(|(array, _)| array.len() == rows) {
+            return Ok(whole);
+        }
         let mut parts = Vec::new();
         while rows > 0 {
             let array = &mut self.arrays[0].0;
@@ -94,11 +96,12 @@ impl Output {
     fn close(&mut self) -> Result<()> {
         if let Some(ty) = self.ty.as_ref().filter(|_| !self.open.is_empty()) {
             let bytes = self.open.memory();
-            let dense = match ty.is_string() {
-                true => self.open.finish_text()?,
+            let dense: ArrayRef = match ty.is_string() {
+                true => Arc::new(into_text(self.open.finish()?)?),
                 false => Arc::new(self.open.finish()?),
             };
-            self.arrays.push_back((cast(&dense, ty)?, bytes));
+            let array = if dense.data_type() == ty { dense } else { cast(&dense, ty)? };
+            self.arrays.push_back((array, bytes));
         }
         Ok(())
     }
@@ -207,8 +210,8 @@ pub(super) fn share_out(
         output.reserve(rows.start, indices.len(), bytes, goal);
         output.note(indices.len(), bytes + OFFSET_BYTES * indices.len());
         match (output.wanted.is_parsed, dictionary) {
-            (false, _) => output.open.extend(values, &indices),
-            (true, Some(dictionary)) => output.open.extend(dictionary.parsed()?, &indices),
+            (false, _) => values.copy_into(&indices, &mut output.open),
+            (true, Some(dictionary)) => dictionary.parsed()?.copy_into(&indices, &mut output.open),
             (true, None) => {
                 to_parse.push((output, indices));
                 continue;
@@ -236,7 +239,7 @@ pub(super) fn share_out(
     let parsed = values.parsed(&texts)?;
     for (output, _) in to_parse {
         let taken = goal.selection.within(output.wanted.lane, rows.clone());
-        output.open.extend(&parsed, &Vec::from_iter(taken.map(|row| ranks[row as usize])));
+        parsed.copy_into(&Vec::from_iter(taken.map(|row| ranks[row as usize])), &mut output.open);
     }
     Ok(rows.len())
 }

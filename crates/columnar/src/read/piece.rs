@@ -20,7 +20,7 @@ pub(super) struct Piece {
     pub values: Values,
 }
 
-/// A null's index or code is [`super::plain::NULL`]. All others have been checked.
+/// A null's index or code is [`rebundle_kernels::NULL`]. All others have been checked.
 pub(super) enum Values {
     Plain(Arc<Plain>, Vec<u32>),
     Coded(Arc<Dictionary>, Vec<u32>),

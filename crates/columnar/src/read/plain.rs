@@ -1,26 +1,23 @@
 //! Values as a dictionary or a plain page holds them: end to end, and each byte string after its
 //! length.
 
-use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use arrow::array::{
     Array, ArrayData, ArrayRef, BinaryViewArray, ByteView, StringViewArray, make_array, make_view,
 };
-use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
+use arrow::buffer::{Buffer, NullBuffer};
 use arrow::datatypes::DataType;
 use bytes::Bytes;
-use multiversion::multiversion;
 use parquet::errors::Result;
 use prefetch_index::prefetch_index;
+use rebundle_kernels::{Gather, Places, count_nulls, is_ascii, nulls_of};
 
-use super::gather::Gather;
+use super::hex;
 use super::page::invalid;
 
 const LENGTH_BYTES: usize = 4;
 const LOOK_AHEAD_BYTES: usize = 2048;
-/// In place of a value's index.
-pub(super) const NULL: u32 = u32::MAX;
 
 pub(super) struct Plain {
     bytes: Buffer,
@@ -107,43 +104,39 @@ impl Plain {
     }
 
     /// That of every value, if they have the same.
-    pub fn width(&self) -> Option<usize> {
+    fn width(&self) -> Option<usize> {
         match self.layout {
             Layout::Even { stride } => Some(stride - self.gap),
             Layout::Uneven(_) => None,
         }
     }
 
-    /// Where a value lies among the bytes. A null has none.
     #[inline(always)]
-    pub fn place(&self, index: u32) -> Range<usize> {
-        let at = index as usize;
+    fn places(&self) -> Places<'_> {
+        let gap = self.gap;
         match &self.layout {
-            _ if index == NULL => 0..0,
-            Layout::Even { stride } => at * stride + self.gap..(at + 1) * stride,
-            Layout::Uneven(starts) => starts[at] as usize + self.gap..starts[at + 1] as usize,
+            Layout::Even { stride } => Places::Even { gap, width: stride - gap },
+            Layout::Uneven(starts) => Places::Uneven { gap, starts },
         }
+    }
+
+    /// Adds the values at `indices`, each of which is null or has been checked.
+    pub fn copy_into(&self, indices: &[u32], copies: &mut Gather) {
+        copies.extend(&self.bytes, self.places(), indices);
     }
 
     /// Adds the bytes that the texts at `indices` spell.
     pub fn parse_into(&self, indices: &[u32], parsed: &mut Gather) -> Result<()> {
-        let bytes = &self.bytes[..];
-        let texts = indices.iter().map(|index| &bytes[self.place(*index)]);
-        parsed.extend_parsed(texts, nulls_of(indices).as_ref(), self.size_of(indices))
-    }
-
-    /// Finds values, which must all have this width.
-    #[inline(always)]
-    pub fn even<const WIDTH: usize>(&self) -> impl Fn(&u32) -> [u8; WIDTH] {
-        let (bytes, stride) = (&self.bytes[self.gap..], WIDTH + self.gap);
-        move |index| *bytes[*index as usize * stride..].first_chunk().expect("it was checked")
+        let (bytes, places) = (&self.bytes[..], self.places());
+        let texts = indices.iter().map(move |index| &bytes[places.of(*index)]);
+        hex::check(parsed.extend_parsed(texts, nulls_of(indices).as_ref(), self.size_of(indices)))
     }
 
     /// The bytes of the values at `indices` together.
     pub fn size_of(&self, indices: &[u32]) -> usize {
         match self.width() {
             Some(width) => width * (indices.len() - count_nulls(indices)),
-            None => indices.iter().map(|index| self.place(*index).len()).sum(),
+            None => indices.iter().map(|index| self.places().of(*index).len()).sum(),
         }
     }
 
@@ -171,9 +164,9 @@ impl Plain {
     }
 
     fn views(&self, indices: &[u32]) -> Vec<u128> {
-        let bytes = &self.bytes[..];
+        let (bytes, places) = (&self.bytes[..], self.places());
         let view = |index: &u32| {
-            let place = self.place(*index);
+            let place = places.of(*index);
             let (offset, value) = (place.start as u32, &bytes[place]);
             match value.first_chunk() {
                 Some(prefix) if value.len() > 12 => {
@@ -194,7 +187,10 @@ impl Plain {
         if self.ty == DataType::BinaryView {
             return Ok(Arc::new(array));
         }
-        let text: StringViewArray = if *self.is_ascii.get_or_init(|| self.bytes.is_ascii()) {
+        let text: StringViewArray = if *self.is_ascii.get_or_init(|| is_ascii(&self.bytes))
+// A length may be no ASCII, though its value is.
+|| array.iter().flatten().all(is_ascii)
+        {
             // SAFETY: every slice of ASCII is UTF-8.
             unsafe { array.to_string_view_unchecked() }
         } else {
@@ -202,28 +198,4 @@ impl Plain {
         };
         Ok(Arc::new(text))
     }
-}
-
-#[multiversion(targets("x86_64+avx2"))]
-fn count_nulls(indices: &[u32]) -> usize {
-    indices.iter().map(|index| u32::from(*index == NULL)).sum::<u32>() as usize
-}
-
-/// None if there are none.
-#[multiversion(targets("x86_64+avx512f+avx512bw+avx512vl", "x86_64+avx2"))]
-pub(super) fn nulls_of(indices: &[u32]) -> Option<NullBuffer> {
-    if count_nulls(indices) == 0 {
-        return None;
-    }
-    let (mut words, (whole, rest)) = (vec![0; indices.len() / 32 + 1], indices.as_chunks::<32>());
-    for (word, indices) in words.iter_mut().zip(whole) {
-        *word = valid_bits(indices);
-    }
-    words[whole.len()] = valid_bits(rest);
-    Some(NullBuffer::new(BooleanBuffer::new(Buffer::from_vec(words), 0, indices.len())))
-}
-
-#[inline(always)]
-fn valid_bits(indices: &[u32]) -> u32 {
-    indices.iter().enumerate().fold(0, |word, (bit, index)| word | u32::from(*index != NULL) << bit)
 }

@@ -7,6 +7,7 @@ use std::ops::Range;
 use arrow::buffer::Buffer;
 use multiversion::multiversion;
 use prefetch_index::prefetch_index;
+use rebundle_kernels::even_width;
 
 /// The most values to take at once. They and the passes over them then stay in the nearest cache.
 pub(super) const VECTOR_LEN: usize = 512;
@@ -79,7 +80,7 @@ impl<'a> Values<'a> {
     pub fn from_offsets(offsets: &'a [i32], bytes: &'a [u8]) -> Self {
         let len = offsets.len() - 1;
         let bytes = &bytes[offsets[0] as usize..offsets[len] as usize];
-        match common_width(offsets) {
+        match even_width(offsets).or((len == 0).then_some(0)) {
             Some(width) => Self { bytes, len, width, offsets: &[] },
             None => Self { bytes, len, width: 0, offsets },
         }
@@ -162,15 +163,6 @@ impl<'a> Values<'a> {
         let starts = (0..self.len).step_by(VECTOR_LEN);
         starts.map(move |start| self.slice(start..self.len.min(start + VECTOR_LEN)))
     }
-}
-
-#[multiversion(targets("x86_64+avx2"))]
-fn common_width(offsets: &[i32]) -> Option<usize> {
-    let (width, mut differ) = (offsets.get(1).map_or(0, |end| end - offsets[0]), 0);
-    for [start, end] in offsets.array_windows() {
-        differ |= (end - start) ^ width;
-    }
-    (differ == 0).then_some(width as usize)
 }
 
 #[derive(Clone, Copy)]

@@ -11,7 +11,7 @@ use arrow::array::{
     Array, ArrayRef, AsArray, BinaryArray, BooleanArray, BooleanBufferBuilder,
     FixedSizeBinaryArray, RecordBatch,
 };
-use arrow::buffer::{BooleanBuffer, OffsetBuffer};
+use arrow::buffer::BooleanBuffer;
 use arrow::compute::{FilterBuilder, FilterPredicate};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::common::DFSchema;
@@ -23,8 +23,9 @@ use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext
 use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
 use futures::{StreamExt, TryStreamExt, future, stream};
 use itertools::Itertools;
-use rebundle_abi::dense::{FieldReader, even_width};
+use rebundle_abi::dense::FieldReader;
 use rebundle_columnar::is_true;
+use rebundle_kernels::{even_offsets, even_width};
 
 use super::growth::{self, Growth};
 use super::pipeline::{Step, column, columns_used, is_cheap, position};
@@ -138,12 +139,12 @@ fn filter(array: &ArrayRef, rows: &Selection) -> Result<ArrayRef> {
     let Some(even) = even else { return Ok(rows.filter.filter(array)?) };
     let kept = rows.filter.filter(&even)?;
     let (width, values, nulls) = kept.as_fixed_size_binary().clone().into_parts();
-    let offsets = OffsetBuffer::from_repeated_length(width as usize, rows.count());
+    let offsets = even_offsets(width as usize, rows.count());
     Ok(Arc::new(BinaryArray::try_new(offsets, values, nulls)?))
 }
 
 fn as_fixed(array: &BinaryArray) -> Option<FixedSizeBinaryArray> {
-    let width = even_width(array).filter(|width| *width > 0)?;
+    let width = even_width(array.offsets()).filter(|width| *width > 0)?;
     let values = array.values().slice_with_length(array.offsets()[0] as usize, width * array.len());
     Some(FixedSizeBinaryArray::new(width as i32, values, array.nulls().cloned()))
 }

@@ -2,15 +2,14 @@
 
 use std::ops::Deref;
 
-use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, UInt32Array};
-use arrow::buffer::{BooleanBuffer, NullBuffer};
-use arrow::compute::{concat_batches, take};
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
+use arrow::compute::concat_batches;
 use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::error::Result;
 use datafusion::execution::memory_pool::MemoryReservation;
 use futures::{Stream, TryStreamExt};
-use itertools::Itertools;
 use rebundle_columnar::{Scale, weight};
+use rebundle_kernels::take;
 
 use super::keys::NONE;
 use crate::batches::{BATCH_BYTES, assemble, visible_bytes};
@@ -63,24 +62,14 @@ impl Held {
             return Ok(Self { batch: batch.clone(), memory });
         }
         memory.try_grow(batch.columns().iter().map(|it| gathered_bytes(it, rows)).sum())?;
-        let places = places(rows);
-        let columns = batch.columns().iter().map(|it| take(it, &places, None)).try_collect()?;
+        let columns = take(batch.columns(), rows)?;
         let batch = assemble(batch.schema_ref(), columns, rows.len())?;
         memory.try_resize(visible_bytes(&batch))?;
         Ok(Self { batch, memory })
     }
 }
 
-fn places(rows: &[u32]) -> UInt32Array {
-    if !rows.contains(&NONE) {
-        return rows.to_vec().into();
-    }
-    let is_row = BooleanBuffer::collect_bool(rows.len(), |at| rows[at] != NONE);
-    let rows = rows.iter().map(|row| if *row == NONE { 0 } else { *row });
-    UInt32Array::new(rows.collect(), Some(NullBuffer::new(is_row)))
-}
-
-/// At least what Arrow's `take` allocates.
+/// At least what [`take`] allocates.
 fn gathered_bytes(column: &ArrayRef, rows: &[u32]) -> usize {
     let longest = |offsets: &[i32]| {
         offsets.array_windows().map(|[start, end]| (end - start) as usize).max().unwrap_or(0)

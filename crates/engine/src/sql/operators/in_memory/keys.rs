@@ -11,9 +11,10 @@ use arrow::datatypes::DataType;
 use datafusion::common::exec_err;
 use datafusion::common::hash_utils::{RandomState, create_hashes};
 use datafusion::error::Result;
+use rebundle_kernels::{NULL, same};
 
 /// In place of a row or a number.
-pub const NONE: u32 = u32::MAX;
+pub const NONE: u32 = NULL;
 /// What a table holds for each row at most, beside its keys.
 pub const ROW_BYTES: usize = 56;
 const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
@@ -132,7 +133,7 @@ fn agree(a: &ArrayRef, b: &ArrayRef, rows: &[u32]) -> Result<bool> {
         }
         (DataType::Utf8, _) => {
             let (a, b) = (a.as_string::<i32>(), b.as_string::<i32>());
-            pairs.all(|i, j| a.value(i) == b.value(j))
+            pairs.all(|i, j| same(a.value(i).as_bytes(), b.value(j).as_bytes()))
         }
         (DataType::FixedSizeBinary(_), _) => {
             let (a, b) = (a.as_fixed_size_binary(), b.as_fixed_size_binary());
@@ -170,15 +171,6 @@ impl Pairs<'_> {
         let data = [a, b].map(|it| it.to_data());
         let [a, b] = data.each_ref().map(|it| &it.buffers()[0].as_chunks::<N>().0[it.offset()..]);
         self.all(|i, j| a[i] == b[j])
-    }
-}
-
-/// Spares hashes and addresses a call of `memcmp`.
-fn same(a: &[u8], b: &[u8]) -> bool {
-    match (a.as_array::<32>(), b.as_array::<32>(), a.as_array::<20>(), b.as_array::<20>()) {
-        (Some(a), Some(b), ..) => a == b,
-        (.., Some(a), Some(b)) => a == b,
-        _ => a == b,
     }
 }
 
