@@ -7,6 +7,7 @@ use aes::Aes128Enc;
 use arrow::array::{Array, AsArray, MAX_INLINE_VIEW_LEN};
 use arrow::buffer::{Buffer, NullBuffer};
 use arrow::datatypes::{ArrowNativeType, DataType};
+use rebundle_kernels::even_width;
 use rebundle_model::schema::ColumnType;
 
 use crate::keys::{Seed, encrypt};
@@ -111,23 +112,30 @@ impl ColumnHash {
         }
     }
 
-    /// Words and addresses need no mask.
+    /// Words and addresses, as bytes and as hex, need no loop.
     fn add_fixed(&self, data: &[u8], width: usize, to: Terms) {
         let key = self.short_key();
         match width {
             32 => to.add(data.as_chunks::<32>().0.iter(), |it| key.hash_all(it)),
             20 => to.add(data.as_chunks::<20>().0.iter(), |it| key.hash_all(it)),
+            42 => to.add(
+                0..,
+                #[inline(always)]
+                |row: usize| self.long_bytes(&data[row * 42..], 42),
+            ),
+            66 => to.add(
+                0..,
+                #[inline(always)]
+                |row: usize| self.long_bytes(&data[row * 66..], 66),
+            ),
             _ => to.add(0.., |row: usize| self.bytes(key, &data[row * width..], width)),
         }
     }
 
     fn add_offsets(&self, offsets: &[i32], data: &[u8], to: Terms) {
         let (key, offsets) = (self.short_key(), &offsets[..=to.to.len()]);
-        let length = offsets[1] - offsets[0];
-        let odd =
-            offsets.array_windows().fold(0, |odd, [start, end]| odd | ((end - start) ^ length));
-        if odd == 0 && length > 0 {
-            return self.add_fixed(&data[offsets[0].as_usize()..], length.as_usize(), to);
+        if let Some(width @ 1..) = even_width(offsets) {
+            return self.add_fixed(&data[offsets[0].as_usize()..], width, to);
         }
         to.add(
             offsets.array_windows(),
@@ -194,6 +202,22 @@ impl ColumnHash {
     fn bytes(&self, key: ShortKey, data: &[u8], length: usize) -> u128 {
         match data.first_chunk() {
             Some(stride) if length <= STRIDE => key.hash(stride, length),
+            _ => self.long_bytes(data, length),
+        }
+    }
+
+    #[inline(always)]
+    fn long_bytes(&self, data: &[u8], length: usize) -> u128 {
+        match data.as_chunks().0.get(..length.div_ceil(STRIDE)) {
+            Some([whole @ .., last]) if length <= CHUNK => {
+                let keys = self.words.as_chunks().0;
+                let last = quad(masked(last, length - STRIDE * whole.len()), keys[whole.len()]);
+                let mut sum = last.wrapping_add(times(length as u64, self.length));
+                for (stride, key) in whole.iter().zip(keys) {
+                    sum = sum.wrapping_add(quad(words(stride), *key));
+                }
+                sum
+            }
             _ => self.any_bytes(&data[..length]),
         }
     }
@@ -228,9 +252,7 @@ struct ShortKey {
 impl ShortKey {
     #[inline(always)]
     fn hash(self, stride: &[u8; STRIDE], length: usize) -> u128 {
-        let mask = MASKS[STRIDE - length..].first_chunk().expect("the value is short");
-        let (value, mask) = (words(stride), words(mask));
-        self.hash_words(std::array::from_fn(|at| value[at] & mask[at]), length)
+        self.hash_words(masked(stride, length), length)
     }
 
     #[inline(always)]
@@ -263,6 +285,14 @@ impl Terms<'_> {
             }),
         }
     }
+}
+
+/// With zeros after the first `length` bytes.
+#[inline(always)]
+fn masked(stride: &[u8; STRIDE], length: usize) -> [u64; 4] {
+    let mask = MASKS[STRIDE - length..].first_chunk().expect("the value is short");
+    let (value, mask) = (words(stride), words(mask));
+    std::array::from_fn(|at| value[at] & mask[at])
 }
 
 #[inline(always)]
