@@ -34,7 +34,8 @@ impl Table {
 pub(super) fn put_stream(bytes: &[u8], table: &Table, out: &mut [u8]) -> Option<usize> {
     #[cfg(target_arch = "x86_64")]
     if is_x86_feature_detected!("avx512vbmi")
-        && is_x86_feature_detected!("avx512bw")
+        && is_x86_feature_detected!("avx512vbmi2")
+        && is_x86_feature_detected!("popcnt")
         && is_x86_feature_detected!("bmi2")
     {
         // SAFETY: the function is safe but for the features that it enables, which were just found.
@@ -60,16 +61,11 @@ struct Stream<'a> {
 }
 
 impl Stream<'_> {
-    /// Takes up to eight groups of codes, each with its size.
     #[inline(always)]
-    fn put(&mut self, groups: impl Iterator<Item = (u64, usize)>) {
-        let (out, mut end) = (&mut self.out[self.end..][..SPARE_BYTES], 0);
-        for (codes, bits) in groups {
-            let (word, used) = (self.word | codes << self.used, self.used + bits);
-            out[end % 64..][..8].copy_from_slice(&word.to_le_bytes());
-            (self.word, self.used, end) = (word >> (used & !7), used % 8, end + used / 8);
-        }
-        self.end += end;
+    fn put(&mut self, codes: u64, bits: usize) {
+        let (word, used) = (self.word | codes << self.used, self.used + bits);
+        self.out[self.end..][..8].copy_from_slice(&word.to_le_bytes());
+        (self.word, self.used, self.end) = (word >> (used & !7), used % 8, self.end + used / 8);
     }
 
     #[inline(always)]
@@ -88,7 +84,7 @@ impl Stream<'_> {
             codes = codes.wrapping_shl(table.lengths[byte].into()) | u64::from(table.codes[byte]);
             bits += usize::from(table.lengths[byte]);
         }
-        (bits <= GROUP_BITS).then(|| self.put([(codes, bits)].into_iter()))
+        (bits <= GROUP_BITS).then(|| self.put(codes, bits))
     }
 
     fn finish(self) -> usize {
@@ -104,7 +100,7 @@ mod avx512 {
 
     use super::{GROUP_BITS, Stream, Table};
 
-    #[target_feature(enable = "avx512vbmi,avx512bw,bmi2")]
+    #[target_feature(enable = "avx512vbmi,avx512vbmi2,popcnt,bmi2")]
     pub fn put_stream(bytes: &[u8], table: &Table, out: &mut [u8]) -> Option<usize> {
         let low = table.codes.map(|code| code as u8);
         let high = table.codes.map(|code| (code >> 8) as u8);
@@ -143,9 +139,7 @@ mod avx512 {
                 stream.put_bytes(vector, table)?;
                 continue;
             }
-            // Reading them back from memory is faster than moving them out of their registers.
-            let [eights, bits] = &std::hint::black_box([lanes(eights), lanes(bits)]);
-            stream.put((0..8).rev().map(|lane| (eights[lane], bits[lane] as usize)));
+            put_groups(&mut stream, eights, bits);
         }
         stream.put_bytes(first, table)?;
         Some(stream.finish())
@@ -158,9 +152,45 @@ mod avx512 {
         unsafe { std::mem::transmute(bytes) }
     }
 
+    /// The last group comes first. Each has at least eight bits, so what it leaves of a byte goes to
+    /// the next alone, and all can be placed at once.
+    #[inline]
+    #[target_feature(enable = "avx512vbmi,avx512vbmi2,popcnt")]
+    fn put_groups(stream: &mut Stream, codes: __m512i, bits: __m512i) {
+        let (zero, seven) = (_mm512_setzero_si512(), _mm512_set1_epi64(7));
+        let backwards = _mm512_set_epi64(0, 1, 2, 3, 4, 5, 6, 7);
+        let codes = _mm512_permutexvar_epi64(backwards, codes);
+        let bits = _mm512_permutexvar_epi64(backwards, bits);
+        let sums = _mm512_add_epi64(bits, _mm512_alignr_epi64(bits, zero, 7));
+        let sums = _mm512_add_epi64(sums, _mm512_alignr_epi64(sums, zero, 6));
+        let sums = _mm512_add_epi64(sums, _mm512_alignr_epi64(sums, zero, 4));
+
+        let starts =
+            _mm512_add_epi64(_mm512_sub_epi64(sums, bits), _mm512_set1_epi64(stream.used as i64));
+        let shifts = _mm512_and_si512(starts, seven);
+        let words = _mm512_sllv_epi64(codes, shifts);
+        let whole = _mm512_andnot_si512(seven, _mm512_add_epi64(shifts, bits));
+        let left = _mm512_srlv_epi64(words, whole);
+        let words = _mm512_or_si512(
+            words,
+            _mm512_alignr_epi64(left, _mm512_set1_epi64(stream.word as i64), 7),
+        );
+        let kept = !_mm512_movepi8_mask(_mm512_sllv_epi64(_mm512_set1_epi8(-1), whole));
+        stream.out[stream.end..][..64]
+            .copy_from_slice(&bytes_of(_mm512_maskz_compress_epi8(kept, words)));
+        stream.end += kept.count_ones() as usize;
+        (stream.word, stream.used) = (last(left), (stream.used + last(sums) as usize) % 8);
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512f")]
+    fn last(lanes: __m512i) -> u64 {
+        _mm_extract_epi64(_mm512_extracti32x4_epi32(lanes, 3), 1) as u64
+    }
+
     #[inline(always)]
     #[allow(unsafe_code)]
-    fn lanes(vector: __m512i) -> [u64; 8] {
+    fn bytes_of(vector: __m512i) -> [u8; 64] {
         // SAFETY: as above.
         unsafe { std::mem::transmute(vector) }
     }
