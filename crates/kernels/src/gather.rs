@@ -11,6 +11,7 @@ use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer, OffsetBuffer};
 use arrow::datatypes::DataType;
 use arrow::error::ArrowError;
 use multiversion::multiversion;
+use prefetch_index::prefetch_index;
 
 use crate::{even_width, hex, into_text};
 
@@ -19,6 +20,8 @@ pub const NULL: u32 = u32::MAX;
 /// A value is copied in blocks of this size, with what follows it, which takes no call.
 const BLOCK: usize = 64;
 const MAX_BLOCKS: usize = 8;
+/// A dictionary has left the cache since the last step, so values are asked for this many rows early.
+const AHEAD: usize = 32;
 
 /// Where values lie among some bytes. Each comes after a `gap`, which may hold its length.
 #[derive(Clone, Copy)]
@@ -140,7 +143,11 @@ fn extend_even<const WIDTH: usize>(
     bytes.reserve((count + 1) * WIDTH);
     let (first, stride) = (bytes.len(), gap + WIDTH);
     let (out, mut used) = (bytes.spare_capacity_mut(), 0);
-    for (index, end) in zip(indices, ends) {
+    for (row, (index, end)) in zip(indices, ends).enumerate() {
+        if let Some(later) = indices.get(row + AHEAD).filter(|it| **it != NULL) {
+            prefetch_index(from, *later as usize * stride + gap);
+            prefetch_index(from, *later as usize * stride + stride - 1);
+        }
         let start =
             std::hint::select_unpredictable(*index == NULL, 0, *index as usize) * stride + gap;
         out[used..used + WIDTH].write_copy_of_slice(&from[start..start + WIDTH]);
@@ -164,7 +171,13 @@ fn extend_uneven(
 ) {
     // Through a reference, the vector's length would be stored and loaded again for each value.
     let mut all = std::mem::take(bytes);
-    for (index, end) in zip(indices, ends) {
+    for (row, (index, end)) in zip(indices, ends).enumerate() {
+        if let Some(later) = indices.get(row + AHEAD) {
+            let later = places.of(*later);
+            for at in [later.start, later.start + BLOCK, later.end] {
+                prefetch_index(from, at);
+            }
+        }
         let place = places.of(*index);
         let (length, blocks) = (all.len() + place.len(), place.len().max(1).div_ceil(BLOCK));
         match from[place.start..].as_chunks::<BLOCK>().0.get(..blocks) {

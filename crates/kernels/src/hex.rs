@@ -43,29 +43,49 @@ fn parse_blocks<const N: usize>(pairs: &[[u8; 2]], out: &mut [u8]) -> bool {
 }
 
 /// Each value as `0x` and its digits, which makes `TEXT` bytes.
-#[multiversion(targets("x86_64+avx512f+avx512bw+avx512vl", "x86_64+avx2"))]
 pub fn prefixed<const BYTES: usize, const TEXT: usize>(values: &[[u8; BYTES]]) -> Vec<u8> {
     const { assert!(BYTES >= 16 && BYTES <= 32 && TEXT == 2 + 2 * BYTES) };
-    let mut texts = vec![0; TEXT * values.len()];
-    for (text, value) in zip(texts.as_chunks_mut::<TEXT>().0, values) {
-        text[..2].copy_from_slice(b"0x");
-        text[2..34].copy_from_slice(digits(&value[..16]).as_flattened());
-        text[TEXT - 32..].copy_from_slice(digits(&value[BYTES - 16..]).as_flattened());
+    let mut all = vec![b'x'; TEXT * values.len()];
+    let texts = all.as_chunks_mut::<TEXT>().0;
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("avx2") {
+        // SAFETY: the function is safe but for the feature that it enables, which was just found.
+        #[expect(unsafe_code, reason = "not every processor has it")]
+        unsafe {
+            write_with_avx2(values, texts);
+        }
+        return all;
     }
-    texts
+    for (text, value) in zip(texts, values) {
+        text[0] = b'0';
+        const_hex::encode_to_slice(value, &mut text[2..]).expect("it has two for each");
+    }
+    all
 }
 
-#[inline(always)]
-fn digits(bytes: &[u8]) -> [[u8; 2]; 16] {
-    let mut pairs = [[0; 2]; 16];
-    for (pair, byte) in zip(&mut pairs, bytes) {
-        let byte = u16::from(*byte);
-        *pair = ((byte >> 4 | byte << 8) & 0x0f0f).to_le_bytes();
+#[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "avx2")]
+#[expect(unsafe_code, reason = "it casts between bytes and vectors")]
+fn write_with_avx2<const BYTES: usize, const TEXT: usize>(
+    values: &[[u8; BYTES]],
+    texts: &mut [[u8; TEXT]],
+) {
+    use std::arch::x86_64::*;
+    use std::mem::transmute;
+
+    // SAFETY: any bytes are a vector, and any vector is bytes.
+    let digits = |bytes: &[u8]| unsafe {
+        let wide = _mm256_cvtepu8_epi16(transmute::<[u8; 16], __m128i>(bytes.as_chunks().0[0]));
+        let both = _mm256_or_si256(_mm256_srli_epi16(wide, 4), _mm256_slli_epi16(wide, 8));
+        let table = transmute::<[[u8; 16]; 2], __m256i>([*b"0123456789abcdef"; 2]);
+        let nibbles = _mm256_and_si256(both, _mm256_set1_epi8(15));
+        transmute::<__m256i, [u8; 32]>(_mm256_shuffle_epi8(table, nibbles))
+    };
+    for (text, value) in zip(texts, values) {
+        text[0] = b'0';
+        text[2..34].copy_from_slice(&digits(value));
+        text[TEXT - 32..].copy_from_slice(&digits(&value[BYTES - 16..]));
     }
-    for nibble in pairs.as_flattened_mut() {
-        *nibble += if *nibble < 10 { b'0' } else { b'a' - 10 };
-    }
-    pairs
 }
 
 /// Whether each of `texts` is `0x` and digits in lower case. They have `width` bytes each, at least two.

@@ -6,6 +6,7 @@
 
 mod gather;
 pub mod hex;
+pub mod runs;
 #[cfg(test)]
 mod tests;
 
@@ -72,6 +73,7 @@ pub fn same(a: &[u8], b: &[u8]) -> bool {
     let word = |bytes: &[u8], at: usize| u128::from_ne_bytes(bytes[at..at + 16].as_chunks().0[0]);
     let differ = |at: usize| word(a, at) ^ word(b, at);
     let last = a.len() - 16;
-    differ(0) | differ(last) == 0
-        && (last <= 16 || differ(16) | differ(last.min(32)) | differ(last.min(48)) == 0)
+    let middle =
+        if last > 16 { differ(16) | differ(last.min(32)) | differ(last.min(48)) } else { 0 };
+    differ(0) | differ(last) | middle == 0
 }

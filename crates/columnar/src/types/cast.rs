@@ -13,7 +13,8 @@ use arrow::compute::kernels::cmp::distinct;
 use arrow::compute::{cast, is_null, nullif};
 use arrow::datatypes::{
     DataType, Decimal128Type, Field, FieldRef, Fields, Float64Type, Int64Type, Schema, SchemaRef,
-    Time64MicrosecondType, TimeUnit, UInt32Type, UInt64Type,
+    Time64MicrosecondType, TimeUnit, TimestampMicrosecondType, TimestampNanosecondType, UInt32Type,
+    UInt64Type,
 };
 use arrow::error::ArrowError;
 use arrow::row::{RowConverter, SortField};
@@ -159,7 +160,9 @@ pub(crate) fn cast_exact(array: &ArrayRef, to: &DataType) -> Result<ArrayRef, Lo
             from_floats(array, to)
         }
         _ if from.is_numeric() && to.is_numeric() => cast_exact(&round_trip(array, to)?, to),
-        (Timestamp(_, a), Timestamp(_, b)) if a.is_some() == b.is_some() => round_trip(array, to),
+        (Timestamp(_, a), Timestamp(_, b)) if a.is_some() == b.is_some() => {
+            whole_micros(array, to).map_or_else(|| round_trip(array, to), Ok)
+        }
         (Date32 | Date64, Date32 | Date64) | (Time32(_) | Time64(_), Time32(_) | Time64(_)) => {
             round_trip(array, to)
         }
@@ -269,6 +272,16 @@ fn no_new_nulls(array: &ArrayRef, cast: ArrayRef) -> Result<ArrayRef, Loss> {
     }
     let row = (0..array.len()).find(|&row| array.is_valid(row) && cast.is_null(row));
     Err(lost(array, row.unwrap_or(0), cast.data_type()))
+}
+
+/// SQL's times are in nanoseconds, and a table's in microseconds. None unless that cast is exact.
+fn whole_micros(array: &ArrayRef, to: &DataType) -> Option<ArrayRef> {
+    let DataType::Timestamp(TimeUnit::Microsecond, zone) = to else { return None };
+    let nanos = array.as_primitive_opt::<TimestampNanosecondType>()?;
+    let micros = nanos.unary::<_, TimestampMicrosecondType>(|it| it / 1000);
+    let is_exact =
+        nanos.values().iter().zip(micros.values()).all(|(nanos, micros)| *nanos == micros * 1000);
+    is_exact.then(|| Arc::new(micros.with_timezone_opt(zone.clone())) as _)
 }
 
 fn round_trip(array: &ArrayRef, to: &DataType) -> Result<ArrayRef, Loss> {

@@ -9,7 +9,9 @@ use std::iter::zip;
 use foldhash::fast::RandomState;
 use multiversion::multiversion;
 use prefetch_index::prefetch_index;
+use rebundle_kernels::{runs, same};
 
+use super::packing::changes;
 use super::values::{ANY, VECTOR_LEN, ValueBuffer, Values, growth, hash, reserve, specialised};
 
 /// A slot is zero, or has an entry's index in its low bits and a tag from its hash in the others.
@@ -20,6 +22,9 @@ const SLOTS: usize = 8;
 /// Entries for each bucket. With this many, one bucket in fifty overflows into the next.
 const MAX_LOAD: usize = 4;
 const MIN_BUCKETS: usize = 128;
+/// If the last so many values came in runs of this mean length, the next are taken to.
+const RECENT: usize = 128;
+const MIN_RUN: usize = 2;
 
 /// Its slots are compared all at once. The newest is first.
 #[derive(Clone, Copy, Default)]
@@ -105,7 +110,12 @@ impl Dictionary {
             specialised!(width, WIDTH => rehash::<WIDTH>(self));
         }
         let alike = count == 0 || width == values.width();
-        specialised!(values.width().filter(|_| alike), WIDTH => look_up::<WIDTH>(self, values));
+        let recent = &self.indices[self.indices.len().saturating_sub(RECENT)..];
+        let has_runs = MIN_RUN * changes(recent) <= recent.len();
+        specialised!(values.width().filter(|_| alike), WIDTH => match WIDTH != ANY && has_runs {
+            true => look_up_runs::<WIDTH>(self, values),
+            false => look_up::<WIDTH>(self, values),
+        });
     }
 }
 
@@ -136,8 +146,8 @@ fn look_up<const WIDTH: usize>(dictionary: &mut Dictionary, values: Values<'_>) 
     let (mut misses, mut count) = ([0; VECTOR_LEN], 0);
     for (row, index) in indices.iter().enumerate() {
         misses[count % VECTOR_LEN] = row as u16;
-        let is_found = known.len() > 0
-            && is_equal::<WIDTH>(known.get::<WIDTH>(*index as usize), values.get::<WIDTH>(row));
+        let is_found =
+            known.len() > 0 && same(known.get::<WIDTH>(*index as usize), values.get::<WIDTH>(row));
         count += usize::from(!is_found);
     }
 
@@ -147,14 +157,25 @@ fn look_up<const WIDTH: usize>(dictionary: &mut Dictionary, values: Values<'_>) 
     }
 }
 
-/// At a known width it takes no call and no branch, which `==` does beyond 32 bytes.
-#[inline(always)]
-fn is_equal<const WIDTH: usize>(a: &[u8], b: &[u8]) -> bool {
-    if WIDTH <= 32 {
-        return a == b;
+/// Looks up only the first value of each run.
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
+fn look_up_runs<const WIDTH: usize>(dictionary: &mut Dictionary, values: Values<'_>) {
+    let values = values.bytes().as_chunks::<WIDTH>().0;
+    let [mut numbers, mut firsts] = [[0; VECTOR_LEN]; 2];
+    let count = runs::number(values, &mut numbers, &mut firsts);
+    let mut distinct = Vec::with_capacity(count);
+    for first in &firsts[..count] {
+        distinct.push(values[*first as usize]);
     }
-    let same = |at: usize| a[at..].first_chunk::<32>() == b[at..].first_chunk();
-    (0..WIDTH).step_by(32).fold(true, |all, at| all & same(at.min(WIDTH - 32)))
+    let start = dictionary.indices.len();
+    reserve(&mut dictionary.indices, values.len());
+    look_up::<WIDTH>(dictionary, Values::of_width(WIDTH, distinct.as_flattened()));
+    let found = &dictionary.indices[start..];
+    for number in &mut numbers[..values.len()] {
+        *number = found[*number as usize];
+    }
+    dictionary.indices.truncate(start);
+    dictionary.indices.extend_from_slice(&numbers[..values.len()]);
 }
 
 /// Also starts to fetch their buckets.
@@ -185,9 +206,7 @@ fn insert<const WIDTH: usize>(
         let bucket = &mut buckets[at];
         if bucket.find(tag(hash)) <= INDEX_MASK {
             for index in bucket.0.map(|slot| slot ^ tag(hash)) {
-                if index <= INDEX_MASK
-                    && is_equal::<WIDTH>(known.get::<WIDTH>(index as usize), value)
-                {
+                if index <= INDEX_MASK && same(known.get::<WIDTH>(index as usize), value) {
                     return index;
                 }
             }

@@ -3,6 +3,8 @@
 //! Unlike DataFusion's operators this has nothing to set up for each bundle, and never copies the
 //! bytes behind a view.
 
+mod runs;
+
 use std::cell::OnceCell;
 use std::iter::zip;
 use std::sync::Arc;
@@ -27,6 +29,7 @@ use rebundle_abi::dense::FieldReader;
 use rebundle_columnar::is_true;
 use rebundle_kernels::{even_offsets, even_width};
 
+use self::runs::ByRuns;
 use super::growth::{self, Growth};
 use super::pipeline::{Step, column, columns_used, is_cheap, position};
 use crate::batches::assemble;
@@ -198,6 +201,8 @@ struct Evaluator {
     /// The columns, and then the fields.
     input: SchemaRef,
     exprs: Vec<Arc<dyn PhysicalExpr>>,
+    /// One for each of those.
+    by_runs: Vec<Option<ByRuns>>,
     growth: Option<Growth>,
 }
 
@@ -229,10 +234,11 @@ impl Evaluator {
         let input = DFSchema::from_unqualified_fields(input, schema.metadata().clone())?;
         let planning = PhysicalPlanningContext::default();
         let bind = |e| create_physical_expr(e, &input, session.execution_props(), &planning);
+        let by_runs = exprs.iter().map(|it| ByRuns::new(it, &input, session)).try_collect()?;
         let exprs: Vec<_> = exprs.iter().map(bind).try_collect()?;
         let growth = Growth::of(&exprs)?;
         let columns = used.into_iter().filter(|at| *at < width).collect();
-        Ok(Self { fields, columns, input: Arc::clone(input.inner()), exprs, growth })
+        Ok(Self { fields, columns, input: Arc::clone(input.inner()), exprs, by_runs, growth })
     }
 
     fn schema(&self) -> Result<SchemaRef> {
@@ -251,7 +257,11 @@ impl Evaluator {
 
     fn evaluate(&self, batch: &RecordBatch, rows: &Selection) -> Result<Vec<ArrayRef>> {
         let input = self.input(batch, rows)?;
-        self.exprs.iter().map(|expr| expr.evaluate(&input)?.into_array(rows.count())).collect()
+        let each = zip(&self.exprs, &self.by_runs).map(|(expr, by_runs)| {
+            let quick = by_runs.as_ref().and_then(|it| it.evaluate(&input).transpose());
+            quick.unwrap_or_else(|| expr.evaluate(&input)?.into_array(rows.count()))
+        });
+        each.collect()
     }
 
     /// For which of `rows` its one expression is true.
