@@ -20,9 +20,6 @@ EXTENSION_TYPES = {
     "arrow.parquet.variant": ("variants", AS_TEXT),
 }
 
-# The last schema that was checked, and its plain form.
-latest: list[pa.Schema] = []
-
 
 def batches_of(result: Any) -> Iterator[pa.RecordBatch]:
     """Whatever a function may return or yield, as batches. An empty table still shows its types."""
@@ -138,23 +135,15 @@ def without_spare_index(batch: pa.RecordBatch) -> pa.RecordBatch:
 
 
 def slices_of(batch: pa.RecordBatch) -> Iterator[pa.RecordBatch]:
-    if any(map(PANDAS_INDEX.fullmatch, batch.schema.names)) and batch.schema.pandas_metadata:
+    if batch.schema.pandas_metadata:
         batch = without_spare_index(batch)
-    schema = plain_schema(batch.schema)
+    for field in batch.schema:
+        check_arrow_type(field.name, field)
+    schema = pa.schema([plain(field) for field in batch.schema])
     for start in range(0, max(batch.num_rows, 1), SLICE_ROWS):
         piece = batch.slice(start, SLICE_ROWS)
         # `send_batch` halves a plain one that is too large, which costs nothing.
         yield from [piece] if schema == batch.schema else plain_slices(piece, schema)
-
-
-def plain_schema(schema: pa.Schema) -> pa.Schema:
-    """Refuses the types that cannot be stored. Most batches have the columns of the last."""
-    schema = schema.remove_metadata()
-    if not (latest and latest[0].equals(schema, check_metadata=True)):
-        for field in schema:
-            check_arrow_type(field.name, field)
-        latest[:] = schema, pa.schema([plain(field) for field in schema])
-    return latest[1]
 
 
 def plain_slices(batch: pa.RecordBatch, schema: pa.Schema) -> Iterator[pa.RecordBatch]:
@@ -172,12 +161,8 @@ def plain_bytes(array: pa.Array) -> int:
     if not rows:
         return 0
     if pa.types.is_binary_view(kind) or pa.types.is_string_view(kind):
-        words = pa.Array.from_buffers(
-            pa.uint32(), 4 * rows, [None, array.buffers()[1]], offset=4 * array.offset
-        )
-        # The first of a view's four words is its length.
-        firsts = pa.Array.from_buffers(pa.bool_(), 4 * rows, [None, pa.py_buffer(b"\x11" * rows)])
-        return int(pc.sum(words.filter(firsts)).as_py()) + 8 * rows
+        views = memoryview(array.buffers()[1])[16 * array.offset : 16 * (array.offset + rows)]
+        return sum(views.cast("B").cast("I")[::4]) + 8 * rows
     if pa.types.is_dictionary(kind):
         values = plain_array(array.dictionary, plain(pa.field("", kind.value_type)).type)
         try:
