@@ -31,7 +31,7 @@ A fork repeats every seed that its template holds. Two ways of seeing seeds bein
 | Design | What it missed |
 |---|---|
 | Count `getrandom`, and wrap the known exceptions (1d8bb01c) | Testers found another library each time. Native reads of `/dev/urandom`, the clock, the processor and start-up hooks were unseen |
-| Also hold opens and executable mappings, and unmap the vDSO to see the clock being read (the commit "Try to see every source of chance while a Python file loads") | CPython 3.11 reads the clock for every lock, and jemalloc as it allocates. So nothing was a template |
+| Also hold opens and executable mappings, and unmap the vDSO to see the clock being read (ccb497cb) | CPython 3.11 reads the clock for every lock, and jemalloc as it allocates. So nothing was a template |
 | Load twice, and compare the memory | Not built. Two readings in one second are equal, so it proves nothing |
 
 So no template runs a file, or a package beyond seven libraries. The price is that a slow top level or package is paid for in each bundle, as in 0.5.0.
@@ -53,6 +53,8 @@ Resident sizes count a fork's pages again. `crates/footprint` reads the exact sh
 Between those, page faults bound what has been copied. Mapped libraries count once.
 
 ## Results
+
+These are for the tree. [Later figures](python-overheads.md) are without a template of the file.
 
 CPU ms for a bundle of 335,000 logs, on one slot, with a run's start spread over four bundles. The machine's load was 100
 to 200 on 32 cores, and repeats differed by 20%. The pool's figures are from `bench/run` in the same hour.
