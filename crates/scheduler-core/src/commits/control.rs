@@ -28,10 +28,9 @@ const RETRY_AFTER: Duration = Duration::from_millis(250);
 const LONGEST_RETRY_AFTER: Duration = Duration::from_secs(2);
 /// A close is seldom waited for, so while other runs need the catalog, closes gather for this long.
 const CLOSES_WAIT: Duration = Duration::from_secs(2);
-/// While submits overlap, their calls gather for this long after each answer. A request for each
+/// While submits overlap, their calls gather for up to this long after each answer. A request for each
 /// would use up a limited catalog's slack, and the last submit would then wait for three turns.
 const BURST_GATHERS_FOR: Duration = Duration::from_millis(90);
-const BURST_LASTS: Duration = Duration::from_secs(1);
 const DESCRIBE_DEADLINE: Duration = Duration::from_secs(60);
 /// A page is about half a megabyte.
 const MAX_PAGES_PER_REQUEST: usize = 16;
@@ -66,7 +65,7 @@ pub(crate) struct Control {
     retry_at: Tick,
     has_new_calls: bool,
     not_before: Tick,
-    burst_until: Tick,
+    last_answered: Tick,
     /// When a describe or an open last went out.
     pub(super) last_submit: Option<Tick>,
 }
@@ -101,10 +100,6 @@ impl Control {
     ) {
         self.describes.insert(call, Describe { sources, target, redo, asked_at: now });
         self.has_new_calls = true;
-    }
-
-    pub fn note_burst(&mut self, now: Tick) {
-        self.burst_until = now + BURST_LASTS;
     }
 
     /// Returns whether another open on the same table is unanswered.
@@ -178,6 +173,20 @@ fn backed_off(first: Duration, times: u32, longest: Duration) -> Duration {
 }
 
 impl Scheduler {
+    /// Until then, the calls that wait will probably be joined by those of other submits.
+    pub(super) fn control_gathered(&self) -> Tick {
+        let (control, arrivals) = (&self.catalog.control, &self.arrivals);
+        let latest = control.last_answered + BURST_GATHERS_FOR;
+        let waiting = control.describes.len() + control.opens.len();
+        if waiting == 0 || !arrivals.overlap(!control.opens.is_empty()) {
+            Tick(0)
+        } else if waiting < arrivals.expected(self.now.tick).count() {
+            latest
+        } else {
+            latest.min(arrivals.burst_ends())
+        }
+    }
+
     /// It has this `id`, unless it repeats the one before.
     pub(super) fn next_control(&mut self, id: RequestId) -> Request {
         let control = &self.catalog.control;
@@ -264,7 +273,7 @@ impl Scheduler {
         control.stop_awaiting(request);
         let (_, subjects) = control.sent.remove(&request).unwrap_or_default();
         let is_put_off = |problem: &Problem| problem.kind == ProblemKind::Unavailable;
-        control.silences_in_a_row = 0;
+        (control.silences_in_a_row, control.last_answered) = (0, self.now.tick);
         if answers.iter().any(Result::is_ok) {
             control.retries_in_a_row = 0;
         }
@@ -352,10 +361,6 @@ impl Scheduler {
                     self.out.act(Action::Alarm(alarm));
                 }
             }
-        }
-        let control = &mut self.catalog.control;
-        if self.now.tick < control.burst_until {
-            control.not_before = control.not_before.max(self.now.tick + BURST_GATHERS_FOR);
         }
     }
 

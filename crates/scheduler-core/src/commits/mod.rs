@@ -60,8 +60,8 @@ impl Scheduler {
         self.time_out_control();
         while self.catalog.connected {
             let not_before = self.catalog.pace.not_before().max(self.now.tick);
-            let control =
-                self.catalog.control.due(!self.active.is_empty()).map(|due| due.max(not_before));
+            let control = self.catalog.control.due(!self.active.is_empty());
+            let control = control.map(|due| due.max(not_before).max(self.control_gathered()));
             let jobs = self.batch_due(at_once).map(|due| due.max(not_before));
             let Some(due) = control.into_iter().chain(jobs).min() else { return };
             if due > self.now.tick {

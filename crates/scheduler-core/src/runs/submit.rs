@@ -348,9 +348,6 @@ impl Scheduler {
         }
         run.phase = Phase::Answered;
         self.catalog.control.opened(&run.header);
-        if self.arrivals.expected(self.now.tick).count() > 1 {
-            self.catalog.control.note_burst(self.now.tick);
-        }
         match answer {
             Ok(mut opened) => {
                 let undoing = opened.undoing.take();

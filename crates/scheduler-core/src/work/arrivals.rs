@@ -51,28 +51,38 @@ struct Burst {
     first: Tick,
     latest: Tick,
     submits: u32,
-}
-
-impl Burst {
-    fn goes_on(&self, now: Tick) -> bool {
-        (now - self.latest) * (self.submits - 1) < (self.latest - self.first) * GAPS_TO_END
-    }
+    /// One came before another was accepted, so they are not one script's in turn.
+    overlap: bool,
+    /// Until then, they may all be dry runs.
+    has_opened: bool,
 }
 
 impl Arrivals {
+    /// Whether submits overlap, of which one has been opened or `is_opening`.
+    pub fn overlap(&self, is_opening: bool) -> bool {
+        self.burst.overlap && (is_opening || self.burst.has_opened)
+    }
+
+    /// Unless another submit comes by then.
+    pub fn burst_ends(&self) -> Tick {
+        let Burst { first, latest, submits, .. } = self.burst;
+        latest + (latest - first) * GAPS_TO_END / submits.saturating_sub(1).max(1)
+    }
+
     pub fn expect(&mut self, target: TableName, sources: Vec<TableName>, now: Tick) {
         self.pending.retain(|_, (_, heard)| now - *heard < EXPECTED_FOR);
         if self.burst.submits == 0 || now - self.burst.latest >= BURST_GAP {
-            self.burst = Burst { first: now, latest: now, submits: 0 };
+            self.burst = Burst { first: now, latest: now, ..Burst::default() };
         }
         if self.pending.insert(target, (sources, now)).is_none() {
             (self.burst.latest, self.burst.submits) = (now, self.burst.submits + 1);
+            self.burst.overlap |= self.pending.len() > 1;
         }
     }
 
     /// For a submit that was accepted or refused.
     pub fn forget(&mut self, target: &TableName) {
-        self.pending.remove(target);
+        self.burst.has_opened |= self.pending.remove(target).is_some();
     }
 
     /// Each submit's sources.
@@ -112,7 +122,7 @@ impl Scheduler {
             self.active.iter().map(|id| &self.runs[id]).filter(|it| group(it) == group(run));
         burst.submits > 1
             && self.expects_company(run)
-            && (burst.goes_on(self.now.tick) || self.is_sought(run))
+            && (self.now.tick < self.arrivals.burst_ends() || self.is_sought(run))
             && WAITS_BETWEEN.contains(&sharers.map(begun).fold(0.0, f64::max))
     }
 

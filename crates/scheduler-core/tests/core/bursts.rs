@@ -40,3 +40,15 @@ fn a_scan_waits_only_a_moment_for_submits_that_never_come() {
     assert!((4..=5).contains(&world.leases.len()), "{}", world.leases.len());
     assert!(world.until(|world| world.leases.len() >= 8) < 1000);
 }
+
+#[test]
+fn a_burst_is_opened_as_soon_as_its_last_submit_is_checked() {
+    for spread_ms in [0, 30, 100, 200, 450] {
+        let mut world = World::new(Config::default(), 1, 8, vec![500_000; 48]);
+        world.set_faults(Faults::STANDARD);
+        world.pass(2000);
+        let start = submit_dozen(&mut world, spread_ms, 15);
+        let after_last = world.now - start - spread_ms;
+        assert!(after_last < 125, "{after_last} ms when submitted over {spread_ms} ms");
+    }
+}
