@@ -1,16 +1,20 @@
 //! Answers splits, revokes and drains at once, whatever the function is doing.
 
 use std::io::BufRead;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use rebundle_model::TaskId;
+use rebundle_model::plan::Language;
 use rebundle_model::slot_link::ToSlot;
 use tokio::sync::mpsc::UnboundedSender;
 
 use super::Outbox;
+use super::freed::FreedPages;
 use super::keys::Parent;
 use super::queue::Request;
 use crate::task::LeasedTask;
@@ -21,11 +25,12 @@ const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 pub struct Board {
     leases: Mutex<Vec<Weak<LeasedTask>>>,
     outbox: Outbox,
+    has_had_python: AtomicBool,
 }
 
 impl Board {
     pub fn new(outbox: Outbox) -> Self {
-        Self { leases: Mutex::default(), outbox }
+        Self { leases: Mutex::default(), outbox, has_had_python: AtomicBool::default() }
     }
 
     /// Returns once the parent has gone. Dropping `queue` lets the slot finish.
@@ -49,6 +54,14 @@ impl Board {
 
     /// Acts on a message, and returns what is left for the compute thread.
     fn take(&self, message: ToSlot) -> Option<Request> {
+        let may_be_python = match &message {
+            ToSlot::Plan(plan) => {
+                plan.function.language == Language::Python || !plan.replay.is_empty()
+            }
+            ToSlot::Check(check) => check.function.language == Language::Python,
+            other => matches!(other, ToSlot::Query(_)),
+        };
+        self.has_had_python.fetch_or(may_be_python, Relaxed);
         Some(match message {
             ToSlot::Sources(function) => Request::Sources(function),
             ToSlot::Query(question) => Request::Query(question),
@@ -87,7 +100,7 @@ impl Board {
     }
 
     /// Sends the progress of the task that started last, until the slot ends.
-    pub fn tick(board: &Weak<Self>) {
+    pub fn tick(board: &Weak<Self>, mut freed: FreedPages) {
         let mut throttled = 0;
         while let Some(board) = board.upgrade() {
             let latest = board.held().into_iter().rfind(|lease| lease.send_progress());
@@ -95,6 +108,7 @@ impl Board {
             if let Some(lease) = latest.filter(|_| throttled > before) {
                 lease.note_throttled();
             }
+            freed.adjust(board.has_had_python.load(Relaxed));
             drop(board);
             thread::sleep(PROGRESS_INTERVAL);
         }

@@ -5,6 +5,7 @@
 //! nor a transfer.
 
 mod control;
+mod freed;
 mod inspecting;
 mod keys;
 mod outbox;
@@ -63,8 +64,8 @@ pub fn serve(
     thread::Builder::new()
         .name("control".into())
         .spawn(move || listener.listen(input, &sender, &parent))?;
-    let ticker = Arc::downgrade(&board);
-    thread::Builder::new().name("progress".into()).spawn(move || Board::tick(&ticker))?;
+    let (ticker, freed) = (Arc::downgrade(&board), freed::FreedPages::new(setup.memory));
+    thread::Builder::new().name("progress".into()).spawn(move || Board::tick(&ticker, freed))?;
 
     let runtime = tokio::runtime::Builder::new_current_thread()
         .thread_stack_size(STACK_BYTES)
