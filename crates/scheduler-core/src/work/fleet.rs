@@ -15,6 +15,9 @@ use crate::LinkId;
 use crate::job::WHOLE_SLOT;
 use crate::run::Run;
 
+/// A task's first steps are within a sixteenth of it.
+const FIRST_STEPS_PART: u64 = 16;
+
 /// The load of a worker with one task for each slot.
 const FULL: u64 = 1 << 16;
 
@@ -161,6 +164,11 @@ impl Task {
         let pace = latest.running_ms.saturating_sub(first.running_ms) as f64 / read as f64;
         let unread = self.span.end.saturating_sub(latest.position) as f64;
         Some((unread * pace - millis(now - latest.at) as f64).max(0.0))
+    }
+
+    /// Whether it has got no further than its first, short steps.
+    pub fn is_at_start(&self, position: u64) -> bool {
+        position.saturating_sub(self.span.start) <= self.span.len().div_ceil(FIRST_STEPS_PART)
     }
 
     pub fn stop_waiting(&mut self, now: Tick) {

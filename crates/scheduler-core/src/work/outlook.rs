@@ -223,7 +223,7 @@ impl Scheduler {
         let now = self.now.tick;
         let elapsed = if task.waiting { 0.0 } else { millis(now - task.started) as f64 };
         let predicted = self.predict(self.leased_runs(id, task), task.part());
-        let before_any_input = task.first.filter(|first| first.position == task.span.start);
+        let before_any_input = task.first.filter(|first| task.is_at_start(first.position));
         let lead_in = before_any_input.map_or(0.0, |first| first.running_ms as f64);
         let measured = task.measured_left(now);
         // The longer a task is overdue, the longer it probably has to go.

@@ -166,12 +166,13 @@ impl Scheduler {
         if position > before.position {
             task.moved = now;
         }
-        // The wait for its first input is no part of its pace.
-        if task.first.is_some_and(|first| first.position == position) {
-            task.first = Some(sample);
-        }
         let ran = running_ms.saturating_sub(before.running_ms);
         let has_waited = store_wait_ms.saturating_sub(before.store_wait_ms) > ran / 2;
+        // The wait for its first input is no part of its pace, though it has claimed a step by then.
+        let is_unmoved = task.first.is_some_and(|first| first.position == position);
+        if is_unmoved || has_waited && task.is_at_start(position) {
+            task.first = Some(sample);
+        }
         if ran > 0 {
             task.waits_for_store = has_waited || task.uploading;
         }

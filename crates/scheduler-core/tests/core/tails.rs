@@ -41,3 +41,14 @@ fn a_lone_run_keeps_its_queued_tasks_though_news_of_the_running_ones_is_stale() 
     });
     assert!(waste.iter().all(|&(taken_back, read)| taken_back == 0 && read < 1.01), "{waste:?}");
 }
+
+#[test]
+fn a_task_that_waits_for_the_input_of_its_first_step_is_not_taken_for_a_long_one() {
+    let mut world = World::new(Config::default(), 2, 4, vec![200_000; 200]);
+    world.functions.lead_in_ms = Box::new(|_| 2000);
+    world.functions.first_step = Some(200);
+    world.submit(Ask::new("distant"));
+    world.pass(60_000);
+    assert_eq!(world.count(Rare::Split), 0);
+    world.finish("distant");
+}

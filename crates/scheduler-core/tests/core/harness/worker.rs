@@ -31,6 +31,8 @@ pub struct Functions {
     pub cpu: Box<dyn Fn(u64) -> f64>,
     /// How long a task on a bundle waits for its first input, however few its rows.
     pub lead_in_ms: Box<dyn Fn(u64) -> u64>,
+    /// The positions that it claims before that wait, which then counts as one for the store.
+    pub first_step: Option<u64>,
     /// How an attempt ends in place of reporting, given whether its task is shared.
     pub fate: Box<Fate>,
     /// Whether a job copies its rows, or gives none.
@@ -47,6 +49,7 @@ impl Default for Functions {
             reading: 0.7,
             cpu: Box::new(|_| 1.0),
             lead_in_ms: Box::new(|_| 0),
+            first_step: None,
             fate: Box::new(|_, _| None),
             gives_rows: Box::new(|_| true),
             row_digest: None,
@@ -70,7 +73,7 @@ struct Held {
     /// What it has yet to wait, for its first input or for its files to be uploaded.
     wait_left: f64,
     is_uploading: bool,
-    upload_wait: f64,
+    store_wait: f64,
     position: f64,
     /// When the span that is not reported yet was begun.
     checkpoint: u64,
@@ -161,7 +164,7 @@ impl Worker {
                     started: None,
                     wait_left: 0.0,
                     is_uploading: false,
-                    upload_wait: 0.0,
+                    store_wait: 0.0,
                     checkpoint: 0,
                     task,
                 });
@@ -216,8 +219,9 @@ impl Worker {
                 let waited = held.wait_left.min(elapsed);
                 held.wait_left -= waited;
                 if held.is_uploading {
-                    held.upload_wait += waited;
+                    held.store_wait += waited;
                 } else {
+                    held.store_wait += functions.first_step.map_or(0.0, |_| waited);
                     held.position += (elapsed - waited) / self.ms_per_position(&held, functions);
                 }
                 let reached = (held.position as u64).min(held.task.span.end);
@@ -239,6 +243,7 @@ impl Worker {
         for held in self.held.iter_mut().take(self.slots).filter(|held| held.started.is_none()) {
             (held.started, held.checkpoint) = (Some(now), now);
             held.wait_left = (functions.lead_in_ms)(held.task.bundle.0) as f64;
+            held.position += functions.first_step.unwrap_or(0) as f64;
         }
         if now >= self.heartbeat {
             self.heartbeat = now + HEARTBEAT_MS;
@@ -246,7 +251,7 @@ impl Worker {
                 task: held.task.id,
                 position: held.position as u64,
                 running_ms: held.started.map_or(0, |at| (now - at) / self.pulse_ms * self.pulse_ms),
-                store_wait_ms: held.upload_wait as u64,
+                store_wait_ms: held.store_wait as u64,
             };
             let started = self.held.iter().filter(|held| held.started.is_some());
             self.outbox.push(ToScheduler::Heartbeat(started.map(progress).collect()));
