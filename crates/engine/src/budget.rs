@@ -25,6 +25,13 @@ impl Budget {
         self.usable / 8
     }
 
+    /// What a shared task of blocks may fetch besides, so that it holds ordinary row groups of all its
+    /// sources whole. Its steps give a function an eighth of the operators' share, and one that
+    /// needs much more leaves the scan.
+    pub fn shared_fetch(self) -> usize {
+        self.operators() * 3 / 7
+    }
+
     /// The pool of fetched input, open row groups and output on its way to the store.
     ///
     /// `streams` says that the running task needs no other memory: it is row-wise SQL.

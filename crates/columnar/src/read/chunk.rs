@@ -16,6 +16,8 @@ use crate::{Error, Io};
 
 /// The most requests that a chunk read in windows keeps on their way.
 const REQUESTS: u64 = 3;
+/// A store reads whole stripes, of 1 MiB in MinIO, so smaller requests are not worth overlapping.
+const GOOD_REQUEST_BYTES: u64 = 2 << 20;
 const MIN_REQUEST_BYTES: u64 = 4 << 10;
 
 pub(super) type Fetch = BoxFuture<'static, Result<Bytes, Error>>;
@@ -67,7 +69,8 @@ impl ChunkBytes {
         memory: u64,
     ) -> Self {
         let unit = if crcs.is_empty() { MIN_REQUEST_BYTES } else { WINDOW_BYTES };
-        let request_bytes = (memory / (REQUESTS + 1) / unit).max(1) * unit;
+        let wanted = (memory / (REQUESTS + 1)).max(GOOD_REQUEST_BYTES.min(memory / 2));
+        let request_bytes = (wanted / unit).max(1) * unit;
         let at_once = (memory / request_bytes).clamp(2, REQUESTS + 1) - 1;
         let (remaining, crcs, io) = (range.end - range.start, crcs.into_iter(), io.clone());
         let unrequested = Some(Unrequested { range, crcs, io, request_bytes, at_once });

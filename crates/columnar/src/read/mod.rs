@@ -92,6 +92,8 @@ pub struct ScanOptions {
     pub routes: Vec<Route>,
     /// Bytes for fetched data, decompressed pages and the batch that is being made.
     pub memory: usize,
+    /// More, only for bytes that have been requested.
+    pub fetch_memory: usize,
     pub footers: Footers,
     /// Where its requests run. It may borrow there until this much input is held, its own included.
     pub io: Io,
@@ -110,6 +112,7 @@ impl ScanOptions {
             prune: None,
             routes: Vec::new(),
             memory: 64 << 20,
+            fetch_memory: 0,
             footers: Footers::none(),
             io: Io::default(),
             read_ahead: 0,

@@ -1,8 +1,8 @@
 //! Runs ahead of the decoder: reads footers, picks row groups, and starts their requests.
 //!
-//! Half of a scan's memory is for requested row groups and the ends of the next files. Credit is
-//! taken before a request starts, and given back once its row groups have been decoded. When its
-//! half is used up, a scan borrows what its pool can spare.
+//! Half of a scan's memory, and any that it has only for fetching, is for requested row groups and
+//! the ends of the next files. Credit is taken before a request starts, and given back once its row
+//! groups have been decoded. When that is used up, a scan borrows what its pool can spare.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -90,8 +90,13 @@ impl Planner {
         (self.options.memory as u64).clamp(32, u32::MAX.into()) / denominator
     }
 
+    /// The most that it holds of what it has requested, without borrowing.
+    fn fetched(&self) -> u64 {
+        (self.share(2) + self.options.fetch_memory as u64).min(u32::MAX.into())
+    }
+
     async fn plan(&self, inputs: Vec<Input>) -> Result<(), Error> {
-        let credits = Arc::new(Semaphore::new(self.share(2) as usize));
+        let credits = Arc::new(Semaphore::new(self.fetched() as usize));
         let (mut next_row, mut wanted) = (0, Vec::new());
         for input in inputs {
             let first_row = next_row;
@@ -103,10 +108,12 @@ impl Planner {
                 wanted.push((input, first_row));
             }
         }
+        let mut files_left = wanted.len();
         let opening = futures::stream::iter(wanted).map(|(input, row)| self.open(input, row));
         let mut files = opening.buffered(FILES_AHEAD).boxed();
         while let Some(file) = files.next().await {
             let file = Arc::new(file?);
+            files_left -= 1;
             let mut groups = self.select(&file)?.into_iter().peekable();
             while let Some(first) = groups.next() {
                 // Small row groups that lie close together share their requests.
@@ -117,7 +124,8 @@ impl Planner {
                 }) {
                     together.push(next);
                 }
-                self.request(&file, together, &credits).await?;
+                let is_last = files_left == 0 && groups.peek().is_none();
+                self.request(&file, together, &credits, is_last).await?;
             }
         }
         Ok(())
@@ -206,20 +214,22 @@ impl Planner {
         file: &Arc<OpenFile>,
         groups: Vec<Selected>,
         credits: &Arc<Semaphore>,
+        is_last: bool,
     ) -> Result<(), Error> {
         let tail_start = file.object.bytes - file.tail.len() as u64;
         let chunks = || groups.iter().flat_map(|group| &group.chunks);
         let ranges = chunks().map(|chunk| chunk.range.clone()).filter(|it| it.start < tail_start);
         let ranges = joined(ranges.collect());
         let bytes: u64 = ranges.iter().map(length).sum();
-        // A quarter leaves room to fetch the next while this is decoded, which is worth less than
+        // Half leaves room to fetch the next while this is decoded, which is worth less than
         // fetching this once.
-        let most = self.share(if chunks().any(Chunk::is_checked_only_whole) { 2 } else { 4 });
+        let room = if is_last { self.fetched() - self.share(4) } else { self.fetched() / 2 };
+        let most = if chunks().any(Chunk::is_checked_only_whole) { self.fetched() } else { room };
         let (spills, io) = (groups.iter().any(|group| group.spills), &self.options.io);
         let whole = if bytes > most && !spills { self.borrow_whole(bytes).await } else { None };
         let in_windows = spills || bytes > most && whole.is_none();
         let credit = bytes.max(MIN_CREDIT_BYTES * ranges.len() as u64) + file.tail.len() as u64;
-        let credit = credit.min(if in_windows { self.share(4) } else { self.share(4).max(bytes) });
+        let credit = credit.min(if in_windows { room } else { room.max(bytes) });
         let credit = Arc::new(match whole {
             Some(held) => held,
             None => tokio::select! {
@@ -255,7 +265,7 @@ impl Planner {
                 ChunkBytes::whole(object, size, part(file.tail.clone(), offset).boxed())
             } else if in_windows {
                 // Each column's share lasts for about the same number of rows.
-                let share = self.share(4) as f64 * size as f64 / bytes as f64;
+                let share = room as f64 * size as f64 / bytes as f64;
                 let mut chunk = windows(chunk, share as u64);
                 chunk.request();
                 chunk

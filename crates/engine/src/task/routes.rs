@@ -86,6 +86,14 @@ impl Reads {
         }
         Ok(reads)
     }
+
+    /// The scans share it as they share their other memory.
+    pub fn add_fetch_memory(&mut self, bytes: usize) {
+        let all: usize = self.sources.iter().map(|it| it.options.memory).sum();
+        for Source { options, .. } in &mut self.sources {
+            options.fetch_memory = (bytes as f64 * options.memory as f64 / all as f64) as usize;
+        }
+    }
 }
 
 /// Inputs that want the same rows share a route, with the columns of all.
