@@ -73,3 +73,19 @@ fn a_table_is_on_the_fork_of_what_it_read_whole() {
     cluster.run("run old.sql --into swaps").exits(2).says("earlier fork");
     cluster.ok("run join.sql --into joined");
 }
+
+#[test]
+fn a_table_without_blocks_keeps_its_chain_too() {
+    let cluster = Cluster::start("");
+    for (name, chain) in [("logs", MAIN), ("moved", MAIN), ("base", OTHER)] {
+        import(&cluster, name, chain, HEX);
+        cluster.write(&format!("{name}.sql"), format!("select max(n) as n from {name}"));
+    }
+    cluster.ok("run logs.sql --into top");
+    cluster.ok("run moved.sql --into top");
+    cluster.ok("run base.sql --into staged");
+    for command in ["run base.sql --into top", "publish staged --as top"] {
+        cluster.run(command).exits(2).says("another chain");
+    }
+    cluster.ok("run base.sql --into top --allow-other-chain");
+}
