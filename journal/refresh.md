@@ -48,4 +48,20 @@ The [oracle](oracle.md) has histories of its own for refreshes, whose model know
 - An undo can leave bundles that no run claims. A refresh now removes them, as it does retracted ones.
 - An import beside a refresh made a guard refuse the refresh's older pin.
 
-The [simulator](simulator.md) has no refreshes, since its judge rests on the order of runs.
+The [simulator](simulator.md) has no refreshes, since its judge rests on the order of runs. The oracle kills every node in the middle of some.
+
+## Speed
+
+`bench/load fresh` has not been run at its full size, of 100 tables of 42,000 bundles. These are from a debug build, on two or three slots of a busy machine.
+
+| Tables | Bundles of each | Reruns beside them | Slowest append and refresh, s | Slowest `stale`, s |
+|---|---|---|---|---|
+| 100 | 20 | 0 | 5.6 | 0.06 |
+| 3 | 42,000 | 0 | 2.9 | 0.27 |
+| 6 | 3,000 | 12 | 11.1 | 0.15 |
+
+## Not built: sparing bundles that new pools cannot touch
+
+Any change to a table that is read whole makes every bundle stale. Reading each old bundle's keys again would cost most of what its digest does.
+So a bundle would have to keep hashes of the keys that it looked for, and its span of times, to compare with the side's changed rows. At thousands of keys
+a bundle, those belong in files and not in the state, and collection would have to know them.

@@ -186,6 +186,8 @@ pub struct Checked {
     pub extends: Vec<TableName>,
     /// None if no plan shows it.
     pub flow: Option<Flow>,
+    /// Its rows go stale as `now()` moves on.
+    pub reads_clock: bool,
     /// Sample output, one text cell for each column.
     pub preview: Vec<Vec<Option<String>>>,
     pub python: Box<PythonFacts>,

@@ -1,5 +1,7 @@
 //! Parses and plans exactly one `SELECT`, in a session that has no way to name a file.
 
+mod clock;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 

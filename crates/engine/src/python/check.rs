@@ -180,7 +180,13 @@ pub async fn check(
         let cell = |name: &String| row.iter().find(|(its, _)| its == name)?.1.clone();
         columns.iter().map(|column| cell(&column.name)).collect::<Row>()
     };
+    let select = lock
+        .query
+        .as_ref()
+        .map(|it| rebundle_sql::Select::of(&check.function.with_sql(it)))
+        .transpose()?;
     Ok(Checked {
+        reads_clock: select.is_some_and(|it| it.reads_clock()),
         preview: found.preview.iter().map(in_order).collect(),
         columns,
         splitting,

@@ -32,6 +32,25 @@ fn three_levels(options: &str, bundles: u64) -> Cluster {
     cluster
 }
 
+/// One row in each block.
+fn append(cluster: &Cluster, table: &str, start: u64, end: u64) {
+    let file = format!("{table}{end}.parquet");
+    let rows = format!("select value as block_number, value as n from range({start}, {end})");
+    cluster.ok(&format!("query '{rows}' --out {file}"));
+    cluster.ok(&format!("import {table} {file} --append --blocks {start}:{end}"));
+}
+
+/// Of `t`, whose last bundle a refresh has made. Gives the command that repairs it.
+fn lose_last_file(cluster: &Cluster, first_block: u64) -> String {
+    let remake =
+        cluster.json::<TableDetail>("table t").written.pop().unwrap().refreshed_by.unwrap();
+    let store = rebundle_s3::connect(&cluster.connection().store).unwrap();
+    let lost = crate::reading::file_of(cluster, &format!("{remake}.{first_block}.0"));
+    cluster.block_on(object_store::ObjectStoreExt::delete(&store, &lost)).unwrap();
+    let said = cluster.run("verify t").exits(1).stderr;
+    said.lines().last().unwrap().trim().strip_prefix("rebundle ").unwrap().into()
+}
+
 fn until_running(cluster: &Cluster, id: &str) {
     eventually("the refresh has started a run", || {
         let tables = cluster.json::<RefreshStatus>(&format!("status {id}")).progress.tables;
@@ -76,11 +95,7 @@ fn refreshed_rows_have_their_updates_can_be_repaired_and_are_undone_with_their_r
     let last = cluster.json::<TableDetail>("table t").written.pop().unwrap();
     assert_eq!(last.run.as_str(), "wide");
     let remake = last.refreshed_by.unwrap();
-    let store = rebundle_s3::connect(&cluster.connection().store).unwrap();
-    let lost = crate::reading::file_of(&cluster, &format!("{remake}.2000.0"));
-    cluster.block_on(object_store::ObjectStoreExt::delete(&store, &lost)).unwrap();
-    let said = cluster.run("verify t").exits(1).stderr;
-    cluster.ok(said.lines().last().unwrap().trim().strip_prefix("rebundle ").unwrap());
+    cluster.ok(&lose_last_file(&cluster, 2000));
     cluster.ok("verify t");
 
     cluster.run("rollback daily").exits(2).says("is a refresh");
@@ -189,12 +204,7 @@ fn a_recipe_keeps_its_parameters_and_follows_its_lookup() {
 #[test]
 fn a_table_grows_to_where_its_shortest_input_ends_even_inside_a_bundle() {
     let cluster = with_numbers("", 1);
-    let append = |table: &str, start: u64, end: u64| {
-        let file = format!("{table}{end}.parquet");
-        let rows = format!("select value as block_number, value as n from range({start}, {end})");
-        cluster.ok(&format!("query '{rows}' --out {file}"));
-        cluster.ok(&format!("import {table} {file} --append --blocks {start}:{end}"));
-    };
+    let append = |table, start, end| append(&cluster, table, start, end);
     let rows = |table: &str| cluster.numbers(table).len();
     append("l", 0, 1000);
     append("r", 0, 1000);
@@ -221,4 +231,80 @@ fn a_table_grows_to_where_its_shortest_input_ends_even_inside_a_bundle() {
     append("r", 1300, 2900);
     cluster.ok("refresh l --downstream");
     assert_eq!(tables.map(rows), [5200, 2600, 2600, 5200]);
+}
+
+#[test]
+fn rows_that_depend_on_the_time_are_made_again_by_each_refresh() {
+    let cluster = with_numbers("", 2);
+    cluster.write("stamp.sql", "select *, now() as made from numbers");
+    cluster.write("age.sql", "select block_number, cast(now() as bigint) - n as n from numbers");
+    cluster.ok("run stamp.sql --into stamp");
+    cluster.ok("run age.sql --into age");
+    for _ in 0..2 {
+        let before = cluster.numbers("age");
+        assert_eq!(computed(&cluster, DAILY), "age 2, stamp 0");
+        assert!(cluster.numbers("age") > before);
+    }
+}
+
+#[test]
+fn totals_windows_and_lookups_are_made_again_whole_and_reach_the_tables_that_join_them() {
+    let cluster = with_numbers("", 2);
+    cluster.write("names.csv", "k,bonus\n0,100\n");
+    cluster.ok("import names names.csv --lookup");
+    let functions = [
+        ("totals", "select n % 3 as k, sum(n) as n from numbers group by 1"),
+        (
+            "periods",
+            "select min(block_number) as block_number, sum(n) as n from numbers group by n / 15",
+        ),
+        ("running", "select block_number, sum(n) over (order by block_number) as n from numbers"),
+        (
+            "joined",
+            "select block_number, t.n + coalesce(bonus, 0) as n from numbers u join totals t on u.n % 3 = t.k left join names using (k)",
+        ),
+    ];
+    for (table, sql) in functions {
+        cluster.write("f.sql", sql);
+        cluster.ok(&format!("run f.sql --into {table}"));
+    }
+    let all_are_fresh = || {
+        for (table, sql) in functions {
+            let rows = |from: &str| {
+                cluster.ok(&format!("query --csv 'select n from {from} order by n'")).stdout
+            };
+            assert_eq!(rows(table), rows(&format!("({sql})")), "{table}");
+            assert_eq!(stale(&cluster, table), []);
+        }
+    };
+    cluster.import_numbers("numbers", 2..4);
+    assert!(functions.iter().all(|it| !stale(&cluster, it.0).is_empty()));
+    cluster.ok(DAILY);
+    all_are_fresh();
+
+    cluster.write("names.csv", "k,bonus\n1,200\n");
+    cluster.ok("import names names.csv --lookup --append");
+    assert_eq!(computed(&cluster, "refresh names --downstream"), "totals 0, joined 4");
+    all_are_fresh();
+
+    std::fs::create_dir(cluster.path("none")).unwrap();
+    cluster.ok("import numbers none --from-block 2500 --replace");
+    cluster.ok(DAILY);
+    all_are_fresh();
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_bundle_whose_inputs_ended_apart_can_be_repaired() {
+    let cluster = with_numbers("", 1);
+    append(&cluster, "l", 0, 100);
+    append(&cluster, "r", 0, 100);
+    cluster.write("both.sql", "select * from l union all select * from r");
+    cluster.ok("run both.sql --into t");
+    append(&cluster, "l", 100, 600);
+    append(&cluster, "r", 100, 300);
+    cluster.ok("refresh t");
+    let repair = lose_last_file(&cluster, 0);
+    let output = cluster.run(&repair);
+    assert_eq!(output.code, 0, "known issue: {}", output.stderr);
 }

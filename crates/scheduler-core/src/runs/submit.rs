@@ -64,7 +64,7 @@ impl Scheduler {
         let repairs =
             if let Submitted::Repair(it) = &work { Some(it.request.run.clone()) } else { None };
         let Particulars { target, digest, priority, skipped, spec } = match work {
-            Submitted::Function(checked) => self.check_function(*checked)?,
+            Submitted::Function(checked) => self.check_function(*checked, submitted_at)?,
             Submitted::Pass(checked, pass) => self.check_pass(*checked, *pass, submitted_at)?,
             Submitted::Repair(checked) => {
                 let CheckedRepair { request, digest, bundles, function } = *checked;
@@ -118,7 +118,11 @@ impl Scheduler {
         Ok(())
     }
 
-    fn check_function(&mut self, run: CheckedRun) -> Result<Particulars, Problem> {
+    fn check_function(
+        &mut self,
+        run: CheckedRun,
+        at: rebundle_model::UnixMillis,
+    ) -> Result<Particulars, Problem> {
         let CheckedRun {
             request,
             digest,
@@ -153,7 +157,10 @@ impl Scheduler {
         let columns: Vec<_> = checked.columns.iter().chain(&left_null).collect();
         size::check_columns("the target's", &columns, size::MAX_TABLE_COLUMN_BYTES)?;
         let function = FunctionSpec {
-            mandate: Some(Mandate::User(Ask::of(&request))),
+            mandate: Some(Mandate::User(Ask {
+                clock: checked.reads_clock.then_some(at),
+                ..Ask::of(&request)
+            })),
             meaning: request.function.language.meaning(),
             function: request.function,
             lock: checked.lock,
@@ -199,7 +206,7 @@ impl Scheduler {
         if self.runs.values().any(is_in_the_way) {
             return Err(Problem::outdated(&run.request.into));
         }
-        let mut particulars = self.check_function(run)?;
+        let mut particulars = self.check_function(run, at)?;
         if let Purpose::Function(spec) = &mut particulars.spec.purpose {
             pass.apply_to(spec, at)?;
         }

@@ -194,6 +194,7 @@ impl Server {
                 splitting: request.function.splitting,
                 lock: None,
                 explain: String::new(),
+                reads_clock: false,
                 read_share: 1.0,
                 extends: Vec::new(),
                 flow: None,

@@ -224,6 +224,7 @@ impl World {
             splitting: ask.splitting,
             lock: None,
             explain: String::new(),
+            reads_clock: false,
             read_share: 1.0,
             extends: Vec::new(),
             flow: None,

@@ -105,6 +105,7 @@ impl Cluster {
             splitting: Splitting::Never,
             lock: None,
             explain: String::new(),
+            reads_clock: false,
             read_share: 1.0,
             extends: Vec::new(),
             flow: Some(flow),
