@@ -278,6 +278,9 @@ pub struct Opened {
     /// A run that has none gets it with its first [`CommittedPage`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub digest_key: Option<DigestKey>,
+    /// For a large run that may not shrink its table.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub spot_check: Option<Box<crate::spot_check::SpotCheck>>,
     /// For a rollback or a restore.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub undoing: Option<Undoing>,

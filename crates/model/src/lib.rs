@@ -26,6 +26,7 @@ pub mod replay;
 pub mod schema;
 pub mod size;
 pub mod slot_link;
+pub mod spot_check;
 pub mod stages;
 pub mod state;
 pub mod table;

@@ -52,6 +52,7 @@ pub(crate) fn open(
     let opened = Opened {
         seq: reservations::take(txn, request, table.id, place)?,
         rows_before: None,
+        spot_check: None,
         digest_key: unchanged::key(txn, config.fresh_key)?,
         ..subject.opened
     };

@@ -256,7 +256,9 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
     }
     let columns = written.unwrap_or_else(|| target.columns().to_vec());
     let digest_key = unchanged::key(txn, config.fresh_key)?;
-    let opened = Opened { seq, table: table.id, rows_before, columns, digest_key, undoing };
+    let spot_check = shrink::draw(txn, request, &table, digest_key)?.map(Box::new);
+    let opened =
+        Opened { seq, table: table.id, rows_before, columns, digest_key, spot_check, undoing };
     revisions::raise(txn, keys::name_revision(&table.name))?;
     txn.put(keys::table(table.id), &table);
     let run = record(txn, request, &opened, &pins, rolls_back);

@@ -2,16 +2,47 @@
 //!
 //! The run is judged as a whole, on the table's real counts, before it commits anything. An older
 //! run can still add rows after that, so every swap is judged again.
+//!
+//! A large run can also pass by a [`SpotCheck`], long before it has made a tenth.
 
-use rebundle_model::catalog_link::RowCount;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rebundle_model::catalog_link::{Open, RowCount};
+use rebundle_model::digest::DigestKey;
+use rebundle_model::spot_check::{DRAWS, SpotCheck};
 use rebundle_model::{BundleId, BundleSet, RunId};
+use xxhash_rust::xxh3::xxh3_128;
 
 use crate::Result;
 use crate::lineage::retracted;
-use crate::state::records::{Content, Guard, Held};
+use crate::state::records::{Content, Guard, Held, Table};
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
 use crate::state::{keys, load, summaries};
+
+/// A smaller run makes its tenth about as soon, since its costliest bundles go first.
+const LEAST_SPOT_CHECKED_BUNDLES: u64 = 4096;
+
+/// The secret `key` is all the chance that it needs.
+pub fn draw(
+    txn: &Txn,
+    open: &Open,
+    table: &Table,
+    key: Option<DigestKey>,
+) -> Result<Option<SpotCheck>> {
+    let is_due = open.guarded && open.bundles.len() >= LEAST_SPOT_CHECKED_BUNDLES;
+    let Some(DigestKey(key)) = key.filter(|_| is_due) else { return Ok(None) };
+    let extents = summaries::split_after(txn, table.id, &open.bundles, table.version)?;
+    let rows: u64 = extents.iter().map(|it| it.rows).sum();
+    if rows == 0 {
+        return Ok(None);
+    }
+    let seed = [key.0, xxh3_128(open.run.as_str().as_bytes())].map(u128::to_le_bytes);
+    let mut chance = ChaCha8Rng::from_seed(seed.as_flattened().try_into().expect("32 bytes"));
+    let drawn = (0..DRAWS).map(|_| chance.random_range(0..rows));
+    let draws = summaries::locate(txn, table.id, &extents, drawn)?;
+    Ok(Some(SpotCheck { version: table.version, draws }))
+}
 
 /// Bundles that newer runs hold count on neither side, since this run's rows never land there. Nor do
 /// those that have changed since an update read them.
@@ -40,6 +71,14 @@ pub fn release(txn: &mut Txn, id: &RunId, made: &[(BundleId, u64)]) -> Result<Ro
     if let Some(whole) = run.remakes.map(|it| it.premise.rows) {
         let whole = RowCount { after: whole.after + count.after, ..whole };
         return Ok(if count.shrinks() { whole } else { count });
+    }
+    if let Some(check) = &run.opened.spot_check
+        && spared.is_empty()
+        && held.iter().all(|it| it.version <= check.version)
+        && count.shrinks()
+        && check.passes(|bundle| made.iter().find(|it| it.0 == bundle).map(|it| it.1))
+    {
+        count.after = count.before / 10 + 1;
     }
     // A late copy of an earlier call takes nothing back.
     if !count.shrinks() && progress.first_swap.is_none() && !progress.closed {

@@ -292,6 +292,44 @@ pub fn current(records: &dyn Records, table: &Table) -> Result<Vec<Extent>> {
     at(records, table, table.version, &every_bundle())
 }
 
+/// The bundles that have these of the `extents`' rows, counted from the first, each with its own rows.
+/// The extents are those of [`split_after`].
+pub(crate) fn locate(
+    records: &dyn Records,
+    table: TableId,
+    extents: &[Extent],
+    rows: impl Iterator<Item = u64>,
+) -> Result<Vec<(BundleId, u64)>> {
+    let whole = || extents.iter().map(|it| (it.blocks, it.rows));
+    let mut found = rows.map(|row| part_with(row, whole())).collect_vec();
+    for level in (0..ROOT).rev() {
+        let above = |blocks: BlockRange| BundleId::of_block(blocks.start).0 / WIDTHS[level];
+        let nodes =
+            found.iter().map(|((blocks, _), _)| keys::summary(table, level, above(*blocks)));
+        let nodes = records.find_many(nodes)?;
+        for (found, node) in found.iter_mut().zip(nodes) {
+            let (((blocks, _), row), node) = (*found, node.unwrap_or_default());
+            let parts = node.parts().map(|it| (it.blocks(), it.rows));
+            *found = part_with(row, parts.filter(|it| it.0.overlaps(blocks)));
+        }
+    }
+    Ok(found.iter().map(|((blocks, rows), _)| (BundleId::of_block(blocks.start), *rows)).collect())
+}
+
+/// With the row's place in it.
+fn part_with(
+    mut row: u64,
+    parts: impl Iterator<Item = (BlockRange, u64)>,
+) -> ((BlockRange, u64), u64) {
+    for part @ (_, rows) in parts {
+        match row.checked_sub(rows) {
+            Some(beyond) => row = beyond,
+            None => return (part, row),
+        }
+    }
+    panic!("a summary has more rows than the nodes beneath it")
+}
+
 pub fn by_maker(extents: &[Extent]) -> BTreeMap<&RunId, BundleSet> {
     let mut ranges = BTreeMap::<_, Vec<_>>::new();
     extents.iter().for_each(|it| ranges.entry(it.maker()).or_default().push(it.blocks));

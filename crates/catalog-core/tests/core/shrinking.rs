@@ -1,8 +1,13 @@
-use rebundle_model::BundleId;
-use rebundle_model::catalog_link::{Call, CallAnswer, Commit, JobAnswer, RowCount};
-use rebundle_model::job::{Manifest, Outcome};
+use std::collections::BTreeSet;
 
-use crate::harness::{Harness, committed, id};
+use rebundle_catalog_core::Config;
+use rebundle_model::BundleId;
+use rebundle_model::catalog_link::{Call, CallAnswer, Commit, JobAnswer, Open, RowCount};
+use rebundle_model::digest::DigestKey;
+use rebundle_model::job::{Manifest, Outcome};
+use rebundle_model::layout::Digest;
+
+use crate::harness::{Harness, columns, committed, id};
 
 /// The rows before and after.
 fn release(catalog: &mut Harness, run: &str, made: &[(u64, u64)]) -> (u64, u64) {
@@ -69,4 +74,31 @@ fn rows_that_an_update_made_of_changed_ones_do_not_count() {
     catalog.open_over("update", "t", "t", 0..3).unwrap();
     assert_eq!(commit(&mut catalog, "other.0.0", 2), committed(2));
     assert_eq!(release(&mut catalog, "update", &[(0, 100)]), (200, 0));
+}
+
+#[test]
+fn a_spot_check_draws_by_rows_and_holds_only_while_the_table_is_unchanged() {
+    let fresh_key = Some(DigestKey(Digest(7)));
+    let mut catalog = Harness::with(Config { fresh_key, ..Config::default() });
+    catalog.open("old", "t", 0..5000);
+    let (heavy, light) = ([70, 4095, 4200], Vec::from_iter((0..70).chain(4000..4095)));
+    catalog.commit_each("old", &heavy, Some(1 << 30));
+    catalog.commit_each("old", &light, Some(1));
+    let open = catalog.submit("fix", "t", 0..5000, columns(), &[]);
+    let check = catalog.try_open(&Open { guarded: true, ..open }).unwrap().spot_check.unwrap();
+    let drawn = BTreeSet::from_iter(check.draws.iter().map(|(bundle, rows)| (bundle.0, *rows)));
+    assert_eq!(drawn, catalog.rows("t").into_iter().filter(|it| heavy.contains(&it.0)).collect());
+
+    catalog.open("even", "u", 0..5000);
+    catalog.commit_each("even", &Vec::from_iter(0..2000), Some(100));
+    let open = catalog.submit("again", "u", 0..5000, columns(), &[]);
+    let check = catalog.try_open(&Open { guarded: true, ..open }).unwrap().spot_check.unwrap();
+    let passes = |catalog: &mut Harness, rows| {
+        let made = Vec::from_iter(check.draws.iter().map(|(bundle, _)| (bundle.0, rows)));
+        let (before, after) = release(catalog, "again", &made);
+        !RowCount { before, after }.shrinks()
+    };
+    assert_eq!([10, 20, 30].map(|rows| passes(&mut catalog, rows)), [false, false, true]);
+    catalog.commit_each("even", &[4999], Some(1));
+    assert!(!passes(&mut catalog, 100));
 }

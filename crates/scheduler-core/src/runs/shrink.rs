@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use rebundle_model::catalog_link::RowCount;
+use rebundle_model::spot_check::SpotCheck;
 use rebundle_model::worker_link::Failure;
 use rebundle_model::{BundleId, RunId};
 
@@ -99,6 +100,13 @@ impl Run {
     fn seems_to_shrink(&self) -> bool {
         let after = self.held_back.rows.saturating_sub(self.held_back.overtaken_rows);
         RowCount { before: self.rows_before().unwrap_or(0), after }.shrinks()
+            && !self
+                .spot_check()
+                .is_some_and(|it| it.passes(|at| self.held_back.jobs.get(&at).copied()))
+    }
+
+    pub fn spot_check(&self) -> Option<&SpotCheck> {
+        self.header.opened.as_ref()?.spot_check.as_deref()
     }
 }
 
@@ -191,7 +199,9 @@ impl Scheduler {
         if run.seems_to_shrink() && !count.shrinks() {
             self.out.count(Rare::GuardLiftedByCount);
         }
-        run.header.opened.as_mut().expect("it has results").rows_before = Some(count.before);
+        let opened = run.header.opened.as_mut().expect("it has results");
+        // Either it has served, or the table has changed since it was drawn.
+        (opened.rows_before, opened.spot_check) = (Some(count.before), None);
         if !count.shrinks() {
             return self.lift_guard(id);
         }

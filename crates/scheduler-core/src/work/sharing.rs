@@ -241,6 +241,10 @@ impl Scheduler {
                 filing.weights.push(weight);
             }
         }
+        if filing.rest.is_empty() {
+            let drawn = run.spot_check().into_iter().flat_map(|check| &check.draws);
+            drawn.for_each(|(bundle, _)| self.scans.raise_cost(seat, *bundle, u64::MAX));
+        }
         if is_first || filing.rest.is_empty() {
             run.record.learn_ordinary_weight(&mut filing.weights);
         }

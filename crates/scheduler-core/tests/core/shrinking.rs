@@ -223,3 +223,22 @@ fn a_run_with_watched_bundles_commits_none_before_their_trial_whatever_stops_it(
         assert_eq!(world.holders("t"), vec!["r"; 40]);
     }
 }
+
+#[test]
+fn a_large_rerun_commits_after_a_spot_check_unless_it_keeps_only_a_tenth() {
+    const BUNDLES: u64 = 4100;
+    let mut world = World::new(Config::default(), 2, 2, vec![ROWS; BUNDLES as usize]);
+    world.functions.gives_rows =
+        Box::new(|job| job.run.as_str() != "typo" || job.bundle.0 < BUNDLES / 10);
+    world.submit(Ask::new("good").table("t"));
+    world.finish("good");
+    world.submit(Ask::new("typo").table("t"));
+    let RunStatus { state, counts, .. } = world.wait("typo");
+    assert_eq!((state, counts.committed), (RunState::Failed, 0));
+
+    let before = world.count(Rare::HeldBack);
+    world.submit(Ask::new("fix").table("t"));
+    world.until(|world| world.status("fix").counts.committed > 0);
+    let held_back = world.count(Rare::HeldBack) - before;
+    assert!(held_back < BUNDLES / 30, "{held_back} were held back");
+}
