@@ -245,12 +245,16 @@ impl Scheduler {
         };
         if end >= task.span.end {
             (task.halvings, task.no_split_until) = (0, self.now.tick + AFTER_DECLINED_SPLIT);
-            return self.out.count(Rare::SplitDeclined);
+            self.out.count(Rare::SplitDeclined);
+        } else {
+            (task.span.end, task.halvings) = (end, task.halvings.saturating_sub(1));
+            self.out.count(Rare::Split);
         }
-        self.out.count(Rare::Split);
-        task.span.end = end;
-        task.halvings = task.halvings.saturating_sub(1);
-        let again = task.halvings > 0;
+        // A cut frees its halves together. Each piece would fetch its row groups again, and be a file.
+        if task.halvings > 0 {
+            return self.tell(worker, ToWorker::Split(id));
+        }
+        let end = task.span.end;
         for job in task.jobs.clone() {
             let working = self.runs.get_mut(&job.run).and_then(|run| run.needs(&job));
             let Some(lease) = working.and_then(|job| job.lease_mut(id)) else { continue };
@@ -259,9 +263,6 @@ impl Scheduler {
                 self.drop_lease(id, &job);
             }
             self.refresh(&job.run, job.bundle);
-        }
-        if again {
-            self.tell(worker, ToWorker::Split(id));
         }
     }
 }

@@ -1,5 +1,6 @@
 //! The end of a run, when some bundles are hot and some machines slow.
 
+use itertools::Itertools;
 use rebundle_scheduler_core::{Config, Rare};
 
 use crate::harness::scenes::{tail, uneven};
@@ -51,4 +52,18 @@ fn a_task_that_waits_for_the_input_of_its_first_step_is_not_taken_for_a_long_one
     world.pass(60_000);
     assert_eq!(world.count(Rare::Split), 0);
     world.finish("distant");
+}
+
+#[test]
+fn what_a_cut_takes_from_a_task_is_leased_again_in_one_piece() {
+    let mut world = World::new(Config::default(), 1, 8, vec![3_000_000; 100]);
+    world.submit(Ask::new("long"));
+    world.pass(2000);
+    world.submit(Ask::new("small").only(99..100));
+    world.until(|world| world.count(Rare::Split) > 0);
+    world.add_worker(8);
+    world.pass(1000);
+    assert!(world.count(Rare::Split) > 3);
+    let held = world.workers.iter().flat_map(|worker| worker.bundles());
+    assert!(held.filter(|it| *it < 99).counts().values().all(|tasks| *tasks <= 2));
 }

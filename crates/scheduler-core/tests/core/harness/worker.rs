@@ -123,6 +123,11 @@ impl Worker {
         }
     }
 
+    /// Of each task that it holds.
+    pub fn bundles(&self) -> impl Iterator<Item = u64> {
+        self.held.iter().map(|held| held.task.bundle.0)
+    }
+
     pub fn hello(&self) -> ToScheduler {
         let holding = |held: &Held| Holding {
             task: held.task.id,
