@@ -50,6 +50,7 @@ mod runs;
 mod settings;
 mod shrinking;
 mod sql_memory;
+mod stages;
 mod stale_nodes;
 mod store_faults;
 mod store_policy;

@@ -224,7 +224,7 @@ fn set_factor(cluster: &Cluster, factor: i64) {
     cluster.ok("import k k.csv --lookup");
 }
 
-fn stale(cluster: &Cluster, table: &str) -> Vec<String> {
+pub fn stale(cluster: &Cluster, table: &str) -> Vec<String> {
     let table: TableDetail = cluster.json(&format!("table {table}"));
     table.stale.iter().map(|it| format!("{} {}", it.blocks, it.reason)).collect()
 }

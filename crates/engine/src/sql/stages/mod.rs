@@ -33,7 +33,7 @@ use self::exchange::StagePlan;
 pub use self::function::{StageFunction, Staged};
 
 /// Takes an optimised plan. There are no stages unless it groups, orders or limits rows across bundles,
-/// or its target has no `block_column`.
+/// or its target or all of its tables have no block column.
 pub fn cut(
     plan: &LogicalPlan,
     sources: &[TablePin],
@@ -50,7 +50,8 @@ pub fn cut(
     let mut cutter = Cutter::new(sources, session);
     let block = plan.schema().fields().iter().position(|it| it.name() == block_column);
     cutter.finish(plan, block).map_err(problem)?;
-    if !cutter.regroups && !block_column.is_empty() {
+    let has_no_blocks = block_column.is_empty() || sources.is_empty() && block.is_none();
+    if !cutter.regroups && !has_no_blocks {
         return Ok(Vec::new());
     }
     if block.is_some_and(|at| !blocks::of_sources(plan)[at]) {
