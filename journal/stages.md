@@ -1,0 +1,49 @@
+# Stages
+
+Seven of 24 ordinary models group or order rows across bundles, and all seven were refused. This is how a run carries them out: the
+code is `crates/scheduler-core/src/work/stages.rs`. Only the chosen options were built, so the others' figures are arithmetic.
+
+## What a stage is
+
+| Option | Judgement |
+|---|---|
+| One task over the whole table | Time does not fall with slots |
+| A run for each stage, into hidden tables | Each needs an open, commits and a close, and one pin, cancel and resume must span them. 42,000 partials would be 42,000 commits |
+| Workers stream rows to each other | A lost worker loses every task that it fed, and workers would need to reach one another |
+| More jobs of the same run, whose results are files in the store and never reach the catalog | Chosen |
+
+Such a job has an ID whose first block is past every real one. So leases, second attempts, takeovers and retries apply as they were.
+The collector needed no change either: it already keeps the files of a job that it does not know until the run is closed.
+
+Groups and windows differ only in their plans. Each row has a place, which is a block or one of 1,000 buckets, and a task takes a range of places.
+
+## The cost of a shuffle
+
+| For 42,000 bundles and 200 merges | Reads of partials |
+|---|--:|
+| A partial for each bundle | 8.4 million, and as many again to write bundles |
+| Tasks over many bundles, here 200 | 40,000 |
+| Then each bundle reads every merge | 8.4 million more |
+| Or a stage first gathers ranges of blocks, as chosen | 82,000 more |
+
+A stage is divided only when it begins, by the bytes that the one before has really written. Gathering is left out when the bundles would make at most 1,024 reads.
+
+The price is that no partial outlives its run, so a refresh reads all history again. Partials for each bundle could have been kept as a cache.
+
+## One attempt of each job
+
+Two attempts may give different partials, by `random()` or a tie. So a stage is leased only once its inputs and its division are durable,
+which costs one write of the state for each stage. The simulator catches a scheduler that does not wait.
+
+A partial that is lost is made again, and accepted only if its checksum is the same. Otherwise the run fails. Starting the later stages
+over was rejected: some bundles may be committed already, and a late result of the first round has the same job ID as one of the second.
+
+## Whole tables
+
+A table with no block column is a target whose rows all lie in bundle 0. Its one job counts positions in buckets, so many slots
+write parts of it, and they tile it as the pieces of a hot bundle do. Order, undo, the guard against shrinking and unchanged rows needed no new case.
+
+## Half rewritten
+
+A rerun of the same function that stops midway had mixed nothing, since both runs gave rows of one kind. That is false where rows move between
+bundles. It now holds only for a function that reads none of its bundled sources whole, which also covers a join to a table's own `min(block_number)`.
