@@ -74,9 +74,14 @@ impl Swap<'_> {
             old.givers.iter().filter(|it| !new.reads_table(it.table) && !has_successor(it));
         dropped.find_map(|before| {
             let (had, has) = (counter(&old.trace), counter(&new.trace));
+            // The function has then left it out by itself.
+            let is_still_read = |row: &Row| {
+                let mut kept = new.reads.iter().filter(|it| old.reads_table(it.table));
+                kept.any(|it| it.rows.binary_search(row).is_ok())
+            };
             let lost = in_bundle(&before.rows, self.bundle)
                 .iter()
-                .filter(|it| has(it) == 0 && had(it) > 0);
+                .filter(|it| has(it) == 0 && had(it) > 0 && !is_still_read(it));
             let block = lost.map(|row| row.block).find(|&it| !self.is_vouched_for(before, it))?;
             Some(format!(
                 "a source is no longer read, beside one that nobody vouched for in block {block}"

@@ -7,7 +7,7 @@ use std::iter::zip;
 use itertools::{Itertools, iproduct};
 use rebundle_model::TableId;
 
-use super::input::Input;
+use super::input::{BLOCKS, Input};
 use crate::state::roles::Cast;
 
 /// From each new import to its old one. No two stand for the same.
@@ -21,15 +21,19 @@ pub fn stand_ins(
     was_missing: impl Fn(usize) -> bool,
 ) -> StandIns {
     let stays = |old: &Input| cast.contains_key(&old.reading.import);
+    let is_new = |new: &&Input| before.iter().all(|it| it.reading.import != new.reading.import);
+    // A dense export has a sparse one's counts too. So it may add rows only where no import had any. Beside
+    // another new one, which could be the true successor, it may add them only at the end.
+    let had_rows = |at: &usize| before.iter().any(|it| it.blocks[*at].may_have_rows());
+    let is_alone = now.iter().filter(is_new).map(|it| it.reading.import).all_equal();
+    let last = (0..BLOCKS).rfind(had_rows);
+    let may_add = |at: usize| !had_rows(&at) && (is_alone || Some(at) > last);
     let has_counts = |new: &Input, old: &Input| {
-        // A dense export has a sparse one's counts too, so it may add rows only where no import had any.
-        let was_empty = |at: usize| !before.iter().any(|it| it.blocks[at].may_have_rows());
         zip(&new.blocks, &old.blocks).enumerate().all(|(at, (own, was))| {
             own.rows.is_some() && own.rows == was.rows
-                || !was.may_have_rows() && (was_missing(at) || !stays(old) && was_empty(at))
+                || !was.may_have_rows() && (was_missing(at) || !stays(old) && may_add(at))
         })
     };
-    let is_new = |new: &&Input| before.iter().all(|it| it.reading.import != new.reading.import);
     let pairs = iproduct!(now.iter().filter(is_new), before).filter(|it| has_counts(it.0, it.1));
     let mut found = StandIns::new();
     for (new, old) in pairs.sorted_by_cached_key(|(new, old)| (stays(old), new.distance(old))) {
