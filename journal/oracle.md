@@ -59,7 +59,7 @@ In 46,000 seeds. Each kind has a history in `script/named.rs`, as do those of th
 Tests by hand found six losses and two refusals that the oracle missed. Its scripts had no partitions, late files or updates that overwrite values.
 Its judge took an update's old imports as still read, and a dropped source as meant. Each now has a named history, which fails on 1af094af.
 
-**100,000 seeds have not held yet.** Batches were stopped at each fix, and those counts are estimates from their CPU time.
+100,000 seeds never held on these rules. Batches were stopped at each fix, and those counts are estimates from their CPU time.
 
 | Seeds | Code | Failed | Verdict |
 |---|---|---|---|
@@ -99,8 +99,34 @@ Of that last batch's 42 failures, 11 lose rows. Their verdicts come from reading
 
 Shards without a key were also refused as copies if their number came before their range. That is fixed, unless no word calls them parts.
 
-One loss is open, and the judge excuses it. A short export may take the place of an import that is still behind another source.
-So an update that is refused lowers the same totals if it goes into a copy, which is then published.
+## After values were compared
+
+With [the comparison of values](surviving-values.md), all of those 42 seeds hold, three of them by a change to the judge.
+
+| Seeds | Code | Failed | Verdict |
+|---|---|---|---|
+| 30,000 from 50,000,000, and 50,000 from 51,000,000 | 39c73b24 | 50024386, 51021412 | [Losses](surviving-values.md#wrong-guesses). Fixed |
+| | | 50006222 | The submit refused a run that changes no row. Fixed |
+| | | 51022289 | Open refusal: an append of empty files under other names |
+| 100,000 from 52,000,000 | e8f9016c | 52020954 | A rerun dropped a source beside a new one that only shapes the rows. Fixed |
+| | | 52072913, 52073861, 52083330, 52087640 | Refusals. Fixed |
+| | | 52084507, 52084979 | Open refusals: a repeated rollback, and a longer sparse export |
+| Part of 100,000 from 53,000,000 | 02e443ff | 53008615, 53012035 | A loss: a dense import stood for a sparse one. Fixed |
+| | | 53033368, 53048767 | Open refusals: a filter while a join is dropped, and a longer sparse export |
+
+The judge has lost two excuses. An update could join any import that its table had been made from. And an update in a copy was not judged as one.
+
+It also asks less in these cases. No one else has read them.
+
+| It no longer | Because |
+|---|---|
+| Calls plain a change of rows by an update that reads one of several imports again | `v + c` and `v + (c - v)` have the same dependencies. And a join to a quiet block of another dataset has the counts of one to a hole. The SQL or the imports' values would differ, but no record has those |
+| Calls plain a second read that drops a total where its import is silent (51021412) | A quiet stretch and a hole are the same files |
+| Calls plain a bundle that an uncounted export had reached without a row (50007057) | An export that ends before it is the same files |
+| Finds a loss if the table still has every row. Beside totals, the index does not count (40043709, 51014106, 51041165) | Two functions gave equal values by chance |
+| Blames a dropped import that gave nothing, or whose row one that is still read has too (51000351, 51019132, 53038935) | The function left that row out. To drop an import that gave nothing is plain work |
+| Blames fewer rows on the right side of a `LEFT JOIN` (52056920) | Their number does not depend on it |
+| Finds a change applied twice through a lookup's first source (52021702) | A lookup keeps none of those values |
 
 ## Wrong guesses
 

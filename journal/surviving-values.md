@@ -18,9 +18,16 @@ Roles no longer decide. They say where one import may have taken another's place
 For a column, each held value must be in the same block of the new rows, at least as often. Rows without nulls must also keep those values together.
 So the trace of a plan knows no arithmetic, `CASE` or `coalesce` any more: only what a column depends on, and whether it is a plain copy.
 
-The worker hashes one column at a time into a map of counts. If the bundle's rows could outgrow a third of its memory, it makes several passes, each for a
-share of the hashes. Equal values share an entry, so a constant column does not skew them. A rerun on the same imports reads no census and compares
-no values, and rows with the held digest are never compared. The cost of a comparison was not measured.
+The worker hashes the rows' values, sorts the hashes and counts them. If a bundle could outgrow a third of its memory, it makes several passes, each for a
+share of the hashes. A rerun on the same imports compares no values, and rows with the held digest are never compared.
+
+A Python update that adds a column to 3 million rows of 6 columns, in 10 bundles, took this much CPU in the whole cluster. Each ran twice, on a busy machine.
+
+| Its second source | CPU |
+|---|--:|
+| Is vouched for | 3.1 to 5.4 s |
+| Is not, and each column is counted in a hash map (e8f9016c) | 24 and 27 s |
+| Is not, and whole rows are tried first, by sorting | 5.3 and 7.1 s |
 
 A new import now stands for an old one only if their counts are equal in every block, except where the old input had no rows. That replaced the matching
 by spare counts, whose chance matches had each needed a rule.
@@ -31,10 +38,11 @@ The figures are from 40 losing and 19 sound histories that an independent test w
 
 | Design | Losses | Sound ones refused |
 |---|--:|--:|
-| Roles decide (1d8bb01c) | 2 | 14 |
+| Roles decide (1d8bb01c) | 2 | 15 |
 | **Roles choose, and values decide** (39c73b24) | 1 | 9 |
 
 The loss that stays drops an arm of a union beside vouched input, which is an [assumption](../docs/promises.md#assumptions).
+One losing history can no longer be played, since its first update is refused.
 
 | Not chosen | Why not |
 |---|---|
@@ -47,7 +55,8 @@ The loss that stays drops an arm of a union beside vouched input, which is an [a
 
 ## The price
 
-The rule is no shorter. With its roles and the trace it has 1,672 lines for 1,654, and the comparison adds 176.
+The rule is no shorter. With its roles and the trace it has about 1,700 lines for 1,654, and the comparison adds 234.
+Nor is it sound by construction: roles and counts still choose what is compared, and three of the mistakes below were in that choice.
 
 An update that computes a column with an unvouched import, such as `value * price`, now needs `import --blocks`. Its plan has the same dependencies as
 `total + (new - total)`, and both change every value.
@@ -59,3 +68,5 @@ An update that computes a column with an unvouched import, such as `value * pric
 | Each column can be compared alone | In seed 50024386 a row's index and its value both survived, in different rows |
 | A dropped import that shaped the rows may have chosen any value | A table below a rolled-back filter could not be made again. That holds only if it fed a column, or another takes over the rows |
 | A sole import cannot lose rows where it is unsure | A total stands under its bundle's first block, and a join to its own import dropped it there (51021412) |
+| Only a source that gives values can overwrite a column | An update looked its own values up by the keys of a short export |
+| A new import may have more rows wherever no old one had any | A table of blocks then stood for a sparse export, whose short successor passed as an addition (53008615) |
