@@ -38,6 +38,8 @@ pub(super) struct GroupReader {
     readers: Vec<ColumnReader>,
     /// The columns that have tests, the cheapest first.
     tested: Vec<usize>,
+    /// About what their pages hold for each row.
+    tested_width: usize,
     selection: Selection,
     /// Set until the readers have spilled.
     must_spill: bool,
@@ -60,7 +62,10 @@ impl GroupReader {
         let has_tests = |at: &usize| !demand.columns[*at].tests.is_empty();
         let mut tested: Vec<_> = (0..readers.len()).filter(has_tests).collect();
         tested.sort_by_key(|at| readers[*at].cost);
+        let rows = file.footer.metadata().row_group(group.index).num_rows().max(1) as usize;
+        let width = |at: &usize| size_of::<u32>() + readers[*at].cost / rows;
         Self {
+            tested_width: tested.iter().map(width).sum(),
             rows: group.rows,
             first_row: group.first_row,
             file,
@@ -93,7 +98,11 @@ impl GroupReader {
             self.must_spill = false;
         }
         if start >= self.selection.rows.end {
+            // If the first columns took all the room, the last would cut each stretch to one page, and
+            // the others would be tested again and again.
+            let fitting = (memory / 3 / self.tested_width.max(1)).max(STEP_ROWS);
             let count = (end - start).min(TESTED_ROWS.next_multiple_of(most));
+            let count = count.div_ceil(count.div_ceil(fitting));
             self.selection = self.select(start..start + count, memory / 2).await?;
         }
         let rows = self.read(start..self.selection.end_after(start, most).min(end), memory).await?;

@@ -14,7 +14,6 @@ mod file;
 mod flat;
 mod flat_page;
 mod footer;
-mod gather;
 mod group;
 mod hex;
 mod leaf;

@@ -176,7 +176,7 @@ pub(super) fn share_out(
             let taken = goal.selection.within(output.wanted.lane, rows.clone());
             let indices = match taken.len() == rows.len() {
                 true => Cow::Borrowed(&indices[..rows.len()]),
-                false => taken.map(|row| indices[row as usize]).collect(),
+                false => taken.map(move |row| indices[row as usize]).collect(),
             };
             // Views of values that lie in order, or that stay in the cache, are as good as a copy.
             let is_viewed = match dictionary {

@@ -69,10 +69,11 @@ impl Dictionary {
     fn test(&self, codes: &[u32], tests: &[Test]) -> Result<Vec<BooleanBuffer>> {
         let mut passed = Vec::with_capacity(tests.len());
         for (verdicts, eight) in self.verdicts(tests)?.iter().zip(tests.chunks(8)) {
-            let null = verdicts.len() - 1;
-            let mut bytes = Vec::with_capacity(codes.len().next_multiple_of(8));
-            bytes.extend(codes.iter().map(|code| verdicts[null.min(*code as usize)]));
-            bytes.resize(codes.len().next_multiple_of(8), 0);
+            let (verdicts, null) = (&verdicts[..], verdicts.len() - 1);
+            let mut bytes = vec![0; codes.len().next_multiple_of(8)];
+            for (byte, code) in bytes.iter_mut().zip(codes) {
+                *byte = verdicts[null.min(*code as usize)];
+            }
             passed.extend((0..eight.len()).map(|bit| bit_of_each(&bytes, bit, codes.len())));
         }
         Ok(passed)

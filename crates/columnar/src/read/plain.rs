@@ -159,13 +159,13 @@ impl Plain {
     ) -> Vec<T> {
         let (values, _) = self.bytes.as_chunks();
         let value =
-            |index: &u32| values.get(*index as usize).map_or(T::default(), |it| number(*it));
+            move |index: &u32| values.get(*index as usize).map_or(T::default(), |it| number(*it));
         indices.iter().map(value).collect()
     }
 
     fn views(&self, indices: &[u32]) -> Vec<u128> {
         let (bytes, places) = (&self.bytes[..], self.places());
-        let view = |index: &u32| {
+        let view = move |index: &u32| {
             let place = places.of(*index);
             let (offset, value) = (place.start as u32, &bytes[place]);
             match value.first_chunk() {
@@ -173,6 +173,7 @@ impl Plain {
                     let (length, prefix) = (value.len() as u32, u32::from_le_bytes(*prefix));
                     ByteView { length, prefix, buffer_index: 0, offset }.as_u128()
                 }
+                None if value.is_empty() => 0,
                 _ => make_view(value, 0, 0),
             }
         };

@@ -53,10 +53,25 @@ impl ColumnPredicate {
         let test = move |values: ArrayRef| {
             Ok(match values.as_binary_opt::<i32>() {
                 Some(dense) => dense.offsets().lengths().map(|it| it == length).collect(),
-                None => values.as_binary_view().lengths().map(|it| it as usize == length).collect(),
+                None => {
+                    let views = &values.as_binary_view().views()[..];
+                    BooleanBuffer::collect_bool(views.len(), |row| {
+                        views[row] as u32 as usize == length
+                    })
+                }
             })
         };
+        // So short a text is in its view, and no other needs to be read.
+        let spells_nothing = |values: &Tested| {
+            let texts = values.as_type(&DataType::Utf8View)?;
+            let texts = texts.as_string_view();
+            let views = &texts.views()[..];
+            Ok(BooleanBuffer::collect_bool(views.len(), |row| {
+                views[row] as u32 <= 2 && matches!(texts.value(row), "" | "0x" | "0X")
+            }))
+        };
         let predicate = match field.data_type().is_string() {
+            true if length == 0 => Self::of(field.name().clone(), spells_nothing),
             true => Self::parsed(field.name(), test),
             false => {
                 Self::new(field.as_ref().clone().with_data_type(DataType::BinaryView).into(), test)

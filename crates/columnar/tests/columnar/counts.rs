@@ -145,6 +145,14 @@ async fn a_large_column_is_tested_once_and_only_in_the_rows_that_are_left() {
 }
 
 #[tokio::test]
+async fn rows_are_tested_once_though_the_pages_of_two_large_columns_do_not_fit() {
+    let logs = logs().await;
+    let [(topic1, seen), (data, _)] = ["topic1", "data"].map(|it| logs.test(it, |_| true));
+    let batches = drain(&mut logs.scan(vec![logs.route(&[&topic1, &data])], 20 * MIB)).await;
+    assert!(seen.load(Relaxed) < ROWS * 3 / 2, "{seen:?} in {batches} batches");
+}
+
+#[tokio::test]
 async fn no_row_comes_from_a_damaged_window_whichever_release_imported_it() {
     let mut logs = logs().await;
     let (start, length) = logs.footer.metadata().row_group(0).column(1).byte_range();
