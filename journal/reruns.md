@@ -81,7 +81,18 @@ One bundle in ten has a file, and the source has 420. There were 8 slots, a near
 | A rerun's first commit; with `--allow-shrink` | **32**; 3.6 | 5 |
 | Until commits go on, when the scheduler is killed; the catalog | 6.6; 2.9 | 10 |
 
-The 32 s are the shrink guard's: the slots must first make a tenth of the table's rows.
+The 32 s were the shrink guard's: the slots had first to make a tenth of the table's rows. It now takes [a spot check](shrink-guard.md#a-large-run).
+
+## A hundred runs
+
+One run of `busy-day --bundles 20000 --limit 70s`, before the state was compressed. All its processes shared 6 cores of a machine with a load of 89,
+so the rate says little. It reached no rerun, and one bundle in ten had a file.
+
+| Bundles a second | Catalog's loop busy | CPU µs for each: catalog; scheduler; store | Peak MiB: catalog; scheduler |
+|--:|--:|--:|--:|
+| 6,081 | 70% | 162; 88; 54 | 355; 268 |
+
+At that cost, 10,000 a second take 1.6 cores of the catalog and 0.9 of the scheduler.
 
 ## What is left
 

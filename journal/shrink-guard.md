@@ -26,6 +26,20 @@ A held-back job is a working job whose results tile its input, which was a store
 takeover, a cancel and a resume need only one more flag in the run's header. It is cleared in the
 write that seals the first files.
 
+## A large run
+
+On 420,000 bundles, the first tenth [took 32 s](reruns.md#on-420000-bundles). No exact rule can be quicker: until a tenth is made, the rest may all be empty.
+
+| Option | Verdict |
+|---|---|
+| Commit each bundle that keeps its rows | A leftover `where block_number < X` leaves a mixed table, as above |
+| Judge by the first bundles to finish | They are the costliest or the earliest, and so just those that such a filter may keep |
+| **Judge by 64 bundles that the catalog draws by their old rows** | Chosen, and the only one built |
+
+Each draw gives a factor of 0.25 + 7.5 x, where x is the share of its rows that the bundle keeps. If the run keeps a tenth or less, however that is
+spread, a factor's mean is at most 1. So their product reaches 2⁶⁴ with a probability of at most 2⁻⁶⁴. That is the price: the guard was exact.
+A run that keeps all its rows passes after 39 draws. One that keeps under a quarter, or whose table has changed since its open, waits for its tenth.
+
 ## The rows before
 
 At first the scheduler estimated them: the catalog's count at the open, plus what it had heard of older
