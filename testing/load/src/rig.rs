@@ -44,7 +44,7 @@ impl Rig {
     pub fn start(shell: Shell, up: &str, chain: Chain) -> Self {
         let Self { cluster, .. } = Self::empty(shell, up);
         chain.write(cluster.path("chain")).expect("the chain is written");
-        cluster.ok("import logs chain/logs");
+        time(&cluster, "import logs chain/logs", None);
         fs::remove_dir_all(cluster.path("chain")).expect("the chain is removed");
         Self { cluster, chain }
     }
@@ -124,6 +124,19 @@ impl Rig {
         assert_eq!(found, Digests::new(), "{run} has rows outside its bundles");
         rows
     }
+}
+
+/// The seconds that a command takes, which must succeed unless the deadline stops it.
+pub fn time(shell: &Shell, line: &str, deadline: Option<Instant>) -> f64 {
+    let (began, mut command) = (Instant::now(), shell.spawn(line));
+    while deadline.is_none_or(|deadline| Instant::now() < deadline) {
+        if command.has_ended() {
+            command.finish().exits(0);
+            break;
+        }
+        std::thread::sleep(Duration::from_millis(5));
+    }
+    began.elapsed().as_secs_f64()
 }
 
 /// The option that limits a run to the chain's first bundles.

@@ -11,7 +11,7 @@ use rebundle_model::api::nodes::Role;
 use rebundle_testkit::{Shell, numbers, write_parquet};
 
 use crate::report::{at_most, figure, heading, number};
-use crate::rig::{Rig, Usage, shell};
+use crate::rig::{Rig, Usage, shell, time};
 use crate::takeover::take_over;
 
 const TRIES: u64 = 3;
@@ -51,7 +51,7 @@ pub fn run(args: &Args) {
     }
     let (files, slots) = (bundles.div_ceil(bundles_per_file), workers * slots);
     heading(format_args!("A table of {bundles} bundles, from {files} files, on {slots} slots"));
-    figure("import, s", number(seconds(|| rig.ok("import numbers numbers"))));
+    figure("import, s", number(time(&rig, "import numbers numbers", None)));
     rig.ok("run first.sql --into t --id first --detach");
     figure("first run, s", number(seconds(|| rig.wait("first"))));
 

@@ -17,7 +17,7 @@ use rebundle_model::api::runs::RunStatus;
 use rebundle_testkit::{STANDARD_FAULTS, Shell};
 
 use crate::report::{at_least, at_most, figure, heading, number, percentile};
-use crate::rig::{Rig, Usage, first_bundles, shell};
+use crate::rig::{Rig, Usage, first_bundles, shell, time};
 
 const SMALL_BUNDLES: u64 = 20;
 /// The other user's first run comes while the reruns are starting.
@@ -148,19 +148,6 @@ pub fn run(args: &Args, seed: u64) {
     at_most("slowest submit, s", worst(|it| it.accepted), 3.0);
     figure("time to the first commit, slowest run, s", number(worst(|it| it.first_commit)));
     at_most("another user's 20 bundles, worst, s", percentile(&mut waits, 1.0), 5.0);
-}
-
-/// The seconds that a command takes, which must succeed unless the deadline stops it.
-fn time(rig: &Rig, line: &str, deadline: Option<Instant>) -> f64 {
-    let (began, mut command) = (Instant::now(), rig.spawn(line));
-    while deadline.is_none_or(|deadline| Instant::now() < deadline) {
-        if command.has_ended() {
-            command.finish().exits(0);
-            break;
-        }
-        thread::sleep(Duration::from_millis(5));
-    }
-    began.elapsed().as_secs_f64()
 }
 
 fn wait(rig: &Rig, run: &str, deadline: Option<Instant>) {

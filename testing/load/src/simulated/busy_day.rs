@@ -78,7 +78,7 @@ pub fn run(args: &Args, seed: u64) {
         }
     }
     let busy = rig.metric(Role::Catalog, "rebundle_catalog_busy_seconds_total");
-    figure("share of the time that the catalog's loop was busy", number(busy / seconds));
+    figure("busy share of the catalog's loop", number(busy / seconds));
     figure("stored state, garbage included", stored_state(&rig));
 
     // What was sealed has to settle, or a table would change under its check.
