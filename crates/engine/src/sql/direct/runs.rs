@@ -73,3 +73,35 @@ fn long_runs<const WIDTH: usize>(column: &ArrayRef) -> Option<[Vec<u32>; 2]> {
         [numbers, firsts]
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::Int64Array;
+    use arrow::datatypes::DataType;
+    use datafusion::prelude::{SessionContext, cast, col, random};
+
+    use super::*;
+
+    #[test]
+    fn long_runs_give_what_each_row_would_and_nothing_else_is_served() {
+        let session = SessionContext::new().state();
+        let evaluate = |expr: &Expr, times: &ArrayRef| {
+            let input = RecordBatch::try_from_iter([
+                ("other", times.slice(0, 500)),
+                ("time", times.slice(7, 500)),
+            ])
+            .unwrap();
+            let by_runs = ByRuns::new(expr, &input.schema().try_into().unwrap(), &session).unwrap();
+            by_runs?.evaluate(&input).unwrap()
+        };
+        let times = |time: fn(i64) -> Option<i64>| {
+            Arc::new(Int64Array::from_iter((0..507).map(time))) as ArrayRef
+        };
+        let (text, long) = (cast(col("time"), DataType::Utf8), times(|row| Some(row / 30 % 4)));
+        let wanted = arrow::compute::cast(&long.slice(7, 500), &DataType::Utf8).unwrap();
+        assert_eq!(evaluate(&text, &long), Some(wanted));
+        assert_eq!(evaluate(&text, &times(Some)), None);
+        assert_eq!(evaluate(&text, &times(|row| (row != 40).then_some(0))), None);
+        assert_eq!(evaluate(&(cast(col("time"), DataType::Float64) + random()), &long), None);
+    }
+}
