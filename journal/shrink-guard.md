@@ -40,6 +40,9 @@ Each draw gives a factor of 0.25 + 7.5 x, where x is the share of its rows that 
 spread, a factor's mean is at most 1. So their product reaches 2⁶⁴ with a probability of at most 2⁻⁶⁴. That is the price: the guard was exact.
 A run that keeps all its rows passes after 39 draws. One that keeps under a quarter, or whose table has changed since its open, waits for its tenth.
 
+In `large-table --bundles 42000 --workers 2`, on 6 cores of a heavily loaded machine, a rerun's first commit came after 4.0 and 3.4 s without it, and
+after 0.63 s in one run with it. The builds also differ in other changes, and their first runs took 36, 31 and 21 s. The simulator's runs are too small to reach it.
+
 ## The rows before
 
 At first the scheduler estimated them: the catalog's count at the open, plus what it had heard of older
