@@ -14,6 +14,7 @@ use rebundle_model::{Problem, RunId, RunSeq, TableId, TableName, size};
 
 use crate::commands::undo::Plan;
 use crate::commands::{collect, evolution, recheck, remake, repair, reservations, unchanged, undo};
+use crate::guards::erasure;
 use crate::guards::redo::Newcomer;
 use crate::guards::{chains, columns, overwrites, redo, redo_sources, revisions, shrink};
 use crate::lineage::whole;
@@ -215,6 +216,8 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
             // A table without blocks has no source that is read by the bundle.
             let shown = if sources.is_empty() { &every_bundle() } else { &request.bundles };
             whole::add_imports(txn, whole_pins, shown, &mut behind.whole)?;
+            whole::add_spanned(txn, whole_pins, &mut behind.spanned)?;
+            erasure::refuse_to_open(txn, &table, &request.bundles, &behind)?;
             let flow = Flow::or_unknown(flow.as_deref(), columns, sources.len());
             behind.roles = provenance::roles(txn, &read, &flow, block_column, &request.bundles)?;
             let (digest, bundles) = (&request.digest, &request.bundles);

@@ -41,6 +41,7 @@ pub fn of_run(
             let behind = Provenance::of_run(records, maker)?;
             if id == target { &mut all.kept } else { &mut all.read }.inherit(&behind, &its);
             all.whole.extend(&behind.whole, &its);
+            all.spanned.extend(&behind.spanned, &summaries::every_bundle());
             // A table that the run reads itself comes with its own rows.
             let unread =
                 behind.supplanted.iter().filter(|it| sources.iter().all(|(id, _)| id != *it));

@@ -1,6 +1,6 @@
 //! The tables that a run reads whole. Each of its bundles rests on all of their rows.
 //!
-//! They give a run no blocks, so the rules on gaps and erasure pass them over.
+//! They give a run no blocks, so the rules on gaps pass them over, and erasure has a rule of its own.
 
 use rebundle_model::table::TablePin;
 use rebundle_model::{BundleId, BundleSet};
@@ -32,6 +32,21 @@ pub(crate) fn add_imports(
         let behind = provenance::of_run(records, &[(pin.id, pin.version)], pin.id, bundles)?;
         imports.extend(&behind.kept, bundles);
         imports.extend(&behind.whole, bundles);
+    }
+    Ok(())
+}
+
+/// Adds to `imports` all bundles of those behind these tables.
+pub(crate) fn add_spanned(
+    records: &dyn Records,
+    pins: &[TablePin],
+    imports: &mut Imports,
+) -> Result<()> {
+    let all = summaries::every_bundle();
+    for pin in pins {
+        let behind = provenance::of_run(records, &[(pin.id, pin.version)], pin.id, &all)?;
+        imports.extend(&behind.kept, &all);
+        imports.extend(&behind.spanned, &all);
     }
     Ok(())
 }

@@ -53,6 +53,9 @@ pub struct Provenance {
     /// Behind the tables that it read whole, or that were read whole to make its sources.
     #[serde(default, skip_serializing_if = "Imports::is_empty")]
     pub whole: Imports,
+    /// Those again, in all of their bundles, and also by way of tables without blocks.
+    #[serde(default, skip_serializing_if = "Imports::is_empty")]
+    pub spanned: Imports,
     pub roles: Roles,
     /// For a run whose only source is a target: the runs from whose rows its own follow, by way of
     /// such runs alone.

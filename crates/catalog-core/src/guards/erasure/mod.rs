@@ -11,6 +11,7 @@ mod rule;
 mod signs;
 mod succession;
 mod swaps;
+mod whole;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -62,10 +63,25 @@ pub fn of_submit(
 
 /// For a table that would take the place of the `old` one.
 pub fn of_publish(records: &dyn Records, new: &Table, old: &Table) -> Result<Findings> {
-    let whole = summaries::every_bundle();
-    let mut behind = provenance::of_run(records, &[(new.id, new.version)], old.id, &whole)?;
-    behind.roles = provenance::roles_in(records, new, new.version, &whole)?;
-    examine(records, old, &behind, false, Some(new))
+    let all = summaries::every_bundle();
+    let mut behind = provenance::of_run(records, &[(new.id, new.version)], old.id, &all)?;
+    behind.roles = provenance::roles_in(records, new, new.version, &all)?;
+    let mut found = examine(records, old, &behind, false, Some(new))?;
+    found.shortfalls.extend(whole::shortfall(records, old, &all, &behind)?);
+    Ok(found)
+}
+
+/// For the open of a run over these `bundles`, if an import behind a table that it reads whole is short.
+pub(crate) fn refuse_to_open(
+    records: &dyn Records,
+    target: &Table,
+    bundles: &BundleSet,
+    behind: &Provenance,
+) -> Result<()> {
+    let found = whole::shortfall(records, target, bundles, behind)?;
+    found.map_or(Ok(()), |it| {
+        Err(Problem::invalid(it.message(&target.name)).hint(Shortfall::WAY_ON))
+    })
 }
 
 pub fn publish_refusal(new: &TableName, old: &TableName, shortfall: &Shortfall) -> Problem {

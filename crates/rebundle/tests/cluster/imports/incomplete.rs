@@ -1,6 +1,7 @@
 //! An input that nothing vouches for replaces no rows that were made from more, and each refusal's way
 //! on works.
 
+mod across_bundles;
 mod columns;
 mod values;
 mod vouching;

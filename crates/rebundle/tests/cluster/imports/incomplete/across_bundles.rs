@@ -1,0 +1,45 @@
+//! Rows that rest on the input of other bundles too.
+
+use super::*;
+
+/// `short` lacks a row of each block from 2000 on.
+fn with_a_short_export() -> Cluster {
+    let cluster = Cluster::start("--workers 1 --slots 2");
+    import(&cluster, "logs", &whole(), "");
+    import(&cluster, "short", &[logs(0..2000, 5), logs(2000..3000, 4)].concat(), "");
+    cluster
+}
+
+#[test]
+fn a_short_export_that_is_read_whole_replaces_nothing_until_it_is_vouched_for() {
+    let cluster = with_a_short_export();
+    import(&cluster, "equal", &whole(), "");
+    import(&cluster, "first", &logs(0..1000, 5), "");
+    let counts = "select log_index, count(*) as n from $ group by 1";
+    let joined =
+        format!("select block_number, c.n from first left join ({counts}) c using (log_index)");
+    let functions = [(counts, "counts"), (&joined, "joined")];
+    for (sql, table) in functions {
+        runs(&cluster, &sql.replace('$', "equal"), table);
+        runs(&cluster, &sql.replace('$', "logs"), table);
+        runs(&cluster, &sql.replace('$', "short"), "draft");
+        cluster.write("copy.sql", "select * from draft");
+        for command in ["run f.sql --into", "run copy.sql --into", "publish draft --as"] {
+            cluster.run(&format!("{command} {table}")).exits(2).says("blocks 2000:3000");
+        }
+        cluster.ok("drop draft");
+    }
+    cluster.ok("import short short --blocks 0:3000");
+    functions.iter().for_each(|(sql, table)| runs(&cluster, &sql.replace('$', "short"), table));
+}
+
+#[test]
+fn a_total_under_one_block_does_not_fall_by_a_short_bundle_elsewhere() {
+    let cluster = with_a_short_export();
+    let sql = "select min(block_number) as block_number, count(*) as n from $ group by log_index";
+    runs(&cluster, &sql.replace('$', "logs"), "t");
+    let before = cluster.numbers("t");
+    cluster.write("f.sql", sql.replace('$', "short"));
+    cluster.run("run f.sql --into t").exits(2).says("blocks 2000:3000");
+    assert!(cluster.numbers("t") == before);
+}
