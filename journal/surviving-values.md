@@ -53,6 +53,14 @@ One losing history can no longer be played, since its first update is refused.
 | Pass an import with other columns and one row in each block | Not built. It would end six of the nine refusals, and pass a renamed export that has kept one row of each block |
 | Leave even a plainly shorter export to the trial | It is the commonest loss, and a submit or `--dry-run` should name it at once |
 
+## Rows that rest on other bundles
+
+An independent test lowered totals across bundles, and lost rows of a join to a whole table. The rule had looked only at the bundle that a row stands in.
+A run now also records every bundle of the imports behind what it reads whole, and its open or publish compares their counts.
+
+That check compares no values, and passes an import that is dropped without a successor, or whose present version has fewer rows. A move to another
+export reads both imports' censuses in the catalog's loop, which was not measured on a large table.
+
 ## The price
 
 The rule is no shorter. With its roles and the trace it has about 1,700 lines for 1,654, and the comparison adds 234.
