@@ -1,10 +1,10 @@
 //! Has workers answer questions about files, so that no table's bytes pass through the catalog.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 use rebundle_catalog_core::inspections::{Inspections, Requests};
@@ -144,8 +144,14 @@ impl Inspector {
             self.admit(&asker).await?;
         }
         let ask = |question| self.send(keys.clone(), asker.clone(), question);
-        let asks = Vec::from_iter(questions.into_iter().map(ask));
-        stream::iter(asks).buffered(BATCHES_AT_ONCE).try_concat().await
+        let asks = questions.into_iter().map(ask).enumerate();
+        let asks = Vec::from_iter(asks.map(|(at, ask)| ask.map_ok(move |facts| (at, facts))));
+        // A slow batch must not keep later ones from starting.
+        let answers = stream::iter(asks).buffer_unordered(BATCHES_AT_ONCE);
+        let (answers, mut all) =
+            (answers.try_collect::<BTreeMap<_, _>>().await?, Q::Facts::default());
+        all.extend(answers.into_values().flatten());
+        Ok(all)
     }
 
     /// Serves one scheduler's link until it closes.

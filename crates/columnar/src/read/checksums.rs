@@ -7,6 +7,8 @@ use std::iter::zip;
 use std::ops::Range;
 use std::sync::Arc;
 
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+
 use super::footer::{Footer, chunk_range};
 use super::object::Object;
 use crate::{Error, Input};
@@ -16,25 +18,31 @@ use crate::{Error, Input};
 pub(super) const WINDOW_BYTES: u64 = 512 << 10;
 /// Of one request, where nothing else limits it.
 const PIECE_BYTES: u64 = 8 * WINDOW_BYTES;
+/// Small files are read many at a time, and a large one alone, so it gets their requests.
+const BYTES_PER_REQUEST: u64 = 32 << 20;
+const MAX_REQUESTS: u64 = 8;
 
 /// For [`rebundle_model::table::Origin::chunk_crcs`]. It reads the whole file.
 pub async fn chunk_crcs(Input { store, file }: &Input, footer: &Footer) -> Result<Vec<u32>, Error> {
     let (store, key, etag) = (store.clone(), file.key.clone(), file.etag.clone());
     let object = Object { store, key, bytes: file.bytes, etag, counts: Arc::default() };
-    let (mut chunks, mut windows) = (Vec::new(), Vec::new());
-    for range in chunk_ranges(footer) {
-        let (mut chunk, has_windows) = (crc32fast::Hasher::new(), windows_of(&range) > 0);
-        for piece in pieces(range, PIECE_BYTES) {
-            for bytes in object.read(piece).await?.chunks(WINDOW_BYTES as usize) {
-                let mut window = crc32fast::Hasher::new();
-                window.update(bytes);
-                chunk.combine(&window);
-                windows.extend(has_windows.then(|| window.finalize()));
-            }
+    let ranges = Vec::from_iter(chunk_ranges(footer));
+    let each = ranges.iter().enumerate();
+    let each =
+        each.flat_map(|(at, range)| pieces(range.clone(), PIECE_BYTES).map(move |it| (at, it)));
+    let read = |(at, piece): (usize, _)| object.read(piece).map_ok(move |bytes| (at, bytes));
+    let at_once = (file.bytes / BYTES_PER_REQUEST).clamp(1, MAX_REQUESTS) as usize;
+    let mut reads = stream::iter(Vec::from_iter(each)).map(read).buffered(at_once);
+    let (mut chunks, mut windows) = (vec![crc32fast::Hasher::new(); ranges.len()], Vec::new());
+    while let Some((at, piece)) = reads.try_next().await? {
+        for bytes in piece.chunks(WINDOW_BYTES as usize) {
+            let mut window = crc32fast::Hasher::new();
+            window.update(bytes);
+            chunks[at].combine(&window);
+            windows.extend((windows_of(&ranges[at]) > 0).then(|| window.finalize()));
         }
-        chunks.push(chunk.finalize());
     }
-    Ok([chunks, windows].concat())
+    Ok(chunks.into_iter().map(crc32fast::Hasher::finalize).chain(windows).collect())
 }
 
 fn chunk_ranges(footer: &Footer) -> impl Iterator<Item = Range<u64>> {
