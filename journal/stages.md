@@ -47,3 +47,22 @@ write parts of it, and they tile it as the pieces of a hot bundle do. Order, und
 
 A rerun of the same function that stops midway had mixed nothing, since both runs gave rows of one kind. That is false where rows move between
 bundles. It now holds only for a function that reads none of its bundled sources whole, which also covers a join to a table's own `min(block_number)`.
+
+A finished run of only the new `--blocks` did the same harm, and had been accepted: it doubled each key's latest row. It is now refused if the same function made
+the other blocks from other input. Where a race or an undo brings that state about, those blocks are half rewritten.
+
+## Measurements
+
+`bench/shuffle.py --slots 2 4 8`: 200 million rows into 100 million keys, on slots of 512 MiB, with every key's total checked. Each figure is
+one run, of two. The machine's load was 65 to 120 on 32 cores, so slots had only part of their cores. These show that the work divides, and not how well.
+
+| Slots | Wall, s | CPU, s | Highest resident size of a slot, MiB |
+|--:|--:|--:|--:|
+| 2 | 42, 34 | 49, 53 | 229 |
+| 4 | 40, 33 | 64, 56 | 230 |
+| 8 | 25, 18 | 64, 56 | 264 |
+
+Each run made about 54,500 requests to the store, whatever its slots. That is far above one read for each pair of tasks, as reckoned above. The likely
+cause is that a task sorts only what fits in memory, so a reader fetches a piece of each such part of its file. Merging the parts first was not tried.
+
+With `--by-block --keys 2000000 --slots 4`, 400 bundles took 2,017 requests and 4,000 took 14,791: the source's and the target's files included, 3.5 for each further bundle.

@@ -122,6 +122,7 @@ impl Newcomer<'_> {
     pub fn check(&self) -> Result<()> {
         let Self { records, table, request, recipe, .. } = *self;
         self.refuse_behind_a_redo()?;
+        half_rewritten::refuse_to_leave_behind(records, table, recipe, &request.bundles)?;
         if !recipe.is_update && self.redo.is_none() {
             return Ok(());
         }

@@ -5,13 +5,14 @@ use std::collections::BTreeMap;
 use itertools::Itertools;
 use rebundle_model::api::runs::Redo;
 use rebundle_model::table::TableVersion;
-use rebundle_model::{BundleSet, Problem, RunSeq, TableName, list_ranges};
+use rebundle_model::{BundleSet, Problem, RunSeq, TableId, TableName, list_ranges};
 
 use crate::lineage::ancestry::Runs;
 use crate::lineage::applied::{self, Applied};
 use crate::lineage::history::{Bases, History};
 use crate::lineage::reach;
 use crate::state::ancestry::unite;
+use crate::state::marks::Marks;
 use crate::state::records::{Table, TableKind};
 use crate::state::writers::{Recipe, hashes, is_one_build};
 use crate::state::{load, summaries};
@@ -21,22 +22,20 @@ pub(crate) struct Leftover {
     pub bundles: BundleSet,
     /// The run whose rows should be there or, if it is undone, should not.
     pub run: RunSeq,
-    /// They are that run's, but a refresh has made its others from other input.
-    is_of_a_refresh: bool,
+    /// They are that run's, but its function has made others from other input, as this says.
+    why_behind: Option<&'static str>,
 }
 
 impl Leftover {
     fn new(run: RunSeq, bundles: BundleSet) -> Self {
-        Self { bundles, run, is_of_a_refresh: false }
+        Self { bundles, run, why_behind: None }
     }
 
     pub fn reason(&self, history: &History) -> String {
         let run = &history.get(self.run).run;
         match history.undoer(self.run) {
             Some(by) => format!("run `{}` has not undone the rows of `{run}` there", by.run),
-            None if self.is_of_a_refresh => {
-                "a refresh has not replaced the older rows there".into()
-            }
+            None if let Some(reason) = self.why_behind => reason.into(),
             None => format!("run `{run}` has not replaced the older rows there"),
         }
     }
@@ -50,7 +49,9 @@ impl Leftover {
         let (blocks, run) = (list_ranges(self.bundles.ranges()), &history.get(self.run).run);
         let hint = match history.undoer(self.run) {
             Some(_) => format!("roll `{run}` back again, or run a function over those `--blocks`"),
-            None if self.is_of_a_refresh => format!("finish it with `rebundle refresh {name}`"),
+            None if self.why_behind.is_some() => {
+                format!("finish it with `rebundle refresh {name}`")
+            }
             None => format!(
                 "finish it with `rebundle resume {run}` or a new run over those `--blocks`, or undo \
                  it with `rebundle rollback {run}`"
@@ -108,23 +109,70 @@ pub(crate) fn leftovers(
         found.push(Leftover::new(writer.seq, bases.bundles(&bundles, is_mixed)));
     }
     if bases.by_run().keys().any(|it| can_move_rows(history.recipe(*it))) {
-        found.extend(of_refreshes(applied::of(records, history, bases)?));
+        found.extend(behind(applied::of(records, history, bases)?));
     }
     found.retain(|it| !it.bundles.is_empty());
     Ok(found)
 }
 
-/// Where a function that can move rows has read other input than in its last remake.
-fn of_refreshes(mut applied: Vec<Applied>) -> Vec<Leftover> {
+/// Where a function that can move rows has read other input than in its last remake, or earlier
+/// input than in another run.
+fn behind(mut applied: Vec<Applied>) -> Vec<Leftover> {
     applied.retain(|it| can_move_rows(&it.recipe));
-    let read =
-        |it: &Applied| it.recipe.whole.iter().map(|it| (it.id, it.marks.clone())).collect_vec();
+    let read = |it: &Applied| read_whole(&it.recipe);
+    let function = |it: &Applied| {
+        (it.recipe.digest.clone(), it.recipe.whole.iter().map(|it| it.id).collect_vec())
+    };
     let remade = applied.iter().filter(|it| it.remake.is_some());
     let last: BTreeMap<_, _> = remade.map(|it| (it.run, read(it))).collect();
-    applied.retain(|it| last.get(&it.run).is_some_and(|last| *last != read(it)));
-    let leftover =
-        |it: Applied| Leftover { is_of_a_refresh: true, ..Leftover::new(it.run, it.bundles) };
-    applied.into_iter().map(leftover).collect()
+    let versions = |it: &&Applied| it.recipe.whole.iter().map(|it| it.version).collect_vec();
+    let in_order = applied.iter().sorted_by_cached_key(versions);
+    let latest: BTreeMap<_, _> = in_order.map(|it| (function(it), (it.run, read(it)))).collect();
+    let leftover = |it: &Applied| {
+        let (run, its) = &latest[&function(it)];
+        let reason = if last.get(&it.run).is_some_and(|last| *last != read(it)) {
+            "a refresh has not replaced the older rows there"
+        } else if *run != it.run && *its != read(it) {
+            "the source had changed when its other blocks were made, and rows can move between them"
+        } else {
+            return None;
+        };
+        Some(Leftover { why_behind: Some(reason), ..Leftover::new(it.run, it.bundles.clone()) })
+    };
+    applied.iter().filter_map(leftover).collect()
+}
+
+/// Refuses a run of `bundles` that would at once leave the table's others [`behind`].
+pub(crate) fn refuse_to_leave_behind(
+    records: &dyn Records,
+    table: &Table,
+    recipe: &Recipe,
+    bundles: &BundleSet,
+) -> Result<()> {
+    if !can_move_rows(recipe) {
+        return Ok(());
+    }
+    let history = History::load(records, table.id)?;
+    let others = summaries::every_bundle().difference(bundles);
+    let bases = history.bases_at(records, table, table.version, &others)?;
+    let mut left = applied::of(records, &history, &bases)?;
+    left.retain(|it| {
+        it.recipe.digest == recipe.digest && read_whole(&it.recipe) != read_whole(recipe)
+    });
+    let left = BundleSet::covering(left.iter().flat_map(|it| it.bundles.ranges()).copied());
+    if left.is_empty() {
+        return Ok(());
+    }
+    let (name, blocks) = (&table.name, list_ranges(left.ranges()));
+    Err(Problem::conflict(format!(
+        "the function's rows can move between bundles, and its input has changed since it made blocks \
+         {blocks} of `{name}`, so a run of other blocks alone could double or lose rows"
+    ))
+    .hint(format!("leave out `--blocks`, or `rebundle refresh {name}`")))
+}
+
+fn read_whole(recipe: &Recipe) -> Vec<(TableId, Marks)> {
+    recipe.whole.iter().map(|it| (it.id, it.marks.clone())).collect()
 }
 
 /// As a group or a window does: one bundle's input decides whether another gets a row.

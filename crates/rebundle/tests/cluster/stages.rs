@@ -123,6 +123,8 @@ fn stages_read_all_of_a_source_whatever_blocks_they_write() {
     let both = LATEST
         .replace("numbers", "(select block_number, n from numbers union all select * from t)");
     run(&cluster, &both, "--into down --skip-gaps").exits(2).says("ends at block 1000");
+    let joined = "select sum(t.n) as n from numbers join t using (block_number)";
+    run(&cluster, joined, "--into down").exits(2).says("ends at block 1000");
     cluster.ok("run double.sql --into t --blocks 2k:");
     ["", "--blocks :1k"].iter().for_each(|it| refuse(it, "lacks blocks 1000:2000"));
     cluster.ok("run double.sql --into t");
@@ -147,6 +149,18 @@ fn an_unfinished_rerun_of_the_same_groups_leaves_its_table_half_rewritten() {
     run(&cluster, "select * from t", "--into down")
         .exits(2)
         .says("half rewritten in blocks 1000:2000");
+}
+
+#[test]
+fn a_run_of_some_blocks_cannot_double_the_rows_that_have_moved() {
+    let cluster = with_numbers("", 3);
+    run(&cluster, LATEST, "--into t --blocks :1k").exits(0);
+    run(&cluster, LATEST, "--into t --blocks 1k:").exits(0);
+    run(&cluster, "select * from t", "--into down").exits(0);
+    cluster.import_numbers("numbers", 0..4);
+    run(&cluster, LATEST, "--into t --blocks 3k:").exits(2).says("could double or lose rows");
+    cluster.ok("refresh down");
+    assert_eq!(cluster.numbers("down"), numbers(0..4, |n| n)[15..]);
 }
 
 #[test]

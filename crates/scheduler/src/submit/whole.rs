@@ -45,6 +45,7 @@ pub fn divide(
 }
 
 /// Refuses a table that has a hole, or ends before what the `sources` have of the `bundles` to write.
+/// A whole table has none, and needs all that they have.
 pub fn input(
     pin: &TablePin,
     listing: &Listing,
@@ -53,7 +54,10 @@ pub fn input(
 ) -> Result<WholeInput, Problem> {
     let (name, blocks, written) = (&pin.name, listing.coverage().blocks, BlockSet::from(bundles));
     let end_of = |blocks: &BlockSet| blocks.hull().map_or(0, |it| it.end);
-    let ends = sources.iter().map(|it| end_of(&it.coverage().known.intersection(&written)));
+    let ends = sources.iter().map(|it| match it.coverage().known {
+        known if bundles.is_empty() => end_of(&known),
+        known => end_of(&known.intersection(&written)),
+    });
     let (end, needed) = (end_of(&blocks), ends.max().unwrap_or(0));
     if !blocks.gaps().is_empty() {
         return Err(Problem::invalid(format!(
@@ -62,6 +66,15 @@ pub fn input(
             list_ranges(blocks.gaps().ranges())
         ))
         .hint("import the missing files, or run its function over those `--blocks`"));
+    } else if end < needed && !pin.is_lookup() && bundles.is_empty() {
+        return Err(Problem::invalid(format!(
+            "the function reads `{name}` whole, and that ends at block {end}, while another of its \
+             sources goes on to {needed}"
+        ))
+        .hint(format!(
+            "bring `{name}` up to date first. Or join them into a table with blocks and total that; \
+             or total each by itself, and combine those tables"
+        )));
     } else if end < needed && !pin.is_lookup() {
         let covered = end - end % rebundle_model::BUNDLE_BLOCKS;
         return Err(Problem::invalid(format!(
