@@ -6,6 +6,7 @@ rows that tie on the key could differ.
 
 from random import Random
 
+from across import FIRST_ACROSS_SEED, Across
 from borrowed import FIRST_BORROWED_SEED, Borrowed
 from forms import FIRST_WIDE_SEED, INT
 from merged_keys import FIRST_KEY_SEED, MergedKeys
@@ -54,6 +55,8 @@ LIMITS = ["LIMIT 1", "LIMIT 2", "LIMIT 2 OFFSET 1"]
 
 def generate(seed: int, number: int) -> Relation:
     rng = Random(f"query {seed} {number}")
+    if seed >= FIRST_ACROSS_SEED and rng.random() < 0.35:
+        return Across(rng).whole()
     if seed >= FIRST_KEY_SEED and rng.random() < 0.25:
         return MergedKeys(rng).whole()
     if seed >= FIRST_BORROWED_SEED and rng.random() < 0.3:

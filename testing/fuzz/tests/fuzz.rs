@@ -50,6 +50,13 @@ fn what_is_borrowed_from_duckdb_gives_its_answers() {
     assert!(right && report.contains("0 wrong of 400 queries"), "{report}");
 }
 
+#[test]
+fn groups_and_windows_across_bundles_are_duckdbs() {
+    let (right, report) = fuzz("--seed 100000 --queries 400 --per-seed 100 --by-commands 2");
+    assert!(right && report.contains("0 wrong of 400 queries"), "{report}");
+    assert!(report.contains(" stages\n"), "{report}");
+}
+
 /// `query` names a seed and a number that `scripts/fuzz --without PATCH` has printed. A change to the
 /// generator may call for new ones.
 fn is_found_only_without(patch: &str, query: &str) {
