@@ -79,6 +79,7 @@ def by_duckdb(query: str, source: Path, out: Path, cores: set[int]) -> Seconds:
     os.sched_setaffinity(0, cores)
     config = {"threads": len(cores), "preserve_insertion_order": False}
     with duckdb.connect(config=dict(config)) as duck:
+        duck.sql("SET enable_progress_bar = false")
         duck.sql(f"CREATE VIEW transfers AS FROM '{source}/*.parquet'")
         began, cpu = time.monotonic(), time.process_time()
         duck.sql(query).to_parquet(str(out), compression="zstd")
@@ -94,7 +95,7 @@ def by_cluster(ours: cluster.Cluster, function: Path, wanted: Path) -> Seconds:
     ours.discard(function.stem)
     with duckdb.connect(config={"threads": 4}) as duck:
         digests = [
-            duck.sql(f"SELECT count(*), sum(hash(t)) FROM '{files}' t").fetchone()
+            duck.sql(f"SELECT count(*), sum(hash(t)) FROM '{files}' t").fetchall()
             for files in (out / "**/*.parquet", wanted)
         ]
     if digests[0] != digests[1]:

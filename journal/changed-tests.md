@@ -95,6 +95,13 @@ No one else has read these changes. [The oracle's page](oracle.md#after-values-w
 | `known_issue_a_fix_may_filter_by_joining_a_whole_export` | Its export had the other's counts, which now passes. It has other counts |
 | The harness of `erasure/` | Its tables have the columns that its flows name. Its files have no values, and count as changed unless a test says otherwise |
 
+## Totals across bundles
+
+| Test | Change |
+|---|---|
+| `a_total_across_blocks_needs_the_flag...` | It expected a refusal without `--per-bundle`. It now expects the one total, and is `a_total_is_of_each_bundle_only_with_the_flag...` |
+| The judge of generated queries | The cluster may accept in stages what the driver runs with `--per-bundle`. Its rows must then be those of the whole tables |
+
 ## Still on the clock
 
 - Most cluster tests give a sample 3 s. Three more that assert its rows now give it two minutes.

@@ -307,3 +307,35 @@ fn what_cannot_be_cut_is_refused_with_the_way_on() {
         assert!(problem.hint.as_ref().is_some_and(|it| it.contains(remedy)), "{problem:?}");
     }
 }
+
+#[test]
+fn bytes_of_unclear_order_are_noticed_though_no_slot_read_both_kinds() {
+    let mut chain = Chain::new(300);
+    for outputs in [
+        "max(data) a",
+        "max(data) a, min(data) b",
+        "max_by(id, data) a",
+        "max(data) OVER (ORDER BY block_number) a, min(data) OVER (ORDER BY block_number) b",
+    ] {
+        let one_kind_in_a_bundle = "(block_number < 1000) = (encode(data, 'hex') < '8')";
+        let plan =
+            chain.submit(&format!("SELECT {outputs} FROM logs WHERE {one_kind_in_a_bundle}"));
+        let (mut made, mut endings) = (Vec::new(), Vec::new());
+        for _ in &plan.stages {
+            let attempts = [0, 1].map(|bundle| {
+                chain.slot.send(ToSlot::Forget(plan.run.clone()));
+                chain.slot.send(ToSlot::Plan(Arc::new(plan.clone())));
+                chain.task(&plan, &made, BundleId(bundle).blocks())
+            });
+            made.push(
+                attempts
+                    .iter()
+                    .flat_map(|it| &it.results)
+                    .flat_map(|it| it.files.clone())
+                    .collect(),
+            );
+            endings.extend(attempts.map(|it| it.ending));
+        }
+        assert!(format!("{endings:?}").contains("is unclear"), "{outputs}: {endings:?}");
+    }
+}

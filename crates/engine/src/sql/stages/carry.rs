@@ -21,6 +21,7 @@ use datafusion::logical_expr::{
 use itertools::Itertools;
 
 use super::cutter::{Cutter, Fragment, Spread};
+use super::guards::has_guard;
 use super::windows::{filter, with_windows};
 use super::{column, columns, named_as, project};
 
@@ -78,7 +79,7 @@ impl Rule {
                 return near(offset(start)?, offset(end)?)
                     .filter(|_| *units == WindowFrameUnits::Rows);
             }
-            _ if params.distinct => return None,
+            _ if params.distinct || params.args.iter().any(has_guard) => return None,
             "count" | "sum" => Fold::Sum,
             "avg" if *ty == DataType::Float64 => Fold::Mean,
             "min" | "bool_and" if !ty.is_nested() => Fold::Least,

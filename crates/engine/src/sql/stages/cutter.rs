@@ -13,6 +13,7 @@ use itertools::Itertools;
 use rebundle_model::table::TablePin;
 
 use super::exchange::StagePlan;
+use super::guards::with_own_guards;
 use super::windows::Ranks;
 use super::{column, position};
 use crate::sql::cross_bundle::{is_own_block, prove};
@@ -183,7 +184,7 @@ impl<'a> Cutter<'a> {
             return Ok(Fragment::new(plan.clone(), Spread::Everywhere));
         }
         stacker::maybe_grow(256 << 10, 2 << 20, || {
-            let node = self.with_subqueries(plan)?;
+            let node = with_own_guards(self.with_subqueries(plan)?)?;
             self.node(&node, used)
         })
     }

@@ -16,6 +16,7 @@ use datafusion::logical_expr::{
 use itertools::Itertools;
 
 use super::cutter::{Cutter, Fragment};
+use super::guards::has_guard;
 use super::phase::{Gives, Phase};
 use super::{column, columns, named_as};
 
@@ -181,6 +182,9 @@ impl Cutter<'_> {
 /// The call, if its states are small and can be merged in any order.
 fn mergeable(expr: &Expr) -> Option<AggregateFunction> {
     let Expr::AggregateFunction(mut call) = expr.clone().unalias_nested().data else { return None };
+    if has_guard(expr) {
+        return None;
+    }
     let name = call.func.name();
     if CHOOSING.contains(&name) {
         return (!call.params.distinct).then_some(call);

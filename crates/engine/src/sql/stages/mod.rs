@@ -12,6 +12,7 @@ mod cutter;
 mod exchange;
 mod function;
 mod groups;
+mod guards;
 mod joins;
 mod phase;
 mod placing;
