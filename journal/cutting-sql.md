@@ -26,6 +26,11 @@ go back. With one key, a test counts under 20 of 6,000 rows that travel. The fir
 
 It costs five stages, and most when keys are rare, as nearly every row is then at an edge. For `row_number() <= k`, each piece sends only its own first rows.
 
+## Speed
+
+The aim was to beat DuckDB, and [it was missed](../docs/performance.md#groups-and-windows-across-bundles). On ten million rows, runs take 1.2 to 2.7 times its wall time, and 0.9 to 1.6 times its CPU
+time. Ten times the rows took at most 9.6 times the CPU time. Nothing has been profiled or tuned. A window's first pass does not yet use the operators that work in memory.
+
 ## What was wrong
 
 The guard against ordering untyped bytes knows only what its own slot has met. With the top bit clear in one bundle and set in another, `max(data)` finished
