@@ -35,12 +35,15 @@ pub fn of_run(
             );
             continue;
         }
-        let held = summaries::at(records, &source, version, bundles)?;
+        // A table without blocks has one bundle, which is made from all.
+        let has_blocks = !source.pin().is_lookup();
+        let own = if has_blocks { bundles } else { &summaries::every_bundle() };
+        let held = summaries::at(records, &source, version, own)?;
         let changers = held.iter().into_group_map_by(|it| it.maker());
         for (maker, its) in summaries::by_maker(&held) {
             let behind = Provenance::of_run(records, maker)?;
             if id == target { &mut all.kept } else { &mut all.read }.inherit(&behind, &its);
-            all.whole.extend(&behind.whole, &its);
+            all.whole.extend(&behind.whole, if has_blocks { &its } else { bundles });
             all.spanned.extend(&behind.spanned, &summaries::every_bundle());
             // A table that the run reads itself comes with its own rows.
             let unread =

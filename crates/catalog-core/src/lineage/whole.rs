@@ -28,7 +28,7 @@ pub(crate) fn add_imports(
     bundles: &BundleSet,
     imports: &mut Imports,
 ) -> Result<()> {
-    for pin in pins.iter().filter(|it| !it.is_lookup()) {
+    for pin in pins {
         let behind = provenance::of_run(records, &[(pin.id, pin.version)], pin.id, bundles)?;
         imports.extend(&behind.kept, bundles);
         imports.extend(&behind.whole, bundles);

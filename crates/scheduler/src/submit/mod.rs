@@ -343,7 +343,8 @@ impl Submitter {
         if !is_whole_table {
             let relevant = target.filter(|_| bundles::needs_target(&request.blocks, &sources));
             held = self.targets.coverage(relevant).await?;
-            tables = (pins, &described.whole);
+            // Stages read every source whole.
+            tables = (pins, if read.is_some() { &all } else { &described.whole });
         }
         let mut chains = self.targets.check_chains(request, tables, wanted.clone(), None).await?;
         let held = rebundle_model::Coverage::without(&held, &chains.retracted);
@@ -388,10 +389,7 @@ impl Submitter {
             self.targets.shortfalls(target, pins, wanted.clone(), flow).await?;
         let chosen = choose(&shortfalls)?;
         if chains.depends_on_plan() {
-            chains = self
-                .targets
-                .check_chains(request, (pins, &described.whole), wanted, Some(&checked))
-                .await?;
+            chains = self.targets.check_chains(request, tables, wanted, Some(&checked)).await?;
         }
         if let Some(refusal) = chains.overwrite {
             return Err(refusal);

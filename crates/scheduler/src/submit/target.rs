@@ -82,11 +82,7 @@ impl Targets {
         let digest = checked.map(|it| super::digest(request, it));
         let question = ChainQuestion {
             reads,
-            whole: whole
-                .iter()
-                .filter(|it| !it.is_lookup())
-                .map(|it| (it.id, it.version))
-                .collect(),
+            whole: whole.iter().map(|it| (it.id, it.version)).collect(),
             allow_other_chain: request.allow_other_chain,
             flow,
             digest,

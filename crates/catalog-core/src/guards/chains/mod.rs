@@ -13,6 +13,7 @@ mod input;
 mod orphans;
 mod overwrites;
 mod rows;
+mod spanned;
 mod succession;
 mod whole;
 
@@ -30,6 +31,7 @@ use self::compare::Tally;
 pub use self::continuity::refuse_broken_links;
 use self::input::Input;
 use self::overwrites::Update;
+use self::whole::Whole;
 use crate::lineage::givers::{Givers, Planned};
 use crate::lineage::{coverage, provenance};
 use crate::state::provenance::{Imports, Provenance};
@@ -58,6 +60,8 @@ struct Source {
     inputs: Vec<Input>,
     /// Behind the tables that were read whole to make it.
     whole: Vec<Input>,
+    /// Those again, also in the blocks that it does not have.
+    spanned: Vec<Input>,
     supplanted: BTreeSet<TableId>,
 }
 
@@ -138,8 +142,12 @@ impl<'a> Check<'a> {
         for (at, own) in sources.iter().enumerate().filter(is_judged).filter(|_| !allow_other_chain)
         {
             let read = sources.iter().enumerate().filter(|it| it.0 != at).collect();
-            let update =
-                Update { read, intact: Vec::new(), flow: flow.as_ref().map(|it| (it, at)) };
+            let update = Update {
+                read,
+                whole: &whole.spanned,
+                intact: Vec::new(),
+                flow: flow.as_ref().map(|it| (it, at)),
+            };
             if let Some(cause) = self.update(own, &update, bundles)? {
                 supplanted.push(own.table.id);
                 if target.is_some_and(|it| it.id == own.table.id) {
@@ -188,8 +196,13 @@ impl<'a> Check<'a> {
         };
         self.replace(old, (&sources, &new), &every_bundle(), &BundleSet::default())?
             .map_err(refusal)?;
-        self.replace_whole(old, (&sources, &[]), &every_bundle(), &mut Clearance::default())?
-            .map_err(refusal)?;
+        self.replace_whole(
+            old,
+            (&sources, &Whole::default()),
+            &every_bundle(),
+            &mut Clearance::default(),
+        )?
+        .map_err(refusal)?;
         self.refuse_other_blends(old, (&sources[0].inputs, &new), &every_bundle())
     }
 
@@ -198,7 +211,8 @@ impl<'a> Check<'a> {
         let behind = provenance::of_run(self.records, &[(id, version)], id, &every_bundle())?;
         let inputs = self.load(&table.name, &behind.kept)?;
         let whole = self.load(&table.name, &behind.whole)?;
-        Ok(Source { table, version, inputs, whole, supplanted: behind.supplanted })
+        let spanned = self.load(&table.name, &behind.spanned)?;
+        Ok(Source { table, version, inputs, whole, spanned, supplanted: behind.supplanted })
     }
 
     fn load(&mut self, table: &TableName, imports: &Imports) -> Result<Vec<Input>> {
@@ -283,7 +297,12 @@ impl<'a> Check<'a> {
         if cause.is_none() && sources.iter().any(is_staged) {
             let intact = inputs_of(sources.iter().filter(|it| !is_staged(it)));
             let own = self.source((target.id, target.version))?;
-            let update = Update { read: sources.iter().enumerate().collect(), intact, flow: None };
+            let update = Update {
+                read: sources.iter().enumerate().collect(),
+                whole: &[],
+                intact,
+                flow: None,
+            };
             cause = self.update(&own, &update, &bundles)?;
         }
         if cause.is_none() {
@@ -306,9 +325,10 @@ pub(crate) fn refuse_if_outdated(
     bundles: &BundleSet,
 ) -> Result<()> {
     let cleared = BTreeSet::from_iter(&cleared.censuses);
-    let own = BTreeSet::from_iter(whole::censuses(&behind.whole));
+    let own = BTreeSet::from_iter(spanned::censuses(&behind.spanned));
     let is_new = |census| !cleared.contains(&census) && !own.contains(&census);
-    if whole::censuses(&whole::read_for(records, target, bundles)?).any(is_new) {
+    let made = spanned::read_for(records, target, bundles)?;
+    if made.iter().flat_map(|it| spanned::censuses(&it.0)).any(is_new) {
         return Err(Problem::outdated(&target.name));
     }
     let inputs = |imports| Input::all(records, &target.name, imports);

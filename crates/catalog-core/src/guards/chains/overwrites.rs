@@ -19,6 +19,8 @@ use crate::lineage::givers::{Givers, Groups};
 pub(super) struct Update<'a> {
     /// Each with its place among the run's sources.
     pub read: Vec<(usize, &'a Source)>,
+    /// Behind the tables that it reads whole.
+    pub whole: &'a [Input],
     /// The inputs that it also reads unchanged. It may overwrite their rows.
     pub intact: Vec<Input>,
     /// With the table's own place. Without it, any input may overwrite any column.
@@ -33,6 +35,9 @@ impl Check<'_> {
         update: &Update,
         bundles: &BundleSet,
     ) -> Result<Option<String>> {
+        if let Some(cause) = self.update_from_whole(own, update, bundles)? {
+            return Ok(Some(cause));
+        }
         let read = inputs_of(update.read.iter().map(|it| it.1));
         if read.is_empty() {
             return Ok(None);

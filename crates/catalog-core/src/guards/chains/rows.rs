@@ -133,6 +133,6 @@ impl Check<'_> {
     }
 }
 
-fn all_members(inputs: &[Input], groups: &Groups) -> Vec<Input> {
+pub(super) fn all_members(inputs: &[Input], groups: &Groups) -> Vec<Input> {
     groups.iter().flat_map(|it| members(inputs, it)).collect()
 }

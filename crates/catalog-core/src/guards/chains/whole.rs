@@ -7,13 +7,22 @@ use rebundle_model::chains::{ChainQuestion, Clearance};
 use rebundle_model::{BundleSet, Problem, list_ranges};
 
 use super::input::Input;
-use super::{Check, Source, inputs_of, makers, occupants};
+use super::{Check, Source, inputs_of, makers, occupants, spanned};
 use crate::state::keys;
 use crate::state::provenance::Imports;
 use crate::state::records::Table;
 use crate::state::store::Typed;
 use crate::state::summaries::every_bundle;
 use crate::{Records, Result};
+
+/// The inputs behind the tables that a run reads whole.
+#[derive(Default)]
+pub(super) struct Whole {
+    /// In each block, those that show the tables' own chain and fork there.
+    inputs: Vec<Input>,
+    /// All that any of their rows rests on.
+    pub spanned: Vec<Input>,
+}
 
 impl Source {
     pub(super) fn all_inputs(&self) -> Vec<Input> {
@@ -22,13 +31,12 @@ impl Source {
 }
 
 impl Check<'_> {
-    /// The inputs behind the tables that the run reads whole. Any bundle may need any of their rows, so
-    /// a fork in any block is a refusal, and no gap.
+    /// Any bundle may need any of their rows, so a fork in any block is a refusal, and no gap.
     pub(super) fn read_whole(
         &mut self,
         question: &ChainQuestion,
         sources: &[Source],
-    ) -> Result<Vec<Input>> {
+    ) -> Result<Whole> {
         let whole: Vec<_> = question.whole.iter().map(|it| self.source(*it)).try_collect()?;
         for (at, one) in whole.iter().enumerate() {
             // A table that is read in both ways has no quarrel with itself.
@@ -46,25 +54,31 @@ impl Check<'_> {
                 }
             }
         }
-        Ok(whole.iter().flat_map(Source::all_inputs).collect())
+        let spanned =
+            whole.iter().flat_map(|it| it.inputs.iter().chain(&it.spanned)).cloned().collect();
+        Ok(Whole { inputs: whole.iter().flat_map(Source::all_inputs).collect(), spanned })
     }
 
     /// As [`Self::replace`], with what was and would be read `whole` among the inputs.
     pub(super) fn replace_whole(
         &mut self,
         target: &Table,
-        (sources, whole): (&[Source], &[Input]),
+        (sources, whole): (&[Source], &Whole),
         bundles: &BundleSet,
         cleared: &mut Clearance,
     ) -> Result<std::result::Result<(), String>> {
         // A table without blocks has one bundle, which is made from all.
         let bundles = &if target.pin().is_lookup() { every_bundle() } else { bundles.clone() };
+        let made = spanned::read_for(self.records, target, bundles)?;
+        let censuses = made.iter().flat_map(|it| spanned::censuses(&it.0));
+        cleared.censuses = censuses.chain(take(&mut cleared.censuses)).sorted().dedup().collect();
+        if let Some(cause) = self.replace_spanned(target, (sources, &whole.spanned), &made)? {
+            return Ok(Err(cause));
+        }
         let imports = read_for(self.records, target, bundles)?;
-        cleared.censuses =
-            censuses(&imports).chain(take(&mut cleared.censuses)).sorted().dedup().collect();
         // No record says which columns they gave, so an update may overwrite them all.
         let others = sources.iter().filter(|it| it.table.id != target.id);
-        let whole = others.flat_map(|it| &it.whole).chain(whole).cloned().collect_vec();
+        let whole = others.flat_map(|it| &it.whole).chain(&whole.inputs).cloned().collect_vec();
         let was_whole = self.load(&target.name, &imports)?;
         if whole.is_empty() && was_whole.is_empty() {
             return Ok(Ok(()));
@@ -88,11 +102,7 @@ impl Check<'_> {
 }
 
 /// The imports that were read whole for a target's rows in these `bundles`, or are being.
-pub(super) fn read_for(
-    records: &dyn Records,
-    target: &Table,
-    bundles: &BundleSet,
-) -> Result<Imports> {
+fn read_for(records: &dyn Records, target: &Table, bundles: &BundleSet) -> Result<Imports> {
     let makers = makers(records, target, bundles)?;
     let behind = records.find_many(makers.iter().map(|it| keys::provenance(&it.0)))?;
     let (mut imports, has_blocks) = (Imports::default(), !target.pin().is_lookup());
@@ -101,8 +111,4 @@ pub(super) fn read_for(
         imports.extend(&behind.unwrap_or_default().whole, if has_blocks { own } else { &all });
     }
     Ok(imports)
-}
-
-pub(super) fn censuses(imports: &Imports) -> impl Iterator<Item = u64> {
-    imports.iter().flat_map(|it| it.3.iter()).map(|(_, stamp)| stamp.census.0)
 }

@@ -2,7 +2,7 @@
 
 use rebundle_testkit::Cluster;
 
-use super::{BYTES, HEX, MAIN, OTHER, REORGED, import, rows};
+use super::{BYTES, HEX, MAIN, N, OTHER, REORGED, import, import_logs, rows, runs};
 
 /// Writes `NAME.sql`, which gives each block of `logs` the `n` that `pools` has 2,999 blocks less it.
 fn mirror(cluster: &Cluster, name: &str, (logs, pools): (&str, &str)) {
@@ -88,4 +88,118 @@ fn a_table_without_blocks_keeps_its_chain_too() {
         cluster.run(command).exits(2).says("another chain");
     }
     cluster.ok("run base.sql --into top --allow-other-chain");
+}
+
+fn refuses(cluster: &Cluster, cause: &str, commands: &[&str]) {
+    for command in commands {
+        cluster.run(command).exits(2).says(cause).says("--allow-other-chain");
+    }
+}
+
+#[test]
+fn a_total_keeps_its_fork_wherever_its_row_lies() {
+    for block in ["", "min(block_number) as block_number,"] {
+        let cluster = Cluster::start("");
+        import(&cluster, "logs", MAIN, BYTES);
+        cluster.ok("run logs.sql --into early");
+        cluster.write("old.sql", format!("select {block} max(n) as n from early"));
+        cluster.write("new.sql", format!("select {block} max(n) as n from logs"));
+        cluster.write("copy.sql", "select * from staged");
+        cluster.ok("run old.sql --into staged");
+        cluster.ok("run copy.sql --into top");
+
+        import(&cluster, "logs", REORGED, BYTES);
+        cluster.ok("run new.sql --into top");
+        let part = if block.is_empty() { "" } else { " --blocks :1k" };
+        let rerun = format!("run old.sql --into top{part}");
+        let commands = [&rerun, "run copy.sql --into top", "publish staged --as top"];
+        refuses(&cluster, "earlier fork", &commands);
+        cluster.ok("run new.sql --into staged");
+        cluster.ok("publish staged --as top");
+    }
+}
+
+#[test]
+fn a_table_without_blocks_passes_its_chain_and_fork_on() {
+    let cluster = Cluster::start("");
+    for (name, chain) in [("logs", MAIN), ("base", OTHER)] {
+        import(&cluster, name, chain, HEX);
+        cluster.write("f.sql", format!("select n % 2 as k, max(n) as n from {name} group by 1"));
+        cluster.ok(&format!("run f.sql --into top_{name}"));
+        let join = format!("select block_number, t.n from logs l join top_{name} t on k = l.n % 2");
+        cluster.write(&format!("with_{name}.sql"), join);
+    }
+    cluster.ok("run with_logs.sql --into swaps");
+    cluster.write("copy.sql", "select * from top_base");
+    let commands = ["run copy.sql --into top_logs", "run with_base.sql --into swaps"];
+    refuses(&cluster, "another chain", &commands);
+    import(&cluster, "logs", REORGED, HEX);
+    cluster.run("run with_logs.sql --into fresh").exits(2).says("different forks");
+}
+
+#[test]
+fn a_total_of_two_chains_keeps_both() {
+    let cluster = Cluster::start("");
+    import(&cluster, "logs", MAIN, HEX);
+    import(&cluster, "base", OTHER, HEX);
+    let both = "(select n from logs union all select n from base)";
+    cluster.write("both.sql", format!("select max(n) as n from {both}"));
+    cluster.write("one.sql", "select max(n) as n from logs");
+    cluster.ok("run one.sql --into top");
+    cluster.ok("run both.sql --into top");
+    cluster.ok("run both.sql --into top");
+    refuses(&cluster, "another chain", &["run one.sql --into top"]);
+    cluster.ok("run one.sql --into top --allow-other-chain");
+}
+
+#[test]
+fn another_chain_that_is_read_whole_may_add_columns_and_overwrites_none() {
+    let cluster = Cluster::start("");
+    import(&cluster, "logs", MAIN, HEX);
+    import(&cluster, "base", OTHER, HEX);
+    cluster.ok("run logs.sql --into swaps");
+    let top = |name| format!("(select n % 2 as k, max(n) as n from {name} group by 1)");
+    let update = |columns: &str, side: &str| {
+        let from = format!("swaps s left join {side} t on k = s.n % 2");
+        cluster.write("f.sql", format!("select block_number, {columns} from {from}"));
+    };
+    cluster.write("top.sql", top("base"));
+    cluster.ok("run top.sql --into tops");
+    for side in [&top("base"), "tops"] {
+        update("coalesce(t.n, s.n) as n", side);
+        cluster.ok("run f.sql --into staged");
+        refuses(
+            &cluster,
+            "another chain",
+            &["run f.sql --into swaps", "publish staged --as swaps"],
+        );
+    }
+    assert_eq!(cluster.numbers("swaps"), rows(0..3000, MAIN));
+    update("coalesce(t.n, s.n) as n", &top("logs"));
+    cluster.ok("run f.sql --into swaps");
+    update("s.n, t.n as far", "tops");
+    cluster.ok("run f.sql --into swaps --evolve-schema");
+}
+
+#[test]
+fn a_total_keeps_its_chain_though_the_other_has_none_of_its_blocks() {
+    let cluster = Cluster::start("");
+    import_logs(&cluster, "ethereum", 0..1000, &[("chain_id", |_, _| 1), N]);
+    import_logs(&cluster, "base", 5000..6000, &[("chain_id", |_, _| 8453), N]);
+    runs(&cluster, "select sum(n) as n from ethereum", "total");
+    cluster.write("base.sql", "select sum(n) as n from base");
+    refuses(&cluster, "another chain", &["run base.sql --into total"]);
+}
+
+#[test]
+#[should_panic(expected = "exit code 0")]
+fn known_issue_a_total_of_two_chains_does_not_change_sides() {
+    let cluster = Cluster::start("");
+    import(&cluster, "logs", MAIN, HEX);
+    import(&cluster, "base", OTHER, HEX);
+    let top =
+        |a, b| format!("select max(a.n) as n from {a} a left join {b} b using (block_number)");
+    runs(&cluster, &top("logs", "base"), "top");
+    cluster.write("flip.sql", top("base", "logs"));
+    refuses(&cluster, "another chain", &["run flip.sql --into top"]);
 }
