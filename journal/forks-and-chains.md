@@ -126,3 +126,15 @@ A table from before a reorg replaced corrected rows, since to the guard that loo
 The second decides where it can, and the third elsewhere. Hashes are compared only where the new input is the earlier one or is out of date, so a rerun still reads none. A reorg can also take a sparse source's row and change no other hash, so a block that the present version no longer has counts as orphaned.
 
 The order is of whole bundles. If an abandoned import of the old fork is appended to in the forked bundle, it becomes the later one. So does an old export that is imported last.
+
+## Rows that rest on every block
+
+Hashes were compared only in the bundles that a run writes. So a total in bundle 0 gave way to one from before a reorg in
+bundle 1, and a table without blocks passed on no chain at all. Now the imports that were read whole (`Provenance::spanned`) are
+compared in all blocks, for each run whose rows would be replaced.
+
+The gaps between two sources still use the record by bundle (`Provenance::whole`). With the wider one, an old bundle that had read
+a table whole before a reorg would make a gap at the tip, which no option lifts. That was reasoned, and not built.
+
+Plans are not traced through whole tables. So an update may overwrite from one only if it is of the rows' own chain, and the flip of
+a join between two chains that are both read whole goes unseen.
