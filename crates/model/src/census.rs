@@ -13,7 +13,7 @@ use serde_with::{DeserializeFromStr, SerializeDisplay};
 use utoipa::ToSchema;
 
 use crate::flow::Flow;
-use crate::table::TableVersion;
+use crate::table::{TablePin, TableVersion};
 use crate::{BUNDLE_BLOCKS, BlockSet, BundleId, BundleSet, TableId, TableName, list_ranges};
 
 const BLOCKS: usize = BUNDLE_BLOCKS as usize;
@@ -204,6 +204,8 @@ pub struct LateCount {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ShortfallQuestion {
     pub reads: Reads,
+    /// The tables that it would read whole.
+    pub whole: Vec<TablePin>,
     pub flow: Flow,
 }
 

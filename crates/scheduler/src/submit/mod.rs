@@ -386,7 +386,7 @@ impl Submitter {
         let flow = Flow::or_unknown(checked.flow.as_ref(), &checked.columns, pins.len());
         let target = target.filter(|_| !is_whole_table);
         let Forecast { shortfalls, watched } =
-            self.targets.shortfalls(target, pins, wanted.clone(), flow).await?;
+            self.targets.shortfalls(target, (pins, &described.whole), wanted.clone(), flow).await?;
         let chosen = choose(&shortfalls)?;
         if chains.depends_on_plan() {
             chains = self.targets.check_chains(request, tables, wanted, Some(&checked)).await?;

@@ -56,13 +56,14 @@ impl Targets {
     pub async fn shortfalls(
         &self,
         target: Option<&TablePin>,
-        sources: &[TablePin],
+        (sources, whole): (&[TablePin], &[TablePin]),
         bundles: BundleSet,
         flow: Flow,
     ) -> Result<Forecast, Problem> {
         let Some(target) = target else { return Ok(Forecast::default()) };
         let sources = sources.iter().map(|it| (it.id, it.version)).collect();
-        let question = ShortfallQuestion { reads: Reads { sources, bundles }, flow };
+        let question =
+            ShortfallQuestion { reads: Reads { sources, bundles }, whole: whole.into(), flow };
         self.catalogs.shortfalls(&target.name, &question, &self.token).await
     }
 

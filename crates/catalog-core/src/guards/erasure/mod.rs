@@ -23,6 +23,7 @@ pub use self::output::Comparison;
 use self::rule::{Finding, Replacement};
 pub(crate) use self::swaps::{Objection, Swaps};
 use crate::lineage::provenance;
+use crate::lineage::whole::add_spanned;
 use crate::state::censuses::Trust;
 use crate::state::keys::{self, Key};
 use crate::state::provenance::{Holes, Provenance, Reading};
@@ -52,11 +53,12 @@ pub struct Findings {
 /// For a run into `target`.
 pub fn of_submit(
     records: &dyn Records,
-    ShortfallQuestion { reads: Reads { sources, bundles }, flow }: &ShortfallQuestion,
+    ShortfallQuestion { reads: Reads { sources, bundles }, whole, flow }: &ShortfallQuestion,
     target: &Table,
 ) -> Result<Findings> {
     let mut new = provenance::of_run(records, sources, target.id, bundles)?;
     new.roles = provenance::roles(records, sources, flow, &target.block_column, bundles)?;
+    add_spanned(records, whole, &mut new.spanned)?;
     let is_update = sources.iter().any(|(id, _)| *id == target.id);
     examine(records, target, &new, is_update, None)
 }
@@ -112,7 +114,8 @@ fn examine(
         .iter()
         .filter(|_| has_several)
         .map(|(.., stamps)| stamps.bundles().difference(&stamps.with_trust(Trust::Vouched)));
-    let open = kept.fold(new.unvouched(), |all, it| all.union(&it));
+    let beside_whole = new.imports().filter(|_| !new.spanned.is_empty()).map(|it| it.3.bundles());
+    let open = kept.chain(beside_whole).fold(new.unvouched(), |all, it| all.union(&it));
     let mut held = summaries::at(records, target, target.version, &open)?;
     held.retain(|it| it.rows > 0);
     let (mut found, mut short) = (Findings::default(), BTreeMap::<_, Vec<_>>::new());
@@ -185,6 +188,13 @@ fn judge(
                 |it: &&Reading| keys::block_hashes(it.import, it.stamp.census, replacement.bundle);
             finding = replacement.judge(&found, &records.find_many(needs.iter().map(key))?);
         }
+        match &mut finding {
+            Finding::DependsOnOutput(watches) => watches.extend(replacement.whole.clone()),
+            Finding::Safe if !replacement.whole.is_empty() => {
+                finding = Finding::DependsOnOutput(replacement.whole.clone());
+            }
+            Finding::Safe | Finding::Short(_) => {}
+        }
         Ok((replacement.bundle, finding))
     });
     each.collect()
@@ -251,6 +261,7 @@ impl Behind {
             has_same_root: new.root(bundle) == Some(old.root(bundle).unwrap_or(changed_by)),
             casts: [old, new].map(|it| it.roles.at(bundle).unwrap_or(&NOBODY)),
             rivalries: Vec::new(),
+            whole: whole::watches(old, new, bundle),
         };
         it.rivalries = it.rivalries_of(it.casts[1]);
         let mut moved = new.kept.at(bundle);

@@ -41,6 +41,8 @@ pub struct Replacement<'a> {
     pub casts: [&'a Cast; 2],
     /// As if no import stood for another.
     pub rivalries: Vec<Rivalry>,
+    /// For the imports behind what is [read whole](super::whole).
+    pub whole: Vec<Watch>,
 }
 
 #[derive(Debug, PartialEq, Eq)]

@@ -1,5 +1,5 @@
 //! The rule for imports behind a table that is read whole. Each row rests on all of their bundles, so
-//! one that is short in any refuses the whole run. Only counts are compared.
+//! one that is short in any refuses the whole run. One that succeeds none may take nothing from the output.
 
 use std::iter::zip;
 
@@ -8,6 +8,8 @@ use rebundle_model::census::{Census, Shortfall, Sign};
 use rebundle_model::{BlockSet, BundleId, BundleSet, TableId};
 
 use super::BUNDLES_PER_READ;
+use super::output::Watch;
+use super::rivals::Stake;
 use crate::state::censuses::{Stamps, Trust};
 use crate::state::provenance::{Imports, Provenance};
 use crate::state::records::Table;
@@ -40,8 +42,41 @@ pub(crate) fn shortfall(
     Ok(None)
 }
 
+/// For a `bundle` with this `old` provenance, if the `new` one reads one more import whole. No role says
+/// what that feeds, so all is at stake.
+pub(super) fn watches(old: &Provenance, new: &Provenance, bundle: BundleId) -> Vec<Watch> {
+    let known = [&old.spanned, &old.read, &old.kept, &new.read];
+    let added =
+        new.spanned.iter().filter(|it| !known.iter().any(|all| has(all, it.0))).collect_vec();
+    let gone = old.spanned.iter().filter(|it| !has(&new.spanned, it.0)).count();
+    let doubted = added.iter().find(|it| !is_vouched(it.3)).filter(|_| added.len() > gone);
+    let Some(((_, import, ..), (_, former, ..))) = doubted.zip(old.imports().next()) else {
+        return Vec::new();
+    };
+    let roles = old.roles.at(bundle).into_iter().flat_map(|it| it.values());
+    let columns = roles.flat_map(|it| it.columns.keys()).unique().map(|column| {
+        let stake =
+            Stake::Values { column: column.clone(), heirs: vec![column.clone()], is_exact: false };
+        (stake, Sign::OtherValues { former: former.clone(), column: column.clone() })
+    });
+    let watch = |(stake, sign)| Watch {
+        stake,
+        shortfall: Shortfall { import: (*import).clone(), sign, blocks: bundle.blocks().into() },
+    };
+    columns.chain([(Stake::Rows, Sign::LessOutput)]).map(watch).collect()
+}
+
+/// It may begin and end inside a bundle.
+fn is_vouched(stamps: &Stamps) -> bool {
+    let vouched = stamps.with_trust(Trust::Vouched);
+    !vouched.is_empty()
+        && stamps.bundles().difference(&vouched).iter().all(|bundle| {
+            let beside = [bundle.0.wrapping_sub(1), bundle.0 + 1];
+            bundle.0 == 0 || beside.into_iter().any(|it| stamps.at(BundleId(it)).is_none())
+        })
+}
+
 fn between(records: &dyn Records, old: &Imports, new: &Imports) -> Result<Option<Shortfall>> {
-    let has = |all: &Imports, id| all.iter().any(|it| it.0 == id);
     for (id, name, _, was) in old.iter() {
         let stays = has(new, id);
         let heirs = new.iter().filter(|it| if stays { it.0 == id } else { !has(old, it.0) });
@@ -88,6 +123,10 @@ fn censuses(
         .iter()
         .map(|it| stamps.at(*it).and_then(|_| found.next()?).unwrap_or_default())
         .collect())
+}
+
+fn has(all: &Imports, import: TableId) -> bool {
+    all.iter().any(|it| it.0 == import)
 }
 
 fn covers(bundle: BundleId, new: &Census, old: &Census) -> bool {

@@ -194,7 +194,12 @@ impl Harness {
         let sources: Vec<_> =
             sources.iter().map(|it| self.table(it)).map(|it| (it.id, it.version)).collect();
         let reads = Reads { sources, bundles: ALL.bundles().collect() };
-        erasure::of_submit(&self.state, &ShortfallQuestion { reads, flow }, &target).unwrap()
+        erasure::of_submit(
+            &self.state,
+            &ShortfallQuestion { reads, whole: Vec::new(), flow },
+            &target,
+        )
+        .unwrap()
     }
 
     #[track_caller]

@@ -96,7 +96,7 @@ impl Cluster {
             }
             let versions = pins.iter().map(|it| (it.id, it.version)).collect_vec();
             let reads = Reads { sources: versions, bundles: bundles::wanted(&request, &sources)? };
-            let question = ShortfallQuestion { reads, flow: flow.clone() };
+            let question = ShortfallQuestion { reads, whole: Vec::new(), flow: flow.clone() };
             found = erasure::of_submit(records, &question, &target)?;
         }
         let chosen = bundles::choose(&request, &sources, &held, &found.shortfalls, &[])?;

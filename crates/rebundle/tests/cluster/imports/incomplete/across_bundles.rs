@@ -43,3 +43,32 @@ fn a_total_under_one_block_does_not_fall_by_a_short_bundle_elsewhere() {
     cluster.run("run f.sql --into t").exits(2).says("blocks 2000:3000");
     assert!(cluster.numbers("t") == before);
 }
+
+#[test]
+fn a_new_import_that_is_read_whole_may_add_a_column_and_takes_nothing_away() {
+    let cluster = with_a_short_export();
+    runs(&cluster, &format!("{COPY} logs"), "t");
+    let filter = format!("{COPY} t where n in (select n from short)");
+    let joined =
+        |columns| format!("select t.block_number, {columns} from t left join short s on s.n = t.n");
+    for sql in [&filter, &joined("coalesce(s.n, 0) as n")] {
+        spares(&cluster, sql, "t", 1, "blocks 2000:3000");
+        runs(&cluster, sql, "draft");
+        cluster.run("publish draft --as t").exits(2).says("blocks 2000:3000");
+        cluster.ok("drop draft");
+    }
+    runs(&cluster, &joined("t.n, s.log_index"), "wider");
+    runs(&cluster, &format!("{COPY} logs"), "u");
+    cluster.ok("publish wider --as u");
+    cluster.ok("import short short --blocks 0:3500");
+    runs(&cluster, &filter, "t");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_fuller_export_may_raise_totals() {
+    let cluster = decoded();
+    import(&cluster, "fuller", &logs(0..3000, 6), "");
+    cluster.write("f.sql", format!("{TOTAL} fuller group by 1"));
+    assert!(cluster.run("run f.sql --into totals").code == 0, "known issue");
+}
