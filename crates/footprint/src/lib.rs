@@ -3,6 +3,8 @@
 //! A resident size costs microseconds to read, but a fork shows its parent's pages as its own. The
 //! exact share costs a walk of the page tables. So page faults bound what is still shared, and the
 //! exact share is read only if the resident sizes are over the limit.
+//!
+//! Page tables count too. No resident size has them, and reading a sparse mapping makes any number.
 
 use std::collections::HashMap;
 use std::fs::File;
@@ -14,7 +16,7 @@ use procfs::process::{Process, Stat, StatFlags, StatM};
 
 /// A huge page takes one fault, and so may hide copies of up to a template's size. This bounds how long.
 const TRUSTED_FOR: Duration = Duration::from_secs(2);
-/// More than any of the files that are read holds.
+/// More than the files that are read usually hold.
 const FILE_BYTES: usize = 2048;
 
 #[derive(Default)]
@@ -66,7 +68,7 @@ impl Footprint {
         resident.min(self.read(slot, descendants).0).saturating_sub(repeated)
     }
 
-    /// The sum of the resident sizes, and the descendants that are alive.
+    /// The sum of the resident sizes and page tables, and the descendants that are alive.
     fn read(&mut self, slot: &Process, descendants: &[&Process]) -> (u64, Vec<Member>) {
         let is_listed = |pid| pid == slot.pid || descendants.iter().any(|it| it.pid == pid);
         self.files.retain(|(pid, _), _| is_listed(*pid));
@@ -75,7 +77,17 @@ impl Footprint {
         let anonymous: u64 = members.iter().map(|it| it.anonymous).sum();
         // Interpreters map the same libraries, so only the one that maps most is charged for them.
         let mapped = members.iter().map(|it| it.mapped).max().unwrap_or(0);
-        (own * procfs::page_size() + anonymous + mapped, members)
+        let tables: u64 =
+            descendants.iter().chain([&slot]).filter_map(|it| self.page_tables(it)).sum();
+        (own * procfs::page_size() + anonymous + mapped + tables, members)
+    }
+
+    /// Only one line is parsed, since a process can give itself a name that is not text.
+    fn page_tables(&mut self, process: &Process) -> Option<u64> {
+        let status = self.text(process, "status".to_owned())?;
+        let status = String::from_utf8_lossy(&status);
+        let kib = status.split_once("\nVmPTE:")?.1.split_whitespace().next()?;
+        Some(kib.parse::<u64>().ok()? << 10)
     }
 
     fn member(&mut self, process: &Process) -> Option<Member> {
@@ -105,7 +117,11 @@ impl Footprint {
         // One that fails is dropped, since its number may come to mean another process.
         let file = self.files.remove(&key).or_else(|| process.open_relative(&key.1).ok())?;
         let mut text = vec![0; FILE_BYTES];
-        let length = file.read_at(&mut text, 0).ok()?;
+        let mut length = file.read_at(&mut text, 0).ok()?;
+        while length == text.len() {
+            text.resize(2 * length, 0);
+            length = file.read_at(&mut text, 0).ok()?;
+        }
         text.truncate(length);
         self.files.insert(key, file);
         Some(text)

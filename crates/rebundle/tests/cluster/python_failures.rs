@@ -76,6 +76,15 @@ fn hoarding_memory_once_the_first_thread_has_ended() {
     fails_alone(hoard, "--task-timeout 30s", &["more than its slot's 512.0 MiB of memory"]);
 }
 
+/// Each byte that it reads takes a page table, and no resident page.
+#[test]
+fn hoarding_page_tables() {
+    let hoard = "import mmap
+        zeros = mmap.mmap(-1, 300 << 30, mmap.MAP_PRIVATE, mmap.PROT_READ)
+        zeros.madvise(mmap.MADV_NOHUGEPAGE); zeros[::2 << 20]; time.sleep(1000)";
+    fails_alone(hoard, "--task-timeout 30s", &["more than its slot's 512.0 MiB of memory"]);
+}
+
 #[test]
 fn starting_thread_after_thread() {
     let start = "threading.Thread(target=time.sleep, args=[1000]).start()";
