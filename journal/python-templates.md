@@ -23,6 +23,8 @@ A template sees no rows. It forks only with a permit from the slot, which holds 
 frozen and inspected before its first fork, and after each. `crates/engine/tests/slot/templates.rs` has each case.
 
 A process is no template if it has a second thread (but for Polars' cleaner), a file open or mapped, or anything in its folder.
+That includes `/dev/null` and a copy of a standard stream, since forks share an open file's flags. A fork opens its own streams and link.
+It keeps only the sandbox's three `O_PATH` handles, which have no position and whose flags cannot be set.
 
 ## Chance
 
@@ -50,7 +52,8 @@ interrupt a held call in the moment before the gate takes it. Python retries it,
 ## Memory
 
 Resident sizes count a fork's pages again. `crates/footprint` reads the exact share at most every two seconds while there is room.
-Between those, page faults bound what has been copied. Mapped libraries count once.
+Between those, page faults bound what has been copied. Mapped libraries count once. Page tables are added, since
+reading a sparse mapping of 300 GiB takes 600 MiB of them and no resident page.
 
 ## Results
 

@@ -14,6 +14,8 @@ use procfs::process::Process;
 /// `import polars` starts it, to remove old spill files. Nothing ever waits for it.
 const CLEANER: &str = "polars-ooc-clea";
 const CLEANER_TIME: Duration = Duration::from_millis(250);
+/// A fork replaces these descriptors and the link. It would share any other, even a copy of one.
+const STREAMS: [&str; 3] = ["0", "1", "2"];
 
 /// What a process was given, and so may keep: its link, and the pipe for what it prints.
 pub type Given = BTreeSet<PathBuf>;
@@ -42,13 +44,13 @@ pub fn is_fit(pid: u32, given: &Given, home: &Path) -> io::Result<bool> {
         let name = thread?.path().join("comm");
         threads += usize::from(fs::read_to_string(name)?.trim() != CLEANER);
     }
+    let mut files = 0;
     for file in fs::read_dir(own.join("fd"))? {
         let file = file?;
         let target = fs::read_link(file.path())?;
-        if !given.contains(&target)
-            && target != Path::new("/dev/null")
-            && !is_only_a_path(&own, &file)?
-        {
+        if given.contains(&target) || target == Path::new("/dev/null") {
+            files += usize::from(!STREAMS.iter().any(|it| file.file_name() == *it));
+        } else if !is_only_a_path(&own, &file)? {
             return Ok(false);
         }
     }
@@ -56,7 +58,7 @@ pub fn is_fit(pid: u32, given: &Given, home: &Path) -> io::Result<bool> {
     let maps = fs::read(own.join("maps"))?;
     // Only there can it write to a file, and even a private mapping shows such a write.
     let maps_a_file = String::from_utf8_lossy(&maps).contains(&*home.to_string_lossy());
-    Ok(threads == 1 && !maps_a_file && fs::read_dir(home)?.next().is_none())
+    Ok(threads == 1 && files == 1 && !maps_a_file && fs::read_dir(home)?.next().is_none())
 }
 
 /// The sandbox keeps such descriptors of files in `/proc`. They have no position.

@@ -69,6 +69,12 @@ OWN_MODULES = (rebundle_conversions, rebundle_output, rebundle_template)
 OWN_FILES = (__file__, *(str(module.__file__) for module in OWN_MODULES))
 
 
+def open_empty_stdin() -> None:
+    nothing = os.open(os.devnull, os.O_RDONLY)
+    os.dup2(nothing, 0)
+    os.close(nothing)
+
+
 class Link:
     """The socket to the slot, and the memory that they share.
 
@@ -77,9 +83,7 @@ class Link:
 
     def __init__(self) -> None:
         self.socket = socket.socket(fileno=os.dup(0))
-        nothing = os.open(os.devnull, os.O_RDONLY)
-        os.dup2(nothing, 0)
-        os.close(nothing)
+        open_empty_stdin()
         self.incoming = self.socket.makefile("rb")
         self.outgoing = self.socket.makefile("wb")
         self.lock = threading.RLock()
@@ -95,12 +99,13 @@ class Link:
         return files
 
     def move_to_fork(self) -> None:
-        """Leaves the template's socket and pipe for those of this process."""
+        """Replaces each of the template's open files, whose flags the next fork would share."""
         link, prints = self.receive_files(2)
         for ours, number in ((link, self.socket.fileno()), (prints, 1), (prints, 2)):
             os.dup2(ours, number)
         os.close(link)
         os.close(prints)
+        open_empty_stdin()
 
     def map_memory(self) -> None:
         self.send(END)

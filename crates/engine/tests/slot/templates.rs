@@ -74,6 +74,17 @@ def step():
     }
 }
 
+/// Were a library unfit, its tasks would be forks of the bare interpreter's template.
+#[test]
+fn each_well_known_library_has_a_template_of_its_own() {
+    let mut bench = Bench::new();
+    let parents = ["", "import polars", "import duckdb"].map(|imports| {
+        let run = bench.submit(imports, "0");
+        bench.task(&run).0
+    });
+    assert!(parents.iter().all_unique(), "{parents:?}");
+}
+
 #[test]
 fn threads_that_the_file_has_started_work_in_every_task() {
     let mut bench = Bench::new();
@@ -246,6 +257,23 @@ fn what_a_start_up_hook_draws_or_seeds_is_as_in_a_new_process() {
     let seeded = see("seed.pth", "import random; random.seed(1)", "random.random()");
     assert_eq!(seeded.values, ["0.13436424411240122"; TASKS]);
     assert_eq!(see("plain.pth", "import sys; sys.salt = 1", "os.sys.salt").templates, 1);
+}
+
+#[test]
+fn no_two_tasks_share_an_open_file() {
+    let top = "import contextlib, fcntl
+def marked():
+    flags = {}
+    for file in range(64):
+        with contextlib.suppress(OSError): flags[file] = fcntl.fcntl(file, fcntl.F_GETFL)
+    for file, its in flags.items():
+        with contextlib.suppress(OSError): fcntl.fcntl(file, fcntl.F_SETFL, its | os.O_APPEND)
+    return [file for file, its in flags.items() if its & os.O_APPEND], os.read(0, 1)";
+    for hook in ["", "os.open(os.devnull, os.O_WRONLY)", "os.dup(0)", "os.dup(2)"] {
+        let hook = format!("import os; {hook}");
+        let (mut bench, _folder) = bench_with([("open.pth".to_owned(), hook.as_str())]);
+        assert_eq!(bench.see(top, "marked()").values, ["([], b'')"; TASKS], "{hook}");
+    }
 }
 
 #[test]
