@@ -16,6 +16,7 @@ use rebundle_model::{BundleId, BundleSet, JobId, Problem, RunId, RunSeq, TableId
 
 use crate::lineage::history::History;
 use crate::state::marks::Input;
+use crate::state::provenance::Provenance;
 use crate::state::records::{Held, Run, Table, TableKind};
 use crate::state::remakes::{LastRemakes, Remade, Remake, Terms};
 use crate::state::store::Typed;
@@ -193,21 +194,43 @@ fn behind(recipe: &Recipe, remake: &Remake, bundles: &BundleSet) -> BundleSet {
 /// Keeps users' runs from taking a refreshed bundle back to earlier input. It compares each pair of a
 /// run and a remake once for all the commits of a request.
 #[derive(Default)]
-pub(crate) struct Setbacks(RefCell<BTreeMap<(RunSeq, RunSeq), (Recipe, Remake)>>);
+pub(crate) struct Setbacks {
+    pairs: RefCell<BTreeMap<(RunSeq, RunSeq), (Recipe, Remake)>>,
+    /// Where each run's input has been retracted since it was pinned.
+    retracted: RefCell<BTreeMap<RunSeq, BundleSet>>,
+}
 
 impl Setbacks {
     pub fn objection(
         &self,
         records: &dyn Records,
-        run: &Run,
+        (id, run): (&RunId, &Run),
         held: Option<&Held>,
     ) -> Result<Option<Outcome>> {
+        if let Some(Held { job, content: None, .. }) = held {
+            let mut known = self.retracted.borrow_mut();
+            if let Entry::Vacant(place) = known.entry(run.opened.seq) {
+                place.insert(
+                    crate::retracted::behind(
+                        records,
+                        &Provenance::of_run(records, id)?,
+                        &run.bundles,
+                    )?
+                    .bundles(),
+                );
+            }
+            let reason = "the table has given up these blocks, and this run's input of them has been retracted; \
+                          close it, and run the function again";
+            return Ok(known[&run.opened.seq]
+                .contains(job.bundle)
+                .then(|| Outcome::Conflicted { reason: reason.into() }));
+        }
         let content = held.and_then(|it| it.content.as_ref());
         let Some((content, remade)) = content.and_then(|it| Some((it, it.remade.as_ref()?))) else {
             return Ok(None);
         };
         let (table, seq, job) = (run.opened.table, run.opened.seq, content.made_by());
-        let mut known = self.0.borrow_mut();
+        let mut known = self.pairs.borrow_mut();
         let (recipe, remake) = match known.entry((seq, remade.by)) {
             Entry::Occupied(known) => known.into_mut(),
             Entry::Vacant(place) => match records.require(&keys::writer(table, seq))?.act {

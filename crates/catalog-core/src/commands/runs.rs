@@ -159,6 +159,9 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
             let origin =
                 redo.map(|it| redo::origin(txn, it, request, existing.as_ref(), is_update));
             let redo_of = origin.transpose()?.flatten();
+            let is_at_tip = coverage::ends_with(txn, sources, &request.bundles)?;
+            let ended = existing.as_ref().filter(|_| is_at_tip);
+            let gone = ended.map(|it| crate::retracted::gone_after(txn, it, &request.bundles));
             let recipe = Recipe {
                 digest: request.digest.clone(),
                 is_update,
@@ -169,7 +172,8 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
                 is_repair: false,
                 meaning: *meaning,
                 asked: mandate.as_deref().and_then(Mandate::ask).cloned(),
-                is_at_tip: coverage::ends_with(txn, sources, &request.bundles)?,
+                is_at_tip,
+                gone: gone.transpose()?.unwrap_or_default(),
                 builds_on: remake::read_by(txn, sources, existing.as_ref(), &request.bundles)?,
             };
             let table = match existing {

@@ -110,7 +110,7 @@ fn standing<'a>(records: &dyn Records, history: &'a History) -> Result<Vec<Stand
 fn stake_claims(runs: &mut [Standing], asked: &BundleSet) {
     let (mut older, mut so_far) = (Vec::new(), BundleSet::default());
     for run in runs.iter() {
-        older.push(so_far.clone());
+        older.push(so_far.difference(&run.recipe.gone));
         so_far = so_far.union(&run.wrote);
     }
     let mut overwritten = BundleSet::default();
@@ -138,6 +138,9 @@ fn at_the_end(runs: &[Standing]) -> (Vec<(usize, u64)>, u64) {
     for (place, Standing { writer, recipe, .. }) in runs.iter().enumerate() {
         let ranges = writer.bundles.ranges();
         let (first, last) = (ranges[0].start, ranges[ranges.len() - 1].end);
+        if recipe.gone.ranges().first().is_some_and(|it| it.start == last && it.end >= end) {
+            end = end.min(last);
+        }
         if last >= end && (place == 0 || first <= end || recipe.is_at_tip) {
             reaching.retain(|_| last == end);
             reaching.push((place, first.max(end)));

@@ -4,6 +4,7 @@ use rebundle_model::table::TableVersion;
 use rebundle_model::{BlockRange, BlockSet, BundleSet, TableId};
 
 use crate::lineage::coverage;
+use crate::lineage::recipes::onwards;
 use crate::state::provenance::Provenance;
 use crate::state::records::Table;
 use crate::state::retractions::Retractions;
@@ -37,6 +38,22 @@ pub fn beyond(
         start = start.min(blocks.hull().map_or(0, |it| it.end));
     }
     among(records, table.id, &BlockRange { start, end: u64::MAX }.into())
+}
+
+/// The bundles after these that a target has had, and of which it has no block but retracted ones.
+pub(crate) fn gone_after(
+    records: &dyn Records,
+    table: &Table,
+    bundles: &BundleSet,
+) -> Result<BundleSet> {
+    let later = onwards(bundles.ranges().last().map_or(0, |it| it.end));
+    let had =
+        BundleSet::covering(summaries::held(records, table.id, &later)?.iter().map(|it| it.blocks));
+    if had.is_empty() {
+        return Ok(had);
+    }
+    let has = coverage::of(records, table)?.blocks.intersection(&(&had).into());
+    Ok(had.difference(&has.difference(&among(records, table.id, &has)?).bundles()))
 }
 
 /// In these `bundles` of a run with this provenance.

@@ -58,6 +58,9 @@ pub struct Recipe {
     /// Its last bundle was the last that one of its sources had.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_at_tip: bool,
+    /// The later bundles that its table had lost by then, or had only from retracted blocks.
+    #[serde(default, skip_serializing_if = "BundleSet::is_empty")]
+    pub gone: BundleSet,
     /// For an update, the remakes whose rows it read.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub builds_on: Vec<Remade>,

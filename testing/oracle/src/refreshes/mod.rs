@@ -178,7 +178,10 @@ impl Game<'_> {
                     self.count(!all.is_empty(), "a restart during a refresh");
                 }
                 self.owners.clear();
+                // An undo needs no worker, so it can end before the refresh's tasks do.
+                self.product.pause_worker(matches!(how.meanwhile[..], [Step::Rollback { .. }]));
                 how.meanwhile.iter().for_each(|step| self.command(step));
+                self.product.pause_worker(false);
                 if how.is_cancelled {
                     all.iter_mut().for_each(|it| it.0.cancel());
                 }
@@ -193,6 +196,8 @@ impl Game<'_> {
 
     /// Returns whether the refresh goes on.
     fn round(&mut self, refresh: &mut Refresh, began_with: &Imports, tasks: Option<usize>) -> bool {
+        let was_stale =
+            self.model.names.contains_key(&Name::S).then(|| self.product.stale(Name::S));
         let before = self.tables.clone();
         for (run, pass) in self.product.round(refresh, tasks) {
             self.count(pass.steps.len() > 1, "updates replayed");
@@ -214,6 +219,14 @@ impl Game<'_> {
             } else if self.owners.get(&key) != Some(&recipe) {
                 self.owners.remove(&key);
             }
+        }
+        // The next round would mend it, but until then a user's command would be undone.
+        if let Some(was_stale) = was_stale.filter(|_| *began_with == self.imports) {
+            let mut fresh = (0..BUNDLES).filter(|&it| {
+                !was_stale.contains(&it) || before[&Name::S][it] != self.tables[&Name::S][it]
+            });
+            let is_kept = fresh.all(|it| self.is_right(began_with, Name::S, it));
+            assert!(is_kept, "a refresh has given s other rows than its recipe's");
         }
         self.check_stale();
         let status = refresh.status();

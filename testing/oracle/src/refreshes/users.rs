@@ -20,7 +20,7 @@ pub enum Move {
     Refresh(Refreshing),
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Refreshing {
     /// None for all that is downstream of the imports.
     pub table: Option<Name>,
@@ -59,6 +59,14 @@ pub fn moves(seed: u64) -> Vec<Move> {
     let mut steps = users.append(1000);
     steps.extend(TARGETS.map(|into| users.run(into, false, RunOptions::default())));
     let mut moves = Vec::from_iter(steps.into_iter().map(Move::Command));
+    if seed % 5 == 1 {
+        // Chance seldom undoes the very run that a refresh is carrying into new bundles.
+        let steps = [vec![users.run(Name::S, false, RunOptions::default())], users.append(1000)];
+        moves.extend(steps.concat().into_iter().map(Move::Command));
+        let of = RunNo(users.runs.len() - 1);
+        let meanwhile = vec![Step::Rollback { id: users.id(Name::S), of }];
+        moves.push(Move::Refresh(Refreshing { meanwhile, ..Refreshing::default() }));
+    }
     for _ in 0..MOVES {
         match users.rng.random_ratio(2, 5) {
             true => moves.push(Move::Refresh(users.refresh())),

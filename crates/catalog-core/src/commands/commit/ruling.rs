@@ -120,7 +120,7 @@ impl CommitTxn<'_, '_> {
                 if let Some(terms) = &run.remakes {
                     content.iter_mut().for_each(|it| it.remade = Some(terms.remade.clone()));
                 } else if let Some(outcome) =
-                    self.setbacks.objection(self.txn, run, held.as_ref())?
+                    self.setbacks.objection(self.txn, (&job.run, run), held.as_ref())?
                 {
                     return Ok(Ruling::Refuse(outcome));
                 }

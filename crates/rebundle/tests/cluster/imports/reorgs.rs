@@ -61,7 +61,7 @@ fn an_append_does_not_continue_an_orphaned_block() {
         write(&cluster, "blocks", tip..tip + 1, &[REORGED, NEW_PARENT]);
         let cause = format!("block {tip} does not follow block {}", tip - 1);
         for command in ["blocks blocks --append", "blocks blocks --replace", "fresh blocks"] {
-            cluster.run(&format!("import {command}")).exits(2).says(&cause).says("--replace");
+            cluster.run(&format!("import {command}")).exits(2).says(&cause).says("--from-block");
         }
         write(&cluster, "blocks", 0..tip, &[REORGED, NEW_PARENT]);
         cluster.ok("import blocks blocks --replace");

@@ -85,3 +85,68 @@ fn a_rewritten_days_file_replaces_only_the_fork_though_nothing_vouches_for_its_f
     cluster.ok(DAILY);
     assert_eq!(cluster.numbers("b"), [chain, rows(3180..4100, 1, 1)].concat());
 }
+
+/// Gives it the function `fix.sql`, and a folder with no files.
+fn with_a_fix() -> Cluster {
+    let cluster = two_levels("logs/logs__0_to_3199.parquet", true);
+    std::fs::create_dir(cluster.path("none")).unwrap();
+    cluster.write("fix.sql", "select block_number, n + 2 as n from logs");
+    cluster
+}
+
+#[test]
+fn a_run_over_all_that_a_retraction_has_left_claims_the_blocks_to_come() {
+    let cluster = with_a_fix();
+    cluster.ok("import logs none --from-block 2900");
+    cluster.ok("run fix.sql --into a");
+    cluster.ok(DAILY);
+    cluster.write("update.sql", "select block_number, n + 3 as n from b");
+    cluster.ok("run update.sql --into b");
+    write(&cluster, "logs/logs__2900_to_4099.parquet", &rows(2900..4100, 1, 1), true);
+    cluster.ok("import logs logs --append");
+    cluster.ok(DAILY);
+    assert_eq!(cluster.numbers("b"), [rows(0..2900, 1, 5), rows(2900..4100, 1, 6)].concat());
+}
+
+#[test]
+fn a_resumed_run_does_not_bring_back_a_bundle_that_a_refresh_has_removed() {
+    let cluster = with_a_fix();
+    cluster.with_workers_paused(|| {
+        cluster.ok("run fix.sql --into a --id fix --detach");
+        cluster.ok("cancel fix");
+    });
+    cluster.ok("import logs none --from-block 2900");
+    cluster.ok(DAILY);
+    cluster.ok("resume fix");
+    cluster.run("wait fix").exits(1).says("has been retracted");
+    assert_eq!(blocks(&cluster, "a"), "0:2900");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_refresh_follows_the_restore_of_an_append() {
+    let cluster = with_a_fix();
+    write(&cluster, "logs/logs__3200_to_4099.parquet", &rows(3200..4100, 1, 0), true);
+    for command in ["import logs logs --append", DAILY, "restore logs"] {
+        cluster.ok(command);
+    }
+    let code = cluster.run(DAILY).code;
+    for way_on in ["import logs logs --append", "import logs none --from-block 3200", DAILY] {
+        cluster.ok(way_on);
+    }
+    assert_eq!(blocks(&cluster, "b"), "0:3200");
+    assert_eq!(code, 0, "known issue");
+}
+
+#[test]
+#[should_panic(expected = "--allow-shrink")]
+fn known_issue_a_total_of_only_retracted_rows_may_shrink() {
+    let cluster = with_a_fix();
+    cluster.write(
+        "t.sql",
+        "select n % 7 as k, count(*) as n from a where block_number > 3100 group by 1",
+    );
+    for command in ["run t.sql --into t", "import logs none --from-block 3100", DAILY] {
+        cluster.ok(command);
+    }
+}

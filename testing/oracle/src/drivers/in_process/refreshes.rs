@@ -59,6 +59,10 @@ impl InProcess<'_> {
         starts
     }
 
+    pub fn pause_worker(&mut self, is_paused: bool) {
+        self.cluster.worker.is_paused = is_paused;
+    }
+
     pub fn restart(&mut self) {
         self.cluster.restart();
     }

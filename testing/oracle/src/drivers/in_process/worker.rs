@@ -28,6 +28,7 @@ pub struct Worker {
     pub functions: BTreeMap<String, Function>,
     /// After so many more tasks it stands still.
     pub tasks_left: Option<usize>,
+    pub is_paused: bool,
     plans: BTreeMap<RunId, Arc<RunPlan>>,
     attempts: VecDeque<(AttemptId, Task)>,
 }
@@ -61,7 +62,8 @@ impl Worker {
 
     /// Does the next task, if it may.
     pub fn work(&mut self, bucket: &mut Bucket) -> Vec<ToScheduler> {
-        let Some((attempt, task)) = self.attempts.pop_front_if(|_| self.tasks_left != Some(0))
+        let Some((attempt, task)) =
+            self.attempts.pop_front_if(|_| self.tasks_left != Some(0) && !self.is_paused)
         else {
             return Vec::new();
         };
