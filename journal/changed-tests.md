@@ -102,6 +102,11 @@ No one else has read these changes. [The oracle's page](oracle.md#after-values-w
 | `a_total_across_blocks_needs_the_flag...` | It expected a refusal without `--per-bundle`. It now expects the one total, and is `a_total_is_of_each_bundle_only_with_the_flag...` |
 | The judge of generated queries | The cluster may accept in stages what the driver runs with `--per-bundle`. Its rows must then be those of the whole tables |
 
+## With [refresh](refresh.md)
+
+- `an_append_does_not_continue_an_orphaned_block` expects `--from-block` in the hint, where it had `--replace`.
+- `mistakes_are_explained_without_a_cluster` has `stale` among the similar commands.
+
 ## Still on the clock
 
 - Most cluster tests give a sample 3 s. Three more that assert its rows now give it two minutes.

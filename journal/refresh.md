@@ -48,6 +48,12 @@ The [oracle](oracle.md) has histories of its own for refreshes, whose model know
 - An undo can leave bundles that no run claims. A refresh now removes them, as it does retracted ones.
 - An import beside a refresh made a guard refuse the refresh's older pin.
 
+Those histories have no reorgs, and a tester found two wrong answers there. After a retraction had emptied a bundle, a fix of all the rest made no claim, so
+new blocks got the old function. A run now records which bundles were gone when it opened. And a resumed run put a removed bundle back.
+
+The test of the commit rule's sabotage had passed by luck. The order of runs also protects any bundle that the user's command wrote, so the rule alone matters
+only in others, such as one that is not made yet. Some histories now set that up.
+
 The [simulator](simulator.md) has no refreshes, since its judge rests on the order of runs. The oracle kills every node in the middle of some.
 
 ## Speed
