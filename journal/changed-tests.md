@@ -70,7 +70,8 @@ Found by someone who wrote none of it, by reading. No fault test was removed or 
 | `large_tables`, `fairness` | The costliest bundle has 1,000 rows for 2, since light costs are rounded. The urgent run reads another table, since it would now share |
 
 The simulator's rule on acknowledgements had let any stored result in the other unit excuse one. A rival must now have reached the scheduler
-after the acknowledged task's lease. That holds within one unit too, where the first rule took any overlap. No one else has read this change.
+after the acknowledged task's lease. That holds within one unit too, where the first rule took any overlap. A second reader found it stricter for bundles.
+A partial's result is excused once no bundle of its run is at work. That is too wide: a bundle at work in a later generation counts as done.
 
 The two tests of the state's scans store random bytes in place of ones, since blocks are now compressed. Their limits are the same.
 
@@ -78,7 +79,8 @@ The test that finds twin subqueries without their patch has another query, as th
 
 A Python file now runs in each task. So the tests in `templates.rs` count the templates that tasks were forked from, where they counted
 loads, and the hook at a fork is in a package. The stand-in for an old DuckDB takes a real seed from the processor. The known issue of a small mapped
-file is now a cluster test, since the remedy is in the slot. No one else has read these changes.
+file is now a cluster test, since the remedy is in the slot. A second reader found that one count no longer showed that a library's imports
+are in a template. `each_well_known_library_has_a_template_of_its_own` now does, for Polars and DuckDB.
 
 `each_way_of_vouching_lets_a_smaller_export_take_over` lost its case of a range in a name. That case was a smaller export with a renamed
 column, which is the very loss that is now refused. For the same reason the oracle's `may_be_a_partition` no longer asks for equal columns.

@@ -7,3 +7,4 @@
 - **Fix:** The same. A successor that lacks a change also halts on its mark in the data bucket.
 - **Test:** `cut_off::every_acknowledged_write_outlasts_the_objects_that_were_half_kept`. It was not run without the fix.
 - **Cost:** A lost reply costs a flush.
+- **The script that showed it** looks for a column's name in the log, which is now compressed. It passes once it decompresses the blocks.

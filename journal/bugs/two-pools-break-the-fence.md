@@ -8,4 +8,4 @@
   manifest](quorum-error-passes-the-fence.md) before it answers.
 - **Test:** `cut_off::a_store_that_has_stopped_excluding_is_refused_before_the_takeover_writes`. It was not run without the fix.
 - **Cost:** 24 small PUTs in each takeover. A MinIO with several pools is refused.
-- **The script that showed it** imports with no worker, and now needs one.
+- **The script that showed it** imports with no worker, and now needs one. It must also decompress the log's blocks, and then passes.
