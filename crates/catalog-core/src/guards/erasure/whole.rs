@@ -5,6 +5,7 @@ use std::iter::zip;
 
 use itertools::Itertools;
 use rebundle_model::census::{Census, Shortfall, Sign};
+use rebundle_model::table::NO_BLOCK_COLUMN;
 use rebundle_model::{BlockSet, BundleId, BundleSet, TableId};
 
 use super::BUNDLES_PER_READ;
@@ -13,6 +14,7 @@ use super::rivals::Stake;
 use crate::state::censuses::{Stamps, Trust};
 use crate::state::provenance::{Imports, Provenance};
 use crate::state::records::Table;
+use crate::state::retractions::Retractions;
 use crate::state::store::Typed;
 use crate::state::{keys, summaries};
 use crate::{Records, Result};
@@ -35,22 +37,33 @@ pub(crate) fn shortfall(
     held.retain(|it| it.rows > 0);
     for maker in summaries::by_maker(&held).into_keys() {
         let old = Provenance::of_run(records, maker)?.spanned;
-        if let Some(found) = between(records, &old, &new.spanned)? {
+        if let Some(found) =
+            between(records, &old, &new.spanned, target.block_column != NO_BLOCK_COLUMN)?
+        {
             return Ok(Some(found));
         }
     }
     Ok(None)
 }
 
-/// For a `bundle` with this `old` provenance, if the `new` one reads one more import whole. No role says
+/// For a `bundle` with this `old` provenance, if the `new` one reads one import more or fewer whole. No role says
 /// what that feeds, so all is at stake.
 pub(super) fn watches(old: &Provenance, new: &Provenance, bundle: BundleId) -> Vec<Watch> {
     let known = [&old.spanned, &old.read, &old.kept, &new.read];
     let added =
         new.spanned.iter().filter(|it| !known.iter().any(|all| has(all, it.0))).collect_vec();
-    let gone = old.spanned.iter().filter(|it| !has(&new.spanned, it.0)).count();
-    let doubted = added.iter().find(|it| !is_vouched(it.3)).filter(|_| added.len() > gone);
-    let Some(((_, import, ..), (_, former, ..))) = doubted.zip(old.imports().next()) else {
+    let gone = old.spanned.iter().filter(|it| !has(&new.spanned, it.0)).collect_vec();
+    let dropped =
+        gone.iter().filter(|it| !has(&new.read, it.0) && !has(&new.kept, it.0)).collect_vec();
+    let pair = if dropped.len() > added.len() {
+        new.spanned.iter().find(|it| !is_vouched(it.3)).zip(Some(*dropped[0]))
+    } else {
+        let doubted = added.iter().find(|it| !is_vouched(it.3));
+        doubted.filter(|_| added.len() > gone.len()).copied().zip(old.imports().next())
+    };
+    // A table without blocks has no imports but those, and its rows cannot be compared by block.
+    let Some(((_, import, ..), (_, former, ..))) = pair.filter(|_| old.imports().next().is_some())
+    else {
         return Vec::new();
     };
     let roles = old.roles.at(bundle).into_iter().flat_map(|it| it.values());
@@ -76,31 +89,46 @@ fn is_vouched(stamps: &Stamps) -> bool {
         })
 }
 
-fn between(records: &dyn Records, old: &Imports, new: &Imports) -> Result<Option<Shortfall>> {
+fn between(
+    records: &dyn Records,
+    old: &Imports,
+    new: &Imports,
+    has_blocks: bool,
+) -> Result<Option<Shortfall>> {
     for (id, name, _, was) in old.iter() {
         let stays = has(new, id);
         let heirs = new.iter().filter(|it| if stays { it.0 == id } else { !has(old, it.0) });
         let (heirs, mut open) = (heirs.collect_vec(), was.bundles());
-        let Some(&(_, first, ..)) = heirs.first() else { continue };
+        let Some(&(_, first, ..)) = heirs.first() else {
+            // Without blocks, no comparison of the output can clear a dropped import.
+            match new.iter().find(|it| !has_blocks && !is_vouched(it.3)) {
+                Some((_, import, ..)) => {
+                    let blocks = was.iter().map(|it| it.0).collect();
+                    return Ok(Some(Shortfall {
+                        import: import.clone(),
+                        sign: Sign::InPlaceOf(name.clone()),
+                        blocks,
+                    }));
+                }
+                None => continue,
+            }
+        };
         for (.., is) in &heirs {
             let same = if stays { was.shared_with(is) } else { BundleSet::default() };
             open = open.difference(&same).difference(&is.with_trust(Trust::Vouched));
         }
-        // Its present version has lost rows only if its user has said so, as after a reorg.
-        let import = records.find(&keys::table(id))?.filter(|it| stays && it.retains(it.version));
-        if let Some(import) = import {
-            let present = Stamps::load(records, id, import.version)?;
-            open = open.intersection(&present.bundles());
-            open = heirs.iter().fold(open, |left, it| left.difference(&it.3.shared_with(&present)));
-        }
+        let retractions = Retractions::load(records, id)?;
         for bundles in open.iter().collect_vec().chunks(BUNDLES_PER_READ) {
             let now: Vec<_> =
                 heirs.iter().map(|it| censuses(records, it.0, it.3, bundles)).try_collect()?;
-            for (at, (bundle, had)) in
+            for (at, (bundle, mut had)) in
                 zip(bundles, censuses(records, id, was, bundles)?).enumerate()
             {
-                if !now.iter().any(|its| covers(*bundle, &its[at], &had)) {
-                    let sign = if stays { Sign::Outdated } else { Sign::InPlaceOf(name.clone()) };
+                if let Some(blocks) = retractions.since(*bundle, Some(&had)) {
+                    had.retract(*bundle, blocks.start);
+                }
+                if !now.iter().any(|its| covers(*bundle, &its[at], &had, stays)) {
+                    let sign = if stays { Sign::FewerRows } else { Sign::InPlaceOf(name.clone()) };
                     let blocks = BlockSet::from(bundle.blocks());
                     return Ok(Some(Shortfall { import: first.clone(), sign, blocks }));
                 }
@@ -129,7 +157,13 @@ fn has(all: &Imports, import: TableId) -> bool {
     all.iter().any(|it| it.0 == import)
 }
 
-fn covers(bundle: BundleId, new: &Census, old: &Census) -> bool {
-    zip(bundle.first_block().., zip(new.rows.unpack(), old.rows.unpack()))
-        .all(|(block, (has, had))| has >= had || new.vouching.covers_without_names(block, has))
+/// Names vouch only for a later version of the same import.
+fn covers(bundle: BundleId, new: &Census, old: &Census, is_same: bool) -> bool {
+    zip(bundle.first_block().., zip(new.rows.unpack(), old.rows.unpack())).all(
+        |(block, (has, had))| {
+            has >= had
+                || new.vouching.covers_without_names(block, has)
+                || is_same && new.vouching.covers(block, has)
+        },
+    )
 }

@@ -149,6 +149,7 @@ fn a_total_of_two_chains_keeps_both() {
     cluster.ok("run both.sql --into top");
     cluster.ok("run both.sql --into top");
     refuses(&cluster, "another chain", &["run one.sql --into top"]);
+    cluster.ok("import logs logs --blocks 0:3000");
     cluster.ok("run one.sql --into top --allow-other-chain");
 }
 

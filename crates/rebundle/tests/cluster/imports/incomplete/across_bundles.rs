@@ -72,3 +72,49 @@ fn known_issue_a_fuller_export_may_raise_totals() {
     cluster.write("f.sql", format!("{TOTAL} fuller group by 1"));
     assert!(cluster.run("run f.sql --into totals").code == 0, "known issue");
 }
+
+/// `t` has the rows of `logs` that `sides` has too. It must keep them through a `change`, and the run of
+/// the SQL that this returns.
+fn keeps_its_rows(sides: &str, change: fn(&Cluster) -> String) {
+    let cluster = with_a_short_export();
+    import(&cluster, "side", &whole(), "");
+    runs(&cluster, &format!("{COPY} logs where n in ({sides})"), "t");
+    cluster.write("f.sql", change(&cluster));
+    cluster.run("run f.sql --into t").says("may have a gap");
+    assert_eq!(cluster.numbers("t").len(), whole().len());
+}
+
+#[test]
+fn a_hole_from_a_replace_erases_nothing_where_its_import_is_read_whole() {
+    keeps_its_rows("select n from side", |cluster| {
+        import(cluster, "side", &without(HOLE), "--replace");
+        format!("{COPY} logs where n in (select n from side)")
+    });
+}
+
+#[test]
+fn one_of_two_imports_that_are_read_whole_is_not_left_out() {
+    keeps_its_rows("select n from side union all select n from short", |_| {
+        format!("{COPY} logs where n in (select n from short)")
+    });
+}
+
+#[test]
+fn totals_without_blocks_drop_no_arm_of_their_union() {
+    let cluster = with_a_short_export();
+    let totals = |from| format!("select log_index, count(*) as n from {from} group by 1");
+    runs(&cluster, &totals("(select * from logs union all select * from short)"), "t");
+    cluster.write("f.sql", totals("short"));
+    cluster.run("run f.sql --into t").exits(2).says("was made from `logs`");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_smaller_import_may_be_read_whole_if_the_rows_stay_the_same() {
+    let cluster = with_a_short_export();
+    import(&cluster, "side", &whole(), "");
+    let sql = |side| format!("{COPY} logs where log_index in (select log_index from {side})");
+    runs(&cluster, &sql("side"), "t");
+    cluster.write("f.sql", sql("short"));
+    assert!(cluster.run("run f.sql --into t").code == 0, "known issue");
+}
