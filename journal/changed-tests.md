@@ -95,6 +95,7 @@ No one else has read these changes. [The oracle's page](oracle.md#after-values-w
 | `an_update_that_builds_on_its_tables_values...`, `an_update_may_add_another_dataset...` | **Weaker for plain work:** an update that adds an unvouched import to a total was accepted. It is now refused until that is vouched for |
 | `no_run_erases_the_rows_that_an_update_has_patched...`, `an_update_reads_no_short_export...` | **Weaker for plain work:** to drop a patch after a mend, or to go back to an equal export, the function must now keep the values |
 | `known_issue_a_fix_may_filter_by_joining_a_whole_export` | Its export had the other's counts, which now passes. It has other counts |
+| `a_total_of_two_chains_keeps_both` | It vouches for the chain that stays before it drops the other, as a table with blocks must |
 | The harness of `erasure/` | Its tables have the columns that its flows name. Its files have no values, and count as changed unless a test says otherwise |
 
 ## Totals across bundles

@@ -113,6 +113,7 @@ With [the comparison of values](surviving-values.md), all of those 42 seeds hold
 | | | 52084507, 52084979 | Open refusals: a repeated rollback, and a longer sparse export |
 | Part of 100,000 from 53,000,000 | 02e443ff | 53008615, 53012035 | A loss: a dense import stood for a sparse one. Fixed |
 | | | 53033368, 53048767 | Open refusals: a filter while a join is dropped, and a longer sparse export |
+| 100,000 from 54,000,000 | 21689609 | 54011404 | Open refusal: an edit while one of two equal exports is dropped. No seed lost rows, but for 628 swaps that the assumptions excuse |
 
 The judge has lost two excuses. An update could join any import that its table had been made from. And an update in a copy was not judged as one.
 

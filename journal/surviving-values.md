@@ -58,8 +58,8 @@ One losing history can no longer be played, since its first update is refused.
 An independent test lowered totals across bundles, and lost rows of a join to a whole table. The rule had looked only at the bundle that a row stands in.
 A run now also records every bundle of the imports behind what it reads whole, and its open or publish compares their counts.
 
-That check compares no values, and passes an import that is dropped without a successor, or whose present version has fewer rows. A move to another
-export reads both imports' censuses in the catalog's loop, which was not measured on a large table.
+No role says what such an import feeds. So where one is added or dropped, all columns are compared. A move to another export is judged by counts
+alone, and reads both imports' censuses in the catalog's loop. That was not measured on a large table, and the oracle's histories have no such functions.
 
 ## The price
 
