@@ -16,6 +16,9 @@ use procfs::process::{Process, Stat, StatFlags, StatM};
 
 /// A huge page takes one fault, and so may hide copies of up to a template's size. This bounds how long.
 const TRUSTED_FOR: Duration = Duration::from_secs(2);
+/// Page tables above this part of the limit are not walked, as they could grow far past it meanwhile.
+/// Shared pages then count in full. Memory that is really used needs a 512th.
+const SPARSE_RATIO: u64 = 8;
 /// More than the files that are read usually hold.
 const FILE_BYTES: usize = 2048;
 
@@ -47,8 +50,18 @@ struct Member {
 }
 
 impl Footprint {
-    /// At least what they hold, and just that if it is above `limit`.
+    /// At least what they hold, and just that if it is above `limit`, unless their page tables are huge.
     pub fn bytes(&mut self, slot: &Process, descendants: &[&Process], limit: u64) -> u64 {
+        let tables: u64 =
+            descendants.iter().chain([&slot]).filter_map(|it| self.page_tables(it)).sum();
+        let pages = match tables > limit / SPARSE_RATIO {
+            true => self.read(slot, descendants).0,
+            false => self.pages(slot, descendants, limit - tables),
+        };
+        tables + pages
+    }
+
+    fn pages(&mut self, slot: &Process, descendants: &[&Process], limit: u64) -> u64 {
         let (resident, members) = self.read(slot, descendants);
         if members.len() < 2 {
             return resident;
@@ -68,7 +81,7 @@ impl Footprint {
         resident.min(self.read(slot, descendants).0).saturating_sub(repeated)
     }
 
-    /// The sum of the resident sizes and page tables, and the descendants that are alive.
+    /// The sum of the resident sizes, and the descendants that are alive.
     fn read(&mut self, slot: &Process, descendants: &[&Process]) -> (u64, Vec<Member>) {
         let is_listed = |pid| pid == slot.pid || descendants.iter().any(|it| it.pid == pid);
         self.files.retain(|(pid, _), _| is_listed(*pid));
@@ -77,9 +90,7 @@ impl Footprint {
         let anonymous: u64 = members.iter().map(|it| it.anonymous).sum();
         // Interpreters map the same libraries, so only the one that maps most is charged for them.
         let mapped = members.iter().map(|it| it.mapped).max().unwrap_or(0);
-        let tables: u64 =
-            descendants.iter().chain([&slot]).filter_map(|it| self.page_tables(it)).sum();
-        (own * procfs::page_size() + anonymous + mapped + tables, members)
+        (own * procfs::page_size() + anonymous + mapped, members)
     }
 
     /// Only one line is parsed, since a process can give itself a name that is not text.
