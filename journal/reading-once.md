@@ -26,6 +26,8 @@ Twelve mixed models read 4.15 times their sources. Four of the causes were in th
 
 Windows hide little latency. So on a distant store a scan borrows from its pool to hold such a row group whole: at 100 ms, in virtual time, four million hashes took 1.3 s and not 5.0.
 
+On MinIO, windows made twelve joins [five times slower](scale.md#the-mixed-models-took-337-s), together with needless splits.
+
 ## Each change
 
 CPU nanoseconds for each source row, for the reader alone over a store in memory, with 40 MiB and batches of up to 35,000 rows. The files are the first bundle of `bench/mixed`'s chain: LZ4 for binary and Snappy for hex. Logs have ten routes, traces two and transactions one. Each figure is the least of 20 runs on a busy virtual AMD EPYC, so **differences under 10% are noise**.

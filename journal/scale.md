@@ -125,6 +125,96 @@ longest unresolved was 11.4 s, and all 24,000 bundles were right.
 
 From the 42,000 small bundles, a mean of 100 MB was extrapolated to take 16 to 43 minutes on 328 cores.
 
+### From 5caeee6
+
+First runs, just before 0.2.0.
+
+#### Hardware and data
+
+The build is of 5caeee6, optimised but **not a release build**. The machines are AMD EPYC with 4 GiB a core, and their speeds can
+differ by a factor of two. **Their traffic goes through tunnels** that use their cores, with a round trip of 2 ms or more. Nothing used TLS.
+
+| | Small cluster | Large cluster |
+|---|---|---|
+| Workers, with a slot for each core | 13 of 8 cores | 85 of 8 cores; then 94 of 8 and 12 of 4 |
+| MinIO, on machines of 4 cores | 24 | 184 |
+| Source | 1,000 bundles, 98 GB | 3,100 bundles, 297 GB |
+| The store's ceiling | 4.39 GB/s | 25.7 GB/s |
+
+Each scheduler and catalog had 4 cores and a standby, and the state was in `rebundle store` on 2 cores. MinIO 2025-01-20 ran with
+sets of two machines, no parity and `--no-compat`. A store with redundancy would need more machines.
+
+The source is a Corvid chain, in which one bundle in a hundred has 40 times the ordinary mean. Every run wrote new tables, under
+the standard faults: 2% each of the catalog's replies dropped, delayed and duplicated, and 350 requests a minute.
+
+The ceiling is what curl moves in 10 s, in objects of 16 MiB without checksums, with two PUTs for each GET and 32 streams on each
+worker. On the small cluster, 8 and 16 streams gave 3.35 and 4.02 GB/s, so the true ceiling may be higher. The large one's was taken
+from 85 workers.
+
+#### The dozen
+
+Times run from the first submit until the slowest run was done. The rate counts bytes read and written.
+
+| Slots | Time | 95% committed | GB/s | Of the ceiling | Read, over the source | Slot time redone | A run of 20 bundles meanwhile |
+|--:|--:|--:|--:|--:|--:|--:|---|
+| 104, checked | 86.7 s | 85 s | 3.35 | 76% | 1.05 | 0.1% | 16 to 21 s |
+| **104, the worst** | **92.1 s** | 91 s | 3.16 | 72% | 1.05 | 0.4% | 8 to 22 s |
+| 104 | 86.3 s | 85 s | 3.36 | 77% | 1.04 | 0.3% | 17 to 24 s |
+| 104 | 86.8 s | 86 s | 3.36 | 77% | 1.05 | 1.2% | 17 to 23 s |
+| 680 | 76.2 s | 72 s | 12.0 | 47% | 1.16 | 14% | 4 to 15 s |
+| 800, checked | 95.7 s | 80 s | 9.6 | 37% | 1.17 | 14% | 9 to 48 s |
+
+Every run wrote 1.9 times the source. In a checked run, bundles were compared with the oracle's counts and checksums: all 12,000 on 104 slots,
+and 36,600 of 37,200 on 800, where one checker's download never ended. Runs over the same source had the same number of rows.
+
+**On 104 slots the store is the limit** until the last seconds, and workers use 42% of their CPU. Small runs suffer from it:
+on the idle cluster the same 20 bundles take 2.5 to 2.9 s.
+
+**On the large cluster a few store machines set the end.** Over 95% of the bytes are uploaded within 40 s. Then one or two pairs of store machines
+are saturated while the rest idle, and slots and commits wait. [The journal](#on-800-slots-a-few-store-machines-set-the-end)
+has the evidence. Scaling is counted in source bytes a second for each slot, against the mean on 104. Each slot had four or five
+bundles, against ten on the small cluster, so a longer run should scale better. None was measured.
+
+#### Machines failing
+
+One run on the small cluster, starting on 104 slots. Seconds are those at which the faults were ordered.
+
+| Second | Fault |
+|---|---|
+| All along | Clocks off by -6 to +7 minutes, on four workers and the first active scheduler and catalog |
+| From 12 | One worker is capped at 100 Mbit/s |
+| 18 | Two workers are destroyed |
+| 28, 40 | The active scheduler, and then the active catalog, lose power for 5 s |
+| 50 to 70 | Two workers are cut off |
+| 60 | A worker loses power for 5 s |
+| 76 | The state store loses power for 3 s, and with it all unsynced writes |
+
+| | Without these faults | With them |
+|---|---|---|
+| Time | 88.0 s, the mean of four | 97.5 s |
+| Time that the lost slots would explain | | 114 s |
+| Slot time redone | At most 1.2% | 7% |
+| Longest that a bundle was unresolved | 3.6 s | 14.2 s |
+| A run of 20 bundles meanwhile | 8 to 24 s | 4 to 49 s |
+| Checked against the oracle | One run's 12,000 bundles, none wrong | All 12,000, none wrong |
+
+The 114 s count the capped worker as lost. They overstate the loss, since the remaining slots wait less for the store. So the faults
+themselves cost between nothing and 11%.
+
+#### What five minutes needs
+
+**Extrapolated, not measured.** The whole job is 42,000 bundles, 4.2 TB.
+
+| For five minutes on 800 cores | Needed | Measured |
+|---|---|---|
+| The store gives and takes | 15 and 27 GB/s | 12 GB/s in all, over a run |
+| Its ceiling, if we reach 72% of it | 57 GB/s | 25.7 GB/s |
+| MinIO without parity, through such tunnels | About 1,650 cores | 736 |
+| Workers' CPU, tunnels included | About 540 cores | 38 core seconds for each GB of source |
+| Commits a second | 1,680 | The standard faults allow 2,917 |
+
+The tail would have to go as well. At the rate of the whole run on 800 slots the job takes 23 minutes, and at the worst rate on 104, 66 minutes.
+
 ### From 3b34f05
 
 Each is one run. A release build of 3b34f05, except under "Older code". AMD EPYC virtual machines with
@@ -274,3 +364,55 @@ One machine has 32 cores and one store process, so it cannot show a slow store m
 3. Is every bundle right if a third of the workers, the active scheduler and the active catalog go at peak load?
 
 104 slots give the baseline, and answer the second. The first needs 800, with as many store machines for each slot.
+
+## Reruns on real machines
+
+The decoders on 104 slots ran 1d8bb01c. The mixed models ran a draft of be775120, which gave a scan the same memory in other parts.
+The 800 slots ran 944f61d6 before it was rebased, so without the shrink guard's spot check. The first and the last have the same path
+for row-wise SQL, but for faster kernels and the changes below.
+
+1. **The tail of hot files is gone**, and a tail of commits has taken its place. Uploads ran at 13 GB/s and reads at 6 until second 117.
+   Costliest first leaves the smallest bundles for the end, so the backlog grew from 2,000 at second 65 to 33,000, and then fell by about 1,500
+   a second. The catalog's limit allows 2,917, and why it got half was not found. Mixing small bundles in early would hide those 26 s, and
+   reach the ceiling. It was not built. The untimed run with a bug, which only reads, did have a tail: 14 s of 80 for its last 1%.
+2. **Nothing else keeps decoders below the ceiling.** With 52 slots on the same 13 workers they took 94.7 s against 84.8.
+3. Every bundle was right. The budget left room for only 1,000 bundles in that run.
+
+### The mixed models took 337 s
+
+Workers used 11% of their CPU. They read 272 GB for a source of 91, and store machines sent about five times what workers received. On one
+machine the same functions read 1.2 times their source, as its store answers in a millisecond and reads only the bytes asked for.
+
+- Four sources shared 13 MB for fetching, so each column came in requests of 512 KiB, one at a time. MinIO reads whole stripes of 1 MiB.
+- A task claims its first step before the input arrives, so the wait probably counted as the pace of one block. 1,040 bundles were split 4,000 times, and each
+  piece fetched its row group from the start. That slowed the store, and lengthened the waits.
+
+| Option | |
+|---|---|
+| Spool row groups to scratch disk | Not built: a write and a read of every byte |
+| Borrow from the slot's pool | Not built: it lends only once a read of 1 MiB was quick, and none was that large |
+| **A shared task of blocks fetches with part of the operators' share, and the first wait is no pace** | 64 s, 103 GB read, 937 splits. The two were not timed apart |
+
+A third of the splits left came from small runs, each cut halving a task ten times. A cut now frees its halves together (944f61d6), which
+has no figure of its own. A join that runs alone still reads in small requests.
+
+### A small run takes 9 to 47 s
+
+On 52 slots its submit took 1 to 3 s, its work 7 to 30, and the command then waited 2 to 14 s for the table's metadata. That takes two listings,
+and a listing in MinIO asks every set, so it probably waits for the slowest. Halving the slots did not help. Not tried: holding back large runs'
+requests while a small one works, and metadata without listings, which guard against a destroyed hint.
+
+### Imports
+
+| Source | Code | Time |
+|---|---|--:|
+| 105 GB of logs | One worker reads every row's key, block and hash | 240 s |
+| 74 GB in four tables | The same | 150 s |
+| 91 GB in four tables | Workers share that in batches (d39b3d5f) | 82 s |
+| 793 GB of logs, on 100 workers | The same | 672 s |
+
+In the last, ordinary files took seconds. But a file of 2.8 GB was read in 4,000 requests one after another, at 20 MB/s, and answers were awaited
+in order, so later batches could not start. Both are changed in 4d7a6a6e, unmeasured. That wait used the time that was meant for the mixed models on 800 slots.
+Footers are still read by one worker, and so are the rows of unsorted shards.
+
+Wrong guess: that the small cluster's rehearsal covered the large import. It had no hot files.
