@@ -136,18 +136,18 @@ pub async fn begin(
     };
     let names = columns.iter().map(|column| column.name.clone());
     let partial_columns = names.filter(|name| !is_everywhere(name)).collect();
+    let version = Version {
+        access,
+        files: &[],
+        columns: &columns,
+        block_column: &block_column,
+        coverage: &coverage,
+        found: None,
+    };
     // A worker checks files that are in the store already just as well.
     if files.iter().any(is_local) {
-        let (files, block_column) = (&[&kept[..], &files].concat(), &block_column);
-        let version = Version {
-            access,
-            files,
-            columns: &columns,
-            block_column,
-            coverage: &coverage,
-            found: None,
-        };
-        version.check(previous.as_ref(), flags, progress).await?;
+        let files = &[&kept[..], &files].concat();
+        Version { files, ..version }.check(previous.as_ref(), flags, progress).await?;
     }
     if !(again.is_empty() || is_lookup || flags.allow_missing_shards) {
         let (again, copies): (Vec<_>, HashSet<_>) = again.into_iter().unzip();
@@ -157,16 +157,7 @@ pub async fn begin(
         all.extend_from_slice(&files);
         crate::mark_counted(&mut all, &empty).await?;
         all.extend(kept.into_iter().filter(|it| !copies.contains(&it.input.file.key)));
-        let (files, block_column) = (&all, &block_column);
-        let version = Version {
-            access,
-            files,
-            columns: &columns,
-            block_column,
-            coverage: &coverage,
-            found: None,
-        };
-        shards::refuse(&version, flags.allow_duplicates).await?;
+        shards::refuse(&Version { files: &all, ..version }, flags.allow_duplicates).await?;
     }
     // The catalog has these already, and terabytes' worth would not fit one request.
     for SourceFile { bucket, key, etag, origin, .. } in
