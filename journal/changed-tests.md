@@ -71,7 +71,7 @@ Found by someone who wrote none of it, by reading. No fault test was removed or 
 
 The simulator's rule on acknowledgements had let any stored result in the other unit excuse one. A rival must now have reached the scheduler
 after the acknowledged task's lease. That holds within one unit too, where the first rule took any overlap. A second reader found it stricter for bundles.
-A partial's result is excused once no bundle of its run is at work. That is too wide: a bundle at work in a later generation counts as done.
+A partial's result is excused once no bundle of its run is at work, in any generation.
 
 The two tests of the state's scans store random bytes in place of ones, since blocks are now compressed. Their limits are the same.
 
@@ -83,7 +83,7 @@ file is now a cluster test, since the remedy is in the slot. A second reader fou
 are in a template. `each_well_known_library_has_a_template_of_its_own` now does, for Polars and DuckDB.
 
 `each_way_of_vouching_lets_a_smaller_export_take_over` lost its case of a range in a name. That case was a smaller export with a renamed
-column, which is the very loss that is now refused. For the same reason the oracle's `may_be_a_partition` no longer asks for equal columns.
+column, which is the very loss that is now refused. For the same reason the oracle's `may_be_a_partition` no longer asks for equal columns. It also covers an import that is read once more, where it covered only a new one.
 
 ## With [the comparison of values](surviving-values.md)
 

@@ -12,7 +12,7 @@ use itertools::Itertools;
 use rebundle_model::worker_link::{Report, SpanResult, ToScheduler};
 use rebundle_model::{AttemptId, BUNDLE_BLOCKS, JobId, Span, TaskId};
 
-use super::messages::stored_results;
+use super::messages::{is_past_work, stored_results};
 use super::{Oracle, Promise, Verdict, ensure};
 use crate::coverage::Seen;
 use crate::env::state::Records;
@@ -117,10 +117,12 @@ impl Oracle {
         let is_kept =
             |kept: Vec<(_, Span)>| kept.iter().any(|it| heard.is_rival(self, *it, attempt, span));
         // A partial is of no use once all of its run's bundles are sealed or have failed.
-        let is_past_work =
-            |bundle| stored_results(durable, &JobId { bundle, ..job.clone() }).is_none();
         let is_useless = job.bundle.as_partial().is_some()
-            && self.runs[&job.run].open.bundles.iter().all(is_past_work);
+            && self.runs[&job.run]
+                .open
+                .bundles
+                .iter()
+                .all(|it| is_past_work(durable, &job.run, it));
         if told.cancels + told.resumes > 0
             || is_useless
             || stored_results(durable, job).is_none_or(is_kept)

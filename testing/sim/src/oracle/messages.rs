@@ -7,7 +7,7 @@ use rebundle_model::catalog_link::{
 };
 use rebundle_model::job::{Manifest, Outcome};
 use rebundle_model::worker_link::Task;
-use rebundle_model::{JobId, RunId, Span, TaskId};
+use rebundle_model::{BundleId, JobId, RunId, Span, TaskId};
 use rebundle_scheduler_core::stored;
 use serde::Deserialize;
 
@@ -193,15 +193,24 @@ impl Oracle {
 
 /// The accepted results in a job's stored record. None once that has moved past this job's work.
 pub(super) fn stored_results(durable: &Records, job: &JobId) -> Option<Vec<(TaskId, Span)>> {
-    let [_, key] = stored::bundle_keys(&job.run, job.bundle);
-    let Some(record) = durable.get(&key) else { return Some(Vec::new()) };
-    let StoredJob { generation, stage } =
-        serde_json::from_slice(record).expect("it is a job's record");
+    let Some(StoredJob { generation, stage }) = stored_job(durable, &job.run, job.bundle) else {
+        return Some(Vec::new());
+    };
     if generation < job.generation {
         return Some(Vec::new());
     }
     let accepted = stage.working.filter(|_| generation == job.generation)?.accepted;
     Some(accepted.into_iter().map(|result| (result.task, result.span)).collect())
+}
+
+/// Whether a bundle is sealed or has failed, in whichever generation.
+pub(super) fn is_past_work(durable: &Records, run: &RunId, bundle: BundleId) -> bool {
+    stored_job(durable, run, bundle).is_some_and(|it| it.stage.working.is_none())
+}
+
+fn stored_job(durable: &Records, run: &RunId, bundle: BundleId) -> Option<StoredJob> {
+    let [_, key] = stored::bundle_keys(run, bundle);
+    Some(serde_json::from_slice(durable.get(&key)?).expect("it is a job's record"))
 }
 
 /// As much of the scheduler's record as is checked here.
