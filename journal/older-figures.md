@@ -3,6 +3,23 @@
 These stood in the manual, and describe the commits that they name. The data path, the store client, the
 scheduler's tail and takeover have changed since most were taken. `docs/performance.md` has the commands that take them again.
 
+## The held-out sets against 0.5.0
+
+Release builds of 40689b8e and 0.5.0 took turns, with seed 5203 and 48 bundles, on hosts that were often busy.
+On the decoders they show no gain over 0.5.0.
+
+| Work | Engine | Wall s | CPU s | Output MB | Times the source read |
+|---|---|---|---|--:|---|
+| `holdout_mixed/binary` | 40689b8e | 7.77, 3.75, 3.91 | 56.3, 27.2, 28.2 | 764 | 1.25, 0.97, 1.02 |
+| | `polars` | 10.85, 6.49, 9.27 | 80.6, 49.4, 68.1 | 743 | |
+| | 0.5.0 | 11.12, 18.03, 20.66 | 85.1, 137.2, 157.1 | 738 | 5.33, 5.56, 5.40 |
+| `holdout_mixed/hex` | 40689b8e | 5.62, 5.53, 9.81 | 40.1, 39.3, 71.8 | 804 | 0.99, 1.14, 1.18 |
+| | `polars` | 11.68, 14.06, 16.83 | 89.5, 108.3, 129.3 | 736 | |
+| | 0.5.0 | 29.20, 22.64, 40.14 | 222.2, 176.1, 308.5 | 771 | 5.99, 5.80, 6.37 |
+| `holdout_decoders/binary` | 40689b8e | 4.15, 2.36, 4.09 | 30.0, 17.4, 21.0 | 816 | 1.22, 1.21, 1.27 |
+| | `polars` | 8.65, 6.07, 6.54 | 66.4, 47.4, 50.4 | 821 | |
+| | 0.5.0 | 2.94, 3.15, 5.72 | 20.2, 22.5, 34.8 | 816 | 2.55, 2.63, 2.35 |
+
 ## Releases 0.3.0 and 0.5.0
 
 On 8 cores, on seeds that nothing was tuned on. **Every goal in this table is missed.** On decoders that

@@ -50,6 +50,21 @@ them for a minute, while it is under half of its limit. The mixed dozen on three
 
 The change in CPU time is within the noise, as it was when [first tried](steps.md#what-gained-nothing). The count of faults decided.
 
+## On the held-out sets
+
+Release builds took turns on a machine that ran nothing else, with seed 7411 and 48 bundles. The second has both changes, and also
+faster kernels, so this does not show their own gains.
+
+| Work | Commit | Wall s | CPU s | Times the source read | Times as fast as the pool |
+|---|---|---|---|---|---|
+| Mixed, binary | 1d8bb01c | 4.03, 3.51, 4.54 | 29.3, 25.5, 33.5 | 1.13, 1.05, 0.99 | 1.55, 1.70, 1.67 |
+| Mixed, hex | 1d8bb01c | 5.82, 5.79, 6.99 | 40.3, 40.4, 49.2 | 1.23, 1.24, 1.38 | 1.82, 1.83, 1.72 |
+| Decoders | 1d8bb01c | 2.31, 2.03, 2.13 | 16.0, 14.9, 15.4 | 1.34, 1.24, 1.16 | 2.43, 2.42, 2.41 |
+
+[The manual](../docs/performance.md#every-run) has those of the second, 58b8ee11. At the median, its CPU time is 22, 13 and 14% less.
+Its wall time is 14 and 18% less on the mixed dozen, and **the same on the decoders**, which kept 5.6 to 6.8 cores busy, down from
+about 7.2. The cause was not found. The new rule for opens is a suspect.
+
 ## What is left
 
 | What | Size |
