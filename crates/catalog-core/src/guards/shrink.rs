@@ -61,15 +61,17 @@ pub fn release(txn: &mut Txn, id: &RunId, made: &[(BundleId, u64)]) -> Result<Ro
         before: replaced.iter().map(|it| it.rows).sum(),
         after: made.iter().filter(|(bundle, _)| !spared.contains(*bundle)).map(|it| it.1).sum(),
     };
+    let mut exempt = 0;
     if count.shrinks() {
-        let replaced = replaced.iter().map(|it| it.blocks).collect();
-        let retracted = retracted::among(txn, table.id, &replaced)?.bundles();
-        count.before -=
-            summaries::held(txn, table.id, &retracted)?.iter().map(|it| it.rows).sum::<u64>();
+        exempt = retracted::rows(txn, table.id, &replaced.iter().map(|it| it.blocks).collect())?;
+        count.before -= exempt;
     }
     // Its table's other stale bundles may be about to shrink too, so their rows count as lost.
     if let Some(whole) = run.remakes.map(|it| it.premise.rows) {
-        let whole = RowCount { after: whole.after + count.after, ..whole };
+        let whole = RowCount {
+            before: whole.before.saturating_sub(exempt),
+            after: whole.after + count.after,
+        };
         return Ok(if count.shrinks() { whole } else { count });
     }
     if let Some(check) = &run.opened.spot_check

@@ -1,7 +1,7 @@
 //! The blocks of a target that were made from retracted blocks, through any tables. No guard keeps them.
 
 use rebundle_model::table::TableVersion;
-use rebundle_model::{BlockRange, BlockSet, BundleSet, TableId};
+use rebundle_model::{BlockRange, BlockSet, BundleId, BundleSet, TableId};
 
 use crate::lineage::coverage;
 use crate::lineage::recipes::onwards;
@@ -23,6 +23,39 @@ pub fn among(records: &dyn Records, table: TableId, blocks: &BlockSet) -> Result
         }
     }
     Ok(found.intersection(blocks))
+}
+
+/// How many rows of the bundles of these `blocks` may have been made from retracted ones.
+pub(crate) fn rows(records: &dyn Records, table: TableId, blocks: &BlockSet) -> Result<u64> {
+    let (retracted, mut found) = (among(records, table, blocks)?, 0);
+    for (maker, its) in summaries::by_maker(&summaries::held(records, table, &retracted.bundles())?)
+    {
+        let maker = Provenance::of_run(records, maker)?;
+        for bundle in its.iter() {
+            let held = records.find(&keys::partition(table, bundle))?;
+            let Some(content) = held.and_then(|it| it.content) else { continue };
+            let within = content.files.iter().filter(|it| retracted.contains(it.blocks.start));
+            let within: u64 = within.map(|it| it.rows).sum();
+            found += within.max(share(records, &maker, bundle, content.rows())?);
+        }
+    }
+    Ok(found)
+}
+
+/// No record counts a target's `rows` by block. So each retracted row of an import is taken to have
+/// made as many as the average one of its bundle, rounded up.
+fn share(records: &dyn Records, run: &Provenance, bundle: BundleId, rows: u64) -> Result<u64> {
+    let mut found = 0;
+    for reading in run.at(bundle) {
+        let census = records.find(&keys::census(reading.import, reading.stamp.census, bundle))?;
+        let retractions = Retractions::load(records, reading.import)?;
+        let Some(blocks) = retractions.since(bundle, census.as_ref()) else { continue };
+        let Some(mut census) = census else { return Ok(rows) };
+        let had: u64 = census.rows.unpack().iter().sum();
+        census.retract(bundle, blocks.start);
+        found += (had - census.rows.unpack().iter().sum::<u64>()) * rows.div_ceil(had.max(1));
+    }
+    Ok(found.min(rows))
 }
 
 /// Those that lie beyond the end of one of these `sources`.

@@ -179,15 +179,24 @@ fn judge(
         let needs = replacement.needs();
         let mut found = censuses.by_ref().take(needs.len()).collect_vec();
         names::discount(replacement, &mut found);
-        leave_out_retracted(records, replacement, &mut found)?;
+        let by_arm = leave_out_retracted(records, replacement, &mut found)?;
         let lacking = needs.iter().zip(&found).filter(|(_, census)| census.is_none());
         uncounted.extend(lacking.map(|(reading, _)| reading.import));
-        let mut finding = replacement.judge(&found, &[]);
-        if matches!(finding, Finding::Short(_)) {
+        let rule = |censuses: &[Option<Census>]| -> Result<Finding> {
             let key =
                 |it: &&Reading| keys::block_hashes(it.import, it.stamp.census, replacement.bundle);
-            finding = replacement.judge(&found, &records.find_many(needs.iter().map(key))?);
-        }
+            Ok(match replacement.judge(censuses, &[]) {
+                Finding::Short(_) => {
+                    replacement.judge(censuses, &records.find_many(needs.iter().map(key))?)
+                }
+                other => other,
+            })
+        };
+        // The output does not say which arm a row is of, so only their inputs are judged apart.
+        let mut finding = match by_arm.as_deref().map(rule).transpose()? {
+            Some(short @ Finding::Short(_)) => short,
+            _ => rule(&found)?,
+        };
         match &mut finding {
             Finding::DependsOnOutput(watches) => watches.extend(replacement.whole.clone()),
             Finding::Safe if !replacement.whole.is_empty() => {
@@ -200,23 +209,33 @@ fn judge(
     each.collect()
 }
 
-/// The old input counts as having had no rows in the blocks that have been retracted since.
+/// The old input counts as having had no rows in the blocks that have been retracted since. For a
+/// union, it also gives the censuses with the rows of the other arms left in.
 fn leave_out_retracted(
     records: &dyn Records,
     it: &Replacement,
     censuses: &mut [Option<Census>],
-) -> Result<()> {
+) -> Result<Option<Vec<Option<Census>>>> {
     if censuses.iter().flatten().all(|it| it.retractions == 0) {
-        return Ok(());
+        return Ok(None);
     }
+    let mut by_arm = censuses.to_vec();
     let before = &mut censuses[..it.before.len()];
     for (place, reading) in it.before.iter().enumerate() {
         let retractions = Retractions::load(records, reading.import)?;
         if let Some(blocks) = retractions.since(it.bundle, before[place].as_ref()) {
-            before.iter_mut().flatten().for_each(|census| census.retract(it.bundle, blocks.start));
+            let is_apart = |other: &Reading| {
+                it.arms
+                    .iter()
+                    .any(|arm| arm.contains(&other.import) && !arm.contains(&reading.import))
+            };
+            let own = it.before.iter().zip(&mut by_arm).filter(|it| !is_apart(it.0)).map(|it| it.1);
+            for census in before.iter_mut().chain(own).flatten() {
+                census.retract(it.bundle, blocks.start);
+            }
         }
     }
-    Ok(())
+    Ok((it.arms.len() > 1).then_some(by_arm))
 }
 
 fn census_keys(replacement: &Replacement) -> impl Iterator<Item = Key<Census>> {
@@ -254,6 +273,7 @@ impl Behind {
         let mut it = Replacement {
             bundle,
             before: old.at(bundle),
+            arms: old.bases.iter().filter(|it| it.1.contains(bundle)).map(|it| &it.0).collect(),
             missing: self.holes_in(bundle).missing,
             now: new.read.at(bundle),
             latest: new.latest.at(bundle),

@@ -8,6 +8,7 @@
 //! 2. **Output.** Where it is unsure, the target may not get fewer rows. Where it
 //!    [may take another's place](super::rivals), the target may lose neither rows nor values.
 
+use std::collections::BTreeSet;
 use std::iter::zip;
 
 use itertools::Itertools;
@@ -28,6 +29,8 @@ use crate::state::roles::{Cast, Role};
 pub struct Replacement<'a> {
     pub bundle: BundleId,
     pub before: Vec<Reading>,
+    /// Whose rows the held ones are, in each arm of a union.
+    pub arms: Vec<&'a BTreeSet<TableId>>,
     /// What `before` was recorded to lack.
     pub missing: BlockSet,
     /// For an update, only what it reads beside its target, or moves into another's column.

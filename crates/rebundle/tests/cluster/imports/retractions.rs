@@ -150,3 +150,91 @@ fn known_issue_a_total_of_only_retracted_rows_may_shrink() {
         cluster.ok(command);
     }
 }
+
+/// Replaces the blocks of `logs` from this one on.
+fn fork(cluster: &Cluster, from: i64) {
+    write(cluster, &format!("fork/logs__{from}_to_3199.parquet"), &rows(from..3200, 1, 1), true);
+    cluster.ok(&format!("import logs fork --from-block {from}"));
+}
+
+#[test]
+fn the_rows_of_a_bundle_before_its_retracted_blocks_still_count() {
+    let cluster = Cluster::start("");
+    write(&cluster, "logs/logs__1990_to_3199.parquet", &rows(1990..3200, 1, 0), true);
+    cluster.write("all.sql", "select block_number, n from logs");
+    cluster.write("typo.sql", "select block_number, n from logs where block_number < 1995");
+    cluster.ok("import logs logs");
+    cluster.ok("run all.sql --into t");
+    fork(&cluster, 2995);
+    cluster.run("run typo.sql --into t").exits(1).says("is as it was");
+    assert_eq!(cluster.numbers("t"), rows(1990..3200, 1, 0));
+}
+
+/// The exit code of a refresh after a reorg, and after a typo in the lookup `r`.
+fn refresh_with_a_wrong_lookup(function: &str) -> i32 {
+    let cluster = with_a_fix();
+    cluster.write("t.sql", function);
+    cluster.write("r.csv", "k\n1\n");
+    cluster.ok("import r r.csv --lookup");
+    cluster.ok("run t.sql --into t");
+    fork(&cluster, 3190);
+    cluster.write("r.csv", "k\n9\n");
+    cluster.ok("import r r.csv --lookup");
+    cluster.run("refresh t").code
+}
+
+const JOINED: &str = "from logs join r on block_number % 2 = k where block_number >= 3000";
+
+#[test]
+fn a_reorg_does_not_let_a_refresh_empty_a_table() {
+    assert_eq!(refresh_with_a_wrong_lookup(&format!("select block_number, n {JOINED}")), 1);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_reorg_does_not_let_a_refresh_empty_a_total() {
+    let total =
+        format!("select max(block_number) as block_number, sum(n) as n {JOINED} group by k");
+    assert_eq!(refresh_with_a_wrong_lookup(&total), 1, "known issue");
+}
+
+/// `t` has the rows of `logs` and of `other`.
+fn with_a_union() -> Cluster {
+    let cluster = with_a_fix();
+    write(&cluster, "other/all.parquet", &rows(0..3200, 1, 5), false);
+    cluster.ok("import other other");
+    cluster.write(
+        "t.sql",
+        "select block_number, n from logs union all select block_number, n from other",
+    );
+    cluster.ok("run t.sql --into t");
+    cluster
+}
+
+#[test]
+fn a_retraction_does_not_let_another_arm_of_a_union_be_short() {
+    let cluster = with_a_union();
+    write(&cluster, "fork/sparse.parquet", &rows(3100..3200, 3, 1), true);
+    cluster.ok("import logs fork --from-block 3100");
+    write(
+        &cluster,
+        "short/all.parquet",
+        &[rows(0..3100, 1, 5), rows(3100..3200, 3, 5)].concat(),
+        false,
+    );
+    for (folder, code, left) in [("short", 1, 6400), ("other", 0, 6334)] {
+        cluster.ok("drop other");
+        cluster.ok(&format!("import other {folder}"));
+        cluster.run("refresh t").exits(code);
+        assert_eq!(cluster.numbers("t").len(), left);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_union_keeps_the_last_blocks_of_the_arm_that_was_not_retracted() {
+    let cluster = with_a_union();
+    cluster.ok("import logs none --from-block 3100");
+    cluster.ok("refresh t");
+    assert!(cluster.numbers("t").contains(&(3199, 31995)), "known issue");
+}
