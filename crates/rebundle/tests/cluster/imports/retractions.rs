@@ -238,3 +238,12 @@ fn known_issue_a_union_keeps_the_last_blocks_of_the_arm_that_was_not_retracted()
     cluster.ok("refresh t");
     assert!(cluster.numbers("t").contains(&(3199, 31995)), "known issue");
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_run_that_shrinks_retracted_bundles_commits_all_of_them() {
+    let cluster = with_a_fix();
+    fork(&cluster, 5);
+    cluster.write("few.sql", "select block_number, n from logs where block_number < 250");
+    assert_eq!(cluster.run("run few.sql --into a").code, 0, "known issue");
+}
