@@ -221,6 +221,8 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
             let shown = if sources.is_empty() { &every_bundle() } else { &request.bundles };
             whole::add_imports(txn, whole_pins, shown, &mut behind.whole)?;
             whole::add_spanned(txn, whole_pins, &mut behind.spanned)?;
+            let versions = whole_pins.iter().map(|it| (it.id, it.version));
+            behind.whole_blends.extend(whole::blends(txn, versions, &request.digest)?);
             erasure::refuse_to_open(txn, &table, &request.bundles, &behind)?;
             let flow = Flow::or_unknown(flow.as_deref(), columns, sources.len());
             behind.roles = provenance::roles(txn, &read, &flow, block_column, &request.bundles)?;

@@ -2,12 +2,15 @@
 //!
 //! They give a run no blocks, so the rules on gaps pass them over, and erasure has a rule of its own.
 
-use rebundle_model::table::TablePin;
-use rebundle_model::{BundleId, BundleSet};
+use std::collections::BTreeSet;
+
+use itertools::Itertools;
+use rebundle_model::table::{TablePin, TableVersion};
+use rebundle_model::{BundleId, BundleSet, TableId};
 
 use crate::lineage::{coverage, inputs, provenance};
 use crate::state::marks::Input;
-use crate::state::provenance::Imports;
+use crate::state::provenance::{Blend, Imports};
 use crate::state::store::Typed;
 use crate::state::{keys, summaries};
 use crate::{Records, Result};
@@ -49,6 +52,25 @@ pub(crate) fn add_spanned(
         imports.extend(&behind.spanned, &all);
     }
     Ok(())
+}
+
+/// Those behind these `tables`, and those of the function with this `digest`, which reads them whole.
+pub(crate) fn blends(
+    records: &dyn Records,
+    tables: impl IntoIterator<Item = (TableId, TableVersion)>,
+    digest: &str,
+) -> Result<BTreeSet<Blend>> {
+    let (mut all, mut sides) = (BTreeSet::new(), Vec::new());
+    for pin in tables {
+        let behind = provenance::of_run(records, &[pin], pin.0, &summaries::every_bundle())?;
+        sides.push(BTreeSet::from_iter(
+            behind.imports().chain(behind.spanned.iter()).map(|it| it.0),
+        ));
+        all.extend(behind.whole_blends);
+    }
+    let pairs = sides.into_iter().filter(|it| !it.is_empty()).unique().combinations(2);
+    all.extend(pairs.map(|sides| Blend { digest: digest.into(), sides }));
+    Ok(all)
 }
 
 /// What a replay reads in the place of a table that was read whole, under the name that it had. If

@@ -73,6 +73,9 @@ pub struct Provenance {
     /// Its own, and those behind the tables whose rows it has.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub blends: Vec<(Blend, BundleSet)>,
+    /// Each two tables that were read whole by one run, this one or one behind it.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub whole_blends: BTreeSet<Blend>,
 }
 
 /// Two sources met in a function that does not show whose rows it returns.

@@ -19,6 +19,9 @@ pub struct Role {
     pub rows: Option<Share>,
     /// The block column is not among them.
     pub columns: BTreeMap<String, Share>,
+    /// Its rows may have met another source's in a join or a window, and not only in a union.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_joined: bool,
 }
 
 /// An import's part in the rows, or in one column.
@@ -59,6 +62,7 @@ impl Role {
     pub fn absorb(&mut self, other: &Self) {
         self.paths = self.paths.saturating_add(other.paths);
         self.steps = self.steps.max(other.steps);
+        self.is_joined |= other.is_joined;
         other.rows.into_iter().for_each(|it| self.rows.get_or_insert_default().add(it));
         other
             .columns
@@ -143,17 +147,20 @@ impl Roles {
 
 fn through(flow: &Flow, block_column: &str, sources: &[Read<&Cast>]) -> Cast {
     let mut all = Cast::new();
-    for source in sources {
+    for (at, source) in sources.iter().enumerate() {
+        let meets = flow.meetings.iter().any(|it| it.0 == at || it.1 == at);
         let paths = match source {
-            Read::Import(id) => vec![(*id, 1, 0)],
-            Read::Target(cast) => {
-                cast.iter().map(|(id, role)| (*id, role.paths, role.steps)).collect()
-            }
+            Read::Import(id) => vec![(*id, 1, 0, false)],
+            Read::Target(cast) => cast
+                .iter()
+                .map(|(id, role)| (*id, role.paths, role.steps, role.is_joined))
+                .collect(),
         };
-        for (id, paths, steps) in paths {
+        for (id, paths, steps, is_joined) in paths {
             let role = all.entry(id).or_default();
             role.paths = role.paths.saturating_add(paths);
             role.steps = role.steps.max(steps + 1);
+            role.is_joined |= is_joined || meets;
         }
     }
     for id in shares(sources, &flow.repeats, |_, it| it).into_keys() {

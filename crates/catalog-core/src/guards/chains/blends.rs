@@ -2,18 +2,22 @@
 //! totals, an upsert. An edit of one has the same records as its flip. So its rows replace only those of
 //! the same function, and give way only to those or to a union of both chains.
 
+use std::collections::BTreeSet;
+
 use itertools::Itertools;
 use rebundle_model::{BundleSet, Problem, list_ranges};
 
 use super::input::Input;
 use super::overwrites::members;
 use super::rows::Side;
+use super::whole::at_risk;
 use super::{Check, makers};
 use crate::Result;
 use crate::state::keys;
 use crate::state::provenance::{Blend, Provenance};
 use crate::state::records::Table;
 use crate::state::store::Typed;
+use crate::state::summaries::every_bundle;
 use crate::state::writers::is_one_function;
 
 /// A [`Blend`] whose sides have no chain in common.
@@ -44,7 +48,10 @@ impl Check<'_> {
         }
         let stake = BundleSet::covering(others.iter().flat_map(|it| it.1.ranges()).copied());
         let (inputs, givers) = self.behind(target, &others)?;
-        let (had, has) = (self.of_two_chains((&inputs, &givers))?, self.of_two_chains(new)?);
+        let (had, has) = (
+            self.of_two_chains(&inputs, givers.blends())?,
+            self.of_two_chains(new.0, new.1.blends())?,
+        );
         for blend in &has {
             blend.refuse(target, &stake.intersection(&self.without_equal(blend, &had)?))?;
         }
@@ -63,9 +70,38 @@ impl Check<'_> {
         Ok(())
     }
 
-    fn of_two_chains(&self, (inputs, givers): Side) -> Result<Vec<OfTwoChains>> {
+    /// No plan is recorded for what is read whole, so any function that reads two chains so is a blend. The
+    /// `new` ones are among these `inputs`.
+    pub(super) fn refuse_other_whole_blends(
+        &mut self,
+        target: &Table,
+        (inputs, new): (&[Input], BTreeSet<Blend>),
+        bundles: &BundleSet,
+    ) -> Result<()> {
+        let everywhere = |all: BTreeSet<Blend>| all.into_iter().map(|it| (it, every_bundle()));
+        let has = self.of_two_chains(inputs, everywhere(new))?;
+        if has.is_empty() {
+            return Ok(());
+        }
+        let bundles = &at_risk(target, bundles);
+        for (run, its) in makers(self.records, target, bundles)? {
+            let old = Provenance::of_run(self.records, &run)?;
+            let inputs = self.load(&target.name, &old.spanned)?;
+            let had = self.of_two_chains(&inputs, everywhere(old.whole_blends))?;
+            for blend in &has {
+                blend.refuse(target, &its.intersection(&self.without_equal(blend, &had)?))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn of_two_chains(
+        &self,
+        inputs: &[Input],
+        blends: impl IntoIterator<Item = (Blend, BundleSet)>,
+    ) -> Result<Vec<OfTwoChains>> {
         let mut found = Vec::new();
-        for (Blend { digest, sides }, bundles) in givers.blends() {
+        for (Blend { digest, sides }, bundles) in blends {
             let sides = [0, 1].map(|at| members(inputs, (&sides[at], &bundles)));
             let each = sides[0].iter().map(|it| self.is_only(it, &sides[1], true));
             if each.process_results(|mut each| each.all_equal_value() == Ok(true))? {

@@ -33,8 +33,8 @@ use self::input::Input;
 use self::overwrites::Update;
 use self::whole::Whole;
 use crate::lineage::givers::{Givers, Planned};
-use crate::lineage::{coverage, provenance};
-use crate::state::provenance::{Imports, Provenance};
+use crate::lineage::{self, coverage, provenance};
+use crate::state::provenance::{Blend, Imports, Provenance};
 use crate::state::records::{Table, TableKind};
 use crate::state::store::Typed;
 use crate::state::summaries::{self, every_bundle};
@@ -62,6 +62,7 @@ struct Source {
     whole: Vec<Input>,
     /// Those again, also in the blocks that it does not have.
     spanned: Vec<Input>,
+    whole_blends: BTreeSet<Blend>,
     supplanted: BTreeSet<TableId>,
 }
 
@@ -104,6 +105,8 @@ impl<'a> Check<'a> {
         let pins = sources;
         let sources: Vec<_> = pins.iter().map(|it| self.source(*it)).try_collect()?;
         let whole = self.read_whole(question, &sources)?;
+        let spanned =
+            sources.iter().flat_map(|it| &it.spanned).chain(&whole.spanned).cloned().collect_vec();
         let mut forks = self.forks(&sources, bundles)?;
         forks.retain(|it| !(it.is_presumed && *allow_other_chain));
         let refusal = |cause| {
@@ -133,6 +136,10 @@ impl<'a> Check<'a> {
             .map_err(refusal)?;
             if digest.is_some() && pins.iter().all(|it| it.0 != target.id) {
                 self.refuse_other_blends(target, (&inputs_of(&sources), &new), bundles)?;
+                let mut blends =
+                    lineage::whole::blends(self.records, question.whole.clone(), run.digest)?;
+                blends.extend(sources.iter().flat_map(|it| it.whole_blends.clone()));
+                self.refuse_other_whole_blends(target, (&spanned, blends), bundles)?;
             }
         }
         let (mut overwrite, mut supplanted) = (None, Vec::new());
@@ -155,7 +162,8 @@ impl<'a> Check<'a> {
                 }
             }
         }
-        let may_change_sides = target.is_some() && are_of_several_imports(&inputs_of(&sources));
+        let may_change_sides = target.is_some()
+            && (are_of_several_imports(&inputs_of(&sources)) || are_of_several_imports(&spanned));
         clearance.supplanted = supplanted.into();
         let clearance = (!allow_other_chain).then_some(clearance);
         Ok(ChainCheck { forks, clearance, overwrite, may_change_sides, ..ChainCheck::default() })
@@ -203,6 +211,8 @@ impl<'a> Check<'a> {
             &mut Clearance::default(),
         )?
         .map_err(refusal)?;
+        let blends = sources[0].whole_blends.clone();
+        self.refuse_other_whole_blends(old, (&sources[0].spanned, blends), &every_bundle())?;
         self.refuse_other_blends(old, (&sources[0].inputs, &new), &every_bundle())
     }
 
@@ -212,7 +222,8 @@ impl<'a> Check<'a> {
         let inputs = self.load(&table.name, &behind.kept)?;
         let whole = self.load(&table.name, &behind.whole)?;
         let spanned = self.load(&table.name, &behind.spanned)?;
-        Ok(Source { table, version, inputs, whole, spanned, supplanted: behind.supplanted })
+        let Provenance { whole_blends, supplanted, .. } = behind;
+        Ok(Source { table, version, inputs, whole, spanned, whole_blends, supplanted })
     }
 
     fn load(&mut self, table: &TableName, imports: &Imports) -> Result<Vec<Input>> {

@@ -67,8 +67,7 @@ impl Check<'_> {
         bundles: &BundleSet,
         cleared: &mut Clearance,
     ) -> Result<std::result::Result<(), String>> {
-        // A table without blocks has one bundle, which is made from all.
-        let bundles = &if target.pin().is_lookup() { every_bundle() } else { bundles.clone() };
+        let bundles = &at_risk(target, bundles);
         let made = spanned::read_for(self.records, target, bundles)?;
         let censuses = made.iter().flat_map(|it| spanned::censuses(&it.0));
         cleared.censuses = censuses.chain(take(&mut cleared.censuses)).sorted().dedup().collect();
@@ -99,6 +98,11 @@ impl Check<'_> {
             None => self.refuse_orphans(&old, &new, &bundles).map(Ok),
         }
     }
+}
+
+/// A table without blocks has one bundle, which is made from all.
+pub(super) fn at_risk(target: &Table, bundles: &BundleSet) -> BundleSet {
+    if target.pin().is_lookup() { every_bundle() } else { bundles.clone() }
 }
 
 /// The imports that were read whole for a target's rows in these `bundles`, or are being.

@@ -142,11 +142,12 @@ impl<'a> Place<'a> {
     }
 
     /// It gains on an import that gives way. One that only repeats rows takes nothing from a weightier one.
+    /// A join can take from a column that still reads its old import, as when it decides what a total counts.
     fn is_added_over(&self, new: &Change, old: &Change) -> bool {
         old.had.is_some()
             && Weight::of(new.has) >= Weight::of(old.has).clamp(Weight::Repeats, Weight::Keys)
             && (old.has.is_none() || new.enters() || new.gain() > old.gain())
-            && (self.column.is_none() || old.may_give_way())
+            && (self.column.is_none() || old.may_give_way() || new.is.is_joined && new.enters())
     }
 
     /// An update puts one column in the place of another. Or it mixes into a column what may be a later

@@ -95,6 +95,15 @@ fn between(
     new: &Imports,
     has_blocks: bool,
 ) -> Result<Option<Shortfall>> {
+    // Without blocks, no comparison of the output can show that a further import takes nothing away.
+    let [added, gone] = [(new, old), (old, new)]
+        .map(|(own, other)| own.iter().filter(|it| !has(other, it.0)).collect_vec());
+    let doubted =
+        added.iter().find(|it| !has_blocks && added.len() > gone.len() && !is_vouched(it.3));
+    if let Some((&(_, import, ..), (_, former, _, was))) = doubted.zip(old.iter().next()) {
+        let (sign, blocks) = (Sign::InPlaceOf(former.clone()), was.iter().map(|it| it.0).collect());
+        return Ok(Some(Shortfall { import: import.clone(), sign, blocks }));
+    }
     for (id, name, _, was) in old.iter() {
         let stays = has(new, id);
         let heirs = new.iter().filter(|it| if stays { it.0 == id } else { !has(old, it.0) });

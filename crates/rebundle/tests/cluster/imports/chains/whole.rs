@@ -146,7 +146,8 @@ fn a_total_of_two_chains_keeps_both() {
     cluster.write("both.sql", format!("select max(n) as n from {both}"));
     cluster.write("one.sql", "select max(n) as n from logs");
     cluster.ok("run one.sql --into top");
-    cluster.ok("run both.sql --into top");
+    cluster.ok("import base base --blocks 0:3000");
+    cluster.ok("run both.sql --into top --allow-other-chain");
     cluster.ok("run both.sql --into top");
     refuses(&cluster, "another chain", &["run one.sql --into top"]);
     cluster.ok("import logs logs --blocks 0:3000");
@@ -193,8 +194,7 @@ fn a_total_keeps_its_chain_though_the_other_has_none_of_its_blocks() {
 }
 
 #[test]
-#[should_panic(expected = "exit code 0")]
-fn known_issue_a_total_of_two_chains_does_not_change_sides() {
+fn a_total_of_two_chains_does_not_change_sides() {
     let cluster = Cluster::start("");
     import(&cluster, "logs", MAIN, HEX);
     import(&cluster, "base", OTHER, HEX);
@@ -203,4 +203,24 @@ fn known_issue_a_total_of_two_chains_does_not_change_sides() {
     runs(&cluster, &top("logs", "base"), "top");
     cluster.write("flip.sql", top("base", "logs"));
     refuses(&cluster, "another chain", &["run flip.sql --into top"]);
+
+    cluster.write("copy.sql", "select * from staged");
+    cluster.ok("run flip.sql --into staged");
+    refuses(&cluster, "another chain", &["run copy.sql --into top", "publish staged --as top"]);
+    cluster.ok("run flip.sql --into top --allow-other-chain");
+    for command in ["run flip.sql --into", "run copy.sql --into", "publish staged --as"] {
+        cluster.ok(&format!("{command} top"));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_total_may_gain_an_arm_of_a_union() {
+    let cluster = Cluster::start("");
+    import(&cluster, "logs", MAIN, HEX);
+    import(&cluster, "base", OTHER, HEX);
+    runs(&cluster, "select max(n) as n from logs", "top");
+    let both = "(select n from logs union all select n from base)";
+    cluster.write("both.sql", format!("select max(n) as n from {both}"));
+    assert!(cluster.run("run both.sql --into top").code == 0, "known issue");
 }

@@ -100,6 +100,37 @@ fn one_of_two_imports_that_are_read_whole_is_not_left_out() {
 }
 
 #[test]
+fn a_new_join_to_a_short_export_lowers_no_total() {
+    let cluster = with_a_short_export();
+    let totals = [
+        ("by_block", "block_number", "block_number"),
+        ("by_day", "min(block_number) as block_number", "block_number / 1500"),
+        ("by_index", "log_index", "log_index"),
+    ]
+    .map(|(table, key, group)| {
+        (table, format!("select {key}, count(*) as n from logs $ group by {group}"))
+    });
+    let join = "join short using (block_number, log_index)";
+    for (table, sql) in &totals {
+        runs(&cluster, &sql.replace('$', ""), table);
+        runs(&cluster, &sql.replace('$', join), "draft");
+        for command in ["run f.sql --into", "publish draft --as"] {
+            let refused = cluster.run(&format!("{command} {table}"));
+            assert_ne!(refused.code, 0, "{command} {table}");
+            refused.says("`short` may have a gap").says("import --blocks");
+        }
+        let sum = format!(
+            "select block_number, (select sum(n) from {table}) as n from logs where block_number = 0 and log_index = 0"
+        );
+        runs(&cluster, &sum, &format!("sum_{table}"));
+        assert_eq!(cluster.numbers(&format!("sum_{table}")), [(0, 15_000)]);
+        cluster.ok("drop draft");
+    }
+    cluster.ok("import short short --blocks 0:3000");
+    totals.iter().for_each(|(table, sql)| runs(&cluster, &sql.replace('$', join), table));
+}
+
+#[test]
 fn totals_without_blocks_drop_no_arm_of_their_union() {
     let cluster = with_a_short_export();
     let totals = |from| format!("select log_index, count(*) as n from {from} group by 1");
