@@ -78,3 +78,4 @@ An update that computes a column with an unvouched import, such as `value * pric
 | A sole import cannot lose rows where it is unsure | A total stands under its bundle's first block, and a join to its own import dropped it there (51021412) |
 | Only a source that gives values can overwrite a column | An update looked its own values up by the keys of a short export |
 | A new import may have more rows wherever no old one had any | A table of blocks then stood for a sparse export, whose short successor passed as an addition (53008615) |
+| A rerun that reads its old import for a column as before takes nothing from it | A new inner join to a short export took totals from 92,000 to 69,000. To compare beside every new import that shapes the rows refused a union's new arm, so a role records whether its import was joined |

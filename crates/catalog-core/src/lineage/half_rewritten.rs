@@ -157,7 +157,9 @@ pub(crate) fn refuse_to_leave_behind(
     let bases = history.bases_at(records, table, table.version, &others)?;
     let mut left = applied::of(records, &history, &bases)?;
     left.retain(|it| {
-        it.recipe.digest == recipe.digest && read_whole(&it.recipe) != read_whole(recipe)
+        // Bundles beyond a retraction are left without anybody having chosen that.
+        (it.recipe.digest == recipe.digest || it.bundles.intersects(&recipe.gone))
+            && read_whole(&it.recipe) != read_whole(recipe)
     });
     let left = BundleSet::covering(left.iter().flat_map(|it| it.bundles.ranges()).copied());
     if left.is_empty() {
@@ -168,7 +170,10 @@ pub(crate) fn refuse_to_leave_behind(
         "the function's rows can move between bundles, and its input has changed since it made blocks \
          {blocks} of `{name}`, so a run of other blocks alone could double or lose rows"
     ))
-    .hint(format!("leave out `--blocks`, or `rebundle refresh {name}`")))
+    .hint(match left.intersects(&recipe.gone) {
+        true => format!("first `rebundle refresh {name}`, which removes the retracted blocks"),
+        false => format!("leave out `--blocks`, or `rebundle refresh {name}`"),
+    }))
 }
 
 fn read_whole(recipe: &Recipe) -> Vec<(TableId, Marks)> {

@@ -224,3 +224,35 @@ fn known_issue_a_total_may_gain_an_arm_of_a_union() {
     cluster.write("both.sql", format!("select max(n) as n from {both}"));
     assert!(cluster.run("run both.sql --into top").code == 0, "known issue");
 }
+
+/// `t` was made by this `sql`, before `logs` lost its last bundle to a reorg.
+fn retracted_under(sql: &str) -> Cluster {
+    let cluster = Cluster::start("");
+    super::write(&cluster, "logs", 0..2010, MAIN, HEX);
+    cluster.ok("import logs logs");
+    runs(&cluster, sql, "t");
+    super::write(&cluster, "fork", 1990..2000, OTHER, HEX);
+    cluster.ok("import logs fork --from-block 1990");
+    cluster
+}
+
+#[test]
+fn an_edit_after_a_reorg_doubles_no_key() {
+    let latest = |n| format!("select max(block_number) as block_number, {n} as n from logs");
+    let cluster = retracted_under(&latest("max(n)"));
+    cluster.write("edit.sql", latest("min(n)"));
+    cluster.run("run edit.sql --into t").exits(2).says("first `rebundle refresh t`");
+    cluster.ok("refresh t");
+    cluster.ok("run edit.sql --into t");
+    assert_eq!(cluster.numbers("t"), [(1999, MAIN(0))]);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_total_does_not_count_two_forks_of_one_table() {
+    let copy = "select block_number, n from logs";
+    let cluster = retracted_under(copy);
+    runs(&cluster, copy, "t");
+    cluster.write("total.sql", "select sum(n) as n from t");
+    assert!(cluster.run("run total.sql --into total").code != 0, "known issue");
+}
