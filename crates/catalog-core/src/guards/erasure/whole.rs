@@ -58,6 +58,16 @@ pub(super) fn watches(old: &Provenance, new: &Provenance, bundle: BundleId) -> V
     let pair = if dropped.len() > added.len() {
         new.spanned.iter().find(|it| !is_vouched(it.3)).zip(Some(*dropped[0]))
     } else {
+        // One that stages join may have an old one's counts in this bundle, and be short in another.
+        let is_joined = |import| {
+            new.roles.at(bundle).and_then(|it| it.get(&import)).is_some_and(|it| it.is_joined)
+        };
+        let was_read = |import| old.imports().chain(old.spanned.iter()).any(|it| it.0 == import);
+        let joined = new
+            .spanned
+            .iter()
+            .filter(|it| has(&new.read, it.0) && is_joined(it.0) && !was_read(it.0));
+        let added = added.into_iter().chain(joined).collect_vec();
         let doubted = added.iter().find(|it| !is_vouched(it.3));
         doubted.filter(|_| added.len() > gone.len()).copied().zip(old.imports().next())
     };
