@@ -149,3 +149,42 @@ fn known_issue_a_smaller_import_may_be_read_whole_if_the_rows_stay_the_same() {
     cluster.write("f.sql", sql("short"));
     assert!(cluster.run("run f.sql --into t").code == 0, "known issue");
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_short_export_in_a_new_arm_of_a_union_lowers_no_total() {
+    let cluster = with_a_short_export();
+    runs(&cluster, &format!("{TOTAL} logs group by 1"), "t");
+    let before = cluster.numbers("t");
+    let arms = format!("{TOTAL} logs group by 1 union all {TOTAL} short group by 1");
+    cluster.write("f.sql", format!("select block_number, min(n) as n from ({arms}) group by 1"));
+    cluster.run("run f.sql --into t");
+    assert!(cluster.numbers("t") == before, "known issue");
+}
+
+/// `t` joins `logs` to the lookup `rates`, whose file now has this `text`.
+fn with_rates(text: &str) -> Cluster {
+    let cluster = with_a_short_export();
+    cluster.write("rates.csv", "k,rate\n0,1.5\n1,2.5\n2,3.5\n");
+    cluster.ok("import rates rates.csv --lookup");
+    runs(&cluster, "select block_number, n * rate as n from logs join rates on k = log_index", "t");
+    cluster.write("rates.csv", text);
+    cluster
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_dropped_lookup_blocks_a_refresh_though_another_has_its_name() {
+    let cluster = with_rates("k,rate\n0,1.5\n");
+    cluster.ok("drop rates");
+    cluster.ok("import rates rates.csv --lookup");
+    assert!(cluster.run("refresh t").code != 0, "known issue");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_lookups_decimals_may_gain_digits() {
+    let cluster = with_rates("k,rate\n0,1.255\n1,2.5\n2,3.5\n");
+    cluster.ok("import rates rates.csv --lookup");
+    assert!(cluster.run("refresh t").code == 0, "known issue");
+}
