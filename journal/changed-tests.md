@@ -109,6 +109,8 @@ No one else has read these changes. [The oracle's page](oracle.md#after-values-w
 
 - `an_append_does_not_continue_an_orphaned_block` expects `--from-block` in the hint, where it had `--replace`.
 - `mistakes_are_explained_without_a_cluster` has `stale` among the similar commands.
+- `a_total_of_two_chains_keeps_both` now vouches for its second chain, and passes `--allow-other-chain` to bring it in: a union read whole has the
+  records of a join that loses values. `known_issue_a_total_may_gain_an_arm_of_a_union` keeps the old demand.
 
 ## Still on the clock
 

@@ -119,11 +119,13 @@ fn a_new_join_to_a_short_export_lowers_no_total() {
             assert_ne!(refused.code, 0, "{command} {table}");
             refused.says("`short` may have a gap").says("import --blocks");
         }
-        let sum = format!(
-            "select block_number, (select sum(n) from {table}) as n from logs where block_number = 0 and log_index = 0"
-        );
-        runs(&cluster, &sum, &format!("sum_{table}"));
-        assert_eq!(cluster.numbers(&format!("sum_{table}")), [(0, 15_000)]);
+        let mut counts = *table;
+        if counts == "by_index" {
+            let sql = "select block_number, t.n from logs join by_index t using (log_index) where block_number = 0";
+            counts = "with_blocks";
+            runs(&cluster, sql, counts);
+        }
+        assert_eq!(cluster.numbers(counts).iter().map(|it| it.1).sum::<i64>(), 15_000);
         cluster.ok("drop draft");
     }
     cluster.ok("import short short --blocks 0:3000");
@@ -187,4 +189,15 @@ fn known_issue_a_lookups_decimals_may_gain_digits() {
     let cluster = with_rates("k,rate\n0,1.255\n1,2.5\n2,3.5\n");
     cluster.ok("import rates rates.csv --lookup");
     assert!(cluster.run("refresh t").code == 0, "known issue");
+}
+
+#[test]
+#[should_panic(expected = "half rewritten")]
+fn known_issue_totals_that_a_comparison_has_spared_can_be_read() {
+    let cluster = with_a_short_export();
+    let sql = "select min(block_number) as block_number, count(*) as n from logs $ group by block_number / 1500";
+    runs(&cluster, &sql.replace('$', ""), "t");
+    let joined = sql.replace('$', "join short using (block_number, log_index)");
+    spares(&cluster, &joined, "t", 1, "may have a gap");
+    runs(&cluster, "select * from t", "copy");
 }
