@@ -55,15 +55,17 @@ fn a_task_that_waits_for_the_input_of_its_first_step_is_not_taken_for_a_long_one
 }
 
 #[test]
-fn what_a_cut_takes_from_a_task_is_leased_again_in_one_piece() {
+fn no_half_of_a_task_is_leased_again_before_its_cut_has_ended() {
     let mut world = World::new(Config::default(), 1, 8, vec![3_000_000; 100]);
     world.submit(Ask::new("long"));
     world.pass(2000);
     world.submit(Ask::new("small").only(99..100));
     world.until(|world| world.count(Rare::Split) > 0);
+    world.workers[0].paused = true;
     world.add_worker(8);
-    world.pass(1000);
-    assert!(world.count(Rare::Split) > 3);
+    world.until(|world| world.workers[1].bundles().count() >= 8);
     let held = world.workers.iter().flat_map(|worker| worker.bundles());
-    assert!(held.filter(|it| *it < 99).counts().values().all(|tasks| *tasks <= 2));
+    assert!(held.filter(|it| *it < 99).all_unique());
+    world.workers[0].paused = false;
+    world.finish("small");
 }
