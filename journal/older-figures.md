@@ -325,7 +325,7 @@ time, depending on the machine.
 | `totals_by_address` | 0.48, 0.57, 0.64 | 0.57 | 0.27 | 0.20 to 0.35 | **2.1** |
 
 Three runs of a release build of 7d617cc and six of the peer, each after a warm-up, on an AMD EPYC
-(family 25) virtual machine that ran nothing else. A join that [has to sort](../docs/sql.md#memory) is slower.
+(family 25) virtual machine that ran nothing else. A join that [has to sort](../docs/sql-reference.md#memory) is slower.
 [The journal](operator-speed.md#joins-and-aggregates-in-parts-7d617cc) has the design.
 
 ## The control plane at scale

@@ -37,7 +37,7 @@ class Sql:
 
 
 def sql(ours: str, *parts: Sql, duck: str | None = None) -> Sql:
-    """`duck` is only for a difference between the dialects that docs/sql.md states, or a
+    """`duck` is only for a difference between the dialects that the SQL reference states, or a
     fault of DuckDB's parser."""
     return Sql(ours, duck or ours, parts)
 
