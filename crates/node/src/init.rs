@@ -11,13 +11,13 @@ use std::sync::Arc;
 use anyhow::Context;
 use rebundle_model::api::nodes::Role;
 use rebundle_model::connection::{Connection, Secret, StoreAccess, UploadChecksum, is_loopback};
+use rebundle_state::notes::Notes;
 use serde::{Deserialize, Serialize};
 use url::Host;
 use uuid::Uuid;
 
 use crate::checks::Bucket;
 use crate::isolation::Isolation;
-use crate::notes::Notes;
 use crate::settings::{KeyPair, Layers, Log, Tls, base_url};
 use crate::state::Home;
 use crate::users::rotation::Holder;
@@ -249,8 +249,8 @@ pub async fn run(args: Args) -> anyhow::Result<Created> {
     ];
     let ca_certificate = ca_certificate.as_ref().map(std::path::absolute).transpose()?;
     let tls = Tls { allow_plaintext, ca_certificate, ..Tls::default() };
-    let authority = crate::tls::authority(&tls)?;
-    crate::tls::trust_for_store(&tls)?;
+    let authority = crate::authority(&tls)?;
+    crate::settings::pem::trust_for_store(&tls)?;
     // One that has stalled shares the cluster's ID, and would reset the state when it woke.
     let held = std::fs::create_dir_all(&dir).and_then(|()| std::fs::File::open(&dir));
     let held = held.with_context(|| format!("cannot write to {}", dir.display()))?;

@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
+use rebundle_state::notes::names_in;
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 
 use crate::checks::Bucket;
-use crate::notes::names_in;
 use crate::{Halt, Node};
 
 const PATIENCE: Duration = Duration::from_secs(5);

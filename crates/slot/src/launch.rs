@@ -7,7 +7,7 @@ use std::{env, fs, io};
 
 use rebundle_model::connection::StoreAccess;
 use rebundle_model::slot_link::{PythonSetup, SlotSetup};
-use rebundle_node::{Halt, Settings};
+use rebundle_settings::{Halt, Settings};
 use tokio::process::Command;
 
 use crate::Slot;
@@ -78,7 +78,7 @@ impl Launcher {
         };
         let memory = settings.worker.slot_memory.as_u64();
         let scratch_limit = settings.worker.slot_scratch.as_u64();
-        let authority = rebundle_node::authority(&settings.tls)?;
+        let authority = rebundle_settings::pem::authority(&settings.tls)?;
         Ok(Self {
             store: settings.store.clone(),
             authority,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use rebundle_model::connection::StoreAccess;
 use rebundle_model::slot_link::{FromSlot, ToSlot};
 use rebundle_model::worker_link::{Ending, Failure};
-use rebundle_node::Settings;
+use rebundle_settings::Settings;
 use tempfile::TempDir;
 use tokio::io::AsyncReadExt;
 use tokio::process::Command;

@@ -8,9 +8,10 @@ use axum::Router;
 use axum_server::Handle;
 use axum_server::accept::NoDelayAcceptor;
 use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
+use rebundle_settings::host;
 use tokio::net::{TcpListener, TcpSocket};
 
-use crate::{Settings, host};
+use crate::Settings;
 
 /// After a takeover, every worker connects at once. The kernel may lower this.
 const BACKLOG: u32 = 16_384;

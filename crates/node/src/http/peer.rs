@@ -20,7 +20,7 @@ pub struct Peer {
 
 impl Peer {
     pub fn all(settings: &Settings, urls: &[String]) -> anyhow::Result<Vec<Self>> {
-        let ca = crate::tls::authority(&settings.tls)?;
+        let ca = crate::authority(&settings.tls)?;
         let peer = |url: &String| {
             Ok(Self {
                 url: url.clone(),

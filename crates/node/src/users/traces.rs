@@ -11,11 +11,10 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use object_store::path::Path;
 use object_store::{ObjectStore, Result};
+use rebundle_state::notes::{Notes, names_in};
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 use uuid::Uuid;
-
-use crate::notes::{Notes, names_in};
 
 /// Has the ID of every token that was ever revoked.
 pub(super) const REVOKED: &str = "revoked";

@@ -19,6 +19,7 @@ use rebundle_model::api::revisions::{Collection, ERA};
 use rebundle_model::api::users::{NewUser, User};
 use rebundle_model::connection::{Secret, StoreAccess};
 use rebundle_model::{Problem, UnixMillis, UserName};
+use rebundle_state::notes::Notes;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tokio::sync::watch;
@@ -29,7 +30,6 @@ use super::Caller;
 use super::traces::{CHANGES, REVOKED, Traces, trace};
 use crate::Halt;
 use crate::checks::{Bucket, json};
-use crate::notes::Notes;
 use crate::register::{self, Register};
 use crate::settings::KeyPair;
 

@@ -16,7 +16,7 @@ use crate::notes::{Notes, names_in};
 const NOTE: &str = "term.json";
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct Reached {
+pub(crate) struct Reached {
     pub term: Uuid,
     pub restores: u16,
     pub counted: u64,
@@ -42,7 +42,7 @@ impl Reached {
     }
 }
 
-pub(super) struct Remembered<'a> {
+pub(crate) struct Remembered<'a> {
     pub store: &'a dyn ObjectStore,
     pub notes: &'a Notes,
     pub role: Role,

@@ -15,17 +15,17 @@ use std::time::Duration;
 use object_store::path::Path;
 use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
 use rebundle_model::api::nodes::Role;
+use rebundle_settings::Halt;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 use uuid::Uuid;
 
-use super::probe::Probe;
-use super::unacknowledged::Unacknowledged;
-use super::{Ended, Term, home};
-use crate::Halt;
 use crate::checks::json;
+use crate::probe::Probe;
+use crate::unacknowledged::Unacknowledged;
+use crate::{Ended, Term, home};
 
-pub(super) const RENEW_EVERY: Duration = Duration::from_secs(1);
+pub(crate) const RENEW_EVERY: Duration = Duration::from_secs(1);
 const POLL_EVERY: Duration = Duration::from_millis(500);
 /// Polls without a change, before a standby asks whether the holder's process is gone.
 const POLLS_IF_GONE: u32 = 3;
@@ -55,7 +55,7 @@ struct Holder {
 }
 
 /// The record as it was stored at one moment.
-pub(super) struct Sighting {
+pub(crate) struct Sighting {
     generation: u64,
     record: Record,
     /// None if the object is lost.
@@ -63,7 +63,7 @@ pub(super) struct Sighting {
 }
 
 #[derive(Clone)]
-pub(super) struct LeaderLease {
+pub(crate) struct LeaderLease {
     store: Arc<dyn ObjectStore>,
     folder: Path,
     role: Role,
@@ -283,7 +283,7 @@ impl LeaderLease {
     }
 }
 
-pub(super) struct Held {
+pub(crate) struct Held {
     lease: LeaderLease,
     holder: Holder,
     seen: Sighting,

@@ -10,10 +10,10 @@ use slatedb::config::{FlushOptions, FlushType};
 use slatedb::{Db, Error};
 use tokio::sync::watch;
 
-use super::VERSION_KEY;
+use crate::VERSION_KEY;
 
 #[derive(Debug, Default)]
-pub(super) struct Unacknowledged {
+pub(crate) struct Unacknowledged {
     /// These two are numbers of log objects.
     raised: watch::Sender<u64>,
     settled: watch::Sender<u64>,
@@ -49,7 +49,7 @@ impl Unacknowledged {
 }
 
 /// Makes the state independent of every log object that it has replayed.
-pub(super) async fn leave_the_log(db: &Db) -> Result<(), Error> {
+pub(crate) async fn leave_the_log(db: &Db) -> Result<(), Error> {
     let before = db.manifest().replay_after_wal_id();
     // No write comes first. Behind an object that the store then drops, it would make that a loss.
     flush(db).await?;

@@ -11,25 +11,25 @@ use slatedb::config::{CloseOptions, FlushOptions, FlushType};
 use slatedb::{Db, WriteBatch};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 
-use super::anchor::Marks;
-use super::log::Log;
-use super::stamp::Stamp;
-use super::unacknowledged::Unacknowledged;
-use super::{Ended, Term, VERSION_KEY, stored_key, term_key};
+use crate::anchor::Marks;
+use crate::log::Log;
+use crate::stamp::Stamp;
+use crate::unacknowledged::Unacknowledged;
+use crate::{Ended, Term, VERSION_KEY, stored_key, term_key};
 
 /// A group takes no further batch once it is this large.
 const GROUP_BYTES: usize = 8 << 20;
 /// A successor fetches each log object since the last flush. SlateDB would let 4,096 pile up.
 const GROUPS_PER_FLUSH: u64 = 256;
 
-pub(super) struct Batch {
+pub(crate) struct Batch {
     pub changes: Vec<Change>,
     pub ticket: Option<Ticket>,
     pub done: Option<oneshot::Sender<()>>,
 }
 
 /// What is durable so far.
-pub(super) struct Progress {
+pub(crate) struct Progress {
     pub ticket: watch::Sender<Ticket>,
     pub version: watch::Sender<StateVersion>,
     pub write_seconds: Histogram,
@@ -51,7 +51,7 @@ impl Progress {
 }
 
 /// Writes until the term ends or every handle is gone, and then closes the database.
-pub(super) async fn run(
+pub(crate) async fn run(
     db: Arc<Db>,
     term: Term,
     progress: Arc<Progress>,
@@ -79,7 +79,7 @@ pub(super) async fn run(
     close(&db).await;
 }
 
-pub(super) async fn close(db: &Db) {
+pub(crate) async fn close(db: &Db) {
     let without_flush = CloseOptions::default().with_flush_type(None);
     if let Err(error) = db.close_with_options(without_flush).await {
         tracing::debug!(%error, "closing the state");

@@ -16,18 +16,19 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use object_store::ObjectStore;
 use rebundle_model::api::nodes::Role;
+use rebundle_settings::Settings;
+use rebundle_settings::host::write_private;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use crate::checks::json;
-use crate::{Settings, write_private};
 
 const PATIENCE: Duration = Duration::from_secs(5);
 
 /// The default keeps none. Folders are held open, since they may be moved while the node runs.
 #[derive(Clone, Default)]
-pub(crate) struct Notes {
+pub struct Notes {
     own: Option<Arc<File>>,
     /// It is only read.
     format_3: Option<Arc<File>>,
@@ -102,7 +103,7 @@ fn last_used(parent: &Path, prefix: &str) -> Option<PathBuf> {
 }
 
 /// The names of a folder's objects.
-pub(crate) async fn names_in(
+pub async fn names_in(
     store: &dyn ObjectStore,
     folder: &object_store::path::Path,
 ) -> object_store::Result<BTreeSet<String>> {

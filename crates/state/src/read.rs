@@ -10,8 +10,8 @@ use slatedb::{Db, DbIterator, DbReadOps, DbSnapshot, Error};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
-use super::damage::Guard;
-use super::{Ended, RECORDS, stored_key};
+use crate::damage::Guard;
+use crate::{Ended, RECORDS, stored_key};
 
 /// Each read that misses the cache opens a connection, whose buffers stay for as long as it is
 /// pooled. With the store 25 ms away, this allows 10,000 misses a second.
@@ -55,7 +55,7 @@ impl Snapshot {
 
 /// Makes all of one term's reads, of the latest state or of a snapshot.
 #[derive(Clone)]
-pub(super) struct Reader {
+pub(crate) struct Reader {
     pub guard: Arc<Guard>,
     gets: Arc<Semaphore>,
 }
@@ -127,7 +127,7 @@ impl Reader {
 }
 
 /// Reads every table to its end, and keeps nothing.
-pub(super) async fn everything(db: &Db) -> Result<(), Error> {
+pub(crate) async fn everything(db: &Db) -> Result<(), Error> {
     let mut entries = db.scan_with_options(.., &scan_options().with_cache_blocks(false)).await?;
     while entries.next().await?.is_some() {}
     Ok(())

@@ -3,7 +3,11 @@
 //! Settings that load are usable: an unknown key or an impossible value is refused by name.
 //! No flag takes a secret, and no message or `Debug` output shows one.
 
+mod halt;
+pub mod host;
 mod layers;
+pub mod logs;
+pub mod pem;
 mod spelling;
 mod validate;
 
@@ -19,10 +23,10 @@ use rebundle_model::slot_link::SAMPLE_TIME;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-pub(crate) use self::layers::Layers;
-pub(crate) use self::spelling::check_environment;
-pub(crate) use self::validate::base_url;
-use crate::Halt;
+pub use self::halt::Halt;
+pub use self::layers::Layers;
+pub use self::spelling::check_environment;
+pub use self::validate::base_url;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -252,7 +256,7 @@ impl Settings {
     /// Writes a file that only its owner can read.
     pub fn save(&self, path: &Path) -> std::io::Result<()> {
         let text = toml::to_string(self).map_err(std::io::Error::other)?;
-        crate::write_private(path, text.as_bytes())
+        host::write_private(path, text.as_bytes())
     }
 
     pub fn state_access(&self) -> &StoreAccess {
@@ -305,7 +309,7 @@ impl NodeArgs {
         let mut settings = Settings::from_layers(&layers)?;
         let beside_the_file = || self.config.as_ref().map(|it| it.with_added_extension("notes"));
         settings.notes_dir = settings.notes_dir.or_else(beside_the_file);
-        crate::tls::trust_for_store(&settings.tls)?;
+        pem::trust_for_store(&settings.tls)?;
         Ok(settings)
     }
 }

@@ -14,7 +14,7 @@ const CHECKSUM_BYTES: usize = 32;
 
 #[derive(Debug, thiserror::Error)]
 #[error("{0} fails its checksum")]
-pub(super) struct Corrupt(Path);
+pub(crate) struct Corrupt(Path);
 
 impl Corrupt {
     /// SlateDB passes it on as if the store were unavailable.
@@ -23,7 +23,7 @@ impl Corrupt {
     }
 }
 
-pub(super) fn is_manifest(path: &Path) -> bool {
+pub(crate) fn is_manifest(path: &Path) -> bool {
     matches!(path.extension(), Some("manifest" | "compactions"))
 }
 
@@ -31,12 +31,12 @@ fn checksum(content: &[Bytes]) -> Bytes {
     content.iter().fold(Sha256::new(), Digest::chain_update).finalize().to_vec().into()
 }
 
-pub(super) fn append(content: PutPayload) -> PutPayload {
+pub(crate) fn append(content: PutPayload) -> PutPayload {
     let checksum = checksum(content.as_ref());
     content.into_iter().chain([checksum]).collect()
 }
 
-pub(super) fn strip(path: &Path, mut content: Bytes) -> Result<Bytes> {
+pub(crate) fn strip(path: &Path, mut content: Bytes) -> Result<Bytes> {
     let size = content.len().saturating_sub(CHECKSUM_BYTES);
     if content.split_off(size) != checksum(std::slice::from_ref(&content)) {
         // SlateDB would retry any other error without end.

@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 
 use crate::Halt;
 
-pub(super) const PREFIX: &str = "REBUNDLE_";
+pub(crate) const PREFIX: &str = "REBUNDLE_";
 /// In the environment, these are separated by commas.
 const LISTS: [&str; 2] = ["schedulers", "catalogs"];
 const FORMS: &str = "values look like `8`, `true`, `\"text\"`, `\"90s\"` or `\"512MiB\"`, and the \
@@ -20,7 +20,7 @@ const FORMS: &str = "values look like `8`, `true`, `\"text\"`, `\"90s\"` or `\"5
 
 /// Each layer overrides those before it.
 #[derive(Default)]
-pub(crate) struct Layers(Figment);
+pub struct Layers(Figment);
 
 impl Layers {
     pub fn file(self, path: Option<&Path>) -> Result<Self, Halt> {

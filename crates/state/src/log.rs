@@ -9,10 +9,10 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use slatedb::admin::Admin;
 use slatedb::{Db, Error, WalReader};
 
-use super::objects::Objects;
+use crate::objects::Objects;
 
 #[derive(Clone)]
-pub(super) struct Log {
+pub(crate) struct Log {
     pub store: Arc<dyn ObjectStore>,
     pub db_path: Path,
 }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 /// passed its check of the bucket, so this is what stops it.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 #[serde(untagged)]
-pub(super) enum Stamp {
+pub(crate) enum Stamp {
     Format1(StateVersion),
     /// Format 1's release cannot read this, and halts.
     Later {
@@ -33,7 +33,7 @@ mod tests {
 
     use super::*;
     use crate::checks::json;
-    use crate::state::{Home, VERSION_KEY};
+    use crate::{Home, VERSION_KEY};
 
     #[tokio::test(start_paused = true)]
     async fn a_standby_does_not_take_over_a_state_that_a_later_release_has_written() {

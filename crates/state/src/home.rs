@@ -8,6 +8,7 @@ use object_store::path::Path;
 use rebundle_model::api::nodes::Role;
 use rebundle_model::state::StateVersion;
 use rebundle_model::{Epoch, FORMAT_VERSION};
+use rebundle_settings::Halt;
 use slatedb::admin::Admin;
 use slatedb::config::{
     CompactionWorkerOptions, CompactorOptions, CompressionCodec, GarbageCollectorDirectoryOptions,
@@ -18,20 +19,19 @@ use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 use uuid::Uuid;
 
-use super::audit::Audit;
-use super::checksum::Corrupt;
-use super::clock::Clock;
-use super::damage::{self, DAMAGE_PAUSE, Guard, TRIES_BEFORE_DAMAGED};
-use super::lease::{LeaderLease, Sighting};
-use super::log::Log;
-use super::objects::Objects;
-use super::read::Reader;
-use super::stamp::Stamp;
-use super::unacknowledged::{self, Unacknowledged};
-use super::writer::{self, Progress};
-use super::{Ended, State, Term, VERSION_KEY, cache};
-use crate::Halt;
+use crate::audit::Audit;
 use crate::checks::{Bucket, newer_format};
+use crate::checksum::Corrupt;
+use crate::clock::Clock;
+use crate::damage::{self, DAMAGE_PAUSE, Guard, TRIES_BEFORE_DAMAGED};
+use crate::lease::{LeaderLease, Sighting};
+use crate::log::Log;
+use crate::objects::Objects;
+use crate::read::Reader;
+use crate::stamp::Stamp;
+use crate::unacknowledged::{self, Unacknowledged};
+use crate::writer::{self, Progress};
+use crate::{Ended, State, Term, VERSION_KEY, cache};
 
 const MEMTABLE_BYTES: usize = 16 << 20;
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
@@ -234,11 +234,11 @@ impl Home {
 }
 
 /// Where `role` has its database, in the cluster of the one at `other`.
-pub(super) fn db_beside(other: &Path, role: Role) -> Path {
+pub(crate) fn db_beside(other: &Path, role: Role) -> Path {
     Path::from_iter(other.parts().take(2)).join(role.to_string()).join("db")
 }
 
-pub(super) fn missing(role: Role) -> Halt {
+pub(crate) fn missing(role: Role) -> Halt {
     Halt::new(
         format!("the {role}'s state is missing from the store"),
         "check `state_store`, and that the store has its disk. Starting afresh would forget what \

@@ -16,7 +16,7 @@ impl Halt {
     }
 
     /// For a loss that lasts until it is accepted. `restores` is the highest number that has been used.
-    pub(crate) fn until_accepted(evidence: &str, advice: &str, restores: u16) -> Self {
+    pub fn until_accepted(evidence: &str, advice: &str, restores: u16) -> Self {
         let hint = format!(
             "{advice}. To accept the loss, as after restoring a backup, stop every node and start \
              the catalogs and schedulers with `accept_older_state = {0}`, or \
@@ -27,7 +27,7 @@ impl Halt {
         Self(Self::gone_back(evidence).0.hint(hint))
     }
 
-    pub(crate) fn gone_back(evidence: impl std::fmt::Display) -> Self {
+    pub fn gone_back(evidence: impl std::fmt::Display) -> Self {
         Self::new(
             format!("the store has gone back in time: {evidence}"),
             "it lost writes that it had acknowledged, as after a restore from a backup. Bring back \

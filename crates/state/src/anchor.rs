@@ -26,19 +26,19 @@ use object_store::{Error, ObjectMeta, ObjectStore, ObjectStoreExt};
 use rebundle_model::api::nodes::Role;
 use rebundle_model::state::Change;
 use rebundle_s3::{Creation, create_marked};
+use rebundle_settings::{Halt, Settings};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 use uuid::Uuid;
 
-use super::remembered::{Reached, Remembered};
-use super::writer::Batch;
-use super::{Ended, State, Term};
 use crate::checks::{Bucket, json};
 use crate::notes::Notes;
 use crate::register::{Reading, Register};
-use crate::{Halt, Settings};
+use crate::remembered::{Reached, Remembered};
+use crate::writer::Batch;
+use crate::{Ended, State, Term};
 
 const RESTORES_KEY: &str = "anchor/restores";
 const BY_NOTES: &str = "a node, by its `notes_dir`,";
@@ -63,7 +63,7 @@ fn count_key(term: Uuid) -> String {
     format!("anchor/marks/{term}")
 }
 
-pub(crate) struct Anchor<'a> {
+pub struct Anchor<'a> {
     pub store: Arc<dyn ObjectStore>,
     pub notes: Notes,
     pub settings: &'a Settings,
@@ -252,7 +252,7 @@ async fn record<T: DeserializeOwned>(state: &State, key: &str) -> Result<Option<
 
 /// One term's folder.
 #[derive(Clone)]
-pub(super) struct Marks {
+pub(crate) struct Marks {
     store: Arc<dyn ObjectStore>,
     notes: Notes,
     folder: Path,

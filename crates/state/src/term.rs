@@ -4,10 +4,9 @@ use std::fmt::Display;
 use std::sync::Arc;
 
 use rebundle_model::Problem;
+use rebundle_settings::Halt;
 use tokio::sync::SetOnce;
 use uuid::Uuid;
-
-use crate::Halt;
 
 /// The term is over. A write that was not yet reported durable may or may not have happened.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -21,7 +20,7 @@ pub enum Ended {
 
 impl Ended {
     /// Keeps a [`Halt`] where `main` looks for it.
-    pub(crate) fn into_error(self) -> anyhow::Error {
+    pub fn into_error(self) -> anyhow::Error {
         match self {
             Self::Halted(halt) => halt.into(),
             Self::Deposed(_) => self.into(),
@@ -36,14 +35,14 @@ impl From<Ended> for Problem {
 }
 
 #[derive(Clone)]
-pub(crate) struct Term {
+pub struct Term {
     /// Unlike an epoch, this cannot repeat on a store that has gone back.
     pub id: Uuid,
     ending: Arc<SetOnce<Ended>>,
 }
 
 impl Term {
-    pub fn new() -> Self {
+    pub(crate) fn new() -> Self {
         Self { id: Uuid::new_v4(), ending: Arc::default() }
     }
 

@@ -9,16 +9,19 @@
 mod anchor;
 mod audit;
 mod cache;
+pub mod checks;
 mod checksum;
 mod clock;
 mod damage;
 mod home;
 mod lease;
 mod log;
+pub mod notes;
 mod objects;
 mod probe;
 mod read;
 mod reader;
+pub mod register;
 mod remembered;
 mod stamp;
 mod term;
@@ -35,13 +38,12 @@ use slatedb::Db;
 use tokio::sync::{mpsc, oneshot, watch};
 use uuid::Uuid;
 
-pub(crate) use self::anchor::Anchor;
+pub use self::anchor::Anchor;
 pub use self::home::Home;
 use self::read::Reader;
 pub use self::read::Snapshot;
 pub use self::reader::StateReader;
-pub use self::term::Ended;
-use self::term::Term;
+pub use self::term::{Ended, Term};
 use self::writer::{Batch, Progress};
 
 /// Keeps a role's records apart from [`VERSION_KEY`] and each [`term_key`].
@@ -60,7 +62,7 @@ fn term_key(term: Uuid) -> String {
 /// A durable version of a role's state, and the term that had it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Mark {
-    pub(crate) version: StateVersion,
+    pub version: StateVersion,
     term: Uuid,
 }
 
@@ -166,7 +168,7 @@ impl State {
 
     /// Whether another term is sure to have made writes that this one did not inherit: either this
     /// process has been deposed, or the store has lost them.
-    pub(crate) fn lacks(&self, mark: Mark) -> bool {
+    pub fn lacks(&self, mark: Mark) -> bool {
         // Not the current version: by now, new writes may have passed the ones that were lost.
         mark.term != self.term.id && mark.version > self.inherited
     }
@@ -181,7 +183,7 @@ impl State {
         self.term.ending().map_or_else(|| error.into(), Ended::into_error)
     }
 
-    pub(crate) fn term(&self) -> &Term {
+    pub fn term(&self) -> &Term {
         &self.term
     }
 
@@ -190,11 +192,11 @@ impl State {
         self.progress.knocks.subscribe()
     }
 
-    pub(crate) fn inherited(&self) -> StateVersion {
+    pub fn inherited(&self) -> StateVersion {
         self.inherited
     }
 
-    pub(crate) fn register_metrics(&self, registry: &mut prometheus_client::registry::Registry) {
+    pub fn register_metrics(&self, registry: &mut prometheus_client::registry::Registry) {
         let help = "Time for one group of state changes to become durable";
         registry.register("state_write_seconds", help, self.progress.write_seconds.clone());
     }

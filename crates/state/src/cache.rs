@@ -14,7 +14,7 @@ use rebundle_model::api::nodes::Role;
 use slatedb::db_cache::{CacheFetch, CacheLoader, CachedEntry, CachedKey, DbCache};
 use slatedb::{BlockCachePolicy, CacheTarget, Db, DbBuilder, DbCacheManagerOps, Error};
 
-use super::Term;
+use crate::Term;
 
 /// Room for the partitions of a dozen large tables, which the catalog reads in no order.
 const CATALOG_BYTES: u64 = 256 << 20;
@@ -27,7 +27,7 @@ const BLOCK_BYTES: u64 = 4 << 10;
 const ENTRY_BYTES: u64 = 256;
 const EVICT_EVERY: Duration = Duration::from_secs(1);
 
-pub(super) fn add_to(builder: DbBuilder<Path>, role: Role) -> DbBuilder<Path> {
+pub(crate) fn add_to(builder: DbBuilder<Path>, role: Role) -> DbBuilder<Path> {
     let bytes = if role == Role::Catalog { CATALOG_BYTES } else { SCHEDULER_BYTES };
     let on_flush = [CacheTarget::Index, CacheTarget::Filters];
     builder
@@ -36,7 +36,7 @@ pub(super) fn add_to(builder: DbBuilder<Path>, role: Role) -> DbBuilder<Path> {
 }
 
 /// Evicts each table that leaves the manifest, until the term is over.
-pub(super) async fn evict_replaced_tables(db: Arc<Db>, term: Term) {
+pub(crate) async fn evict_replaced_tables(db: Arc<Db>, term: Term) {
     let evict = async {
         let mut before = db.manifest();
         loop {

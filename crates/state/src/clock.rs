@@ -12,7 +12,7 @@ use slatedb::admin::Admin;
 use slatedb_common::clock::{DefaultSystemClock, SystemClock, SystemClockTicker};
 
 #[derive(Debug, Default)]
-pub(super) struct Clock {
+pub(crate) struct Clock {
     /// Reads the wall clock once, so it never steps back.
     own: DefaultSystemClock,
     ahead_ms: AtomicI64,

@@ -31,16 +31,16 @@ use rebundle_s3::{Creation, create, create_anew, create_marked};
 use tokio::time::sleep;
 use uuid::Uuid;
 
-use super::checksum::{self, is_manifest};
-use super::unacknowledged::Unacknowledged;
+use crate::checksum::{self, is_manifest};
 use crate::register::Register;
+use crate::unacknowledged::Unacknowledged;
 
 /// Between the copies of a manifest, and the tries of a table that SlateDB does not retry.
 const PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug, derive_more::Display)]
 #[display("{store}")]
-pub(super) struct Objects {
+pub(crate) struct Objects {
     store: Arc<dyn ObjectStore>,
     unacknowledged: Arc<Unacknowledged>,
 }
@@ -75,7 +75,7 @@ fn spares_of(table: &Path) -> Path {
 }
 
 /// The size of each table of the folder that is listed, or has a spare that is.
-pub(super) async fn table_sizes(
+pub(crate) async fn table_sizes(
     store: &dyn ObjectStore,
     tables: &Path,
 ) -> Result<HashMap<Path, u64>> {

@@ -12,19 +12,19 @@ use object_store::ObjectStore;
 use object_store::path::Path;
 use rebundle_model::api::nodes::Role;
 use rebundle_model::state::StateVersion;
+use rebundle_settings::Halt;
 use slatedb::Db;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use super::lease::RENEW_EVERY;
-use super::{Ended, Term};
-use crate::Halt;
+use crate::lease::RENEW_EVERY;
+use crate::{Ended, Term};
 
 /// How many renewals a write waits for its turn.
 const ROUNDS_BEHIND: usize = 2;
 const LOOKS_BEFORE_MISSING: u32 = 10;
 
-pub(super) struct Audit {
+pub(crate) struct Audit {
     store: Arc<dyn ObjectStore>,
     log: Path,
     db: Arc<Db>,

@@ -9,8 +9,8 @@ use rebundle_model::api::nodes::Role;
 use slatedb::{DbReader, DbReaderMode};
 use tokio::sync::Mutex;
 
-use super::objects::Objects;
-use super::{State, home, stored_key};
+use crate::objects::Objects;
+use crate::{State, home, stored_key};
 
 /// The holder may delete a file of the state that was opened, so each try opens it anew.
 const TRIES: u32 = 3;

@@ -7,15 +7,15 @@ use figment::Figment;
 use figment::error::Kind;
 use figment::providers::Serialized;
 
-use super::Settings;
-use super::layers::PREFIX;
 use crate::Halt;
+use crate::Settings;
+use crate::layers::PREFIX;
 
 /// The command line's own.
 const NOT_SETTINGS: [&str; 2] = ["cluster", "config"];
 
 /// The keys of a section, or with `""` those at the top. None for a key that is not a section.
-pub(super) fn keys_in(section: &str) -> &'static [&'static str] {
+pub(crate) fn keys_in(section: &str) -> &'static [&'static str] {
     // Serde lists a struct's fields only in the error for one that it lacks.
     let probe = Serialized::default(format!("{section}.?").trim_start_matches('.'), 0);
     match Figment::from(probe).extract::<Settings>().map_err(|error| error.kind) {
@@ -24,7 +24,7 @@ pub(super) fn keys_in(section: &str) -> &'static [&'static str] {
     }
 }
 
-pub(crate) fn check_environment() -> Result<(), Halt> {
+pub fn check_environment() -> Result<(), Halt> {
     for (name, _) in std::env::vars_os() {
         let name = name.to_string_lossy().to_uppercase();
         let Some(typed) = name.strip_prefix(PREFIX) else { continue };

@@ -22,7 +22,7 @@ enum Answer {
     Nothing,
 }
 
-pub(super) struct Probe {
+pub(crate) struct Probe {
     url: String,
     asking: AbortOnDropHandle<Answer>,
     /// The machine says that nothing listens there.

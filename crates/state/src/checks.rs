@@ -13,15 +13,15 @@ use object_store::{
 use rebundle_model::FORMAT_VERSION;
 use rebundle_model::connection::StoreAccess;
 use rebundle_s3::{Creation, ErrorKind, Missing, Refusal, create, verifies_checksums};
+use rebundle_settings::{Halt, Settings};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 use uuid::Uuid;
 
 use crate::register::Register;
-use crate::{Halt, Settings};
 
 /// Where every release looks for a bucket's identity.
-pub(crate) const IDENTITY: &str = "identity.json";
+pub const IDENTITY: &str = "identity.json";
 /// The register that stands in for it, since a write that is cut off can destroy that object.
 const IDENTITY_REGISTER: &str = "identity";
 /// How long that object may take before the register is asked as well.
@@ -63,7 +63,7 @@ impl<'a> Bucket<'a> {
         Self { store, name: format!("bucket `{}` at {}", access.bucket, access.endpoint) }
     }
 
-    pub(crate) fn of_state(store: &'a dyn ObjectStore) -> Self {
+    pub fn of_state(store: &'a dyn ObjectStore) -> Self {
         Self { store, name: "the state's bucket".into() }
     }
 
@@ -86,17 +86,17 @@ impl<'a> Bucket<'a> {
         }
     }
 
-    pub(crate) async fn has_reached_format(&self, format: u32) -> Result<bool, Halt> {
+    pub async fn has_reached_format(&self, format: u32) -> Result<bool, Halt> {
         Ok(self.identity().await?.is_some_and(|found| found.format >= format))
     }
 
-    pub(crate) async fn is_free_for(&self, cluster: Uuid) -> Result<(), Halt> {
+    pub async fn is_free_for(&self, cluster: Uuid) -> Result<(), Halt> {
         let is_taken = self.identity().await?.is_some_and(|found| found.cluster != Some(cluster));
         if is_taken { Err(self.occupied()) } else { Ok(()) }
     }
 
     /// Marks the bucket as `cluster`'s, unless it is another's.
-    pub(crate) async fn assign_to(&self, cluster: Uuid) -> Result<(), Halt> {
+    pub async fn assign_to(&self, cluster: Uuid) -> Result<(), Halt> {
         let identity = Identity { format: FORMAT_VERSION, cluster: Some(cluster) };
         let (path, body) = (Path::from(IDENTITY), json(&identity));
         let _any = self.patiently(|| create(self.store, &path, body.clone().into())).await?;
@@ -180,7 +180,7 @@ impl<'a> Bucket<'a> {
 
     /// Tries what the cluster needs of either bucket. This finds a store that lacks it; it proves
     /// none correct.
-    pub(crate) async fn is_fit(&self) -> Result<(), Halt> {
+    pub async fn is_fit(&self) -> Result<(), Halt> {
         self.can_fence().await?;
         let (name, path) = (&self.name, probe());
         if !self.verifies_checksums().await? {
@@ -202,7 +202,7 @@ impl<'a> Bucket<'a> {
         self.patiently(|| self.store.delete(&path)).await
     }
 
-    pub(crate) async fn verifies_checksums(&self) -> Result<bool, Halt> {
+    pub async fn verifies_checksums(&self) -> Result<bool, Halt> {
         let path = probe();
         let verifies = self.patiently(|| verifies_checksums(self.store, &path)).await?;
         if !verifies {
@@ -219,7 +219,7 @@ impl<'a> Bucket<'a> {
     }
 
     /// The part of that which a store can lose while it runs, as MinIO does with a second pool.
-    pub(crate) async fn still_excludes(&self) -> Result<(), Halt> {
+    pub async fn still_excludes(&self) -> Result<(), Halt> {
         self.halt_if_repeated(|| self.probe_race()).await
     }
 
@@ -288,7 +288,7 @@ impl<'a> Bucket<'a> {
     }
 
     /// Repeats `attempt` until the store either does it or definitely refuses.
-    pub(crate) async fn patiently<T, F>(&self, attempt: impl Fn() -> F) -> Result<T, Halt>
+    pub async fn patiently<T, F>(&self, attempt: impl Fn() -> F) -> Result<T, Halt>
     where
         F: Future<Output = object_store::Result<T>>,
     {
@@ -357,6 +357,6 @@ fn probe() -> Path {
 }
 
 /// The stored form of the few objects that are kept outside a role's state.
-pub(crate) fn json(record: &impl Serialize) -> Bytes {
+pub fn json(record: &impl Serialize) -> Bytes {
     serde_json::to_vec(record).expect("records have only string keys").into()
 }

@@ -7,7 +7,7 @@ use tracing_subscriber::EnvFilter;
 use tracing_subscriber::filter::filter_fn;
 use tracing_subscriber::prelude::*;
 
-use crate::settings::{Log, LogFormat};
+use crate::{Log, LogFormat};
 
 /// Libraries that narrate every request at `info`. A `log.level` that names one overrides this.
 const QUIET_LIBRARIES: &str = "slatedb=warn,object_store=warn";

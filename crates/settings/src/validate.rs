@@ -7,8 +7,8 @@ use rebundle_model::connection::is_loopback;
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use url::Url;
 
-use super::{KeyPair, Settings};
 use crate::Halt;
+use crate::{KeyPair, Settings};
 
 const MIN_LEASE: Duration = Duration::from_millis(100);
 const MAX_SLOTS: u32 = 4096;
@@ -171,7 +171,7 @@ impl Settings {
 }
 
 /// Parses a node's address: a scheme, a host and perhaps a port.
-pub(crate) fn base_url(key: &str, text: &str) -> Result<Url, Halt> {
+pub fn base_url(key: &str, text: &str) -> Result<Url, Halt> {
     let is_base = |url: &Url| matches!(url.scheme(), "http" | "https") && url.path() == "/";
     Url::parse(text).ok().filter(is_base).ok_or_else(|| {
         Halt::new(

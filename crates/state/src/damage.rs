@@ -14,16 +14,16 @@ use std::time::Duration;
 use object_store::ObjectStore;
 use object_store::path::Path;
 use rebundle_model::api::nodes::Role;
+use rebundle_settings::Halt;
 use slatedb::admin::Admin;
 use slatedb::{Db, Error, ErrorKind};
 use tokio::time::sleep;
 
-use super::unacknowledged::Unacknowledged;
-use super::{Ended, Term, objects, read};
-use crate::Halt;
+use crate::unacknowledged::Unacknowledged;
+use crate::{Ended, Term, objects, read};
 
-pub(super) const TRIES_BEFORE_DAMAGED: u32 = 10;
-pub(super) const DAMAGE_PAUSE: Duration = Duration::from_secs(1);
+pub(crate) const TRIES_BEFORE_DAMAGED: u32 = 10;
+pub(crate) const DAMAGE_PAUSE: Duration = Duration::from_secs(1);
 const PATROL_EVERY: Duration = Duration::from_secs(30);
 
 fn is_not_found(error: &Error) -> bool {
@@ -32,7 +32,7 @@ fn is_not_found(error: &Error) -> bool {
     from_the_store.is_some_and(|it| matches!(**it, object_store::Error::NotFound { .. }))
 }
 
-pub(super) fn halt(role: Role, db_path: &Path, evidence: impl Display) -> Halt {
+pub(crate) fn halt(role: Role, db_path: &Path, evidence: impl Display) -> Halt {
     Halt::new(
         format!("the {role}'s state is damaged: {evidence}"),
         format!("restore that object under `{db_path}` in the state's bucket"),
@@ -40,7 +40,7 @@ pub(super) fn halt(role: Role, db_path: &Path, evidence: impl Display) -> Halt {
 }
 
 /// Ends one term if its state turns out to be damaged.
-pub(super) struct Guard {
+pub(crate) struct Guard {
     pub role: Role,
     pub store: Arc<dyn ObjectStore>,
     pub db_path: Path,
