@@ -6,12 +6,12 @@ use futures::{StreamExt, TryStreamExt, stream};
 use rebundle_catalog_core::censuses::Stamps;
 use rebundle_catalog_core::chains::{Check, Memo, refuse_broken_links};
 use rebundle_catalog_core::records::{Table, TableKind};
-use rebundle_catalog_core::{Records, Result, block_hashes, read, retracted};
+use rebundle_catalog_core::{Records, Result, block_hashes, read, refresh, retracted};
 use rebundle_model::api::tables::{Import, ImportFlags};
 use rebundle_model::chains::{ChainCheck, ChainQuestion};
 use rebundle_model::connection::KeyPair;
 use rebundle_model::inspection_link::Asker;
-use rebundle_model::{BlockSet, TableId, TableName};
+use rebundle_model::{BlockRange, BlockSet, BundleSet, TableId, TableName, UnixMillis};
 use rebundle_node::http::{Json, Path};
 use rebundle_node::{ApiResult, Caller};
 
@@ -85,6 +85,14 @@ pub async fn of_submit(
     let checked = once_counted(&shared, move |records, check| {
         let target = target(records, &name)?;
         let checked = check.submit(&question, target.as_ref())?;
+        for whole in &question.whole {
+            check.refuse_mixed_forks(*whole, |name| {
+                let stale = refresh::stale(records, name, UnixMillis::default())?;
+                Ok(BundleSet::covering(
+                    stale.iter().map(|it| BlockRange { start: it.start, end: it.end }),
+                ))
+            })?;
+        }
         let retracted = target.map(|it| retracted::beyond(records, &it, &question.reads.sources));
         Ok(ChainCheck { retracted: retracted.transpose()?.unwrap_or_default(), ..checked })
     });

@@ -3,12 +3,17 @@
 //! A census counts the retractions that had reached its bundle when it was taken. So whatever was made
 //! from it, through any tables, knows which have come since.
 
+use std::collections::BTreeMap;
+use std::iter::zip;
+
+use itertools::Itertools;
 use rebundle_model::census::Census;
 use rebundle_model::table::{FileMark, TableVersion};
 use rebundle_model::{BlockRange, BundleId, BundleSet, TableId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::state::censuses::Stamps;
 use crate::state::keys;
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
@@ -75,6 +80,39 @@ impl Retractions {
 
     pub(crate) fn count_in(&self, bundle: BundleId) -> usize {
         self.reaching(bundle).count()
+    }
+
+    /// Of the bundles with these `stamps`, those that were read before a retraction took blocks of
+    /// theirs, though another was read after it and lies beyond its first block.
+    pub(crate) fn left_behind(
+        &self,
+        records: &dyn Records,
+        import: TableId,
+        stamps: &Stamps,
+    ) -> Result<BundleSet> {
+        let (mut orphaned, mut found) = (BundleSet::default(), BundleSet::default());
+        let mut counts = BTreeMap::<BundleId, usize>::new();
+        for Made { retraction: Retraction { blocks, .. }, version } in &self.0 {
+            let reached = BundleSet::covering([*blocks]);
+            let read = reached.iter().filter_map(|it| Some((it, stamps.at(it)?))).collect_vec();
+            let keys = read.iter().map(|(bundle, it)| keys::census(import, it.census, *bundle));
+            let censuses = zip(&read, records.find_many(keys)?);
+            reached.iter().for_each(|it| *counts.entry(it).or_default() += 1);
+            let before: BundleSet = censuses
+                .filter(|(it, census)| {
+                    census.as_ref().map_or(0, |it| it.retractions) < counts[&it.0]
+                })
+                .map(|(it, _)| it.0)
+                .collect();
+            let beyond = BundleSet::covering([BlockRange { end: u64::MAX, ..*blocks }]);
+            if version.is_some() {
+                orphaned = orphaned.union(&before);
+                if stamps.bundles().difference(&orphaned).intersects(&beyond) {
+                    found = found.union(&before);
+                }
+            }
+        }
+        Ok(found)
     }
 
     /// The blocks of a bundle that have been retracted since it had this census.

@@ -7,7 +7,7 @@ use itertools::Itertools;
 use rebundle_model::census::BlockCounts;
 use rebundle_model::chains::{ChainName, InputName};
 use rebundle_model::table::TableVersion;
-use rebundle_model::{BlockRange, BundleSet, TableId, TableName};
+use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BundleSet, TableId, TableName};
 
 use crate::state::censuses::{CensusId, Stamps};
 use crate::state::keys;
@@ -153,6 +153,27 @@ impl Input {
             true => self.stamps.shared_with(&other.stamps),
             false => BundleSet::default(),
         }
+    }
+
+    /// For each retained version of the import that some of its bundles were read from, the bundles
+    /// before the last of those. Their blocks are the ones that it follows.
+    pub fn ancestors(&self, records: &dyn Records) -> Result<Vec<Self>> {
+        let table = records.find(&keys::table(self.import))?;
+        let (mut left, mut found) = (self.with_hashes.clone(), Vec::new());
+        for version in table.iter().flat_map(|it| it.oldest.0..=it.version.0).rev() {
+            if left.is_empty() {
+                break;
+            }
+            let whole = Stamps::load(records, self.import, TableVersion(version))?;
+            let own = whole.shared_with(&self.stamps).intersection(&left);
+            let Some(last) = own.ranges().last() else { continue };
+            let before = BlockRange { start: 0, end: last.end - BUNDLE_BLOCKS };
+            let stamps = whole.overlapping(before).filter(|it| it.0.start < it.0.end).collect();
+            let chains = Self::of_import(records, &self.name, self.import, self.dataset, &stamps)?;
+            found.extend(chains.into_iter().find(|it| it.chain == self.chain));
+            left = left.difference(&own);
+        }
+        Ok(found)
     }
 
     /// With the other bundles of the import's version that `these` were read from, if it is retained.

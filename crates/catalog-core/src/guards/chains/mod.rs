@@ -10,6 +10,7 @@ mod blends;
 mod compare;
 mod continuity;
 mod input;
+mod mixed;
 mod orphans;
 mod overwrites;
 mod rows;

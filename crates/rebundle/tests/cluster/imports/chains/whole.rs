@@ -248,11 +248,52 @@ fn an_edit_after_a_reorg_doubles_no_key() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_total_does_not_count_two_forks_of_one_table() {
+fn a_total_does_not_count_two_forks_of_one_table() {
     let copy = "select block_number, n from logs";
     let cluster = retracted_under(copy);
+    runs(&cluster, "select sum(n) as n from t", "of_one_fork");
     runs(&cluster, copy, "t");
-    cluster.write("total.sql", "select sum(n) as n from t");
-    assert!(cluster.run("run total.sql --into total").code != 0, "known issue");
+    refuses_two_forks_until_a_refresh(&cluster);
+}
+
+fn refuses_two_forks_until_a_refresh(cluster: &Cluster) {
+    runs(cluster, "select * from t", "copy");
+    let functions = [
+        "select sum(n) as n from t",
+        "select block_number, sum(n) over (order by block_number) as n from copy",
+        "select l.block_number, t.n from logs l join t on t.n = l.n + 1",
+    ];
+    for sql in functions {
+        cluster.write("f.sql", sql);
+        cluster.run("run f.sql --into new").exits(2).says("different forks");
+    }
+    cluster.ok("refresh copy");
+    for (at, sql) in functions.iter().enumerate() {
+        runs(cluster, sql, &format!("new_{at}"));
+    }
+}
+
+#[test]
+fn a_run_over_either_end_of_a_replaced_fork_leaves_two_in_its_table() {
+    for blocks in ["1k:2k", "2k:"] {
+        let cluster = Cluster::start("");
+        import(&cluster, "logs", MAIN, HEX);
+        cluster.ok("run logs.sql --into t");
+        import(&cluster, "logs", |it| if it < 1990 { MAIN(it) } else { OTHER(it) }, HEX);
+        runs(&cluster, "select sum(n) as n from t", "of_one_fork");
+        cluster.ok(&format!("run logs.sql --into t --blocks {blocks}"));
+        refuses_two_forks_until_a_refresh(&cluster);
+    }
+}
+
+#[test]
+fn a_bundle_that_a_reorg_left_unchanged_is_on_both_forks() {
+    let cluster = retracted_under("select block_number, n from logs where block_number % 1000 < 5");
+    runs(&cluster, "select * from t", "copy");
+    super::write(&cluster, "monday", 2000..2500, OTHER, HEX);
+    super::write(&cluster, "tuesday", 2500..3000, OTHER, HEX);
+    for command in ["import logs monday --append", "refresh copy", "import logs tuesday --append"] {
+        cluster.ok(command);
+    }
+    runs(&cluster, "select sum(n) as n from copy", "total");
 }
