@@ -18,7 +18,7 @@ use crate::guards::erasure;
 use crate::guards::redo::Newcomer;
 use crate::guards::{chains, columns, overwrites, redo, redo_sources, revisions, shrink};
 use crate::lineage::whole;
-use crate::lineage::{coverage, givers, inputs, provenance};
+use crate::lineage::{coverage, givers, ingredients, inputs, provenance};
 use crate::state::records::{
     Area, FinishedRun, Guard, Progress, Run, Schema, Table, TableKind, Target, Totals, Use,
 };
@@ -235,6 +235,7 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
                 behind.supplanted.extend(chains::supplanted(cleared, &recipe.inputs));
             }
             txn.put(keys::provenance(&request.run), &behind);
+            ingredients::record(txn, request, &recipe)?;
             (table, Act::Function(recipe), None, None)
         }
         OpenKind::Repair { .. } => unreachable!("it was opened above"),

@@ -63,7 +63,8 @@ pub fn release(txn: &mut Txn, id: &RunId, made: &[(BundleId, u64)]) -> Result<Ro
     };
     let mut exempt = 0;
     if count.shrinks() {
-        exempt = retracted::rows(txn, table.id, &replaced.iter().map(|it| it.blocks).collect())?;
+        let bundles = BundleSet::covering(replaced.iter().map(|it| it.blocks));
+        exempt = retracted::rows(txn, (table.id, &bundles), (id, made))?;
         count.before -= exempt;
     }
     // Its table's other stale bundles may be about to shrink too, so their rows count as lost.
@@ -86,6 +87,7 @@ pub fn release(txn: &mut Txn, id: &RunId, made: &[(BundleId, u64)]) -> Result<Ro
     if !count.shrinks() && progress.first_swap.is_none() && !progress.closed {
         let guard = progress.guard.get_or_insert_default();
         guard.promised = guard.promised.max(count.after);
+        guard.retracted = guard.retracted.max(exempt);
         txn.put(keys::progress(id), &progress);
     }
     Ok(count)
@@ -101,7 +103,8 @@ impl Guard {
 
     /// Why the swaps that led to this may not be made.
     pub(crate) fn objection(self) -> Option<String> {
-        let count = RowCount { after: self.promised.max(self.swapped.after), ..self.swapped };
+        let before = self.swapped.before.saturating_sub(self.retracted);
+        let count = RowCount { before, after: self.promised.max(self.swapped.after) };
         count.shrinks().then(|| {
             "an older run has filled these blocks meanwhile, and this run would lose nine tenths \
              of its rows; run the function again, with `--allow-shrink` if that is meant"

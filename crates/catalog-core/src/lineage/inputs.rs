@@ -15,7 +15,7 @@ use rebundle_model::{BUNDLE_BLOCKS, BundleSet, Problem, TableId, TableName};
 use crate::lineage::half_rewritten::Leftover;
 use crate::lineage::history::History;
 use crate::lineage::recipes::onwards;
-use crate::lineage::{ancestry, half_rewritten};
+use crate::lineage::{ancestry, half_rewritten, ingredients};
 use crate::state::ancestry::Ancestry;
 use crate::state::marks::{Input, MarkMap, Marks};
 use crate::state::records::{Table, TableKind};
@@ -83,19 +83,25 @@ pub(crate) fn mark_import(txn: &mut Txn, old: &Table, new: &Table) -> Result<()>
     };
     let mut marks: MarkMap =
         covered.ranges().iter().map(|it| (it.start..it.end, new.version.0)).collect();
+    let mut follows_chain = false;
     if reads_alike(old, new) {
         let mut kept = marks::within(&import_marks(txn, old.id, old.version)?, &covered);
         let [before, after] =
             listings::unshared(txn, new.id, [old.version, new.version])?.map(identify);
         let mut changed =
             BundleSet::covering(before.symmetric_difference(&after).map(|file| file.0));
+        follows_chain = before.is_subset(&after);
         // Before a retraction, other files have the same rows.
         if let Some(blocks) = Retractions::load(txn, new.id)?.of_version(new.version) {
+            follows_chain = true;
             changed =
                 changed.intersection(&onwards(blocks.start)).union(&BundleSet::covering([blocks]));
         }
         changed.ranges().iter().for_each(|it| kept.remove(it.start..it.end));
         marks.extend(kept);
+    }
+    if !follows_chain {
+        ingredients::note_replacement(txn, new.id, new.version);
     }
     Marks::of(&marks).store(txn, new)
 }

@@ -7,6 +7,7 @@ pub mod coverage;
 pub mod givers;
 pub mod half_rewritten;
 pub mod history;
+pub mod ingredients;
 pub mod inputs;
 pub mod makers;
 pub mod names;

@@ -17,6 +17,7 @@ use rebundle_model::{
 
 use crate::state::censuses::{CensusId, PendingCensus, StampsRecord, Uncounted};
 use crate::state::chains::ChainIndex;
+use crate::state::ingredients::Ingredients;
 use crate::state::listings::{Page, PageRef, PageUse};
 use crate::state::marks::MarksRecord;
 use crate::state::provenance::{Holes, Provenance};
@@ -234,6 +235,15 @@ pub fn chain_index(import: TableId, id: CensusId) -> Key<ChainIndex> {
 /// Outside [`contents`], so that it is not purged.
 pub fn retractions(import: TableId) -> Key<Retractions> {
     key(format!("retractions/{import}"))
+}
+
+/// The last version of an import that did more than append or retract.
+pub fn last_replacement(import: TableId) -> Key<u64> {
+    key(format!("last-replacement/{import}"))
+}
+
+pub fn ingredients(run: &RunId) -> Key<Ingredients> {
+    key(format!("ingredients/{run}"))
 }
 
 pub fn uncounted(import: TableId) -> Key<Uncounted> {

@@ -3,6 +3,7 @@
 pub mod ancestry;
 pub mod censuses;
 pub mod chains;
+pub mod ingredients;
 pub mod keys;
 pub mod listings;
 pub mod load;

@@ -17,6 +17,7 @@ use rebundle_model::{BundleSet, RunId, RunSeq, TableId, UnixMillis, stored_recor
 
 use crate::state::censuses::{PendingCensus, StampsRecord, Uncounted};
 use crate::state::chains::ChainIndex;
+use crate::state::ingredients::Ingredients;
 use crate::state::listings::{Page, PageRef, PageUse};
 use crate::state::marks::MarksRecord;
 use crate::state::provenance::{Holes, Provenance};
@@ -49,6 +50,7 @@ stored_records![
     Held,
     Holes,
     IndexPart,
+    Ingredients,
     Inherited,
     Jobs,
     LastRemakes,

@@ -52,6 +52,9 @@ pub struct Guard {
     pub promised: u64,
     /// What its swaps have replaced and put in.
     pub swapped: RowCount,
+    /// The rows to replace that its release did not count.
+    #[serde(default)]
+    pub retracted: u64,
 }
 
 /// Why a run was not opened.

@@ -139,8 +139,7 @@ fn known_issue_a_refresh_follows_the_restore_of_an_append() {
 }
 
 #[test]
-#[should_panic(expected = "--allow-shrink")]
-fn known_issue_a_total_of_only_retracted_rows_may_shrink() {
+fn a_total_of_only_retracted_rows_may_shrink() {
     let cluster = with_a_fix();
     cluster.write(
         "t.sql",
@@ -191,11 +190,29 @@ fn a_reorg_does_not_let_a_refresh_empty_a_table() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_reorg_does_not_let_a_refresh_empty_a_total() {
-    let total =
-        format!("select max(block_number) as block_number, sum(n) as n {JOINED} group by k");
-    assert_eq!(refresh_with_a_wrong_lookup(&total), 1, "known issue");
+fn a_reorg_does_not_let_a_refresh_empty_a_total() {
+    for key in ["k", "block_number / 1000"] {
+        let total = format!(
+            "select max(block_number) as block_number, sum(n) as n {JOINED} group by {key}"
+        );
+        assert_eq!(refresh_with_a_wrong_lookup(&total), 1, "{key}");
+    }
+}
+
+#[test]
+fn a_reorg_does_not_excuse_what_a_fix_or_another_export_takes_from_a_total_below() {
+    let cluster = with_a_fix();
+    let total = "select max(block_number) as block_number, count(*) as n from a where n % 10 < 2";
+    cluster.write("t.sql", format!("{total} group by n < 0"));
+    cluster.ok("run t.sql --into t");
+    fork(&cluster, 2990);
+    cluster.ok("run fix.sql --into a --id fix");
+    cluster.run(DAILY).exits(1).says("--allow-shrink");
+    cluster.ok("rollback fix");
+    write(&cluster, "wrong/logs__0_to_3199.parquet", &rows(0..3200, 1, 5), false);
+    cluster.ok("import logs wrong --replace");
+    cluster.run(DAILY).exits(1).says("--allow-shrink");
+    assert_eq!(cluster.numbers("t"), [(3199, 3200)]);
 }
 
 /// `t` has the rows of `logs` and of `other`.
@@ -240,10 +257,23 @@ fn known_issue_a_union_keeps_the_last_blocks_of_the_arm_that_was_not_retracted()
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_run_that_shrinks_retracted_bundles_commits_all_of_them() {
+fn a_run_that_shrinks_retracted_bundles_commits_all_of_them() {
     let cluster = with_a_fix();
     fork(&cluster, 5);
     cluster.write("few.sql", "select block_number, n from logs where block_number < 250");
-    assert_eq!(cluster.run("run few.sql --into a").code, 0, "known issue");
+    cluster.ok("run few.sql --into a");
+    assert_eq!(cluster.numbers("a"), [rows(0..5, 1, 0), rows(5..250, 1, 1)].concat());
+}
+
+#[test]
+fn a_sparse_table_may_lose_all_its_rows_with_the_end_of_a_bundle() {
+    let cluster = with_a_fix();
+    cluster.write(
+        "t.sql",
+        "select block_number, n from a, unnest(range(500)) where block_number = 3195",
+    );
+    for command in ["run t.sql --into t", "import logs none --from-block 3190", DAILY] {
+        cluster.ok(command);
+    }
+    assert_eq!(cluster.numbers("t"), []);
 }
