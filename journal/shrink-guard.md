@@ -70,3 +70,17 @@ which leaves the table as if the run had committed at its release.
 A run with failed bundles that has made too few rows keeps the others held back, and can be resumed.
 Releasing them would let the resumed run empty the rest unguarded. A refused run is closed at once,
 since resuming would make the same rows, and it would stand in the way of `drop` and `publish`.
+
+## After a reorg
+
+Rows that were made from retracted blocks do not count. But no record says which those are, and a total's row is made from many blocks.
+
+| Option | Verdict |
+|---|---|
+| Take each retracted row to have made its bundle's average, rounded up | Built first. Ten retracted logs excused a total's only row, so a wrong lookup emptied it. A total that had really gone was refused |
+| Have a worker count the old files by block | It says nothing of a total, whose block is just one of its rows' |
+| **Ask what else has changed** | Chosen |
+
+A run records its *ingredients*: a hash of each function, lookup version and import behind it, through all tables. An import keeps its hash through appends and
+retractions. Where a retraction has reached a bundle and the ingredients are the same, only the chain can have taken rows away, so that loss is excused.
+Otherwise only the censuses can excuse rows: all of a bundle with no input left, or one for each retracted row where there was one for each.
