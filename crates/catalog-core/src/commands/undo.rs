@@ -11,8 +11,7 @@ use rebundle_model::catalog_link::{Open, Undoing};
 use rebundle_model::job::{APPLIED_BY_A_TWIN, Outcome};
 use rebundle_model::table::TableVersion;
 use rebundle_model::{
-    BundleId, BundleSet, JobId, Problem, ProblemKind, RunId, RunSeq, TableName, UnixMillis,
-    UserName, list_ranges,
+    BundleId, BundleSet, JobId, Problem, RunId, RunSeq, TableName, UnixMillis, list_ranges,
 };
 
 use crate::commands::evolution::Makers;
@@ -219,7 +218,7 @@ pub(crate) fn plan_rollback(records: &dyn Records, id: &RunId, name: &TableName)
 pub(crate) fn plan_restore(
     records: &dyn Records,
     to: &RunId,
-    Open { target: name, user, .. }: &Open,
+    Open { target: name, .. }: &Open,
     own: RunSeq,
 ) -> Result<Plan> {
     let cannot = format!("`{name}` cannot be put back as run `{to}` left it");
@@ -240,15 +239,6 @@ pub(crate) fn plan_restore(
     later.retain(|writer| writer.seq < own && history.age(writer.seq) > seq);
     let later = load::runs(records, later.iter().map(|writer| &writer.run))?;
     for (id, (run, progress)) in &later {
-        let is_moot = history.undoer(run.opened.seq).is_some() || progress.settled == 0;
-        // A repair is undone only with its origin, whose owner decides.
-        let is_repair = history.age(run.opened.seq) < run.opened.seq;
-        let may_undo = run.user == *user || user.as_str() == UserName::OPERATOR || is_repair;
-        if !(may_undo || (is_moot && progress.closed)) {
-            let message = format!("{cannot}: the later run `{id}` belongs to `{}`", run.user);
-            return Err(Problem::new(ProblemKind::Forbidden, message)
-                .hint("only its owner or the operator can undo it"));
-        }
         if has_expired(&table, progress) {
             let why = format!("the versions that run `{id}` replaced have expired");
             return Err(refuse(&why).hint(RERUN));

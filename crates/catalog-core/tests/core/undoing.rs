@@ -1,9 +1,9 @@
 //! Which undos count, who may ask for them, and what their refusals say.
 
 use rebundle_catalog_core::{Answer, Command, Edit, restore};
+use rebundle_model::UserName;
 use rebundle_model::catalog_link::{Commit, Open, OpenKind};
 use rebundle_model::job::Manifest;
-use rebundle_model::{ProblemKind, UserName};
 
 use crate::harness::{DATA_BUCKET, Harness, columns, committed, id, superseded};
 use crate::lineage::NONE;
@@ -93,17 +93,6 @@ fn an_undo_that_a_later_restore_has_overtaken_is_refused() {
         assert!(problem.message.contains("`back` has restored `swaps` since"), "{problem}");
     }
     assert_eq!(catalog.roll_back("first"), [committed(0)]);
-}
-
-#[test]
-fn only_the_operator_restores_over_the_runs_of_others() {
-    let mut catalog = written_by(&["good", "adas"]);
-    let mut restore = |user| {
-        let open = catalog.submit("back", "swaps", 0..0, vec![], &[]);
-        catalog.try_open(&Open { kind: OpenKind::Restore(id("good")), user: id(user), ..open })
-    };
-    assert_eq!(restore("bob").unwrap_err().kind, ProblemKind::Forbidden);
-    restore("operator").unwrap();
 }
 
 #[test]
@@ -203,8 +192,8 @@ fn a_bundle_that_was_left_half_repaired_is_undone_only_once_it_has_its_updates()
 }
 
 #[test]
-fn a_restore_undoes_the_repairs_that_others_made_of_its_senders_runs() {
-    for (owner, is_allowed) in [("ada", true), ("bob", false)] {
+fn a_restore_undoes_the_runs_and_repairs_of_any_user() {
+    for owner in ["ada", "bob"] {
         let mut catalog = decoded();
         let bad = catalog.submit("bad", "swaps", 0..1, columns(), &["logs"]);
         catalog.try_open(&Open { user: id(owner), ..bad }).unwrap();
@@ -215,9 +204,6 @@ fn a_restore_undoes_the_repairs_that_others_made_of_its_senders_runs() {
         catalog.store_as_repair("mend");
         assert_eq!(catalog.land("mend", 0), committed(7));
         catalog.close("mend");
-        match catalog.undo("back", OpenKind::Restore(id("bug"))) {
-            Ok(answers) => assert!(is_allowed && answers == [committed(7)]),
-            Err(no) => assert!(!is_allowed && no.message.contains("`bad` belongs to"), "{no}"),
-        }
+        assert_eq!(catalog.undo("back", OpenKind::Restore(id("bug"))).unwrap(), [committed(7)]);
     }
 }

@@ -64,7 +64,7 @@ fn an_analysts_store_keys_read_tables_but_not_the_state_or_tokens() {
 }
 
 #[test]
-fn only_its_owner_or_the_operator_cancels_resumes_or_rolls_back_a_run() {
+fn only_its_owner_or_the_operator_cancels_or_resumes_a_run() {
     let cluster = cluster_with_analysts();
     let bob_may_not = |line: &str| {
         cluster.run(&format!("{line} --cluster bob.json")).exits(2).says("belongs to `ann`");
@@ -87,11 +87,23 @@ fn only_its_owner_or_the_operator_cancels_resumes_or_rolls_back_a_run() {
     }
     cluster.signal(worker, Signal::CONT);
     cluster.ok("wait r");
-
-    bob_may_not("rollback r");
     assert_eq!(cluster.numbers("shared"), numbers(0..2, |n| n * 2));
-    cluster.ok("rollback r --cluster ann.json");
-    assert_eq!(cluster.numbers("shared"), numbers(0..2, |n| n));
+}
+
+#[test]
+fn whoever_may_write_a_table_may_undo_runs_in_it_and_nobody_else() {
+    let cluster = cluster_with_analysts();
+    cluster.write("double.sql", "select block_number, n * 2 as n from numbers");
+    for (table, code, factor) in [("shared", 0, 1), ("anns", 2, 2)] {
+        cluster.ok(&format!("run f.sql --into {table} --id {table} --cluster ann.json"));
+        let undos = [format!("rollback {table}0"), format!("restore {table} --to {table}")];
+        for (at, undo) in undos.iter().enumerate() {
+            cluster
+                .ok(&format!("run double.sql --into {table} --id {table}{at} --cluster ann.json"));
+            cluster.run(&format!("{undo} --cluster bob.json")).exits(code);
+            assert_eq!(cluster.numbers(table), numbers(0..2, |n| n * factor));
+        }
+    }
 }
 
 #[test]

@@ -1,4 +1,5 @@
-//! Runs. Any user may look at any run; only its owner or the operator may change it.
+//! Runs. Any user may look at any run, and whoever may write its table may undo it. Only its owner
+//! or the operator may cancel, resume or close it.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -72,7 +73,7 @@ async fn submit(
 ) -> ApiResult<RunStatus> {
     let table = match &submit {
         Submit::Function(request) => request.into.clone(),
-        Submit::Rollback(earlier) => owned(&app, &caller, earlier, "roll it back").await?.table,
+        Submit::Rollback(earlier) => named(&app, earlier).await?.table,
         Submit::Repair(repair) => repair.table.clone(),
         Submit::Restore { table, .. } => table.clone(),
     };
@@ -324,12 +325,16 @@ async fn give(
     Ok(Json(app.core.call_on_run(Command::Order { run, order, revision }).await?))
 }
 
-async fn owned(app: &App, caller: &Caller, run: &RunId, deed: &str) -> Result<RunStatus, Problem> {
+async fn named(app: &App, run: &RunId) -> Result<RunStatus, Problem> {
     let status = app.runs.status(run).await;
     if is_unknown(&status)? {
         refuse_a_refresh(app, run).await?;
     }
-    let status = status?;
+    status
+}
+
+async fn owned(app: &App, caller: &Caller, run: &RunId, deed: &str) -> Result<RunStatus, Problem> {
+    let status = named(app, run).await?;
     require_owner(caller, run, &status.user, deed).map(|()| status)
 }
 
