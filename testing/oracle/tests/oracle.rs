@@ -58,8 +58,7 @@ fn known_issue_an_append_of_empty_files_under_other_names_adds_their_blocks() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_repeated_rollback_does_not_mark_a_redo_that_is_resumed_later() {
+fn a_repeated_rollback_does_not_mark_a_redo_that_is_resumed_later() {
     assert_holds(52_084_507);
 }
 

@@ -39,6 +39,8 @@ pub struct History {
     idle: BTreeSet<RunSeq>,
     /// For each run that does not stand, the newest undo that covers it.
     undoers: BTreeMap<RunSeq, RunSeq>,
+    /// An undo that is yet to open.
+    planned: Option<RunSeq>,
 }
 
 /// From blocks to the runs behind their rows: the maker, then the run beneath each update, down to
@@ -83,6 +85,7 @@ impl History {
             begun,
             idle,
             undoers,
+            planned: None,
         };
         functions.sort_by_cached_key(|it| Reverse(history.age(*it)));
         Ok(Self { functions: functions.into(), ..history })
@@ -110,6 +113,7 @@ impl History {
 
     /// As it would be with an undo that is yet to open.
     pub(crate) fn with(mut self, undo: Writer) -> Self {
+        self.planned = Some(undo.seq);
         Arc::make_mut(&mut self.writers).insert(undo.seq, undo);
         self.undoers = undoers(self.writers.values(), &self.idle);
         self
@@ -197,11 +201,27 @@ impl History {
     }
 
     /// The runs that a redo stands in for, and that have been undone since it was sent. A redo of a
-    /// run that was undone already is meant to bring its rows back.
+    /// run that was undone already is meant to bring its rows back. So to undo that run once more
+    /// is refused where the redo has rows, and otherwise leaves the redo alone.
     pub(crate) fn undone_origins(&self, redo: RunSeq) -> impl Iterator<Item = &Writer> {
         let sent = self.age(redo);
-        let is_undone = move |it: &RunSeq| self.undoer(*it).is_some_and(|by| by.seq > sent);
+        let is_undone = move |it: &RunSeq| {
+            self.undoer(*it).is_some_and(|by| {
+                by.seq > sent && (self.planned == Some(by.seq) || !self.is_undone_before(*it, sent))
+            })
+        };
         self.origins(sent).skip(1).filter(is_undone).map(|it| self.get(it))
+    }
+
+    /// By an undo that still stands.
+    fn is_undone_before(&self, run: RunSeq, later: RunSeq) -> bool {
+        let covers = |it: &Writer| match it.act {
+            Act::Function(_) => false,
+            Act::Rollback(undone) => undone == run,
+            Act::Restore(to) => to < run,
+        };
+        let stands = |seq| !self.undoers.contains_key(seq) && !self.idle.contains(seq);
+        self.writers.range(run..later).any(|(seq, it)| covers(it) && stands(seq))
     }
 
     /// How new a function run's rows are. A repair's are as old as those that it made again, and a
