@@ -207,7 +207,10 @@ impl Scheduler {
         self.runs.values().find(|run| match &run.spec.purpose {
             Purpose::Rollback(of) => *of == header.run,
             // Only the answer to its open says which runs it undoes.
-            Purpose::Restore(_) => run.header.target == header.target && run.table().is_none(),
+            Purpose::Restore(_) => {
+                run.header.undoes.contains(&header.run)
+                    || run.header.target == header.target && run.table().is_none()
+            }
             Purpose::Function(_) => false,
         })
     }
@@ -224,6 +227,15 @@ impl Scheduler {
         if let Err(problem) = self.admits(&self.ended[id].user) {
             return self.out.answer(call, Err(problem));
         }
+        // Their bundles are those that it had committed when they were opened.
+        let undos = self.ended.values().filter(|it| !it.closing && it.undoes.contains(id));
+        let undos = undos.map(|it| it.run.clone()).collect_vec();
+        let mut opposed = undos.iter().chain(&self.ended[id].undoes);
+        if let Some(other) = opposed.find(|it| self.calls.is_held(it)) {
+            let busy = Problem::unavailable(format!("run `{other}` is resuming or closing"));
+            return self.out.answer(call, Err(busy));
+        }
+        undos.iter().for_each(|it| self.begin_closing(it));
         let mut header = self.ended.remove(id).expect("a held run stays");
         assert!(!header.closing, "{id} began closing while it was being resumed");
         (header.summary, header.stop, header.started) = (None, None, false);

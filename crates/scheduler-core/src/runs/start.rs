@@ -46,7 +46,12 @@ impl Scheduler {
         let run = self.runs.get_mut(id).expect("sealing ends no run");
         if run.function().is_none() {
             run.to_restore = Some(run.spec.bundles.clone());
-            return;
+            // Resuming a run that was rolled back would leave the table half one, half the other.
+            let undone = mem::take(&mut run.header.undoes);
+            if !undone.is_empty() {
+                self.out.write(run.header.save());
+            }
+            return undone.iter().for_each(|it| self.begin_closing(it));
         }
         for (worker, result) in mem::take(&mut run.early) {
             self.on_result(worker, result);

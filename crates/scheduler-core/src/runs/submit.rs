@@ -87,6 +87,7 @@ impl Scheduler {
             target,
             digest,
             restores: !matches!(spec.purpose, Purpose::Function(_)),
+            undoes: Vec::new(),
             repairs,
             remakes: matches!(&spec.purpose, Purpose::Function(it) if it.is_remake()),
             fingerprint,
@@ -359,11 +360,11 @@ impl Scheduler {
             Ok(mut opened) => {
                 let undoing = opened.undoing.take();
                 run.header.opened = Some(opened);
-                self.out.write(run.header.save());
-                self.out.when_durable(Then::Accept(id.clone()));
                 if let Some(undoing) = undoing {
                     self.begin_undoing(id, undoing);
                 }
+                self.out.write(self.runs[id].header.save());
+                self.out.when_durable(Then::Accept(id.clone()));
             }
             Err(problem) => {
                 self.out.count(Rare::OpenRefused);
@@ -379,13 +380,11 @@ impl Scheduler {
         (run.counts.total, run.counts.pending) = (bundles.len(), bundles.len());
         run.spec.bundles = bundles;
         self.out.write(stored::put(stored::spec_key(id), &run.spec));
-        // Resuming a run that was rolled back would leave the table half one, half the other. One
-        // that is held wrote the table under another name, and has nothing left to swap.
-        for undone in runs {
-            if !self.calls.is_held(&undone) {
-                self.begin_closing(&undone);
-            }
-        }
+        // One that is held wrote the table under another name, and has nothing left to swap.
+        let is_resumable = |it: &RunId| {
+            !self.calls.is_held(it) && self.ended.get(it).is_some_and(|it| !it.closing)
+        };
+        run.header.undoes = runs.into_iter().filter(is_resumable).collect();
     }
 
     pub(crate) fn accept(&mut self, id: &RunId) {

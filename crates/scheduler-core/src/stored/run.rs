@@ -35,6 +35,9 @@ pub(crate) struct Header {
     /// It is a rollback or a restore. Format 1 did not say.
     #[serde(default)]
     pub restores: bool,
+    /// The stopped runs that it closes once it starts. To resume one of them before that closes it instead.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub undoes: Vec<RunId>,
     /// For a repair, the run whose files it makes again. It writes no rows, so it is no other run's rival.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub repairs: Option<RunId>,

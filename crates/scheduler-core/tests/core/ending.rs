@@ -170,9 +170,8 @@ fn of_a_rollback_and_a_resume_that_cross_exactly_one_acts() {
     }
 }
 
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_rollback_that_was_cancelled_in_the_queue_leaves_its_run_resumable() {
+/// `fix` has stopped half way, and its rollback `undo` was cancelled in the queue.
+fn with_a_cancelled_rollback() -> World {
     let config = Config { max_active: 1, ..Config::default() };
     let mut world = World::new(config, 2, 2, vec![20_000; 40]);
     world.submit(Ask::new("fix"));
@@ -181,8 +180,34 @@ fn known_issue_a_rollback_that_was_cancelled_in_the_queue_leaves_its_run_resumab
     assert!(world.wait("fix").resumable);
     world.submit(Ask::new("other"));
     assert_eq!(world.roll_back("undo", "fix").unwrap().state, RunState::Queued);
+    assert_eq!(world.resume("fix").unwrap_err().kind, ProblemKind::Conflict);
     world.cancel("undo").unwrap();
     assert_eq!(world.wait("undo").counts.committed, 0);
+    world.take_over(0);
+    world
+}
+
+#[test]
+fn a_rollback_that_was_cancelled_in_the_queue_leaves_its_run_resumable() {
+    let mut world = with_a_cancelled_rollback();
     world.close("undo").unwrap();
-    assert!(world.resume("fix").is_ok(), "known issue: the rollback's open has closed it");
+    world.resume("fix").unwrap();
+}
+
+#[test]
+fn of_a_stopped_run_and_its_cancelled_rollback_only_one_can_be_resumed() {
+    for [first, second] in [["fix", "undo"], ["undo", "fix"]] {
+        let mut world = with_a_cancelled_rollback();
+        world.resume(first).unwrap();
+        world.finish(first);
+        assert_eq!(world.resume(second).unwrap_err().kind, ProblemKind::Conflict);
+
+        let mut world = with_a_cancelled_rollback();
+        let calls = [first, second].map(|run| {
+            let revision = world.status(run).revision;
+            world.call(Command::Order { run: id(run), order: Order::Resume, revision })
+        });
+        let acted = calls.map(|call| world.status_answer(call).is_ok());
+        assert_ne!(acted[0], acted[1]);
+    }
 }
