@@ -92,8 +92,8 @@ fn stamped(source: &TablePin, files: Vec<SourceFile>) -> Vec<(u64, SourceFile)> 
     let shape = serde_json::to_vec(&(&source.columns, &source.block_column));
     let shape = xxh3_64(&shape.expect("columns are plain data"));
     let stamp = |file: SourceFile| {
-        let SourceFile { bucket, key, etag, blocks, .. } = &file;
-        (xxh3_64_with_seed(format!("{bucket}\0{key}\0{etag}\0{blocks}").as_bytes(), shape), file)
+        let (SourceFile { bucket, key, blocks, .. }, version) = (&file, file.version());
+        (xxh3_64_with_seed(format!("{bucket}\0{key}\0{version}\0{blocks}").as_bytes(), shape), file)
     };
     files.into_iter().filter(|file| file.rows > 0).map(stamp).collect()
 }

@@ -1,5 +1,7 @@
 //! Tables as runs see them: a pinned version, and the files in it.
 
+use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -8,7 +10,7 @@ use utoipa::ToSchema;
 use crate::api::tables::Import;
 use crate::census::Vouching;
 use crate::layout::UploadKey;
-use crate::schema::Columns;
+use crate::schema::{ColumnType, Columns};
 use crate::{BUNDLE_BLOCKS, BlockRange, BlockSet, BundleSet, Coverage, TableId, TableName};
 
 /// The block column of a lookup. That covers no bundle, and each of its files stands for blocks `0:0`.
@@ -110,6 +112,14 @@ impl SourceFile {
         Some(FileMark { bytes: self.bytes, footer_crc: self.footer_crc?, chunks })
     }
 
+    /// Differs whenever the same key may give other rows.
+    pub fn version(&self) -> Cow<'_, str> {
+        match self.origin.projection.as_deref().filter(|it| !it.is_empty()) {
+            Some(it) => serde_json::json!([self.etag, it]).to_string().into(),
+            None => Cow::from(&self.etag),
+        }
+    }
+
     /// Whether only the digest in its key can show that it is damaged.
     pub fn is_unchecked_upload(&self) -> bool {
         self.rows > 0 && self.origin.chunk_crcs.is_empty() && UploadKey::parse(&self.key).is_some()
@@ -137,6 +147,9 @@ pub struct Origin {
     /// Imported under stored format 1, when nobody was asked what ClickHouse's columns hold.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_unchecked: bool,
+    /// Set for each file of an Iceberg or Delta snapshot, and for no other.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub projection: Option<Box<Projection>>,
     /// Only in a task: the rows from this block on are not to be read.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(ignore)]
@@ -147,6 +160,34 @@ impl Origin {
     fn is_unknown(&self) -> bool {
         *self == Self::default()
     }
+}
+
+/// How a file's columns differ from those of its Iceberg or Delta table.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Projection {
+    /// From a name in the file to another in the table, or to none if the table has dropped it.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub names: BTreeMap<String, Option<String>>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub constants: Vec<Constant>,
+}
+
+impl Projection {
+    pub fn is_empty(&self) -> bool {
+        self.names.is_empty() && self.constants.is_empty()
+    }
+}
+
+/// A column that a file lacks, and that has one value in all of its rows, such as its partition's.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Constant {
+    pub name: String,
+    #[serde(rename = "type")]
+    pub ty: ColumnType,
+    /// As text that casts to the type.
+    pub value: Option<String>,
 }
 
 /// The content of one table version.

@@ -2,6 +2,7 @@
 //!
 //! It refuses nothing. Whatever it cannot clear, the check of the whole version reads again.
 
+use std::borrow::Cow;
 use std::collections::HashSet;
 
 use rebundle_model::api::tables::Import;
@@ -18,8 +19,8 @@ use crate::{File, Version, copies, counting, digits};
 /// Each batch of unsorted shards has counts for every block, which would take too much room.
 const MAX_OVERLAP: u64 = 8;
 
-pub(crate) fn identity(file: &SourceFile) -> [&str; 3] {
-    [&file.bucket, &file.key, &file.etag]
+pub(crate) fn identity(file: &SourceFile) -> [Cow<'_, str>; 3] {
+    [Cow::from(&file.bucket), Cow::from(&file.key), file.version()]
 }
 
 /// The new files, unless they are better read together.
@@ -39,7 +40,7 @@ pub(crate) fn of<'a, 'b>(
     files: impl Iterator<Item = &'b SourceFile>,
 ) -> Option<&'a Precheck> {
     found.filter(|found| {
-        let read = found.files.iter().map(|it| it.each_ref().map(String::as_str));
+        let read = found.files.iter().map(|it| it.each_ref().map(Cow::from));
         read.collect::<HashSet<_>>() == files.map(identity).collect()
     })
 }

@@ -62,7 +62,10 @@ pub fn inputs(
 }
 
 pub async fn footer(Input { store, file }: &Input) -> Result<Footer, Problem> {
-    Footer::read(store, &file.key, file.bytes, &file.etag).await.map_err(read_problem)
+    let footer = Footer::read(store, &file.key, file.bytes, &file.etag).await;
+    footer
+        .and_then(|it| it.project(&file.key, file.origin.projection.as_deref()))
+        .map_err(read_problem)
 }
 
 /// None if it is the file that cannot be read, and not the whole store that is down. One that is

@@ -1,13 +1,15 @@
-//! Registers Parquet files, or a lookup's CSV files, as a source's next version.
+//! Registers Parquet files, a table's snapshot or a lookup's CSV files as a source's next version.
 //!
 //! Every file is inspected, and the set as a whole, before the one request that changes the table.
 //! So a bad file leaves the source as it was.
 
+mod copy;
 mod csv;
 mod destination;
 mod find;
 mod lakes;
 mod retraction;
+mod snapshot;
 mod upload;
 mod wanted;
 
@@ -62,15 +64,24 @@ pub async fn import(
     let earlier = previous.as_ref().map(|it| &it.block_column);
     let block_column = options.draft.block_column.as_ref().or(earlier);
     let is_lookup = block_column.is_some_and(|it| it == NO_BLOCK_COLUMN);
-    let mut found = find::find(cluster.buckets(), table, options, is_lookup).await?;
-    let converted = is_lookup.then(tempfile::tempdir).transpose()?;
+    let snapshot = snapshot::find(cluster.buckets(), options, progress).await?;
+    let is_snapshot = snapshot.is_some();
+    let (mut found, _copies) = match snapshot {
+        Some((found, copies)) => (found, Some(copies)),
+        None => (find::find(cluster.buckets(), table, options, is_lookup).await?, None),
+    };
+    let converted = (is_lookup && !is_snapshot).then(tempfile::tempdir).transpose()?;
     if let Some(folder) = &converted {
         // A version without rows has shown no types.
         let earlier = previous.as_ref().filter(|it| !it.listing.files.is_empty());
         let earlier = earlier.map_or(&[][..], |it| &it.columns);
         csv::convert(&mut found, earlier, folder.path()).await?;
     }
-    let (mut flags, mut options) = (options.draft.flags, options.draft.clone());
+    let mut options = options.draft.clone();
+    // A snapshot records which files and columns its table has, so nothing is guessed from names.
+    options.flags.allow_missing_shards |= is_snapshot;
+    options.flags.allow_missing_columns |= is_snapshot;
+    let mut flags = options.flags;
     let (mut cut, mut copies) = (None, Vec::new());
     if let Some(from) = flags.from_block {
         let previous = Import::to_retract(previous.as_mut(), table)?;
@@ -99,7 +110,7 @@ pub async fn import(
             // A worker cannot see which of the folder's files are empty, or were left out.
             flags.allow_missing_shards = true;
             // Nor can it see their manifests and partitions, which show what is one export.
-            flags.allow_duplicates = true;
+            flags.allow_duplicates |= !is_snapshot;
         }
         draft::finish(draft, cluster.place(table, (is_new, revision), files, progress).await?)
     };
@@ -113,6 +124,11 @@ pub async fn import(
     Ok(Imported { table, gaps, holes, partial, partial_columns, bundles_dropped, unplaced })
 }
 
-fn stored(Found { meta, .. }: Found) -> StoredFile {
-    StoredFile { key: meta.location.into(), bytes: meta.size, etag: meta.e_tag.unwrap_or_default() }
+fn stored(Found { meta, projection, .. }: Found) -> StoredFile {
+    StoredFile {
+        key: meta.location.into(),
+        bytes: meta.size,
+        etag: meta.e_tag.unwrap_or_default(),
+        projection,
+    }
 }

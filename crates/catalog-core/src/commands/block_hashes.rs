@@ -74,7 +74,7 @@ pub fn parent_questions(import: &Import, blocks: &BlockSet) -> Vec<ReadChains> {
 }
 
 fn identity(file: &SourceFile) -> (BlockRange, impl Ord + '_) {
-    (file.blocks, (&file.key, &file.etag, &file.bucket, &file.origin.chain))
+    (file.blocks, (&file.key, file.version(), &file.bucket, &file.origin.chain))
 }
 
 fn with_rows(import: &Import) -> impl Iterator<Item = &SourceFile> {

@@ -79,7 +79,10 @@ pub(crate) fn mark_import(txn: &mut Txn, old: &Table, new: &Table) -> Result<()>
         return Ok(());
     }
     let identify = |files: Vec<SourceFile>| -> BTreeSet<_> {
-        files.into_iter().map(|file| (file.blocks, file.bucket, file.key, file.etag)).collect()
+        files
+            .into_iter()
+            .map(|file| (file.blocks, file.version().into_owned(), file.bucket, file.key))
+            .collect()
     };
     let mut marks: MarkMap =
         covered.ranges().iter().map(|it| (it.start..it.end, new.version.0)).collect();

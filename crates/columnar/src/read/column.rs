@@ -74,7 +74,7 @@ impl ColumnReader {
     ) -> Self {
         let layout = file.footer.metadata().file_metadata().schema_descr();
         let root = layout.get_column_root_idx(leaves.start);
-        let ty = scan_type(file.footer.schema().field(root).data_type());
+        let ty = scan_type(file.footer.stored.field(root).data_type());
         let is_flat =
             !limits.spills && FlatDecoder::suits(layout.column(leaves.start).physical_type(), &ty);
         let metadata = file.footer.metadata().row_group(group);
@@ -98,7 +98,7 @@ impl ColumnReader {
     }
 
     fn name(&self) -> &String {
-        self.file.footer.schema().field(self.root).name()
+        self.file.footer.stored.field(self.root).name()
     }
 
     /// Gives each value's bytes in the opposite order, if it is one of these columns.
@@ -230,8 +230,7 @@ impl ColumnReader {
         rows: &Range<usize>,
     ) -> Result<Vec<Option<ArrayRef>>, Error> {
         self.release(rows.end);
-        let (key, name) =
-            (&self.file.object.key, self.file.footer.schema().field(self.root).name());
+        let (key, name) = (&self.file.object.key, self.file.footer.stored.field(self.root).name());
         let take = |output: &mut Output| match selection
             .within(output.wanted.lane, rows.clone())
             .len()
@@ -245,7 +244,12 @@ impl ColumnReader {
 }
 
 /// From a file's own type to the one that a route wants.
-fn deliver(stored: ArrayRef, ty: &DataType, name: &str, key: &str) -> Result<ArrayRef, Error> {
+pub(super) fn deliver(
+    stored: ArrayRef,
+    ty: &DataType,
+    name: &str,
+    key: &str,
+) -> Result<ArrayRef, Error> {
     let inexact = |loss| Error::corrupt(key, format!("column `{name}` {loss}"));
     match ty {
         dense @ (DataType::Binary | DataType::Utf8) if dense != stored.data_type() => {

@@ -2,10 +2,15 @@
 
 use std::ops::Range;
 
+use arrow::array::ArrayRef;
 use arrow::datatypes::DataType;
 
-use super::footer::Footer;
-use super::{ColumnPredicate, Route, ScanOptions};
+use super::column::deliver;
+use super::file::OpenFile;
+use super::footer::guarded;
+use super::predicate::Tested;
+use super::{ColumnPredicate, Route, ScanOptions, hex};
+use crate::Error;
 
 #[derive(Clone)]
 pub(super) struct Demand {
@@ -19,8 +24,19 @@ pub(super) struct Demand {
 #[derive(Clone)]
 pub(super) struct RouteDemand {
     pub lane: usize,
-    /// For each field, its column and which of that one's outputs. None if the file lacks it.
-    pub fields: Vec<Option<(usize, usize)>>,
+    pub fields: Vec<Supply>,
+}
+
+/// Where one field of a route gets its values.
+#[derive(Clone)]
+pub(super) enum Supply {
+    Read {
+        column: usize,
+        output: usize,
+    },
+    /// One row, of the field's type.
+    Constant(ArrayRef),
+    Null,
 }
 
 #[derive(Clone)]
@@ -48,40 +64,55 @@ pub(super) struct Wanted {
 }
 
 impl Demand {
-    pub fn new(options: &ScanOptions, footer: &Footer) -> Self {
+    pub fn new(options: &ScanOptions, file: &OpenFile) -> Result<Self, Error> {
+        let (footer, key) = (&file.footer, &file.object.key);
         let mut demand = Self { open_lanes: Vec::new(), routes: Vec::new(), columns: Vec::new() };
         for (at, route) in options.routes.iter().enumerate() {
             let alike =
                 options.routes[..at].iter().position(|it| it.predicates == route.predicates);
             let lane = match alike {
                 Some(earlier) => demand.routes[earlier].lane,
-                None => demand.add_lane(route, footer),
+                None => demand.add_lane(route, file)?,
             };
             let mut fields = Vec::new();
             for field in route.schema.fields() {
                 let (leaves, ty) = (footer.leaves(field.name()), field.data_type().clone());
                 let scanned = options.schema.fields().find(field.name());
-                let scanned = scanned.filter(|_| demand.open_lanes[lane] && !leaves.is_empty());
-                fields.push(scanned.map(|(_, scanned)| {
-                    let is_parsed = ty == DataType::Binary && scanned.data_type().is_string();
-                    demand.add_output(leaves, Wanted { lane, ty, is_parsed })
-                }));
+                let Some((_, scanned)) = scanned.filter(|_| demand.open_lanes[lane]) else {
+                    fields.push(Supply::Null);
+                    continue;
+                };
+                let is_parsed = ty == DataType::Binary && scanned.data_type().is_string();
+                fields.push(match footer.constant(field.name()) {
+                    Some(it) if is_parsed => {
+                        Supply::Constant(guarded(key, || hex::parse_array(it))?)
+                    }
+                    Some(it) => Supply::Constant(deliver(it.clone(), &ty, field.name(), key)?),
+                    None if leaves.is_empty() => Supply::Null,
+                    None => demand.add_output(leaves, Wanted { lane, ty, is_parsed }),
+                });
             }
             demand.routes.push(RouteDemand { lane, fields });
         }
-        demand
+        Ok(demand)
     }
 
-    fn add_lane(&mut self, route: &Route, footer: &Footer) -> usize {
-        // A column that the file lacks is null in every row.
+    fn add_lane(&mut self, route: &Route, file: &OpenFile) -> Result<usize, Error> {
         let (lacking, present): (Vec<_>, Vec<_>) =
-            route.predicates.iter().partition(|it| footer.leaves(&it.column).is_empty());
-        let (lane, is_open) = (self.open_lanes.len(), lacking.iter().all(|it| it.passes_null));
+            route.predicates.iter().partition(|it| file.footer.leaves(&it.column).is_empty());
+        let (lane, mut is_open) = (self.open_lanes.len(), true);
+        // A column that the file lacks has one value in every row.
+        for test in lacking {
+            is_open &= match file.footer.constant(&test.column).cloned().map(Tested::new) {
+                Some(value) => guarded(&file.object.key, || test.evaluate(&value))?.value(0),
+                None => test.passes_null,
+            };
+        }
         self.open_lanes.push(is_open);
         for predicate in present.into_iter().filter(|_| is_open) {
-            self.add_test(footer.leaves(&predicate.column), predicate, lane..lane + 1);
+            self.add_test(file.footer.leaves(&predicate.column), predicate, lane..lane + 1);
         }
-        lane
+        Ok(lane)
     }
 
     pub fn add_test(&mut self, leaves: Range<usize>, test: &ColumnPredicate, lanes: Range<usize>) {
@@ -93,14 +124,14 @@ impl Demand {
         }
     }
 
-    fn add_output(&mut self, leaves: Range<usize>, wanted: Wanted) -> (usize, usize) {
+    fn add_output(&mut self, leaves: Range<usize>, wanted: Wanted) -> Supply {
         let column = self.column(leaves);
         let outputs = &mut self.columns[column].outputs;
         let output = outputs.iter().position(|it| *it == wanted).unwrap_or_else(|| {
             outputs.push(wanted);
             outputs.len() - 1
         });
-        (column, output)
+        Supply::Read { column, output }
     }
 
     fn column(&mut self, leaves: Range<usize>) -> usize {

@@ -93,6 +93,7 @@ impl OpenFile {
             let reason = format!("it has {} rows, not {rows}", footer.rows());
             return Err(Error::Changed { key: object.key.clone(), reason });
         }
+        let footer = footer.project(&object.key, origin.projection.as_deref())?;
         let is_undecided = |name: &&String| {
             footer.content(name).0 == Content::Ambiguous && !options.little_endian.contains(name)
         };

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
+use arrow::array::ArrayRef;
 use arrow::datatypes::{DataType, SchemaRef};
 use bytes::Bytes;
 use object_store::ObjectStore;
@@ -12,8 +13,10 @@ use parquet::errors::ParquetError;
 use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaData, ParquetMetaDataReader};
 use parquet::file::statistics::Statistics;
 use rebundle_model::BlockRange;
+use rebundle_model::table::Projection;
 
 use super::object::Object;
+use super::projection::{self, Constants};
 use crate::Error;
 use crate::page_header::schema_depth;
 use crate::types::MAX_DEPTH;
@@ -27,7 +30,10 @@ const TRAILER_BYTES: u64 = 8;
 #[derive(Clone, Debug)]
 pub struct Footer {
     metadata: Arc<ParquetMetaData>,
+    /// One field for each top-level column of the metadata.
+    pub(super) stored: SchemaRef,
     schema: SchemaRef,
+    constants: Constants,
     crc: u32,
 }
 
@@ -97,10 +103,30 @@ impl Footer {
             let file = metadata.file_metadata();
             let schema = parquet_to_arrow_schema(file.schema_descr(), file.key_value_metadata())?;
             let crc = crc32fast::hash(&tail[start..]);
-            Ok(Self { metadata: Arc::new(metadata), schema: Arc::new(schema), crc })
+            let (metadata, schema) = (Arc::new(metadata), Arc::new(schema));
+            Ok(Self { metadata, stored: schema.clone(), schema, constants: Vec::new(), crc })
         })?;
         footer.check(file_bytes).map_err(|reason| Error::corrupt(key, reason))?;
         Ok(footer)
+    }
+
+    /// With the columns that the file has in its Iceberg or Delta table, if it is of one.
+    pub fn project(mut self, key: &str, projection: Option<&Projection>) -> Result<Self, Error> {
+        let Some(projection) = projection else { return Ok(self) };
+        guarded(key, || {
+            if !projection.names.is_empty() {
+                self.metadata = Arc::new(projection::rename(&self.metadata, projection)?);
+                self.stored = projection::rename_fields(&self.stored, projection);
+            }
+            self.constants = projection::constants(projection)?;
+            self.schema = projection::visible(&self.stored, &self.constants);
+            Ok(self)
+        })
+    }
+
+    /// One row of a column that only the projection gives the file.
+    pub(super) fn constant(&self, column: &str) -> Option<&ArrayRef> {
+        self.constants.iter().find(|(name, _)| name == column).map(|(_, value)| value)
     }
 
     fn check(&self, file_bytes: u64) -> Result<(), &'static str> {
@@ -148,10 +174,10 @@ impl Footer {
         };
         self.leaves(column).is_empty()
             && has_chunk(column)
-            && !self.schema.fields().iter().all(|field| has_chunk(field.name()))
+            && !self.stored.fields().iter().all(|field| has_chunk(field.name()))
     }
 
-    /// The columns, as the file spells them.
+    /// The columns, as the file or its projection spells them.
     pub fn schema(&self) -> &SchemaRef {
         &self.schema
     }

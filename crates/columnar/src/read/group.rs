@@ -12,9 +12,10 @@ use futures::future::try_join_all;
 use rebundle_model::Span;
 
 use super::column::{ColumnReader, Limits};
-use super::demand::{Demand, RouteDemand};
+use super::demand::{Demand, RouteDemand, Supply};
 use super::file::OpenFile;
 use super::plan::{Held, Planned, SPILLED_AT_ONCE};
+use super::projection::repeat;
 use super::selection::Selection;
 use super::spill::SpillFile;
 use super::stock::unspilled;
@@ -112,8 +113,12 @@ impl GroupReader {
         let batch = |(Route { schema, .. }, RouteDemand { lane, fields }): (&Route, &_)| {
             let kept = self.selection.mask(*lane, rows.clone());
             let count = kept.count_set_bits();
-            let columns = fields.iter().zip(schema.fields()).map(|(place, field)| {
-                let array = place.and_then(|(column, output)| arrays[column][output].clone());
+            let columns = fields.iter().zip(schema.fields()).map(|(supply, field)| {
+                let array = match supply {
+                    Supply::Read { column, output } => arrays[*column][*output].clone(),
+                    Supply::Constant(value) => Some(repeat(value, count)),
+                    Supply::Null => None,
+                };
                 array.unwrap_or_else(|| new_null_array(field.data_type(), count))
             });
             let count = RecordBatchOptions::new().with_row_count(Some(count));

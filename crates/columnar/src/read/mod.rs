@@ -26,6 +26,7 @@ mod piece;
 mod plain;
 mod plan;
 mod predicate;
+mod projection;
 mod runs;
 mod selection;
 mod spill;
@@ -52,6 +53,7 @@ use self::group::GroupReader;
 use self::object::Counts;
 use self::plan::{Planned, Planner};
 pub use self::predicate::{ColumnPredicate, Keep, is_true};
+pub use self::projection::project;
 use self::selection::extent;
 use crate::{Error, Io};
 

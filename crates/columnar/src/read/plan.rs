@@ -154,7 +154,7 @@ impl Planner {
 
     fn select(&self, file: &OpenFile) -> Result<Vec<Selected>, Error> {
         let (mut next_row, mut selected) = (file.first_row, Vec::new());
-        let demand = Arc::new(Demand::new(&self.options, &file.footer));
+        let demand = Arc::new(Demand::new(&self.options, file)?);
         if !demand.open_lanes.contains(&true) {
             return Ok(selected);
         }

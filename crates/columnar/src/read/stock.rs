@@ -163,7 +163,7 @@ impl StockDecoder {
         let footer = &self.file.footer;
         let layout = footer.metadata().file_metadata().schema_descr();
         let hints: Fields = footer
-            .schema()
+            .stored
             .fields()
             .iter()
             .map(|field| match field.data_type() {

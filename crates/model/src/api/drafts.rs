@@ -6,6 +6,7 @@ use utoipa::ToSchema;
 
 use super::tables::{Import, ImportFlags};
 use crate::BlockRange;
+use crate::table::Projection;
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -23,6 +24,9 @@ pub struct StoredFile {
     pub key: String,
     pub bytes: u64,
     pub etag: String,
+    /// For a file of an Iceberg or Delta snapshot.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub projection: Option<Box<Projection>>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]

@@ -17,6 +17,7 @@ mod missing_shards;
 mod mixed_folders;
 mod reorgs;
 mod retractions;
+mod snapshots;
 mod source_versions;
 
 use std::fs;

@@ -128,7 +128,11 @@ pub fn check_leases<'a>(
 /// An upper bound.
 fn bytes_in_lease(SourceFile { bucket, key, etag, origin, .. }: &SourceFile) -> usize {
     let texts = [bucket, key, etag].into_iter().chain(&origin.name);
-    FIXED_BYTES_PER_FILE + texts.map(String::len).sum::<usize>() + 5 * origin.chunk_crcs.len()
+    let projection = origin.projection.as_ref().map_or(0, rebundle_model::size::bytes);
+    FIXED_BYTES_PER_FILE
+        + projection
+        + texts.map(String::len).sum::<usize>()
+        + 5 * origin.chunk_crcs.len()
 }
 
 #[cfg(test)]

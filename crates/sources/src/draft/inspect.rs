@@ -15,7 +15,7 @@ pub async fn inspect(
     block_column: String,
     survey: Survey,
 ) -> anyhow::Result<File> {
-    let Found { name, bucket, store, meta } = found;
+    let Found { name, bucket, store, meta, projection } = found;
     let (key, etag) = (meta.location.to_string(), meta.e_tag.unwrap_or_default());
     // Errors name a file by its key, which for a local file is not how the user knows it.
     let naming = |problem: Problem| Problem {
@@ -27,6 +27,7 @@ pub async fn inspect(
         ..problem
     };
     let footer = Footer::read(&store, &key, meta.size, &etag).await;
+    let footer = footer.and_then(|it| it.project(&key, projection.as_deref()));
     let footer = footer.map_err(read_problem).map_err(naming)?;
     let schema = blocks::check_column(footer.schema(), &block_column).map_err(naming)?;
 
@@ -39,7 +40,8 @@ pub async fn inspect(
         footer_crc: Some(footer.crc()),
         etag,
         blocks: BlockRange { start: 0, end: 0 },
-        origin: Origin::default(),
+        // A snapshot is its files' manifest.
+        origin: Origin { is_counted: projection.is_some(), projection, ..Origin::default() },
     };
     let mut input = Input { store, file };
     checksums::inherit(&mut input.file, recorded.as_ref());

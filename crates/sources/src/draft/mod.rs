@@ -15,7 +15,7 @@ use object_store::{ObjectMeta, ObjectStore};
 use rebundle_model::api::drafts::{Draft, DraftOptions, DraftRequest, StoredFile};
 use rebundle_model::api::tables::Import;
 use rebundle_model::census::Vouching;
-use rebundle_model::table::{Listing, NO_BLOCK_COLUMN, SourceFile};
+use rebundle_model::table::{Listing, NO_BLOCK_COLUMN, Projection, SourceFile};
 use rebundle_model::{BlockRange, BlockSet, Coverage, DEFAULT_BLOCK_COLUMN, Problem, list_ranges};
 
 pub use self::inspect::inspect;
@@ -33,6 +33,8 @@ pub struct Found {
     pub bucket: Option<String>,
     pub store: Arc<dyn ObjectStore>,
     pub meta: ObjectMeta,
+    /// For a file of an Iceberg or Delta snapshot.
+    pub projection: Option<Box<Projection>>,
 }
 
 pub async fn in_place(
@@ -44,12 +46,12 @@ pub async fn in_place(
         return Err(Problem::invalid("the request lists no file").into());
     }
     let store = access.open(&bucket)?;
-    let found = files.into_iter().map(|StoredFile { key, bytes, etag }| {
+    let found = files.into_iter().map(|StoredFile { key, bytes, etag, projection }| {
         let location = Path::parse(&key).map_err(|error| Problem::invalid(error.to_string()))?;
         let (e_tag, last_modified) = (Some(etag), Default::default());
         let meta = ObjectMeta { location, size: bytes, e_tag, last_modified, version: None };
         let name = format!("s3://{bucket}/{key}");
-        Ok(Found { name, bucket: Some(bucket.clone()), store: store.clone(), meta })
+        Ok(Found { name, bucket: Some(bucket.clone()), store: store.clone(), meta, projection })
     });
     let found = found.collect::<Result<_, Problem>>()?;
     let (draft, files) = begin(access, found, previous, &options, &()).await?;

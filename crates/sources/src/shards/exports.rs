@@ -67,12 +67,17 @@ static NO_PARTITION: LazyLock<Regex> = LazyLock::new(|| {
     ))
 });
 
+/// Stands for the manifest of an Iceberg or Delta table's files. No path is like it.
+const SNAPSHOT: &str = "\0";
 const YEARS: std::ops::Range<u64> = 2009..2100;
 
 /// One for each file.
 pub async fn places(files: &[&File]) -> anyhow::Result<Vec<Place>> {
     let mut listed = HashMap::new();
-    for folder in folders_of(files).await? {
+    let (of_snapshot, plain): (Vec<&File>, Vec<&File>) =
+        files.iter().partition(|it| it.input.file.origin.projection.is_some());
+    listed.extend(of_snapshot.iter().map(|it| (it.name.clone(), SNAPSHOT.to_owned())));
+    for folder in folders_of(&plain).await? {
         for (manifest, paths) in manifests::read(&folder).await? {
             let within = |name: &str| format!("{}{name}", folder.path);
             listed.extend(paths.iter().map(|path| (within(path), within(manifest))));

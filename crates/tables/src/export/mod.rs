@@ -20,7 +20,7 @@ use rebundle_sources::checksums;
 use serde::Serialize;
 
 use self::staging::Staging;
-use self::widen::widen;
+use self::widen::{apply, widen};
 use crate::steps::{Progress, for_each_file};
 use crate::stores::{Content, inputs};
 
@@ -113,11 +113,16 @@ async fn copy_version(
         };
         let name = format!("{blocks}part{place:06}.parquet");
         let (files, schema) = (staging.files(), schema.clone());
+        let projection = input.file.origin.projection.clone().filter(|it| !it.is_empty());
         async move {
             let file = files.make(&name, |path| File::create(path))?;
             copy(input, record, file.with_context(|| format!("cannot create {name}"))?).await?;
-            let Some(schema) = schema else { return Ok(name) };
-            let widened = move || files.make(&name, |path| widen(path, &schema))?.map(|()| name);
+            let reshape = move |path: &Path| match (&schema, &projection) {
+                (Some(schema), _) => widen(path, schema),
+                (None, Some(projection)) => apply(path, projection),
+                (None, None) => Ok(()),
+            };
+            let widened = move || files.make(&name, reshape)?.map(|()| name);
             tokio::task::spawn_blocking(widened).await?
         }
     });

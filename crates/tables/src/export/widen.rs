@@ -1,4 +1,4 @@
-//! Gives an exported file the columns that its table has gained since.
+//! Gives an exported file the columns that its table has now.
 //!
 //! Most readers of a folder take the columns of its first file, and silently drop any others.
 
@@ -8,9 +8,12 @@ use std::path::Path;
 use arrow::array::{RecordBatch, new_null_array};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::SchemaRef;
+use arrow::error::ArrowError;
 use datafusion::parquet::arrow::ArrowWriter;
 use datafusion::parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use datafusion::parquet::arrow::arrow_writer::ArrowWriterOptions;
+use rebundle_columnar::project;
+use rebundle_model::table::Projection;
 
 use crate::query::parquet_properties;
 
@@ -20,6 +23,29 @@ pub fn widen(path: &Path, schema: &SchemaRef) -> anyhow::Result<()> {
     if schema.fields().iter().all(|field| reader.schema().index_of(field.name()).is_ok()) {
         return Ok(());
     }
+    let exact = CastOptions { safe: false, ..CastOptions::default() };
+    rewrite(path, schema, |batch| {
+        let columns =
+            schema.fields().iter().map(|field| match batch.column_by_name(field.name()) {
+                Some(column) => cast_with_options(column, field.data_type(), &exact),
+                None => Ok(new_null_array(field.data_type(), batch.num_rows())),
+            });
+        RecordBatch::try_new(schema.clone(), columns.collect::<Result<_, _>>()?)
+    })
+}
+
+/// For a file of an Iceberg or Delta snapshot.
+pub fn apply(path: &Path, projection: &Projection) -> anyhow::Result<()> {
+    let stored = ParquetRecordBatchReaderBuilder::try_new(File::open(path)?)?.schema().clone();
+    let schema = project(&RecordBatch::new_empty(stored), projection)?.schema();
+    rewrite(path, &schema, |batch| project(batch, projection))
+}
+
+fn rewrite(
+    path: &Path,
+    schema: &SchemaRef,
+    change: impl Fn(&RecordBatch) -> Result<RecordBatch, ArrowError>,
+) -> anyhow::Result<()> {
     let wider = path.with_extension("wider");
     // As in the files that runs write, so that readers give all of them the same types.
     let options = ArrowWriterOptions::new()
@@ -27,15 +53,8 @@ pub fn widen(path: &Path, schema: &SchemaRef) -> anyhow::Result<()> {
         .with_skip_arrow_metadata(true);
     let mut writer =
         ArrowWriter::try_new_with_options(File::create(&wider)?, schema.clone(), options)?;
-    let exact = CastOptions { safe: false, ..CastOptions::default() };
-    for batch in reader.build()? {
-        let batch = batch?;
-        let columns =
-            schema.fields().iter().map(|field| match batch.column_by_name(field.name()) {
-                Some(column) => cast_with_options(column, field.data_type(), &exact),
-                None => Ok(new_null_array(field.data_type(), batch.num_rows())),
-            });
-        writer.write(&RecordBatch::try_new(schema.clone(), columns.collect::<Result<_, _>>()?)?)?;
+    for batch in ParquetRecordBatchReaderBuilder::try_new(File::open(path)?)?.build()? {
+        writer.write(&change(&batch?)?)?;
     }
     writer.close()?;
     Ok(fs::rename(wider, path)?)

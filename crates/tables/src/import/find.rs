@@ -22,7 +22,7 @@ use crate::steps::concurrently;
 use crate::stores::{Buckets, store_problem};
 
 /// The most files in one source.
-const MAX_FILES: usize = 1_000_000;
+pub const MAX_FILES: usize = 1_000_000;
 /// What a Parquet file starts with.
 const MAGIC: &[u8] = b"PAR1";
 const PATTERN_HINT: &str = "name the folder, and give the pattern as `--only`";
@@ -112,7 +112,7 @@ async fn in_folder(root: &std::path::Path, wanted: &Wanted) -> anyhow::Result<Ve
             let meta = (head.await).map_err(|error| {
                 unreadable(error.to_string()).hint("rename the file, or leave it out with `--only`")
             })?;
-            let file = Found { name, bucket: None, store: store.clone(), meta };
+            let file = Found { name, bucket: None, store: store.clone(), meta, projection: None };
             push_within_limit(&mut found, file)?;
         }
     }
@@ -150,6 +150,7 @@ async fn in_store(access: &dyn Buckets, url: &str, wanted: &Wanted) -> anyhow::R
         bucket: Some(bucket.into()),
         store: store.clone(),
         meta,
+        projection: None,
     };
     let unlistable = |error: object_store::Error| {
         if ErrorKind::of(&error) == ErrorKind::Missing(Missing::Bucket) {
@@ -220,7 +221,7 @@ mod tests {
         let (store, empty) = (Arc::new(InMemory::new()), Path::from("empty.parquet"));
         store.put(&empty, "".into()).await.unwrap();
         let meta = store.head(&empty).await.unwrap();
-        let mut found = Found { name: String::new(), bucket: None, store, meta };
+        let mut found = Found { name: String::new(), bucket: None, store, meta, projection: None };
         assert!(is_parquet(&found, Naming::Data).await.unwrap());
         found.meta.location = Path::parse("logs.parquet/").unwrap();
         assert!(!is_parquet(&found, Naming::Data).await.unwrap());

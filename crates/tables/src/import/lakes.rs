@@ -1,4 +1,4 @@
-//! Refuses the files of a Delta, Hudi or Iceberg table, whose folder also holds rows that were
+//! Refuses the bare files of a Delta, Hudi or Iceberg table, whose folder also holds rows that were
 //! replaced or deleted. The table's folder may lie below the location, or above it.
 
 use std::collections::BTreeSet;
@@ -29,6 +29,14 @@ impl Format {
             Self::Delta => "_delta_log",
             Self::Hudi => ".hoodie",
             Self::Iceberg => "metadata",
+        }
+    }
+
+    fn way_in(self) -> &'static str {
+        match self {
+            Self::Delta => "import the table's own folder, without `--only`",
+            Self::Hudi => "export the table as plain Parquet",
+            Self::Iceberg => "import the `metadata.json` that the table's catalog names",
         }
     }
 
@@ -93,13 +101,13 @@ async fn judge(
             let message =
                 format!("{table}, whose folder also holds rows that were replaced or deleted");
             return Err(Problem::invalid(message).hint(format!(
-                "export the table as plain Parquet; if it was only ever appended to, pass `--only \
-                 '{EVERY_FILE}'`"
+                "{}; if it was only ever appended to, `--only '{EVERY_FILE}'` takes these files",
+                format.way_in()
             )));
         }
         if has_removed(store, &entry, format).await.map_err(store_problem)? {
             return Err(Problem::invalid(format!("{table}, and it has replaced or deleted rows"))
-                .hint("export the table as plain Parquet"));
+                .hint(format.way_in()));
         }
     }
 }

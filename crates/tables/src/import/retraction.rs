@@ -4,20 +4,10 @@
 
 use std::collections::{HashMap, HashSet};
 use std::hash::{BuildHasher, RandomState};
-use std::io::Write;
 use std::sync::Arc;
 
-use arrow::array::BooleanArray;
-use arrow::record_batch::RecordBatchReader;
 use arrow::row::{RowConverter, SortField};
 use itertools::Itertools;
-use object_store::ObjectStoreExt;
-use object_store::local::LocalFileSystem;
-use object_store::path::Path;
-use parquet::arrow::ArrowWriter;
-use parquet::arrow::arrow_reader::{ParquetRecordBatchReaderBuilder, RowSelection};
-use parquet::basic::Compression;
-use parquet::file::properties::WriterProperties;
 use rebundle_columnar::Input;
 use rebundle_model::api::tables::Import;
 use rebundle_model::schema::SourceColumn;
@@ -28,8 +18,9 @@ use rebundle_sources::names::{self, reaches};
 use rebundle_sources::{File, Survey, blocks};
 use tempfile::TempDir;
 
+use super::copy::copy_rows;
 use crate::steps::concurrently;
-use crate::stores::{Buckets, Content, inputs};
+use crate::stores::{Buckets, inputs};
 
 /// Their hashes are held in memory.
 const MAX_EARLIER_ROWS: usize = 20_000_000;
@@ -149,29 +140,14 @@ impl Cut {
             Ok(())
         };
         blocks::scan(file.input.clone(), column, &source.block_column, None, choose).await?;
-        let mut whole = tempfile::tempfile_in(&self.folder)?;
-        Content::read(store, &listed.key, Some(&listed.etag), |it| whole.write_all(it)).await?;
-
-        let selection = RowSelection::from_filters(&[BooleanArray::from(kept)]);
-        let rows = ParquetRecordBatchReaderBuilder::try_new(whole)?
-            .with_row_selection(selection)
-            .build()?;
-        let (out, path) = tempfile::NamedTempFile::new_in(&self.folder)?.keep()?;
-        let options =
-            WriterProperties::builder().set_compression(Compression::ZSTD(Default::default()));
-        let mut writer = ArrowWriter::try_new(out, rows.schema(), Some(options.build()))?;
-        for batch in rows {
-            writer.write(&batch?)?;
-        }
-        writer.close()?;
-
+        let copy =
+            copy_rows(store, (&listed.key, Some(&listed.etag)), kept.into(), self.folder.path())
+                .await?;
         let name = match names::parse(&file.name).filter(|it| it.blocks.overlaps(wanted)) {
             Some(named) => named.within(wanted, &file.name),
             None => file.name.clone(),
         };
-        let store = Arc::new(LocalFileSystem::new());
-        let meta = store.head(&Path::from_filesystem_path(path)?).await?;
-        Ok(Found { name, bucket: None, store, meta })
+        Ok(Found { name, projection: listed.origin.projection.clone(), ..copy })
     }
 }
 

@@ -72,7 +72,13 @@ pub async fn convert(
         let path = folder.join(format!("{at}.parquet"));
         table.write(&all, File::create(&path)?)?;
         let meta = store.head(&Path::from_filesystem_path(path)?).await?;
-        *file = Found { name: table.name.clone(), bucket: None, store: Arc::clone(&store), meta };
+        *file = Found {
+            name: table.name.clone(),
+            bucket: None,
+            store: Arc::clone(&store),
+            meta,
+            projection: None,
+        };
     }
     Ok(())
 }

@@ -1,0 +1,227 @@
+"""Writes an Iceberg or Delta table, and prints its address and the rows that its writer reads.
+
+Usage: python -c SCRIPT SCENE FOLDER_OR_URL, beside `cluster/cluster.json`
+"""
+
+import base64
+import datetime as dt
+import json
+import os
+import struct
+import sys
+import uuid
+import zlib
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+scene, root = sys.argv[1:]
+store = json.loads(Path("cluster/cluster.json").read_text())["store"]
+os.environ.update(AWS_EC2_METADATA_DISABLED="true", AWS_REGION=store["region"])
+
+
+def rows(start, end):
+    """Each block has rows in two partitions, and no column is a key."""
+    numbers = range(start * 2, end * 2)
+    return pa.table(
+        {
+            "block_number": [n // 2 for n in numbers],
+            "n": numbers,
+            "m": [-n for n in numbers],
+            "pool": [["0xab", "a b/c%", None][n % 3] for n in numbers],
+            "day": [dt.date(2026, 1, 1 + n // 2000) for n in numbers],
+        }
+    )
+
+
+def catalog():
+    from pyiceberg.catalog.sql import SqlCatalog
+
+    options = {
+        "s3.endpoint": store["endpoint"],
+        "s3.region": store["region"],
+        "s3.access-key-id": store["access_key"],
+        "s3.secret-access-key": store["secret_key"],
+    }
+    found = SqlCatalog("lake", uri="sqlite:///lake.db", warehouse=root, **options)
+    found.create_namespace_if_not_exists("raw")
+    return found
+
+
+def scanned(table):
+    return table.metadata_location, table.scan().to_arrow()
+
+
+def iceberg():
+    table = catalog().create_table("raw.t", rows(0, 2).schema)
+    table.append(rows(0, 500))
+    with table.update_spec() as spec:
+        spec.add_identity("day")
+    table.append(rows(500, 1500))
+    table.append(rows(1500, 2000))
+    table.delete("n in (5, 2501)")
+    last_day = "day = '2026-01-02'"
+    table.overwrite(table.scan(last_day).to_arrow(), last_day)
+    return scanned(table)
+
+
+def iceberg_swapped():
+    table = catalog().load_table("raw.t")
+    for old, new in [("n", "x"), ("m", "n"), ("x", "m")]:
+        table.update_schema().rename_column(old, new).commit()
+    return scanned(table)
+
+
+def iceberg_with_a_new_pool():
+    from pyiceberg.types import StringType
+
+    table = catalog().load_table("raw.t")
+    table.update_schema().delete_column("pool").commit()
+    table.update_schema().add_column("pool", StringType()).commit()
+    table.append(rows(2000, 3000))
+    return scanned(table)
+
+
+def iceberg_of_added_files():
+    table = catalog().create_table("raw.added", rows(0, 2).schema, properties={"format-version": 1})
+    pq.write_table(rows(0, 1000), f"{root}/plain.parquet")
+    table.add_files([f"{root}/plain.parquet"])
+    table.update_schema().rename_column("m", "minus").commit()
+    return scanned(table)
+
+
+def iceberg_nested():
+    data = pa.table({"block_number": [1], "calls": [[{"gas": 1}]]})
+    table = catalog().create_table("raw.nested", data.schema)
+    table.append(data)
+    table.update_schema().rename_column("calls.element.gas", "fee").commit()
+    return scanned(table)
+
+
+def iceberg_equality_deletes():
+    from pyiceberg.manifest import DataFile, DataFileContent, FileFormat
+    from pyiceberg.typedef import Record
+
+    table = catalog().create_table("raw.equal", rows(0, 2).schema)
+    table.append(rows(0, 10))
+    deletes = DataFile.from_args(
+        content=DataFileContent.EQUALITY_DELETES,
+        file_path=f"{root}/deletes.parquet",
+        file_format=FileFormat.PARQUET,
+        partition=Record(),
+        record_count=1,
+        file_size_in_bytes=1,
+    )
+    deletes.spec_id = 0
+    with table.transaction() as change, change.update_snapshot().fast_append() as snapshot:
+        snapshot.append_data_file(deletes)
+    return table.metadata_location, pa.table({})
+
+
+def clickhouse():
+    from chdb.session import Session
+
+    engine = f"IcebergLocal('{root}/')"
+    if root.startswith("s3://"):
+        url = f"{store['endpoint']}/{root.removeprefix('s3://')}/"
+        engine = f"IcebergS3('{url}', '{store['access_key']}', '{store['secret_key']}')"
+    insert = "INSERT INTO t SELECT intDiv(number, 2), number, ['0xab', 'b'][1 + number % 2] FROM"
+    session, columns = Session(), "block_number Int64, m Int64, pool String"
+    for statement in [
+        "SET allow_experimental_insert_into_iceberg = 1, max_threads = 2",
+        f"CREATE TABLE t ({columns}) ENGINE = {engine} PARTITION BY pool",
+        f"{insert} numbers(2000)",
+        "ALTER TABLE t DELETE WHERE m % 10 = 3",
+        f"{insert} numbers(2000, 2000)",
+        "ALTER TABLE t UPDATE m = -7 WHERE m = 4",
+        "ALTER TABLE t UPDATE m = -8 WHERE m = -7",
+        "ALTER TABLE t RENAME COLUMN m TO n",
+    ]:
+        session.query(statement)
+    return f"{root}/metadata/v7.metadata.json", session.query("SELECT * FROM t", "ArrowTable")
+
+
+def delta_rows():
+    from deltalake import DeltaTable, QueryBuilder
+
+    query = QueryBuilder().register("t", DeltaTable(root)).execute("SELECT * FROM t")
+    return root, pa.table(query.read_all())
+
+
+def log(version):
+    return Path(f"{root}/_delta_log/{version:020}.json")
+
+
+def logged(version, kind):
+    actions = map(json.loads, log(version).read_text().splitlines())
+    return next(action[kind] for action in actions if kind in action)
+
+
+def commit(version, *actions):
+    log(version).write_text("\n".join(map(json.dumps, actions)))
+
+
+def delta():
+    from deltalake import DeltaTable, write_deltalake
+
+    for start in [0, 500, 1000]:
+        write_deltalake(root, rows(start, start + 500), mode="append", partition_by=["day", "pool"])
+    table = DeltaTable(root)
+    table.delete("n % 10 = 3")
+    table.optimize.compact()
+    table.create_checkpoint()
+    for version in range(table.version()):
+        log(version).unlink()
+    write_deltalake(root, rows(1500, 2000), mode="append")
+    return delta_rows()
+
+
+def delta_with_fewer_rows():
+    from deltalake import DeltaTable
+
+    DeltaTable(root).delete("n = 6")
+    return delta_rows()
+
+
+def delta_renamed():
+    from deltalake import write_deltalake
+
+    mapped = {"delta.columnMapping.mode": "name"}
+    write_deltalake(root, rows(0, 1000), partition_by=["pool"], configuration=mapped)
+    metadata = logged(0, "metaData")
+    metadata["schemaString"] = metadata["schemaString"].replace('"m"', '"minus"')
+    commit(1, {"metaData": metadata})
+    return delta_rows()
+
+
+def z85(data):
+    digits, lower = "0123456789", "abcdefghijklmnopqrstuvwxyz"
+    theirs = f"{digits}{lower.upper()}{lower}!#$%&()*+-;<=>?@^_`{{|}}~"
+    ours = f"{digits}{lower}{lower.upper()}.-:+=^!/*?&<>()[]{{}}@%$#"
+    return base64.b85encode(data, pad=True).decode().translate(str.maketrans(theirs, ours))
+
+
+def delta_deletion_vectors():
+    """deltalake reads these, but writes none."""
+    from deltalake import write_deltalake
+    from pyroaring import BitMap64
+
+    enabled = {"delta.enableDeletionVectors": "true"}
+    for start in [0, 1000, 2000]:
+        data = rows(start, start + 1000)
+        write_deltalake(root, data, mode="append", partition_by=["day"], configuration=enabled)
+    bitmap, name = struct.pack("<I", 1681511377) + BitMap64([0, 7, 1999]).serialize(), uuid.uuid4()
+    framed = struct.pack(">BI", 1, len(bitmap)) + bitmap + struct.pack(">I", zlib.crc32(bitmap))
+    Path(f"{root}/deletion_vector_{name}.bin").write_bytes(framed)
+    in_a_file = {"storageType": "u", "pathOrInlineDv": z85(name.bytes), "offset": 1}
+    inline = {"storageType": "i", "pathOrInlineDv": z85(bitmap)}
+    for version, vector in enumerate([in_a_file, inline]):
+        add = logged(version, "add")
+        add["deletionVector"] = vector | {"sizeInBytes": len(bitmap), "cardinality": 3}
+        commit(3 + version, {"add": add}, {"remove": {"path": add["path"], "dataChange": True}})
+    return delta_rows()
+
+
+location, table = globals()[scene]()
+print(json.dumps([location, sorted(table.to_pylist(), key=lambda it: it.get("n"))], default=str))

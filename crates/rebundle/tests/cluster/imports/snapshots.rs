@@ -1,0 +1,155 @@
+//! An Iceberg or Delta table gives the rows that its own writer reads, or is refused.
+
+use std::fs;
+
+use rebundle_model::api::tables::TableSummary;
+use rebundle_testkit::{Cluster, python_script};
+use serde_json::Value;
+
+use super::upload_folder;
+
+fn start() -> Cluster {
+    Cluster::start("--workers 1 --slots 1")
+}
+
+/// Plays a scene of the script, and gives the table's address and rows.
+fn write(cluster: &Cluster, scene: &str, root: &str) -> (String, Vec<Value>) {
+    let root = if root.contains("://") { root.into() } else { cluster.path(root) };
+    let mut script = python_script(include_str!("snapshots.py"));
+    let output = script.current_dir(cluster.path("")).arg(scene).arg(root).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    serde_json::from_slice(&output.stdout).unwrap()
+}
+
+/// Compares `rows` with a query, with runs whose filters statistics could misjudge, and with an export.
+#[track_caller]
+fn assert_holds(cluster: &Cluster, table: &str, rows: &[Value]) {
+    let all = |table: &str| -> Vec<Value> {
+        cluster.json(&format!("query 'SELECT * FROM {table} ORDER BY n'"))
+    };
+    let assert_same = |table: &str, wanted: Vec<&Value>| {
+        let found = all(table);
+        assert_eq!(found.iter().zip(&wanted).find(|(a, b)| a != *b), None, "in {table}");
+        assert_eq!(found.len(), wanted.len(), "in {table}");
+    };
+    assert!(rows.len() > 1000);
+    assert_same(table, rows.iter().collect());
+    let run = |condition: &str, passes: fn(&&Value) -> bool| {
+        cluster.write("f.sql", format!("SELECT * FROM {table} WHERE {condition}"));
+        cluster.ok("run f.sql --into filtered");
+        assert_same("filtered", rows.iter().filter(passes).collect());
+        cluster.ok("drop filtered");
+    };
+    run("n < 0 OR n = 8", |row| matches!(row["n"].as_i64(), Some(..0 | 8)));
+    run("pool = '0xab'", |row| row["pool"] == "0xab");
+    let exported = cluster.export(table);
+    cluster.ok(&format!(
+        "import exported '{}' --allow-duplicates --allow-missing-shards",
+        exported.path().display()
+    ));
+    assert_same("exported", rows.iter().collect());
+    cluster.ok("drop exported");
+}
+
+#[test]
+fn an_iceberg_table_is_read_in_place_through_deletes_compaction_and_renames() {
+    let (cluster, root) = (start(), "s3://rebundle/lake");
+    let (location, rows) = write(&cluster, "iceberg", root);
+    let first: TableSummary = cluster.json(&format!("import t {location}"));
+    assert_eq!(first, cluster.json(&format!("import t {location}")));
+    assert_holds(&cluster, "t", &rows);
+    cluster.write("copy.sql", "SELECT block_number, n FROM t");
+    cluster.ok("run copy.sql --into copy");
+
+    // The same files now have other values under the same names.
+    let (location, rows) = write(&cluster, "iceberg_swapped", root);
+    cluster.ok(&format!("import t {location}"));
+    assert_holds(&cluster, "t", &rows);
+    cluster.ok("refresh copy");
+    assert_eq!(cluster.numbers("copy")[..2], [(0, -1), (0, 0)]);
+
+    let (location, rows) = write(&cluster, "iceberg_with_a_new_pool", root);
+    for flag in ["--append", "--from-block 5", "--only x"] {
+        cluster.run(&format!("import t {location} {flag}")).exits(2).says("imported whole");
+    }
+    cluster.ok(&format!("import t {location}"));
+    assert_holds(&cluster, "t", &rows);
+    assert_eq!(cluster.objects("uploads/default/t"), [""; 0]);
+}
+
+#[test]
+fn rows_that_clickhouse_deleted_or_updated_are_left_out() {
+    let cluster = start();
+    for (table, root) in [("local", "lake"), ("stored", "s3://rebundle/lake")] {
+        let (location, rows) = write(&cluster, "clickhouse", root);
+        cluster.ok(&format!("import {table} {location}"));
+        assert_eq!(rows.len(), 3800);
+        assert_holds(&cluster, table, &rows);
+    }
+    assert_eq!(cluster.objects("uploads/default/stored").len(), 2, "those with deleted rows");
+}
+
+#[test]
+fn files_without_field_ids_go_by_the_name_mapping_and_other_features_are_refused_by_name() {
+    let cluster = start();
+    let (location, rows) = write(&cluster, "iceberg_of_added_files", "lake");
+    cluster.ok(&format!("import t {location}"));
+    assert_holds(&cluster, "t", &rows);
+    fs::remove_file(cluster.path("lake/plain.parquet")).unwrap();
+    cluster.run(&format!("import t {location}")).exits(2).says("plain.parquet is missing");
+    for (scene, feature) in
+        [("iceberg_nested", "`gas` of `calls`"), ("iceberg_equality_deletes", "equality deletes")]
+    {
+        let (location, _) = write(&cluster, scene, "lake");
+        cluster.run(&format!("import refused {location}")).exits(2).says(feature);
+    }
+}
+
+#[test]
+fn a_delta_table_is_read_in_place_from_its_checkpoint_with_its_partition_values() {
+    let cluster = start();
+    let (_, rows) = write(&cluster, "delta", "lake");
+    upload_folder(&cluster, "lake");
+    cluster.ok("import t s3://rebundle/lake/");
+    assert_holds(&cluster, "t", &rows);
+    let lookup: TableSummary = cluster.json("import whole lake --lookup");
+    assert_eq!(lookup.rows, rows.len() as u64);
+
+    let (_, rows) = write(&cluster, "delta_with_fewer_rows", "lake");
+    upload_folder(&cluster, "lake");
+    cluster.run("import t s3://rebundle/lake").exits(2).says("lacks 1 of the rows");
+    cluster.ok("import t s3://rebundle/lake --replace");
+    assert_holds(&cluster, "t", &rows);
+    assert_eq!(cluster.objects("uploads/default/t"), [""; 0]);
+}
+
+#[test]
+fn a_delta_tables_column_mapping_is_applied_and_a_log_that_is_not_understood_is_refused() {
+    let cluster = start();
+    let (_, rows) = write(&cluster, "delta_renamed", "lake");
+    cluster.ok("import t lake");
+    assert_holds(&cluster, "t", &rows);
+    let stolen = r#"{"add": {"path": "file:///own.parquet", "size": 1}}"#;
+    for (version, line, cause) in [
+        (2, r#"{"protocol": {"minReaderVersion": 3, "readerFeatures": ["new"]}}"#, "`new`"),
+        (2, r#"{"protocol": {"minReaderVersion": 4}}"#, "reader version 4"),
+        (2, r#"{"remove": {"pa"#, "02.json: EOF"),
+        (2, stolen, "outside the store"),
+        (4, "{}", "lacks the commit of version 3"),
+    ] {
+        cluster.write(&format!("lake/_delta_log/{version:020}.json"), line);
+        upload_folder(&cluster, "lake");
+        cluster.run("import refused s3://rebundle/lake").exits(2).says(cause);
+    }
+}
+
+#[test]
+fn rows_in_a_deletion_vector_are_left_out() {
+    let cluster = start();
+    let (_, rows) = write(&cluster, "delta_deletion_vectors", "lake");
+    upload_folder(&cluster, "lake");
+    let first: TableSummary = cluster.json("import t s3://rebundle/lake");
+    assert_eq!((first.rows, cluster.objects("uploads/default/t").len()), (5994, 2));
+    assert_eq!(first, cluster.json("import t s3://rebundle/lake"));
+    assert_holds(&cluster, "t", &rows);
+}

@@ -1,0 +1,41 @@
+//! A local copy of some of a file's rows, to be uploaded in its place.
+
+use std::io::Write;
+use std::sync::Arc;
+
+use arrow::array::BooleanArray;
+use arrow::record_batch::RecordBatchReader;
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt};
+use parquet::arrow::ArrowWriter;
+use parquet::arrow::arrow_reader::{ParquetRecordBatchReaderBuilder, RowSelection};
+use rebundle_sources::draft::Found;
+
+use crate::query::parquet_properties;
+use crate::stores::Content;
+
+/// The copy has the file's own columns, and no name yet.
+pub async fn copy_rows(
+    store: &dyn ObjectStore,
+    (key, etag): (&str, Option<&str>),
+    kept: BooleanArray,
+    folder: &std::path::Path,
+) -> anyhow::Result<Found> {
+    let mut whole = tempfile::tempfile_in(folder)?;
+    Content::read(store, key, etag, |it| whole.write_all(it)).await?;
+    let reader = ParquetRecordBatchReaderBuilder::try_new(whole)?;
+    // What its bytes mean depends on who wrote them.
+    let writer = reader.metadata().file_metadata().created_by().unwrap_or_default();
+    let options = parquet_properties().into_builder().set_created_by(writer.into());
+    let rows = reader.with_row_selection(RowSelection::from_filters(&[kept])).build()?;
+    let (out, path) = tempfile::NamedTempFile::new_in(folder)?.keep()?;
+    let mut writer = ArrowWriter::try_new(out, rows.schema(), Some(options.build()))?;
+    for batch in rows {
+        writer.write(&batch?)?;
+    }
+    writer.close()?;
+    let store = Arc::new(LocalFileSystem::new());
+    let meta = store.head(&Path::from_filesystem_path(path)?).await?;
+    Ok(Found { name: String::new(), bucket: None, store, meta, projection: None })
+}

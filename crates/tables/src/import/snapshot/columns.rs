@@ -1,0 +1,91 @@
+//! Matches a file's columns with its table's.
+
+use arrow::datatypes::{DataType, Field, FieldRef, Schema};
+use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
+use rebundle_model::Problem;
+use rebundle_model::table::{Constant, Projection};
+
+use super::{unreadable, unsupported};
+
+pub struct TableColumn {
+    pub name: String,
+    /// None in a table that matches columns by name.
+    pub id: Option<i32>,
+    /// What files call it, where IDs do not decide. Nothing, if no file's values count.
+    pub stored_as: Vec<String>,
+    /// Of the structs that it is or holds, through any lists and maps.
+    pub fields: Vec<TableColumn>,
+}
+
+/// What a column holds if the file lacks it: a partition's value, or a default.
+pub struct Fill {
+    pub column: String,
+    pub constant: Result<Constant, Problem>,
+}
+
+pub fn project(
+    file: &str,
+    schema: &Schema,
+    columns: &[TableColumn],
+    mut fills: Vec<Fill>,
+) -> Result<Projection, Problem> {
+    let (mut projection, mut is_related) = (Projection::default(), false);
+    for field in schema.fields() {
+        let column = column_of(field, columns);
+        if let Some(column) = column {
+            check_nested(file, field, column)?;
+            fills.retain(|it| it.column != column.name);
+            is_related = true;
+        }
+        let name = column.map(|it| &it.name);
+        if name != Some(field.name()) {
+            projection.names.insert(field.name().clone(), name.cloned());
+        }
+    }
+    if !is_related {
+        return Err(unreadable(
+            &file,
+            "no field ID or name mapping ties its columns to the table's",
+        ));
+    }
+    projection.constants = fills.into_iter().map(|it| it.constant).collect::<Result<_, _>>()?;
+    Ok(projection)
+}
+
+fn column_of<'a>(field: &Field, columns: &'a [TableColumn]) -> Option<&'a TableColumn> {
+    let id = field.metadata().get(PARQUET_FIELD_ID_META_KEY).and_then(|it| it.parse::<i32>().ok());
+    columns.iter().find(|column| match (column.id, id) {
+        (Some(ours), Some(theirs)) => ours == theirs,
+        (Some(_), None) => column.stored_as.contains(field.name()),
+        (None, _) => column.stored_as.iter().any(|it| it.eq_ignore_ascii_case(field.name())),
+    })
+}
+
+fn check_nested(file: &str, field: &Field, column: &TableColumn) -> Result<(), Problem> {
+    for inner in struct_fields(field.data_type()) {
+        match column_of(inner, &column.fields).filter(|it| it.name == *inner.name()) {
+            Some(column) => check_nested(file, inner, column)?,
+            None => {
+                let (inner, outer) = (inner.name(), &column.name);
+                return Err(unsupported(format!(
+                    "a renamed or dropped nested field (`{inner}` of `{outer}`, in {file})"
+                )));
+            }
+        }
+    }
+    Ok(())
+}
+
+fn struct_fields(ty: &DataType) -> Vec<&FieldRef> {
+    use DataType::*;
+    match ty {
+        Struct(fields) => fields.iter().collect(),
+        List(it) | LargeList(it) | FixedSizeList(it, _) | ListView(it) | LargeListView(it) => {
+            struct_fields(it.data_type())
+        }
+        Map(entries, _) => (struct_fields(entries.data_type()).into_iter())
+            .flat_map(|it| struct_fields(it.data_type()))
+            .collect(),
+        _ => Vec::new(),
+    }
+}

@@ -1,0 +1,151 @@
+//! A Delta table's columns, and the values that only its log has.
+
+use std::collections::HashMap;
+
+use rebundle_model::Problem;
+use rebundle_model::schema::ColumnType;
+use rebundle_model::table::Constant;
+use serde::Deserialize;
+
+use super::super::columns::{Fill, TableColumn};
+use super::{Object, unreadable, unsupported};
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Metadata {
+    schema_string: String,
+    partition_columns: Vec<String>,
+    #[serde(default)]
+    configuration: HashMap<String, Option<String>>,
+}
+
+#[derive(Deserialize)]
+struct Struct {
+    fields: Vec<Field>,
+}
+
+#[derive(Deserialize)]
+struct Field {
+    name: String,
+    #[serde(rename = "type")]
+    ty: Type,
+    #[serde(default)]
+    metadata: Physical,
+}
+
+#[derive(Default, Deserialize)]
+struct Physical {
+    #[serde(rename = "delta.columnMapping.id")]
+    id: Option<i32>,
+    #[serde(rename = "delta.columnMapping.physicalName")]
+    name: Option<String>,
+}
+
+#[derive(Deserialize)]
+#[serde(untagged, rename_all_fields = "camelCase")]
+enum Type {
+    Primitive(String),
+    Struct(Struct),
+    Array { element_type: Box<Type> },
+    Map { key_type: Box<Type>, value_type: Box<Type> },
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Mapping {
+    None,
+    ByName,
+    ById,
+}
+
+pub struct Table {
+    stored: Vec<Field>,
+    /// The log has their values. Any in a file do not count.
+    partitions: Vec<Field>,
+    mapping: Mapping,
+}
+
+impl Table {
+    pub fn of(metadata: Metadata, root: &Object) -> Result<Self, Problem> {
+        let mode = metadata.configuration.get("delta.columnMapping.mode").cloned().flatten();
+        let mapping = match mode.map(|it| it.to_ascii_lowercase()).as_deref() {
+            None | Some("none") => Mapping::None,
+            Some("name") => Mapping::ByName,
+            Some("id") => Mapping::ById,
+            Some(mode) => return Err(unsupported(format!("the column mapping `{mode}`"))),
+        };
+        let schema = serde_json::from_str::<Struct>(&metadata.schema_string);
+        let fields = schema.map_err(|it| unreadable(root, format!("its schema: {it}")))?.fields;
+        let (partitions, stored) = fields.into_iter().partition(|field| {
+            metadata.partition_columns.iter().any(|it| it.eq_ignore_ascii_case(&field.name))
+        });
+        Ok(Self { stored, partitions, mapping })
+    }
+
+    pub fn columns(&self) -> Result<Vec<TableColumn>, Problem> {
+        self.stored.iter().map(|it| self.column(it)).collect()
+    }
+
+    pub fn fills(&self, values: &HashMap<String, Option<String>>) -> Vec<Fill> {
+        let fill = |field: &Field| {
+            let (name, key) = (field.name.clone(), self.stored_as(field));
+            let value = values.iter().find(|(it, _)| it.eq_ignore_ascii_case(key));
+            let value = value.and_then(|(_, it)| it.clone()).filter(|it| !it.is_empty());
+            let constant = match partition_type(&field.ty) {
+                Some(ty) => Ok(Constant { name, ty, value }),
+                None => Err(unsupported(format!("the type of the partition column `{name}`"))),
+            };
+            Fill { column: field.name.clone(), constant }
+        };
+        self.partitions.iter().map(fill).collect()
+    }
+
+    fn stored_as<'a>(&self, field: &'a Field) -> &'a String {
+        field
+            .metadata
+            .name
+            .as_ref()
+            .filter(|_| self.mapping != Mapping::None)
+            .unwrap_or(&field.name)
+    }
+
+    fn column(&self, field: &Field) -> Result<TableColumn, Problem> {
+        Ok(TableColumn {
+            name: field.name.clone(),
+            id: field.metadata.id.filter(|_| self.mapping == Mapping::ById),
+            stored_as: vec![self.stored_as(field).clone()],
+            fields: self.within(&field.ty)?,
+        })
+    }
+
+    fn within(&self, ty: &Type) -> Result<Vec<TableColumn>, Problem> {
+        match ty {
+            Type::Primitive(name) if name == "variant" => Err(unsupported("the type `variant`")),
+            Type::Primitive(_) => Ok(Vec::new()),
+            Type::Struct(it) => it.fields.iter().map(|it| self.column(it)).collect(),
+            Type::Array { element_type } => self.within(element_type),
+            Type::Map { key_type, value_type } => {
+                Ok(self.within(key_type)?.into_iter().chain(self.within(value_type)?).collect())
+            }
+        }
+    }
+}
+
+fn partition_type(ty: &Type) -> Option<ColumnType> {
+    let Type::Primitive(name) = ty else { return None };
+    Some(match &**name {
+        "boolean" => ColumnType::Boolean,
+        "byte" | "short" | "integer" => ColumnType::Int,
+        "long" => ColumnType::Long,
+        "float" => ColumnType::Float,
+        "double" => ColumnType::Double,
+        "date" => ColumnType::Date,
+        "timestamp" => ColumnType::Timestamptz,
+        "timestamp_ntz" => ColumnType::Timestamp,
+        "string" => ColumnType::String,
+        other => {
+            let digits = other.strip_prefix("decimal(")?.strip_suffix(')')?.split_once(',')?;
+            let [precision, scale] = [digits.0, digits.1].map(|it| it.trim().parse().ok());
+            ColumnType::Decimal { precision: precision?, scale: scale? }
+        }
+    })
+}
