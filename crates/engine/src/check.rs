@@ -74,12 +74,13 @@ pub async fn sql(sql: SqlFunction, check: &Check, stores: &Stores) -> Result<Che
 }
 
 /// What holds of a function with `stages`, which was checked as if it had none.
-pub fn in_stages(checked: Checked, stages: &str) -> Checked {
+pub fn in_stages(checked: Checked, sources: usize, stages: &str) -> Checked {
     let is_note = |line: &&str| line.starts_with("The sample");
     let notes = checked.explain.lines().skip_while(|line| !is_note(line));
     let caveat = "The sample's totals and windows cover only its own blocks.";
     let explain = iter::once(stages).chain(notes).chain([caveat]).collect::<Vec<_>>().join("\n");
-    Checked { explain, extends: Vec::new(), flow: None, ..checked }
+    let flow = checked.flow.map(|it| it.across_bundles(&checked.columns, sources));
+    Checked { explain, extends: Vec::new(), flow, ..checked }
 }
 
 /// The columns that a function with this output would write.

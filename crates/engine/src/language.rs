@@ -68,7 +68,7 @@ impl Languages {
             Language::Sql if !check.stages.is_empty() => {
                 let checked = check::sql(plan(&function.text).await?, check, stores).await?;
                 let staged = self.staged(function, sources, whole, *submitted_at, &check.stages);
-                Ok(check::in_stages(checked, &staged.await?.check().await?))
+                Ok(check::in_stages(checked, sources.len(), &staged.await?.check().await?))
             }
             Language::Sql => check::sql(plan(&function.text).await?, check, stores).await,
             Language::Python => {

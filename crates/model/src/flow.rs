@@ -17,7 +17,7 @@ pub struct Flow {
     /// The sources whose rows its own are, for each arm of a union. An inner join's are of both sides,
     /// and a `LEFT JOIN`'s of one. It is empty if that is not known.
     pub bases: BTreeSet<BTreeSet<usize>>,
-    /// The pairs of sources whose rows come together in a join or a window.
+    /// The pairs of sources whose rows come together in a join, a window or a limit. A source may meet itself.
     #[serde(default)]
     pub meetings: Box<[(usize, usize)]>,
 }
@@ -29,6 +29,42 @@ pub struct ColumnFlow {
     pub keyed_by: BTreeSet<Origin>,
     /// The sources whose column of the same name it copies, and none of whose rows it leaves out.
     pub keeps_all: BTreeSet<usize>,
+    #[serde(default)]
+    pub aggregation: Aggregation,
+    /// It is null where one of these is, and has no value of another row of that source.
+    #[serde(default)]
+    pub strict_in: BTreeSet<Origin>,
+}
+
+/// What a further arm of a union can do to a value. One that is made from several has the greatest.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Aggregation {
+    /// It is of one row, and stays.
+    #[default]
+    None,
+    /// It is added to.
+    Sum,
+    /// It still counts all the rows that it did, as a `min` of rows does.
+    Total,
+    /// It tells the arms apart.
+    Label,
+    /// The new arm's may take its place, as in a `min` of each arm's count.
+    Choice,
+}
+
+impl Aggregation {
+    /// This one, over values that have the `inner` one.
+    #[must_use]
+    pub fn over(self, inner: Self) -> Self {
+        match (self, inner) {
+            (Self::None, it) | (it, Self::None) => it,
+            (Self::Sum, Self::Sum | Self::Total) => Self::Total,
+            _ => Self::Choice,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
@@ -79,18 +115,30 @@ impl Flow {
             !has_column_of(1) && [a, b].into_iter().all(|it| is_base(it) || gives_values(it))
                 || has_column_of(2) && has_arm(&a, &b) && has_arm(&b, &a)
         };
-        self.meetings.iter().copied().filter(is_blend).collect()
+        self.meetings.iter().copied().filter(|it| it.0 != it.1 && is_blend(it)).collect()
+    }
+
+    /// For stages, which take rows out of their bundles. Only how they combine their sources still holds.
+    #[must_use]
+    pub fn across_bundles(self, columns: &[Column], sources: usize) -> Self {
+        let mut flow = Self { meetings: self.meetings, ..Self::unknown(columns, sources) };
+        for (name, column) in &mut flow.columns {
+            column.aggregation =
+                self.columns.get(name).map_or(Aggregation::Choice, |it| it.aggregation);
+        }
+        flow
     }
 
     /// Of a function that has no plan: anything may come from anywhere.
     pub fn unknown(columns: &[Column], sources: usize) -> Self {
         let all = || (0..sources).map(|source| Origin { source, part: Part::Any }).collect();
-        let column = || ColumnFlow { from: all(), ..ColumnFlow::default() };
+        let column =
+            || ColumnFlow { from: all(), aggregation: Aggregation::Total, ..ColumnFlow::default() };
         Self {
             rows: all(),
             repeats: BTreeSet::new(),
             bases: BTreeSet::new(),
-            meetings: (0..sources).flat_map(|b| (0..b).map(move |a| (a, b))).collect(),
+            meetings: (0..sources).flat_map(|b| (0..=b).map(move |a| (a, b))).collect(),
             columns: columns.iter().map(|it| (it.name.clone(), column())).collect(),
         }
     }

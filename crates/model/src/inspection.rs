@@ -138,7 +138,8 @@ impl Sides {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Side {
     pub files: Vec<DataFile>,
-    pub block_column: Column,
+    /// Without one, all rows count as block 0's.
+    pub block_column: Option<Column>,
 }
 
 impl Side {
@@ -155,6 +156,8 @@ pub struct Survival {
     pub heirs: Vec<Column>,
     /// It must have no others.
     pub is_exact: bool,
+    /// Other values will do, if each block has just as many of them, and as many nulls.
+    pub may_change: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

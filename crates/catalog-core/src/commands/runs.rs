@@ -221,11 +221,16 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
             let shown = if sources.is_empty() { &every_bundle() } else { &request.bundles };
             whole::add_imports(txn, whole_pins, shown, &mut behind.whole)?;
             whole::add_spanned(txn, whole_pins, &mut behind.spanned)?;
+            whole::add_sizes(txn, whole_pins, &mut behind.sizes)?;
             let versions = whole_pins.iter().map(|it| (it.id, it.version));
             behind.whole_blends.extend(whole::blends(txn, versions, &request.digest)?);
-            erasure::refuse_to_open(txn, &table, &request.bundles, &behind)?;
-            let flow = Flow::or_unknown(flow.as_deref(), columns, sources.len());
-            behind.roles = provenance::roles(txn, &read, &flow, block_column, &request.bundles)?;
+            erasure::refuse_to_open(txn, &table, request, &behind)?;
+            let (planned, has_blocks) = (flow.as_deref(), !sources.is_empty());
+            let flow = Flow::or_unknown(planned.filter(|_| has_blocks), columns, sources.len());
+            behind.roles = match planned.filter(|_| !has_blocks) {
+                Some(flow) => whole::roles(txn, whole_pins, flow, &request.bundles)?,
+                None => provenance::roles(txn, &read, &flow, block_column, &request.bundles)?,
+            };
             let (digest, bundles) = (&request.digest, &request.bundles);
             let run =
                 givers::Planned { sources: &read, target: &table, flow: &flow, digest, bundles };

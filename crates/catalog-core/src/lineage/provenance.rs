@@ -45,6 +45,7 @@ pub fn of_run(
             if id == target { &mut all.kept } else { &mut all.read }.inherit(&behind, &its);
             all.whole.extend(&behind.whole, if has_blocks { &its } else { bundles });
             all.spanned.extend(&behind.spanned, &summaries::every_bundle());
+            all.sizes.extend(behind.sizes.clone());
             all.whole_blends.extend(behind.whole_blends.iter().cloned());
             // A table that the run reads itself comes with its own rows.
             let unread =

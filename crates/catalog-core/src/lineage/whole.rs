@@ -2,17 +2,20 @@
 //!
 //! They give a run no blocks, so the rules on gaps pass them over, and erasure has a rule of its own.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
-use rebundle_model::table::{TablePin, TableVersion};
+use rebundle_model::flow::Flow;
+use rebundle_model::table::{NO_BLOCK_COLUMN, TablePin, TableVersion};
 use rebundle_model::{BundleId, BundleSet, TableId};
 
 use crate::lineage::{coverage, inputs, provenance};
 use crate::state::marks::Input;
-use crate::state::provenance::{Blend, Imports};
+use crate::state::provenance::{Blend, Imports, Size};
+use crate::state::records::TableKind;
+use crate::state::roles::Roles;
 use crate::state::store::Typed;
-use crate::state::{keys, summaries};
+use crate::state::{keys, listings, summaries};
 use crate::{Records, Result};
 
 /// The bundles whose marks stand for all rows of that version.
@@ -52,6 +55,36 @@ pub(crate) fn add_spanned(
         imports.extend(&behind.spanned, &all);
     }
     Ok(())
+}
+
+/// Notes how many rows each of these tables has.
+pub(crate) fn add_sizes(
+    records: &dyn Records,
+    pins: &[TablePin],
+    sizes: &mut BTreeMap<TableId, Size>,
+) -> Result<()> {
+    for pin in pins {
+        let table = coverage::retained(records, pin.id, pin.version)?;
+        let is_lookup = pin.is_lookup() && matches!(table.kind, TableKind::Imported(_));
+        let rows = match is_lookup {
+            true => listings::files(records, pin.id, pin.version)?.iter().map(|it| it.rows).sum(),
+            false => table.totals.rows,
+        };
+        sizes.insert(pin.id, Size { name: pin.name.clone(), rows, is_lookup });
+    }
+    Ok(())
+}
+
+/// Of the `bundles` of a table without blocks, whose `flow` is of the first of these `pins`.
+pub(crate) fn roles(
+    records: &dyn Records,
+    pins: &[TablePin],
+    flow: &Flow,
+    bundles: &BundleSet,
+) -> Result<Roles> {
+    let read = pins.iter().map(|it| (it.id, it.version)).collect_vec();
+    let all = summaries::every_bundle();
+    Ok(provenance::roles(records, &read, flow, NO_BLOCK_COLUMN, &all)?.pooled(bundles))
 }
 
 /// Those behind these `tables`, and those of the function with this `digest`, which reads them whole.

@@ -56,6 +56,9 @@ pub struct Provenance {
     /// Those again, in all of their bundles, and also by way of tables without blocks.
     #[serde(default, skip_serializing_if = "Imports::is_empty")]
     pub spanned: Imports,
+    /// Those tables themselves.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub sizes: BTreeMap<TableId, Size>,
     pub roles: Roles,
     /// For a run whose only source is a target: the runs from whose rows its own follow, by way of
     /// such runs alone.
@@ -76,6 +79,15 @@ pub struct Provenance {
     /// Each two tables that were read whole by one run, this one or one behind it.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub whole_blends: BTreeSet<Blend>,
+}
+
+/// Of a table when it was read whole.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Size {
+    pub name: TableName,
+    pub rows: u64,
+    /// It was imported without blocks.
+    pub is_lookup: bool,
 }
 
 /// Two sources met in a function that does not show whose rows it returns.

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use rebundle_model::flow::{ColumnFlow, Flow, Origin, Part};
+use rebundle_model::flow::{Aggregation, ColumnFlow, Flow, Origin, Part};
 use rebundle_model::{BundleId, BundleSet, TableId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -19,7 +19,7 @@ pub struct Role {
     pub rows: Option<Share>,
     /// The block column is not among them.
     pub columns: BTreeMap<String, Share>,
-    /// Its rows may have met another source's in a join or a window, and not only in a union.
+    /// Its rows may have met another import's in a join, a window or a choice, and not only in a union.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_joined: bool,
 }
@@ -36,6 +36,11 @@ pub struct Share {
     pub exposures: u32,
     /// A run may have taken out some of the values that a table had of it.
     pub is_thinned: bool,
+    #[serde(default)]
+    pub aggregation: Aggregation,
+    /// On some path, a row that it lacks leaves a null here, or no row.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_strict: bool,
 }
 
 impl Share {
@@ -45,6 +50,8 @@ impl Share {
             has_values: self.has_values || other.has_values,
             exposures: self.exposures.max(other.exposures),
             is_thinned: self.is_thinned || other.is_thinned,
+            aggregation: self.aggregation.max(other.aggregation),
+            is_strict: self.is_strict || other.is_strict,
         }
     }
 
@@ -131,6 +138,21 @@ impl Roles {
         self.0.iter().find(|(its, _)| its.contains(bundle)).map(|(_, cast)| cast)
     }
 
+    /// Whether this `import` is known to give rows of its own, and to change no other's.
+    pub fn only_adds(&self, import: TableId) -> bool {
+        let own = || self.0.iter().filter_map(|(_, cast)| cast.get(&import));
+        own().any(Role::shapes_rows) && own().all(|it| !it.is_joined)
+    }
+
+    /// For `bundles` that are each made from all of these.
+    #[must_use]
+    pub fn pooled(&self, bundles: &BundleSet) -> Self {
+        let mut all = Cast::new();
+        let roles = self.0.iter().flat_map(|(_, cast)| cast);
+        roles.for_each(|(id, role)| all.entry(*id).or_default().absorb(role));
+        Self(vec![(bundles.clone(), all)])
+    }
+
     /// Adds those that a `maker` has recorded for these `bundles`.
     pub fn inherit(&mut self, maker: &Self, bundles: &BundleSet) {
         maker.0.iter().for_each(|(its, cast)| self.add(its.intersection(bundles), cast));
@@ -148,7 +170,6 @@ impl Roles {
 fn through(flow: &Flow, block_column: &str, sources: &[Read<&Cast>]) -> Cast {
     let mut all = Cast::new();
     for (at, source) in sources.iter().enumerate() {
-        let meets = flow.meetings.iter().any(|it| it.0 == at || it.1 == at);
         let paths = match source {
             Read::Import(id) => vec![(*id, 1, 0, false)],
             Read::Target(cast) => cast
@@ -156,6 +177,8 @@ fn through(flow: &Flow, block_column: &str, sources: &[Read<&Cast>]) -> Cast {
                 .map(|(id, role)| (*id, role.paths, role.steps, role.is_joined))
                 .collect(),
         };
+        let mut meetings = flow.meetings.iter().filter(|it| it.0 != it.1 || paths.len() > 1);
+        let meets = meetings.any(|it| it.0 == at || it.1 == at);
         for (id, paths, steps, is_joined) in paths {
             let role = all.entry(id).or_default();
             role.paths = role.paths.saturating_add(paths);
@@ -208,11 +231,26 @@ fn through(flow: &Flow, block_column: &str, sources: &[Read<&Cast>]) -> Cast {
             let cleared = Share { is_thinned: true, ..Share::default() };
             found.extend((0..sources.len()).flat_map(had).map(|(id, _)| (id, cleared)));
         }
+        // A label has no import's values, but later runs have to know it for one.
+        if found.is_empty() && column.aggregation == Aggregation::Label {
+            found.extend(all.keys().map(|id| (*id, Share::default())));
+        }
+        let aggregation = aggregation(column, sources);
+        let strict = shares(sources, &column.strict_in, |_, it| it);
         for (id, share) in found {
-            all.entry(id).or_default().columns.insert(name.clone(), share);
+            let (role, is_strict) =
+                (all.entry(id).or_default(), strict.get(&id).is_some_and(|it| it.is_strict));
+            role.is_joined |= aggregation == Aggregation::Choice;
+            role.columns.insert(name.clone(), Share { aggregation, is_strict, ..share });
         }
     }
     all
+}
+
+/// That of a `column`, over what the tables that it reads have aggregated already.
+fn aggregation(column: &ColumnFlow, sources: &[Read<&Cast>]) -> Aggregation {
+    let read = column.from.iter().flat_map(|it| behind(sources, it));
+    column.aggregation.over(read.map(|(_, it)| it.aggregation).max().unwrap_or_default())
 }
 
 /// Of the imports behind these `origins`. Each source is one path, however many of its columns are read.
@@ -237,7 +275,9 @@ fn behind(sources: &[Read<&Cast>], Origin { source, part }: &Origin) -> Vec<(Tab
     match sources[*source] {
         // An import repeats none of its own rows.
         Read::Import(_) if *part == Part::Repeats => Vec::new(),
-        Read::Import(id) => vec![(id, Share { paths: 1, has_values: true, ..Share::default() })],
+        Read::Import(id) => {
+            vec![(id, Share { paths: 1, has_values: true, is_strict: true, ..Share::default() })]
+        }
         Read::Target(cast) => {
             cast.iter().filter_map(|(id, role)| Some((*id, role.share_in(part)?))).collect()
         }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use arrow::array::AsArray;
+use arrow::array::{AsArray, Int64Array};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Int64Type};
 use arrow::error::ArrowError;
@@ -50,6 +50,8 @@ enum Need {
     Values,
     /// Those, and no others without a null.
     OnlyValues,
+    /// Just as many with a null, and as many without.
+    AsMany,
 }
 
 /// It takes one share of the hashes.
@@ -119,12 +121,17 @@ impl Reader {
             }
         }
         let (mut olds, mut news) = (Vec::new(), Vec::new());
-        'columns: for (at, Survival { held, heirs, is_exact }) in sides.columns.iter().enumerate() {
+        'columns: for (at, Survival { held, heirs, is_exact, may_change }) in
+            sides.columns.iter().enumerate()
+        {
             let need = if *is_exact { Need::OnlyValues } else { Need::Values };
             for heir in heirs {
                 if self.keeps(sides, [&[held], &[heir]], need).await? {
                     olds.push(held);
                     news.push(heir);
+                    continue 'columns;
+                }
+                if *may_change && self.keeps(sides, [&[held], &[heir]], Need::AsMany).await? {
                     continue 'columns;
                 }
             }
@@ -137,8 +144,8 @@ impl Reader {
     }
 
     async fn count(&self, side: &Side) -> Result<RowCounts, Failure> {
-        let (mut counts, column) =
-            (RowCounts::default(), SourceColumn::new(&side.block_column.name, "Int64"));
+        let Some(column) = &side.block_column else { return Ok(RowCounts::of([(0, rows(side))])) };
+        let (mut counts, column) = (RowCounts::default(), SourceColumn::new(&column.name, "Int64"));
         let count = |input| counting::of_file(input, column.clone());
         self.each_file(side, count, |its| counts.merge(its)).await?;
         Ok(counts)
@@ -158,13 +165,14 @@ impl Reader {
             let (pass, mut surplus) =
                 (Pass { number, passes, rows_at_once, need }, Tally::default());
             for (side, columns, sign) in [(&sides.held, held, -1), (&sides.new, new, 1)] {
-                let read = |input| tally(input, &side.block_column, columns, pass);
+                let read = |input| tally(input, side.block_column.as_ref(), columns, pass);
                 let add =
                     |Tally(its)| surplus.0.extend(its.into_iter().map(|it| (it.0, sign * it.1)));
                 self.each_file(side, read, add).await?;
             }
             surplus.compact();
-            if surplus.0.iter().any(|it| it.1 < 0 || it.1 > 0 && need == Need::OnlyValues) {
+            let is_exact = matches!(need, Need::OnlyValues | Need::AsMany);
+            if surplus.0.iter().any(|it| it.1 < 0 || it.1 > 0 && is_exact) {
                 return Ok(false);
             }
         }
@@ -194,12 +202,12 @@ fn rows(side: &Side) -> u64 {
 
 async fn tally(
     input: Input,
-    block_column: &Column,
+    block_column: Option<&Column>,
     columns: &[&Column],
     Pass { number, passes, rows_at_once, need }: Pass,
 ) -> Result<Tally, Problem> {
     let invalid = |error: ArrowError| Problem::invalid(error.to_string());
-    let read = [block_column]
+    let read = block_column
         .into_iter()
         .chain(columns.iter().copied())
         .unique_by(|it| &it.name)
@@ -209,18 +217,21 @@ async fn tally(
     let (mut scan, mut tally) =
         (Scan::start(vec![input], ScanOptions::new(schema)), Tally::default());
     while let Some(read) = scan.next().await.map_err(read_problem)? {
-        let blocks = cast(read.batch.column(0), &DataType::Int64).map_err(invalid)?;
+        let blocks = match block_column {
+            Some(_) => cast(read.batch.column(0), &DataType::Int64).map_err(invalid)?,
+            None => Arc::new(Int64Array::from_value(0, read.batch.num_rows())),
+        };
         let values = columns.iter().map(|it| read.batch[&it.name].clone()).collect_vec();
         let fields = values.iter().map(|it| SortField::new(it.data_type().clone())).collect();
         let rows = RowConverter::new(fields)
             .and_then(|it| it.convert_columns(&values))
             .map_err(invalid)?;
         for (at, block) in blocks.as_primitive::<Int64Type>().values().iter().enumerate() {
-            let hash = xxh3_64(
-                [block.to_le_bytes(), xxh3_64(rows.row(at).data()).to_le_bytes()].as_flattened(),
-            );
-            let counts = need == Need::Rows || values.iter().all(|it| it.is_valid(at));
-            if counts && hash % passes == number {
+            let is_full = values.iter().all(|it| it.is_valid(at));
+            let row =
+                if need == Need::AsMany { is_full.into() } else { xxh3_64(rows.row(at).data()) };
+            let hash = xxh3_64([block.to_le_bytes(), row.to_le_bytes()].as_flattened());
+            if (is_full || matches!(need, Need::Rows | Need::AsMany)) && hash % passes == number {
                 tally.0.push((hash, 1));
             }
         }

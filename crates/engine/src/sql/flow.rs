@@ -4,6 +4,7 @@
 //! which rows it counts and how often, and so is a value that an outer join may leave null.
 
 mod bases;
+mod strict;
 
 use std::collections::BTreeSet;
 use std::iter::zip;
@@ -12,8 +13,8 @@ use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, JoinType};
 use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison};
 use datafusion::logical_expr::{Expr, Join, LogicalPlan};
-use itertools::Itertools;
-use rebundle_model::flow::{ColumnFlow, Flow, Origin, Part};
+use itertools::{Itertools, izip};
+use rebundle_model::flow::{Aggregation, ColumnFlow, Flow, Origin, Part};
 use rebundle_sql::any_node;
 
 use super::table::SourceTable;
@@ -27,6 +28,8 @@ type Origins = BTreeSet<Origin>;
 struct Traced {
     rows: Origins,
     repeats: Origins,
+    /// The greatest of what decides which rows it has.
+    chosen_by: Aggregation,
     columns: Vec<Values>,
 }
 
@@ -36,11 +39,12 @@ struct Values {
     keyed_by: Origins,
     /// The sources' columns of which it has every value.
     keeps: Origins,
+    aggregation: Aggregation,
 }
 
 /// Takes an optimised plan.
 pub fn of(plan: &LogicalPlan) -> Option<Flow> {
-    let Traced { rows, repeats, mut columns } = trace(plan);
+    let Traced { rows, repeats, chosen_by, mut columns } = trace(plan);
     // What is read and has not been followed anywhere counts for every column.
     let mut astray = scanned(plan);
     let followed = columns.iter().fold(&rows | &repeats, |all, it| &all | &it.origins());
@@ -51,12 +55,15 @@ pub fn of(plan: &LogicalPlan) -> Option<Flow> {
     if columns.iter().map(|it| it.from.len() + it.keyed_by.len()).sum::<usize>() > MAX_ORIGINS {
         return None;
     }
+    let columns = izip!(plan.schema().fields(), columns, strict::of(plan));
     let columns =
-        zip(plan.schema().fields(), columns).map(|(field, Values { from, keyed_by, keeps })| {
+        columns.map(|(field, Values { from, keyed_by, keeps, aggregation }, strict_in)| {
             let namesake = Part::Column(field.name().clone());
             let keeps_all =
                 keeps.iter().filter(|it| it.part == namesake).map(|it| it.source).collect();
-            (field.name().clone(), ColumnFlow { from, keyed_by, keeps_all })
+            let aggregation =
+                if chosen_by == Aggregation::Choice { chosen_by } else { aggregation };
+            (field.name().clone(), ColumnFlow { from, keyed_by, keeps_all, aggregation, strict_in })
         });
     Some(Flow {
         bases: bases::of(plan),
@@ -78,7 +85,7 @@ fn trace(plan: &LogicalPlan) -> Traced {
             let input = plan.inputs()[0];
             let mut traced = trace(input).thinned();
             for expr in plan.expressions() {
-                traced.rows.extend(traced.values(&expr, input.schema()).origins());
+                traced.choose_by(&traced.values(&expr, input.schema()));
             }
             Some(traced)
         }
@@ -90,7 +97,7 @@ fn trace(plan: &LogicalPlan) -> Traced {
         LogicalPlan::Aggregate(it) => {
             let (mut input, schema) = (trace(&it.input).thinned(), it.input.schema());
             let keys = it.group_expr.iter().map(|key| input.values(key, schema)).collect_vec();
-            input.rows.extend(keys.iter().flat_map(Values::origins));
+            keys.iter().for_each(|key| input.choose_by(key));
             let totals = it.aggr_expr.iter().map(|total| input.total(total, schema));
             let columns = keys.into_iter().chain(totals).collect();
             let is_plain = !matches!(it.group_expr[..], [Expr::GroupingSet(_)]);
@@ -105,7 +112,7 @@ fn trace(plan: &LogicalPlan) -> Traced {
         LogicalPlan::Unnest(it) => {
             let mut input = trace(&it.input).thinned();
             for (at, _) in &it.list_type_columns {
-                input.rows.extend(input.columns[*at].origins());
+                input.choose_by(&input.columns[*at].clone());
             }
             let columns = it.dependency_indices.iter().map(|at| input.columns[*at].clone());
             Some(Traced { columns: columns.collect(), ..input })
@@ -117,8 +124,13 @@ fn trace(plan: &LogicalPlan) -> Traced {
     let width = plan.schema().fields().len();
     traced.filter(|it| it.columns.len() == width).unwrap_or_else(|| {
         let from = sources_of(plan);
-        let columns = vec![Values { from: from.clone(), ..Values::default() }; width];
-        Traced { rows: from, repeats: Origins::new(), columns }
+        let inputs = plan.inputs().into_iter().map(trace);
+        let inner = inputs
+            .map(|it| it.columns.iter().map(|it| it.aggregation).fold(it.chosen_by, Ord::max));
+        let aggregation = inner.max().map(|it| Aggregation::Total.over(it));
+        let aggregation = aggregation.filter(|_| !from.is_empty()).unwrap_or_default();
+        let columns = vec![Values { from: from.clone(), aggregation, ..Values::default() }; width];
+        Traced { rows: from, repeats: Origins::new(), chosen_by: aggregation, columns }
     })
 }
 
@@ -126,10 +138,12 @@ fn join(join: &Join) -> Traced {
     use JoinType::*;
     let (left, right) = (trace(&join.left), trace(&join.right));
     let schemas = [join.left.schema(), join.right.schema()];
-    let mut keys = Origins::new();
+    let (mut keys, mut chosen_by) = (Origins::new(), left.chosen_by.max(right.chosen_by));
     for expr in join.on.iter().flat_map(|(a, b)| [a, b]).chain(&join.filter) {
-        zip([&left, &right], schemas)
-            .for_each(|(it, own)| keys.extend(it.values(expr, own).origins()));
+        for values in zip([&left, &right], schemas).map(|(it, own)| it.values(expr, own)) {
+            keys.extend(values.origins());
+            chosen_by = chosen_by.max(values.aggregation);
+        }
     }
     let matches = &(&left.rows | &right.rows) | &keys;
     let mut repeats = &left.repeats | &right.repeats;
@@ -141,6 +155,7 @@ fn join(join: &Join) -> Traced {
     let beside = |rows, left: Traced, right: Traced| Traced {
         rows,
         repeats,
+        chosen_by,
         columns: [left.columns, right.columns].concat(),
     };
     let optional = |mut side: Traced, keeps_all| {
@@ -159,8 +174,8 @@ fn join(join: &Join) -> Traced {
         Left => beside(left.rows.clone(), left, optional(right, false)),
         Right => beside(right.rows.clone(), optional(left, false), right),
         Full => beside(matches, optional(left, true), optional(right, true)),
-        LeftSemi | LeftAnti => Traced { rows: matches, ..left.thinned() },
-        RightSemi | RightAnti => Traced { rows: matches, ..right.thinned() },
+        LeftSemi | LeftAnti => Traced { rows: matches, chosen_by, ..left.thinned() },
+        RightSemi | RightAnti => Traced { rows: matches, chosen_by, ..right.thinned() },
         LeftMark => marked(left, matches),
         RightMark => marked(right, matches),
     }
@@ -180,7 +195,12 @@ impl Traced {
         });
         let [rows, repeats] =
             [Part::Rows, Part::Repeats].map(|part| [Origin { source, part }].into());
-        Self { rows, repeats, columns: columns.collect() }
+        Self { rows, repeats, chosen_by: Aggregation::None, columns: columns.collect() }
+    }
+
+    fn choose_by(&mut self, values: &Values) {
+        self.rows.extend(values.origins());
+        self.chosen_by = self.chosen_by.max(values.aggregation);
     }
 
     fn thinned(mut self) -> Self {
@@ -189,7 +209,14 @@ impl Traced {
     }
 
     fn union(self, other: Self) -> Self {
+        let [own, its] =
+            [&self, &other].map(|it| BTreeSet::from_iter(it.rows.iter().map(|it| it.source)));
+        let in_arm = |it: &Values| match it.from.is_empty() && own != its {
+            true => Aggregation::Label,
+            false => it.aggregation,
+        };
         let columns = zip(self.columns, other.columns).map(|(a, b)| Values {
+            aggregation: in_arm(&a).max(in_arm(&b)),
             keeps: &a.keeps | &b.keeps,
             from: &a.from | &b.from,
             keyed_by: &a.keyed_by | &b.keyed_by,
@@ -198,25 +225,31 @@ impl Traced {
             columns: columns.collect(),
             rows: &self.rows | &other.rows,
             repeats: &self.repeats | &other.repeats,
+            chosen_by: self.chosen_by.max(other.chosen_by),
         }
     }
 
     /// Of an expression over this node's output. It skips columns that are not in that `schema`.
     fn values(&self, expr: &Expr, schema: &DFSchema) -> Values {
         let (mut from, mut keyed_by) = (Origins::new(), Origins::new());
+        let mut operands = Vec::new();
         let _cannot_fail = expr.apply(|expr| {
             match expr {
                 Expr::Column(_) => {
                     if let Some(it) = column(expr, schema).map(|at| &self.columns[at]) {
                         from.extend(it.from.clone());
                         keyed_by.extend(it.keyed_by.clone());
+                        operands.push(it.aggregation);
                     }
                 }
                 Expr::ScalarSubquery(subquery)
                 | Expr::Exists(Exists { subquery, .. })
                 | Expr::SetComparison(SetComparison { subquery, .. })
                 | Expr::InSubquery(InSubquery { subquery, .. }) => {
-                    from.extend(sources_of(&subquery.subquery));
+                    for origin in sources_of(&subquery.subquery) {
+                        from.insert(origin);
+                        operands.push(Aggregation::Choice);
+                    }
                 }
                 _ => {}
             }
@@ -224,14 +257,37 @@ impl Traced {
         });
         let keeps =
             copied(expr, schema).map(|at| self.columns[at].keeps.clone()).unwrap_or_default();
-        Values { from, keyed_by, keeps }
+        Values { from, keyed_by, keeps, aggregation: combined(&operands) }
     }
 
     fn total(&self, expr: &Expr, schema: &DFSchema) -> Values {
         let mut values = self.values(expr, schema);
         values.from.extend(self.rows.clone());
         values.keyed_by.extend(self.repeats.clone());
+        if !values.from.is_empty() {
+            values.aggregation = aggregation(expr).over(values.aggregation.max(self.chosen_by));
+        }
         values
+    }
+}
+
+fn aggregation(total: &Expr) -> Aggregation {
+    match total {
+        Expr::Alias(it) => aggregation(&it.expr),
+        Expr::AggregateFunction(it) if matches!(it.func.name(), "sum" | "count") => {
+            Aggregation::Sum
+        }
+        _ => Aggregation::Total,
+    }
+}
+
+/// Two sums may make an average, and other totals a choice.
+fn combined(operands: &[Aggregation]) -> Aggregation {
+    let totals = operands.iter().filter(|it| matches!(it, Aggregation::Sum | Aggregation::Total));
+    match (operands.iter().copied().max().unwrap_or_default(), totals.count()) {
+        (most, 0 | 1) => most,
+        (Aggregation::Sum, _) => Aggregation::Total,
+        _ => Aggregation::Choice,
     }
 }
 

@@ -386,7 +386,7 @@ impl Submitter {
         let flow = Flow::or_unknown(checked.flow.as_ref(), &checked.columns, pins.len());
         let target = target.filter(|_| !is_whole_table);
         let Forecast { shortfalls, watched } =
-            self.targets.shortfalls(target, (pins, &described.whole), wanted.clone(), flow).await?;
+            self.targets.shortfalls(target, tables, wanted.clone(), flow).await?;
         let chosen = choose(&shortfalls)?;
         if chains.depends_on_plan() {
             chains = self.targets.check_chains(request, tables, wanted, Some(&checked)).await?;
@@ -402,8 +402,6 @@ impl Submitter {
                 checked.splitting = question.uses.splitting.in_task(checked.python.query.is_some());
             }
         }
-        // Its rows are no bundle's of any source.
-        checked.flow.take_if(|_| is_whole_table);
         Ok(Examined {
             clearance: chains.clearance,
             described: Described { staging: staging.map(Box::new), ..described },

@@ -1,7 +1,7 @@
 //! The functions that analysts run, as SQL and as what that SQL means.
 
 use itertools::Itertools;
-use rebundle_model::flow::{ColumnFlow, Flow, Origin, Part};
+use rebundle_model::flow::{Aggregation, ColumnFlow, Flow, Origin, Part};
 
 use super::Name;
 use super::chain::{BUNDLE_BLOCKS, Chain, Row};
@@ -88,12 +88,21 @@ impl Shape {
             let keeps_all = (0..2).filter(|it| is_kept(it) && !filters).collect();
             let is_keyed = matches!((self, name), (Self::LeftJoin | Self::Lookup, "v"));
             let keyed_by = (0..2).filter(|_| is_keyed).map(|it| column(it, "k")).collect();
-            (name.into(), ColumnFlow { from: from.into_iter().collect(), keyed_by, keeps_all })
+            let is_summed = from.iter().any(|it| it.part == Part::Repeats);
+            let aggregation = if is_summed { Aggregation::Sum } else { Aggregation::None };
+            let is_united = matches!(self, Self::Union | Self::Patch);
+            let strict_in = from.iter().filter(|it| **it == column(0, name) && !is_united);
+            let (strict_in, from) = (strict_in.cloned().collect(), from.iter().cloned().collect());
+            (name.into(), ColumnFlow { from, keyed_by, keeps_all, aggregation, strict_in })
         });
         Flow {
             rows: rows.into_iter().flatten().collect(),
             repeats: repeated.into_iter().collect(),
             columns: columns.into(),
+            meetings: (self.sources() > 1 && self != Self::Union)
+                .then_some((0, 1))
+                .into_iter()
+                .collect(),
             ..Flow::default()
         }
     }

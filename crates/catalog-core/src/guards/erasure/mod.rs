@@ -4,6 +4,7 @@
 //! from a snapshot beside the catalog's loop. Each swap asks again, since the bundle may have changed.
 
 mod input;
+mod lookups;
 mod names;
 mod output;
 mod rivals;
@@ -16,6 +17,7 @@ mod whole;
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
+use rebundle_model::catalog_link::Open;
 use rebundle_model::census::{Census, Reads, Shortfall, ShortfallQuestion};
 use rebundle_model::{BundleId, BundleSet, Problem, RunId, TableId, TableName};
 
@@ -60,7 +62,7 @@ pub fn of_submit(
     new.roles = provenance::roles(records, sources, flow, &target.block_column, bundles)?;
     add_spanned(records, whole, &mut new.spanned)?;
     let is_update = sources.iter().any(|(id, _)| *id == target.id);
-    examine(records, target, &new, is_update, None)
+    examine(records, (target, bundles), &new, is_update, None)
 }
 
 /// For a table that would take the place of the `old` one.
@@ -68,22 +70,52 @@ pub fn of_publish(records: &dyn Records, new: &Table, old: &Table) -> Result<Fin
     let all = summaries::every_bundle();
     let mut behind = provenance::of_run(records, &[(new.id, new.version)], old.id, &all)?;
     behind.roles = provenance::roles_in(records, new, new.version, &all)?;
-    let mut found = examine(records, old, &behind, false, Some(new))?;
-    found.shortfalls.extend(whole::shortfall(records, old, &all, &behind)?);
+    let made = BundleSet::covering(summaries::current(records, new)?.iter().map(|it| it.blocks));
+    let mut found = examine(records, (old, &made), &behind, false, Some(new))?;
+    found.shortfalls.extend(of_whole_tables(records, old, &all, &behind, false)?);
     Ok(found)
 }
 
-/// For the open of a run over these `bundles`, if an import behind a table that it reads whole is short.
+/// For the open of a run, if an import behind a table that it reads whole is short.
 pub(crate) fn refuse_to_open(
     records: &dyn Records,
     target: &Table,
-    bundles: &BundleSet,
+    Open { bundles, guarded, .. }: &Open,
     behind: &Provenance,
 ) -> Result<()> {
-    let found = whole::shortfall(records, target, bundles, behind)?;
+    let found = of_whole_tables(records, target, bundles, behind, !guarded)?;
     found.map_or(Ok(()), |it| {
         Err(Problem::invalid(it.message(&target.name)).hint(Shortfall::WAY_ON))
     })
+}
+
+/// The first, if rows with this `new` provenance were to replace these `bundles` of the `target`.
+fn of_whole_tables(
+    records: &dyn Records,
+    target: &Table,
+    bundles: &BundleSet,
+    new: &Provenance,
+    may_shrink: bool,
+) -> Result<Option<Shortfall>> {
+    if new.spanned.is_empty() && new.sizes.is_empty() {
+        return Ok(None);
+    }
+    let mut held = summaries::at(records, target, target.version, bundles)?;
+    // A total may move here from a bundle that the run leaves alone, and would then be there twice.
+    if held.iter().all(|it| it.rows == 0) {
+        held = summaries::current(records, target)?;
+    }
+    held.retain(|it| it.rows > 0);
+    for maker in summaries::by_maker(&held).into_keys() {
+        let old = Provenance::of_run(records, maker)?;
+        if !may_shrink {
+            lookups::refuse_smaller_namesake(&target.name, &old, new)?;
+        }
+        if let Some(found) = whole::shortfall(records, &old.spanned, &new.spanned)? {
+            return Ok(Some(found));
+        }
+    }
+    Ok(None)
 }
 
 pub fn publish_refusal(new: &TableName, old: &TableName, shortfall: &Shortfall) -> Problem {
@@ -102,7 +134,7 @@ pub(crate) fn reason(shortfall: &Shortfall, target: &TableName) -> String {
 /// The new rows are those of the table `output`, if they exist yet.
 fn examine(
     records: &dyn Records,
-    target: &Table,
+    (target, bundles): (&Table, &BundleSet),
     new: &Provenance,
     is_update: bool,
     output: Option<&Table>,
@@ -114,7 +146,7 @@ fn examine(
         .iter()
         .filter(|_| has_several)
         .map(|(.., stamps)| stamps.bundles().difference(&stamps.with_trust(Trust::Vouched)));
-    let beside_whole = new.imports().filter(|_| !new.spanned.is_empty()).map(|it| it.3.bundles());
+    let beside_whole = (!new.spanned.is_empty()).then(|| bundles.clone());
     let open = kept.chain(beside_whole).fold(new.unvouched(), |all, it| all.union(&it));
     let mut held = summaries::at(records, target, target.version, &open)?;
     held.retain(|it| it.rows > 0);
@@ -197,12 +229,10 @@ fn judge(
             Some(short @ Finding::Short(_)) => short,
             _ => rule(&found)?,
         };
-        match &mut finding {
-            Finding::DependsOnOutput(watches) => watches.extend(replacement.whole.clone()),
-            Finding::Safe if !replacement.whole.is_empty() => {
-                finding = Finding::DependsOnOutput(replacement.whole.clone());
-            }
-            Finding::Safe | Finding::Short(_) => {}
+        match (&mut finding, replacement.whole.clone()) {
+            (Finding::DependsOnOutput(watches), whole) => watches.extend(whole),
+            (Finding::Safe, Some(whole)) => finding = Finding::DependsOnOutput(vec![whole]),
+            (Finding::Safe | Finding::Short(_), _) => {}
         }
         Ok((replacement.bundle, finding))
     });
@@ -281,7 +311,7 @@ impl Behind {
             has_same_root: new.root(bundle) == Some(old.root(bundle).unwrap_or(changed_by)),
             casts: [old, new].map(|it| it.roles.at(bundle).unwrap_or(&NOBODY)),
             rivalries: Vec::new(),
-            whole: whole::watches(old, new, bundle),
+            whole: whole::watch(old, new, bundle),
         };
         it.rivalries = it.rivalries_of(it.casts[1]);
         let mut moved = new.kept.at(bundle);

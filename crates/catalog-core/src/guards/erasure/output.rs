@@ -4,7 +4,7 @@
 use itertools::Itertools;
 use rebundle_model::BlockSet;
 use rebundle_model::TableName;
-use rebundle_model::census::Shortfall;
+use rebundle_model::census::{Shortfall, Sign};
 use rebundle_model::inspection::{Side, Sides, Survival};
 use rebundle_model::job::DataFile;
 use rebundle_model::schema::Column;
@@ -19,6 +19,23 @@ use crate::state::records::{Content, Table, TableKind};
 pub struct Watch {
     pub stake: Stake,
     pub shortfall: Shortfall,
+}
+
+impl Watch {
+    /// Itself, and one for each column of the `target` if everything is at stake.
+    fn spelt_out(self, target: &Table) -> Vec<Self> {
+        let Stake::Everything(former) = &self.stake else { return vec![self] };
+        let names = columns_of(target).iter().map(|it| &it.name);
+        let each = names.filter(|it| **it != target.block_column).map(|name| {
+            let (column, heirs) = (name.clone(), vec![name.clone()]);
+            let sign = Sign::OtherValues { former: former.clone(), column: name.clone() };
+            Self {
+                stake: Stake::Values { column, heirs, is_exact: false, may_change: false },
+                shortfall: Shortfall { sign, ..self.shortfall.clone() },
+            }
+        });
+        each.chain([self.clone()]).collect()
+    }
 }
 
 /// It has to be made before the new files may replace the held ones.
@@ -55,14 +72,18 @@ impl Comparison {
         let is_same = held.digest().zip(new.0.digest()).is_some_and(|(a, b)| a.has_same_rows(b));
         let named = |all: &[Column], name: &str| all.iter().find(|it| it.name == name).cloned();
         let (mut of_rows, mut of_columns, mut columns) = (Vec::new(), Vec::new(), Vec::new());
-        for Watch { stake, shortfall } in watches {
-            let Stake::Values { column, heirs, is_exact } = stake else {
+        for Watch { stake, shortfall } in watches.into_iter().flat_map(|it| it.spelt_out(target)) {
+            let Stake::Values { column, heirs, is_exact, may_change } = stake else {
                 of_rows.push(shortfall);
                 continue;
             };
             let heirs = heirs.iter().filter_map(|it| named(new.1, it)).collect();
-            let survival =
-                named(columns_of(target), &column).map(|held| Survival { held, heirs, is_exact });
+            let survival = named(columns_of(target), &column).map(|held| Survival {
+                held,
+                heirs,
+                is_exact,
+                may_change,
+            });
             if let Some(survival) = survival.filter(|it| !columns.contains(it)) {
                 columns.push(survival);
                 of_columns.push(shortfall);
@@ -73,7 +94,7 @@ impl Comparison {
         };
         let side = |(content, columns, block_column): Rows| Side {
             files: content.files.iter().filter(is_watched).cloned().collect(),
-            block_column: named(columns, block_column).expect("a target has its block column"),
+            block_column: named(columns, block_column),
         };
         let (held, new) = (side((held, columns_of(target), &target.block_column)), side(new));
         if is_same || held.files.is_empty() {

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
 use itertools::{Itertools, iproduct};
-use rebundle_model::TableId;
+use rebundle_model::{TableId, TableName};
 
 use crate::state::roles::{Cast, Role, Share};
 
@@ -30,7 +30,10 @@ pub enum Stake {
         column: String,
         heirs: Vec<String>,
         is_exact: bool,
+        may_change: bool,
     },
+    /// The rows and all values, which this import may have given.
+    Everything(TableName),
 }
 
 pub struct Casts<'a> {
@@ -106,6 +109,7 @@ impl<'a> Place<'a> {
                 column: column.clone(),
                 heirs: heirs.into(),
                 is_exact,
+                may_change: new.shows_what_it_lacks() && old.keeps_its_place(),
             });
             let is_ousted = old.had.is_some()
                 && old.has.is_none()
@@ -212,6 +216,15 @@ impl Change<'_> {
 
     fn is_newcomer(&self) -> bool {
         self.is_added() && self.enters()
+    }
+
+    /// A new import whose missing rows would leave nulls or fewer rows, and never other values.
+    fn shows_what_it_lacks(&self) -> bool {
+        (self.was.paths, self.is.paths) == (0, 1) && self.has.is_some_and(|it| it.is_strict)
+    }
+
+    fn keeps_its_place(&self) -> bool {
+        self.is.paths >= self.was.paths && self.is.shapes_rows() == self.was.shapes_rows()
     }
 
     /// In paths to this place.

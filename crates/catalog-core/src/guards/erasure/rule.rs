@@ -45,7 +45,7 @@ pub struct Replacement<'a> {
     /// As if no import stood for another.
     pub rivalries: Vec<Rivalry>,
     /// For the imports behind what is [read whole](super::whole).
-    pub whole: Vec<Watch>,
+    pub whole: Option<Watch>,
 }
 
 #[derive(Debug, PartialEq, Eq)]

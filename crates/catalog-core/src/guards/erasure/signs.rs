@@ -79,7 +79,9 @@ impl Case<'_> {
             }
             rivalries.iter().map(move |Rivalry { stake, .. }| {
                 let shortfall = match stake {
-                    Stake::Rows => self.shortfall(Sign::LessOutput, self.set(self.unvouched())),
+                    Stake::Rows | Stake::Everything(_) => {
+                        self.shortfall(Sign::LessOutput, self.set(self.unvouched()))
+                    }
                     Stake::Values { column, .. } => {
                         let (former, column) = (was.reading.name.clone(), column.clone());
                         self.shortfall(Sign::OtherValues { former, column }, span(&doubted))

@@ -5,88 +5,46 @@ use std::iter::zip;
 
 use itertools::Itertools;
 use rebundle_model::census::{Census, Shortfall, Sign};
-use rebundle_model::table::NO_BLOCK_COLUMN;
-use rebundle_model::{BlockSet, BundleId, BundleSet, TableId};
+use rebundle_model::{BlockSet, BundleId, BundleSet, TableId, TableName};
 
 use super::BUNDLES_PER_READ;
 use super::output::Watch;
 use super::rivals::Stake;
 use crate::state::censuses::{Stamps, Trust};
-use crate::state::provenance::{Imports, Provenance};
-use crate::state::records::Table;
+use crate::state::keys;
+use crate::state::provenance::{Dataset, Imports, Provenance};
 use crate::state::retractions::Retractions;
 use crate::state::store::Typed;
-use crate::state::{keys, summaries};
 use crate::{Records, Result};
 
-/// The first, if rows with this `new` provenance were to replace these `bundles` of the `target`.
-pub(crate) fn shortfall(
-    records: &dyn Records,
-    target: &Table,
-    bundles: &BundleSet,
-    new: &Provenance,
-) -> Result<Option<Shortfall>> {
-    if new.spanned.is_empty() {
-        return Ok(None);
-    }
-    let mut held = summaries::at(records, target, target.version, bundles)?;
-    // A total may move here from a bundle that the run leaves alone, and would then be there twice.
-    if held.iter().all(|it| it.rows == 0) {
-        held = summaries::at(records, target, target.version, &summaries::every_bundle())?;
-    }
-    held.retain(|it| it.rows > 0);
-    for maker in summaries::by_maker(&held).into_keys() {
-        let old = Provenance::of_run(records, maker)?.spanned;
-        if let Some(found) =
-            between(records, &old, &new.spanned, target.block_column != NO_BLOCK_COLUMN)?
-        {
-            return Ok(Some(found));
-        }
-    }
-    Ok(None)
+type Import<'a> = (TableId, &'a TableName, Option<Dataset>, &'a Stamps);
+
+/// For a `bundle` with this `old` provenance, if the `new` one reads an import more or fewer whole. No role
+/// says what that feeds, so all is at stake.
+pub(super) fn watch(old: &Provenance, new: &Provenance, bundle: BundleId) -> Option<Watch> {
+    let (dropped, mut added) = (only_behind(old, new), only_behind(new, old));
+    let successors = added.iter().filter(|it| !has(&new.read, it.0)).count();
+    added.retain(|it| !new.roles.only_adds(it.0));
+    let (former, suspects) = if dropped.len() > successors {
+        (dropped[0], new.spanned.iter().collect())
+    } else if added.len() > dropped.len() {
+        (old.imports().chain(old.spanned.iter()).next()?, added)
+    } else {
+        return None;
+    };
+    let (_, import, _, stamps) = suspects.into_iter().find(|it| !is_vouched(it.3))?;
+    // The one bundle of a table without blocks stands for all of them.
+    let blocks =
+        old.imports().next().map_or((&stamps.bundles()).into(), |_| bundle.blocks().into());
+    let shortfall = Shortfall { import: import.clone(), sign: Sign::LessOutput, blocks };
+    Some(Watch { stake: Stake::Everything(former.1.clone()), shortfall })
 }
 
-/// For a `bundle` with this `old` provenance, if the `new` one reads one import more or fewer whole. No role says
-/// what that feeds, so all is at stake.
-pub(super) fn watches(old: &Provenance, new: &Provenance, bundle: BundleId) -> Vec<Watch> {
-    let known = [&old.spanned, &old.read, &old.kept, &new.read];
-    let added =
-        new.spanned.iter().filter(|it| !known.iter().any(|all| has(all, it.0))).collect_vec();
-    let gone = old.spanned.iter().filter(|it| !has(&new.spanned, it.0)).collect_vec();
-    let dropped =
-        gone.iter().filter(|it| !has(&new.read, it.0) && !has(&new.kept, it.0)).collect_vec();
-    let pair = if dropped.len() > added.len() {
-        new.spanned.iter().find(|it| !is_vouched(it.3)).zip(Some(*dropped[0]))
-    } else {
-        // One that stages join may have an old one's counts in this bundle, and be short in another.
-        let is_joined = |import| {
-            new.roles.at(bundle).and_then(|it| it.get(&import)).is_some_and(|it| it.is_joined)
-        };
-        let was_read = |import| old.imports().chain(old.spanned.iter()).any(|it| it.0 == import);
-        let joined = new
-            .spanned
-            .iter()
-            .filter(|it| has(&new.read, it.0) && is_joined(it.0) && !was_read(it.0));
-        let added = added.into_iter().chain(joined).collect_vec();
-        let doubted = added.iter().find(|it| !is_vouched(it.3));
-        doubted.filter(|_| added.len() > gone.len()).copied().zip(old.imports().next())
-    };
-    // A table without blocks has no imports but those, and its rows cannot be compared by block.
-    let Some(((_, import, ..), (_, former, ..))) = pair.filter(|_| old.imports().next().is_some())
-    else {
-        return Vec::new();
-    };
-    let roles = old.roles.at(bundle).into_iter().flat_map(|it| it.values());
-    let columns = roles.flat_map(|it| it.columns.keys()).unique().map(|column| {
-        let stake =
-            Stake::Values { column: column.clone(), heirs: vec![column.clone()], is_exact: false };
-        (stake, Sign::OtherValues { former: former.clone(), column: column.clone() })
-    });
-    let watch = |(stake, sign)| Watch {
-        stake,
-        shortfall: Shortfall { import: (*import).clone(), sign, blocks: bundle.blocks().into() },
-    };
-    columns.chain([(Stake::Rows, Sign::LessOutput)]).map(watch).collect()
+/// What `one` has read whole, and the `other` in no way.
+fn only_behind<'a>(one: &'a Provenance, other: &Provenance) -> Vec<Import<'a>> {
+    let read = [&other.spanned, &other.read, &other.kept];
+    let own = one.spanned.iter().filter(|it| !read.iter().any(|all| has(all, it.0)));
+    own.unique_by(|it| it.0).collect()
 }
 
 /// It may begin and end inside a bundle.
@@ -99,39 +57,17 @@ fn is_vouched(stamps: &Stamps) -> bool {
         })
 }
 
-fn between(
+/// The first of the `old` imports that has had more rows than it, or any successor, has among the `new` ones.
+pub(super) fn shortfall(
     records: &dyn Records,
     old: &Imports,
     new: &Imports,
-    has_blocks: bool,
 ) -> Result<Option<Shortfall>> {
-    // Without blocks, no comparison of the output can show that a further import takes nothing away.
-    let [added, gone] = [(new, old), (old, new)]
-        .map(|(own, other)| own.iter().filter(|it| !has(other, it.0)).collect_vec());
-    let doubted =
-        added.iter().find(|it| !has_blocks && added.len() > gone.len() && !is_vouched(it.3));
-    if let Some((&(_, import, ..), (_, former, _, was))) = doubted.zip(old.iter().next()) {
-        let (sign, blocks) = (Sign::InPlaceOf(former.clone()), was.iter().map(|it| it.0).collect());
-        return Ok(Some(Shortfall { import: import.clone(), sign, blocks }));
-    }
     for (id, name, _, was) in old.iter() {
         let stays = has(new, id);
         let heirs = new.iter().filter(|it| if stays { it.0 == id } else { !has(old, it.0) });
         let (heirs, mut open) = (heirs.collect_vec(), was.bundles());
-        let Some(&(_, first, ..)) = heirs.first() else {
-            // Without blocks, no comparison of the output can clear a dropped import.
-            match new.iter().find(|it| !has_blocks && !is_vouched(it.3)) {
-                Some((_, import, ..)) => {
-                    let blocks = was.iter().map(|it| it.0).collect();
-                    return Ok(Some(Shortfall {
-                        import: import.clone(),
-                        sign: Sign::InPlaceOf(name.clone()),
-                        blocks,
-                    }));
-                }
-                None => continue,
-            }
-        };
+        let Some(&(_, first, ..)) = heirs.first() else { continue };
         for (.., is) in &heirs {
             let same = if stays { was.shared_with(is) } else { BundleSet::default() };
             open = open.difference(&same).difference(&is.with_trust(Trust::Vouched));

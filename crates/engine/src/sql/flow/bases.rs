@@ -9,6 +9,7 @@ use itertools::Itertools;
 use rebundle_sql::any_node;
 
 use crate::sql::table::SourceTable;
+use crate::sql::whole::WholeTable;
 
 type Arms = BTreeSet<BTreeSet<usize>>;
 
@@ -33,15 +34,23 @@ pub fn of(plan: &LogicalPlan) -> Arms {
 /// [`Flow::meetings`](rebundle_model::flow::Flow::meetings).
 pub fn meetings(plan: &LogicalPlan) -> Box<[(usize, usize)]> {
     let mut all = BTreeSet::new();
+    let whole = WholeTable::all_in(plan).into_iter().map(|it| it.version.pin.name.to_string());
+    let whole = whole.collect_vec();
     any_node(plan, |node| {
-        let sides = match node {
-            LogicalPlan::Join(it) => [&it.left, &it.right],
-            LogicalPlan::Window(it) => [&it.input; 2],
+        let inputs = node.inputs();
+        let sides = match (node, &inputs[..]) {
+            (LogicalPlan::Union(_), _) => return false,
+            (_, &[left, right]) => [left, right],
+            (LogicalPlan::Window(_) | LogicalPlan::Limit(_), &[input]) => [input; 2],
+            (LogicalPlan::Sort(it), &[input]) if it.fetch.is_some() => [input; 2],
+            // The side that reads it whole is no source, and may be joined to any.
+            (LogicalPlan::TableScan(it), _) if whole.contains(&it.table_name.to_string()) => {
+                [node, plan]
+            }
             _ => return false,
         };
         let [left, right] = sides.map(|it| BTreeSet::from_iter(of(it).into_iter().flatten()));
-        let pairs = left.iter().cartesian_product(&right).filter(|(a, b)| a != b);
-        all.extend(pairs.map(|(a, b)| (*a.min(b), *a.max(b))));
+        all.extend(left.iter().cartesian_product(&right).map(|(a, b)| (*a.min(b), *a.max(b))));
         false
     });
     all.into_iter().collect()

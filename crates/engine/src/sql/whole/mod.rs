@@ -42,7 +42,7 @@ use self::per_bundle::Bundle;
 pub use self::per_bundle::PerBundle;
 pub use self::probe::MATCHES;
 use self::reach::Reach;
-use self::table::WholeTable;
+pub(super) use self::table::WholeTable;
 use super::cross_bundle::{REQUIRE_HASH, is_block, prove};
 use super::table::SourceTable;
 use crate::Fault;

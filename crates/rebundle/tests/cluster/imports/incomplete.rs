@@ -2,6 +2,7 @@
 //! on works.
 
 mod across_bundles;
+mod arms;
 mod columns;
 mod values;
 mod vouching;

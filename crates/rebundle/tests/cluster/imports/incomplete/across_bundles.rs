@@ -3,7 +3,7 @@
 use super::*;
 
 /// `short` lacks a row of each block from 2000 on.
-fn with_a_short_export() -> Cluster {
+pub(super) fn with_a_short_export() -> Cluster {
     let cluster = Cluster::start("--workers 1 --slots 2");
     import(&cluster, "logs", &whole(), "");
     import(&cluster, "short", &[logs(0..2000, 5), logs(2000..3000, 4)].concat(), "");
@@ -138,7 +138,8 @@ fn totals_without_blocks_drop_no_arm_of_their_union() {
     let totals = |from| format!("select log_index, count(*) as n from {from} group by 1");
     runs(&cluster, &totals("(select * from logs union all select * from short)"), "t");
     cluster.write("f.sql", totals("short"));
-    cluster.run("run f.sql --into t").exits(2).says("was made from `logs`");
+    cluster.run("run f.sql --into t").exits(1).says("was made from `logs`");
+    assert!(cluster.ok("query 'select sum(n) from t'").stdout.contains("29000"));
 }
 
 #[test]
@@ -152,18 +153,6 @@ fn known_issue_a_smaller_import_may_be_read_whole_if_the_rows_stay_the_same() {
     assert!(cluster.run("run f.sql --into t").code == 0, "known issue");
 }
 
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_short_export_in_a_new_arm_of_a_union_lowers_no_total() {
-    let cluster = with_a_short_export();
-    runs(&cluster, &format!("{TOTAL} logs group by 1"), "t");
-    let before = cluster.numbers("t");
-    let arms = format!("{TOTAL} logs group by 1 union all {TOTAL} short group by 1");
-    cluster.write("f.sql", format!("select block_number, min(n) as n from ({arms}) group by 1"));
-    cluster.run("run f.sql --into t");
-    assert!(cluster.numbers("t") == before, "known issue");
-}
-
 /// `t` joins `logs` to the lookup `rates`, whose file now has this `text`.
 fn with_rates(text: &str) -> Cluster {
     let cluster = with_a_short_export();
@@ -175,12 +164,27 @@ fn with_rates(text: &str) -> Cluster {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_dropped_lookup_blocks_a_refresh_though_another_has_its_name() {
+fn a_smaller_lookup_under_a_dropped_ones_name_takes_no_rows_unasked() {
     let cluster = with_rates("k,rate\n0,1.5\n");
+    let count = || cluster.ok("query 'select count(*) from t'").stdout;
+    let before = count();
     cluster.ok("drop rates");
     cluster.ok("import rates rates.csv --lookup");
-    assert!(cluster.run("refresh t").code != 0, "known issue");
+    cluster.ok("run f.sql --into draft");
+    cluster.write("copy.sql", "select * from draft");
+    for command in ["refresh", "run f.sql --into", "run copy.sql --into", "publish draft --as"] {
+        let code = if command == "refresh" { 1 } else { 2 };
+        cluster.run(&format!("{command} t")).exits(code).says("had 3 rows").says("--allow-shrink");
+        assert_eq!(count(), before);
+    }
+    cluster.ok("refresh t --allow-shrink");
+    assert_ne!(count(), before);
+
+    cluster.ok("drop rates");
+    cluster.write("rates.csv", "k,rate\n0,1.5\n1,2.5\n2,9.5\n");
+    cluster.ok("import rates rates.csv --lookup");
+    cluster.ok("refresh t");
+    assert_eq!(count(), before);
 }
 
 #[test]
@@ -192,8 +196,7 @@ fn known_issue_a_lookups_decimals_may_gain_digits() {
 }
 
 #[test]
-#[should_panic(expected = "half rewritten")]
-fn known_issue_totals_that_a_comparison_has_spared_can_be_read() {
+fn totals_that_a_comparison_has_spared_can_be_read() {
     let cluster = with_a_short_export();
     let sql = "select min(block_number) as block_number, count(*) as n from logs $ group by block_number / 1500";
     runs(&cluster, &sql.replace('$', ""), "t");

@@ -81,6 +81,23 @@ fn python_adds_a_column_from_any_export_beside_values_of_any_type_and_changes_no
 }
 
 #[test]
+fn a_column_is_computed_with_a_new_import_whose_missing_rows_would_show() {
+    let cluster = decoded();
+    import(&cluster, "prices", &logs(0..3000, 1), "");
+    import(&cluster, "holed", &[logs(0..1500, 1), logs(1501..3000, 1)].concat(), "");
+    let sql =
+        |n, join| format!("select block_number, {n} as n from t {join} p using (block_number)");
+    for join in ["left join holed", "join holed"] {
+        spares(&cluster, &sql("t.n * p.n", join), "t", 1, "`holed` may have a gap");
+    }
+    spares(&cluster, &sql("t.n * coalesce(p.n, 0)", "left join holed"), "t", 1, "column `n`");
+    let mut expected = cluster.numbers("t");
+    expected.iter_mut().for_each(|(block, n)| *n *= N.1(*block, 0));
+    runs(&cluster, &sql("t.n * p.n", "left join prices"), "t");
+    assert!(cluster.numbers("t") == expected);
+}
+
+#[test]
 fn values_that_are_there_in_other_rows_do_not_count() {
     let cluster = decoded();
     let turned: Column = ("log_index", |_, index| 5 - index);
