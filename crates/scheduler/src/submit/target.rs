@@ -79,7 +79,8 @@ impl Targets {
         let is_extended =
             |pin: &&TablePin| checked.is_some_and(|it| it.extends.contains(&pin.name));
         let extends = sources.iter().filter(is_extended).map(|it| it.id).collect();
-        let flow = checked.and_then(|it| it.flow.clone());
+        // A table without blocks has all the sources of its flow among the `whole` ones.
+        let flow = checked.and_then(|it| it.flow.clone()).filter(|_| !sources.is_empty());
         let digest = checked.map(|it| super::digest(request, it));
         let question = ChainQuestion {
             reads,
