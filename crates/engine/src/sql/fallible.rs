@@ -6,6 +6,7 @@ use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::error::Result;
 use datafusion::logical_expr::{Expr, ExprSchemable, Operator};
 use itertools::Itertools;
+use rebundle_sql::holds_all;
 
 /// These take any text or number.
 const TOTAL: [&str; 17] = [
@@ -71,21 +72,4 @@ fn is_safe(node: &Expr, schema: &DFSchema) -> Result<bool> {
         }
         _ => false,
     })
-}
-
-/// Whether every value of one type can be cast to the other.
-fn holds_all(from: &DataType, to: &DataType) -> bool {
-    match to {
-        _ if from.is_string() => to.is_string(),
-        DataType::Float64 => from.is_numeric(),
-        DataType::Decimal128(digits, scale) => {
-            from.is_integer() && i16::from(*digits) - i16::from(*scale) >= 20
-        }
-        _ => {
-            from.is_integer()
-                && to.is_integer()
-                && (to.is_signed_integer() || from.is_unsigned_integer())
-                && from.primitive_width() < to.primitive_width()
-        }
-    }
 }

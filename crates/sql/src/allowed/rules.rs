@@ -19,10 +19,11 @@ const LOGICAL: &str = "\
     single_distinct_aggregation_to_group_by";
 /// Left out are those that carry a limit past an aggregate, a window or a repartition. They only save
 /// time, and `LimitAggregation` drops groups that a window or another sort key still needs. So is
-/// `ProjectionPushdown`, which computes a `SELECT` list on rows that a filter or a join would drop.
+/// `ProjectionPushdown`, which computes a `SELECT` list on rows that a filter or a join would drop,
+/// and the first `FilterPushdown`, which moves the conditions that the logical plan holds above a join.
 const PHYSICAL: &str = "\
     CombinePartialFinalAggregate EliminateConstantJoin EnsureCooperative EnsureRequirements
-    FilterPushdown FilterPushdown(Post) HashJoinBuffering LimitPushdown LimitedDistinctAggregation
+    FilterPushdown(Post) HashJoinBuffering LimitPushdown LimitedDistinctAggregation
     OptimizeAggregateOrder OutputRequirements PushdownSort SanityCheckPlan
     aggregate_statistics join_selection";
 

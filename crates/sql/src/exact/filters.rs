@@ -9,11 +9,12 @@ use std::sync::Arc;
 use datafusion::common::tree_node::Transformed;
 use datafusion::error::Result;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
-use datafusion::logical_expr::{Expr, Filter, LogicalPlan};
+use datafusion::logical_expr::{Expr, Filter, Join, LogicalPlan};
 use datafusion::optimizer::push_down_filter::PushDownFilter;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 use rebundle_abi::can_overflow;
 
+use super::lenient;
 use crate::size;
 
 /// Stands in for DataFusion's rule of the same name.
@@ -43,13 +44,21 @@ impl OptimizerRule for PushSafeFilters {
         if let LogicalPlan::Projection(projection) = below {
             size::check_inlining(&conditions, projection)?;
         }
-        let (held, free): (Vec<_>, Vec<_>) =
-            conditions.into_iter().partition(|condition| stays_above(condition, below));
+        let (mut held, mut free) = (Vec::new(), Vec::new());
+        for condition in conditions.into_iter().cloned() {
+            if stays_above(&condition, below) {
+                held.push(condition);
+            } else if let Some(copy) = stand_in(&condition, below)? {
+                free.extend(Some(copy).filter(|it| !lenient::is_in(it, below)));
+                held.push(condition);
+            } else {
+                free.push(condition);
+            }
+        }
         if held.is_empty() {
             return self.0.rewrite(plan, config);
         }
-        let mut filters =
-            [free, held].into_iter().flat_map(|it| conjunction(it.into_iter().cloned()));
+        let mut filters = [free, held].into_iter().flat_map(conjunction);
         let filtered = filters.try_fold(below.clone(), |input, condition| {
             Filter::try_new(condition, Arc::new(input)).map(LogicalPlan::Filter)
         });
@@ -57,14 +66,30 @@ impl OptimizerRule for PushSafeFilters {
     }
 }
 
+/// What goes below a join in place of a condition that could fail on a row which the join leaves out.
+fn stand_in(condition: &Expr, node: &LogicalPlan) -> Result<Option<Expr>> {
+    match node {
+        LogicalPlan::Join(join)
+            if is_of_one_side(condition, join) && lenient::can_fail(condition, &join.schema) =>
+        {
+            lenient::copy(condition, &join.schema)
+        }
+        _ => Ok(None),
+    }
+}
+
+fn is_of_one_side(condition: &Expr, join: &Join) -> bool {
+    let columns = condition.column_refs();
+    [&join.left, &join.right]
+        .iter()
+        .any(|side| columns.iter().all(|it| side.schema().has_column(it)))
+}
+
 fn stays_above(condition: &Expr, node: &LogicalPlan) -> bool {
     match node {
         LogicalPlan::Aggregate(_) => condition.is_volatile() || !condition.any_column_refs(),
         LogicalPlan::Join(join) => {
-            let columns = condition.column_refs();
-            let is_of = |side: &LogicalPlan| columns.iter().all(|it| side.schema().has_column(it));
-            condition.is_volatile()
-                || can_overflow(condition) && (is_of(&join.left) || is_of(&join.right))
+            condition.is_volatile() || can_overflow(condition) && is_of_one_side(condition, join)
         }
         LogicalPlan::Unnest(_) => condition.is_volatile(),
         _ => false,

@@ -150,6 +150,10 @@ impl Operation {
     }
 }
 
+pub fn is_checked(expr: &Expr) -> bool {
+    matches!(expr, Expr::ScalarFunction(call) if call.func.inner().is::<Checked>())
+}
+
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct Checked {
     operation: Operation,

@@ -203,14 +203,18 @@ async fn an_exists_in_a_joins_condition_may_need_none_of_its_columns() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_a_condition_that_can_fail_is_not_tried_on_rows_that_a_join_leaves_out() {
+async fn a_condition_that_can_fail_is_not_tried_on_rows_that_a_join_leaves_out() {
     let rows = "WITH g(k, n, v) AS (VALUES (0, 0, 'x'), (1, 1, '101'), (2, 2, 'x'), (3, 0, 'x'))";
     for query in [
         "SELECT x.k FROM (SELECT * FROM g WHERE n <> 0) x JOIN g y ON x.k = y.k AND x.n = y.n WHERE 10 / x.n > 6",
         "SELECT k FROM (SELECT k, v::INT AS q FROM g WHERE k IN (SELECT k FROM g WHERE n = 1)) WHERE q > 100",
         "SELECT k FROM g JOIN (SELECT 1 AS k) s USING (k) WHERE (k * 100)::TINYINT > 6",
+        "SELECT k FROM g JOIN (SELECT 1 AS k) s USING (k) WHERE k * 9000000000000000000 > 6",
+        "SELECT a.k FROM g a JOIN g b USING (k) JOIN (SELECT 1 AS k) s USING (k) WHERE a.v::INT > 6",
+        "SELECT a.k FROM g a JOIN g b ON a.v::INT = b.k + 100 WHERE a.n * 2 = 2",
     ] {
-        assert_eq!(answer(&format!("{rows} {query}")).await, "1", "known issue: {query}");
+        assert_eq!(answer(&format!("{rows} {query}")).await, "1", "{query}");
     }
+    let kept = format!("{rows} SELECT k FROM g JOIN (SELECT 3 AS k) s USING (k) WHERE 10 / n > 6");
+    assert!(answer(&kept).await.contains("by zero"));
 }
