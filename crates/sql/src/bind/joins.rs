@@ -6,21 +6,27 @@
 use datafusion::error::Result;
 use datafusion::sql::planner::object_name_to_table_reference;
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, Expr, JoinConstraint, JoinOperator, ObjectName, TableAlias, TableFactor,
+    BinaryOperator, Expr, Join, JoinConstraint, JoinOperator, ObjectName, TableAlias, TableFactor,
     TableWithJoins,
 };
 use itertools::Itertools;
 
-use super::scope::{Names, Relation, Scope, made_up_name, owner, owners, renamed};
+use super::expressions::has_part;
+use super::scope::{Names, Relation, Scope, made_up_name, owner, owners, qualifier, renamed};
 use super::{Binder, select};
 use crate::errors::refuse;
-use crate::syntax::{normal, parts, quoted};
+use crate::syntax::{normal, parts, path, quoted};
 
 impl Binder<'_> {
-    pub(super) fn tables(&mut self, from: &mut [TableWithJoins]) -> Result<Scope> {
+    pub(super) fn tables(&mut self, from: &mut Vec<TableWithJoins>) -> Result<Scope> {
         let mut scope = Vec::new();
-        for tables in from {
-            scope.extend(self.joins(tables, &scope)?);
+        for mut tables in std::mem::take(from) {
+            let own = self.joins(&mut tables, &scope)?;
+            if self.reads_across_comma(&tables, &own, &scope) {
+                tables = cross_joined(std::mem::take(from), tables);
+            }
+            from.push(tables);
+            scope.extend(own);
         }
         // DataFusion lets a table without a namespace match any.
         let names = || self.scopes.iter().flatten().chain(&scope).map(|it| &it.name[..]);
@@ -31,6 +37,24 @@ impl Binder<'_> {
             );
         }
         Ok(scope)
+    }
+
+    /// Whether an `ON` among these `tables` names one `before` them, as in `a, b JOIN c ON a.k = c.k`,
+    /// and the comma may as well bind first.
+    fn reads_across_comma(&self, tables: &TableWithJoins, own: &Scope, before: &Scope) -> bool {
+        use JoinOperator::*;
+        let is_across = |expr: &Expr| {
+            let names = path(expr).iter().map(normal).collect_vec();
+            let has =
+                |it: &Scope| qualifier(it, &names).is_some() || !owners(it, &names[0]).is_empty();
+            !names.is_empty() && has(before) && !self.scopes.iter().chain([own]).any(has)
+        };
+        let mut joins = tables.joins.iter().map(|it| &it.join_operator);
+        joins
+            .clone()
+            .all(|it| matches!(it, Join(_) | Inner(_) | CrossJoin(_) | Left(_) | LeftOuter(_)))
+            && !before.is_empty()
+            && joins.any(|it| has_part(it, |_| false, is_across))
     }
 
     /// A lateral table also sees those `before`.
@@ -169,6 +193,18 @@ impl Binder<'_> {
         let fields = self.tables.get(&name).into_iter().flat_map(|it| it.fields());
         Ok(fields.map(|it| Some(it.name().clone())).collect())
     }
+}
+
+fn cross_joined(before: Vec<TableWithJoins>, last: TableWithJoins) -> TableWithJoins {
+    let bracketed = |it: TableWithJoins| match it.joins.is_empty() {
+        true => it.relation,
+        false => TableFactor::NestedJoin { table_with_joins: Box::new(it), alias: None },
+    };
+    let mut tables = before.into_iter().map(bracketed).chain([last.relation]);
+    let relation = tables.next().expect("it has the last");
+    let join_operator = JoinOperator::CrossJoin(JoinConstraint::None);
+    let cross = |relation| Join { relation, global: false, join_operator: join_operator.clone() };
+    TableWithJoins { relation, joins: tables.map(cross).chain(last.joins).collect() }
 }
 
 /// The column of every table function.

@@ -242,7 +242,18 @@ impl Binder<'_> {
         shadows: &Shadows,
     ) -> Result<()> {
         let ([name], scope) = (path(key), self.nearest()) else {
-            return self.beside_outputs(key, shadows);
+            self.beside_outputs(key, shadows)?;
+            return top_down(key, &mut |part| {
+                let Part::Expr(expr) = part else { return Ok(Next::Skip) };
+                let [name] = path(expr) else { return Ok(Next::Enter) };
+                let name = normal(name);
+                if let Some(Output { expr: Some(value), .. }) = called(outputs, &name)
+                    && !self.scopes.iter().flatten().any(|it| it.has(&name))
+                {
+                    *expr = Expr::Nested(value.clone());
+                }
+                Ok(Next::Skip)
+            });
         };
         let Some(output) = called(outputs, &normal(name)) else { return self.bind(key) };
         if self.scopes.iter().flatten().filter(|it| it.has(&normal(name))).count() > 1

@@ -79,6 +79,8 @@ async fn items_can_be_joined_and_looked_up() {
         ("SELECT k, x FROM t JOIN unnest(l) u(x) ON x = k * 10", "1|10"),
         ("SELECT k FROM t JOIN unnest([k, 2]) u(k) USING (k)", "1 2 2 3 4"),
         ("SELECT k, gas FROM t, unnest(l) u(x) JOIN blocks ON gas = x * 10", "1|100 1|200 4|100"),
+        ("SELECT k, gas FROM t, unnest(l) u(x) JOIN blocks ON gas = x * 10 AND t.k = 4", "4|100"),
+        ("SELECT k, gas FROM t, unnest(l) u(x) LEFT JOIN blocks ON gas = x * 10 AND k = 4", "1|null 1|null 4|100 4|null"),
         ("SELECT k, gas FROM t, unnest(l) u(x) LEFT JOIN blocks ON gas = x * 20", "1|200 1|null 4|200 4|null"),
         ("SELECT k, gas FROM t, blocks CROSS JOIN unnest(l) u(x) WHERE gas = x * 10", "1|100 1|200 4|100"),
         ("SELECT gas FROM blocks WHERE EXISTS (SELECT 1 FROM t, unnest(l) u(x) WHERE x * 10 = gas)", "100 200"),

@@ -215,6 +215,10 @@ async fn a_name_means_the_same_whether_or_not_its_subquery_has_an_alias() {
             (&format!("SELECT -gas AS gas {from} GROUP BY 1 HAVING -gas < -200"), "-300"),
             (&format!("SELECT sum(gas) AS gas {from} HAVING sum(gas) > 0"), "600"),
             (&format!("SELECT -gas AS gas {from} QUALIFY rank() OVER (ORDER BY gas) = 1"), "-100"),
+            (
+                "SELECT DISTINCT ON (g % 200) gas + 1 AS g FROM blocks ORDER BY g % 200, -g",
+                "201 301",
+            ),
             (&format!("SELECT DISTINCT ON (1) gas AS g, 0 AS gas {from}"), "100|0 200|0 300|0"),
             (&format!("SELECT ({inner} WHERE gas = blocks.gas) FROM blocks"), "1 1 1"),
         ])
