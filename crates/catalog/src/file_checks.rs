@@ -232,8 +232,16 @@ mod tests {
         for key in (0..files).map(|n| n.to_string()) {
             let etag = store.put(&key.as_str().into(), "a".into()).await.unwrap().e_tag.unwrap();
             let (checksum, blocks) = (String::new(), job.bundle.blocks());
-            let file =
-                DataFile { key, bytes: 1, rows: 1, checksum, etag, footer_crc: None, blocks };
+            let file = DataFile {
+                key,
+                bytes: 1,
+                rows: 1,
+                checksum,
+                etag,
+                footer_crc: None,
+                times: Vec::new(),
+                blocks,
+            };
             lookups.push(Lookup { file, job: job.clone(), is_read: false, sides: None });
         }
         (Arc::new(FileChecks::new(Arc::new(store), Inspector::default())), lookups)

@@ -151,7 +151,16 @@ impl PartialWriter {
         let footer_crc = Some(crc32fast::hash(&index));
         self.upload.append(index.into());
         let Uploaded { key, bytes, checksum, etag } = self.upload.finish().await?;
-        Ok(Some(DataFile { key, bytes, rows: self.rows, checksum, etag, footer_crc, blocks }))
+        Ok(Some(DataFile {
+            key,
+            bytes,
+            rows: self.rows,
+            checksum,
+            etag,
+            footer_crc,
+            blocks,
+            times: Vec::new(),
+        }))
     }
 }
 

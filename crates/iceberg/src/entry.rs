@@ -3,7 +3,8 @@
 //! The `iceberg` crate turns each entry into a tree of values and resolves that against the schema,
 //! which was most of the time of a load. These rows go straight to the Avro encoder.
 
-use rebundle_model::job::DataFile;
+use iceberg::spec::{PrimitiveType, Schema};
+use rebundle_model::job::{DataFile, TimeBounds};
 use serde::{Serialize, Serializer};
 
 const EXISTING: i32 = 0;
@@ -11,7 +12,7 @@ const DATA: i32 = 0;
 
 /// An optional field that is always null.
 type Unset = Option<i64>;
-/// A statistic by field ID. Only the block column has any.
+/// A statistic by field ID. Only the block column, timestamps and dates have any.
 type ByColumn<T> = Option<Vec<Statistic<T>>>;
 
 #[derive(Serialize)]
@@ -62,7 +63,7 @@ struct Statistic<T> {
     value: T,
 }
 
-/// A block number in Iceberg's binary form.
+/// An integer in Iceberg's binary form.
 struct Bound(Vec<u8>);
 
 impl Serialize for Bound {
@@ -84,8 +85,43 @@ impl BlockColumn {
     }
 }
 
-fn statistic<T>(block: Option<BlockColumn>, value: impl Fn(BlockColumn) -> T) -> ByColumn<T> {
-    Some(block.into_iter().map(|it| Statistic { key: it.id, value: value(it) }).collect())
+/// What is known of one column of a file.
+struct Metrics {
+    id: i32,
+    /// The bytes in one of its values.
+    width: usize,
+    lower: i64,
+    upper: i64,
+    nulls: u64,
+}
+
+impl Metrics {
+    fn of(file: &DataFile, block: Option<BlockColumn>, schema: &Schema) -> Vec<Self> {
+        let (lower, upper) = (file.blocks.start.cast_signed(), (file.blocks.end - 1).cast_signed());
+        let block =
+            block.map(|BlockColumn { id, width }| Self { id, width, lower, upper, nulls: 0 });
+        let times =
+            file.times.iter().filter_map(|&TimeBounds { column: id, lower, upper, nulls }| {
+                // An undo may have taken the column back.
+                let ty = schema.field_by_id(id)?.field_type.as_primitive_type()?;
+                Some(Self {
+                    id,
+                    width: if *ty == PrimitiveType::Date { 4 } else { 8 },
+                    lower,
+                    upper,
+                    nulls,
+                })
+            });
+        block.into_iter().chain(times).collect()
+    }
+
+    fn bound(&self, value: i64) -> Bound {
+        Bound(value.to_le_bytes()[..self.width].to_vec())
+    }
+}
+
+fn statistic<T>(columns: &[Metrics], value: impl Fn(&Metrics) -> T) -> ByColumn<T> {
+    Some(columns.iter().map(|it| Statistic { key: it.id, value: value(it) }).collect())
 }
 
 impl Entry {
@@ -94,10 +130,12 @@ impl Entry {
         url: String,
         file: &DataFile,
         block: Option<BlockColumn>,
+        schema: &Schema,
         added_by: i64,
         sequence: i64,
     ) -> Self {
         let first_block = rebundle_model::BundleId::of_block(file.blocks.start).first_block();
+        let columns = &Metrics::of(file, block, schema);
         let data_file = File {
             content: DATA,
             file_path: url,
@@ -108,11 +146,11 @@ impl Entry {
             record_count: file.rows.cast_signed(),
             file_size_in_bytes: file.bytes.cast_signed(),
             column_sizes: Some(Vec::new()),
-            value_counts: statistic(block, |_| file.rows.cast_signed()),
-            null_value_counts: statistic(block, |_| 0),
+            value_counts: statistic(columns, |_| file.rows.cast_signed()),
+            null_value_counts: statistic(columns, |it| it.nulls.cast_signed()),
             nan_value_counts: None,
-            lower_bounds: statistic(block, |it| Bound(it.bound(file.blocks.start))),
-            upper_bounds: statistic(block, |it| Bound(it.bound(file.blocks.end - 1))),
+            lower_bounds: statistic(columns, |it| it.bound(it.lower)),
+            upper_bounds: statistic(columns, |it| it.bound(it.upper)),
             key_metadata: None,
             split_offsets: None,
             equality_ids: None,

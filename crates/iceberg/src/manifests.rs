@@ -81,7 +81,14 @@ impl Encoder {
                 (snapshot_id(self.table, held.version), held.version.0.cast_signed());
             for file in held.content.iter().flat_map(|content| &content.files) {
                 let url = format!("{}{}", self.bucket_url, file.key);
-                rows.append_ser(Entry::new(url, file, block, added_by, sequence))?;
+                rows.append_ser(Entry::new(
+                    url,
+                    file,
+                    block,
+                    self.shape.schema_at(version),
+                    added_by,
+                    sequence,
+                ))?;
                 (files, records) = (files + 1, records + file.rows);
             }
         }

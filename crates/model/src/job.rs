@@ -26,6 +26,19 @@ pub struct DataFile {
     pub footer_crc: Option<u32>,
     /// From the lowest block in the file to one past the highest.
     pub blocks: BlockRange,
+    /// Of its first few timestamp and date columns. Releases before 0.6.0 recorded none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub times: Vec<TimeBounds>,
+}
+
+/// One column's values in one file, in microseconds or days since 1970.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TimeBounds {
+    /// Its field ID.
+    pub column: i32,
+    pub lower: i64,
+    pub upper: i64,
+    pub nulls: u64,
 }
 
 impl DataFile {

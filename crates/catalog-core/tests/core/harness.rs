@@ -344,6 +344,7 @@ impl Harness {
             rows,
             checksum: "0".repeat(16),
             footer_crc: None,
+            times: Vec::new(),
             etag,
             blocks: job.bundle.blocks(),
         }

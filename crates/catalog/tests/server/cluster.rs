@@ -174,6 +174,7 @@ impl Cluster {
             rows: 1,
             checksum: "0".repeat(16),
             footer_crc: None,
+            times: Vec::new(),
             etag: put.e_tag.unwrap(),
             blocks: job.bundle.blocks(),
         };

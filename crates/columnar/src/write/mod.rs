@@ -15,6 +15,7 @@ mod packing;
 mod pages;
 mod read_back;
 mod row_group;
+mod time_bounds;
 pub(crate) mod upload;
 mod values;
 
@@ -237,10 +238,11 @@ impl FileWriter {
         ParquetMetaDataWriter::new(&mut footer, &metadata).finish().map_err(unwritable)?;
         let footer_crc = Some(crc32fast::hash(&footer));
         self.upload.append(footer.into());
+        let times = time_bounds::of(&metadata);
         let (rows, uploaded) = (self.rows, self.upload.finish());
         Ok(Some(async move {
             let Uploaded { key, bytes, checksum, etag } = uploaded.await?;
-            Ok(DataFile { key, bytes, rows, checksum, etag, footer_crc, blocks })
+            Ok(DataFile { key, bytes, rows, checksum, etag, footer_crc, blocks, times })
         }))
     }
 }

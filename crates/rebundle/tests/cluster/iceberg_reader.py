@@ -44,6 +44,12 @@ def read(table, uri=None, run=None, blocks=(0, 2**62), column="block_number"):
     }
 
 
+def plan(table, where):
+    """How many files pyiceberg reads for a filter, and how many rows pass it."""
+    scan = catalog().load_table(table).scan(where)
+    return [len(list(scan.plan_files())), scan.to_arrow().num_rows]
+
+
 def browse():
     found = catalog()
     return {
@@ -61,5 +67,5 @@ def as_text(value):
 
 for line in sys.stdin:
     request = json.loads(line)
-    answer = {"read": read, "browse": browse}[request.pop("do")](**request)
+    answer = {"read": read, "plan": plan, "browse": browse}[request.pop("do")](**request)
     print(json.dumps(answer, default=as_text), flush=True)

@@ -36,6 +36,27 @@ fn readers_follow_rewrites_rollbacks_and_publishes_and_travel_in_time() {
 }
 
 #[test]
+fn a_filter_on_a_time_or_a_date_plans_only_the_files_that_can_pass() {
+    let cluster = with_numbers("", 24);
+    // Blocks are 12 s apart, and each hundredth has a row. Before 1970, bounds are negative.
+    let time = "to_timestamp_seconds(block_number * 12 - 86400)";
+    let day = format!("case when n <> 75 then cast({time} as date) end");
+    cluster.write("f.sql", format!("select block_number, {time} as at, {day} as day from numbers"));
+    cluster.ok("run f.sql --into t");
+    let mut readers = Readers::start(&cluster);
+    for (filter, files_and_rows) in [
+        ("at >= '1970-01-02T05:00:00+00:00' and at < '1970-01-02T06:00:00+00:00'", [2, 3]),
+        ("at <= '1969-12-31T00:00:00+00:00'", [1, 1]),
+        ("day = '1970-01-01'", [8, 71]),
+        ("day is null", [1, 1]),
+    ] {
+        let planned = readers.ask(&json!({ "do": "plan", "table": "default.t", "where": filter }));
+        assert_eq!(planned, json!(files_and_rows), "{filter}");
+    }
+    assert_eq!(readers.rows(table("t")).len(), 240);
+}
+
+#[test]
 fn in_the_middle_of_a_rewrite_each_bundle_is_all_old_or_all_new() {
     const BUNDLES: u64 = 30;
     let cluster = with_numbers("", BUNDLES);

@@ -39,7 +39,7 @@ impl Workshop {
         let put = self.store.put(&key.as_str().into(), content.into()).await;
         let etag = put.expect("the store is up").e_tag.expect("the store gives tags");
         let (checksum, blocks) = (format!("{checksum:016x}"), attempt.job.bundle.blocks());
-        DataFile { key, bytes, rows, checksum, footer_crc: None, etag, blocks }
+        DataFile { key, bytes, rows, checksum, footer_crc: None, times: Vec::new(), etag, blocks }
     }
 }
 

@@ -74,6 +74,7 @@ impl Env<'_> {
             rows: count,
             checksum: "0".repeat(16),
             footer_crc: None,
+            times: Vec::new(),
             etag: ETAG.into(),
             blocks: rows.attempt.job.bundle.blocks(),
         };

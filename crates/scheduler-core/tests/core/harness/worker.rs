@@ -290,6 +290,7 @@ impl Worker {
                 rows,
                 checksum: "0".repeat(16),
                 footer_crc: None,
+                times: Vec::new(),
                 etag: "etag".into(),
                 blocks: held.task.bundle.blocks(),
             };

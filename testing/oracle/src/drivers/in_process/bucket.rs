@@ -52,6 +52,7 @@ impl Bucket {
             checksum: "0".repeat(16),
             etag: "etag".into(),
             footer_crc: None,
+            times: Vec::new(),
             blocks: BlockRange { start, end: last + 1 },
         };
         self.rows.insert(key, rows.into());
