@@ -5,6 +5,7 @@
 //! [`checks`] and a [`link::Dialer`].
 
 mod fair;
+mod fitness;
 pub mod http;
 pub mod init;
 mod isolation;

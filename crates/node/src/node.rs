@@ -28,8 +28,9 @@ use tokio_util::sync::CancellationToken;
 use tower::ServiceExt;
 
 use crate::checks::Bucket;
+use crate::fitness::Fitness;
 use crate::http::listener::Listener;
-use crate::http::{Answers, BodyCredit, Json, body, release};
+use crate::http::{Answers, BodyCredit, Json, body, open_metrics, release};
 use crate::isolation::Isolation;
 use crate::link::Dialer;
 use crate::settings::KeyPair;
@@ -39,7 +40,6 @@ use crate::users::{Directory, Gateway};
 use crate::witness::Witness;
 use crate::{ApiError, ApiResult, Caller, Ended, FairSemaphore, Halt, Mirror, Settings, State};
 
-const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 /// A standby keeps a node that dials it waiting this long for a takeover. Refused at once, 10,000
 /// workers would redial it 16,000 times a second just as it recovers.
 const LINK_HELD: Duration = Duration::from_secs(4);
@@ -66,6 +66,7 @@ struct Inner {
     standby_routes: OnceLock<Router>,
     registry: Mutex<Registry>,
     active: Gauge,
+    fitness: Fitness,
     server: Handle<SocketAddr>,
     bodies: FairSemaphore,
     answers: Arc<Answers>,
@@ -115,6 +116,7 @@ impl Node {
             standby_routes: OnceLock::new(),
             registry: Mutex::new(registry),
             active,
+            fitness: Fitness::new(),
             server: Handle::new(),
             bodies: body::budget(),
             answers: Arc::default(),
@@ -184,6 +186,7 @@ impl Node {
         let anchor = self.anchor();
         Mirror::of_sign_outs(self).share_notes().await?;
         anchor.knock().await.map_err(Ended::into_error)?;
+        self.0.fitness.note_start();
         let mut state = self.0.home.take_over(self.url()).await?;
         anchor.claim(&mut state).await.map_err(Ended::into_error)?;
         self.0.witness.answer_for(self.0.role, state.clone()).await.map_err(Ended::into_error)?;
@@ -359,6 +362,7 @@ impl Node {
     fn router(&self) -> Router {
         Router::new()
             .route("/health", get("ok\n"))
+            .route("/fit", get(fit))
             .route("/ready", get(ready))
             .route("/metrics", get(metrics))
             .route("/api/v1/node", get(status))
@@ -370,16 +374,18 @@ impl Node {
     }
 }
 
+async fn fit(Extension(node): Extension<Node>) -> Result<&'static str, ApiError> {
+    node.0.fitness.require(node.store(), &node.0.state_store).await?;
+    Ok("fit\n")
+}
+
 async fn ready(Extension(node): Extension<Node>) -> Result<&'static str, ApiError> {
     node.active_routes().map(|_| "ready\n")
 }
 
 async fn metrics(_: Caller, Extension(node): Extension<Node>) -> Response {
     node.0.active.set(node.active_routes().is_ok().into());
-    let mut text = String::new();
-    prometheus_client::encoding::text::encode(&mut text, &node.0.registry.lock())
-        .expect("writing to a string cannot fail");
-    ([(CONTENT_TYPE, OPEN_METRICS)], text).into_response()
+    open_metrics(&node.0.registry.lock())
 }
 
 async fn status(

@@ -49,6 +49,20 @@ impl Scheduler {
         self.fleet.statuses()
     }
 
+    /// The work that more workers would take. What waits for the catalog or the store is left out.
+    pub fn waiting_tasks(&self, now: Now) -> u64 {
+        let of_run = |run: &Run| match self.waiting_for(now.tick, run) {
+            Some(WaitingFor::Slots) => self.scans.needed_by(run),
+            Some(WaitingFor::Admission)
+                if run.function().is_some() && !self.catalog.quota.is_limited(now.tick) =>
+            {
+                run.counts.pending
+            }
+            _ => 0,
+        };
+        self.runs.values().map(of_run).sum::<u64>() + self.inspections.unleased()
+    }
+
     pub fn pressure(&self, now: Now) -> CatalogPressure {
         let (pace, queue, quota) = (&self.catalog.pace, &self.catalog.queue, &self.catalog.quota);
         let (unresolved, oldest) = queue.unresolved();

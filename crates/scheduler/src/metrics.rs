@@ -32,6 +32,7 @@ struct Metrics {
     workers: Level,
     slots: Level,
     busy_slots: Level,
+    waiting_tasks: Level,
     rare_paths: Family<Label, Counter>,
 }
 
@@ -75,6 +76,11 @@ impl Metrics {
         registry.register("workers", "Workers that can take work", self.workers);
         registry.register("slots", "Slots of those workers", self.slots);
         registry.register("busy_slots", "Slots that are running a task", self.busy_slots);
+        registry.register(
+            "waiting_tasks",
+            "Tasks that more workers would take",
+            self.waiting_tasks,
+        );
         registry.register("scheduler_rare_paths", "Unusual events, by name", self.rare_paths);
     }
 
@@ -100,6 +106,7 @@ impl Metrics {
             self.bundles.get_or_create(&[("state", state.to_string())]).set(sum as f64);
         }
 
+        self.waiting_tasks.set(core.waiting_tasks(now) as f64);
         let mut workers = core.workers();
         self.busy_slots.set(workers.iter().map(|worker| f64::from(worker.busy_slots)).sum());
         workers.retain(|worker| worker.active);

@@ -66,6 +66,10 @@ impl Layers {
         }
     }
 
+    pub(crate) fn sets(&self, key: &str) -> bool {
+        self.0.contains(key)
+    }
+
     pub fn extract<T: DeserializeOwned>(&self) -> Result<T, Halt> {
         self.0.extract_lossy().map_err(|error| Halt(explain(&error)))
     }

@@ -7,6 +7,7 @@ mod halt;
 pub mod host;
 mod layers;
 pub mod logs;
+pub mod memory;
 pub mod pem;
 mod spelling;
 mod validate;
@@ -193,6 +194,8 @@ pub struct Worker {
     pub slot_scratch: ByteSize,
     /// Where slots spill. Nothing in it has to last.
     pub scratch: PathBuf,
+    /// Where it serves its probes and metrics, if anywhere.
+    pub listen: Option<SocketAddr>,
 }
 
 /// `ByteSize` would round to one decimal.
@@ -200,14 +203,20 @@ fn exact_size<S: serde::Serializer>(size: &ByteSize, serializer: S) -> Result<S:
     serializer.serialize_u64(size.as_u64())
 }
 
+/// A third is left for the worker itself and its inspections, two for every four slots.
+fn default_slots(slot_memory: ByteSize) -> u32 {
+    memory::slots_within(memory::memory_limit().as_u64() * 2 / 3, slot_memory)
+}
+
 impl Default for Worker {
     fn default() -> Self {
-        let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
+        let slot_memory = ByteSize::mib(512);
         Self {
-            slots: cores,
-            slot_memory: ByteSize::mib(512),
+            slots: default_slots(slot_memory),
+            slot_memory,
             slot_scratch: ByteSize::gib(64),
             scratch: std::env::temp_dir(),
+            listen: None,
         }
     }
 }
@@ -264,7 +273,10 @@ impl Settings {
     }
 
     fn from_layers(layers: &Layers) -> Result<Self, Halt> {
-        let settings: Self = layers.extract()?;
+        let mut settings: Self = layers.extract()?;
+        if !layers.sets("worker.slots") {
+            settings.worker.slots = default_slots(settings.worker.slot_memory);
+        }
         settings.validate()?;
         Ok(settings)
     }
@@ -276,13 +288,13 @@ pub struct NodeArgs {
     /// The node's settings file, as `init` writes it
     #[arg(long, value_name = "FILE", env = "REBUNDLE_CONFIG")]
     pub config: Option<PathBuf>,
-    /// The address to serve on, such as 127.0.0.1:7410
+    /// The address to serve on, such as 127.0.0.1:7410. A worker serves only probes and metrics
     #[arg(long, value_name = "ADDRESS")]
     pub listen: Option<SocketAddr>,
     /// The URL at which other nodes reach this one
     #[arg(long, value_name = "URL")]
     pub advertise: Option<String>,
-    /// Tasks that a worker runs at once [default: one per core]
+    /// Tasks that a worker runs at once [default: one per core, as memory allows]
     #[arg(long, value_name = "N")]
     pub slots: Option<u32>,
     /// Memory for each slot [default: 512MiB]

@@ -58,7 +58,7 @@ impl Settings {
             (1..=MAX_SLOTS).contains(&worker.slots),
             "worker.slots",
             &format!("be from 1 to {MAX_SLOTS}"),
-            "leave it out to get one slot per core",
+            "leave it out to get one slot per core, as memory allows",
         )?;
         require(
             worker.slot_scratch >= MIN_SLOT_SCRATCH,

@@ -17,6 +17,7 @@ use tokio::task::AbortHandle;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until};
 use uuid::Uuid;
 
+use crate::monitoring::Metrics;
 use crate::state::{Action, Event, Identity, TICK, WorkerState};
 
 /// Messages read ahead of the state machine. Past this, their sources wait.
@@ -39,9 +40,16 @@ enum Input {
 }
 
 /// Works until SIGTERM or Ctrl-C, then drains.
-pub async fn run(args: Args) -> anyhow::Result<()> {
+pub async fn run(mut args: Args) -> anyhow::Result<()> {
+    // The setting `listen` is the other roles', and a worker may share their file.
+    let listen = args.node.listen.take();
     let settings = args.node.load()?;
     logs::init(&settings.log);
+    let metrics = Metrics::default();
+    // First, so that a worker which waits for its store is not taken for dead.
+    if let Some(address) = listen.or(settings.worker.listen) {
+        metrics.serve(address).await?;
+    }
     checks::verify_identity(&settings).await?;
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
@@ -63,6 +71,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         inspections: HashMap::new(),
         scheduler: None,
         post: post.clone(),
+        metrics,
         drained: false,
     };
     for slot in 0..worker.slots.len() {
@@ -74,12 +83,15 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     while !worker.drained {
         tokio::select! {
-            biased;
-            _ = terminate.recv() => worker.step(Event::Drain),
-            _ = interrupt.recv() => worker.step(Event::Drain),
-            _ = ticks.tick() => worker.step(Event::Tick),
-            Some(input) = inbox.recv() => worker.take(input)?,
+                    biased;
+                    _ = terminate.recv() => worker.step(Event::Drain),
+                    _ = interrupt.recv() => worker.step(Event::Drain),
+                    _ = ticks.tick() => {
+        worker.step(Event::Tick);
+        worker.metrics.copy_from(worker.state.load());
         }
+                    Some(input) = inbox.recv() => worker.take(input)?,
+                }
     }
     tracing::info!("drained");
     Ok(())
@@ -93,6 +105,7 @@ struct Worker {
     inspections: HashMap<TaskId, AbortHandle>,
     scheduler: Option<Sender<ToScheduler>>,
     post: mpsc::Sender<Input>,
+    metrics: Metrics,
     drained: bool,
 }
 
@@ -105,7 +118,10 @@ impl Worker {
                 self.step(Event::Connected);
             }
             Input::SlotIsDue(_) if self.state.is_draining() => {}
-            Input::SlotIsDue(slot) => self.start_slot(slot)?,
+            Input::SlotIsDue(slot) => {
+                self.metrics.slot_restarts.inc();
+                self.start_slot(slot)?;
+            }
             Input::Inspected(task, inspected) => {
                 self.inspections.remove(&task);
                 self.step(Event::Inspected(task, inspected));
@@ -119,7 +135,7 @@ impl Worker {
         for action in self.state.step(now().tick, event) {
             match action {
                 Action::ToScheduler(message) => {
-                    log_failure(&message);
+                    note_failure(&message, &self.metrics);
                     self.scheduler.as_ref().expect("it was connected").send(message);
                 }
                 Action::ToSlot(slot, message) => self.slot(slot).send(message),
@@ -175,10 +191,11 @@ impl Worker {
     }
 }
 
-fn log_failure(message: &ToScheduler) {
+fn note_failure(message: &ToScheduler, metrics: &Metrics) {
     if let ToScheduler::Report(Report::Ended { attempt, ending }) = message
         && let Ending::Failed(failure) | Ending::Unfit(failure) = ending
     {
+        metrics.failed_attempts.inc();
         let (job, task) = (&attempt.job, attempt.task);
         tracing::warn!(run = %job.run, %job, %task, cause = failure.cause, "an attempt failed");
     }

@@ -12,8 +12,9 @@ pub mod receipts;
 pub(crate) mod release;
 
 use axum::http::StatusCode;
-use axum::http::header::WWW_AUTHENTICATE;
+use axum::http::header::{CONTENT_TYPE, WWW_AUTHENTICATE};
 use axum::response::{IntoResponse, Response};
+use prometheus_client::registry::Registry;
 use rebundle_model::{Problem, ProblemKind};
 
 pub use self::answers::{Answers, Credit, Encoded};
@@ -22,6 +23,8 @@ pub use self::catalogs::Catalogs;
 pub use self::extract::{Json, Path, Query, Revision};
 pub use self::probes::Probes;
 use crate::Ended;
+
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 pub type ApiResult<T> = Result<Json<T>, ApiError>;
 pub type EncodedResult = Result<Encoded, ApiError>;
@@ -60,4 +63,12 @@ impl IntoResponse for ApiError {
             (status == StatusCode::UNAUTHORIZED).then_some([(WWW_AUTHENTICATE, "Bearer")]);
         (status, challenge, Json(self.0)).into_response()
     }
+}
+
+/// The answer to a scrape.
+pub fn open_metrics(registry: &Registry) -> Response {
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, registry)
+        .expect("writing to a string cannot fail");
+    ([(CONTENT_TYPE, OPEN_METRICS)], text).into_response()
 }

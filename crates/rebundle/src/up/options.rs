@@ -1,13 +1,13 @@
 //! The shape of a local cluster: what was asked for now, else last time, else what suits the machine.
 
 use std::ffi::OsString;
-use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use bytesize::ByteSize;
 use clap::value_parser;
 use rebundle_node::Settings;
+use rebundle_node::settings::memory::{memory_limit, slots_within};
 use serde::{Deserialize, Serialize, Serializer};
 
 const DEFAULT_SLOT_MEMORY: ByteSize = ByteSize::mib(512);
@@ -116,9 +116,7 @@ impl Options {
 
     /// One for each core, within half of the memory: the other nodes and the user need the rest.
     fn slots_that_fit(&self) -> u32 {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from) as u64;
-        let by_memory = machine_memory() / 2 / self.slot_memory().as_u64().max(1);
-        cores.min(by_memory).max(1) as u32
+        slots_within(memory_limit().as_u64() / 2, self.slot_memory())
     }
 
     pub fn apply(&self, settings: &mut Settings) {
@@ -132,12 +130,4 @@ impl Options {
         worker.slot_memory = self.slot_memory();
         python.interpreter.clone_from(&self.python);
     }
-}
-
-/// In bytes, and no more than a container allows.
-fn machine_memory() -> u64 {
-    let info = rustix::system::sysinfo();
-    let installed = info.totalram * u64::from(info.mem_unit);
-    let limit = fs::read_to_string("/sys/fs/cgroup/memory.max").ok();
-    limit.and_then(|text| text.trim().parse().ok()).map_or(installed, |limit| installed.min(limit))
 }

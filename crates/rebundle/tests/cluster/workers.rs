@@ -1,5 +1,7 @@
 //! Workers come and go, and their slots die, without loss.
 
+mod kubernetes;
+
 use rebundle_model::api::nodes::Role;
 use rebundle_model::api::runs::RunState;
 use rebundle_model::api::tables::Collected;
@@ -9,7 +11,7 @@ use rebundle_testkit::{Cluster, Signal, eventually, numbers, processes};
 const SLOW_DOUBLE: &str = "select block_number, \
     n * 2 + length(md5(repeat(cast(n + 100 as varchar), 1000000))) - 32 as n from numbers";
 
-fn only_slot_of(worker: u32) -> u32 {
+pub fn only_slot_of(worker: u32) -> u32 {
     eventually("the worker has one slot", || match processes::family(worker)[..] {
         [_, slot] => Ok(slot),
         ref family => Err(family.to_vec()),

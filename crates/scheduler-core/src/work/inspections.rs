@@ -49,6 +49,10 @@ struct Lease {
 }
 
 impl Inspections {
+    pub fn unleased(&self) -> u64 {
+        self.waiting.values().map(|jobs| jobs.len() as u64).sum()
+    }
+
     fn enqueue(&mut self, id: InspectionId) {
         let Job { asked, turn, .. } = &self.jobs[&id];
         self.waiting.entry(asked.asker.clone()).or_default().insert((*turn, id));

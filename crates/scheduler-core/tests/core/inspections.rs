@@ -85,6 +85,7 @@ fn a_user_with_many_questions_holds_up_no_other_user_and_no_run() {
     scene.ask(&run("r"), 20..25);
     scene.ask(&user("bob"), [30]);
     assert_eq!(scene.leased(), [10, 20, 21, 30]);
+    assert_eq!(scene.scheduler.waiting_tasks(scene.now), 7);
 }
 
 #[test]

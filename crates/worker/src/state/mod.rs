@@ -77,6 +77,15 @@ pub enum Action {
     Stop,
 }
 
+/// What a monitor sees.
+#[derive(Clone, Copy, Debug)]
+pub struct Load {
+    pub takes_work: bool,
+    pub slots: usize,
+    pub busy_slots: usize,
+    pub inspections: usize,
+}
+
 /// A leased task with at least one attempt that has not ended.
 #[derive(Debug)]
 struct Held {
@@ -164,6 +173,15 @@ impl WorkerState {
     /// While it is, a slot that ends is not started again.
     pub fn is_draining(&self) -> bool {
         self.draining_for.is_some()
+    }
+
+    pub fn load(&self) -> Load {
+        Load {
+            takes_work: self.connected && !self.is_draining(),
+            slots: self.slots.len(),
+            busy_slots: BTreeSet::from_iter(self.held.values().filter_map(|it| it.slot)).len(),
+            inspections: self.inspecting.len(),
+        }
     }
 
     fn greet(&mut self) {
