@@ -11,6 +11,7 @@ use object_store::ObjectMeta;
 use object_store::multipart::MultipartStore;
 use object_store::path::Path;
 use rebundle_catalog_core::{Answer, Command, Result, Sabotaged, backup_eras, collect};
+use rebundle_iceberg::ExternalCatalogs;
 use rebundle_model::api::tables::Collected;
 use rebundle_model::{UnixMillis, layout};
 use rebundle_node::Settings;
@@ -43,6 +44,7 @@ enum Forgotten {
 
 pub struct Collector {
     shared: Shared,
+    external: ExternalCatalogs,
     retention: Duration,
     http: reqwest::Client,
     one_pass: Mutex<()>,
@@ -54,10 +56,25 @@ impl Collector {
             &settings.store.endpoint,
             rebundle_s3::trusted().as_deref(),
         )?;
-        Ok(Self { shared, retention: settings.catalog.retention, http, one_pass: Mutex::new(()) })
+        let external = ExternalCatalogs::new(shared.warehouse.clone(), settings);
+        Ok(Self {
+            shared,
+            external,
+            retention: settings.catalog.retention,
+            http,
+            one_pass: Mutex::new(()),
+        })
     }
 
+    /// Also keeps the external catalogs current, on which every pass depends.
     pub async fn run(self: Arc<Self>, interval: Duration) -> anyhow::Result<()> {
+        tokio::select! {
+            never = self.external.follow() => never,
+            never = self.pass_every(interval) => never,
+        }
+    }
+
+    async fn pass_every(&self, interval: Duration) -> ! {
         loop {
             tokio::time::sleep(interval).await;
             if let Err(problem) = self.pass(Reach::Due).await {
@@ -77,7 +94,7 @@ impl Collector {
     async fn collect(&self, reach: Reach, collected: &mut Collected) -> Result<()> {
         self.expire(collected).await?;
         self.abandon_imports().await?;
-        self.shared.warehouse.tidy().await?;
+        self.external.tidy().await?;
         let now = rebundle_node::now().wall;
         let sweeps = self.shared.read(move |records| collect::due_sweeps(records, now)).await?;
         let restored_at = self.shared.read(backup_eras::pending).await?;

@@ -174,6 +174,9 @@ impl Driver {
                 }
             }
             Action::Answer(peer, answer) => {
+                if matches!(answer, Ok(Answer::Table(_) | Answer::Restored(_))) {
+                    self.warehouse.changed();
+                }
                 if let Some(caller) = self.callers.remove(&peer) {
                     let _ = caller.send(answer);
                 }

@@ -132,6 +132,10 @@ impl Document {
         }
     }
 
+    pub fn schema(&self) -> &Schema {
+        &self.schemas[self.current_schema_id as usize]
+    }
+
     pub fn derived_from(mut self, state: &State) -> Self {
         let mark = serde_json::to_string(&state.mark()).expect("a mark has a JSON form");
         self.properties.insert(STATE.into(), mark);

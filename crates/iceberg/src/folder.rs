@@ -58,6 +58,7 @@ impl Generation {
 /// A stored `metadata.json`.
 pub struct Stored {
     pub url: String,
+    pub generation: Generation,
     pub document: Document,
 }
 
@@ -137,7 +138,7 @@ impl Folder {
             let path = self.path(&name);
             match rebundle_s3::create(&*self.store, &path, body.clone().into()).await {
                 Ok(Creation::Stored(_)) => {
-                    let stored = Stored { url: self.url(&name), document };
+                    let stored = Stored { url: self.url(&name), generation: next, document };
                     return Ok(self.point_to(next).await?.then_some(stored));
                 }
                 Ok(Creation::Taken) => return Ok(None),
@@ -175,9 +176,16 @@ impl Folder {
         Ok(true)
     }
 
-    /// Deletes what only those generations need that were replaced more than `grace` ago.
-    pub async fn tidy(&self, now: UnixMillis, grace: Duration) -> Result<()> {
+    /// Deletes what only those generations need that were replaced more than `grace` ago, and are
+    /// older than any that an external catalog has `named`.
+    pub async fn tidy(
+        &self,
+        now: UnixMillis,
+        grace: Duration,
+        named: Option<Generation>,
+    ) -> Result<()> {
         let hinted = self.hint().await?.unwrap_or_default();
+        let in_use = named.unwrap_or(hinted).min(hinted);
         let listing = self.store.list(Some(&layout::metadata(self.table).into()));
         let objects: Vec<ObjectMeta> = listing.try_collect().await.map_err(failed)?;
         let name = |object: &ObjectMeta| name_in(object.location.as_ref()).to_owned();
@@ -186,7 +194,7 @@ impl Folder {
         };
         let settled = objects.iter().filter(|object| age(object) >= grace);
         let settled = settled.filter_map(|object| Generation::of_document(&name(object)));
-        let Some(oldest_kept) = settled.filter(|it| *it <= hinted).max() else { return Ok(()) };
+        let Some(oldest_kept) = settled.filter(|it| *it <= in_use).max() else { return Ok(()) };
         let older = |generation_of: fn(&str) -> Option<Generation>| -> Vec<String> {
             let names = objects.iter().map(name);
             names.filter(|name| generation_of(name).is_some_and(|it| it < oldest_kept)).collect()
@@ -224,7 +232,7 @@ impl Folder {
         let name = generation.document_name();
         let document = self.get(&name).await?;
         let document = document.and_then(|bytes| Document::parse(&bytes));
-        Ok(document.map(|document| Stored { url: self.url(&name), document }))
+        Ok(document.map(|document| Stored { url: self.url(&name), generation, document }))
     }
 
     async fn hint(&self) -> Result<Option<Generation>> {

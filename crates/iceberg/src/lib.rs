@@ -7,6 +7,7 @@
 mod document;
 mod entry;
 mod error;
+mod external;
 mod folder;
 mod history;
 mod manifests;
@@ -21,6 +22,7 @@ use rebundle_catalog_core::{Records, Result};
 use rebundle_model::Problem;
 use rebundle_node::State;
 
+pub use crate::external::ExternalCatalogs;
 pub use crate::rest::routes;
 pub use crate::standby::standby_routes;
 pub use crate::warehouse::Warehouse;

@@ -1,6 +1,6 @@
 //! Brings tables' metadata up to date: for a load, after a run, and before files are collected.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -50,6 +50,7 @@ struct Inner {
     /// Tables whose finished runs may not be in their metadata yet.
     due: Mutex<BTreeSet<TableId>>,
     became_due: Notify,
+    changed: Notify,
 }
 
 impl Warehouse {
@@ -69,6 +70,7 @@ impl Warehouse {
             files: Semaphore::new(FILES_AT_ONCE as usize),
             due: Mutex::default(),
             became_due: Notify::new(),
+            changed: Notify::new(),
         }))
     }
 
@@ -76,6 +78,16 @@ impl Warehouse {
     pub fn run_finished(&self, table: TableId) {
         self.0.due.lock().insert(table);
         self.0.became_due.notify_one();
+        self.changed();
+    }
+
+    /// Has the external catalogs brought up to date soon.
+    pub fn changed(&self) {
+        self.0.changed.notify_one();
+    }
+
+    pub(crate) async fn next_change(&self) {
+        self.0.changed.notified().await;
     }
 
     /// Writes the metadata of each table that a run finishes. Returns only when the term is over.
@@ -107,12 +119,14 @@ impl Warehouse {
         failures.pop().map_or(Ok(()), |(_, problem)| Err(problem))
     }
 
-    /// Unlists expired snapshots and deletes old metadata. Call it between expiry and the sweep.
-    pub async fn tidy(&self) -> Result<()> {
+    /// Unlists expired snapshots and deletes old metadata, but for what external catalogs have `named`.
+    pub(crate) async fn tidy(&self, named: &BTreeMap<TableId, Generation>) -> Result<()> {
         let moment = &self.moment().await?;
         let tidy = |table| async move {
             self.catch_up(moment, table).await?;
-            self.folder(table).tidy(rebundle_node::now().wall, self.0.grace).await
+            self.folder(table)
+                .tidy(rebundle_node::now().wall, self.0.grace, named.get(&table).copied())
+                .await
         };
         // One table's trouble must not keep the store from being collected.
         for (table, problem) in for_each(targets(moment).await?, tidy).await {
@@ -150,7 +164,9 @@ impl Warehouse {
         // A table has none until its first run finishes, or someone reads it.
         let was_due =
             generation > Generation::default() || !history.is_told_by(None, Need::FinishedRuns);
-        self.write(history, Need::EveryCommit, Reuse::Nothing).await.map(|_| was_due)
+        self.write(history, Need::EveryCommit, Reuse::Nothing).await?;
+        self.changed();
+        Ok(was_due)
     }
 
     async fn turn(&self, table: TableId) -> tokio::sync::MutexGuard<'_, ()> {
@@ -167,7 +183,7 @@ impl Warehouse {
         stored.ok_or_else(|| Problem::not_found("the table has just been dropped"))
     }
 
-    async fn catch_up(&self, moment: &Moment, table: TableId) -> Result<Option<Stored>> {
+    pub(crate) async fn catch_up(&self, moment: &Moment, table: TableId) -> Result<Option<Stored>> {
         match history_of(moment, table).await? {
             Some(history) => self.update(history, Need::FinishedRuns).await,
             None => Ok(None),

@@ -3,6 +3,7 @@
 //! Settings that load are usable: an unknown key or an impossible value is refused by name.
 //! No flag takes a secret, and no message or `Debug` output shows one.
 
+mod external;
 mod halt;
 pub mod host;
 mod layers;
@@ -24,6 +25,7 @@ use rebundle_model::slot_link::SAMPLE_TIME;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
+pub use self::external::{GlueCatalog, RestCatalog};
 pub use self::halt::Halt;
 pub use self::layers::Layers;
 pub use self::spelling::check_environment;
@@ -171,6 +173,8 @@ pub struct Catalog {
     pub gc_interval: Duration,
     /// Obeys `rebundle faults`.
     pub testing: bool,
+    pub glue: Option<GlueCatalog>,
+    pub rest: Option<RestCatalog>,
 }
 
 impl Default for Catalog {
@@ -179,6 +183,8 @@ impl Default for Catalog {
             retention: Duration::from_hours(7 * 24),
             gc_interval: Duration::from_mins(10),
             testing: false,
+            glue: None,
+            rest: None,
         }
     }
 }

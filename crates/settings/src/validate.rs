@@ -15,7 +15,7 @@ const MAX_SLOTS: u32 = 4096;
 const MIN_SLOT_SCRATCH: ByteSize = ByteSize::mib(16);
 const MIN_SLOT_MEMORY: ByteSize = ByteSize::mib(128);
 
-fn require(holds: bool, key: &str, must: &str, hint: &str) -> Result<(), Halt> {
+pub(crate) fn require(holds: bool, key: &str, must: &str, hint: &str) -> Result<(), Halt> {
     if holds { Ok(()) } else { Err(Halt::new(format!("the setting `{key}` must {must}"), hint)) }
 }
 
@@ -24,6 +24,7 @@ impl Settings {
         self.validate_limits()?;
         self.validate_network()?;
         self.validate_stores()?;
+        self.validate_external_catalogs()?;
         // A bare word that is no level would be taken for a module, and silence all the others.
         let is_directive = |part: &str| match part.contains('=') {
             true => part.parse::<Targets>().is_ok(),

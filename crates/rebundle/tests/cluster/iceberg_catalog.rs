@@ -1,5 +1,7 @@
 //! The REST catalog's answers, and the life of a table's metadata files.
 
+mod external;
+
 use rebundle_model::api::nodes::Role;
 use rebundle_model::api::tables::TableDetail;
 use rebundle_model::connection::{Connection, StoreAccess};
