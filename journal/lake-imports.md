@@ -17,7 +17,7 @@ Only the last was built. A file is listed with a `Projection`. The reader rebuil
 a column's path: after two columns swap names, a mere lookup table would skip row groups by the other column's bounds.
 
 A key and an ETag then no longer say which rows a file gives. Staleness marks, block hashes, the index of hash keys and the kinds of text columns all
-went by those, and now use `SourceFile::version`.
+went by those, and now use `SourceFile::version`. Before the marks did, a refresh after such a swap computed 0 bundles and kept the old values.
 
 ## Libraries
 
@@ -29,6 +29,5 @@ checkpoint's rows, written as JSON, are a commit's lines. Reader features are on
 
 Each table is compared, row by row, with what its own writer reads: pyiceberg 0.12, ClickHouse 26.12 or deltalake 1.8. deltalake rewrites a file even
 when deletion vectors are enabled, and cannot rename a column, so the test writes those commits itself and has deltalake read them.
-
-No test has a checkpoint of several parts, Delta's mapping by ID, or an Iceberg value that only the metadata has. Equality deletes, Iceberg's deletion
-vectors and Delta's second checkpoint format are refused, since none of these writers made any to compare with.
+The same goes for checkpoints in parts or with sidecars. Equality deletes and Iceberg's deletion vectors are refused, since none of these writers made any
+to compare with.

@@ -169,13 +169,20 @@ pub struct Projection {
     /// From a name in the file to another in the table, or to none if the table has dropped it.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub names: BTreeMap<String, Option<String>>,
+    /// From the ID of a struct's field in the file to another name in the table.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub nested: BTreeMap<String, String>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub constants: Vec<Constant>,
 }
 
 impl Projection {
     pub fn is_empty(&self) -> bool {
-        self.names.is_empty() && self.constants.is_empty()
+        !self.renames() && self.constants.is_empty()
+    }
+
+    pub fn renames(&self) -> bool {
+        !self.names.is_empty() || !self.nested.is_empty()
     }
 }
 

@@ -114,9 +114,10 @@ impl Footer {
     pub fn project(mut self, key: &str, projection: Option<&Projection>) -> Result<Self, Error> {
         let Some(projection) = projection else { return Ok(self) };
         guarded(key, || {
-            if !projection.names.is_empty() {
+            if projection.renames() {
                 self.metadata = Arc::new(projection::rename(&self.metadata, projection)?);
-                self.stored = projection::rename_fields(&self.stored, projection);
+                let layout = self.metadata.file_metadata().schema_descr();
+                self.stored = Arc::new(parquet_to_arrow_schema(layout, None)?);
             }
             self.constants = projection::constants(projection)?;
             self.schema = projection::visible(&self.stored, &self.constants);

@@ -53,7 +53,6 @@ use self::group::GroupReader;
 use self::object::Counts;
 use self::plan::{Planned, Planner};
 pub use self::predicate::{ColumnPredicate, Keep, is_true};
-pub use self::projection::project;
 use self::selection::extent;
 use crate::{Error, Io};
 

@@ -16,7 +16,7 @@ use parquet::schema::types::{ColumnDescPtr, SchemaDescriptor, Type, TypePtr};
 use rebundle_model::schema::{Column, ColumnType};
 use rebundle_model::table::{Constant, Projection};
 
-use crate::target_schema;
+use crate::{Footer, target_schema};
 
 /// Starts the name of a column that the table has dropped. Its chunks keep their places, by which
 /// their checksums are found.
@@ -25,13 +25,18 @@ const DROPPED: char = '\0';
 /// Each has one row.
 pub(super) type Constants = Vec<(String, ArrayRef)>;
 
-/// A batch of all of a file's own columns, as its table has them.
-pub fn project(batch: &RecordBatch, projection: &Projection) -> Result<RecordBatch, ArrowError> {
-    let (stored, constants) = (rename_fields(&batch.schema(), projection), constants(projection)?);
-    let kept = stored.fields().iter().zip(batch.columns()).filter(|(field, _)| is_kept(field));
-    let repeated = constants.iter().map(|(_, value)| repeat(value, batch.num_rows()));
-    let columns = kept.map(|(_, column)| column.clone()).chain(repeated);
-    RecordBatch::try_new(visible(&stored, &constants), columns.collect())
+impl Footer {
+    /// From a batch that a stock reader gave for [`Self::metadata`], to one of [`Self::schema`].
+    pub fn complete(&self, batch: &RecordBatch) -> Result<RecordBatch, ArrowError> {
+        let column = |field: &FieldRef| match self.constant(field.name()) {
+            Some(value) => repeat(value, batch.num_rows()),
+            None => batch[field.name().as_str()].clone(),
+        };
+        RecordBatch::try_new(
+            self.schema().clone(),
+            self.schema().fields().iter().map(column).collect(),
+        )
+    }
 }
 
 pub(super) fn repeat(value: &ArrayRef, rows: usize) -> ArrayRef {
@@ -60,12 +65,8 @@ pub(super) fn constants(projection: &Projection) -> Result<Constants, ArrowError
 
 pub(super) fn visible(stored: &Schema, constants: &Constants) -> SchemaRef {
     let added = constants.iter().map(|(name, it)| Field::new(name, it.data_type().clone(), true));
-    let kept = stored.fields().iter().filter(|it| is_kept(it)).cloned();
+    let kept = stored.fields().iter().filter(|it| !it.name().starts_with(DROPPED)).cloned();
     Arc::new(Schema::new(kept.chain(added.map(Arc::new)).collect::<Fields>()))
-}
-
-fn is_kept(field: &Field) -> bool {
-    !field.name().starts_with(DROPPED)
 }
 
 fn name_in(projection: &Projection, stored: &str) -> String {
@@ -76,14 +77,12 @@ fn name_in(projection: &Projection, stored: &str) -> String {
     }
 }
 
-pub(super) fn rename_fields(schema: &Schema, projection: &Projection) -> SchemaRef {
-    let rename = |it: &FieldRef| it.as_ref().clone().with_name(name_in(projection, it.name()));
-    Arc::new(Schema::new(schema.fields().iter().map(rename).collect::<Fields>()))
-}
-
 pub(super) fn rename(old: &ParquetMetaData, projection: &Projection) -> Result<ParquetMetaData> {
     let (file, root) = (old.file_metadata(), old.file_metadata().schema());
-    let fields = root.get_fields().iter().map(|it| with_name(it, &name_in(projection, it.name())));
+    let fields = root
+        .get_fields()
+        .iter()
+        .map(|it| with_name(it, &name_in(projection, it.name()), projection));
     let root = Type::group_type_builder(root.name()).with_fields(fields.collect::<Result<_>>()?);
     let layout = Arc::new(SchemaDescriptor::new(Arc::new(root.build()?)));
     let group = |old: &RowGroupMetaData| {
@@ -100,7 +99,12 @@ pub(super) fn rename(old: &ParquetMetaData, projection: &Projection) -> Result<P
     Ok(ParquetMetaData::new(file, groups))
 }
 
-fn with_name(old: &Type, name: &str) -> Result<TypePtr> {
+fn with_name(old: &Type, name: &str, projection: &Projection) -> Result<TypePtr> {
+    let inner = |field: &TypePtr| {
+        let id = Some(field.get_basic_info()).filter(|it| it.has_id()).map(|it| it.id());
+        let name = id.and_then(|id| projection.nested.get(&id.to_string()));
+        with_name(field, name.map_or(field.name(), String::as_str), projection)
+    };
     let info = old.get_basic_info();
     let (converted, logical) = (info.converted_type(), info.logical_type_ref().cloned());
     let renamed = match old {
@@ -118,7 +122,7 @@ fn with_name(old: &Type, name: &str) -> Result<TypePtr> {
             .with_repetition(info.repetition())
             .with_converted_type(converted)
             .with_logical_type(logical)
-            .with_fields(fields.clone())
+            .with_fields(fields.iter().map(inner).collect::<Result<_>>()?)
             .build(),
     };
     renamed.map(Arc::new)

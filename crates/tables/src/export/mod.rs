@@ -20,9 +20,9 @@ use rebundle_sources::checksums;
 use serde::Serialize;
 
 use self::staging::Staging;
-use self::widen::{apply, widen};
+use self::widen::{project, widen};
 use crate::steps::{Progress, for_each_file};
-use crate::stores::{Content, inputs};
+use crate::stores::{Content, footer, inputs};
 
 /// How many versions to try, when each is replaced and collected while it is being copied.
 const VERSIONS_TO_TRY: usize = 5;
@@ -113,13 +113,16 @@ async fn copy_version(
         };
         let name = format!("{blocks}part{place:06}.parquet");
         let (files, schema) = (staging.files(), schema.clone());
-        let projection = input.file.origin.projection.clone().filter(|it| !it.is_empty());
         async move {
+            let projected = match &input.file.origin.projection {
+                Some(it) if !it.is_empty() => Some(footer(&input).await?),
+                Some(_) | None => None,
+            };
             let file = files.make(&name, |path| File::create(path))?;
             copy(input, record, file.with_context(|| format!("cannot create {name}"))?).await?;
-            let reshape = move |path: &Path| match (&schema, &projection) {
+            let reshape = move |path: &Path| match (&schema, &projected) {
                 (Some(schema), _) => widen(path, schema),
-                (None, Some(projection)) => apply(path, projection),
+                (None, Some(footer)) => project(path, footer),
                 (None, None) => Ok(()),
             };
             let widened = move || files.make(&name, reshape)?.map(|()| name);

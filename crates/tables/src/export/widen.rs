@@ -10,10 +10,11 @@ use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::SchemaRef;
 use arrow::error::ArrowError;
 use datafusion::parquet::arrow::ArrowWriter;
-use datafusion::parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+use datafusion::parquet::arrow::arrow_reader::{
+    ArrowReaderMetadata, ParquetRecordBatchReaderBuilder,
+};
 use datafusion::parquet::arrow::arrow_writer::ArrowWriterOptions;
-use rebundle_columnar::project;
-use rebundle_model::table::Projection;
+use rebundle_columnar::Footer;
 
 use crate::query::parquet_properties;
 
@@ -24,7 +25,7 @@ pub fn widen(path: &Path, schema: &SchemaRef) -> anyhow::Result<()> {
         return Ok(());
     }
     let exact = CastOptions { safe: false, ..CastOptions::default() };
-    rewrite(path, schema, |batch| {
+    rewrite(path, reader, schema, |batch| {
         let columns =
             schema.fields().iter().map(|field| match batch.column_by_name(field.name()) {
                 Some(column) => cast_with_options(column, field.data_type(), &exact),
@@ -35,14 +36,16 @@ pub fn widen(path: &Path, schema: &SchemaRef) -> anyhow::Result<()> {
 }
 
 /// For a file of an Iceberg or Delta snapshot.
-pub fn apply(path: &Path, projection: &Projection) -> anyhow::Result<()> {
-    let stored = ParquetRecordBatchReaderBuilder::try_new(File::open(path)?)?.schema().clone();
-    let schema = project(&RecordBatch::new_empty(stored), projection)?.schema();
-    rewrite(path, &schema, |batch| project(batch, projection))
+pub fn project(path: &Path, footer: &Footer) -> anyhow::Result<()> {
+    let renamed =
+        ArrowReaderMetadata::try_new(footer.metadata().clone().into(), Default::default())?;
+    let reader = ParquetRecordBatchReaderBuilder::new_with_metadata(File::open(path)?, renamed);
+    rewrite(path, reader, footer.schema(), |batch| footer.complete(batch))
 }
 
 fn rewrite(
     path: &Path,
+    reader: ParquetRecordBatchReaderBuilder<File>,
     schema: &SchemaRef,
     change: impl Fn(&RecordBatch) -> Result<RecordBatch, ArrowError>,
 ) -> anyhow::Result<()> {
@@ -53,7 +56,7 @@ fn rewrite(
         .with_skip_arrow_metadata(true);
     let mut writer =
         ArrowWriter::try_new_with_options(File::create(&wider)?, schema.clone(), options)?;
-    for batch in ParquetRecordBatchReaderBuilder::try_new(File::open(path)?)?.build()? {
+    for batch in reader.build()? {
         writer.write(&change(&batch?)?)?;
     }
     writer.close()?;

@@ -9,7 +9,10 @@ use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 use parquet::arrow::ArrowWriter;
-use parquet::arrow::arrow_reader::{ParquetRecordBatchReaderBuilder, RowSelection};
+use parquet::arrow::arrow_reader::{
+    ArrowReaderOptions, ParquetRecordBatchReaderBuilder, RowSelection,
+};
+use rebundle_model::table::Projection;
 use rebundle_sources::draft::Found;
 
 use crate::query::parquet_properties;
@@ -19,12 +22,15 @@ use crate::stores::Content;
 pub async fn copy_rows(
     store: &dyn ObjectStore,
     (key, etag): (&str, Option<&str>),
+    projection: Option<Box<Projection>>,
     kept: BooleanArray,
     folder: &std::path::Path,
 ) -> anyhow::Result<Found> {
     let mut whole = tempfile::tempfile_in(folder)?;
     Content::read(store, key, etag, |it| whole.write_all(it)).await?;
-    let reader = ParquetRecordBatchReaderBuilder::try_new(whole)?;
+    // An Arrow schema in the file may lack the field IDs by which a projection goes.
+    let with_ids = ArrowReaderOptions::new().with_skip_arrow_metadata(projection.is_some());
+    let reader = ParquetRecordBatchReaderBuilder::try_new_with_options(whole, with_ids)?;
     // What its bytes mean depends on who wrote them.
     let writer = reader.metadata().file_metadata().created_by().unwrap_or_default();
     let options = parquet_properties().into_builder().set_created_by(writer.into());
@@ -37,5 +43,5 @@ pub async fn copy_rows(
     writer.close()?;
     let store = Arc::new(LocalFileSystem::new());
     let meta = store.head(&Path::from_filesystem_path(path)?).await?;
-    Ok(Found { name: String::new(), bucket: None, store, meta, projection: None })
+    Ok(Found { name: String::new(), bucket: None, store, meta, projection })
 }

@@ -140,14 +140,19 @@ impl Cut {
             Ok(())
         };
         blocks::scan(file.input.clone(), column, &source.block_column, None, choose).await?;
-        let copy =
-            copy_rows(store, (&listed.key, Some(&listed.etag)), kept.into(), self.folder.path())
-                .await?;
+        let copy = copy_rows(
+            store,
+            (&listed.key, Some(&listed.etag)),
+            listed.origin.projection.clone(),
+            kept.into(),
+            self.folder.path(),
+        )
+        .await?;
         let name = match names::parse(&file.name).filter(|it| it.blocks.overlaps(wanted)) {
             Some(named) => named.within(wanted, &file.name),
             None => file.name.clone(),
         };
-        Ok(Found { name, projection: listed.origin.projection.clone(), ..copy })
+        Ok(Found { name, ..copy })
     }
 }
 

@@ -35,6 +35,10 @@ def rows(start, end):
     )
 
 
+def with_calls():
+    return rows(0, 1000).append_column("calls", [[[{"gas": n, "depth": 1}] for n in range(2000)]])
+
+
 def catalog():
     from pyiceberg.catalog.sql import SqlCatalog
 
@@ -92,30 +96,49 @@ def iceberg_of_added_files():
 
 
 def iceberg_nested():
-    data = pa.table({"block_number": [1], "calls": [[{"gas": 1}]]})
-    table = catalog().create_table("raw.nested", data.schema)
-    table.append(data)
+    table = catalog().create_table("raw.nested", with_calls().schema)
+    table.append(with_calls())
     table.update_schema().rename_column("calls.element.gas", "fee").commit()
     return scanned(table)
 
 
-def iceberg_equality_deletes():
+def iceberg_nested_and_dropped():
+    table = catalog().load_table("raw.nested")
+    table.update_schema().delete_column("calls.element.fee").commit()
+    return scanned(table)
+
+
+def list_file(table, data, content, *partition):
+    """pyiceberg writes no such files by itself."""
     from pyiceberg.manifest import DataFile, DataFileContent, FileFormat
     from pyiceberg.typedef import Record
 
+    path = Path(f"{root}/{content}.parquet")
+    pq.write_table(data, path)
+    file = DataFile.from_args(
+        content=DataFileContent[content],
+        file_path=str(path),
+        file_format=FileFormat.PARQUET,
+        partition=Record(*partition),
+        record_count=len(data),
+        file_size_in_bytes=path.stat().st_size,
+    )
+    file.spec_id = table.spec().spec_id
+    with table.transaction() as change, change.update_snapshot().fast_append() as snapshot:
+        snapshot.append_data_file(file)
+
+
+def iceberg_from_hive():
+    table = catalog().load_table("raw.added")
+    table.update_spec().add_identity("pool").commit()
+    list_file(table, rows(1000, 2000).drop_columns("pool"), "DATA", "0xab")
+    return scanned(table)
+
+
+def iceberg_equality_deletes():
     table = catalog().create_table("raw.equal", rows(0, 2).schema)
     table.append(rows(0, 10))
-    deletes = DataFile.from_args(
-        content=DataFileContent.EQUALITY_DELETES,
-        file_path=f"{root}/deletes.parquet",
-        file_format=FileFormat.PARQUET,
-        partition=Record(),
-        record_count=1,
-        file_size_in_bytes=1,
-    )
-    deletes.spec_id = 0
-    with table.transaction() as change, change.update_snapshot().fast_append() as snapshot:
-        snapshot.append_data_file(deletes)
+    list_file(table, rows(0, 2), "EQUALITY_DELETES")
     return table.metadata_location, pa.table({})
 
 
@@ -184,14 +207,55 @@ def delta_with_fewer_rows():
     return delta_rows()
 
 
-def delta_renamed():
+def delta_renamed(mode="name"):
     from deltalake import write_deltalake
 
-    mapped = {"delta.columnMapping.mode": "name"}
-    write_deltalake(root, rows(0, 1000), partition_by=["pool"], configuration=mapped)
+    mapped = {"delta.columnMapping.mode": mode}
+    write_deltalake(root, with_calls(), partition_by=["pool"], configuration=mapped)
     metadata = logged(0, "metaData")
     metadata["schemaString"] = metadata["schemaString"].replace('"m"', '"minus"')
     commit(1, {"metaData": metadata})
+    return delta_rows()
+
+
+def delta_renamed_by_id():
+    return delta_renamed("id")
+
+
+def taken_checkpoint(table):
+    """Makes a checkpoint, and takes it and all earlier commits out of the log."""
+    table.create_checkpoint()
+    path = log(table.version()).with_suffix(".checkpoint.parquet")
+    actions = pq.read_table(path)
+    for other in set(path.parent.iterdir()) - {log(table.version())}:
+        other.unlink()
+    return path.with_suffix(""), actions
+
+
+def delta_checkpoint_in_parts():
+    from deltalake import DeltaTable
+
+    delta()
+    stem, actions = taken_checkpoint(DeltaTable(root))
+    for part, count, some in [(1, 2, actions[:5]), (2, 2, actions[5:]), (1, 3, actions[:1])]:
+        pq.write_table(some, f"{stem}.{part:010}.{count:010}.parquet")
+    return delta_rows()
+
+
+def delta_checkpoint_with_a_sidecar():
+    from deltalake import DeltaTable, TableFeatures
+
+    delta()
+    table = DeltaTable(root)
+    table.alter.add_feature(TableFeatures.V2Checkpoint, allow_protocol_versions_increase=True)
+    stem, actions = taken_checkpoint(table)
+    path = stem.parent / "_sidecars" / f"{uuid.uuid4()}.parquet"
+    path.parent.mkdir()
+    pq.write_table(actions.select(["add", "remove"]), path)
+    sidecar = {"path": path.name, "sizeInBytes": path.stat().st_size, "modificationTime": 0}
+    rest = [it for it in actions.to_pylist() if not (it["add"] or it["remove"])]
+    rest = pa.Table.from_pylist([*rest, {"sidecar": sidecar}], actions.schema)
+    pq.write_table(rest, f"{stem}.{uuid.uuid4()}.parquet")
     return delta_rows()
 
 

@@ -90,16 +90,26 @@ fn rows_that_clickhouse_deleted_or_updated_are_left_out() {
 }
 
 #[test]
-fn files_without_field_ids_go_by_the_name_mapping_and_other_features_are_refused_by_name() {
+fn files_without_field_ids_or_partition_columns_get_them_from_icebergs_metadata() {
     let cluster = start();
-    let (location, rows) = write(&cluster, "iceberg_of_added_files", "lake");
+    write(&cluster, "iceberg_of_added_files", "lake");
+    let (location, rows) = write(&cluster, "iceberg_from_hive", "lake");
     cluster.ok(&format!("import t {location}"));
     assert_holds(&cluster, "t", &rows);
     fs::remove_file(cluster.path("lake/plain.parquet")).unwrap();
     cluster.run(&format!("import t {location}")).exits(2).says("plain.parquet is missing");
-    for (scene, feature) in
-        [("iceberg_nested", "`gas` of `calls`"), ("iceberg_equality_deletes", "equality deletes")]
-    {
+}
+
+#[test]
+fn a_nested_field_is_renamed_and_what_cannot_be_applied_is_refused_by_name() {
+    let cluster = start();
+    let (location, rows) = write(&cluster, "iceberg_nested", "lake");
+    cluster.ok(&format!("import t {location}"));
+    assert_holds(&cluster, "t", &rows);
+    for (scene, feature) in [
+        ("iceberg_nested_and_dropped", "`gas` of `calls`"),
+        ("iceberg_equality_deletes", "equality deletes"),
+    ] {
         let (location, _) = write(&cluster, scene, "lake");
         cluster.run(&format!("import refused {location}")).exits(2).says(feature);
     }
@@ -144,11 +154,24 @@ fn a_delta_tables_column_mapping_is_applied_and_a_log_that_is_not_understood_is_
 }
 
 #[test]
+fn deltas_other_kinds_of_checkpoint_and_column_mapping_give_the_same_rows() {
+    let cluster = start();
+    for scene in
+        ["delta_checkpoint_in_parts", "delta_checkpoint_with_a_sidecar", "delta_renamed_by_id"]
+    {
+        let (location, rows) = write(&cluster, scene, scene);
+        cluster.ok(&format!("import {scene} {location}"));
+        assert_holds(&cluster, scene, &rows);
+    }
+}
+
+#[test]
 fn rows_in_a_deletion_vector_are_left_out() {
     let cluster = start();
     let (_, rows) = write(&cluster, "delta_deletion_vectors", "lake");
     upload_folder(&cluster, "lake");
-    let first: TableSummary = cluster.json("import t s3://rebundle/lake");
+    cluster.ok("user add ann --write t");
+    let first: TableSummary = cluster.json("import t s3://rebundle/lake --cluster ann.json");
     assert_eq!((first.rows, cluster.objects("uploads/default/t").len()), (5994, 2));
     assert_eq!(first, cluster.json("import t s3://rebundle/lake"));
     assert_holds(&cluster, "t", &rows);

@@ -33,7 +33,7 @@ pub fn project(
     for field in schema.fields() {
         let column = column_of(field, columns);
         if let Some(column) = column {
-            check_nested(file, field, column)?;
+            name_nested(file, field, column, &mut projection)?;
             fills.retain(|it| it.column != column.name);
             is_related = true;
         }
@@ -61,17 +61,24 @@ fn column_of<'a>(field: &Field, columns: &'a [TableColumn]) -> Option<&'a TableC
     })
 }
 
-fn check_nested(file: &str, field: &Field, column: &TableColumn) -> Result<(), Problem> {
+fn name_nested(
+    file: &str,
+    field: &Field,
+    column: &TableColumn,
+    projection: &mut Projection,
+) -> Result<(), Problem> {
     for inner in struct_fields(field.data_type()) {
-        match column_of(inner, &column.fields).filter(|it| it.name == *inner.name()) {
-            Some(column) => check_nested(file, inner, column)?,
-            None => {
-                let (inner, outer) = (inner.name(), &column.name);
-                return Err(unsupported(format!(
-                    "a renamed or dropped nested field (`{inner}` of `{outer}`, in {file})"
-                )));
-            }
+        let refusal = |what| {
+            unsupported(format!("{what} (`{}` of `{}`, in {file})", inner.name(), column.name))
+        };
+        let own =
+            column_of(inner, &column.fields).ok_or_else(|| refusal("a dropped nested field"))?;
+        if own.name != *inner.name() {
+            let id = inner.metadata().get(PARQUET_FIELD_ID_META_KEY);
+            let id = id.ok_or_else(|| refusal("a renamed nested field without an ID"))?;
+            projection.nested.insert(id.clone(), own.name.clone());
         }
+        name_nested(file, inner, own, projection)?;
     }
     Ok(())
 }

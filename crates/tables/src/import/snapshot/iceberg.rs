@@ -48,6 +48,13 @@ pub async fn read(stores: &mut Stores<'_>, document: &Object) -> anyhow::Result<
             serde_json::from_str(text).map_err(|it| unreadable(document, it))?;
         mapping.fields().iter().for_each(|it| add_names(it, &mut names));
     }
+    let mut nested = schema
+        .field_id_to_fields()
+        .values()
+        .filter(|it| schema.as_struct().field_by_id(it.id).is_none());
+    if let Some(field) = nested.find(|it| it.initial_default.is_some()) {
+        return Err(unsupported(format!("a default for the nested field `{}`", field.name)).into());
+    }
     let columns = schema.as_struct().fields().iter().map(|it| column(it, &names)).collect();
     let Some(snapshot) = metadata.current_snapshot() else {
         return Ok(Snapshot { columns, files: Vec::new() });

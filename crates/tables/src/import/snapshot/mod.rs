@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 use arrow::array::BooleanArray;
 use arrow::buffer::BooleanBuffer;
+use parquet::arrow::parquet_to_arrow_schema;
 use rebundle_columnar::Footer;
 use rebundle_model::Problem;
 use rebundle_sources::draft::Found;
@@ -103,14 +104,15 @@ impl LiveFile {
         } else if self.deleted.len() == footer.rows() {
             return Ok(None);
         }
-        let projection =
-            Some(columns::project(&name, footer.schema(), columns, self.fills)?.into());
+        let schema =
+            parquet_to_arrow_schema(footer.metadata().file_metadata().schema_descr(), None)?;
+        let projection = Some(columns::project(&name, &schema, columns, self.fills)?.into());
         if self.deleted.is_empty() {
             return Ok(Some(Found { name, bucket, store, meta, projection }));
         }
         let is_live = |row: usize| !self.deleted.contains(row as u64);
         let kept = BooleanArray::from(BooleanBuffer::collect_bool(footer.rows() as usize, is_live));
-        Ok(Some(Found { name, projection, ..copy_rows(&store, (key, etag), kept, scratch).await? }))
+        Ok(Some(Found { name, ..copy_rows(&store, (key, etag), projection, kept, scratch).await? }))
     }
 }
 

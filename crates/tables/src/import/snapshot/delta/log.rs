@@ -9,20 +9,26 @@ use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use rebundle_model::Problem;
 
-use super::{Action, Object, unreadable, unsupported};
+use super::{Action, Object, unreadable};
 use crate::steps::concurrently;
 use crate::stores::store_problem;
 
 /// A checkpoint's removes only record what `VACUUM` may delete.
-const CHECKPOINT_COLUMNS: [&str; 6] =
-    ["protocol", "metaData", "add.path", "add.size", "add.partitionValues", "add.deletionVector"];
+const CHECKPOINT_COLUMNS: [&str; 7] = [
+    "protocol",
+    "metaData",
+    "sidecar.path",
+    "add.path",
+    "add.size",
+    "add.partitionValues",
+    "add.deletionVector",
+];
 
 pub struct Log {
     folder: Object,
     commits: BTreeMap<u64, Object>,
     /// By version and number of parts.
     checkpoints: BTreeMap<(u64, usize), Vec<Object>>,
-    has_v2_checkpoint: bool,
 }
 
 impl Log {
@@ -42,7 +48,7 @@ impl Log {
             Err(_) => return Ok(None),
         };
         let (commits, checkpoints) = Default::default();
-        let mut log = Self { folder, commits, checkpoints, has_v2_checkpoint: false };
+        let mut log = Self { folder, commits, checkpoints };
         for path in listed.into_iter().map(|it| it.location) {
             let name = &path.as_ref()[log.folder.path.as_ref().len()..].trim_start_matches('/');
             let parts: Vec<_> = name.split('.').collect();
@@ -52,13 +58,12 @@ impl Log {
             let object = Object { path: path.clone(), ..root.clone() };
             match parts[1..] {
                 ["json"] => drop(log.commits.insert(version, object)),
-                ["checkpoint", "parquet"] => {
+                ["checkpoint", "parquet"] | ["checkpoint", _, "json" | "parquet"] => {
                     drop(log.checkpoints.insert((version, 1), vec![object]))
                 }
                 ["checkpoint", _, count, "parquet"] if let Ok(count) = count.parse() => {
                     log.checkpoints.entry((version, count)).or_default().push(object);
                 }
-                ["checkpoint", _, "json" | "parquet"] => log.has_v2_checkpoint = true,
                 _ => {}
             }
         }
@@ -67,26 +72,29 @@ impl Log {
 
     /// The actions of each file, oldest first.
     pub(super) async fn replay(mut self) -> anyhow::Result<Vec<Vec<Action>>> {
-        if self.has_v2_checkpoint {
-            return Err(unsupported("Delta's feature `v2Checkpoint`").into());
-        }
         let versions = self.commits.keys().chain(self.checkpoints.keys().map(|(it, _)| it));
         let newest = *versions.max().expect("a log has a file");
         // A writer may have died between a checkpoint's parts.
         let whole = self.checkpoints.into_iter().rfind(|((_, count), parts)| parts.len() == *count);
-        let (first, mut files) = whole
+        let (first, parts) = whole
             .map_or((0, Vec::new()), |((version, _), parts)| (version.saturating_add(1), parts));
+        let mut actions = concurrently(parts, || (), read).await?;
+        let sidecars =
+            actions.iter().flatten().filter_map(|it| it.sidecar.as_ref()?.path.rsplit('/').next());
+        let sidecars = sidecars.map(|name| self.folder.below(&format!("_sidecars/{name}")));
+        let mut files = sidecars.collect::<Result<Vec<_>, _>>()?;
         for version in first..=newest {
             let lacking =
                 || unreadable(&self.folder, format!("it lacks the commit of version {version}"));
             files.push(self.commits.remove(&version).ok_or_else(lacking)?);
         }
-        let read = |file: Object| async move {
-            file.parse(if file.path.extension() == Some("json") { commit } else { checkpoint })
-                .await
-        };
-        concurrently(files, || (), read).await
+        actions.extend(concurrently(files, || (), read).await?);
+        Ok(actions)
     }
+}
+
+async fn read(file: Object) -> anyhow::Result<Vec<Action>> {
+    file.parse(if file.path.extension() == Some("json") { commit } else { checkpoint }).await
 }
 
 fn commit(bytes: Bytes) -> anyhow::Result<Vec<Action>> {

@@ -18,10 +18,11 @@ use super::{LiveFile, Snapshot, check_count, unreadable, unsupported};
 use crate::steps::concurrently;
 
 /// A column of the variant type is refused by itself.
-const READER_FEATURES: [&str; 6] = [
+const READER_FEATURES: [&str; 7] = [
     "columnMapping",
     "deletionVectors",
     "timestampNtz",
+    "v2Checkpoint",
     "vacuumProtocolCheck",
     "variantType",
     "variantType-preview",
@@ -34,7 +35,9 @@ struct Action {
     protocol: Option<Protocol>,
     meta_data: Option<schema::Metadata>,
     add: Option<Add>,
-    remove: Option<Remove>,
+    remove: Option<Named>,
+    /// More of a checkpoint.
+    sidecar: Option<Named>,
 }
 
 #[derive(Deserialize)]
@@ -55,7 +58,7 @@ struct Add {
 }
 
 #[derive(Deserialize)]
-struct Remove {
+struct Named {
     path: String,
 }
 
@@ -67,7 +70,7 @@ pub(super) async fn read(
     let (mut protocol, mut metadata, mut live) = (None, None, HashMap::new());
     for actions in log.replay().await? {
         // A commit that gives a file a new deletion vector both removes and adds it, in any order.
-        for Remove { path } in actions.iter().filter_map(|it| it.remove.as_ref()) {
+        for Named { path } in actions.iter().filter_map(|it| it.remove.as_ref()) {
             live.remove(&locate(stores, root, path)?.to_string());
         }
         for action in actions {
