@@ -29,6 +29,14 @@ impl<'a> Faults<'a> {
         Self { recorder, claims: recorder.cluster.nodes.iter().map(|_| Mutex::new(())).collect() }
     }
 
+    /// The loops to run at once. Overlapping faults reach more corners, and single ones let more work through.
+    pub fn loops(seed: u64) -> impl Iterator<Item = fn(&Self, &mut ChaCha8Rng)> {
+        let overlap = if seed % 2 == 1 { 2 } else { 1 };
+        [Self::trouble_the_catalog, Self::break_things, Self::break_things]
+            .into_iter()
+            .take(1 + overlap)
+    }
+
     /// One fault after another. Several of these loops make faults overlap.
     pub fn break_things(&self, rng: &mut ChaCha8Rng) {
         while self.recorder.pause(rng.random_range(1000..9000)) {

@@ -43,6 +43,16 @@ pub async fn read(connection: &Connection, url: &str, table: &str) -> (Refusal, 
     outcome(read.await)
 }
 
+/// The same, for a table with any columns.
+pub async fn batches(
+    connection: &Connection,
+    url: &str,
+    table: &str,
+) -> Result<Vec<RecordBatch>, Refusal> {
+    let metadata = load(connection, url, table).await?;
+    Files::of(connection).batches(&metadata).await.map_err(refusal)
+}
+
 /// A snapshot leaves the metadata before its files go, so this starts again only if that changed.
 pub async fn read_tag(
     connection: &Connection,
@@ -108,9 +118,10 @@ fn refusal(error: Failure) -> Refusal {
 
 async fn load(connection: &Connection, url: &str, table: &str) -> Result<TableMetadata, Refusal> {
     let unknown = |error: reqwest::Error| (UNKNOWN, error.to_string());
+    let (namespace, table) = table.split_once('.').unwrap_or(("default", table));
     let request = http_client(url, None)
         .unwrap()
-        .get(format!("{url}/iceberg/v1/namespaces/default/tables/{table}"));
+        .get(format!("{url}/iceberg/v1/namespaces/{namespace}/tables/{table}"));
     let request = request.bearer_auth(connection.iceberg_token.expose()).timeout(HTTP_TIMEOUT);
     let response = request.send().await.map_err(unknown)?;
     let (status, body) = (response.status().as_u16(), response.text().await.map_err(unknown)?);
@@ -138,11 +149,15 @@ impl Files {
     }
 
     async fn current(&self, metadata: &TableMetadata) -> Result<Answer, Failure> {
-        let batches = match metadata.current_snapshot() {
-            Some(snapshot) => self.scan(metadata, snapshot).await?,
-            None => Vec::new(),
-        };
+        let batches = self.batches(metadata).await?;
         Ok(Answer::rows(Some(metadata.last_sequence_number().cast_unsigned()), &batches))
+    }
+
+    async fn batches(&self, metadata: &TableMetadata) -> Result<Vec<RecordBatch>, Failure> {
+        match metadata.current_snapshot() {
+            Some(snapshot) => self.scan(metadata, snapshot).await,
+            None => Ok(Vec::new()),
+        }
     }
 
     async fn scan(
@@ -150,7 +165,8 @@ impl Files {
         metadata: &TableMetadata,
         snapshot: &Snapshot,
     ) -> Result<Vec<RecordBatch>, Failure> {
-        let block = metadata.default_partition_spec().fields()[0].source_id;
+        let has_blocks = metadata.current_schema().field_by_name("block_number").is_some();
+        let block = has_blocks.then(|| metadata.default_partition_spec().fields()[0].source_id);
         let list = self.get(snapshot.manifest_list()).await?;
         let mut batches = Vec::new();
         for listed in ManifestList::parse_with_version(&list, FormatVersion::V2)?.entries() {
@@ -161,7 +177,8 @@ impl Files {
                 let file = ParquetRecordBatchReader::try_new(bytes, 8192)?;
                 let file = file.collect::<Result<Vec<_>, _>>()?;
                 if size != entry.file_size_in_bytes()
-                    || !describes(listed, entry.data_file(), block, &file)
+                    || block
+                        .is_some_and(|block| !describes(listed, entry.data_file(), block, &file))
                 {
                     return Err(format!("a manifest is wrong about {}", entry.file_path()).into());
                 }

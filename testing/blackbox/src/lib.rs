@@ -5,9 +5,10 @@
 //! all there is, and [`check`] holds the record against the promises.
 //!
 //! A seed chooses the settings, the work and the faults. It cannot choose the timing, so a failure
-//! keeps its record and the nodes' logs.
+//! keeps its record and the nodes' logs. [`pipeline`] is a second scenario, under the same faults.
 
 mod audit;
+mod backup;
 mod check;
 mod clients;
 mod commands;
@@ -16,6 +17,7 @@ mod faults;
 mod function;
 mod iceberg;
 mod oracle;
+pub mod pipeline;
 pub mod record;
 mod recorder;
 mod source;
@@ -24,8 +26,7 @@ mod users;
 use std::collections::BTreeMap;
 use std::fmt::Write;
 use std::fs;
-use std::path::PathBuf;
-use std::sync::atomic::Ordering::Relaxed;
+use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -82,6 +83,10 @@ pub struct Options {
 }
 
 impl Options {
+    fn shell(&self) -> Shell {
+        Shell::with_binary(std::path::absolute(&self.binary).unwrap())
+    }
+
     fn source(&self) -> Source {
         Source { bundles: self.bundles }
     }
@@ -98,11 +103,16 @@ pub fn run(options: &Options) -> Result<Record, String> {
     if violations.is_empty() {
         return Ok(record);
     }
-    let prefix = format!("rebundle-black-box-{}-", options.seed);
-    let kept = tempfile::TempDir::with_prefix(prefix).unwrap().keep();
+    Err(report(&record, &violations) + &keep_evidence(&cluster, options.seed, &record))
+}
+
+/// Says where it is.
+fn keep_evidence(cluster: &Deployment, seed: u64, record: &impl serde::Serialize) -> String {
+    let kept =
+        tempfile::TempDir::with_prefix(format!("rebundle-black-box-{seed}-")).unwrap().keep();
     cluster.keep_logs(&kept);
-    fs::write(kept.join("record.json"), serde_json::to_vec(&record).unwrap()).unwrap();
-    Err(format!("{}The record and logs are in {}", report(&record, &violations), kept.display()))
+    fs::write(kept.join("record.json"), serde_json::to_vec(record).unwrap()).unwrap();
+    format!("The record and logs are in {}", kept.display())
 }
 
 /// Only the episode in which unchanged bundles lose a race.
@@ -125,7 +135,7 @@ fn start_oracle(cluster: &Deployment, options: &Options) -> Option<Oracle> {
 
 fn deploy(options: &Options, retention: Duration, rng: &mut ChaCha8Rng) -> Deployment {
     let lease = Duration::from_millis(rng.random_range(1000..5000));
-    let shell = Shell::with_binary(std::path::absolute(&options.binary).unwrap());
+    let shell = options.shell();
     let store_file = shell.path("store.toml");
     Deployment::start(
         shell,
@@ -137,14 +147,17 @@ fn deploy(options: &Options, retention: Duration, rng: &mut ChaCha8Rng) -> Deplo
             settings.scheduler.run_expiry = RUN_EXPIRY;
             settings.catalog.retention = retention;
             settings.catalog.gc_interval = Duration::from_secs(2);
-            let store: rebundle_store::Config =
-                toml::from_str(&fs::read_to_string(&store_file).unwrap()).unwrap();
-            let (access_key, secret_key) = (store.read_only_access_key, store.read_only_secret_key);
-            settings.read_only_store =
-                Some(KeyPair { access_key, secret_key, ..KeyPair::default() });
+            settings.read_only_store = Some(stand_ins_read_only_keys(&store_file));
             settings.python.interpreter = options.python.clone();
         },
     )
+}
+
+fn stand_ins_read_only_keys(config: &Path) -> KeyPair {
+    let store: rebundle_store::Config =
+        toml::from_str(&fs::read_to_string(config).unwrap()).unwrap();
+    let (access_key, secret_key) = (store.read_only_access_key, store.read_only_secret_key);
+    KeyPair { access_key, secret_key, ..KeyPair::default() }
 }
 
 fn exercise(
@@ -181,8 +194,6 @@ fn exercise(
     coverage.sample(cluster);
     thread::scope(|scope| {
         let (clients, users, faults) = (&clients, &users, &faults);
-        // Overlapping faults reach more corners, and single ones let more work through.
-        let overlap = if options.seed % 2 == 1 { 2 } else { 1 };
         let mut fork = || ChaCha8Rng::from_rng(rng);
         let mut threads = Vec::new();
         for (client, copies) in Clients::ALL {
@@ -190,8 +201,7 @@ fn exercise(
                 threads.push(scope.spawn(move || client(clients, &mut rng)));
             }
         }
-        let loops = [Faults::trouble_the_catalog, Faults::break_things, Faults::break_things];
-        for fault in loops.into_iter().take(1 + overlap) {
+        for fault in Faults::loops(options.seed) {
             let mut rng = fork();
             threads.push(scope.spawn(move || fault(faults, &mut rng)));
         }
@@ -203,17 +213,10 @@ fn exercise(
             thread::sleep(Duration::from_millis(500));
             coverage.sample(cluster);
         }
-        recorder.winding_down.store(true, Relaxed);
-        let healed = Instant::now();
-        while !threads.iter().all(|thread| thread.is_finished()) {
-            thread::sleep(Duration::from_millis(100));
-            recorder.giving_up.store(healed.elapsed() > DEADLINE, Relaxed);
-        }
+        recorder.wind_down(&threads);
     });
 
-    if recorder.giving_up.swap(false, Relaxed) {
-        incidents.push("a command still hung long after everything had healed".into());
-    }
+    incidents.extend(recorder.hang());
     let settled_at = audit::settle(&recorder);
     audit::read_everything(&recorder, oracle.as_ref());
     let inventory = settled_at.and_then(|_| {

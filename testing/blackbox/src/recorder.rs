@@ -2,14 +2,14 @@
 
 use std::fs;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::thread::sleep;
+use std::thread::{ScopedJoinHandle, sleep};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rebundle_client::http_client;
 use rebundle_model::RunId;
 use rebundle_model::api::tables::TableDetail;
-use rebundle_testkit::{Deployment, Node, Output, Signal};
+use rebundle_testkit::{DEADLINE, Deployment, Node, Output, Signal};
 use reqwest::Method;
 use serde_json::Value;
 
@@ -26,6 +26,12 @@ pub const HTTP_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Stands for an HTTP status that no request of the test may get.
 const UNEXPECTED: i32 = -1;
+
+/// The end of stderr, if the command failed.
+pub fn complaint(output: &Output) -> String {
+    let said = output.stderr.find("error:").map_or(&*output.stderr, |at| &output.stderr[at..]);
+    if output.code == DONE { String::new() } else { said.to_owned() }
+}
 
 pub struct Recorder<'a> {
     pub cluster: &'a Deployment,
@@ -81,6 +87,22 @@ impl<'a> Recorder<'a> {
             sleep(Duration::from_millis(20));
         }
         !self.winding_down.load(Relaxed)
+    }
+
+    /// Ends the faults, and waits for the clients.
+    pub fn wind_down(&self, threads: &[ScopedJoinHandle<'_, ()>]) {
+        self.winding_down.store(true, Relaxed);
+        let healed = Instant::now();
+        while !threads.iter().all(|thread| thread.is_finished()) {
+            sleep(Duration::from_millis(100));
+            self.giving_up.store(healed.elapsed() > DEADLINE, Relaxed);
+        }
+    }
+
+    /// The incident, if commands had to be killed for that. Later ones are left alone.
+    pub fn hang(&self) -> Option<String> {
+        let hung = self.giving_up.swap(false, Relaxed);
+        hung.then(|| "a command still hung long after everything had healed".into())
     }
 
     /// Loads a table from one catalog process, past the proxies.
@@ -207,8 +229,7 @@ impl<'a> Recorder<'a> {
         let end = self.now();
         let answer = answer(&request, &output, &self.cluster.path(&folder));
         let _only_reads_make_it = fs::remove_dir_all(self.cluster.path(folder));
-        let said = output.stderr.find("error:").map_or(&*output.stderr, |at| &output.stderr[at..]);
-        let said = if output.code == DONE { String::new() } else { said.to_owned() };
+        let said = complaint(&output);
         let call = Call { begin, end, request, code: output.code, said, answer };
         self.calls.lock().push(call.clone());
         call

@@ -41,6 +41,14 @@ pub enum Promise {
     NothingLost,
     /// P5: a run is accepted whole or not at all.
     WholeAdmission,
+    /// P6: a bundle holds the rows of one query over whole tables.
+    OneQuery,
+    /// P7: after a refresh, each bundle holds its recipe's rows on the present inputs.
+    FreshRows,
+    /// P7: a refresh reads one version of each import.
+    OneVersion,
+    /// `stale` lists every bundle that lacks its fresh rows, and none after a refresh.
+    Staleness,
     /// Rule 9: a read sees one version, with all that was reported before it began.
     FreshReads,
     /// A tag shows the table as its run left it, and the store alone shows every run that is done.
@@ -102,10 +110,10 @@ pub fn check(record: &Record) -> Vec<Violation> {
     found.0
 }
 
-struct Found(Vec<Violation>);
+pub struct Found(pub Vec<Violation>);
 
 impl Found {
-    fn push(&mut self, promise: Promise, detail: String) {
+    pub fn push(&mut self, promise: Promise, detail: String) {
         self.0.push(Violation { promise, detail });
     }
 }
@@ -119,7 +127,7 @@ macro_rules! require {
         }
     };
 }
-use require;
+pub(crate) use require;
 
 /// The record, arranged by run.
 struct History<'a> {

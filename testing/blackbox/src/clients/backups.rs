@@ -3,23 +3,15 @@
 //! The calls in between leave the record, so every check holds the cluster to a history without
 //! them. Only files that were collected meanwhile may be gone, and those count as damage.
 
-use bytes::Bytes;
-use futures::TryStreamExt;
-use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt, Result};
+use object_store::ObjectStoreExt;
 use rand_chacha::ChaCha8Rng;
 use rebundle_model::RunId;
 use rebundle_model::api::nodes::Role;
-use rebundle_node::Settings;
 
 use super::Clients;
+use crate::backup::Backup;
 use crate::function::Function;
 use crate::record::{Request, Work};
-
-const STATE: &str = "state";
-
-/// The bytes of each object of the state, without its user metadata.
-type Backup = Vec<(Path, Bytes)>;
 
 impl Clients<'_> {
     /// Does much the same before and after the restore, so that run IDs, table versions and upload
@@ -27,8 +19,6 @@ impl Clients<'_> {
     pub fn go_back_to_a_backup(&self, rng: &mut ChaCha8Rng) {
         let cluster = self.recorder.cluster;
         let store = rebundle_s3::connect(&cluster.client().connection().store).unwrap();
-        let settings = Settings::read(&cluster.node("catalog-1").config).unwrap();
-        let state = rebundle_s3::connect(settings.state_access()).unwrap();
         let tables = ["grown", "rewritten"].map(|name| self.recorder.fresh_name(name));
         let [grown, rewritten] = &tables;
         let run = self.fresh_id();
@@ -37,16 +27,13 @@ impl Clients<'_> {
         self.import_churn("abc".into());
         let keys = self.keys_of(rewritten);
 
-        let backup = self.while_stopped(back_up(&state));
+        let backup = Backup::take(cluster);
         self.recorder.forget(|| {
             self.grow_and_rewrite(rng, &run, &tables);
             self.import_churn("ddd".into());
             self.recorder.send(Request::Gc);
         });
-        self.while_stopped(async {
-            cluster.accept_older_state();
-            restore(&state, backup).await
-        });
+        backup.restore(cluster);
 
         for key in keys {
             if cluster.block_on(store.head(&key.as_str().into())).is_err() {
@@ -76,37 +63,4 @@ impl Clients<'_> {
         tables.iter().for_each(|table| self.read_every_way(rng, table));
         self.recorder.travel(self.recorder.cluster.active(Role::Catalog), grown, run);
     }
-
-    fn while_stopped<T>(&self, work: impl Future<Output = Result<T>>) -> T {
-        let cluster = self.recorder.cluster;
-        let nodes = || cluster.nodes.iter().filter(|node| node.role != Role::Store);
-        nodes().for_each(|node| node.kill());
-        let outcome = cluster.block_on(work).expect("the store is up");
-        nodes().for_each(|node| node.start());
-        cluster.until_whole();
-        outcome
-    }
-}
-
-async fn state_keys(store: &impl ObjectStore) -> Result<Vec<Path>> {
-    store.list(Some(&STATE.into())).map_ok(|object| object.location).try_collect().await
-}
-
-async fn back_up(store: &impl ObjectStore) -> Result<Backup> {
-    let mut backup = Vec::new();
-    for key in state_keys(store).await? {
-        let bytes = store.get(&key).await?.bytes().await?;
-        backup.push((key, bytes));
-    }
-    Ok(backup)
-}
-
-async fn restore(store: &impl ObjectStore, backup: Backup) -> Result<()> {
-    for key in state_keys(store).await? {
-        store.delete(&key).await?;
-    }
-    for (key, bytes) in backup {
-        store.put(&key, bytes.into()).await?;
-    }
-    Ok(())
 }

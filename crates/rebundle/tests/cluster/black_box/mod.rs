@@ -1,5 +1,6 @@
 //! The fixed share of the black-box test, and proof that its checker can fail.
 
+mod pipelines;
 mod races;
 mod second_lives;
 mod second_thoughts;
