@@ -10,6 +10,7 @@ counted both, and exited 0.
 **Fix:** A table that is read whole is refused if one bundle was read before a retraction and another after it, or if a bundle differs
 from the version of the import that a later bundle was read from. The first needs no hashes, and the second also covers `--replace`,
 `restore` and a second import. A bundle that is not stale counts as made from the present fork, since a refresh would not remake it.
+Between two tables, such a bundle had been a gap that no refresh closed.
 Refusing every table with orphaned rows was simpler, but a total of one old fork is only stale.
 
 **Test:** The last three tests of `rebundle/tests/cluster/imports/chains/whole.rs`. The first was an expected failure.

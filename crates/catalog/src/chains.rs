@@ -85,14 +85,6 @@ pub async fn of_submit(
     let checked = once_counted(&shared, move |records, check| {
         let target = target(records, &name)?;
         let checked = check.submit(&question, target.as_ref())?;
-        for whole in &question.whole {
-            check.refuse_mixed_forks(*whole, |name| {
-                let stale = refresh::stale(records, name, UnixMillis::default())?;
-                Ok(BundleSet::covering(
-                    stale.iter().map(|it| BlockRange { start: it.start, end: it.end }),
-                ))
-            })?;
-        }
         let retracted = target.map(|it| retracted::beyond(records, &it, &question.reads.sources));
         Ok(ChainCheck { retracted: retracted.transpose()?.unwrap_or_default(), ..checked })
     });
@@ -109,6 +101,11 @@ pub async fn refuse_to_publish(shared: &Shared, table: &TableName, name: &TableN
     checked.await
 }
 
+fn stale(records: &dyn Records, name: &TableName) -> Result<BundleSet> {
+    let ranges = refresh::stale(records, name, UnixMillis::default())?.into_iter();
+    Ok(BundleSet::covering(ranges.map(|it| BlockRange { start: it.start, end: it.end })))
+}
+
 fn target(records: &dyn Records, name: &TableName) -> Result<Option<Table>> {
     Ok(read::find_table(records, name)?.filter(|it| matches!(it.kind, TableKind::Target(_))))
 }
@@ -121,6 +118,7 @@ async fn once_counted<T: Send + 'static>(
         let (judge, memo) = (judge.clone(), shared.compared_hashes.clone());
         stored::read(&shared.state, move |records| {
             let mut check = Check::new(records, &memo);
+            check.stale = stale;
             Ok((judge(records, &mut check), check.uncounted))
         })
     };

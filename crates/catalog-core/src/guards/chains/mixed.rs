@@ -5,10 +5,10 @@
 
 use itertools::Itertools;
 use rebundle_model::table::TableVersion;
-use rebundle_model::{BundleSet, Problem, TableId, TableName, list_ranges};
+use rebundle_model::{BundleSet, Problem, TableId, list_ranges};
 
-use super::Check;
 use super::input::Input;
+use super::{Check, Source};
 use crate::Result;
 use crate::lineage::{coverage, provenance};
 use crate::state::provenance::Imports;
@@ -17,23 +17,17 @@ use crate::state::retractions::Retractions;
 use crate::state::summaries::every_bundle;
 
 impl Check<'_> {
-    /// A bundle that is not `stale` has the rows of the present fork, whichever it was made from.
-    pub fn refuse_mixed_forks(
-        &mut self,
-        (id, version): (TableId, TableVersion),
-        stale: impl FnOnce(&TableName) -> Result<BundleSet>,
-    ) -> Result<()> {
-        let (table, all) = (coverage::retained(self.records, id, version)?, every_bundle());
-        if matches!(table.kind, TableKind::Imported(_)) {
+    pub(super) fn refuse_mixed_forks(&mut self, pin: (TableId, TableVersion)) -> Result<()> {
+        if matches!(coverage::retained(self.records, pin.0, pin.1)?.kind, TableKind::Imported(_)) {
             return Ok(());
         }
+        let (source, all) = (self.source(pin)?, every_bundle());
         let (name, behind) =
-            (&table.name, provenance::of_run(self.records, &[(id, version)], id, &all)?.kept);
-        let inputs = self.load(name, &behind)?;
-        if self.disputed(&behind, &inputs, &all)?.is_empty() {
+            (&source.table.name, provenance::of_run(self.records, &[pin], pin.0, &all)?.kept);
+        if self.disputed(&behind, &source.inputs, &all)?.is_empty() {
             return Ok(());
         }
-        match self.disputed(&behind, &inputs, &stale(name)?)? {
+        match self.disputed(&behind, &source.inputs, &self.stale_in(&source)?)? {
             bundles if bundles.is_empty() => Ok(()),
             bundles => Err(Problem::invalid(format!(
                 "the function reads `{name}` whole, and that is on different forks: blocks {} were \
@@ -44,19 +38,36 @@ impl Check<'_> {
         }
     }
 
-    fn disputed(&self, behind: &Imports, read: &[Input], stale: &BundleSet) -> Result<BundleSet> {
-        let (mut found, mut inputs) = (BundleSet::default(), Vec::new());
-        for (import, .., stamps) in behind.iter() {
-            let retractions = Retractions::load(self.records, import)?;
-            let left = retractions.left_behind(self.records, import, stamps)?;
-            found = found.union(&left.intersection(stale));
-        }
+    pub(super) fn stale_in(&self, Source { table, version, .. }: &Source) -> Result<BundleSet> {
+        let is_present = *version == table.version && table.retired.is_none();
+        let stale = match table.kind {
+            TableKind::Target(_) if is_present => (self.stale)(self.records, &table.name)?,
+            _ => every_bundle(),
+        };
+        // A table without blocks has one bundle, which is made from all.
+        Ok(if table.pin().is_lookup() && !stale.is_empty() { every_bundle() } else { stale })
+    }
+
+    /// A refresh remakes no bundle whose input has the same rows on both forks. So those that are not
+    /// `stale` count as made from the present imports.
+    pub(super) fn as_now(&self, read: &[Input], stale: &BundleSet) -> Result<Vec<Input>> {
+        let mut inputs = Vec::new();
         for input in read {
             let fresh = input.stamps.bundles().difference(stale);
             inputs.push(input.within(stale));
             if !fresh.is_empty() {
                 inputs.push(input.present(self.records)?.as_ref().unwrap_or(input).within(&fresh));
             }
+        }
+        Ok(inputs)
+    }
+
+    fn disputed(&self, behind: &Imports, read: &[Input], stale: &BundleSet) -> Result<BundleSet> {
+        let (mut found, inputs) = (BundleSet::default(), self.as_now(read, stale)?);
+        for (import, .., stamps) in behind.iter() {
+            let retractions = Retractions::load(self.records, import)?;
+            let left = retractions.left_behind(self.records, import, stamps)?;
+            found = found.union(&left.intersection(stale));
         }
         for input in &inputs {
             for (past, other) in input.ancestors(self.records)?.iter().cartesian_product(&inputs) {

@@ -75,13 +75,15 @@ fn inputs_of<'a>(sources: impl IntoIterator<Item = &'a Source>) -> Vec<Input> {
 pub struct Check<'a> {
     records: &'a dyn Records,
     memo: &'a Memo,
+    /// A target's other bundles have the rows of the present fork, whichever they were made from.
+    pub stale: fn(&dyn Records, &TableName) -> Result<BundleSet>,
     /// The imports that it has met whose hashes may have yet to be read.
     pub uncounted: BTreeSet<TableId>,
 }
 
 impl<'a> Check<'a> {
     pub fn new(records: &'a dyn Records, memo: &'a Memo) -> Self {
-        Self { records, memo, uncounted: BTreeSet::new() }
+        Self { records, memo, stale: |_, _| Ok(every_bundle()), uncounted: BTreeSet::new() }
     }
 
     pub fn submit(
@@ -97,6 +99,7 @@ impl<'a> Check<'a> {
             digest,
             extends,
         } = question;
+        whole.iter().try_for_each(|it| self.refuse_mixed_forks(*it))?;
         let mut clearance = Clearance::default();
         let target = target.filter(|_| !allow_other_chain);
         if sources.len() + whole.len() < 2 && target.is_none() {
@@ -175,8 +178,18 @@ impl<'a> Check<'a> {
         sources: impl IntoIterator<Item = &'s Source>,
         bundles: &BundleSet,
     ) -> Result<Vec<Fork>> {
+        let sources = sources.into_iter().collect_vec();
+        let read = sources.iter().map(|it| it.all_inputs()).collect_vec();
+        if self.forks_between(&read, bundles)?.is_empty() {
+            return Ok(Vec::new());
+        }
+        let now =
+            sources.iter().zip(&read).map(|(it, read)| self.as_now(read, &self.stale_in(it)?));
+        self.forks_between(&now.collect::<Result<Vec<_>>>()?, bundles)
+    }
+
+    fn forks_between(&self, sources: &[Vec<Input>], bundles: &BundleSet) -> Result<Vec<Fork>> {
         let mut forks = Vec::<Fork>::new();
-        let sources = sources.into_iter().map(Source::all_inputs).collect_vec();
         for [one, other] in sources.iter().array_combinations() {
             // Where both imports name a chain alike, it is none of their others.
             let named = other.iter().filter(|it| it.chain.is_given());

@@ -296,4 +296,6 @@ fn a_bundle_that_a_reorg_left_unchanged_is_on_both_forks() {
         cluster.ok(command);
     }
     runs(&cluster, "select sum(n) as n from copy", "total");
+    super::join(&cluster, "copy", "logs");
+    cluster.ok("run join.sql --into joined --blocks :2k");
 }
