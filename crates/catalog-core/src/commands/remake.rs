@@ -20,6 +20,7 @@ use crate::state::provenance::Provenance;
 use crate::state::records::{Held, Run, Table, TableKind};
 use crate::state::remakes::{LastRemakes, Remade, Remake, Terms};
 use crate::state::store::Typed;
+use crate::state::summaries::Extent;
 use crate::state::txn::Txn;
 use crate::state::writers::{Act, Recipe};
 use crate::state::{keys, summaries};
@@ -78,10 +79,29 @@ pub(crate) fn record(
 
 /// So that an undo finds the rows that this job has just swapped in.
 pub(crate) fn note_swap(txn: &mut Txn, table: TableId, job: &JobId, remade: &Remade) -> Result<()> {
-    let key = keys::last_remakes(table, job.bundle);
+    note(txn, (table, job.bundle), Some(&job.run), remade)
+}
+
+/// So that no undo takes these rows, which a refresh is removing, for what their recipe last gave.
+pub(crate) fn note_removal(txn: &mut Txn, history: &History, held: &Held) -> Result<()> {
+    let (bases, bundle) = (history.bases(&[Extent::of(held)]), held.job.bundle);
+    let recipe = bases.of(bundle).iter().map(|it| history.age(*it)).collect_vec();
+    if recipe.is_empty() {
+        return Ok(());
+    }
+    note(txn, (history.table, bundle), None, &Remade { by: held.seq, recipe })
+}
+
+fn note(
+    txn: &mut Txn,
+    (table, bundle): (TableId, BundleId),
+    run: Option<&RunId>,
+    remade: &Remade,
+) -> Result<()> {
+    let key = keys::last_remakes(table, bundle);
     let LastRemakes(mut all) = txn.find(&key)?.unwrap_or_default();
     all.retain(|(_, it)| it.recipe != remade.recipe);
-    all.push((job.run.clone(), remade.clone()));
+    all.push((run.cloned(), remade.clone()));
     txn.put(key, &LastRemakes(all));
     Ok(())
 }
@@ -92,7 +112,7 @@ pub(crate) fn standing(
     records: &dyn Records,
     history: &History,
     bundle: BundleId,
-) -> Result<Vec<(RunSeq, RunId)>> {
+) -> Result<Vec<(RunSeq, Option<RunId>)>> {
     let LastRemakes(all) =
         records.find(&keys::last_remakes(history.table, bundle))?.unwrap_or_default();
     let mut found = Vec::new();

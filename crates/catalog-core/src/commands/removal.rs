@@ -6,7 +6,9 @@ use std::collections::BTreeMap;
 use rebundle_model::Problem;
 use rebundle_model::refresh::Removal;
 
+use crate::commands::remake;
 use crate::guards::revisions;
+use crate::lineage::history::History;
 use crate::state::records::{Held, StepKind, TableKind};
 use crate::state::store::Typed;
 use crate::state::summaries::Extent;
@@ -25,7 +27,9 @@ pub fn remove(txn: &mut Txn, Removal { name, tables, turn, bundles }: &Removal) 
     });
     let (mut table, mut swapped) = (table.ok_or_else(|| Problem::outdated(name))?, BTreeMap::new());
     let held = txn.find_many(bundles.iter().map(|it| keys::partition(table.id, it)))?;
+    let history = History::load(txn, table.id)?;
     for replaced in held.into_iter().flatten() {
+        remake::note_removal(txn, &history, &replaced)?;
         let bundle = replaced.job.bundle;
         table.totals.swap(replaced.content.as_ref(), None);
         txn.advance(&mut table, StepKind::Swap { bundle, replaced: Some(replaced.clone()) });

@@ -299,7 +299,7 @@ pub(crate) fn due(
         }
         if newest.is_none() {
             if let Some((_, content)) = remade.as_ref().filter(|(of, _)| *of >= age) {
-                return Ok(Ok(Some(content.clone())));
+                return Ok(Ok(content.clone()));
             }
             newest = match content_of(records, run, jobs)? {
                 Ok(content) => Some(content),
@@ -320,20 +320,22 @@ pub(crate) fn due(
     }
     Ok(match update {
         Some((update, Some(_))) => Err(Obstacle::Update(update.clone())),
-        Some((_, None)) | None => Ok(newest.or(remade.map(|(_, content)| content))),
+        Some((_, None)) | None => Ok(newest.or(remade.and_then(|(_, content)| content))),
     })
 }
 
 /// The retained rows that a refresh last made with the newest recipe that stands, and its newest run.
+/// There are none if it has removed them.
 fn last_remade(
     records: &dyn Records,
     history: &History,
     bundle: BundleId,
-) -> Result<Option<(RunSeq, Content)>> {
+) -> Result<Option<(RunSeq, Option<Content>)>> {
     for (of, run) in remake::standing(records, history, bundle)?.into_iter().rev() {
+        let Some(run) = run else { return Ok(Some((of, None))) };
         let jobs = records.require(&keys::jobs(&run, bundle))?;
         if let Ok(content) = content_of(records, &run, jobs)? {
-            return Ok(Some((of, content)));
+            return Ok(Some((of, Some(content))));
         }
     }
     Ok(None)

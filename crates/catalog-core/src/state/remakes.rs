@@ -37,5 +37,6 @@ pub struct Terms {
 }
 
 /// For each recipe that a bundle has been made with, the last remake that did so. Oldest first.
+/// One without a run says that a refresh has removed the rows of its recipe.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct LastRemakes(pub Vec<(RunId, Remade)>);
+pub struct LastRemakes(pub Vec<(Option<RunId>, Remade)>);

@@ -277,3 +277,23 @@ fn a_sparse_table_may_lose_all_its_rows_with_the_end_of_a_bundle() {
     }
     assert_eq!(cluster.numbers("t"), []);
 }
+
+#[test]
+fn an_undo_does_not_bring_back_what_a_refresh_had_removed_before_the_undone_run() {
+    let cluster = with_a_fix();
+    cluster.write("update.sql", "select block_number, n + 3 as n from b");
+    cluster.ok("run a.sql --into a --id first");
+    cluster.ok("run update.sql --into b");
+    cluster.ok("import logs none --from-block 2900");
+    cluster.ok(DAILY);
+    cluster.ok("run fix.sql --into a");
+    cluster.ok("run b.sql --into b --id second");
+    write(&cluster, "logs/logs__2900_to_3099.parquet", &rows(2900..3100, 1, 1), true);
+    for command in ["import logs logs --append", DAILY, "rollback second", "restore a --to first"] {
+        cluster.ok(command);
+    }
+    assert_eq!(cluster.numbers("a"), rows(0..2900, 1, 0));
+    assert_eq!(cluster.numbers("b"), rows(0..2900, 1, 3));
+    cluster.ok(DAILY);
+    assert_eq!(cluster.numbers("b"), [rows(0..2900, 1, 3), rows(2900..3100, 1, 4)].concat());
+}
