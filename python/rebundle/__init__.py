@@ -11,6 +11,7 @@ from .cluster import Cluster, connect
 from .errors import Error, OutcomeUnknown, Overloaded, RefreshFailed, Refused, RunFailed
 from .shapes import (
     Counts,
+    Diff,
     ImportOptions,
     Refresh,
     RefreshOptions,
@@ -24,6 +25,7 @@ from .shapes import (
 __all__ = [
     "Cluster",
     "Counts",
+    "Diff",
     "Error",
     "ImportOptions",
     "OutcomeUnknown",

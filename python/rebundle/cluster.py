@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Any, Unpack, cast
 
 from .command import call, find_binary, flags
 from .shapes import (
+    Diff,
     Duration,
     ImportOptions,
     Refresh,
@@ -52,6 +53,10 @@ class Cluster:
     def submit(self, function: StrPath, into: str, **options: Unpack[RunOptions]) -> str:
         """Starts a run, and returns its ID once it is accepted."""
         return str(self._call("run", function, into=into, detach=True, **options)["run"])
+
+    def diff(self, function: StrPath, into: str, **options: Unpack[RunOptions]) -> Diff:
+        """Counts and samples the rows that `run` would add and remove, and changes nothing."""
+        return cast(Diff, self._call("run", function, into=into, diff=True, **options))
 
     def status(self, run: str) -> Run:
         """The run as it is now, whatever its state."""

@@ -11,7 +11,7 @@ Duration = str | timedelta
 
 
 class RunOptions(TypedDict, total=False):
-    """The flags of `rebundle run`. `sources` is its `--from`."""
+    """The flags of `rebundle run`. `sources` is its `--from`. A key is one text, such as `a,b`."""
 
     id: str | None
     sources: str | Sequence[str]
@@ -27,6 +27,9 @@ class RunOptions(TypedDict, total=False):
     rewrite: bool
     per_bundle: bool
     evolve_schema: bool
+    unique: str | Sequence[str]
+    check: str | Sequence[str]
+    drop_checks: bool
 
 
 class ImportOptions(TypedDict, total=False):
@@ -82,6 +85,15 @@ class Run(TypedDict):
     ended_at: int | None
     resumable: bool
     errors: list[dict[str, Any]]
+
+
+class Diff(Run):
+    added: int
+    removed: int
+    bundles_changed: int
+    samples: dict[Literal["added", "removed"], list[dict[str, str | None]]]
+    bundles_failing_checks: int
+    failed_check: dict[str, str | None] | None
 
 
 class Table(TypedDict):

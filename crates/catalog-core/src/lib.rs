@@ -28,7 +28,7 @@ pub use commands::{
     restore,
 };
 pub use guards::staged::{Lookup, Sighting};
-pub use guards::{chains, columns, erasure, redo};
+pub use guards::{chains, checks, columns, erasure, redo};
 pub use lineage::{coverage, inputs, retracted};
 pub use machine::{Catalog, rehearse};
 pub use messages::{Action, CheckId, Event, Peer};

@@ -312,6 +312,7 @@ async fn publish(
         erasure::refuse_to_publish(&shared, Asker::User(caller.name()), &table, &name).await?;
     }
     drop(credit);
+    crate::publish::checks::refuse_to_publish(&shared, caller.name(), &table, &name).await?;
     change(&shared, bearer, Edit::Publish { table, name, allow_shrink }, revision).await
 }
 

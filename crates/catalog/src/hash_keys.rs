@@ -1,6 +1,6 @@
 //! Answers a submit's question about hashes from what is recorded, and has workers find out the rest.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
@@ -8,17 +8,18 @@ use std::time::{Duration, SystemTime};
 use async_trait::async_trait;
 use axum::extract::State;
 use futures::TryStreamExt;
+use itertools::Itertools;
 use object_store::ObjectMeta;
 use parking_lot::Mutex;
 use rebundle_catalog_core::hash_keys::{self, HashRecord};
 use rebundle_catalog_core::{Command, Result, read};
 use rebundle_model::hash_keys::{
-    HashCheck, HashColumn, HashFact, HashQuestion, IndexPart, Repeats, Segment,
+    HashCheck, HashColumn, HashFact, HashQuestion, IndexPart, Repeats, Segment, SharedHashes,
 };
 use rebundle_model::inspection::Question;
 use rebundle_model::inspection_link::Asker;
 use rebundle_model::table::{SourceFile, TablePin};
-use rebundle_model::{Problem, ProblemKind, TableId, layout};
+use rebundle_model::{Problem, ProblemKind, TableId, UserName, layout};
 use rebundle_node::http::Json;
 use rebundle_node::{ApiResult, Caller, Turns};
 
@@ -31,7 +32,7 @@ const STRAY_AFTER: Duration = Duration::from_hours(24);
 pub struct HashChecks {
     /// Submits that need the same column wait for one indexing of it.
     columns: Turns<HashColumn>,
-    under_way: Mutex<Vec<Weak<HashQuestion>>>,
+    under_way: Mutex<Vec<Weak<(UserName, HashCheck)>>>,
 }
 
 /// Whether each hash lies in one block, unless the function is refused.
@@ -41,21 +42,29 @@ pub async fn of_submit(
     Json(question): Json<HashQuestion>,
 ) -> ApiResult<bool> {
     caller.require_scheduler()?;
-    let question = Arc::new(question);
-    {
-        let mut under_way = shared.hash_checks.under_way.lock();
-        under_way.retain(|it| it.strong_count() > 0);
-        under_way.push(Arc::downgrade(&question));
-    }
-    let desk = Desk { shared: &shared, question: &question, has_asked: AtomicBool::new(false) };
-    let verdict = async { rebundle_hashes::judge(&desk, &question, &desk.repeats().await?).await };
-    let verdict = verdict.await;
-    if desk.has_asked.into_inner() {
-        for source in &question.function.sources {
-            tokio::spawn(delete_strays(shared.clone(), source.id));
-        }
-    }
-    Ok(Json(verdict?))
+    let desk = Desk::new(&shared, &question.user, &question.function.sources);
+    let repeats = desk.repeats(&rebundle_hashes::columns(&question)).await?;
+    Ok(Json(rebundle_hashes::judge(&desk, &question, &repeats).await?))
+}
+
+pub async fn of_columns(
+    State(state): State<Shared>,
+    caller: Caller,
+    Json(question): Json<SharedHashes>,
+) -> ApiResult<Repeats> {
+    caller.require_scheduler()?;
+    Ok(Json(shared(&state, &question).await?))
+}
+
+pub async fn shared(
+    shared: &Shared,
+    SharedHashes { user, columns }: &SharedHashes,
+) -> Result<Repeats> {
+    let desk = Desk::new(shared, user, columns.iter().map(|(pin, _)| pin));
+    let pinned =
+        columns.iter().map(|(pin, name)| (HashColumn { table: pin.id, name: name.clone() }, pin));
+    let pinned = Vec::from_iter(BTreeMap::from_iter(pinned));
+    desk.repeats(&pinned).await
 }
 
 /// List the checks of hashes that the caller's submits and dry runs wait for
@@ -67,22 +76,41 @@ pub async fn hash_checks(
 ) -> ApiResult<Vec<HashCheck>> {
     caller.require_user()?;
     let under_way = shared.hash_checks.under_way.lock();
-    let own = under_way.iter().filter_map(Weak::upgrade).filter(|it| it.user == caller.name());
-    let check = |question: Arc<HashQuestion>| HashCheck {
-        tables: question.function.sources.iter().map(|pin| pin.name.clone()).collect(),
-    };
-    Ok(Json(own.map(check).collect()))
+    let own = under_way.iter().filter_map(Weak::upgrade).filter(|it| it.0 == caller.name());
+    Ok(Json(own.map(|it| it.1.clone()).collect()))
 }
 
 struct Desk<'a> {
     shared: &'a Shared,
-    question: &'a HashQuestion,
+    /// It is listed for as long as this lasts.
+    check: Arc<(UserName, HashCheck)>,
+    tables: Vec<TableId>,
     has_asked: AtomicBool,
 }
 
-impl Desk<'_> {
-    async fn repeats(&self) -> Result<Repeats> {
-        let pinned = rebundle_hashes::columns(self.question);
+impl Drop for Desk<'_> {
+    fn drop(&mut self) {
+        for table in self.tables.iter().filter(|_| self.has_asked.load(Ordering::Relaxed)) {
+            tokio::spawn(delete_strays(self.shared.clone(), *table));
+        }
+    }
+}
+
+impl<'a> Desk<'a> {
+    fn new<'p>(
+        shared: &'a Shared,
+        user: &UserName,
+        pins: impl IntoIterator<Item = &'p TablePin>,
+    ) -> Self {
+        let (tables, names) = pins.into_iter().map(|it| (it.id, it.name.clone())).unique().unzip();
+        let check = Arc::new((user.clone(), HashCheck { tables: names }));
+        let mut under_way = shared.hash_checks.under_way.lock();
+        under_way.retain(|it| it.strong_count() > 0);
+        under_way.push(Arc::downgrade(&check));
+        Self { shared, check, tables, has_asked: AtomicBool::new(false) }
+    }
+
+    async fn repeats(&self, pinned: &[(HashColumn, &TablePin)]) -> Result<Repeats> {
         let (columns, versions): (Vec<_>, Vec<_>) =
             pinned.iter().map(|(column, pin)| (column.clone(), pin.version)).unzip();
         if columns.is_empty() {
@@ -105,7 +133,7 @@ impl Desk<'_> {
         if let Some(fact) = recorded().await? {
             return Ok(fact.repeats);
         }
-        let repeats = rebundle_hashes::compare_columns(self, &pinned).await?;
+        let repeats = rebundle_hashes::compare_columns(self, pinned).await?;
         let fact = HashFact { versions, repeats: repeats.clone() };
         self.record(HashRecord::Fact(columns, fact)).await?;
         Ok(repeats)
@@ -119,7 +147,7 @@ impl Desk<'_> {
 #[async_trait]
 impl rebundle_hashes::Desk for Desk<'_> {
     async fn ask<Q: Question>(&self, question: Q) -> Result<Q::Facts> {
-        let asker = Asker::User(self.question.user.clone());
+        let asker = Asker::User(self.check.0.clone());
         if self.has_asked.load(Ordering::Relaxed) {
             return self.shared.inspector.send(None, asker, question).await;
         }
@@ -129,7 +157,7 @@ impl rebundle_hashes::Desk for Desk<'_> {
     }
 
     async fn files(&self, source: &TablePin) -> Result<Vec<SourceFile>> {
-        let _credit = listings::credit(self.shared, &self.question.user, &source.name).await?;
+        let _credit = listings::credit(self.shared, &self.check.0, &source.name).await?;
         let (id, version, bucket) = (source.id, source.version, self.shared.bucket.name.clone());
         let listing = move |records: &dyn rebundle_catalog_core::Records| {
             read::listing(records, id, version, &bucket)

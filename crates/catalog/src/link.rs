@@ -29,6 +29,10 @@ pub fn routes(shared: Shared) -> Router {
         .route(&format!("{}/{{table}}", link::CHAINS_PATH), post(chains::of_submit))
         .route(&format!("{}/{{run}}", link::RESUMES_PATH), post(reservations::before_resume))
         .route(
+            link::SHARED_HASHES_PATH,
+            post(crate::hash_keys::of_columns).layer(DefaultBodyLimit::disable()),
+        )
+        .route(
             link::HASHES_PATH,
             post(crate::hash_keys::of_submit).layer(DefaultBodyLimit::disable()),
         )

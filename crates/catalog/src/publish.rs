@@ -1,5 +1,7 @@
 //! Keeps a table with a lost or damaged file from being published, or restored over another.
 
+pub mod checks;
+
 use futures::{StreamExt, TryStreamExt, stream};
 use rebundle_catalog_core::records::Table;
 use rebundle_catalog_core::{Result, Sighting, read, refuse_if_written, restore};

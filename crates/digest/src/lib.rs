@@ -7,6 +7,7 @@
 
 mod column;
 mod keys;
+mod rows;
 #[cfg(test)]
 mod tests;
 
@@ -25,6 +26,7 @@ use rebundle_model::schema::Column;
 
 use self::column::ColumnHash;
 use self::keys::Seed;
+pub use self::rows::RowHasher;
 
 /// The hashes of this many rows stay in the processor's nearest cache.
 const TILE_ROWS: usize = 1024;

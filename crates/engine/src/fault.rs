@@ -65,7 +65,7 @@ impl Fault {
     }
 }
 
-fn failure(cause: &str, detail: &str) -> Failure {
+pub(crate) fn failure(cause: &str, detail: &str) -> Failure {
     Failure {
         cause: cause.chars().take(MAX_CAUSE_CHARS).collect(),
         detail: (detail != cause).then(|| detail.chars().take(MAX_DETAIL_CHARS).collect()),

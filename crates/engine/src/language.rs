@@ -4,6 +4,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use datafusion::execution::runtime_env::RuntimeEnv;
+use itertools::Itertools;
+use rebundle_model::checks::TableChecks;
 use rebundle_model::hash_keys::{HashUse, KeyedFunction, Tie};
 use rebundle_model::plan::{self, Language, RunPlan};
 use rebundle_model::slot_link::{
@@ -15,6 +17,7 @@ use rebundle_model::{Problem, TableName, UnixMillis};
 use rebundle_sql::Select;
 
 use crate::python::{self, PythonFunction};
+use crate::row_checks::RowChecks;
 use crate::sql::{Planned, SqlFunction, StageFunction, Staged, Ties, Whole, footprints, is_hash};
 use crate::task::Stores;
 use crate::{Function, Room, check};
@@ -55,6 +58,18 @@ impl Languages {
     }
 
     pub async fn check(&self, check: &Check, stores: &Stores) -> Result<Checked, Problem> {
+        let checked = self.check_function(check, stores).await?;
+        let columns = checked.columns.iter().chain(check.target.iter().flatten());
+        RowChecks::new(&TableChecks {
+            checks: check.checks.clone(),
+            columns: columns.unique_by(|it| &it.name).cloned().collect(),
+            block_column: check.block_column.clone(),
+            now: check.submitted_at,
+        })?;
+        Ok(checked)
+    }
+
+    async fn check_function(&self, check: &Check, stores: &Stores) -> Result<Checked, Problem> {
         let Check { function, sources, submitted_at, per_bundle, .. } = check;
         let whole = &Whole::new(&check.whole, &check.block_column, stores, &self.scratch)?;
         // The sample of a function with stages is one call of all its SQL.

@@ -12,6 +12,7 @@ mod inspect;
 mod language;
 mod python;
 mod query;
+mod row_checks;
 mod sample;
 mod slot;
 mod sql;

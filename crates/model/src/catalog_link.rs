@@ -10,6 +10,7 @@ use utoipa::ToSchema;
 
 use crate::api::runs::Redo;
 use crate::chains::Clearance;
+use crate::checks::Checks;
 use crate::digest::{DigestKey, RowDigest};
 use crate::flow::Flow;
 use crate::job::{DataFile, Manifest, Outcome};
@@ -166,6 +167,23 @@ pub enum OpenKind {
     Restore(RunId),
     /// Replaces the files of that run's rows, and may read these versions.
     Repair { of: RunId, sources: Vec<TablePin> },
+    /// Commits nothing.
+    Diff(OpenDiff),
+}
+
+/// Its columns are judged as those of [`OpenKind::Function`] are.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpenDiff {
+    /// Every version that it reads.
+    pub pins: Vec<TablePin>,
+    /// The one of those tables that the run would have written, if that exists.
+    pub compared: Option<TableId>,
+    pub columns: Vec<Column>,
+    pub left_null: Vec<String>,
+    pub block_column: String,
+    pub evolve_schema: bool,
+    /// Names the folder of its uploads.
+    pub scratch: TableId,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -207,6 +225,8 @@ pub enum CallAnswer {
     Described {
         sources: Vec<TablePin>,
         target: Option<TablePin>,
+        /// Those that the target keeps.
+        checks: Checks,
     },
     Opened(Opened),
     /// The run is released, unless this count shrinks.

@@ -58,6 +58,13 @@ pub struct HashQuestion {
     pub uses: HashUse,
 }
 
+/// Asks the catalog for the [`Repeats`] of these columns, whatever function reads them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SharedHashes {
+    pub user: UserName,
+    pub columns: Vec<(TablePin, String)>,
+}
+
 /// A check that one of the caller's submits waits for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct HashCheck {

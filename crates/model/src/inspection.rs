@@ -17,6 +17,8 @@ use crate::api::drafts::{Draft, DraftRequest};
 use crate::api::tables::{Import, ImportFlags};
 use crate::census::{LateCount, Recount};
 use crate::chains::ChainsByBundle;
+use crate::checks::CheckRows;
+use crate::diff::DiffRows;
 use crate::digest::{DigestKey, RowDigest};
 use crate::hash_keys::HashInspection;
 use crate::job::DataFile;
@@ -38,6 +40,10 @@ pub enum Inspection {
     CheckFiles(CheckFiles),
     #[from]
     CheckFooters(CheckFooters),
+    #[from]
+    CheckRows(CheckRows),
+    #[from]
+    DiffRows(DiffRows),
     #[from]
     DigestRows(DigestRows),
     #[from]

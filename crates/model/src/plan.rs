@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::checks::TableChecks;
 use crate::replay::ReplayStep;
 use crate::schema::Column;
 use crate::stages::Stage;
@@ -118,4 +119,6 @@ pub struct RunPlan {
     pub task_timeout: Duration,
     /// If there are any, a job runs these in the place of `function`, and the tables are all of theirs.
     pub replay: Vec<ReplayStep>,
+    /// For the rows that a job would commit.
+    pub checks: Option<TableChecks>,
 }

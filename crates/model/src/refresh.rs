@@ -12,6 +12,7 @@ use crate::api::refresh::RefreshRequest;
 use crate::api::runs::FunctionRun;
 use crate::api::users::TablePattern;
 use crate::catalog_link::RowCount;
+use crate::checks::Checks;
 use crate::schema::Column;
 use crate::table::{TablePin, TableVersion};
 use crate::{
@@ -51,13 +52,19 @@ pub struct Ask {
     pub is_claim: bool,
     /// Its `now()`, if that has a say in which rows it makes.
     pub clock: Option<UnixMillis>,
+    /// What it adds to those that its table keeps, once it is done.
+    #[serde(default, skip_serializing_if = "Checks::is_empty")]
+    pub checks: Box<Checks>,
+    /// It ends those that were kept before.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub drops_checks: bool,
 }
 
 impl Ask {
-    pub fn of(FunctionRun { blocks, skip_gaps, .. }: &FunctionRun) -> Self {
+    pub fn of(FunctionRun { blocks, skip_gaps, drop_checks, .. }: &FunctionRun) -> Self {
         let all = blocks.is_empty().then_some(BlockRange { start: 0, end: u64::MAX });
         let blocks = BundleSet::covering(blocks.iter().map(|it| it.widest()).chain(all));
-        Self { blocks, skip_gaps: *skip_gaps, ..Self::default() }
+        Self { blocks, skip_gaps: *skip_gaps, drops_checks: *drop_checks, ..Self::default() }
     }
 }
 

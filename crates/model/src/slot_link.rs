@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::checks::{Checks, CopiedHashes};
 use crate::connection::StoreAccess;
 use crate::flow::Flow;
 use crate::hash_keys::{HashUse, KeyedFunction};
@@ -142,6 +143,8 @@ pub struct Check {
     pub submitted_at: UnixMillis,
     /// Accept SQL whose rows depend on where bundles end.
     pub per_bundle: bool,
+    /// They are planned, and not tried.
+    pub checks: Checks,
     /// A few bundles to sample, each with its files for every source.
     pub samples: Vec<(BundleId, Vec<Vec<SourceFile>>)>,
     /// The lock of the run that this one redoes. Its packages are kept.
@@ -186,6 +189,7 @@ pub struct Checked {
     pub extends: Vec<TableName>,
     /// None if no plan shows it.
     pub flow: Option<Flow>,
+    pub hashes: Box<CopiedHashes>,
     /// Its rows go stale as `now()` moves on.
     pub reads_clock: bool,
     /// Sample output, one text cell for each column.

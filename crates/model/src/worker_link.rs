@@ -178,6 +178,8 @@ pub struct SpanResult {
     /// Of that output. If it counts rows and there are no files, they were only digested.
     #[serde(default)]
     pub digest: Option<RowDigest>,
+    /// Its run has unique keys, and that output is known to repeat none.
+    pub keys_differ: bool,
     /// This attempt's share of the slot's time, and of the bytes that it fetched.
     pub cost_ms: u64,
     pub bytes_read: u64,

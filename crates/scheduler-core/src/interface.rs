@@ -5,6 +5,7 @@ use std::sync::Arc;
 use rebundle_model::api::runs::{FunctionRun, Redo, RunStatus, Submit};
 use rebundle_model::catalog_link::{Reply, Request};
 use rebundle_model::chains::Clearance;
+use rebundle_model::checks::Checks;
 use rebundle_model::inspection_link::{InspectReply, InspectRequest};
 use rebundle_model::slot_link::Checked;
 use rebundle_model::state::{Change, Record, Ticket};
@@ -140,6 +141,8 @@ pub struct Described {
     /// The check sets it, if the function has stages.
     pub staging: Option<Box<crate::stored::Staging>>,
     pub target: Option<TablePin>,
+    /// Those that the target keeps.
+    pub checks: Box<Checks>,
     /// The versions are no older than this.
     pub asked_at: Tick,
 }

@@ -9,6 +9,8 @@ use rebundle_model::job::{DataFile, Manifest};
 use rebundle_model::worker_link::Failure;
 use rebundle_model::{BundleId, JobId, RunId, Span, TaskId, Tick};
 
+use crate::runs::Review;
+
 #[derive(Debug, Default)]
 pub(crate) struct Job {
     pub generation: u8,
@@ -55,6 +57,8 @@ pub(crate) struct Working {
     pub must_write: bool,
     /// It is committed, and is only being [computed again](crate::runs::Recheck).
     pub settled_as: Option<Verdict>,
+    /// Of the results that it has now.
+    pub review: Review,
     pub leases: Vec<Lease>,
 }
 
@@ -64,6 +68,7 @@ pub(crate) struct Accepted {
     pub span: Span,
     pub files: Vec<DataFile>,
     pub digest: Option<RowDigest>,
+    pub keys_differ: bool,
 }
 
 impl Accepted {
@@ -234,6 +239,7 @@ impl Working {
     pub fn accept(&mut self, result: Accepted) {
         let place = self.accepted.partition_point(|other| other.span.start < result.span.start);
         self.accepted.insert(place, result);
+        self.review = Review::None;
     }
 
     /// None if any result came without one.

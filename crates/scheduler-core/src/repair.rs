@@ -58,6 +58,7 @@ impl CheckedRepair {
             redo: None,
             replay,
             mandate: None,
+            checks: Default::default(),
             ..last
         };
         Ok(Self { request, digest, bundles, function })
@@ -90,6 +91,7 @@ fn staged(step: &PlannedStep, spec: FunctionSpec, steps: usize) -> Result<Functi
         rewrite: true,
         redo: None,
         mandate: None,
+        checks: Default::default(),
         ..spec
     })
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use rangemap::RangeSet;
 use rebundle_model::api::runs::{BundleState, Counts, ErrorGroup};
+use rebundle_model::inspection_link::InspectionId;
 use rebundle_model::plan::RunPlan;
 use rebundle_model::state::Change;
 use rebundle_model::worker_link::{Failure, SpanResult};
@@ -55,6 +56,8 @@ pub(crate) struct Run {
     pub comparison: Comparison,
     /// While it is set, only committed jobs are computed.
     pub recheck: Option<Recheck>,
+    /// The jobs whose files a worker is reading.
+    pub reviews: BTreeMap<InspectionId, BundleId>,
     /// The stage whose jobs may be leased.
     pub open_stage: Option<usize>,
     /// For an undo that has started, the bundles that it has yet to come to.
@@ -98,6 +101,7 @@ impl Run {
             jobs,
             held_back: HeldBack::default(),
             comparison: Comparison::default(),
+            reviews: BTreeMap::new(),
             to_restore: None,
             open_stage: None,
             sealed: 0,
@@ -183,6 +187,10 @@ impl Run {
             panic!("{} was leased, but has no open function", self.id());
         };
         assert!(self.has_plan(), "{} has no listings yet", self.id());
+        // A diff counts the rows that fail them too.
+        let is_checked =
+            self.plan.is_none() && !spec.checks.is_empty() && self.header.diff.is_none();
+        let checks = is_checked.then(|| self.table_checks());
         Arc::clone(self.plan.get_or_insert_with(|| {
             Arc::new(RunPlan {
                 run: self.header.run.clone(),
@@ -197,6 +205,7 @@ impl Run {
                 submitted_at: self.header.submitted_at,
                 task_timeout: spec.task_timeout,
                 replay: spec.replay.clone(),
+                checks,
                 stages: spec.staging.iter().flat_map(|it| it.stages.clone()).collect(),
             })
         }))

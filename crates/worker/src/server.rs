@@ -31,6 +31,7 @@ pub struct Args {
     node: NodeArgs,
 }
 
+#[expect(clippy::large_enum_variant, reason = "most events are a slot's")]
 enum Input {
     Event(Event),
     Connected(Sender<ToScheduler>),

@@ -170,6 +170,7 @@ impl Slot {
             earlier_lock: None,
             preview_rows: 0,
             per_bundle: false,
+            checks: Default::default(),
         };
         let (mut checked, files) = loop {
             let among = |names: &[TableName]| -> Vec<_> {
@@ -210,6 +211,7 @@ impl Slot {
             submitted_at: NOW,
             task_timeout: Duration::from_secs(600),
             replay: Vec::new(),
+            checks: None,
             stages: check.stages,
         });
         self.send(&ToSlot::Plan(Arc::clone(&plan)))?;

@@ -7,6 +7,7 @@ pub mod checksums;
 pub mod collect;
 pub mod commit;
 pub mod config;
+pub mod diff;
 pub mod evolution;
 pub mod expire;
 pub mod faults;

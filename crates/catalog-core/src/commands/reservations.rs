@@ -167,7 +167,7 @@ pub fn check(
             .hint("nothing was started; submit it again if you still want it"));
     }
     // Its place decides nothing.
-    if matches!(request.kind, OpenKind::Repair { .. }) {
+    if matches!(request.kind, OpenKind::Repair { .. } | OpenKind::Diff(_)) {
         return Ok(Place { seq: Some(seq), on_arrival: false });
     }
     let (name, fence) = (&request.target, txn.find(&keys::name_seq(&request.target))?);

@@ -10,7 +10,7 @@ use rebundle_model::table::{SourceFile, TableVersion};
 use rebundle_model::{Problem, TableId, TableName};
 
 use crate::commands::{reservations, tables};
-use crate::guards::revisions;
+use crate::guards::{checks, revisions};
 use crate::lineage::{coverage, inputs};
 use crate::state::censuses::Stamps;
 use crate::state::listings::Tree;
@@ -132,8 +132,11 @@ pub(crate) fn restore(
             let table = retained(txn, last.table, name)?;
             (TableEdit::Drop, None, give_name(txn, table, name))
         }
-        (EditKind::Published { from, replaced }, published) => {
+        (EditKind::Published { from, replaced }, mut published) => {
             let replaced = replaced.map(|id| retained(txn, id, name)).transpose()?;
+            if let Some((table, replaced)) = published.as_mut().zip(replaced.as_ref()) {
+                checks::disinherit(table, replaced);
+            }
             let moved = published.map(|table| unpublish(txn, table, &from)).transpose()?;
             replaced.iter().for_each(|old| txn.delete(keys::inherited(last.table, old.id)));
             let unpublished = moved.is_some().then_some(from);

@@ -13,14 +13,16 @@ use rebundle_model::table::{TablePin, TableVersion};
 use rebundle_model::{Problem, RunId, RunSeq, TableId, TableName, size};
 
 use crate::commands::undo::Plan;
-use crate::commands::{collect, evolution, recheck, remake, repair, reservations, unchanged, undo};
+use crate::commands::{
+    collect, diff, evolution, recheck, remake, repair, reservations, unchanged, undo,
+};
 use crate::guards::erasure;
 use crate::guards::redo::Newcomer;
-use crate::guards::{chains, columns, overwrites, redo, redo_sources, revisions, shrink};
+use crate::guards::{chains, checks, columns, overwrites, redo, redo_sources, revisions, shrink};
 use crate::lineage::whole;
 use crate::lineage::{coverage, givers, ingredients, inputs, provenance};
 use crate::state::records::{
-    Area, FinishedRun, Guard, Progress, Run, Schema, Table, TableKind, Target, Totals, Use,
+    Area, Diffing, FinishedRun, Guard, Progress, Run, Schema, Table, TableKind, Target, Totals, Use,
 };
 use crate::state::remakes::Terms;
 use crate::state::store::Typed;
@@ -63,10 +65,9 @@ fn describe(
     });
     let sources: Vec<_> = sources.collect::<Result<_>>()?;
     size::check_columns("the sources'", &sources, size::MAX_SOURCE_COLUMN_BYTES)?;
-    Ok(CallAnswer::Described {
-        sources,
-        target: load::find_table(txn, target)?.map(|table| table.pin()),
-    })
+    let target = load::find_table(txn, target)?;
+    let checks = target.as_ref().map(|it| checks::kept(txn, it)).transpose()?.unwrap_or_default();
+    Ok(CallAnswer::Described { sources, target: target.map(|table| table.pin()), checks })
 }
 
 fn open(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
@@ -98,6 +99,7 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
     let plan = match &request.kind {
         OpenKind::Function { .. } => None,
         OpenKind::Repair { of, sources } => return repair::open(txn, request, of, sources, config),
+        OpenKind::Diff(it) => return diff::open(txn, request, it, config),
         OpenKind::Rollback(run) => Some(undo::plan_rollback(txn, run, &request.target)?),
         OpenKind::Restore(to) => Some(undo::plan_restore(txn, to, request, own)?),
     };
@@ -243,7 +245,7 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
             ingredients::record(txn, request, &recipe)?;
             (table, Act::Function(recipe), None, None)
         }
-        OpenKind::Repair { .. } => unreachable!("it was opened above"),
+        OpenKind::Repair { .. } | OpenKind::Diff(_) => unreachable!("it was opened above"),
         OpenKind::Rollback(_) | OpenKind::Restore(_) => {
             let plan = plan.expect("it was made above");
             plan.check(txn, &request.run, own)?;
@@ -301,6 +303,11 @@ pub(crate) fn record(
         sources: pins.keys().copied().collect(),
         rolls_back,
         remakes: request.remaking().map(|it| Terms::of(it, opened.seq)),
+        diff: if let OpenKind::Diff(it) = &request.kind {
+            Some(Diffing { compared: it.compared.map(|id| (id, pins[&id])) })
+        } else {
+            None
+        },
         repairs: if let OpenKind::Repair { of, .. } = &request.kind {
             Some(of.clone())
         } else {
@@ -352,6 +359,7 @@ fn create_target(
             last_field_id,
             newest_run: request.run.clone(),
             turn: 0,
+            inherited_checks: Vec::new(),
         }),
         block_column: block_column.into(),
         version,
@@ -368,12 +376,14 @@ fn close(txn: &mut Txn, id: &RunId) -> Result<()> {
     if progress.closed {
         return Ok(());
     }
-    let mut table = txn.require(&keys::table(run.opened.table))?;
-    if progress.settled < run.bundles.len() {
+    if run.diff.is_some() {
+        collect::schedule(txn, Area::Run(run.opened.table, id.clone()));
+    } else if progress.settled < run.bundles.len() {
+        let mut table = txn.require(&keys::table(run.opened.table))?;
         finish(txn, id, &run, &progress, &mut table)?;
         txn.put(keys::table(table.id), &table);
     }
-    for used in run.sources.iter().chain([&table.id]) {
+    for used in run.sources.iter().chain([&run.opened.table]) {
         txn.delete(keys::table_use(*used, id));
     }
     // This flag is the outcome of every job that has no record.

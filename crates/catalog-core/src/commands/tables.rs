@@ -14,7 +14,7 @@ use rebundle_model::{
 };
 
 use crate::commands::{late_counts, pending_censuses, reservations, uploads};
-use crate::guards::{publishing, revisions};
+use crate::guards::{checks, publishing, revisions};
 use crate::lineage::{coverage, half_rewritten, retracted, stale};
 use crate::state::censuses::{CensusId, Stamps, Trust};
 use crate::state::listings::{PageRef, Tree};
@@ -205,6 +205,7 @@ pub fn publish(
         replaced.retired =
             Some(Retired { at: txn.now, successor: Some(target.newest_run.clone()) });
         txn.put(keys::table(replaced.id), &replaced);
+        checks::inherit(txn, &mut table, &replaced)?;
     }
     [from, &name].into_iter().try_for_each(|name| reservations::fence(txn, name))?;
     txn.delete(keys::name(from));

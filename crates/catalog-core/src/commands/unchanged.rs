@@ -7,6 +7,7 @@
 use rebundle_model::catalog_link::{DigestPage, HeldRows};
 use rebundle_model::digest::DigestKey;
 use rebundle_model::job::Manifest;
+use rebundle_model::table::TableVersion;
 use rebundle_model::{BlockRange, BundleId, BundleSet, JobId, RunId};
 
 use crate::guards::overwrites::BUNDLES_PER_SCAN;
@@ -32,7 +33,10 @@ pub fn key(txn: &mut Txn, fresh: Option<DigestKey>) -> Result<Option<DigestKey>>
 
 pub fn page(txn: &Txn, id: &RunId, from: BundleId) -> Result<DigestPage> {
     let (run, _) = load::run_and_progress(txn, id)?;
-    let table = txn.find(&keys::table(run.opened.table))?;
+    // No commit will check a diff's answer, so it gets only the rows of the version that it pinned.
+    let compared = run.diff.and_then(|it| it.compared);
+    let (table, newest) = compared.unwrap_or((run.opened.table, TableVersion(u64::MAX)));
+    let table = txn.find(&keys::table(table))?;
     let Some(table) = table.filter(|table| table.totals.bundles > 0) else {
         return Ok(DigestPage::default());
     };
@@ -47,7 +51,10 @@ pub fn page(txn: &Txn, id: &RunId, from: BundleId) -> Result<DigestPage> {
     let (size, table) = (table.totals.bundles.min(end.0 - first.0), table.id);
     // A page is only advice, so nothing outdates it.
     let bundles = long_read(txn, size, ("digests", id, first), move |records| {
-        let held = records.all(keys::partitions(table, first..end))?.into_iter();
+        let held = records
+            .all(keys::partitions(table, first..end))?
+            .into_iter()
+            .filter(|it| it.version <= newest);
         let digests = held.filter(|it| wanted.contains(it.job.bundle)).filter_map(|held| {
             let content = held.content?;
             Some((held.job.bundle, HeldRows { digest: content.digest()?, bytes: content.bytes() }))

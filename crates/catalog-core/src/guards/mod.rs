@@ -1,6 +1,7 @@
 //! The refusals that keep a command from losing or doubling rows.
 
 pub mod chains;
+pub mod checks;
 pub mod columns;
 pub mod double_apply;
 pub mod erasure;

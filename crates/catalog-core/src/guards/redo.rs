@@ -47,7 +47,11 @@ pub(crate) fn digests(
 
 pub(crate) fn redone(records: &dyn Records, Redo { run: id, .. }: &Redo) -> Result<Run> {
     let run = load::run(records, id)?;
-    if run.rolls_back.is_some() || run.repairs.is_some() || run.remakes.is_some() {
+    if run.rolls_back.is_some()
+        || run.repairs.is_some()
+        || run.remakes.is_some()
+        || run.diff.is_some()
+    {
         return Err(
             Problem::invalid(format!("run `{id}` has no function to redo")).hint(ANOTHER_RUN)
         );

@@ -34,8 +34,8 @@ pub use inherited::{Dependence, Inherited};
 pub(crate) use jobs::Standing;
 pub use jobs::{Job, Jobs, Replacement};
 pub use reservations::{Reservation, Reserved, UnorderedRun};
-pub use runs::{FinishedRun, Guard, Progress, Refusal, Run, Use};
-pub use tables::{Retired, Schema, Table, TableKind, Target, Totals};
+pub use runs::{Diffing, FinishedRun, Guard, Progress, Refusal, Run, Use};
+pub use tables::{InheritedChecks, Retired, Schema, Table, TableKind, Target, Totals};
 
 stored_records![
     Application,

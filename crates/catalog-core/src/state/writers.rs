@@ -22,6 +22,7 @@ pub struct Writer {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
+#[expect(clippy::large_enum_variant, reason = "nearly every run has a function")]
 pub enum Act {
     Function(Recipe),
     /// Undoes that run. If it was a rollback or a restore, that brings back what it undid.

@@ -15,6 +15,7 @@ use rebundle_model::job::{Manifest, Outcome};
 use rebundle_model::table::{Listing, SourceFile, TableVersion};
 use rebundle_model::{BlockRange, BundleId, BundleSet, JobId, Problem, RunId, TableId, TableName};
 
+use crate::guards::checks;
 use crate::lineage::history::{Bases, History};
 use crate::lineage::{coverage, stale};
 use crate::state::marks::Input;
@@ -57,6 +58,7 @@ pub fn detail(records: &dyn Records, name: &TableName) -> Result<TableDetail> {
         gaps,
         written,
         stale,
+        checks: checks::kept(records, &table)?,
         iceberg: None,
     })
 }

@@ -71,7 +71,8 @@ impl Cluster {
     async fn listing(&mut self, source: &str) -> Listing {
         let describe =
             Call::Describe { sources: vec![id(source)], target: id("other"), redo: None };
-        let Ok(CallAnswer::Described { sources, target: None }) = self.call(describe).await else {
+        let Ok(CallAnswer::Described { sources, target: None, .. }) = self.call(describe).await
+        else {
             panic!("{source} was not described")
         };
         let urls = [self.node.url().to_owned()];

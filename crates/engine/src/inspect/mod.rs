@@ -6,6 +6,7 @@ mod digests;
 mod files;
 mod hashes;
 mod import;
+mod rows;
 mod segments;
 mod sightings;
 
@@ -67,6 +68,7 @@ pub(crate) async fn inspect_with(
     room: Room,
     question: Encoded,
 ) -> Result<Encoded, Problem> {
+    let reader = rows::Reader { stores: &stores, memory: room.budget().operators() };
     match question.decode()? {
         Inspection::DraftImport(it) => answer(*it, |it| import::draft(&store, it)).await,
         Inspection::CheckImport(it) => answer(*it, |it| import::check(&store, it)).await,
@@ -83,6 +85,8 @@ pub(crate) async fn inspect_with(
         Inspection::ReadChains(it) => answer(it, |it| chains::read(&store, it)).await,
         Inspection::Hashes(it) => hashes::inspect(stores, room, *it).await,
         Inspection::CheckFiles(it) => answer(it, |it| files::check(&stores, it)).await,
+        Inspection::CheckRows(it) => answer(it, |it| reader.check(it)).await,
+        Inspection::DiffRows(it) => answer(it, |it| reader.diff(it)).await,
         Inspection::CheckFooters(it) => answer(it, |it| import::footers(&store, it)).await,
     }
 }

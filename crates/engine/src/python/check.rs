@@ -194,6 +194,7 @@ pub async fn check(
         explain: explain.join("\n"),
         extends: Vec::new(),
         flow: None,
+        hashes: Default::default(),
         python: Box::new(PythonFacts { query: lock.query, ties_by_hash, advice: found.advice }),
         read_share: share.ok().and_then(Result::ok).unwrap_or(1.0),
     })

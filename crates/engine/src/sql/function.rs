@@ -10,6 +10,7 @@ use datafusion::logical_expr::LogicalPlan;
 use datafusion::prelude::SessionConfig;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
+use rebundle_model::checks::CopiedHashes;
 use rebundle_model::flow::Flow;
 use rebundle_model::plan::{self, Splitting};
 use rebundle_model::table::TablePin;
@@ -39,6 +40,8 @@ pub struct SqlFunction {
     pub lock: Result<Option<String>, Problem>,
     /// What that lock stands for.
     pub needs: Vec<NeedsHash>,
+    /// The output columns that are hashes of their own bundle.
+    hashes: Vec<String>,
     pub session: SessionState,
     /// It still has its joins to the tables that it reads whole.
     plan: LogicalPlan,
@@ -176,6 +179,7 @@ impl SqlFunction {
             true => Splitting::Never,
             false => classify(&plan, sources.len(), in_one_block.unwrap_or_default()),
         };
+        let hashes = cross_bundle::hash_columns(&plan);
         let plan = cross_bundle::with_checks(plan, needs.as_deref().unwrap_or_default())
             .map_err(problem)?;
         let lock = needs.as_ref().map(|it| (!it.is_empty()).then(|| CHECKS_HASHES.to_owned()));
@@ -198,6 +202,7 @@ impl SqlFunction {
             splitting,
             lock,
             needs: needs.unwrap_or_default(),
+            hashes,
             session,
             sources: sources.iter().map(|pin| pin.name.clone()).collect(),
             reads,
@@ -225,6 +230,18 @@ impl SqlFunction {
 
     pub fn flow(&self) -> Option<Flow> {
         flow::of(&self.plan)
+    }
+
+    /// Each may be any of the hashes that the function reads.
+    pub fn copied_hashes(&self) -> CopiedHashes {
+        let mut read = Vec::new();
+        for (at, (table, schema)) in self.sources.iter().zip(&self.reads).enumerate() {
+            let names = schema.fields().iter().map(|it| it.name().clone());
+            read.extend(
+                names.filter(|it| cross_bundle::is_hash(table.name(), it)).map(|it| (at, it)),
+            );
+        }
+        self.hashes.iter().map(|it| (it.clone(), read.clone())).collect()
     }
 
     /// The plan, and then what each route tests and reads.

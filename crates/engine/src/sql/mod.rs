@@ -9,6 +9,7 @@
 
 mod choose;
 mod class;
+mod condition;
 mod cross_bundle;
 mod demands;
 mod direct;
@@ -30,6 +31,7 @@ mod stages;
 mod table;
 mod whole;
 
+pub use condition::Condition;
 pub use cross_bundle::{TieInputs, Unknown, block_first, is_hash};
 pub use function::{Planned, SqlFunction, Ties};
 pub use operators::EvenPool;

@@ -10,7 +10,9 @@ use futures::future::{BoxFuture, OptionFuture, Shared};
 use futures::{FutureExt, TryStreamExt};
 use object_store::ObjectStore;
 use parking_lot::Mutex;
-use rebundle_columnar::{FileWriter, Io, WriteOptions, scan_schema};
+use rebundle_columnar::{
+    FileWriter, Io, WriteOptions, conform_keeping_layouts, scan_schema, target_schema,
+};
 use rebundle_digest::Digester;
 use rebundle_model::plan::{RunPlan, Splitting};
 use rebundle_model::worker_link::{Ending, Failure};
@@ -22,6 +24,7 @@ use super::lease::{Checkpoint, LeasedTask};
 use super::pace::Pace;
 use crate::batches::visible_bytes;
 use crate::function::Batching;
+use crate::row_checks::{KeyProof, RowChecks};
 use crate::{Call, Fault, Function, Input, Printer, Route, StepCache};
 
 /// A run's function, and what this slot has learnt about it.
@@ -35,6 +38,7 @@ pub struct Loaded {
     /// In the rows of the largest source, for a step of whole blocks.
     pub steps: Mutex<Pace>,
     orders_rows: bool,
+    checks: Option<Arc<RowChecks>>,
 }
 
 impl Loaded {
@@ -42,8 +46,9 @@ impl Loaded {
         let schemas = plan.sources.iter().map(|pin| scan_schema(&pin.columns));
         let schemas = schemas.collect::<Result<_, _>>()?;
         let orders_rows = function.orders_rows();
+        let checks = plan.checks.as_ref().map(RowChecks::new).transpose()?.map(Arc::new);
         let (calls, steps) = Default::default();
-        Ok(Self { plan: Arc::clone(plan), function, schemas, calls, steps, orders_rows })
+        Ok(Self { plan: Arc::clone(plan), function, schemas, calls, steps, orders_rows, checks })
     }
 
     pub fn is_row_wise(&self) -> bool {
@@ -76,6 +81,8 @@ pub struct Consumer {
     file: Option<FileWriter>,
     /// Has the rows since the last result.
     digester: Option<Digester>,
+    /// Has their keys.
+    keys: Option<KeyProof>,
     /// Ready once every result so far has been reported, or never will be.
     reported: Shared<BoxFuture<'static, ()>>,
 }
@@ -127,6 +134,7 @@ impl Consumer {
         let ordered_by = run.orders_rows.then_some(run.plan.block_column.as_str());
         let digester = (lease.task.digests.as_ref())
             .map(|digests| Digester::new(digests.key, &run.plan.columns, ordered_by));
+        let keys = run.checks.as_ref().and_then(|it| KeyProof::new(it, output.memory));
         Self {
             at,
             run,
@@ -140,6 +148,7 @@ impl Consumer {
             output,
             file: None,
             digester,
+            keys,
             reported: async {}.boxed().shared(),
         }
     }
@@ -207,10 +216,16 @@ impl Consumer {
     pub async fn write(&mut self, mut batch: RecordBatch, since: u64) -> Result<(), Fault> {
         if let Some(digester) = &mut self.digester {
             batch = digester.add(&batch)?;
-            if self.lease.only_digests(self.at) {
-                self.file = None;
-                return Ok(());
-            }
+        } else if self.run.checks.is_some() {
+            batch = conform_keeping_layouts(&batch, &target_schema(&self.run.plan.columns))?;
+        }
+        if let Some(checks) = &self.run.checks {
+            checks.test(&batch).await?.map_or(Ok(()), |it| Err(Fault::Failed(it)))?;
+            self.keys.iter_mut().try_for_each(|it| it.add(&batch))?;
+        }
+        if self.digester.is_some() && self.lease.only_digests(self.at) {
+            self.file = None;
+            return Ok(());
         }
         let file = match self.file.take() {
             Some(file) => file,
@@ -239,6 +254,7 @@ impl Consumer {
             held.rows = held.rows.sibling();
         }
         self.digester.as_mut().map(Digester::take);
+        self.keys.as_mut().map(KeyProof::take);
     }
 
     /// Closes the open file. Once it is stored and all earlier ones are reported, it is reported as
@@ -246,6 +262,7 @@ impl Consumer {
     pub fn report(&mut self, piece: Checkpoint, uploads: &TaskTracker) {
         let (lease, at, earlier) = (Arc::clone(&self.lease), self.at, self.reported());
         let digest = self.digester.as_mut().map(Digester::take);
+        let keys_differ = self.keys.as_mut().is_some_and(KeyProof::take);
         let close = AssertUnwindSafe(|| self.file.take().map_or(Ok(None), FileWriter::close));
         let closed = std::panic::catch_unwind(close).map_err(|panic| Fault::panicked(&*panic));
         let report = async move {
@@ -254,7 +271,7 @@ impl Consumer {
                 Ok(OptionFuture::from(closed??).await.transpose()?)
             };
             match lease.ended(at).run_until_cancelled(stored).await {
-                Some(Ok(file)) => lease.result(at, piece, file, digest),
+                Some(Ok(file)) => lease.result(at, piece, file, digest, keys_differ),
                 Some(Err(fault)) => lease.end(at, ending(fault, false)),
                 None => {}
             }

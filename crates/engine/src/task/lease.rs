@@ -174,6 +174,7 @@ impl LeasedTask {
         piece: Checkpoint,
         files: impl IntoIterator<Item = DataFile>,
         digest: Option<RowDigest>,
+        keys_differ: bool,
     ) {
         self.say(at, || {
             Report::Result(SpanResult {
@@ -182,6 +183,7 @@ impl LeasedTask {
                 by_blocks: self.task.by_blocks,
                 files: files.into_iter().collect(),
                 digest,
+                keys_differ,
                 cost_ms: millis(piece.cost),
                 bytes_read: piece.bytes_read,
             })

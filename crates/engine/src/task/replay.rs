@@ -42,7 +42,8 @@ impl Runner {
                 let (cost, bytes_read) = (started.elapsed(), lease.take_bytes_read());
                 let whole = Checkpoint { span: lease.task.span, cost, bytes_read };
                 let digest = results.iter().map(|it| it.digest).sum();
-                lease.result(0, whole, files(results), digest);
+                let keys_differ = matches!(&results[..], [only] if only.keys_differ);
+                lease.result(0, whole, files(results), digest, keys_differ);
                 lease.end(0, Ending::Finished);
             }
             Err(ending) => lease.end(0, ending),
@@ -149,6 +150,8 @@ impl<L: AsyncFn(&Arc<RunPlan>) -> Result<Loaded, Problem>> Replay<'_, L> {
             let listed = self.plan.whole.iter().find(is_it).expect("a replay pins what it reads");
             WholeInput { pin: pin.clone(), files: listed.files.clone() }
         };
+        let last = self.plan.replay.iter().rfind(|it| it.bundles.contains(self.lease.task.bundle));
+        let is_last = last.is_some_and(|it| std::ptr::eq(it, step));
         RunPlan {
             run: step.run.clone(),
             function: step.function.clone(),
@@ -162,6 +165,7 @@ impl<L: AsyncFn(&Arc<RunPlan>) -> Result<Loaded, Problem>> Replay<'_, L> {
             submitted_at: step.submitted_at,
             task_timeout: step.task_timeout,
             replay: Vec::new(),
+            checks: self.plan.checks.clone().filter(|_| is_last),
             stages: Vec::new(),
         }
     }

@@ -100,7 +100,7 @@ impl Runner {
         match pass.sink {
             Sink::Partial(writer) => {
                 let file = lease.with_store(writer.finish()).await?;
-                lease.result(0, whole(), file, None);
+                lease.result(0, whole(), file, None, false);
             }
             Sink::Target(mut consumer) => {
                 consumer.report(whole(), &self.uploads);

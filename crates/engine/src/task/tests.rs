@@ -39,6 +39,7 @@ fn consumer(at: usize, script: fn() -> Batches) -> (usize, Arc<Loaded>) {
         submitted_at: UnixMillis(0),
         task_timeout: Duration::MAX,
         replay: Vec::new(),
+        checks: None,
         stages: Vec::new(),
     });
     (at, Arc::new(Loaded::new(&plan, Arc::new(Scripted(script))).unwrap()))

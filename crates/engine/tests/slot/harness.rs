@@ -271,6 +271,7 @@ impl Slot {
             block_column: self.block_column(),
             submitted_at: SUBMITTED_AT,
             per_bundle: self.per_bundle,
+            checks: Default::default(),
             samples: vec![(BUNDLE, used.iter().map(|table| table.files.clone()).collect())],
             earlier_lock: None,
             preview_rows,
@@ -332,6 +333,7 @@ impl Slot {
             submitted_at: SUBMITTED_AT,
             task_timeout: PATIENCE,
             replay: Vec::new(),
+            checks: None,
             stages: self.stages.clone(),
         };
         Run { plan, inputs: used.into_iter().map(|table| table.files).collect() }

@@ -23,6 +23,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::repair::Repair;
 use super::reservations::Withdrawal;
+use crate::diff::Diff;
 use crate::plan::{Function, Splitting};
 use crate::schema::Column;
 use crate::worker_link::Failure;
@@ -92,6 +93,18 @@ pub struct FunctionRun {
     pub task_timeout: Option<Duration>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub redo: Option<Redo>,
+    /// The columns of each key that no two rows may share. The table keeps it once the run is done.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unique: Vec<Vec<String>>,
+    /// SQL conditions that must be true of every row. The table keeps these too.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub check: Vec<String>,
+    /// Ends the checks that the table has kept so far.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub drop_checks: bool,
+    /// Changes nothing. Its status counts the rows that it would add and remove.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub diff: bool,
 }
 
 /// Says that a run applies an earlier one's function again, to the tables which that one read.
@@ -288,6 +301,9 @@ pub struct RunStatus {
     /// For a repair, the run whose files it makes again.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub repairs: Option<RunId>,
+    /// For a diff, what it has found so far. Its `committed` bundles are those that it has compared.
+    #[serde(flatten)]
+    pub diff: Option<Box<Diff>>,
     pub counts: Counts,
     /// Committed bundles that kept their files, because their rows were equal.
     #[serde(default)]

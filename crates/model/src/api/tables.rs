@@ -27,6 +27,7 @@ use strum::Display;
 use utoipa::{IntoParams, ToSchema};
 
 use super::undo::{InputVersion, Stale};
+use crate::checks::Checks;
 use crate::job::DataFile;
 use crate::schema::{Columns, SourceColumn};
 use crate::table::{Listing, SourceFile, TablePin};
@@ -57,6 +58,9 @@ pub struct TableDetail {
     pub written: Vec<Written>,
     /// Bundles whose inputs have changed since they were made, or that a run left half rewritten.
     pub stale: Vec<Stale>,
+    /// What binds its later runs, refreshes and publishes.
+    #[serde(default)]
+    pub checks: Checks,
     /// Absent for an imported source.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub iceberg: Option<IcebergLocation>,

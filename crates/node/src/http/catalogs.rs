@@ -20,7 +20,6 @@ use rebundle_model::api::undo::{Fate, fates_path};
 use rebundle_model::census::{Forecast, ShortfallQuestion};
 use rebundle_model::chains::{ChainCheck, ChainQuestion};
 use rebundle_model::connection::Secret;
-use rebundle_model::hash_keys::HashQuestion;
 
 use rebundle_model::replay::ReplayPlan;
 use rebundle_model::table::{Listing, TableVersion};
@@ -31,9 +30,7 @@ use url::Url;
 
 use super::peer::{PROBE_DEADLINE, Peer, bearer, only};
 use crate::Settings;
-use crate::link::{
-    CHAINS_PATH, HASHES_PATH, LISTINGS_PATH, REPAIRS_PATH, RESUMES_PATH, SHORTFALLS_PATH,
-};
+use crate::link::{CHAINS_PATH, LISTINGS_PATH, REPAIRS_PATH, RESUMES_PATH, SHORTFALLS_PATH};
 
 const CALL_DEADLINE: Duration = Duration::from_secs(30);
 /// For half a million files, behind other large answers.
@@ -142,15 +139,15 @@ impl Catalogs {
         self.until_replaced(request, token, LISTING_DEADLINE).await
     }
 
-    /// Whether each hash lies in one block. Refused if one would tie rows of two bundles.
-    pub async fn check_hashes(
+    /// As [`Self::ask`], for a question that may have whole tables read.
+    pub async fn ask_about_hashes<T: DeserializeOwned>(
         &self,
-        question: &HashQuestion,
+        path: &str,
+        question: &impl Serialize,
         token: &Secret,
-    ) -> Result<bool, Problem> {
-        let request = |peer: &Peer, caller: &_| {
-            peer.request(Method::POST, HASHES_PATH, caller).json(question)
-        };
+    ) -> Result<T, Problem> {
+        let request =
+            |peer: &Peer, caller: &_| peer.request(Method::POST, path, caller).json(question);
         self.until_replaced(request, token, HASHES_DEADLINE).await
     }
 

@@ -34,6 +34,7 @@ pub const CHAINS_PATH: &str = "/link/v1/chains";
 pub const RESUMES_PATH: &str = "/link/v1/resumes";
 /// Whether hashes can serve as a function's keys.
 pub const HASHES_PATH: &str = "/link/v1/hashes";
+pub const SHARED_HASHES_PATH: &str = "/link/v1/shared-hashes";
 pub const REPAIRS_PATH: &str = "/link/v1/repairs";
 pub const REFRESHES_PATH: &str = "/link/v1/refreshes";
 pub const REMOVALS_PATH: &str = "/link/v1/removals";

@@ -249,6 +249,7 @@ fn describe(Shown { status, undone, .. }: &Shown) -> String {
         facts.push(("ever unresolved", format!("{bundles}, for at most {longest}")));
     }
     let mut sections = vec![output::fields(facts)];
+    sections.extend(status.diff.as_ref().map(|it| super::diff::describe(status, it)));
     if !status.errors.is_empty() {
         sections.push(format!("Errors:{}", printable(&describe_errors(status))));
     }

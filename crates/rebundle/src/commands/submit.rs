@@ -21,13 +21,15 @@ use crate::global::Global;
 use crate::output::{self, counted, note};
 use crate::text_file::read_function;
 
-/// The most characters of one value in a dry run's sample: a hash in hex.
+/// The most characters of one value in a sample: a hash in hex.
 const SAMPLE_WIDTH: usize = 66;
 
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
   rebundle run swaps.sql --into swaps --dry-run
+  rebundle run swaps.sql --into swaps --diff
+  rebundle run swaps.sql --into swaps --unique block_number,log_index --check 'amount > 0'
   rebundle run swaps.sql --into swaps --blocks 18M:18.1M
   rebundle run pools.sql --into pools --namespace base --param factory=0x33128a8f
   rebundle run traces.py --from traces --into calls --id fix-calls --detach")]
@@ -79,6 +81,18 @@ pub struct RunArgs {
     /// How long the function may go without taking input or giving output, such as 10m
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     task_timeout: Option<Duration>,
+    /// Fail a bundle in which two rows agree in these columns, such as a,b; repeat for several keys
+    #[arg(long, value_name = "COLUMNS")]
+    unique: Vec<String>,
+    /// Fail a bundle with a row for which this SQL is false or null; repeat for several
+    #[arg(long, value_name = "CONDITION", allow_hyphen_values = true)]
+    check: Vec<String>,
+    /// End the `--unique` and `--check` of earlier runs, which the table otherwise keeps
+    #[arg(long)]
+    drop_checks: bool,
+    /// Count the rows that the run would add and remove, and show some. The table stays as it is
+    #[arg(long, conflicts_with_all = ["dry_run", "rewrite"])]
+    diff: bool,
     /// Check the run, and show its plan and a sample of its output. Nothing is written
     #[arg(long)]
     dry_run: bool,
@@ -143,8 +157,11 @@ pub struct RedoArgs {
     /// Refuse if a newer run has written any of the blocks, as a redo with no --blocks does
     #[arg(long)]
     spare_newer: bool,
+    /// End the checks that the table keeps, and leave out that run's own
+    #[arg(long)]
+    drop_checks: bool,
     /// Only replace that run's files, with new ones that have the very same rows
-    #[arg(long, conflicts_with_all = ["skip_gaps", "allow_shrink", "per_bundle", "evolve_schema", "null_if_missing"])]
+    #[arg(long, conflicts_with_all = ["skip_gaps", "allow_shrink", "per_bundle", "evolve_schema", "null_if_missing", "drop_checks"])]
     repair: bool,
     #[command(flatten)]
     start: StartArgs,
@@ -178,6 +195,7 @@ pub async fn run(global: &Global, args: RunArgs) -> anyhow::Result<()> {
             return Err(Problem::invalid(format!("`--param` gives `{name}` twice")).into());
         }
     }
+    let key = |columns: &String| columns.split(',').map(|it| it.trim().to_owned()).collect();
     let run = FunctionRun {
         function,
         into,
@@ -194,13 +212,18 @@ pub async fn run(global: &Global, args: RunArgs) -> anyhow::Result<()> {
         priority: args.priority,
         task_timeout: args.task_timeout,
         redo: None,
+        unique: args.unique.iter().map(key).collect(),
+        check: args.check,
+        drop_checks: args.drop_checks,
+        diff: args.diff,
     };
     if args.dry_run {
         let client = global.client()?;
         let dry_run = super::waiting::on_submit(&client, client.dry_run(&run)).await?;
         return global.show(&dry_run, describe_dry_run);
     }
-    start(global, new_id(run.into.name()), Submit::Function(run), args.start).await
+    let id = new_id(&format!("{}{}", if run.diff { "diff-" } else { "" }, run.into.name()));
+    start(global, id, Submit::Function(run), args.start).await
 }
 
 pub async fn redo(global: &Global, args: RedoArgs) -> anyhow::Result<()> {
@@ -216,7 +239,10 @@ pub async fn redo(global: &Global, args: RedoArgs) -> anyhow::Result<()> {
         let repair = Repair { run: args.run, table: into, blocks: args.blocks };
         return start(global, id, Submit::Repair(repair), args.start).await;
     }
-    let earlier = client.function(&args.run).await?;
+    let mut earlier = client.function(&args.run).await?;
+    if args.drop_checks {
+        (earlier.unique, earlier.check) = Default::default();
+    }
     let run = FunctionRun {
         into,
         redo: Some(Redo { run: args.run, same_table, spare_newer }),
@@ -229,6 +255,7 @@ pub async fn redo(global: &Global, args: RedoArgs) -> anyhow::Result<()> {
         // It is how a damaged file is repaired, and the store may not show the damage.
         rewrite: true,
         null_if_missing: args.null_if_missing,
+        drop_checks: args.drop_checks,
         ..earlier
     };
     start(global, new_id(run.into.name()), Submit::Function(run), args.start).await
@@ -275,8 +302,9 @@ async fn start(
         }
     };
     note(format_args!(
-        "Run {id}: {} into {}",
+        "Run {id}: {} {} {}",
         counted(status.counts.total, "bundle"),
+        if status.diff.is_some() { "to compare with" } else { "into" },
         status.table
     ));
     status.advice.iter().for_each(note);
@@ -310,6 +338,10 @@ pub fn new_id(subject: &str) -> RunId {
     id.parse().expect("the subject is a checked name")
 }
 
+pub fn sample_cell(value: &Option<String>) -> String {
+    console::truncate_str(value.as_deref().unwrap_or("null"), SAMPLE_WIDTH, "…").into_owned()
+}
+
 fn describe_dry_run(dry: &DryRun) -> String {
     let splitting = match dry.splitting {
         Splitting::Rows => "anywhere",
@@ -334,12 +366,9 @@ fn describe_dry_run(dry: &DryRun) -> String {
         facts.push(("skips", list_ranges(dry.skipped_gaps.ranges())));
     }
     let columns = dry.columns.iter().map(|column| [column.name.clone(), column.ty.to_string()]);
-    let cell = |value: &Option<String>| {
-        console::truncate_str(value.as_deref().unwrap_or("null"), SAMPLE_WIDTH, "…").into_owned()
-    };
     let sample = output::table(
         dry.columns.iter().map(|column| &column.name),
-        dry.sample.iter().map(|row| row.iter().map(cell)),
+        dry.sample.iter().map(|row| row.iter().map(sample_cell)),
     );
     [
         output::fields(facts),

@@ -134,6 +134,8 @@ fn describe(detail: &TableDetail) -> String {
             ("gaps", list_ranges(&detail.gaps)),
         ]);
     }
+    facts.extend(detail.checks.unique.iter().map(|key| ("unique", key.join(","))));
+    facts.extend(detail.checks.check.iter().map(|it| ("check", it.clone())));
     let row = |name: &String, ty: String, kind: Option<ColumnKind>| match kind {
         Some(kind) => [name.clone(), format!("{ty} ({kind})")],
         None => [name.clone(), ty],

@@ -289,13 +289,17 @@ impl Scheduler {
                     self.on_digests_put_off(&run);
                 }
                 (_, Err(problem)) if is_put_off(&problem) => {}
-                (Subject::Describe(call), Ok(CallAnswer::Described { sources, target })) => {
+                (
+                    Subject::Describe(call),
+                    Ok(CallAnswer::Described { sources, target, checks }),
+                ) => {
                     if let Some(Describe { asked_at, .. }) = control.describes.remove(&call) {
                         let described = Described {
                             sources,
                             whole: Vec::new(),
                             staging: None,
                             target,
+                            checks: checks.into(),
                             asked_at,
                         };
                         self.out.answer(call, Ok(Answer::Described(described)));

@@ -59,6 +59,9 @@ impl PreparedPass {
             allow_shrink,
             evolve_schema: specs[0].evolve_schema,
             null_if_missing: lacking(&pass.target, &specs[0].columns).map(|it| it.name).collect(),
+            // Only those bind it that the table still keeps.
+            unique: Vec::new(),
+            check: Vec::new(),
             ..stored::function(&runs[0].0, &runs[0].1).ok().flatten().expect("it was just read")
         };
         Ok(Self { pass, request, updates })

@@ -72,6 +72,7 @@ impl Scheduler {
     }
 
     fn revoke_leases(&mut self, id: &RunId) {
+        self.abandon_reviews(id);
         let run = &self.runs[id];
         let is_leased = |job: &Job| job.working().is_some_and(|job| !job.leases.is_empty());
         let leased = run.jobs.iter().filter(|(_, job)| is_leased(job)).map(|(bundle, _)| *bundle);
@@ -101,7 +102,8 @@ impl Scheduler {
         let can_try = |it: &Verdict| matches!(it, Verdict::GaveUp(_) | Verdict::Unswapped(_));
         let is_spent =
             run.unsealed() == 0 && !run.jobs.values().filter_map(Job::verdict).any(can_try);
-        run.header.closing = is_spent || is_final;
+        // A diff that has stopped must not go on holding its tables.
+        run.header.closing = is_spent || is_final || run.header.diff.is_some();
         run.header.summary = Some(summary);
         run.save_cost(&mut self.out, self.now.tick);
         self.out.when_durable(Then::ShowEnd(id.clone()));

@@ -5,6 +5,7 @@ mod calls;
 mod end;
 mod logs;
 mod recheck;
+mod review;
 mod shrink;
 mod start;
 mod submit;
@@ -13,6 +14,7 @@ mod unchanged;
 
 pub(crate) use calls::Calls;
 pub(crate) use recheck::Recheck;
+pub(crate) use review::Review;
 pub(crate) use shrink::{HeldBack, Offer};
 pub(crate) use submit::RecentWrites;
 pub(crate) use unchanged::Comparison;

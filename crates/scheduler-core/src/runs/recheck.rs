@@ -82,7 +82,8 @@ impl Run {
     }
 
     pub fn awaits_inspection(&self, id: &InspectionId) -> bool {
-        matches!(&self.recheck, Some(Recheck::Comparing { reading, .. }) if reading.contains_key(id))
+        self.reviews.contains_key(id)
+            || matches!(&self.recheck, Some(Recheck::Comparing { reading, .. }) if reading.contains_key(id))
     }
 }
 

@@ -131,11 +131,8 @@ impl Scheduler {
     pub(super) fn recover_held_back(&mut self, id: &RunId) {
         let run = self.runs.get_mut(id).expect("only an unfinished run starts");
         let Some(inputs) = run.inputs.as_ref().filter(|_| run.holds_back()) else { return };
-        let bundles = run.jobs.iter().filter(|(it, _)| it.as_partial().is_none());
-        let working = bundles.filter_map(|(bundle, job)| Some((*bundle, job.working()?)));
-        let tiled =
-            working.filter(|(bundle, job)| job.is_tiled(inputs.extent(*bundle, job.by_blocks)));
-        for (bundle, has_rows) in tiled.map(|it| (it.0, inputs.has_rows(it.0))).collect_vec() {
+        let tiled = run.jobs.keys().filter(|it| run.is_tiled(**it) && !run.needs_review(**it));
+        for (bundle, has_rows) in tiled.map(|it| (*it, inputs.has_rows(*it))).collect_vec() {
             self.out.count(Rare::HeldBackRecovered);
             run.hold_back(bundle);
             // Or it could be chosen as a probe, which would never be leased.

@@ -42,6 +42,7 @@ impl Scheduler {
         run.settling = Meter::new(self.now.tick);
 
         self.yield_overtaken(id);
+        self.recover_reviews(id);
         self.recover_held_back(id);
         let run = self.runs.get_mut(id).expect("sealing ends no run");
         if run.function().is_none() {

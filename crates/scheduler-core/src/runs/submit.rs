@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use rebundle_model::api::runs::MAX_RUN_BUNDLES;
-use rebundle_model::catalog_link::{Open, OpenKind, Opened, RequestId, Undoing};
+use rebundle_model::catalog_link::{Open, OpenDiff, OpenKind, Opened, RequestId, Undoing};
 use rebundle_model::refresh::{Ask, Mandate};
 use rebundle_model::schema::Columns;
 use rebundle_model::state::Change;
@@ -49,6 +49,11 @@ struct Particulars {
     spec: Spec,
 }
 
+fn refuse_a_diff(Header { run, diff, .. }: &Header) -> Result<(), Problem> {
+    let refusal = Problem::invalid(format!("run `{run}` is a diff, and changed nothing"));
+    diff.as_ref().map_or(Ok(()), |_| Err(refusal.hint("name a run that wrote the table")))
+}
+
 impl Scheduler {
     pub(super) fn record(
         &mut self,
@@ -58,6 +63,7 @@ impl Scheduler {
         undone: Option<&Header>,
     ) -> Result<(), Problem> {
         let Submission { run: id, seq, user, submitted_at, work } = submission;
+        let is_diff = matches!(&work, Submitted::Function(run) if run.request.diff);
         let guarded = matches!(&work, Submitted::Function(run) | Submitted::Pass(run, _) if !run.request.allow_shrink);
         // With `--skip-gaps`, the user has asked for whichever bundles can be written.
         let awaits_trial = matches!(&work, Submitted::Function(run) | Submitted::Pass(run, _) if !run.request.skip_gaps && run.watched.intersects(&run.bundles));
@@ -102,8 +108,9 @@ impl Scheduler {
             revision: self.epoch.first_revision(),
             last_order: None,
             overtaken: BundleSet::default(),
-            guarded,
-            awaits_trial,
+            guarded: guarded && !is_diff,
+            awaits_trial: awaits_trial && !is_diff,
+            diff: is_diff.then(Box::default),
             cost: Cost::default(),
             summary: None,
             closing: false,
@@ -151,6 +158,9 @@ impl Scheduler {
             self.check_source(source, read, described.asked_at)
                 .inspect_err(|_| self.out.count(Rare::RefusedForRewrite))?;
         }
+        let compared = described.target.clone().filter(|_| request.diff);
+        let [own_checks, checks] = [request.own_checks(), request.checks(&described.checks)]
+            .map(|it| it.led_by(&checked.hashes, &block_column));
         let left_null = match described.target.map(|target| target.columns) {
             Some(Columns::Target(columns)) => request.left_null(columns, &checked.columns),
             Some(Columns::Imported(_)) | None => Vec::new(),
@@ -160,6 +170,7 @@ impl Scheduler {
         let function = FunctionSpec {
             mandate: Some(Mandate::User(Ask {
                 clock: checked.reads_clock.then_some(at),
+                checks: own_checks?.into(),
                 ..Ask::of(&request)
             })),
             meaning: request.function.language.meaning(),
@@ -182,6 +193,8 @@ impl Scheduler {
             watched,
             new_table,
             redo: request.redo.map(Into::into),
+            checks: checks?,
+            compared,
             replay: Vec::new(),
             task_timeout: request.task_timeout.unwrap_or(self.config.task_timeout),
         };
@@ -202,7 +215,7 @@ impl Scheduler {
                 other.table().map_or(other.header.target == pin.name, |it| it == pin.id)
             };
             let is_rival = target.iter().any(writes) && other.spec.bundles.intersects(&run.bundles);
-            other.header.repairs.is_none() && (is_rival || sources.iter().chain(whole).any(writes))
+            other.header.changes_rows() && (is_rival || sources.iter().chain(whole).any(writes))
         };
         if self.runs.values().any(is_in_the_way) {
             return Err(Problem::outdated(&run.request.into));
@@ -216,7 +229,7 @@ impl Scheduler {
 
     /// The table of each unfinished run that may change rows.
     pub fn writers_by_run(&self) -> BTreeMap<RunId, TableName> {
-        let headers = self.runs.values().map(|it| &it.header).filter(|it| it.repairs.is_none());
+        let headers = self.runs.values().map(|it| &it.header).filter(|it| it.changes_rows());
         headers.map(|it| (it.run.clone(), it.target.clone())).collect()
     }
 
@@ -245,6 +258,7 @@ impl Scheduler {
 
     fn check_rollback(&self, undone: &Header) -> Result<Particulars, Problem> {
         let id = &undone.run;
+        refuse_a_diff(undone)?;
         let (Some(summary), Some(opened)) = (&undone.summary, &undone.opened) else {
             return Err(Problem::conflict(format!("run `{id}` has not ended"))
                 .hint(format!("wait for it, or stop it with `rebundle cancel {id}`")));
@@ -272,6 +286,7 @@ impl Scheduler {
     }
 
     fn check_restore(&self, table: TableName, to: &Header) -> Result<Particulars, Problem> {
+        refuse_a_diff(to)?;
         if let Some(writer) = self.writers().find(|run| run.header.target == table).map(Run::id) {
             return Err(Problem::conflict(format!("run `{writer}` is still rewriting `{table}`"))
                 .hint(format!("wait for it, or stop it with `rebundle cancel {writer}`")));
@@ -321,6 +336,17 @@ impl Scheduler {
             kind: match (&spec.purpose, header.repairs.clone()) {
                 (Purpose::Function(function), Some(of)) => {
                     OpenKind::Repair { of, sources: function.pins().cloned().collect() }
+                }
+                (Purpose::Function(function), None) if header.diff.is_some() => {
+                    OpenKind::Diff(OpenDiff {
+                        pins: function.pins().cloned().collect(),
+                        compared: function.compared.as_ref().map(|it| it.id),
+                        columns: function.columns.clone(),
+                        left_null: function.left_null.iter().map(|it| it.name.clone()).collect(),
+                        block_column: function.block_column.clone(),
+                        evolve_schema: function.evolve_schema,
+                        scratch: function.new_table,
+                    })
                 }
                 (Purpose::Function(function), None) => OpenKind::Function {
                     sources: function.lineage().0,

@@ -177,6 +177,7 @@ impl Scheduler {
     /// changed, the spans that were only digested are free again.
     pub(crate) fn compare(&mut self, id: &JobId) -> bool {
         let run = self.runs.get_mut(&id.run).expect("a result ends no run");
+        let is_diff = run.header.diff.is_some();
         let is_known = run.comparison.next_page.is_none_or(|next| id.bundle < next);
         let (held, job) = (run.held_for(id).copied(), run.working(id).expect("it is not sealed"));
         let (digest, is_repeat) = (job.digest(), job.must_write);
@@ -195,7 +196,7 @@ impl Scheduler {
         }
         let job =
             self.runs.get_mut(&id.run).and_then(|run| run.needs(id)).expect("it is not sealed");
-        let is_left_to_catalog = !is_known && digest.is_some();
+        let is_left_to_catalog = !is_known && digest.is_some() && !is_diff;
         if is_unchanged || is_left_to_catalog || !job.accepted.iter().any(Accepted::lacks_files) {
             return true;
         }

@@ -43,6 +43,8 @@ struct ResultRecord {
     files: Vec<DataFile>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     digest: Option<RowDigest>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    keys_differ: bool,
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -74,12 +76,14 @@ pub(crate) struct LogRecord {
 
 impl From<&Job> for JobRecord {
     fn from(job: &Job) -> Self {
-        let result = |Accepted { task, span, files, digest }: &Accepted| ResultRecord {
-            task: *task,
-            span: *span,
-            files: files.clone(),
-            digest: *digest,
-        };
+        let result =
+            |Accepted { task, span, files, digest, keys_differ }: &Accepted| ResultRecord {
+                task: *task,
+                span: *span,
+                files: files.clone(),
+                digest: *digest,
+                keys_differ: *keys_differ,
+            };
         let stage = match (&job.stage, job.verdict()) {
             (Stage::Working(working), None) => StageRecord::Working {
                 accepted: working.accepted.iter().chain(&working.lost).map(result).collect(),
@@ -112,8 +116,13 @@ impl From<JobRecord> for Job {
     fn from(record: JobRecord) -> Self {
         let JobRecord { generation, attempts, commits_sent, asks_sent, was_unresolved, stage } =
             record;
-        let result =
-            |ResultRecord { task, span, files, digest }| Accepted { task, span, files, digest };
+        let result = |ResultRecord { task, span, files, digest, keys_differ }| Accepted {
+            task,
+            span,
+            files,
+            digest,
+            keys_differ,
+        };
         let stage = match stage {
             StageRecord::Working { accepted, failures, last_failure, alone, by_blocks } => {
                 Stage::Working(Box::new(Working {

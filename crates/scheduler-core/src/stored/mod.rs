@@ -208,6 +208,8 @@ pub fn function(status: &RunStatus, records: &[Record]) -> Result<Option<Functio
     let (Spec { bundles, purpose }, _) = decode_run(&status.run, records)?;
     let (Purpose::Function(spec), None) = (purpose, &status.repairs) else { return Ok(None) };
     let ranges = bundles.ranges().iter().filter(|_| spec.block_column != NO_BLOCK_COLUMN);
+    let asked = spec.mandate.as_ref().and_then(|it| it.ask());
+    let checks = asked.map(|it| it.checks.clone()).unwrap_or_default();
     Ok(Some(FunctionRun {
         function: spec.function,
         into: status.table.clone(),
@@ -223,7 +225,11 @@ pub fn function(status: &RunStatus, records: &[Record]) -> Result<Option<Functio
         block_column: Some(spec.block_column),
         priority: 0,
         task_timeout: Some(spec.task_timeout),
-        redo: Some(Redo::of(status.run.clone())),
+        redo: status.diff.is_none().then(|| Redo::of(status.run.clone())),
+        unique: checks.unique,
+        check: checks.check,
+        drop_checks: false,
+        diff: status.diff.is_some(),
     }))
 }
 

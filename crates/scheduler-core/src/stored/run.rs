@@ -6,6 +6,8 @@ use itertools::Itertools;
 use rebundle_model::api::runs::{Counts, ErrorGroup, Redo, RunState, RunStatus, Work};
 use rebundle_model::catalog_link::{Opened, RequestId};
 use rebundle_model::chains::Clearance;
+use rebundle_model::checks::Checks;
+use rebundle_model::diff::Diff;
 use rebundle_model::flow::Flow;
 use rebundle_model::plan::{Function, Splitting};
 use rebundle_model::refresh::Mandate;
@@ -44,6 +46,9 @@ pub(crate) struct Header {
     /// It replays a recipe for a refresh. Its commits give way to any other run's, so it is no rival either.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub remakes: bool,
+    /// For a diff, what its settled bundles add up to.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub diff: Option<Box<Diff>>,
     /// SHA-256 of the submit's body, which a repeated submit must match.
     pub fingerprint: String,
     /// Also the recorded order of submits.
@@ -217,6 +222,12 @@ pub(crate) struct FunctionSpec {
     /// As in [`rebundle_model::plan::RunPlan`].
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub replay: Vec<ReplayStep>,
+    /// Its own, and those that its table kept.
+    #[serde(default, skip_serializing_if = "Checks::is_empty")]
+    pub checks: Checks,
+    /// For a diff, the table that it would have written, if that exists.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub compared: Option<TablePin>,
 }
 
 impl FunctionSpec {
@@ -226,7 +237,7 @@ impl FunctionSpec {
 
     /// Every version that it reads.
     pub fn pins(&self) -> impl Iterator<Item = &TablePin> {
-        self.sources.iter().chain(&self.whole)
+        self.sources.iter().chain(&self.whole).chain(&self.compared)
     }
 
     /// The tables that give its bundles their blocks, and those that each bundle rests on all of.
@@ -312,7 +323,11 @@ impl From<RedoRecord> for Redo {
 impl Header {
     /// Whether it has a place among the runs of its table.
     pub fn is_ordered(&self) -> bool {
-        self.repairs.is_none() && !self.remakes
+        self.changes_rows() && !self.remakes
+    }
+
+    pub fn changes_rows(&self) -> bool {
+        self.repairs.is_none() && self.diff.is_none()
     }
 
     pub fn save(&self) -> Change {
@@ -339,6 +354,7 @@ impl Header {
             digest: self.digest.clone(),
             restores: self.restores,
             repairs: self.repairs.clone(),
+            diff: self.diff.clone(),
             counts: summary.map(|summary| summary.counts.into()).unwrap_or_default(),
             unchanged: summary.map_or(0, |summary| summary.unchanged),
             skipped: self.skipped,

@@ -116,7 +116,7 @@ impl Scheduler {
         }
     }
 
-    fn on_failed(&mut self, id: &JobId, mut failure: Failure) {
+    pub(crate) fn on_failed(&mut self, id: &JobId, mut failure: Failure) {
         self.out.count(Rare::AttemptFailed);
         let run = self.runs.get_mut(&id.run).expect("it held a lease");
         failure.cause.truncate(failure.cause.floor_char_boundary(MAX_CAUSE_BYTES));
@@ -151,7 +151,12 @@ impl Scheduler {
 
     pub(crate) fn give_up(&mut self, id: &RunId, bundle: BundleId, failure: Failure) {
         self.out.count(Rare::BundleFailed);
-        self.finish_working(id, bundle, Stage::Settled(Verdict::GaveUp(Box::new(failure))));
+        self.settle_unsealed(id, bundle, Verdict::GaveUp(Box::new(failure)));
+    }
+
+    /// The catalog hears nothing of it.
+    pub(crate) fn settle_unsealed(&mut self, id: &RunId, bundle: BundleId, verdict: Verdict) {
+        self.finish_working(id, bundle, Stage::Settled(verdict));
         let run = self.runs.get_mut(id).expect("it was just there");
         run.settled += 1;
         run.note_failure(bundle);
@@ -180,7 +185,7 @@ impl Scheduler {
     }
 
     /// An input with no rows proves nothing: the function was never called.
-    pub(super) fn note_success(&mut self, job: &JobId) {
+    pub(crate) fn note_success(&mut self, job: &JobId) {
         let run = self.runs.get_mut(&job.run).expect("it has just had a result");
         if !run.record.proven
             && run.inputs.as_ref().is_some_and(|inputs| inputs.has_rows(job.bundle))
@@ -192,7 +197,7 @@ impl Scheduler {
         }
     }
 
-    pub(super) fn review_probes(&mut self, id: &RunId) {
+    pub(crate) fn review_probes(&mut self, id: &RunId) {
         let run = self.runs.get_mut(id).expect("only an unfinished run's jobs change");
         let Some(probes) = &run.record.probes else { return };
         if !run.is_working() || probes.iter().any(|bundle| run.is_unsealed(*bundle)) {

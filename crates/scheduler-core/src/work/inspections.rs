@@ -151,6 +151,9 @@ impl Scheduler {
         } else {
             self.inspections.jobs.remove(&id);
             match self.runs.values().find(|run| run.awaits_inspection(&id)) {
+                Some(run) if run.reviews.contains_key(&id) => {
+                    self.on_reviewed(&run.id().clone(), id, facts)
+                }
                 Some(run) => self.on_committed_read(&run.id().clone(), id, facts),
                 None => self.out.act(Action::Inspected(InspectReply::Facts(id, facts))),
             }

@@ -57,6 +57,7 @@ impl Scheduler {
             by_blocks,
             files,
             digest,
+            keys_differ,
             cost_ms,
             bytes_read,
         } = result;
@@ -83,7 +84,7 @@ impl Scheduler {
         let bytes_written: u64 = files.iter().map(|file| file.bytes).sum();
         if !is_ignored {
             job.by_blocks = by_blocks;
-            job.accept(Accepted { task, span, files, digest });
+            job.accept(Accepted { task, span, files, digest, keys_differ });
         }
         let is_tiled = job.is_tiled(extent);
         let rivals = job.leases.iter().filter(|lease| is_other_kind || overlap(lease.span, span));
@@ -129,7 +130,7 @@ impl Scheduler {
             self.on_recomputed(&id.run, id.bundle);
             self.end_if_finished(&id.run);
         } else if is_tiled && self.compare(&id) {
-            self.seal_or_hold_back(&id.run, id.bundle);
+            self.review_or_seal(&id.run, id.bundle);
         } else {
             if is_tiled && self.runs[&id.run].seat.is_some() && self.active.len() > 1 {
                 // One bug often changes the same bundles of several tables.

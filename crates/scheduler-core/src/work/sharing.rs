@@ -16,6 +16,7 @@ use super::scan::{MAX_SEATS, Need, Scan};
 use super::sources::Inputs;
 use crate::job::Job;
 use crate::run::Run;
+use crate::runs::Review;
 use crate::{Rare, Scheduler};
 
 /// A shared task is slower than a lone one, which a run with far fewer bundles would pay for
@@ -314,7 +315,7 @@ impl Scheduler {
         if let Some(job) = run.job_mut(bundle).working().filter(|it| it.settled_as.is_none())
             && bundle.as_partial().is_none()
         {
-            let idle = job.leases.is_empty();
+            let idle = job.leases.is_empty() && !matches!(job.review, Review::Asked(_));
             run.show(bundle, if idle { BundleState::Pending } else { BundleState::Running });
         }
         self.scans.update(run, bundle, &self.heat);

@@ -49,6 +49,7 @@ pub(crate) struct Inputs {
     pub splitting: Splitting,
     sources: Vec<Arc<Source>>,
     whole: Vec<Arc<Source>>,
+    compared: Option<Arc<Source>>,
     /// For each stage, whether it scans each source.
     scans: Vec<Vec<bool>>,
     makes_whole_table: bool,
@@ -66,6 +67,7 @@ impl Sources {
         }
         let mut sources: Vec<_> =
             versions.iter().map(|key| self.0[key].clone()).collect::<Option<_>>()?;
+        let compared = sources.pop_if(|_| function.compared.is_some());
         let whole = sources.split_off(function.sources.len());
         versions.truncate(sources.len());
         let is_refresh = function.mandate.as_ref().is_some_and(Mandate::is_of_a_refresh);
@@ -84,7 +86,7 @@ impl Sources {
         let scans = function.staging.iter().flat_map(|it| &it.stages).map(scanned_by).collect();
         let makes_whole_table = function.staging.as_ref().is_some_and(Staging::makes_whole_table);
         let splitting = if makes_whole_table { Splitting::Never } else { function.splitting };
-        Some(Inputs { versions, splitting, sources, whole, scans, makes_whole_table })
+        Some(Inputs { versions, splitting, sources, whole, compared, scans, makes_whole_table })
     }
 
     pub fn arrived(&mut self, table: TableId, version: TableVersion, listing: Arc<Listing>) {
@@ -157,6 +159,11 @@ impl Inputs {
         let both = function.whole.iter().zip_eq(&self.whole);
         both.map(|(pin, it)| WholeInput { pin: pin.clone(), files: it.listing.files.clone() })
             .collect()
+    }
+
+    /// For a diff, the files that its table had in the bundle.
+    pub fn compared(&self, bundle: BundleId) -> impl Iterator<Item = SourceFile> {
+        self.compared.iter().flat_map(move |it| it.files(bundle)).cloned()
     }
 
     /// Each source's table, with its files as [`Self::files`] gives them.

@@ -7,6 +7,7 @@
 //! [`ProblemKind::Outdated`], and the check starts again from their new versions.
 
 mod checker;
+mod checks;
 mod limits;
 mod passes;
 mod sample;
@@ -281,6 +282,9 @@ impl Submitter {
             if pass.is_none() { self.other_digests(request).await? } else { Vec::new() };
         let mut described = self.core.describe(sources, request).await?;
         pass.iter().try_for_each(|it| it.pin(&mut described))?;
+        request.own_checks().refuse_too_many()?;
+        let checks = request.checks(&described.checks);
+        checks.refuse_too_many()?;
         let target = described.target.as_ref();
         let mut target_columns = target.map(target_columns).transpose()?;
         // A Python function that gives no sample rows is taken to return just these.
@@ -373,6 +377,7 @@ impl Submitter {
             block_column: block_column.clone(),
             submitted_at,
             per_bundle: request.per_bundle,
+            checks,
             samples: sample::pick(read, &listings[..own_sources]),
             earlier_lock,
             preview_rows,
@@ -402,6 +407,7 @@ impl Submitter {
                 checked.splitting = question.uses.splitting.in_task(checked.python.query.is_some());
             }
         }
+        checks::refuse_uncheckable_keys(&self.targets, user, &check, &checked).await?;
         Ok(Examined {
             clearance: chains.clearance,
             described: Described { staging: staging.map(Box::new), ..described },

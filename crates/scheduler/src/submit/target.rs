@@ -6,7 +6,7 @@ use rebundle_model::census::{Forecast, Reads, ShortfallQuestion};
 use rebundle_model::chains::{ChainCheck, ChainQuestion};
 use rebundle_model::connection::Secret;
 use rebundle_model::flow::Flow;
-use rebundle_model::hash_keys::HashQuestion;
+use rebundle_model::hash_keys::{HashQuestion, Repeats, SharedHashes};
 
 use rebundle_model::replay::ReplayPlan;
 use rebundle_model::slot_link::Checked;
@@ -14,6 +14,7 @@ use rebundle_model::table::TablePin;
 use rebundle_model::{BundleSet, Coverage, Problem};
 use rebundle_node::Settings;
 use rebundle_node::http::Catalogs;
+use rebundle_node::link::{HASHES_PATH, SHARED_HASHES_PATH};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -41,8 +42,13 @@ impl Targets {
         self.catalogs.ask(path, question, &self.token).await
     }
 
+    /// Whether each hash lies in one block. Refused if one would tie rows of two bundles.
     pub async fn check_hashes(&self, question: &HashQuestion) -> Result<bool, Problem> {
-        self.catalogs.check_hashes(question, &self.token).await
+        self.catalogs.ask_about_hashes(HASHES_PATH, question, &self.token).await
+    }
+
+    pub async fn shared_hashes(&self, question: &SharedHashes) -> Result<Repeats, Problem> {
+        self.catalogs.ask_about_hashes(SHARED_HASHES_PATH, question, &self.token).await
     }
 
     /// Nothing, if there is no table.

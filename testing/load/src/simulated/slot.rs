@@ -152,7 +152,16 @@ impl Slot {
                 }
                 sleep_until(began + takes).await;
                 let cost_ms = cost.as_millis() as u64;
-                SpanResult { attempt, span, by_blocks, files, digest: None, cost_ms, bytes_read: 0 }
+                SpanResult {
+                    attempt,
+                    span,
+                    by_blocks,
+                    files,
+                    digest: None,
+                    keys_differ: false,
+                    cost_ms,
+                    bytes_read: 0,
+                }
             }
         });
         self.running = Some(Running { began, takes, results: join_all(attempts).boxed() });

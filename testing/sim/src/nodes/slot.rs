@@ -333,6 +333,7 @@ impl Slot {
                 files,
                 digest,
                 cost_ms,
+                keys_differ: false,
                 bytes_read: 0,
             };
             env.oracle.reported(&result);

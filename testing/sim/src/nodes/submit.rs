@@ -195,6 +195,7 @@ impl Server {
                 lock: None,
                 explain: String::new(),
                 reads_clock: false,
+                hashes: Default::default(),
                 read_share: 1.0,
                 extends: Vec::new(),
                 flow: None,
@@ -259,6 +260,10 @@ fn as_sent(request: &Request) -> FunctionRun {
         block_column: None,
         priority: request.priority,
         task_timeout: None,
+        unique: Vec::new(),
+        check: Vec::new(),
+        drop_checks: false,
+        diff: false,
         redo: request.redo.clone().map(Redo::of),
     }
 }

@@ -16,7 +16,7 @@ impl Oracle {
     pub(super) fn covers(&self, undo: &RunId, id: &RunId) -> bool {
         let (undo, run) = (&self.runs[undo], &self.runs[id].opened);
         match &undo.open.kind {
-            OpenKind::Function { .. } | OpenKind::Repair { .. } => false,
+            OpenKind::Function { .. } | OpenKind::Repair { .. } | OpenKind::Diff(_) => false,
             OpenKind::Rollback(subject) => subject == id,
             OpenKind::Restore(to) => {
                 undo.opened.table == run.table

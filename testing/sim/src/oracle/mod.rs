@@ -200,6 +200,7 @@ impl Run {
     fn sources(&self) -> &[TablePin] {
         match &self.open.kind {
             OpenKind::Function { sources, .. } | OpenKind::Repair { sources, .. } => sources,
+            OpenKind::Diff(diff) => &diff.pins,
             OpenKind::Rollback(_) | OpenKind::Restore(_) => &[],
         }
     }
@@ -220,7 +221,7 @@ impl Run {
     /// The run that a rollback or a restore names.
     fn undoes(&self) -> Option<&RunId> {
         match &self.open.kind {
-            OpenKind::Function { .. } | OpenKind::Repair { .. } => None,
+            OpenKind::Function { .. } | OpenKind::Repair { .. } | OpenKind::Diff(_) => None,
             OpenKind::Rollback(run) | OpenKind::Restore(run) => Some(run),
         }
     }

@@ -28,6 +28,15 @@ pub struct Run {
     /// For a remake, which is in no table's history either.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub remakes: Option<Terms>,
+    /// For a diff, whose own table never exists.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub diff: Option<Diffing>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Diffing {
+    /// None if the table that it would have written did not exist.
+    pub compared: Option<(TableId, TableVersion)>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -1,9 +1,10 @@
 //! A table, with its columns and totals.
 
 use rebundle_model::api::tables::TableSummary;
+use rebundle_model::checks::Checks;
 use rebundle_model::schema::{Column, Columns, SourceColumn};
 use rebundle_model::table::{TablePin, TableVersion};
-use rebundle_model::{RunId, TableId, TableName, UnixMillis};
+use rebundle_model::{RunId, RunSeq, TableId, TableName, UnixMillis};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -44,6 +45,17 @@ pub struct Target {
     /// Rises whenever a user's run opens or settles a job, so no bundle's recipe changes without it.
     #[serde(default)]
     pub turn: u64,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub inherited_checks: Vec<InheritedChecks>,
+}
+
+/// What a table kept when another was published over it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct InheritedChecks {
+    pub from: TableId,
+    /// The published table's newest run then. Only a later one can drop them.
+    pub after: RunSeq,
+    pub checks: Checks,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

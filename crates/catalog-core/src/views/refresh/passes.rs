@@ -110,8 +110,12 @@ impl Planner<'_> {
         };
         let step = unknown.map(first_step).or_else(|| recipes.bundles.iter().find_map(next_step));
         let Some((run, blocks, bundles)) = step else { return Ok(None) };
-        let ask =
-            Ask { blocks, skip_gaps: self.node.skips_gaps(&[run]), is_claim: true, clock: None };
+        let ask = Ask {
+            blocks,
+            skip_gaps: self.node.skips_gaps(&[run]),
+            is_claim: true,
+            ..Ask::default()
+        };
         self.pass(&[run], bundles, Mandate::User(ask)).map(Some)
     }
 

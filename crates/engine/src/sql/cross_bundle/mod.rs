@@ -43,6 +43,15 @@ pub fn is_key(plan: &LogicalPlan, expr: &Expr) -> bool {
     kind_of(plan, expr).is_some()
 }
 
+/// The output columns that are hashes from rows of their own bundle, as bytes or as hex.
+pub fn hash_columns(plan: &LogicalPlan) -> Vec<String> {
+    let mut proof = Proof::of(plan);
+    let keys = proof.rows(plan).ok().flatten().filter(|_| !proof.is_respelt);
+    let columns = keys.into_iter().flat_map(|it| it.columns).zip(plan.schema().fields());
+    let hashes = columns.filter(|(key, _)| key.is_some_and(|it| it.kind == Kind::Hash));
+    hashes.map(|(_, field)| field.name().clone()).collect()
+}
+
 /// Whether `expr` is a block of the bundle that its row comes from.
 pub fn is_block(plan: &LogicalPlan, expr: &Expr) -> bool {
     kind_of(plan, expr).is_some_and(is_in_bundle)

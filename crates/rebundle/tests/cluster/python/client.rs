@@ -135,6 +135,20 @@ assert fail()['revision'] == first['revision'] < fail(resume_failed=True)['revis
 }
 
 #[test]
+fn a_program_previews_a_fix_and_is_held_to_the_tables_checks() {
+    let cluster = crate::with_numbers("", 2);
+    let script = "
+cluster.run('double.sql', 't', unique='block_number,n', check=['n >= 0', 'n % 2 = 0'])
+diff = cluster.diff('triple.sql', 't')
+assert diff.keys() >= rebundle.Diff.__required_keys__, diff
+assert (diff['added'], diff['removed'], diff['bundles_failing_checks']) == (19, 19, 2), diff
+raises(rebundle.RunFailed, 'n % 2 = 0', cluster.run, 'triple.sql', 't')
+cluster.run('triple.sql', 't', drop_checks=True)";
+    passes(&cluster, script);
+    assert_eq!(cluster.numbers("t"), numbers(0..2, |n| n * 3));
+}
+
+#[test]
 fn every_typed_option_is_a_flag_of_its_command() {
     let cluster = Cluster::start("--workers 0");
     let script = "

@@ -215,6 +215,10 @@ impl World {
             block_column: None,
             priority: ask.priority,
             task_timeout: None,
+            unique: Vec::new(),
+            check: Vec::new(),
+            drop_checks: false,
+            diff: false,
         };
         let checked = Checked {
             columns: vec![
@@ -225,6 +229,7 @@ impl World {
             lock: None,
             explain: String::new(),
             reads_clock: false,
+            hashes: Default::default(),
             read_share: 1.0,
             extends: Vec::new(),
             flow: None,

@@ -303,6 +303,7 @@ impl Worker {
                 by_blocks: held.task.by_blocks,
                 files: (rows > 0 && writes).then_some(file).into_iter().collect(),
                 cost_ms: (now - held.checkpoint) / sharers,
+                keys_differ: false,
                 bytes_read: rows * ROW_BYTES / sharers,
             };
             self.unacknowledged.push(result.clone());

@@ -113,6 +113,7 @@ impl Rig {
                 submitted_at: UnixMillis(0),
                 task_timeout: TIMEOUT,
                 replay: Vec::new(),
+                checks: None,
                 stages: Vec::new(),
             })));
         }
@@ -147,6 +148,7 @@ impl Rig {
             files: Vec::new(),
             digest: None,
             cost_ms: 1,
+            keys_differ: false,
             bytes_read: 1,
         };
         self.step(Event::FromSlot(slot, FromSlot::Report(Report::Result(result))))

@@ -106,6 +106,7 @@ impl Cluster {
             lock: None,
             explain: String::new(),
             reads_clock: false,
+            hashes: Default::default(),
             read_share: 1.0,
             extends: Vec::new(),
             flow: Some(flow),

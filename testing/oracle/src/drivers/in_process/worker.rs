@@ -92,6 +92,7 @@ impl Worker {
             files,
             digest,
             cost_ms: 1,
+            keys_differ: false,
             bytes_read: 0,
         };
         [Report::Result(result), ended].map(ToScheduler::Report).into()

@@ -1,0 +1,80 @@
+//! What a run would change in its table.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::checks::TableChecks;
+use crate::inspection::Question;
+use crate::table::SourceFile;
+use crate::worker_link::Failure;
+
+/// A sample is full at this many rows, or bytes.
+const SAMPLE: (usize, usize) = (10, 16 << 10);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Diff {
+    /// Rows count as often as they come. A changed one is both removed and added.
+    pub added: u64,
+    pub removed: u64,
+    pub bundles_changed: u64,
+    pub samples: Samples,
+    /// Bundles whose new rows would fail a check. The other counts include them.
+    pub bundles_failing_checks: u64,
+    /// Of one of those.
+    pub failed_check: Option<Failure>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Samples {
+    pub added: SampleRows,
+    pub removed: SampleRows,
+}
+
+/// Each row has its values as text, by column.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SampleRows(pub Vec<BTreeMap<String, Option<String>>>);
+
+impl SampleRows {
+    pub fn is_full(&self) -> bool {
+        let cells = self.0.iter().flatten();
+        let bytes = cells.map(|(name, value)| name.len() + value.as_ref().map_or(0, String::len));
+        self.0.len() >= SAMPLE.0 || bytes.sum::<usize>() >= SAMPLE.1
+    }
+
+    fn fill(&mut self, more: Self) {
+        for row in more.0 {
+            if !self.is_full() {
+                self.0.push(row);
+            }
+        }
+    }
+}
+
+impl Diff {
+    pub fn merge(&mut self, other: Self) {
+        self.added += other.added;
+        self.removed += other.removed;
+        self.bundles_changed += other.bundles_changed;
+        self.samples.added.fill(other.samples.added);
+        self.samples.removed.fill(other.samples.removed);
+        self.bundles_failing_checks += other.bundles_failing_checks;
+        self.failed_check = self.failed_check.take().or(other.failed_check);
+    }
+}
+
+/// Compares the rows that one bundle holds with those that would replace them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DiffRows {
+    /// For the new rows. All of its columns are compared.
+    pub checks: TableChecks,
+    pub held: Vec<SourceFile>,
+    pub new: Vec<SourceFile>,
+    pub samples_added: bool,
+    pub samples_removed: bool,
+}
+
+impl Question for DiffRows {
+    type Facts = Diff;
+}
