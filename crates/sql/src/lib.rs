@@ -23,4 +23,4 @@ pub use patch::Patch;
 pub use rebundle_abi::OutputKinds;
 pub use select::{Select, Table};
 pub use spill::spill_to;
-pub use walk::any_node;
+pub use walk::{any_node, subquery};

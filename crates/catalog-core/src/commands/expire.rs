@@ -9,7 +9,6 @@ use rebundle_model::TableId;
 use rebundle_model::table::TableVersion;
 
 use crate::commands::{collect, repair, uploads};
-use crate::lineage::stale;
 use crate::state::keys;
 use crate::state::records::{Area, Content, Step, StepKind, Table, TableKind};
 use crate::state::store::Typed;
@@ -31,7 +30,6 @@ pub fn expire(txn: &mut Txn, id: TableId, retention: Duration) -> Result<Answer>
     let uses = txn.all(keys::uses(id))?;
     let is_over = table.retired.as_ref().is_some_and(|it| it.at + retention <= txn.now);
     if is_over && uses.is_empty() {
-        stale::bequeath(txn, &table)?;
         return purge(txn, table);
     }
 

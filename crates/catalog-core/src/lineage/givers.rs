@@ -73,7 +73,7 @@ impl Givers {
             let maker = if imports.len() > 1 { records.find(&keys::run(run))? } else { None };
             let (digest, mut blends) =
                 (maker.map(|it| it.digest), Blends::from_iter(behind.blends));
-            // A run from before an upgrade has recorded no plan, so any of its imports may have met.
+            // Where a run has no record of its plan, any of its imports may have met.
             if let Some(digest) = digest.as_ref().filter(|_| bases.is_empty()) {
                 for [a, b] in imports.iter().array_combinations() {
                     let sides = vec![[*a].into(), [*b].into()];

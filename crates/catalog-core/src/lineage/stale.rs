@@ -43,7 +43,7 @@ fn direct(history: &History, applied: &[Applied]) -> Vec<Dependence> {
     all
 }
 
-fn direct_of(records: &dyn Records, table: &Table) -> Result<Vec<Dependence>> {
+pub(crate) fn direct_of(records: &dyn Records, table: &Table) -> Result<Vec<Dependence>> {
     if matches!(table.kind, TableKind::Imported(_)) {
         return Ok(Vec::new());
     }
@@ -61,7 +61,7 @@ fn through(dependence: &Dependence, inherited: &Inherited) -> impl Iterator<Item
     clipped.filter(|it| !it.bundles.is_empty())
 }
 
-fn bequest(records: &dyn Records, table: &Table) -> Result<Inherited> {
+pub(crate) fn bequest(records: &dyn Records, table: &Table) -> Result<Inherited> {
     let (earlier, mut inputs) = (records.all(keys::all_inherited(table.id))?, Vec::new());
     for dependence in direct_of(records, table)? {
         let inherited = earlier.iter().find(|it| it.table == dependence.input.id);
@@ -145,25 +145,9 @@ fn legacy(
 }
 
 /// The table that was published over this one.
-fn successor(records: &dyn Records, table: &Table) -> Result<Option<TableId>> {
+pub(crate) fn successor(records: &dyn Records, table: &Table) -> Result<Option<TableId>> {
     let run = table.retired.as_ref().and_then(|it| it.successor.as_ref());
     run.map(|run| Ok(load::run(records, run)?.opened.table)).transpose()
-}
-
-/// For a table that is about to be purged. Format 2 kept nothing of it at a publish.
-pub(crate) fn bequeath(txn: &mut Txn, old: &Table) -> Result<()> {
-    let heir = match successor(txn, old)? {
-        Some(id) => load::table_with_id(txn, id)?,
-        None => load::find_table(txn, &old.name)?,
-    };
-    if let Some(heir) = heir.filter(|it| it.retains(it.version))
-        && txn.find(&keys::inherited(heir.id, old.id))?.is_none()
-        && direct_of(txn, &heir)?.iter().any(|it| it.input.id == old.id)
-    {
-        let inherited = bequest(txn, old)?;
-        txn.put(keys::inherited(heir.id, old.id), &inherited);
-    }
-    Ok(())
 }
 
 /// The bundles of a target that are half rewritten, or whose inputs have changed. `bases` are of
@@ -200,7 +184,7 @@ pub(crate) fn outdated(
         let run = &history.get(run).run;
         note(format!("an earlier release accepted run `{run}`, and {OTHER_MEANING}"), &bundles);
     }
-    let mut inherited = records.all(keys::all_inherited(table.id))?;
+    let inherited = records.all(keys::all_inherited(table.id))?;
     let mut pending = direct(history, applied);
     let mut own = pending.len();
     while let Some(dependence) = pending.pop() {
@@ -210,14 +194,10 @@ pub(crate) fn outdated(
         // What was inherited has been followed to its end already.
         if pending.len() < own {
             own = pending.len();
-            let is_known = inherited.iter().any(|it| it.table == input.id);
-            // Format 2 kept nothing at a publish, and `bequeath` waits for the purge.
-            if !is_known && now.as_ref().is_some_and(|it| it.id == table.id) {
-                let old = load::whole_table(records, input.id)?;
-                if old.is_none() {
-                    note(reason("was an earlier table, whose own sources are unknown"), bundles);
-                }
-                inherited.extend(old.map(|old| bequest(records, &old)).transpose()?);
+            if now.as_ref().is_some_and(|it| it.id == table.id)
+                && inherited.iter().all(|it| it.table != input.id)
+            {
+                note(reason("was an earlier table, whose own sources are unknown"), bundles);
             }
             if let Some(old) = inherited.iter().find(|it| it.table == input.id) {
                 // Bundles that were made from other rows of that table owe nothing to these.

@@ -4,6 +4,7 @@
 //! fact or an explicit unknown, and may use any other part of the crate to do so.
 
 mod censuses;
+mod heirs;
 mod indexes;
 mod lineage;
 mod listings;
@@ -37,4 +38,5 @@ pub const MIGRATIONS: &[Migration] = &[
     Migration::new("upgrade-notes", "upgrade/", runner::delete),
     // It needs the summaries, and each writer's inputs.
     Migration::new("provenance", "run/", provenance::of_run),
+    Migration::new("heirs", "table/", heirs::inherit),
 ];

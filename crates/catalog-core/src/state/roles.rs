@@ -2,8 +2,9 @@
 //!
 //! A run's [`Flow`] says that of its sources, and their runs' records of the imports behind them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use itertools::Itertools;
 use rebundle_model::flow::{Aggregation, ColumnFlow, Flow, Origin, Part};
 use rebundle_model::{BundleId, BundleSet, TableId};
 use serde::{Deserialize, Serialize};
@@ -178,7 +179,8 @@ fn through(flow: &Flow, block_column: &str, sources: &[Read<&Cast>]) -> Cast {
                 .collect(),
         };
         let mut meetings = flow.meetings.iter().filter(|it| it.0 != it.1 || paths.len() > 1);
-        let meets = meetings.any(|it| it.0 == at || it.1 == at);
+        let meets = meetings.any(|it| it.0 == at || it.1 == at)
+            && !(paths.len() == 1 && is_addend(flow, at));
         for (id, paths, steps, is_joined) in paths {
             let role = all.entry(id).or_default();
             role.paths = role.paths.saturating_add(paths);
@@ -245,6 +247,14 @@ fn through(flow: &Flow, block_column: &str, sources: &[Read<&Cast>]) -> Cast {
         }
     }
     all
+}
+
+/// Whether that `source` leaves all rows, and only adds to columns that keep what another has.
+fn is_addend(flow: &Flow, source: usize) -> bool {
+    let has_it = |origins: &BTreeSet<Origin>| origins.iter().any(|it| it.source == source);
+    let fed = flow.columns.values().filter(|it| has_it(&it.from) || has_it(&it.keyed_by));
+    let mut keeps_others = fed.map(|it| it.keeps_all.iter().any(|it| *it != source));
+    !has_it(&flow.rows) && keeps_others.all_equal_value() == Ok(true)
 }
 
 /// That of a `column`, over what the tables that it reads have aggregated already.

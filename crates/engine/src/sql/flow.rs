@@ -4,6 +4,7 @@
 //! which rows it counts and how often, and so is a value that an outer join may leave null.
 
 mod bases;
+mod kept;
 mod strict;
 
 use std::collections::BTreeSet;
@@ -11,11 +12,10 @@ use std::iter::zip;
 
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, JoinType};
-use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison};
 use datafusion::logical_expr::{Expr, Join, LogicalPlan};
 use itertools::{Itertools, izip};
 use rebundle_model::flow::{Aggregation, ColumnFlow, Flow, Origin, Part};
-use rebundle_sql::any_node;
+use rebundle_sql::{any_node, subquery};
 
 use super::table::SourceTable;
 
@@ -95,8 +95,9 @@ fn trace(plan: &LogicalPlan) -> Traced {
             Some(Traced { columns: columns.collect(), ..input })
         }
         LogicalPlan::Aggregate(it) => {
-            let (mut input, schema) = (trace(&it.input).thinned(), it.input.schema());
-            let keys = it.group_expr.iter().map(|key| input.values(key, schema)).collect_vec();
+            let (mut input, schema) = (trace(&it.input), it.input.schema());
+            let key = |key| Values { keeps: Origins::new(), ..input.values(key, schema) };
+            let keys = it.group_expr.iter().map(key).collect_vec();
             keys.iter().for_each(|key| input.choose_by(key));
             let totals = it.aggr_expr.iter().map(|total| input.total(total, schema));
             let columns = keys.into_iter().chain(totals).collect();
@@ -182,6 +183,12 @@ fn join(join: &Join) -> Traced {
 }
 
 impl Values {
+    /// In a union. Other values of the same source could cancel them in a sum.
+    fn kept_beside(&self, other: &Self) -> Origins {
+        let is_unread = |kept: &Origin| other.from.iter().all(|it| it.source != kept.source);
+        self.keeps.iter().filter(|it| other.keeps.contains(it) || is_unread(it)).cloned().collect()
+    }
+
     fn origins(&self) -> Origins {
         &self.from | &self.keyed_by
     }
@@ -217,7 +224,7 @@ impl Traced {
         };
         let columns = zip(self.columns, other.columns).map(|(a, b)| Values {
             aggregation: in_arm(&a).max(in_arm(&b)),
-            keeps: &a.keeps | &b.keeps,
+            keeps: &a.kept_beside(&b) | &b.kept_beside(&a),
             from: &a.from | &b.from,
             keyed_by: &a.keyed_by | &b.keyed_by,
         });
@@ -229,34 +236,31 @@ impl Traced {
         }
     }
 
-    /// Of an expression over this node's output. It skips columns that are not in that `schema`.
+    /// It skips columns that are not in that `schema`.
+    fn read_by(&self, expr: &Expr, schema: &DFSchema) -> impl Iterator<Item = &Values> {
+        let read = expr.column_refs().into_iter().filter_map(|it| schema.maybe_index_of_column(it));
+        read.map(|at| &self.columns[at])
+    }
+
+    /// Of an expression over this node's output.
     fn values(&self, expr: &Expr, schema: &DFSchema) -> Values {
         let (mut from, mut keyed_by) = (Origins::new(), Origins::new());
         let mut operands = Vec::new();
+        for it in self.read_by(expr, schema) {
+            from.extend(it.from.clone());
+            keyed_by.extend(it.keyed_by.clone());
+            operands.push(it.aggregation);
+        }
         let _cannot_fail = expr.apply(|expr| {
-            match expr {
-                Expr::Column(_) => {
-                    if let Some(it) = column(expr, schema).map(|at| &self.columns[at]) {
-                        from.extend(it.from.clone());
-                        keyed_by.extend(it.keyed_by.clone());
-                        operands.push(it.aggregation);
-                    }
-                }
-                Expr::ScalarSubquery(subquery)
-                | Expr::Exists(Exists { subquery, .. })
-                | Expr::SetComparison(SetComparison { subquery, .. })
-                | Expr::InSubquery(InSubquery { subquery, .. }) => {
-                    for origin in sources_of(&subquery.subquery) {
-                        from.insert(origin);
-                        operands.push(Aggregation::Choice);
-                    }
-                }
-                _ => {}
+            for origin in subquery(expr).into_iter().flat_map(|it| sources_of(&it.subquery)) {
+                from.insert(origin);
+                operands.push(Aggregation::Choice);
             }
             Ok(TreeNodeRecursion::Continue)
         });
-        let keeps =
-            copied(expr, schema).map(|at| self.columns[at].keeps.clone()).unwrap_or_default();
+        // A third source could take away what the first has given.
+        let is_plain = from.iter().map(|it| it.source).dedup().count() <= 2;
+        let keeps = self.kept(expr, schema, is_plain);
         Values { from, keyed_by, keeps, aggregation: combined(&operands) }
     }
 
@@ -288,14 +292,6 @@ fn combined(operands: &[Aggregation]) -> Aggregation {
         (most, 0 | 1) => most,
         (Aggregation::Sum, _) => Aggregation::Total,
         _ => Aggregation::Choice,
-    }
-}
-
-fn copied(expr: &Expr, schema: &DFSchema) -> Option<usize> {
-    match expr {
-        Expr::Alias(it) => copied(&it.expr, schema),
-        Expr::Cast(it) => copied(&it.expr, schema),
-        _ => column(expr, schema),
     }
 }
 

@@ -125,6 +125,22 @@ impl Content {
         }
     }
 
+    /// Whether they have all of the `old` rows, as they are or with an import's values added. Those must never have
+    /// been thinned, or what is added could stand in for what was taken out.
+    pub fn adds_to(&self, old: &Self) -> bool {
+        let is_addition = matches!(&self.recipe, Some((Shape::Union | Shape::LeftJoin, inputs))
+            if std::ptr::eq(&*inputs[0], old) && inputs[1].recipe.is_none());
+        let mut own = self.rows.iter();
+        !old.is_thinned() && (is_addition || old.rows.iter().all(|it| own.contains(it)))
+    }
+
+    fn is_thinned(&self) -> bool {
+        self.recipe.as_ref().is_some_and(|(shape, inputs)| {
+            !matches!(shape, Shape::Copy | Shape::Union | Shape::Enrich)
+                || inputs.iter().any(|it| it.is_thinned())
+        })
+    }
+
     pub fn is_based_on(&self, table: usize) -> bool {
         self.bases.iter().any(|version| version.table == table)
     }

@@ -73,7 +73,8 @@ pub fn replacement(tables: &[Table], table: usize, new: &Content, bundle: usize)
     // One of its imports is read once more, perhaps in the place of another.
     let reads_again = (0..2).any(|it| new.paths[it] > old.paths[it])
         || old.reads.iter().any(|it| new.paths_of(it.table) > old.paths_of(it.table));
-    let may_overwrite = datasets(&old.reads).len() > 1 && reads_again && new.rows != old.rows;
+    let may_overwrite =
+        datasets(&old.reads).len() > 1 && reads_again && new.rows != old.rows && !new.adds_to(old);
     let has_same_input = datasets(&needed) == datasets(&new.reads)
         && !may_overwrite
         && needed.iter().all(|before| new.reads.iter().any(|now| follows(now, before)))

@@ -78,12 +78,8 @@ impl Shape {
         };
         let columns = [("k", k), ("v", v)].map(|(name, from)| {
             let from = from.concat();
-            // Every value has something added to it.
-            let is_kept = |it: &usize| {
-                name == "k"
-                    && from.contains(&column(*it, name))
-                    && (*it == 0 || self == Self::Union)
-            };
+            let is_kept =
+                |it: &usize| from.contains(&column(*it, name)) && (*it == 0 || self == Self::Union);
             let filters = matches!(self, Self::Filter(_) | Self::Join);
             let keeps_all = (0..2).filter(|it| is_kept(it) && !filters).collect();
             let is_keyed = matches!((self, name), (Self::LeftJoin | Self::Lookup, "v"));

@@ -36,7 +36,7 @@ impl Check<'_> {
     ) -> Result<()> {
         let mut others = Vec::new();
         for (run, its) in makers(self.records, target, bundles)? {
-            // Of a run from before an upgrade, only the function is known.
+            // Of a run with no record of its plan, only the function is known.
             if !(Provenance::of_run(self.records, &run)?.bases.is_empty()
                 && self
                     .records

@@ -141,8 +141,10 @@ impl<'a> Place<'a> {
                 || was_a_base && new.is.shapes_rows()
                 || !self.news.iter().any(Change::is_newcomer);
         }
-        weight == Weight::Repeats
-            && (new.is_newcomer() || [new.had, new.has].map(Weight::of) == [weight; 2])
+        // Two shards on one side of a join would both have fed columns, or neither.
+        let are_peers = [new.had, new.has].map(Weight::of) == [weight; 2]
+            && (!old.was.columns.is_empty() || new.was.columns.is_empty());
+        weight == Weight::Repeats && (new.is_newcomer() || are_peers)
     }
 
     /// It gains on an import that gives way. One that only repeats rows takes nothing from a weightier one.

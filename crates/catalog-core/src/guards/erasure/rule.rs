@@ -128,7 +128,7 @@ impl Replacement<'_> {
 
     fn compare(&self, before: &[Input], now: &[Input]) -> Finding {
         let was_missing = |at| self.missing.contains(self.bundle.first_block() + at as u64);
-        let stand_ins = stand_ins(before, now, self.casts[1], was_missing);
+        let stand_ins = stand_ins(before, now, self.casts, was_missing);
         let known_as = |import: TableId| stand_ins.get(&import).copied().unwrap_or(import);
         let mut cast = Cast::new();
         self.casts[1]

@@ -13,11 +13,11 @@ use crate::state::roles::Cast;
 /// From each new import to its old one. No two stand for the same.
 pub type StandIns = BTreeMap<TableId, TableId>;
 
-/// `cast` is that of the new rows, and `was_missing` says of each block whether the old input lacked it.
+/// The casts are of the old rows and the new, and `was_missing` says of each block whether the old input lacked it.
 pub fn stand_ins(
     before: &[Input],
     now: &[Input],
-    cast: &Cast,
+    [had, cast]: [&Cast; 2],
     was_missing: impl Fn(usize) -> bool,
 ) -> StandIns {
     let stays = |old: &Input| cast.contains_key(&old.reading.import);
@@ -29,14 +29,24 @@ pub fn stand_ins(
     let last = (0..BLOCKS).rfind(had_rows);
     let may_add = |at: usize| !had_rows(&at) && (is_alone || Some(at) > last);
     let has_counts = |new: &Input, old: &Input| {
+        let end = old.blocks.iter().rposition(|it| it.may_have_rows());
+        let is_append = |at| is_alone && new.reading.is_like(old.reading) && Some(at) > end;
         zip(&new.blocks, &old.blocks).enumerate().all(|(at, (own, was))| {
             own.rows.is_some() && own.rows == was.rows
-                || !was.may_have_rows() && (was_missing(at) || !stays(old) && may_add(at))
+                || !was.may_have_rows()
+                    && (was_missing(at) || !stays(old) && (may_add(at) || is_append(at)))
         })
+    };
+    // Of two equal exports, it stands for the one whose part it plays.
+    let part = |cast: &Cast, it: &Input| {
+        cast.get(&it.reading.import).map(|it| (it.shapes_rows(), it.columns.len()))
+    };
+    let distance = |(new, old): &(&Input, &Input)| {
+        (stays(old), new.distance(old), part(cast, new) != part(had, old))
     };
     let pairs = iproduct!(now.iter().filter(is_new), before).filter(|it| has_counts(it.0, it.1));
     let mut found = StandIns::new();
-    for (new, old) in pairs.sorted_by_cached_key(|(new, old)| (stays(old), new.distance(old))) {
+    for (new, old) in pairs.sorted_by_cached_key(distance) {
         if !found.values().contains(&old.reading.import) {
             found.entry(new.reading.import).or_insert(old.reading.import);
         }

@@ -3,7 +3,7 @@
 use super::*;
 
 /// The ways to write an update of `totals` that takes its `n` from the count of `source`.
-fn recomputations(source: &str) -> [String; 10] {
+fn recomputations(source: &str) -> [String; 12] {
     let (counts, on) = (format!("({TOTAL} {source} group by 1) c"), "using (block_number)");
     let joined =
         |n: &str| format!("select block_number, {n} as n from totals t left join {counts} {on}");
@@ -14,6 +14,10 @@ fn recomputations(source: &str) -> [String; 10] {
         joined("least(t.n, c.n)"),
         joined("t.n * c.n"),
         joined("t.n + coalesce(c.n - t.n, 0)"),
+        format!("{} left join ({TOTAL} logs group by 1) l {on}", joined("t.n + c.n + (0 - l.n)")),
+        format!(
+            "select block_number, sum(n) as n from (select block_number, n from totals union all select * from {counts} union all select block_number, 0 - n from totals) group by 1"
+        ),
         format!("select block_number, c.n from {counts} join totals {on}"),
         format!(
             "select block_number, (select max(n) from {counts} where c.block_number = t.block_number) as n from totals t"
@@ -74,11 +78,6 @@ fn an_update_may_read_any_export_if_its_values_stay_and_a_rerun_keeps_what_it_ad
             "select block_number, {n} as n from totals t left join {counts} using (block_number)"
         )
     };
-    for n in
-        ["coalesce(t.n, c.n)", "case when t.n is null then c.n else t.n end", "greatest(t.n, c.n)"]
-    {
-        runs(&cluster, &joined(n), "totals --per-bundle");
-    }
     let additions = [
         joined("t.n + coalesce(c.n, 0)"),
         joined("case when c.n > 0 then t.n + c.n else t.n end"),
@@ -86,9 +85,12 @@ fn an_update_may_read_any_export_if_its_values_stay_and_a_rerun_keeps_what_it_ad
             "select block_number, sum(n) as n from (select * from totals union all select * from {counts}) group by 1"
         ),
     ];
-    additions.iter().for_each(|it| is_refused(&cluster, it, "totals", "column `n`"));
-    cluster.ok("import other other --blocks 0:3000");
     additions.iter().for_each(|it| runs(&cluster, it, "totals --per-bundle"));
+    for n in
+        ["coalesce(t.n, c.n)", "case when t.n is null then c.n else t.n end", "greatest(t.n, c.n)"]
+    {
+        runs(&cluster, &joined(n), "totals --per-bundle");
+    }
     assert_eq!(cluster.numbers("totals"), [0, 1000, 2000].map(|it| (it, 11_000)));
     spares(&cluster, &format!("{TOTAL} logs group by 1"), "totals", 1, "was made from `other`");
 }
