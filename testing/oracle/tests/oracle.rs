@@ -38,7 +38,7 @@ fn seeds_that_once_broke_a_promise_keep_it() {
     let later = [
         50_006_222, 50_007_057, 50_024_386, 51_000_351, 51_014_106, 51_019_132, 51_021_412,
         51_041_165, 52_020_954, 52_021_702, 52_056_920, 52_072_913, 52_073_861, 52_083_330,
-        52_087_640, 53_008_615, 53_012_035, 53_038_935,
+        52_087_640, 53_008_615, 53_012_035, 53_038_935, 53_048_767, 54_011_404,
     ];
     let seeds = [&seeds.map(|it| 40_000_000 + it)[..], &later].concat();
     let broken: Vec<_> = seeds.into_par_iter().filter_map(verdict).collect();
@@ -63,14 +63,12 @@ fn a_repeated_rollback_does_not_mark_a_redo_that_is_resumed_later() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_an_edit_may_move_to_a_longer_export_beside_one_that_was_longer_already() {
+fn an_edit_may_move_to_a_longer_export_beside_one_that_was_longer_already() {
     assert_holds(52_084_979);
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_filter_may_be_added_while_one_of_two_left_joins_is_dropped() {
+fn a_filter_may_be_added_while_one_of_two_left_joins_is_dropped() {
     assert_holds(53_033_368);
 }
 
