@@ -1,11 +1,13 @@
 //! What `run --diff` prints.
 
-use rebundle_model::api::runs::RunStatus;
+use rebundle_model::api::runs::{RunState, RunStatus};
 use rebundle_model::diff::{Diff, Samples};
 use rebundle_model::worker_link::Failure;
 
+use super::follow::describe_errors;
 use super::submit::sample_cell;
-use crate::output::{self, counted, number};
+use crate::exit::{Code, Exit};
+use crate::output::{self, counted, note, number};
 
 pub fn describe(status: &RunStatus, diff: &Diff) -> String {
     let Diff { samples: Samples { added, removed }, .. } = diff;
@@ -29,4 +31,17 @@ pub fn describe(status: &RunStatus, diff: &Diff) -> String {
         sections.push(output::table(heading, cells));
     }
     sections.join("\n\n")
+}
+
+/// For a diff that has ended.
+pub fn conclude(status: &RunStatus) -> Result<(), Exit> {
+    let RunStatus { run, table, state, .. } = status;
+    if *state == RunState::Done {
+        note(format_args!("`{table}` is as it was. Without `--diff`, the run writes these rows"));
+        return Ok(());
+    }
+    let ending = if *state == RunState::Cancelled { "was cancelled" } else { "failed" };
+    let message =
+        format!("diff {run} {ending}, so its counts are partial{}", describe_errors(status));
+    Err(Exit::new(Code::Failed, message, format!("`{table}` is as it was; start another diff")))
 }

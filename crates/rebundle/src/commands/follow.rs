@@ -63,6 +63,8 @@ pub async fn to_the_end(
     };
     if global.json {
         print_json(&status)?;
+    } else if let (Some(diff), RunState::Done) = (&status.diff, status.state) {
+        output::print(super::diff::describe(&status, diff))?;
     }
     if let Some(Undone { reason, lost: true }) = undone {
         let message = format!("run {run} is not done: {reason}");
@@ -292,6 +294,9 @@ fn conclude(status: &RunStatus) -> Result<(), Exit> {
     if status.skipped > 0 {
         let skipped = counted(status.skipped, "bundle");
         note(format_args!("Skipped {skipped} with gaps, where `{}` is as it was", status.table));
+    }
+    if status.diff.is_some() {
+        return super::diff::conclude(status);
     }
     if let Some((before, after)) = status.rows_before.zip(status.rows_refused) {
         let message = format!(

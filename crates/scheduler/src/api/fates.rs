@@ -54,7 +54,11 @@ async fn fates(
         if is_unknown(&status)? {
             continue;
         }
-        let RunStatus { run, table, counts, .. } = status?;
+        let RunStatus { run, table, counts, diff, .. } = status?;
+        if diff.is_some() {
+            fates.insert(run, Fate { table: Some(table), undone: None, settled: 0 });
+            continue;
+        }
         let fate =
             fates.entry(run).or_insert(Fate { table: Some(table), undone: None, settled: 0 });
         if fate.settled < counts.committed + counts.superseded {
