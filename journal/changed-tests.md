@@ -98,6 +98,14 @@ No one else has read these changes. [The oracle's page](oracle.md#after-values-w
 | `a_total_of_two_chains_keeps_both` | It vouches for the chain that stays before it drops the other, as a table with blocks must |
 | The harness of `erasure/` | Its tables have the columns that its flows name. Its files have no values, and count as changed unless a test says otherwise |
 
+## With [what a plan shows](surviving-values.md#what-a-plan-does-show)
+
+| Test | Change |
+|---|---|
+| `an_update_may_read_any_export_if_its_values_stay...` | **Put back:** an update adds an unvouched import to a total, in three ways. They now come before its `coalesce` and `greatest`, after which an addition is still refused |
+| `totals_without_blocks_drop_no_arm_of_their_union` | The refusal comes from the comparison, with exit code 1. It now also checks the total |
+| `as_in_formats` | It also runs the migration `heirs`, which does what a purge did |
+
 ## Totals across bundles
 
 | Test | Change |

@@ -58,7 +58,8 @@ One losing history can no longer be played, since its first update is refused.
 An independent test lowered totals across bundles, and lost rows of a join to a whole table. The rule had looked only at the bundle that a row stands in.
 A run now also records every bundle of the imports behind what it reads whole, and its open or publish compares their counts.
 
-No role says what such an import feeds. So where one is added or dropped, all columns are compared. A move to another export is judged by counts
+No role says what such an import feeds. So where one is added or dropped, all columns are compared, unless it is an arm that only adds. A table
+without blocks is compared as one block. A move to another export is judged by counts
 alone, and reads both imports' censuses in the catalog's loop. That was not measured on a large table, and the oracle's histories have no such functions.
 
 ## The price
@@ -66,8 +67,25 @@ alone, and reads both imports' censuses in the catalog's loop. That was not meas
 The rule is no shorter. With its roles and the trace it has about 1,700 lines for 1,654, and the comparison adds 234.
 Nor is it sound by construction: roles and counts still choose what is compared, and three of the mistakes below were in that choice.
 
-An update that computes a column with an unvouched import, such as `value * price`, now needs `import --blocks`. Its plan has the same dependencies as
-`total + (new - total)`, and both change every value.
+## What a plan does show
+
+With no knowledge of expressions, the rule refused `value * price` and `total + late`, and passed a `min` of two exports' counts. A flow now has three
+facts for each column. Each is a short list of shapes, and any other shape is compared.
+
+| Fact | Why it separates plain work from a loss |
+|---|---|
+| Its *aggregation*: none, a sum, another total, a label of an arm, or a choice | A short arm gives a subset of rows, and any total over old and new rows still counts all the old ones. But a short arm's total is a wrong value, and only a sum cannot put it in the old one's place. It composes through tables |
+| The source columns in which it is *strict* | A missing row then leaves a null or no row. So the worker counts values and nulls in each block |
+| The columns that it *keeps*, through `+`, `sum` and `CASE` | The other term may not read the kept source, and there may be no third. That tells `total + late` from `total + (new - total)` |
+
+| Not chosen | Why not |
+|---|---|
+| Let numbers rise, and never fall | Not built. A short export raises a `min` of times, and a whole one lowers it |
+| Let only sums gain an arm | Not built. Most totals have a `min`, a `max` or an average |
+| Compare a fuller export's files with the old one's, to let its totals rise | Not built. It is the one fact that would show it, but needs the old files, and reads both exports in full |
+| Give a CSV's decimals one large scale | Not built. Products would overflow, and a table's column cannot gain digits |
+
+The price is that a rank, a top ten, a `max` of totals or a Python total needs `import --blocks` for a new arm. Those were accepted if the union was in a table between.
 
 ## Wrong guesses
 
