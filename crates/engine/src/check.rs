@@ -244,6 +244,7 @@ pub async fn read_share(check: &Check, reads: &[SchemaRef], stores: &Stores) -> 
     let measure = async |(file, schema): (&SourceFile, &SchemaRef)| {
         let store = stores.bucket(&file.bucket)?;
         let footer = Footer::read(&store, &file.key, file.bytes, &file.etag).await?;
+        let footer = footer.project(&file.key, file.origin.projection.as_deref())?;
         let names = schema.fields().iter().map(|field| field.name().as_str());
         Ok::<_, Fault>((footer.compressed_bytes(names), file.bytes))
     };
