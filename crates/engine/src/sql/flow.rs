@@ -260,7 +260,7 @@ impl Traced {
         });
         // A third source could take away what the first has given.
         let is_plain = from.iter().map(|it| it.source).dedup().count() <= 2;
-        let keeps = self.kept(expr, schema, is_plain);
+        let keeps = self.kept(expr, schema, is_plain, None);
         Values { from, keyed_by, keeps, aggregation: combined(&operands) }
     }
 

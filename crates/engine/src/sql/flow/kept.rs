@@ -1,17 +1,28 @@
 //! Finds the columns of which an expression has every value, as it is or with something added.
 
 use datafusion::common::DFSchema;
-use datafusion::logical_expr::{Expr, Operator};
+use datafusion::logical_expr::{Expr, ExprSchemable, Operator};
 
 use super::{Origins, Traced, column};
 
 impl Traced {
-    /// Additions count only if it `may_add`.
-    pub(super) fn kept(&self, expr: &Expr, schema: &DFSchema, may_add: bool) -> Origins {
-        let kept = |expr: &Expr| self.kept(expr, schema, may_add);
+    /// Additions count only if it `may_add`. It is computed only where the `condition` holds.
+    pub(super) fn kept(
+        &self,
+        expr: &Expr,
+        schema: &DFSchema,
+        may_add: bool,
+        condition: Option<&Expr>,
+    ) -> Origins {
+        let kept = |expr: &Expr| self.kept(expr, schema, may_add, condition);
+        let is_never_null = |term: &Expr| {
+            matches!(term.nullable(schema), Ok(false))
+                || matches!(condition, Some(Expr::BinaryExpr(it))
+                    if it.op.returns_null_on_null() && *it.left == *term)
+        };
         // In `total + (new - total)`, the other term reads the same source.
         let beside = |term: &Expr, other: &Expr| {
-            let mut all = kept(term);
+            let mut all = if is_never_null(other) { kept(term) } else { Origins::new() };
             for origin in self.read_by(other, schema).flat_map(|it| &it.from) {
                 all.retain(|it| it.source != origin.source);
             }
@@ -35,7 +46,9 @@ impl Traced {
                 kept(&it.params.args[0])
             }
             Expr::Case(it) if let Some(otherwise) = &it.else_expr => {
-                it.when_then_expr.iter().fold(kept(otherwise), |all, it| &all & &kept(&it.1))
+                it.when_then_expr.iter().fold(kept(otherwise), |all, (when, then)| {
+                    &all & &self.kept(then, schema, may_add, it.expr.is_none().then_some(when))
+                })
             }
             _ => Origins::new(),
         }

@@ -90,7 +90,9 @@ fn a_column_is_computed_with_a_new_import_whose_missing_rows_would_show() {
     for join in ["left join holed", "join holed"] {
         spares(&cluster, &sql("t.n * p.n", join), "t", 1, "`holed` may have a gap");
     }
-    spares(&cluster, &sql("t.n * coalesce(p.n, 0)", "left join holed"), "t", 1, "column `n`");
+    for n in ["t.n * coalesce(p.n, 0)", "t.n + p.n"] {
+        spares(&cluster, &sql(n, "left join holed"), "t", 1, "column `n`");
+    }
     let mut expected = cluster.numbers("t");
     expected.iter_mut().for_each(|(block, n)| *n *= N.1(*block, 0));
     runs(&cluster, &sql("t.n * p.n", "left join prices"), "t");
