@@ -123,6 +123,8 @@ impl Scheduler {
             self.seal_or_hold_back(id, bundle);
         } else if run.header.diff.is_some() && run.is_unchanged(bundle) && !run.brings_checks() {
             self.count_diff(id, bundle, Diff::default());
+            self.review_probes(id);
+            self.end_if_finished(id);
         } else {
             self.ask_for_review(id, bundle);
         }

@@ -57,6 +57,10 @@ impl Scheduler {
         for (worker, result) in mem::take(&mut run.early) {
             self.on_result(worker, result);
         }
+        // Those may have been the last that a diff needed.
+        if !self.runs[id].is_working() {
+            return;
+        }
         self.join_scan(id);
         self.begin_recheck(id);
         self.review_stages(id);
