@@ -119,6 +119,8 @@ No one else has read these changes. [The oracle's page](oracle.md#after-values-w
 - `mistakes_are_explained_without_a_cluster` has `stale` among the similar commands.
 - `a_total_of_two_chains_keeps_both` now vouches for its second chain, and passes `--allow-other-chain` to bring it in: a union read whole has the
   records of a join that loses values. `known_issue_a_total_may_gain_an_arm_of_a_union` keeps the old demand.
+- Any writer of a table may now undo runs in it. `whoever_may_write_a_table_may_undo_runs_in_it_and_nobody_else` replaces
+  `only_the_operator_restores_over_the_runs_of_others`, and the refusals of another user's undo in two other tests.
 
 ## Still on the clock
 
