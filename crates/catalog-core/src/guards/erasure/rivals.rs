@@ -226,7 +226,7 @@ impl Change<'_> {
     }
 
     fn keeps_its_place(&self) -> bool {
-        self.is.paths >= self.was.paths && self.is.shapes_rows() == self.was.shapes_rows()
+        !self.is_gone() && self.is.shapes_rows() == self.was.shapes_rows()
     }
 
     /// In paths to this place.

@@ -10,7 +10,7 @@ use object_store::memory::InMemory;
 use object_store::{ObjectStore, ObjectStoreExt};
 use rebundle_catalog_core::{Lookup, Sighting};
 use rebundle_model::census::RowCounts;
-use rebundle_model::inspection::{Difference, Side, Sides};
+use rebundle_model::inspection::{Difference, Side, Sides, Survival};
 use rebundle_model::job::DataFile;
 use rebundle_model::table::SourceFile;
 use rebundle_model::{BlockRange, BundleId, Problem};
@@ -90,8 +90,11 @@ impl Bucket {
             let [held, new] = both.each_ref().map(|it| it.iter().map(value).counts());
             held == new || !is_exact && held.iter().all(|(it, times)| new.get(it) >= Some(times))
         };
-        let names = sides.columns.iter().map(|it| &*it.held.name).collect_vec();
-        let column = sides.columns.iter().position(|it| !keeps(&[&it.held.name], it.is_exact));
+        let is_kept = |it: &Survival| keeps(&[&it.held.name], it.is_exact);
+        let names =
+            sides.columns.iter().filter(|it| is_kept(it)).map(|it| &*it.held.name).collect_vec();
+        let column =
+            sides.columns.iter().position(|it| !(is_kept(it) || it.may_change && held == new));
         let column = column.or((names.len() > 1 && !keeps(&names, false)).then_some(0));
         Difference::Found { fewer_rows: new.fewer_than(&held), column }
     }
