@@ -49,6 +49,8 @@ pub enum Promise {
     OneVersion,
     /// `stale` lists every bundle that lacks its fresh rows, and none after a refresh.
     Staleness,
+    /// A table's checks bind later runs, and `--diff` counts what a run would change.
+    Checks,
     /// Rule 9: a read sees one version, with all that was reported before it began.
     FreshReads,
     /// A tag shows the table as its run left it, and the store alone shows every run that is done.

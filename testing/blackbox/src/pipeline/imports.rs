@@ -81,7 +81,8 @@ fn logs(rng: &mut ChaCha8Rng, blocks: Range<i64>) -> Rows {
         block_number: Some(block),
         log_index: Some(index),
         token: if rng.random_bool(0.1) { 0 } else { block / 700 + rng.random_range(1..3) },
-        amount: rng.random_range(1..1_000_000),
+        // `swaps` keeps each block's first log, so none of its bundles is empty.
+        amount: rng.random_range(1..200_000) * 5 + rng.random_range(1 - index..5),
         extra: None,
     };
     places.map(row).collect()

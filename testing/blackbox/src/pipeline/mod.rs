@@ -10,6 +10,7 @@ mod model;
 pub mod record;
 mod rounds;
 mod team;
+mod upkeep;
 
 use std::collections::BTreeMap;
 use std::thread;
@@ -37,7 +38,7 @@ use team::Team;
 const OPENINGS: [(&[Errand], Table); 3] = {
     use {Errand::*, Reach::*, Table::*};
     [
-        (&[Append, ListTokens, Widen(Priced, Update)], Shares),
+        (&[Append, ListTokens, Widen(Priced, Update), BreakACheck(Swaps)], Shares),
         (&[Reorg, Run(Swaps, Bundle(1)), Refresh(Logs)], Totals),
         (&[Append, Widen(Totals, All), Run(Scaled, All), CancelledRefresh], Scaled),
     ]
@@ -52,7 +53,10 @@ pub fn run(options: &Options, on_minio: bool) -> Result<Record, String> {
     let recorder = &Recorder::new(&cluster);
     let (teams, faults) = (OPENINGS.map(|_| Team::new(recorder)), &Faults::new(recorder));
 
-    at_once(rng, &teams, |rng, team| team.build(rng));
+    at_once(rng, &teams, |rng, team| {
+        team.build(rng);
+        team.diff(Table::Swaps);
+    });
     go_back_to_a_backup(&teams, options.retention.unwrap_or(retention), rng);
     thread::scope(|scope| {
         let mut threads = Vec::new();

@@ -34,6 +34,7 @@ pub enum Table {
     Shares,
 }
 
+pub const IMPORTS: [Table; 2] = [Logs, Tokens];
 /// Inputs come first.
 pub const TARGETS: [Table; 8] = [Swaps, Scaled, Priced, Running, Latest, Totals, Active, Shares];
 

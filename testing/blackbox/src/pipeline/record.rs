@@ -36,6 +36,10 @@ pub enum Act {
     /// All the rows of the version that it makes.
     Import(Rows),
     Run(Step),
+    /// A run whose every bundle breaks a check that the table's first run gave.
+    BadRun,
+    /// With its counts `added`, `removed` and `bundles_changed`.
+    Diff(Step, [u64; 3]),
     /// Of the table's newest standing run.
     Rollback,
     /// One try. If its outcome is unknown, it may act at any later time.

@@ -8,7 +8,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::imports::FINAL_BUNDLES;
-use super::model::{Reach, Step, TARGETS, Table};
+use super::model::{IMPORTS, Reach, Step, TARGETS, Table};
 use super::team::Team;
 use crate::record::{DONE, OVERLOADED, UNKNOWN};
 
@@ -20,6 +20,10 @@ pub enum Errand {
     ListTokens,
     Run(Table, Reach),
     Widen(Table, Reach),
+    /// It is cancelled, and resumed after new imports.
+    Resumed(Table),
+    /// Only for a table that has rows in every bundle, or an empty one would land.
+    BreakACheck(Table),
     RollBack(Table),
     /// Of that table, and then a read of it and its inputs.
     Refresh(Table),
@@ -44,7 +48,7 @@ pub fn at_once<T: Send>(
 impl Team<'_> {
     pub fn build(&self, rng: &mut ChaCha8Rng) {
         use Table::*;
-        at_once(rng, [Logs, Tokens], |rng, table| self.import(rng, table, false));
+        at_once(rng, IMPORTS, |rng, table| self.import(rng, table, false));
         for tables in [&[Swaps][..], &[Scaled, Priced, Running, Latest, Totals], &[Active, Shares]]
         {
             at_once(rng, tables, |rng, table| self.go_on(rng, Errand::Run(*table, Reach::All)));
@@ -72,6 +76,13 @@ impl Team<'_> {
                 });
             }
         }
+        if rng.random_bool(0.3) && !matches!(c, Table::Scaled | Table::Latest | Table::Active) {
+            errands.push(BreakACheck(c));
+        }
+        // A stopped run may block a refresh, so it races with none.
+        if rng.random_bool(0.15) {
+            errands = vec![Resumed(a), Read(a)];
+        }
         if self.round(rng, &errands) && rng.random_bool(0.3) {
             self.repair(rng, e);
         }
@@ -88,6 +99,7 @@ impl Team<'_> {
             self.go_on(rng, *errand);
         });
         self.survey(rng);
+        self.diff(*TARGETS.choose(rng).unwrap());
         self.daily_job(rng)
     }
 
@@ -112,14 +124,23 @@ impl Team<'_> {
 
     pub fn go_on(&self, rng: &mut ChaCha8Rng, errand: Errand) {
         let standing = |table| self.memory.lock().runs.get(&table).cloned().unwrap_or_default();
+        let adds = rng.random_range(2..1 << 30);
+        let step =
+            |table, reach| Step { reach, adds, wide: standing(table).iter().any(|it| it.1.wide) };
         match errand {
             Errand::Append => self.import(rng, Table::Logs, false),
             Errand::Reorg => self.import(rng, Table::Logs, true),
             Errand::ListTokens => self.import(rng, Table::Tokens, false),
-            Errand::Run(table, reach) | Errand::Widen(table, reach) => {
-                let is_wide = standing(table).iter().any(|(_, step)| step.wide);
-                let wide = is_wide || matches!(errand, Errand::Widen(..));
-                self.run(table, Step { reach, adds: rng.random_range(2..1 << 30), wide });
+            Errand::Run(table, reach) => self.run(table, step(table, reach), None),
+            Errand::Widen(table, reach) => {
+                self.run(table, Step { wide: true, ..step(table, reach) }, None)
+            }
+            Errand::Resumed(table) => {
+                let imports = &mut || at_once(rng, IMPORTS, |rng, it| self.import(rng, it, false));
+                self.run(table, step(table, Reach::All), Some(imports));
+            }
+            Errand::BreakACheck(table) => {
+                self.break_a_check(table, step(table, Reach::All), rng.random())
             }
             Errand::RollBack(table) if standing(table).len() > 1 => self.roll_back(table),
             Errand::RollBack(table) => self.go_on(rng, Errand::Run(table, Reach::All)),

@@ -2,19 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::thread::sleep;
-use std::time::Duration;
 
 use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::Int64Type;
 use itertools::Itertools;
-use object_store::ObjectStoreExt;
 use parking_lot::Mutex;
 use rand::RngExt;
-use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::seq::IteratorRandom;
 use rand_chacha::ChaCha8Rng;
 use rebundle_model::api::nodes::Role;
-use rebundle_testkit::{Output, eventually, read_parquet};
+use rebundle_testkit::{Output, read_parquet};
 use serde_json::Value;
 
 use super::imports::Imports;
@@ -24,9 +21,6 @@ use crate::iceberg;
 use crate::record::{DONE, OVERLOADED, Time, UNKNOWN};
 use crate::recorder::{Recorder, complaint};
 
-/// The manual gives a revocation one second.
-const REVOKED_AFTER: Duration = Duration::from_millis(1100);
-
 /// What a team remembers of its own commands.
 #[derive(Clone, Default)]
 pub struct Memory {
@@ -34,13 +28,13 @@ pub struct Memory {
     /// Each table's standing runs, oldest first.
     pub runs: BTreeMap<Table, Vec<(String, Step)>>,
     imports: Imports,
-    analyst: String,
+    pub analyst: String,
 }
 
 pub struct Team<'a> {
     pub recorder: &'a Recorder<'a>,
     pub memory: Mutex<Memory>,
-    namespace: String,
+    pub namespace: String,
 }
 
 impl<'a> Team<'a> {
@@ -61,9 +55,12 @@ impl<'a> Team<'a> {
         self.send(table, &line, |_| Act::Import(rows));
     }
 
-    pub fn run(&self, table: Table, step: Step) {
+    /// A new run's ID and command. Its SQL gives so many copies of each row.
+    pub fn run_line(&self, table: Table, step: Step, copies: usize) -> (String, String) {
         let (id, (extension, text)) = (self.recorder.fresh_name("run"), table.function(step));
-        self.recorder.cluster.write(&format!("{id}.{extension}"), text);
+        self.recorder
+            .cluster
+            .write(&format!("{id}.{extension}"), vec![text; copies].join(" UNION ALL "));
         let mut line =
             format!("run {id}.{extension} --id {id} --into {table} --namespace {}", self.namespace);
         if extension == "sql" {
@@ -75,9 +72,56 @@ impl<'a> Team<'a> {
         if step.wide {
             line += " --evolve-schema";
         }
-        if self.send(table, &self.as_analyst(line), |_| Act::Run(step)).code == DONE {
+        (id, line)
+    }
+
+    /// `meanwhile` is done between a cancel and a resume.
+    pub fn run(&self, table: Table, step: Step, meanwhile: Option<&mut dyn FnMut()>) {
+        let ((id, mut line), begin) = (self.run_line(table, step, 1), self.recorder.now());
+        if !self.memory.lock().runs.contains_key(&table) {
+            let key = match table {
+                Table::Totals => "token",
+                Table::Latest => "block_number,token",
+                _ => "block_number,log_index",
+            };
+            line += &format!(" --unique {key} --check 'amount > {}'", -(1_i64 << 40));
+        }
+        let send = |line: String| self.until_known(&self.as_analyst(line));
+        if let Some(meanwhile) = meanwhile
+            && send(format!("{line} --detach")).code == DONE
+        {
+            send(format!("cancel {id}"));
+            send(format!("wait {id}"));
+            meanwhile();
+            send(format!("resume {id}"));
+        }
+        let output = send(line.clone());
+        self.note(begin, table, line, Act::Run(step), (output.code, complaint(&output)));
+        if output.code == DONE {
             self.memory.lock().runs.entry(table).or_default().push((id, step));
         }
+    }
+
+    pub fn break_a_check(&self, table: Table, step: Step, repeats_keys: bool) {
+        let (_, line) = match repeats_keys {
+            true => self.run_line(table, step, 2),
+            false => self.run_line(table, Step { adds: -(1 << 50), ..step }, 1),
+        };
+        self.send(table, &self.as_analyst(line), |_| Act::BadRun);
+    }
+
+    /// Of the newest run that made all of the table anew.
+    pub fn diff(&self, table: Table) {
+        let runs = self.memory.lock().runs[&table].clone();
+        let (_, step) = runs.iter().rfind(|(_, step)| step.reach == Reach::All).unwrap();
+        let step = Step { wide: runs.iter().any(|(_, step)| step.wide), ..*step };
+        let line = self.as_analyst(self.run_line(table, step, 1).1 + " --diff");
+        self.send(table, &line, |output| {
+            let count = |name| output.json::<Value>()[name].as_u64().unwrap();
+            let counts =
+                (output.code == DONE).then(|| ["added", "removed", "bundles_changed"].map(count));
+            Act::Diff(step, counts.unwrap_or_default())
+        });
     }
 
     /// As the operator, since the run's owner may be revoked.
@@ -163,80 +207,22 @@ impl<'a> Team<'a> {
         }
     }
 
-    /// Spoils a file, and runs the commands that `verify` prints. Nothing may be writing the table.
-    pub fn damage_and_repair(&self, rng: &mut ChaCha8Rng, table: Table) {
-        let (cluster, name) = (self.recorder.cluster, self.name(table));
-        let access = &cluster.client().connection().store;
-        let listed = eventually("the files are listed", || {
-            cluster.block_on(cluster.client().table_files(&name.parse().unwrap()))
-        });
-        let files = listed.content.source_files(&access.bucket);
-        let (key, store) =
-            (&*files.choose(rng).unwrap().key, rebundle_s3::connect(access).unwrap());
-        eventually("a file is spoilt", || cluster.block_on(store.put(&key.into(), "junk".into())));
-        let verify =
-            |damaged| self.send(table, &format!("verify {name}"), |_| Act::Verify { damaged });
-        // It says so if it lost the cluster after finding the damage.
-        let mut verdicts = std::iter::repeat_with(|| verify(true).stderr);
-        for line in verdicts.find(|it| !it.contains("verify it again")).unwrap().lines() {
-            if let Some(redo) = line.trim().strip_prefix("rebundle ") {
-                let line = format!("{redo} --id {}", self.recorder.fresh_name("repair"));
-                self.send(table, &self.as_analyst(line), |_| Act::Repair);
-            }
-        }
-        verify(false);
-    }
-
-    /// The analyst is revoked, and another takes over her tables. She tries to go on, and so does
-    /// one of another team. Nobody else in the team may be at work.
-    pub fn replace_the_analyst(&self) {
-        let [successor, outsider] = [&*self.namespace, "others"].map(|it| self.add_analyst(it));
-        let revoked = std::mem::replace(&mut self.memory.lock().analyst, successor);
-        self.until_known(&format!("user revoke {revoked}"));
-        sleep(REVOKED_AFTER);
-        let (name, file) = (self.name(Table::Totals), self.recorder.fresh_name("other") + ".sql");
-        let step = Step { reach: Reach::All, adds: 1, wide: true };
-        self.recorder.cluster.write(&file, Table::Totals.function(step).1);
-        let run = format!(
-            "run {file} --into {name} --namespace {} --param adds=1 --evolve-schema",
-            self.namespace
-        );
-        for (user, line) in [
-            (&outsider, &run),
-            (&revoked, &run),
-            (&revoked, &format!("refresh {name}")),
-            (&revoked, &format!("query 'SELECT * FROM {name}'")),
-        ] {
-            self.send(Table::Totals, &format!("{line} --cluster {user}.json"), |_| Act::Forbidden);
-        }
-    }
-
-    /// A token is shown only once, so a lost answer takes another name.
-    fn add_analyst(&self, namespace: &str) -> String {
-        eventually("an analyst is added", || {
-            let name = self.recorder.fresh_name("analyst");
-            let line = format!("user add {name} --write '{namespace}.*' --out {name}.json");
-            let output = self.recorder.run(&line);
-            if output.code == DONE { Ok(name) } else { Err(output) }
-        })
-    }
-
-    fn name(&self, table: Table) -> String {
+    pub fn name(&self, table: Table) -> String {
         format!("{}.{table}", self.namespace)
     }
 
-    fn as_analyst(&self, line: String) -> String {
+    pub fn as_analyst(&self, line: String) -> String {
         format!("{line} --cluster {}.json", self.memory.lock().analyst)
     }
 
-    fn send(&self, table: Table, line: &str, act: impl FnOnce(&Output) -> Act) -> Output {
+    pub fn send(&self, table: Table, line: &str, act: impl FnOnce(&Output) -> Act) -> Output {
         let begin = self.recorder.now();
         let output = self.until_known(line);
         self.note(begin, table, line.into(), act(&output), (output.code, complaint(&output)));
         output
     }
 
-    fn until_known(&self, line: &str) -> Output {
+    pub fn until_known(&self, line: &str) -> Output {
         let mut tries = std::iter::repeat_with(|| self.recorder.run(line));
         tries.find(|output| !matches!(output.code, UNKNOWN | OVERLOADED)).unwrap()
     }

@@ -44,7 +44,7 @@ const FORGERIES: &[(&str, Forge, Promise)] = &{
         ("a bundle that goes back", |it| *stale(it, Swaps) = mix_two_versions(it), RunOrder),
         ("a stale bundle that is not listed", |it| list(it, None), Staleness),
         ("a fresh bundle that is listed", |it| list(it, Some(0..i64::MAX)), Staleness),
-        ("a fresh bundle that is computed", compute_again, Staleness),
+        ("a fresh bundle that is computed", count_one_more, Staleness),
         (
             "a refresh that fails",
             |it| exit(it, NOT_DONE, |it| matches!(it, Act::Refresh { .. })),
@@ -55,6 +55,12 @@ const FORGERIES: &[(&str, Forge, Promise)] = &{
             |it| exit(it, NOT_DONE, |it| matches!(it, Act::Run(_))),
             WholeAdmission,
         ),
+        (
+            "a check that binds no later run",
+            |it| exit(it, DONE, |it| matches!(it, Act::BadRun)),
+            Checks,
+        ),
+        ("a diff that miscounts", count_one_more, Checks),
         ("a rollback that fails", fail_a_rollback, Undo),
         ("a read that fails", |it| exit(it, NOT_DONE, |it| matches!(it, Act::Read(_))), Contract),
         (
@@ -128,10 +134,10 @@ fn keep_a_retracted_bundle(calls: &mut [Call]) {
     rows.push(Row { block_number: last.block_number.map(|block| block + 1000), ..last });
 }
 
-fn compute_again(calls: &mut [Call]) {
+fn count_one_more(calls: &mut [Call]) {
     for call in calls {
-        if let Act::Refresh { computed, .. } = &mut call.act {
-            *computed += 1;
+        if let Act::Refresh { computed: count, .. } | Act::Diff(_, [count, ..]) = &mut call.act {
+            *count += 1;
         }
     }
 }

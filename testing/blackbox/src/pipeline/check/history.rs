@@ -87,11 +87,17 @@ impl<'a> History<'a> {
         }
     }
 
+    /// How many runs, rollbacks and refreshes may have been at work in the span.
+    pub fn writers(&self, span: &Span) -> usize {
+        let writes = |act: &Act| matches!(act, Act::Run(_) | Act::Rollback | Act::Refresh { .. });
+        self.calls.iter().filter(|call| writes(&call.act) && overlaps(call, span)).count()
+    }
+
     pub fn is_undone(&self, table: Table, span: &Span) -> bool {
         self.changes(table, span).any(|it| it.undid.is_some())
     }
 }
 
-pub fn overlaps(call: &Call, span: &Span) -> bool {
+fn overlaps(call: &Call, span: &Span) -> bool {
     call.begin < span.end && (call.end >= span.start || call.code == UNKNOWN)
 }

@@ -1,5 +1,6 @@
 //! Holds a record against the promises about whole tables and refreshes.
 
+mod diffs;
 mod history;
 mod rows;
 
@@ -10,7 +11,7 @@ use itertools::Itertools;
 use super::record::{Act, Call, Record, Rows, Table};
 use crate::check::{Found, Promise, Violation, require};
 use crate::record::{DONE, INVALID, NOT_DONE, OVERLOADED, UNKNOWN};
-use history::{History, overlaps};
+use history::History;
 use rows::{bundle, bundles, explains};
 
 pub fn check(record: &Record) -> Vec<Violation> {
@@ -21,6 +22,7 @@ pub fn check(record: &Record) -> Vec<Violation> {
         for call in calls {
             exit_code(history, call, &mut found);
             nothing_is_due_twice(history, call, &mut found);
+            diffs::check(history, call, &mut found);
         }
         for (read, rows) in reads(history) {
             one_querys_rows(history, read, rows, &mut found);
@@ -56,8 +58,10 @@ fn exit_code(history: &History<'_>, call: &Call, found: &mut Found) {
         }
         Act::Refresh { .. } => (Promise::Recovery, &[DONE, OVERLOADED, UNKNOWN]),
         // A source is being rewritten, is on another fork, or ends early.
-        Act::Run(_) if is_changing => (Promise::WholeAdmission, &[DONE, INVALID]),
-        Act::Run(_) => (Promise::WholeAdmission, &[DONE]),
+        Act::Run(_) | Act::Diff(..) if is_changing => (Promise::WholeAdmission, &[DONE, INVALID]),
+        Act::Run(_) | Act::Diff(..) => (Promise::WholeAdmission, &[DONE]),
+        Act::BadRun if is_changing => (Promise::Checks, &[NOT_DONE, INVALID]),
+        Act::BadRun => (Promise::Checks, &[NOT_DONE]),
         // The old files may have expired.
         Act::Rollback => (Promise::Undo, &[DONE, INVALID]),
         // So may those that a reader has just listed, if a clock has jumped.
@@ -96,11 +100,7 @@ fn one_version_of_each_import(history: &History<'_>, found: &mut Found) {
     let mut after = BTreeMap::<_, Vec<_>>::new();
     for (read, rows) in reads(history) {
         let Some(refresh) = history.last_refresh(read.table, read.begin) else { continue };
-        let writes = |call: &&Call| {
-            matches!(call.act, Act::Run(_) | Act::Rollback | Act::Refresh { .. })
-                && overlaps(call, &(refresh.begin..read.end))
-        };
-        if history.calls.iter().filter(writes).count() == 1 {
+        if history.writers(&(refresh.begin..read.end)) == 1 {
             after.entry((refresh.begin, refresh.end, at(refresh))).or_default().push((read, rows));
         }
     }
