@@ -92,10 +92,15 @@ impl<'a> Recorder<'a> {
     /// Ends the faults, and waits for the clients.
     pub fn wind_down(&self, threads: &[ScopedJoinHandle<'_, ()>]) {
         self.winding_down.store(true, Relaxed);
-        let healed = Instant::now();
+        self.wait_for(threads);
+    }
+
+    /// Past the deadline, their commands are killed.
+    pub fn wait_for(&self, threads: &[ScopedJoinHandle<'_, ()>]) {
+        let began = Instant::now();
         while !threads.iter().all(|thread| thread.is_finished()) {
             sleep(Duration::from_millis(100));
-            self.giving_up.store(healed.elapsed() > DEADLINE, Relaxed);
+            self.giving_up.store(began.elapsed() > DEADLINE, Relaxed);
         }
     }
 

@@ -53,11 +53,16 @@ pub fn run(options: &Options, on_minio: bool) -> Result<Record, String> {
     let recorder = &Recorder::new(&cluster);
     let (teams, faults) = (OPENINGS.map(|_| Team::new(recorder)), &Faults::new(recorder));
 
-    at_once(rng, &teams, |rng, team| {
-        team.build(rng);
-        team.diff(Table::Swaps);
+    thread::scope(|scope| {
+        let prepare = || {
+            at_once(rng, &teams, |rng, team| {
+                team.build(rng);
+                team.diff(Table::Swaps);
+            });
+            go_back_to_a_backup(&teams, options.retention.unwrap_or(retention), rng);
+        };
+        recorder.wait_for(&[scope.spawn(prepare)]);
     });
-    go_back_to_a_backup(&teams, options.retention.unwrap_or(retention), rng);
     thread::scope(|scope| {
         let mut threads = Vec::new();
         for (team, (errands, damaged)) in teams.iter().zip(OPENINGS) {

@@ -47,8 +47,9 @@ impl Team<'_> {
         let revoked = std::mem::replace(&mut self.memory.lock().analyst, successor);
         self.until_known(&format!("user revoke {revoked}"));
         sleep(REVOKED_AFTER);
-let name = self.name(Table::Totals);
-let (_, run) = self.run_line(Table::Totals, Step { reach: Reach::All, adds: 1, wide: true }, 1);
+        let name = self.name(Table::Totals);
+        let (_, run) =
+            self.run_line(Table::Totals, Step { reach: Reach::All, adds: 1, wide: true }, 1);
         for (user, line) in [
             (&outsider, &run),
             (&revoked, &run),
@@ -68,5 +69,4 @@ let (_, run) = self.run_line(Table::Totals, Step { reach: Reach::All, adds: 1, w
             if output.code == DONE { Ok(name) } else { Err(output) }
         })
     }
-
 }
