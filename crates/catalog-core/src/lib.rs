@@ -29,7 +29,7 @@ pub use commands::{
 };
 pub use guards::staged::{Lookup, Sighting};
 pub use guards::{chains, checks, columns, erasure, redo};
-pub use lineage::{coverage, inputs, retracted};
+pub use lineage::{arms, coverage, inputs};
 pub use machine::{Catalog, rehearse};
 pub use messages::{Action, CheckId, Event, Peer};
 pub use state::long_reads::{LongRead, LongReadResult, RECORDS_PER_TURN};

@@ -6,7 +6,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use rebundle_catalog_core::censuses::Stamps;
 use rebundle_catalog_core::chains::{Check, Memo, refuse_broken_links};
 use rebundle_catalog_core::records::{Table, TableKind};
-use rebundle_catalog_core::{Records, Result, block_hashes, read, refresh, retracted};
+use rebundle_catalog_core::{Records, Result, arms, block_hashes, read, refresh};
 use rebundle_model::api::tables::{Import, ImportFlags};
 use rebundle_model::chains::{ChainCheck, ChainQuestion};
 use rebundle_model::connection::KeyPair;
@@ -85,8 +85,9 @@ pub async fn of_submit(
     let checked = once_counted(&shared, move |records, check| {
         let target = target(records, &name)?;
         let checked = check.submit(&question, target.as_ref())?;
-        let retracted = target.map(|it| retracted::beyond(records, &it, &question.reads.sources));
-        Ok(ChainCheck { retracted: retracted.transpose()?.unwrap_or_default(), ..checked })
+        let found = target.map(|it| arms::beyond(records, it.id, &question.reads.sources));
+        let found = found.transpose()?.unwrap_or_default();
+        Ok(ChainCheck { retracted: found.gone, kept_until: found.kept_until, ..checked })
     });
     Ok(Json(checked.await?))
 }

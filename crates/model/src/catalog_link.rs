@@ -151,6 +151,8 @@ pub enum OpenKind {
         evolve_schema: bool,
         /// None if it may replace the rows of any chain.
         clearance: Option<Clearance>,
+        /// As in a [`ChainCheck`](crate::chains::ChainCheck).
+        kept_until: Option<u64>,
         redo: Option<Redo>,
         /// For a redo, those that its function is also known by.
         other_digests: Vec<String>,

@@ -148,6 +148,9 @@ pub struct ChainQuestion {
 pub struct ChainCheck {
     /// The blocks that the target has beyond its sources, and only from blocks that were retracted.
     pub retracted: BlockSet,
+    /// Up to this block the target has rows of a union's other arms, where a retraction has shortened
+    /// some sources. Those count as empty there.
+    pub kept_until: Option<u64>,
     pub forks: Vec<Fork>,
     /// None if the run may replace any chain's rows.
     pub clearance: Option<Clearance>,

@@ -37,6 +37,11 @@ impl BlockSet {
         Some(BlockRange { start: self.0.first()?.start, end: self.0.last()?.end })
     }
 
+    /// The block after the last, or 0.
+    pub fn end(&self) -> u64 {
+        self.0.last().map_or(0, |it| it.end)
+    }
+
     /// The blocks that are missing between the first and the last.
     pub fn gaps(&self) -> Self {
         Self::from_iter(self.hull()).difference(self)
@@ -152,6 +157,12 @@ impl Coverage {
     #[must_use]
     pub fn without(&self, blocks: &BlockSet) -> Self {
         Self::new(self.blocks.difference(blocks), self.known.difference(blocks))
+    }
+
+    /// As if it were known to have no rows between its own end and that one.
+    #[must_use]
+    pub fn extended_to(&self, end: u64) -> Self {
+        self.union(&Self::exactly(BlockRange { start: self.blocks.end(), end }.into()))
     }
 
     /// Of `bundles`, less `missing`.

@@ -239,9 +239,18 @@ impl Listing {
         Self { covered, files, ..Self::default() }
     }
 
+    /// Those that end earlier count as empty up to that `end`.
+    pub fn extend_to(all: &mut [Arc<Self>], end: Option<u64>) {
+        let Some(end) = end else { return };
+        for listing in all.iter_mut().filter(|it| it.coverage().blocks.end() < end) {
+            let coverage = listing.coverage().extended_to(end);
+            *listing = Arc::new(Self::new(&coverage, listing.files.clone()));
+        }
+    }
+
     /// Where the shortest ends inside a bundle, ends the others there too.
     pub fn end_together(all: &mut [Arc<Self>]) {
-        let end_of = |it: &Arc<Self>| it.coverage().blocks.hull().map_or(0, |it| it.end);
+        let end_of = |it: &Arc<Self>| it.coverage().blocks.end();
         let end = all.iter().map(end_of).min().unwrap_or(0);
         for listing in all.iter_mut().filter(|it| end % BUNDLE_BLOCKS != 0 && end_of(it) > end) {
             let mut files = listing.files.clone();

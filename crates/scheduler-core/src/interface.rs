@@ -187,6 +187,8 @@ pub struct CheckedRun {
     /// As in a [`Forecast`](rebundle_model::census::Forecast).
     pub watched: BundleSet,
     pub clearance: Option<Clearance>,
+    /// As in a [`ChainCheck`](rebundle_model::chains::ChainCheck).
+    pub kept_until: Option<u64>,
     pub block_column: String,
     /// The target's identity, should this run create it.
     pub new_table: TableId,

@@ -15,6 +15,7 @@ use rebundle_model::table::TablePin;
 use rebundle_model::{BundleId, BundleSet, JobId, Problem, RunId, RunSeq, TableId};
 
 use crate::lineage::history::History;
+use crate::lineage::retracted;
 use crate::state::marks::Input;
 use crate::state::provenance::Provenance;
 use crate::state::records::{Held, Run, Table, TableKind};
@@ -231,12 +232,8 @@ impl Setbacks {
             let mut known = self.retracted.borrow_mut();
             if let Entry::Vacant(place) = known.entry(run.opened.seq) {
                 place.insert(
-                    crate::retracted::behind(
-                        records,
-                        &Provenance::of_run(records, id)?,
-                        &run.bundles,
-                    )?
-                    .bundles(),
+                    retracted::behind(records, &Provenance::of_run(records, id)?, &run.bundles)?
+                        .bundles(),
                 );
             }
             let reason = "the table has given up these blocks, and this run's input of them has been retracted; \

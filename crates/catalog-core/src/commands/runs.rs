@@ -20,7 +20,7 @@ use crate::guards::erasure;
 use crate::guards::redo::Newcomer;
 use crate::guards::{chains, checks, columns, overwrites, redo, redo_sources, revisions, shrink};
 use crate::lineage::whole;
-use crate::lineage::{coverage, givers, ingredients, inputs, provenance};
+use crate::lineage::{arms, coverage, givers, ingredients, inputs, provenance};
 use crate::state::records::{
     Area, Diffing, FinishedRun, Guard, Progress, Run, Schema, Table, TableKind, Target, Totals, Use,
 };
@@ -123,6 +123,7 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
             block_column,
             evolve_schema,
             clearance,
+            kept_until,
             redo,
             other_digests,
             meaning,
@@ -163,7 +164,7 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
             let redo_of = origin.transpose()?.flatten();
             let is_at_tip = coverage::ends_with(txn, sources, &request.bundles)?;
             let ended = existing.as_ref().filter(|_| is_at_tip);
-            let gone = ended.map(|it| crate::retracted::gone_after(txn, it, &request.bundles));
+            let gone = ended.map(|it| arms::gone_after(txn, it, &request.bundles));
             let recipe = Recipe {
                 digest: request.digest.clone(),
                 is_update,
@@ -214,11 +215,12 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
                 None => create_target(txn, request, *new_table, columns, block_column),
             };
             let read: Vec<_> = sources.iter().map(|it| (it.id, it.version)).collect();
-            txn.put(
-                keys::run_holes(&request.run),
-                &coverage::of_run(txn, &read, &request.bundles)?,
-            );
+            let holes = coverage::of_run(txn, &read, &request.bundles, *kept_until)?;
+            txn.put(keys::run_holes(&request.run), &holes);
             let mut behind = provenance::of_run(txn, &read, table.id, &request.bundles)?;
+            if kept_until.is_some() {
+                behind.voids.extend(&arms::beyond(txn, table.id, &read)?.voids);
+            }
             // A table without blocks has no source that is read by the bundle.
             let shown = if sources.is_empty() { &every_bundle() } else { &request.bundles };
             whole::add_imports(txn, whole_pins, shown, &mut behind.whole)?;

@@ -15,7 +15,7 @@ use rebundle_model::{
 
 use crate::commands::{late_counts, pending_censuses, reservations, uploads};
 use crate::guards::{checks, publishing, revisions};
-use crate::lineage::{coverage, half_rewritten, retracted, stale};
+use crate::lineage::{arms, coverage, half_rewritten, stale};
 use crate::state::censuses::{CensusId, Stamps, Trust};
 use crate::state::listings::{PageRef, Tree};
 use crate::state::provenance::Holes;
@@ -224,7 +224,7 @@ fn refuse_to_shrink(txn: &Txn, new: &Table, old: &Table) -> Result<()> {
     let with_rows: BlockSet = absent.iter().filter(|it| it.rows > 0).map(|it| it.blocks).collect();
     let lacking =
         before.known.difference(&after.blocks).union(&with_rows.intersection(&before.blocks));
-    let lacking = lacking.difference(&retracted::among(txn, old.id, &lacking)?);
+    let lacking = lacking.difference(&arms::gone(txn, old.id, &lacking)?);
     let (from, name, rows, rows_before) = (&new.name, &old.name, new.totals.rows, old.totals.rows);
     let message = if !lacking.is_empty() {
         format!("`{from}` lacks blocks {}, which `{name}` has", list_ranges(lacking.ranges()))

@@ -84,11 +84,15 @@ pub(crate) fn of_run(
     records: &dyn Records,
     sources: &[(TableId, TableVersion)],
     bundles: &BundleSet,
+    kept_until: Option<u64>,
 ) -> Result<Holes> {
     let (ends, blocks, mut holes) =
         (BlockSet::from(&ends(bundles)), bundles.into(), Holes::default());
     for &(id, version) in sources {
-        let source = at(records, &retained(records, id, version)?, version, bundles)?;
+        // A shortened source may end before all of them.
+        let read = if kept_until.is_some() { &summaries::every_bundle() } else { bundles };
+        let source = at(records, &retained(records, id, version)?, version, read)?;
+        let source = source.extended_to(kept_until.unwrap_or(0));
         holes.missing = holes.missing.union(&source.missing().intersection(&ends));
         holes.unsure = holes.unsure.union(&source.unsure().intersection(&blocks));
     }

@@ -2,6 +2,7 @@
 
 pub mod ancestry;
 pub mod applied;
+pub mod arms;
 pub mod copies;
 pub mod coverage;
 pub mod givers;

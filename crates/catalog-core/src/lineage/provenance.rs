@@ -5,7 +5,8 @@ use rebundle_model::flow::Flow;
 use rebundle_model::table::TableVersion;
 use rebundle_model::{BundleSet, TableId};
 
-use crate::lineage::coverage::retained;
+use crate::lineage::coverage::{self, retained};
+use crate::lineage::recipes::onwards;
 use crate::state::censuses::Stamps;
 use crate::state::provenance::{Dataset, Provenance};
 use crate::state::records::{Table, TableKind};
@@ -46,6 +47,7 @@ pub fn of_run(
             all.whole.extend(&behind.whole, if has_blocks { &its } else { bundles });
             all.spanned.extend(&behind.spanned, &summaries::every_bundle());
             all.sizes.extend(behind.sizes.clone());
+            all.voids.extend(&behind.voids.within(&(&its).into()));
             all.whole_blends.extend(behind.whole_blends.iter().cloned());
             // A table that the run reads itself comes with its own rows.
             let unread =
@@ -87,10 +89,32 @@ pub fn roles(
         let source = retained(records, id, version)?;
         Ok(match source.kind {
             TableKind::Imported(_) => Read::Import(id),
-            TableKind::Target(_) => Read::Target(roles_in(records, &source, version, bundles)?),
+            TableKind::Target(_) => {
+                Read::Target(roles_of_source(records, &source, version, bundles)?)
+            }
         })
     });
     Ok(Roles::of(flow, block_column, &read.collect::<Result<Vec<_>>>()?, bundles))
+}
+
+/// An [arm](super::arms) that has been shortened is still read beyond its end, so it keeps its last roles.
+fn roles_of_source(
+    records: &dyn Records,
+    source: &Table,
+    version: TableVersion,
+    bundles: &BundleSet,
+) -> Result<Roles> {
+    let mut all = roles_in(records, source, version, bundles)?;
+    if bundles.iter().next_back().is_some_and(|it| all.at(it).is_none()) {
+        let has = coverage::at(records, source, version, &summaries::every_bundle())?.blocks;
+        if let Some(last) = has.bundles().iter().next_back()
+            && let Some(cast) =
+                roles_in(records, source, version, &BundleSet::from_iter([last]))?.at(last)
+        {
+            all.add(bundles.intersection(&onwards(last.blocks().end)), cast);
+        }
+    }
+    Ok(all)
 }
 
 /// As these `bundles` of a target have them.

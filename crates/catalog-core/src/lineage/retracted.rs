@@ -1,30 +1,14 @@
 //! The blocks of a target that were made from retracted blocks, through any tables. No guard keeps them.
 
-use rebundle_model::table::TableVersion;
-use rebundle_model::{BlockRange, BlockSet, BundleId, BundleSet, RunId, TableId};
+use rebundle_model::{BlockSet, BundleId, BundleSet, RunId, TableId};
 
-use crate::lineage::recipes::onwards;
-use crate::lineage::{coverage, ingredients};
+use crate::lineage::ingredients;
 use crate::state::censuses::Stamps;
 use crate::state::provenance::Provenance;
-use crate::state::records::Table;
 use crate::state::retractions::Retractions;
 use crate::state::store::Typed;
 use crate::state::{keys, summaries};
 use crate::{Records, Result};
-
-/// Those of `blocks`. It reads a census for each bundle that was ever retracted, so ask about few.
-pub fn among(records: &dyn Records, table: TableId, blocks: &BlockSet) -> Result<BlockSet> {
-    let mut found = BlockSet::default();
-    if !blocks.is_empty() {
-        for (maker, its) in
-            summaries::by_maker(&summaries::held(records, table, &blocks.bundles())?)
-        {
-            found = found.union(&behind(records, &Provenance::of_run(records, maker)?, &its)?);
-        }
-    }
-    Ok(found.intersection(blocks))
-}
 
 /// How many rows of these `bundles` retractions account for, once `run` has `made` others in their place.
 pub(crate) fn rows(
@@ -80,37 +64,6 @@ fn by_censuses(
     Ok(if left == 0 || rows == had { rows - left } else { 0 })
 }
 
-/// Those that lie beyond the end of one of these `sources`.
-pub fn beyond(
-    records: &dyn Records,
-    table: &Table,
-    sources: &[(TableId, TableVersion)],
-) -> Result<BlockSet> {
-    let mut start = u64::MAX;
-    for &(id, version) in sources {
-        let source = coverage::retained(records, id, version)?;
-        let blocks = coverage::at(records, &source, version, &summaries::every_bundle())?.blocks;
-        start = start.min(blocks.hull().map_or(0, |it| it.end));
-    }
-    among(records, table.id, &BlockRange { start, end: u64::MAX }.into())
-}
-
-/// The bundles after these that a target has had, and of which it has no block but retracted ones.
-pub(crate) fn gone_after(
-    records: &dyn Records,
-    table: &Table,
-    bundles: &BundleSet,
-) -> Result<BundleSet> {
-    let later = onwards(bundles.ranges().last().map_or(0, |it| it.end));
-    let had =
-        BundleSet::covering(summaries::held(records, table.id, &later)?.iter().map(|it| it.blocks));
-    if had.is_empty() {
-        return Ok(had);
-    }
-    let has = coverage::of(records, table)?.blocks.intersection(&(&had).into());
-    Ok(had.difference(&has.difference(&among(records, table.id, &has)?).bundles()))
-}
-
 /// In these `bundles` of a run with this provenance.
 pub(crate) fn behind(
     records: &dyn Records,
@@ -121,7 +74,7 @@ pub(crate) fn behind(
 }
 
 /// In these `bundles` of some imports, since they had those stamps.
-fn since<'a>(
+pub(crate) fn since<'a>(
     records: &dyn Records,
     imports: impl Iterator<Item = (TableId, &'a Stamps)>,
     bundles: &BundleSet,

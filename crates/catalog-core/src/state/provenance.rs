@@ -79,6 +79,46 @@ pub struct Provenance {
     /// Each two tables that were read whole by one run, this one or one behind it.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub whole_blends: BTreeSet<Blend>,
+    /// Where its rows are only those of a union's other arms, here or in a table between.
+    #[serde(default, skip_serializing_if = "Voids::is_empty")]
+    pub voids: Voids,
+}
+
+/// Blocks that have been retracted from each of some imports.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Voids(BTreeMap<TableId, BlockSet>);
+
+impl Voids {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn add(&mut self, import: TableId, blocks: &BlockSet) {
+        if !blocks.is_empty() {
+            self.0.insert(import, self.of(&[import]).union(blocks));
+        }
+    }
+
+    pub fn extend(&mut self, other: &Self) {
+        other.0.iter().for_each(|(import, its)| self.add(*import, its));
+    }
+
+    /// From any of these.
+    pub fn of<'a>(&self, imports: impl IntoIterator<Item = &'a TableId>) -> BlockSet {
+        let each = imports.into_iter().filter_map(|it| self.0.get(it));
+        each.flat_map(BlockSet::ranges).copied().collect()
+    }
+
+    pub fn all(&self) -> BlockSet {
+        self.of(self.0.keys())
+    }
+
+    #[must_use]
+    pub fn within(&self, blocks: &BlockSet) -> Self {
+        let mut found = Self::default();
+        self.0.iter().for_each(|(import, its)| found.add(*import, &its.intersection(blocks)));
+        found
+    }
 }
 
 /// Of a table when it was read whole.

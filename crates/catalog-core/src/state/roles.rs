@@ -159,7 +159,7 @@ impl Roles {
         maker.0.iter().for_each(|(its, cast)| self.add(its.intersection(bundles), cast));
     }
 
-    fn add(&mut self, bundles: BundleSet, cast: &Cast) {
+    pub(crate) fn add(&mut self, bundles: BundleSet, cast: &Cast) {
         match self.0.iter_mut().find(|it| it.1 == *cast) {
             Some((known, _)) => *known = known.union(&bundles),
             None if bundles.is_empty() => {}

@@ -300,6 +300,7 @@ impl Harness {
             kind: OpenKind::Function {
                 mandate: None,
                 clearance: None,
+                kept_until: None,
                 flow: None,
                 sources: sources.iter().map(|source| self.table(source).pin()).collect(),
                 whole: Vec::new(),

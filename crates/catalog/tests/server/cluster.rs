@@ -144,6 +144,7 @@ impl Cluster {
             kind: OpenKind::Function {
                 mandate: None,
                 clearance: None,
+                kept_until: None,
                 flow: None,
                 sources: Vec::new(),
                 whole: Vec::new(),

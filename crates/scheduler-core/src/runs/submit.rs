@@ -143,6 +143,7 @@ impl Scheduler {
             skipped,
             watched,
             clearance,
+            kept_until,
         } = run;
         if !(1..=MAX_RUN_BUNDLES).contains(&bundles.len()) {
             let count = bundles.len();
@@ -190,6 +191,7 @@ impl Scheduler {
             rewrite: request.rewrite,
             evolve_schema: request.evolve_schema,
             clearance,
+            kept_until,
             watched,
             new_table,
             redo: request.redo.map(Into::into),
@@ -360,6 +362,7 @@ impl Scheduler {
                     block_column: function.block_column.clone(),
                     evolve_schema: function.evolve_schema,
                     clearance: function.clearance.clone(),
+                    kept_until: function.kept_until,
                     new_table: function.new_table,
                     mandate: function.mandate.clone().map(Box::new),
                 },

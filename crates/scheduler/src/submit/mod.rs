@@ -74,6 +74,7 @@ pub struct Submitter {
 /// All that the check of one request found.
 struct Examined {
     clearance: Option<Clearance>,
+    kept_until: Option<u64>,
     described: Described,
     listings: Vec<Arc<Listing>>,
     chosen: Chosen,
@@ -90,6 +91,7 @@ impl Examined {
             chosen,
             watched,
             clearance,
+            kept_until,
             block_column,
             checked,
             other_digests,
@@ -105,6 +107,7 @@ impl Examined {
             skipped: chosen.skipped_gaps.len(),
             watched,
             clearance,
+            kept_until,
             block_column,
             new_table: TableId(Uuid::new_v4()),
         })
@@ -328,9 +331,6 @@ impl Submitter {
 
         let (pins, target) = (&described.sources, described.target.as_ref());
         let mut listings = try_join_all(pins.iter().map(|pin| self.listings.of(pin))).await?;
-        if pass.is_some() && stages.is_empty() {
-            Listing::end_together(&mut listings);
-        }
         let staging = stages::staging(stages.clone(), &listings)?;
         let read = staging.as_ref().map(|it| BundleSet::covering([it.read]));
         let is_whole_table = staging.as_ref().is_some_and(Staging::makes_whole_table);
@@ -338,10 +338,6 @@ impl Submitter {
         let sources = pins.iter().map(|pin| &pin.name).zip(&coverages).collect_vec();
         let wanted =
             if is_whole_table { BundleSet::default() } else { bundles::wanted(request, &sources)? };
-        if let Some(read) = &read {
-            self.check_all_of(request, (pins, &described.whole), &listings, [read, &wanted])
-                .await?;
-        }
         let all = [&pins[..], &described.whole].concat();
         let (mut held, mut tables) = (Default::default(), (&[][..], &all[..]));
         if !is_whole_table {
@@ -351,6 +347,17 @@ impl Submitter {
             tables = (pins, if read.is_some() { &all } else { &described.whole });
         }
         let mut chains = self.targets.check_chains(request, tables, wanted.clone(), None).await?;
+        Listing::extend_to(&mut listings, chains.kept_until);
+        if pass.is_some() && stages.is_empty() {
+            Listing::end_together(&mut listings);
+        }
+        if let Some(read) = &read {
+            self.check_all_of(request, (pins, &described.whole), &listings, [read, &wanted])
+                .await?;
+        }
+        let coverages = listings.iter().map(|listing| listing.coverage()).collect_vec();
+        let sources = pins.iter().map(|pin| &pin.name).zip(&coverages).collect_vec();
+        let kept_until = chains.kept_until;
         let held = rebundle_model::Coverage::without(&held, &chains.retracted);
         let forks = std::mem::take(&mut chains.forks);
         let choose = |shortfalls: &[_]| match is_whole_table {
@@ -410,6 +417,7 @@ impl Submitter {
         checks::refuse_uncheckable_keys(&self.targets, user, &check, &checked).await?;
         Ok(Examined {
             clearance: chains.clearance,
+            kept_until,
             described: Described { staging: staging.map(Box::new), ..described },
             listings,
             chosen,

@@ -185,6 +185,7 @@ impl Server {
         let checked = CheckedRun {
             watched: Default::default(),
             clearance: None,
+            kept_until: None,
             other_digests: Vec::new(),
             request: as_sent(request),
             digest: request.function.text(),

@@ -305,6 +305,7 @@ impl Behind {
             before: old.at(bundle),
             arms: old.bases.iter().filter(|it| it.1.contains(bundle)).map(|it| &it.0).collect(),
             missing: self.holes_in(bundle).missing,
+            voids: &old.voids,
             now: new.read.at(bundle),
             latest: new.latest.at(bundle),
             is_update,

@@ -22,7 +22,7 @@ use super::rivals::{Casts, Rivalry};
 use super::signs::Case;
 use super::succession::stand_ins;
 use crate::state::censuses::Trust;
-use crate::state::provenance::Reading;
+use crate::state::provenance::{Reading, Voids};
 use crate::state::roles::{Cast, Role};
 
 /// New rows for a bundle that has some.
@@ -33,6 +33,8 @@ pub struct Replacement<'a> {
     pub arms: Vec<&'a BTreeSet<TableId>>,
     /// What `before` was recorded to lack.
     pub missing: BlockSet,
+    /// Where the held rows were made without an import that had been retracted, and so owe it nothing.
+    pub voids: &'a Voids,
     /// For an update, only what it reads beside its target, or moves into another's column.
     pub now: Vec<Reading>,
     /// What has become of those of `now` that come through an older table.
@@ -177,6 +179,8 @@ impl Replacement<'_> {
         let rivals = rivals.filter(|(_, its)| !its.is_empty()).collect();
         let had_rows = |at: &usize| before.iter().any(|it| it.blocks[*at].may_have_rows());
         let open = (0..BLOCKS).filter(|at| !input.blocks[*at].is_vouched).filter(had_rows);
+        let void = self.voids.of(&[import]);
+        let open = open.filter(|at| !void.contains(self.bundle.first_block() + *at as u64));
         Case { bundle: self.bundle, input, formers, is_new, rivals, open: open.collect() }
     }
 

@@ -5,14 +5,17 @@ use std::rc::Rc;
 
 use itertools::Itertools;
 use rebundle_model::refresh::PlanQuestion;
-use rebundle_model::{BlockRange, BlockSet, BundleId, BundleSet, RunSeq, TableId, UnixMillis};
+use rebundle_model::{
+    BlockRange, BlockSet, BundleId, BundleSet, Coverage, RunSeq, TableId, UnixMillis,
+};
 
 use super::Imports;
 use super::graph::{Graph, Node};
 use crate::lineage::applied::{self, Applied};
+use crate::lineage::arms::Shortening;
 use crate::lineage::history::Bases;
 use crate::lineage::stale::{Causes, Sources};
-use crate::lineage::{coverage, retracted, stale};
+use crate::lineage::{arms, coverage, stale};
 use crate::state::ancestry::unite;
 use crate::state::summaries;
 use crate::{Records, Result};
@@ -113,7 +116,9 @@ impl<'a> Assessor<'a> {
             for (inputs, is_whole) in [(&step.inputs, false), (&step.whole, true)] {
                 for source in inputs.iter().filter_map(|it| node.source(it)) {
                     let Assessment { stale, blocks, .. } = &*self.assessed[&source.id];
-                    bundled.extend((!is_whole).then_some(blocks));
+                    let version =
+                        self.imports.get(&source.id).map_or(source.version, |it| it.version);
+                    bundled.extend((!is_whole).then_some(((source.id, version), blocks)));
                     if !stale.is_empty() {
                         let reached =
                             if is_whole { made.clone() } else { made.intersection(stale) };
@@ -126,7 +131,15 @@ impl<'a> Assessor<'a> {
         if node.obstacle.is_some() || bundled.is_empty() {
             return Ok(());
         }
-        let Growth { sound, gaps, later } = Growth::of(&bundled, &bundles.into());
+        let growth = |end| {
+            let extended = |it: &BlockSet| Coverage::exactly(it.clone()).extended_to(end).blocks;
+            Growth::of(&bundled.iter().map(|it| extended(it.1)).collect_vec(), &bundles.into())
+        };
+        let unfounded = has.intersection(&bundles.into()).difference(&growth(0).sound);
+        let ends = bundled.iter().map(|(source, blocks)| (*source, blocks.end())).collect_vec();
+        let Shortening { gone, kept_until, .. } =
+            arms::among(self.records, node.table.id, &ends, &unfounded)?;
+        let Growth { sound, gaps, later } = growth(kept_until.unwrap_or(0));
         let lacking = sound.difference(has).bundles();
         found.note("it is due, and not made", &lacking.difference(&made));
         let noted = found.causes.values().fold(lacking, |left, it| left.difference(it));
@@ -134,10 +147,8 @@ impl<'a> Assessor<'a> {
         if !node.skips_gaps(recipe) {
             found.note("it is due, but a source has a gap", &gaps.difference(&made));
         }
-        let unfounded = has.intersection(&bundles.into()).difference(&sound);
-        let retracted = retracted::among(self.records, node.table.id, &unfounded)?;
-        found.note("it was made from blocks that were retracted", &retracted.bundles());
-        found.blocks = found.blocks.difference(&retracted).union(&sound);
+        found.note("it was made from blocks that were retracted", &gone.bundles());
+        found.blocks = found.blocks.difference(&gone).union(&sound);
         found.later = found.later.union(&later);
         Ok(())
     }
@@ -165,7 +176,7 @@ struct Growth {
 }
 
 impl Growth {
-    fn of(inputs: &[&BlockSet], claimed: &BlockSet) -> Self {
+    fn of(inputs: &[BlockSet], claimed: &BlockSet) -> Self {
         let none = BlockRange { start: 0, end: 0 };
         let hulls = inputs.iter().map(|it| it.hull().unwrap_or(none)).collect_vec();
         let both = |a: BlockRange, b: &BlockRange| BlockRange {

@@ -1,5 +1,7 @@
 //! `import --from-block`, and the targets that follow it.
 
+mod unions;
+
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -245,15 +247,6 @@ fn a_retraction_does_not_let_another_arm_of_a_union_be_short() {
         cluster.run("refresh t").exits(code);
         assert_eq!(cluster.numbers("t").len(), left);
     }
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_union_keeps_the_last_blocks_of_the_arm_that_was_not_retracted() {
-    let cluster = with_a_union();
-    cluster.ok("import logs none --from-block 3100");
-    cluster.ok("refresh t");
-    assert!(cluster.numbers("t").contains(&(3199, 31995)), "known issue");
 }
 
 #[test]

@@ -238,6 +238,7 @@ impl World {
         };
         let checked = CheckedRun {
             clearance: None,
+            kept_until: None,
             other_digests: Vec::new(),
             request,
             digest: "digest".into(),

@@ -123,6 +123,7 @@ impl Cluster {
             skipped: chosen.skipped_gaps.len(),
             watched: found.watched,
             clearance: None,
+            kept_until: None,
             block_column: DEFAULT_BLOCK_COLUMN.into(),
             new_table: self.new_table(),
         }))

@@ -1,0 +1,90 @@
+//! A retraction takes from a union only the rows of the arms that it reaches.
+
+use itertools::Itertools;
+use rebundle_model::api::refresh::StaleRange;
+use rebundle_testkit::Cluster;
+
+use super::{blocks, rows, with_a_union, write};
+
+const ALL: &str = "refresh logs other --downstream";
+
+fn make(cluster: &Cluster, table: &str, sql: &str) {
+    cluster.write(&format!("{table}.sql"), sql);
+    cluster.ok(&format!("run {table}.sql --into {table}"));
+}
+
+fn has_both_arms(cluster: &Cluster, table: &str, covered: &str) {
+    let of = |tables: &[&str]| tables.iter().flat_map(|it| cluster.numbers(it)).sorted();
+    assert!(of(&[table]).eq(of(&["logs", "other"])), "{table} has other rows at {covered}");
+    assert_eq!(blocks(cluster, table), covered, "{table}");
+    assert_eq!(cluster.json::<Vec<StaleRange>>(&format!("stale {table}")), []);
+}
+
+#[test]
+fn a_union_keeps_the_last_blocks_of_the_arm_that_was_not_retracted() {
+    let cluster = with_a_union();
+    make(&cluster, "below", "select * from t");
+    let between = "select * from b union all select block_number, n from other";
+    make(&cluster, "above", between);
+    let total = format!("select max(block_number) as block_number, n from ({between}) group by n");
+    make(&cluster, "total", &total);
+    make(&cluster, "updated", between);
+    make(&cluster, "updated", "select block_number, n + 0 as n from updated");
+    write(&cluster, "fork/logs__2900_to_3049.parquet", &rows(2900..3050, 1, 1), true);
+    write(&cluster, "rest/logs__3050_to_3149.parquet", &rows(3050..3150, 1, 1), true);
+    for (command, covered) in [
+        ("import logs none --from-block 3100", "0:3200"),
+        ("import logs none --from-block 2900", "0:3200"),
+        ("import other none --from-block 3150", "0:3150"),
+        ("import logs fork --append", "0:3150"),
+        ("import logs rest --append", "0:3150"),
+        ("import other none --from-block 2500", "0:3150"),
+        ("import logs none --from-block 2700", "0:2700"),
+    ] {
+        cluster.ok(command);
+        cluster.ok(ALL);
+        for table in ["t", "below", "above", "total", "updated"] {
+            has_both_arms(&cluster, table, covered);
+        }
+    }
+}
+
+#[test]
+fn a_rerun_keeps_the_other_arm_too() {
+    let cluster = with_a_union();
+    cluster.ok("import logs none --from-block 2900");
+    for _ in 0..2 {
+        cluster.ok("run t.sql --into t");
+        has_both_arms(&cluster, "t", "0:3200");
+    }
+}
+
+#[test]
+fn a_retraction_of_one_arm_excuses_no_shorter_table_in_the_others_place() {
+    let cluster = with_a_union();
+    cluster.ok("import logs none --from-block 3000");
+    cluster.ok("run t.sql --into next --blocks :3000");
+    cluster.run("publish next --as t").exits(2).says("lacks blocks 3000:3200");
+    write(&cluster, "short/other__0_to_2999.parquet", &rows(0..3000, 1, 5), false);
+    cluster.ok("drop other");
+    cluster.ok("import other short");
+    cluster.run("refresh t").exits(1);
+    cluster.run("run t.sql --into t").exits(2);
+    assert_eq!(cluster.numbers("t").len(), 6400);
+}
+
+#[test]
+fn a_join_shortens_with_either_side() {
+    let cluster = with_a_union();
+    make(
+        &cluster,
+        "j",
+        "select block_number, logs.n from other left join logs using (block_number)",
+    );
+    cluster.ok("import logs none --from-block 2900");
+    cluster.ok(ALL);
+    assert_eq!(
+        (cluster.numbers("j"), blocks(&cluster, "j")),
+        (rows(0..2900, 1, 0), "0:2900".into())
+    );
+}
