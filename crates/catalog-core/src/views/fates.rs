@@ -25,15 +25,20 @@ pub fn fates(records: &dyn Records, ids: &[RunId]) -> Result<BTreeMap<RunId, Fat
                 place.insert(table.zip(history))
             }
         };
-        fates.insert(id, fate(known.as_ref(), run.opened.seq, progress.settled));
+        fates.insert(id, fate(records, known.as_ref(), run.opened.seq, progress.settled)?);
     }
     Ok(fates)
 }
 
-fn fate(table: Option<&(Table, History)>, run: RunSeq, settled: u64) -> Fate {
-    let undone = |reason| Undone { reason, lost: false };
+fn fate(
+    records: &dyn Records,
+    table: Option<&(Table, History)>,
+    run: RunSeq,
+    settled: u64,
+) -> Result<Fate> {
+    let undone = |reason| Undone { reason, lost: false, unfinished_undo: None };
     let gone = |reason| Fate { table: None, undone: Some(undone(reason)), settled };
-    match table {
+    Ok(match table {
         None => gone("its table has been dropped or replaced".to_owned()),
         Some((Table { name, retired: Some(retired), .. }, _)) => gone(match retired.successor {
             Some(_) => format!("another table has been published as `{name}`"),
@@ -42,10 +47,17 @@ fn fate(table: Option<&(Table, History)>, run: RunSeq, settled: u64) -> Fate {
         Some((table, history)) => Fate {
             table: Some(table.name.clone()),
             settled,
-            undone: (history.undoer(run))
-                .map(|by| undone(format!("run `{}` has rolled it back", by.run))),
+            undone: history.undoer(run).map(|by| undone_by(records, &by.run)).transpose()?,
         },
-    }
+    })
+}
+
+fn undone_by(records: &dyn Records, undo: &RunId) -> Result<Undone> {
+    let (run, progress) = load::run_and_progress(records, undo)?;
+    let is_unfinished = progress.settled < run.bundles.len();
+    let deed = if is_unfinished { "has begun to roll" } else { "has rolled" };
+    let reason = format!("run `{undo}` {deed} it back");
+    Ok(Undone { reason, lost: false, unfinished_undo: is_unfinished.then(|| undo.clone()) })
 }
 
 /// None if its table has been dropped or replaced, or if it is for the next refresh to finish.

@@ -42,6 +42,9 @@ pub struct Undone {
     /// Nobody undid it: a restore of the catalog's state has lost commits of it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub lost: bool,
+    /// The rollback or restore, while it has bundles left to put back. Those keep this run's rows.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unfinished_undo: Option<RunId>,
 }
 
 /// The most runs in one [`FatesQuery`], so that its address stays short enough for any proxy.

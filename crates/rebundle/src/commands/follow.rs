@@ -66,7 +66,7 @@ pub async fn to_the_end(
     } else if let (Some(diff), RunState::Done) = (&status.diff, status.state) {
         output::print(super::diff::describe(&status, diff))?;
     }
-    if let Some(Undone { reason, lost: true }) = undone {
+    if let Some(Undone { reason, lost: true, .. }) = undone {
         let message = format!("run {run} is not done: {reason}");
         return Err(Exit::new(Code::Failed, message, "submit it again under another `--id`").into());
     }

@@ -63,7 +63,7 @@ async fn fates(
             fates.entry(run).or_insert(Fate { table: Some(table), undone: None, settled: 0 });
         if fate.settled < counts.committed + counts.superseded {
             let reason = "the catalog has gone back to a state that lacks commits of it".into();
-            fate.undone = Some(Undone { reason, lost: true });
+            fate.undone = Some(Undone { reason, lost: true, unfinished_undo: None });
         }
     }
     Ok(fates)
