@@ -7,6 +7,7 @@ import { aside, get } from "./api.js";
 import { command, h, prose } from "./dom.js";
 import { blocks, counted, number } from "./format.js";
 import { isActive } from "./health.js";
+import { hasStopped } from "./progress.js";
 
 const p = (text) => h("p", {}, prose(text));
 
@@ -22,22 +23,31 @@ function onRun(verb, { run }, ...options) {
 
 const evolving = (remains) => remains.adds_columns && "--evolve-schema";
 
-const redo = (run, remains, ...options) =>
-  onRun("redo", run, "--spare-newer", over(remains.left), evolving(remains), options);
+const allowed = (request) => [request.allow_shrink && "--allow-shrink", request.allow_other_chain && "--allow-other-chain"];
+
+// A table without a block column is replaced whole.
+const within = (request, ranges) => request.blocks.length > 0 && over(ranges);
+
+const redo = (run, { remains, request }, ranges = remains.left) =>
+  onRun("redo", run, "--spare-newer", within(request, ranges), evolving(remains), allowed(request));
 
 function mended({ remains, request }, ranges) {
   if (!remains.has_its_sources) {
     return p("A table that it read has since been renamed, replaced or dropped, so choose its sources with care.");
   }
-  const { language, abis = {} } = request.function;
+  const { language, abis = {}, params = {}, namespace } = request.function;
+  const inFull = (table) => (namespace && !table.includes(".") ? `default.${table}` : table);
   const options = [
-    option("into", remains.table),
-    language === "python" && request.from.map((source) => option("from", source)),
+    option("into", inFull(remains.table)),
+    language === "python" && request.from.map((source) => option("from", inFull(source))),
+    namespace && option("namespace", namespace),
+    Object.entries(params).map(([name, value]) => option("param", `${name}=${value}`)),
     Object.keys(abis).map((name) => option("abi", `${name}.json`)),
     request.per_bundle && "--per-bundle",
     evolving(remains),
+    allowed(request),
     option("task-timeout", request.task_timeout.replaceAll(" ", "")),
-    over(ranges),
+    within(request, ranges),
   ];
   return command(["rebundle run FILE", options].flat(Infinity).filter(Boolean).join(" "));
 }
@@ -45,7 +55,7 @@ function mended({ remains, request }, ranges) {
 function afterFailure(run, known) {
   const { is_update, left, own, table } = known.remains;
   const committed = counted(run.counts.committed, "committed bundle");
-    if (is_update && run.counts.committed > 0) {
+  if (is_update && run.counts.committed > 0) {
     return [
       p(`It updates ${table} in place, so a fixed function would change its ${committed} a second time.`),
       p("If the function is at fault, roll this run back first. This page then gives the next command."),
@@ -66,18 +76,18 @@ function afterFailure(run, known) {
 
 const isOutdated = (run) => run.errors.some(({ failure }) => failure.cause.startsWith("an earlier release accepted this run"));
 
-function afterUpgrade(run, remains) {
+function afterUpgrade(run, known) {
   const cause = p("Its function may give other rows since the upgrade, so all of its blocks have to be made again.");
-  if (remains.is_update && run.counts.committed > 0) {
+  if (known.remains.is_update && run.counts.committed > 0) {
     return [cause, p("Roll it back first. This page then gives the next command."), onRun("rollback", run)];
   }
-  return [cause, redo(run, { ...remains, left: remains.own })];
+  return [cause, redo(run, known, known.remains.own)];
 }
 
 function steps(run, known) {
   if (!known) return p("The catalog does not answer, so it is not known what other runs have done since, nor what is safe to do.");
   const { remains } = known;
-  if (!remains) return p("Nothing: its table has been dropped or replaced.");
+  if (!remains) return p(run.is_gone ? "Nothing: its table has been dropped or replaced." : "A refresh started it, and the next refresh finishes its work.");
   if (remains.is_undone) {
     const isToMend = run.state === "failed" && !run.restores && !remains.is_repair && remains.own.length > 0;
     return isToMend ? [p("To run a fixed function in its place:"), mended(known, remains.own)] : p("Nothing: it has been undone.");
@@ -97,12 +107,12 @@ function steps(run, known) {
     return [
       p(`It would have left ${number(run.rows_refused)} of the ${counted(run.rows_before, "row")} in its blocks, so it has not changed ${remains.table}.`),
       p("Check the function's filters and signatures. If the loss is meant:"),
-      redo(run, remains, "--allow-shrink"),
+      redo(run, { remains, request: { ...known.request, allow_shrink: true } }),
     ];
   }
-  if (isOutdated(run)) return afterUpgrade(run, remains);
+  if (isOutdated(run)) return afterUpgrade(run, known);
   if (run.state === "cancelled") {
-    return run.resumable ? resume : [closed, p("To run its function on the blocks that remain:"), redo(run, remains)];
+    return run.resumable ? resume : [closed, p("To run its function on the blocks that remain:"), redo(run, known)];
   }
   return [
     run.resumable
@@ -121,9 +131,11 @@ async function requestOf({ run, seq, digest, restores, repairs }) {
   return last.request;
 }
 
-export async function advice(run) {
-  if (!["failed", "cancelled"].includes(run.state)) return null;
+// False if the run has not stopped, or the catalog does not answer.
+export async function whatRemains(run) {
+  if (!hasStopped(run)) return false;
   const [remains, request] = await Promise.all([isActive("catalog") ? aside(["remains", run.run]) : undefined, requestOf(run)]);
-  const known = remains !== undefined && { remains, request };
-  return h("section", { id: "advice", className: "panel" }, h("h2", {}, "What to do"), steps(run, known));
+  return remains !== undefined && { remains, request };
 }
+
+export const advice = (run, known) => h("section", { id: "advice", className: "panel" }, h("h2", {}, "What to do"), steps(run, known));

@@ -4,6 +4,8 @@ const SESSION = "rebundle-session";
 const PATIENCE_MILLIS = 15_000;
 // Less than it takes for a view to be called out of date.
 const ASIDE_MILLIS = 4000;
+// A scheduler gives each node 3 s to answer, so one that takes much longer is frozen itself.
+const HEALTH_MILLIS = 5000;
 
 export class Problem extends Error {
   constructor({ kind, message, hint, isUnanswered }) {
@@ -32,22 +34,29 @@ async function request(method, path, authorization, query = "", patience = PATIE
 
 const session = (id = localStorage.getItem(SESSION)) => `Session ${id}`;
 
+export const hasSession = () => localStorage.getItem(SESSION) != null;
+
 export const get = (...path) => request("GET", path, session());
 
 // For what a view can do without. Undefined if there is no answer soon.
 export const aside = (path, query) => request("GET", path, session(), query, ASIDE_MILLIS).catch(() => undefined);
 
+export const getHealth = (id) => request("GET", ["health"], session(id), "", HEALTH_MILLIS);
+
 export const newestRuns = (count) => request("GET", ["runs"], session(), `?newest=${count}`);
 
 // The revision keeps a request that arrives late from undoing a later one.
 export async function order({ run, revision }, verb) {
-  const { state } = await request("POST", ["runs", run, verb], session(), `?revision=${revision}`).catch((problem) => {
+  const { state, restores, counts } = await request("POST", ["runs", run, verb], session(), `?revision=${revision}`).catch((problem) => {
     if (problem.kind !== "unavailable") throw problem;
     const message = `It is not known whether the ${verb} of ${run} took effect: ${problem.message}`;
     throw new Problem({ message, hint: "the run's state will tell, and it is safe to ask again" });
   });
   if (verb === "cancel" && ["done", "failed"].includes(state)) {
     throw new Problem({ message: `The cancel came too late: ${run} ${state === "done" ? "was done" : "had failed"} already.` });
+  }
+  if (verb === "cancel" && restores && counts.pending === 0) {
+    throw new Problem({ message: `The cancel came too late: all commits of ${run} are on their way, so it goes on to its end.` });
   }
 }
 
@@ -68,13 +77,10 @@ export async function signIn(token) {
   localStorage.setItem(SESSION, (await request("POST", ["sessions"], `Bearer ${token}`)).session);
 }
 
-// The link and other schedulers' addresses hold copies, so the scheduler must end the session too.
-export async function signOut() {
-  const authorization = session();
-  localStorage.removeItem(SESSION);
-  await request("DELETE", ["sessions"], authorization).catch((problem) => {
-    if (problem.kind === "unauthenticated") return;
-    const message = `You are signed out at this address, but the link may still work: ${problem.message}`;
-    throw new Problem({ message, hint: "open it later, and sign out again" });
-  });
+// Takes a session out of this browser, by default the one in use, and returns it.
+export function forgetSession(id = localStorage.getItem(SESSION)) {
+  if (id === localStorage.getItem(SESSION)) localStorage.removeItem(SESSION);
+  return id;
 }
+
+export const endSession = (id) => request("DELETE", ["sessions"], session(id), "", HEALTH_MILLIS);

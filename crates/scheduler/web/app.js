@@ -1,10 +1,11 @@
 // Picks the view that the address names, and keeps it current.
 
-import { adoptSession, get, linkTo, signIn, signOut } from "./api.js";
+import { Problem, adoptSession, get, hasSession, linkTo, signIn } from "./api.js";
 import { clusterView } from "./cluster.js";
 import { h, link, prose, update } from "./dom.js";
-import { alarms, isActive, mayHaveSuccessor, otherSchedulers, watchHealth } from "./health.js";
+import { alarms, isActive, isUnanswered, mayHaveSuccessor, otherSchedulers, watchHealth } from "./health.js";
 import { runView, runsView } from "./runs.js";
+import { signOut } from "./sign-out.js";
 import { tableView, tablesView } from "./tables.js";
 
 const REFRESH_MILLIS = 1000;
@@ -23,7 +24,7 @@ let offered;
 function view(section, name, detail) {
   if (section === "cluster") return clusterView();
   if (section === "tables") return name ? tableView(name) : tablesView();
-  return name ? runView(name, detail, act) : runsView();
+  return name ? runView(name, detail, { user, act }) : runsView();
 }
 
 // Fills one of the places around `main`, or hides it.
@@ -40,13 +41,16 @@ async function act(request) {
   refresh();
 }
 
+const showOutcome = (...content) => show("outcome", ...content);
+
 function showUser(name) {
   user = name;
   const onclick = (event) => {
     // A change of address would clear what went wrong.
     event.preventDefault();
     history.replaceState(null, "", "#/runs");
-    act(signOut());
+    signOut(showOutcome);
+    refresh();
   };
   show("user", ...(name ? [`${name} · `, h("a", { href: "#/runs", onclick }, "Sign out")] : []));
 }
@@ -80,6 +84,11 @@ function showOutOfDate({ message, isUnanswered }) {
 
 // Takes the session out of an address like `#session=ID/runs/fix`. A link that is bad signs nobody out.
 async function openLink() {
+  const [, ending] = location.hash.match(/^#sign-out=(\w+)$/) ?? [];
+  if (ending) {
+    history.replaceState(null, "", "#/runs");
+    signOut(showOutcome, ending);
+  }
   const [, session, place] = location.hash.match(/^#session=([^/]*)(.*)/) ?? [];
   if (session != null) {
     offered = session;
@@ -99,6 +108,7 @@ async function load() {
   for (const tab of document.querySelectorAll("nav a")) {
     tab.ariaCurrent = String(tab.hash === `#/${section}`);
   }
+  if (!hasSession()) throw new Problem({ kind: "unauthenticated" });
   if (!user) showUser((await get("whoami")).user);
   return view(section, ...rest.map(decodeURIComponent));
 }
@@ -128,8 +138,9 @@ async function refresh() {
     return;
   } else {
     show("trouble");
-    shown = location.hash;
     update(main, [content ?? h("p", { role: "alert" }, prose(problem.message))]);
+    if (shown !== location.hash) document.getElementById("bundle")?.scrollIntoView({ block: "nearest" });
+    shown = location.hash;
   }
   if (!document.hidden) timer = setTimeout(refresh, REFRESH_MILLIS);
 }
@@ -148,5 +159,7 @@ refresh();
 watchHealth(() => {
   const lines = alarms().map((alarm) => h("div", {}, alarm, " ", link("See the nodes", "cluster")));
   show("health", ...lines);
-  if (!main.querySelector("form")) refresh();
+  if (main.querySelector("form")) return;
+  if (isUnanswered) showOutOfDate({ message: "the scheduler does not answer", isUnanswered });
+  refresh();
 });

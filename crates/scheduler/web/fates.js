@@ -11,7 +11,7 @@ const RUNS_AT_ONCE = 50;
 const fates = new Map();
 
 // Gives each ended run its `undone`, and its `table` under the name that it has now, or `is_gone`.
-// False if the catalog did not answer.
+// While a rollback of it is unfinished, `undo` is that one's status. False if the catalog did not answer.
 export async function addFates(runs) {
   const ended = runs.filter(hasEnded);
   const [unasked, asked] = [ended.map(({ run }) => run), []];
@@ -25,5 +25,8 @@ export async function addFates(runs) {
     const { table, undone } = fates.get(run.run);
     Object.assign(run, { undone, table: table ?? run.table, is_gone: !table });
   }
+  const undos = new Set(ended.map(({ undone }) => undone?.unfinished_undo).filter(Boolean));
+  const statuses = new Map(await Promise.all([...undos].map(async (id) => [id, await aside(["runs", id])])));
+  for (const run of ended) run.undo = statuses.get(run.undone?.unfinished_undo);
   return answers.every(Boolean);
 }

@@ -1,6 +1,6 @@
 // Which nodes answer. It is asked apart from the views, whose requests hang when a node is frozen.
 
-import { get } from "./api.js";
+import { getHealth } from "./api.js";
 import { counted } from "./format.js";
 
 const REFRESH_MILLIS = 2000;
@@ -9,13 +9,13 @@ const WORKERS_NAMED = 5;
 // The last answer. It outlasts the scheduler that gave it, and may tell why that one has gone.
 export let health;
 
-let isUnanswered = false;
+export let isUnanswered = false;
 
 export async function watchHealth(onChange) {
   const before = JSON.stringify([health, isUnanswered]);
   if (!document.hidden || !health) {
     try {
-      [health, isUnanswered] = [await get("health"), false];
+      [health, isUnanswered] = [await getHealth(), false];
     } catch (problem) {
       isUnanswered = problem.isUnanswered;
       if (problem.kind !== "unavailable") health = undefined;
@@ -25,7 +25,7 @@ export async function watchHealth(onChange) {
   setTimeout(watchHealth, health ? REFRESH_MILLIS : REFRESH_MILLIS / 4, onChange);
 }
 
-const servers = (role) => health?.servers.filter((server) => server.role === role) ?? [];
+const servers = (role, known = health) => known?.servers.filter((server) => server.role === role) ?? [];
 
 // True until the opposite is known. One catalog or scheduler is enough, but every store is needed.
 export function isActive(role) {
@@ -34,7 +34,7 @@ export function isActive(role) {
   return role === "store" || all.length === 0 ? all.every(active) : all.some(active);
 }
 
-export const otherSchedulers = () => servers("scheduler").filter(({ url }) => new URL(url).origin !== location.origin);
+export const otherSchedulers = (known) => servers("scheduler", known).filter(({ url }) => new URL(url).origin !== location.origin);
 
 // Another scheduler is of no use while this one serves, or while none has a store.
 export const mayHaveSuccessor = () => isActive("store") && (isUnanswered || health?.active_workers === null);

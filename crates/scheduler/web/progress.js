@@ -18,12 +18,20 @@ const WAITS = {
 
 export const hasEnded = (run) => !["queued", "running"].includes(run.state);
 
+export const hasStopped = (run) => ["failed", "cancelled"].includes(run.state);
+
 function stall({ state, stopping, restores, counts, held_back }) {
   const needsWorkers = !stopping && !restores && counts.pending + counts.running > held_back;
   return state === "running" && outage({ needsWorkers });
 }
 
-export const stateOf = (run) => badge(stall(run) ? "stalled" : run.undone ? "undone" : run.state);
+export function stateOf(run) {
+  if (run.undone?.unfinished_undo) return badge("unresolved", run.undo && hasStopped(run.undo) ? "partly undone" : "rolling back");
+  return badge(stall(run) ? "stalled" : run.undone ? "undone" : run.state);
+}
+
+// An undo computes nothing, so a cancel can stop only the commits that it has yet to decide on.
+export const isUnstoppable = (run) => run.restores && run.state === "running" && run.counts.pending === 0;
 
 export const settled = ({ counts }) => `${number(counts.committed + counts.superseded)} of ${number(counts.total)}`;
 
@@ -34,8 +42,9 @@ export const left = (run) => (run.seconds_left == null || stall(run) ? null : du
 
 export function waiting(run) {
   if (stall(run)) return stall(run);
-  if (run.stopping) return "stopping once its commits are settled";
+  if (run.stopping && !isUnstoppable(run)) return "stopping once its commits are settled";
   if (run.queue_position) return `place ${run.queue_position} in the queue`;
+  if (run.waiting_for === "slots" && run.counts.running > 0) return undefined;
   const silent = silentWorkers().length;
   if (run.waiting_for === "slots" && silent > 0) return `${WAITS.slots}, with ${counted(silent, "worker")} silent`;
   return WAITS[run.waiting_for];
@@ -50,17 +59,25 @@ export function rowChange({ restores, repairs, rows, rows_before, rows_refused, 
   return `${before}, ${number(rows)} ${counts.committed === counts.total ? "after" : "committed"}`;
 }
 
-export function bar({ counts }) {
+export function bar({ counts, undone }) {
   const part = (state) => {
-    const span = h("span", { className: state, title: `${number(counts[state])} ${state}` });
+    const span = h("span", { className: undone && state === "committed" ? "undone" : state, title: `${number(counts[state])} ${state}` });
     span.style.flexGrow = counts[state];
     return span;
   };
   return h("div", { className: "bar" }, STATES.filter((state) => counts[state] > 0).map(part));
 }
 
-export function attention({ counts, held_back, rows_refused, stage }) {
+export function onSilentWorkers({ run }) {
+  // A job's ID is its run's, then its block and its number.
+  const jobs = new Set(silentWorkers().flatMap(({ jobs }) => jobs.filter((job) => job.replace(/\.\d+\.\d+$/, "") === run)));
+  return jobs.size > 0 && badge("stalled", `${number(jobs.size)} on a silent worker`);
+}
+
+export function attention(run) {
+  const { counts, held_back, rows_refused, stage } = run;
   const notes = [
+    onSilentWorkers(run),
     stage && badge("running", `stage ${stage.number} of ${stage.stages}: ${stage.done} of ${counted(stage.tasks, "task")} done`),
     counts.unresolved > 0 && badge("unresolved", `${number(counts.unresolved)} unresolved`),
     counts.failed > 0 && badge("failed", `${number(counts.failed)} failed`),

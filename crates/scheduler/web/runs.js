@@ -1,12 +1,13 @@
 // The list of runs, one run, and one of its bundles.
 
-import { advice } from "./advice.js";
+import { advice, whatRemains } from "./advice.js";
 import { get, newestRuns, order } from "./api.js";
+import { controls } from "./controls.js";
 import { badge, facts, faint, h, link, plain, prose, table } from "./dom.js";
 import { addFates } from "./fates.js";
 import { blocks, bundleOf, counted, duration, number, size, time } from "./format.js";
 import { bundleMap } from "./map.js";
-import { STATES, attention, bar, hasEnded, left, rate, rowChange, settled, stateOf, waiting } from "./progress.js";
+import { STATES, attention, bar, hasEnded, hasStopped, isUnstoppable, left, onSilentWorkers, rate, rowChange, settled, stateOf, waiting } from "./progress.js";
 
 const LINKS_SHOWN = 20;
 // The list is fetched every second, so it must not grow with the cluster's history.
@@ -74,13 +75,21 @@ function printed({ entries, dropped_bytes }) {
   return [h("pre", {}, lines.join("\n")), dropped];
 }
 
-function control(run, act) {
-  // The second click of a double click would land on the button that has taken this one's place.
-  const button = (label, action) =>
-    h("button", { id: "control", onclick: ({ detail }) => detail < 2 && action() }, label);
-  if (run.resumable || run.stopping) return button("Resume", () => act(order(run, "resume")));
+function control(run, known, viewer) {
+  const button = controls(run, viewer);
+  if (isUnstoppable(run)) return faint("All of its commits are on their way, so it is too late to cancel.");
+  const isMended = known?.remains?.left.length === 0 && !run.restores;
+  if (run.undone || isMended) return null;
+  if (run.resumable || run.stopping) return button("Resume", () => order(run, "resume"));
   const question = `Cancel ${run.run}? What it has committed stays, and it can be resumed.`;
-  return !hasEnded(run) && button("Cancel", () => confirm(question) && act(order(run, "cancel")));
+  return !hasEnded(run) && button("Cancel", () => order(run, "cancel"), question);
+}
+
+function undonePanel({ undone, undo }) {
+  const panel = (heading, ...text) => h("p", { id: "undone", className: "panel" }, h("strong", {}, `${heading}: `), text);
+  if (!undone.unfinished_undo) return panel("Undone", prose(undone.reason));
+  const progress = undo ? `has put back ${settled(undo)} bundles. The others keep this run's rows` : "has begun";
+  return panel(undo && hasStopped(undo) ? "Partly undone" : "Being undone", "run ", named(undone.unfinished_undo, "runs"), ` ${progress}.`);
 }
 
 // A bundle that the run lacks is told in the bundle's place, and the rest of the page stays.
@@ -93,14 +102,14 @@ async function bundleWith(id, block) {
   });
 }
 
-export async function runView(id, block, act) {
+export async function runView(id, block, viewer) {
   const [run, stretches, logs, bundle] = await Promise.all([
     get("runs", id),
     get("runs", id, "map"),
     get("runs", id, "logs"),
     block && bundleWith(id, block),
   ]);
-  const [isKnown, whatToDo] = await Promise.all([addFates([run]), advice(run)]);
+  const [isKnown, known] = await Promise.all([addFates([run]), whatRemains(run)]);
   const choose = (block) => location.replace(link("", "runs", id, block).href);
   const seek = h("input", { id: "seek", placeholder: "Open a block's bundle", ariaLabel: "Block", inputMode: "numeric" });
   seek.onkeydown = ({ key, target }) => {
@@ -115,7 +124,7 @@ export async function runView(id, block, act) {
   return h(
     "div",
     { id: `page-${id}` },
-    h("div", { className: "title" }, h("h1", {}, id), stateOf(run), faint(waiting(run)), control(run, act)),
+    h("div", { className: "title" }, h("h1", {}, id), stateOf(run), onSilentWorkers(run), faint(waiting(run)), control(run, known, viewer)),
     facts({
       Owner: run.user,
       Table: tableOf(run),
@@ -134,10 +143,10 @@ export async function runView(id, block, act) {
       "Longest unresolved": duration(run.work.longest_unresolved_ms),
       Function: makesRows ? h("code", { title: run.digest }, run.digest.slice(0, 12)) : null,
     }),
-    run.undone && h("p", { id: "undone", className: "panel" }, h("strong", {}, "Undone: "), prose(run.undone.reason)),
+    run.undone && undonePanel(run),
     !isKnown && unknown("whether this run still stands"),
     run.errors.length > 0 && section("errors", "Errors", run.errors.map(errorPanel)),
-    whatToDo,
+    hasStopped(run) && advice(run, known),
     section("bundles", "Bundles", [
       h("div", { className: "legend" }, STATES.map((state) => badge(state, `${number(run.counts[state])} ${state}`))),
       bundleMap(stretches, bundle?.first_block, choose),

@@ -18,7 +18,7 @@ export async function tablesView() {
     Size: ({ bytes }) => size(bytes),
   };
   const none = "No tables yet. `rebundle import` makes a source.";
-  return h("div", {}, h("h1", {}, "Tables"), table(await get("tables"), columns, none, ({ name }) => `table-${name}`));
+  return h("div", { id: "tables" }, h("h1", {}, "Tables"), table(await get("tables"), columns, none, ({ name }) => `table-${name}`));
 }
 
 export async function tableView(name) {

@@ -1,9 +1,11 @@
 //! The web page, in a real browser.
 
 mod advice;
+mod hosts;
 mod outages;
 mod reading;
 mod sessions;
+mod undoing;
 
 use std::sync::Arc;
 

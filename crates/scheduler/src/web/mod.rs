@@ -28,6 +28,7 @@ pub fn routes() -> Router {
         "/web/api.js" => "api.js" as "text/javascript",
         "/web/app.js" => "app.js" as "text/javascript",
         "/web/cluster.js" => "cluster.js" as "text/javascript",
+        "/web/controls.js" => "controls.js" as "text/javascript",
         "/web/dom.js" => "dom.js" as "text/javascript",
         "/web/fates.js" => "fates.js" as "text/javascript",
         "/web/format.js" => "format.js" as "text/javascript",
@@ -35,6 +36,7 @@ pub fn routes() -> Router {
         "/web/map.js" => "map.js" as "text/javascript",
         "/web/progress.js" => "progress.js" as "text/javascript",
         "/web/runs.js" => "runs.js" as "text/javascript",
+        "/web/sign-out.js" => "sign-out.js" as "text/javascript",
         "/web/tables.js" => "tables.js" as "text/javascript",
     };
     files.into_iter().fold(Router::new(), |router, (path, kind, text)| {

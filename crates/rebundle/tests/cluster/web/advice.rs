@@ -90,3 +90,17 @@ fn a_browser_gives_a_python_run_its_sources_and_keeps_to_its_blocks() {
     let rows = (0..).zip(factors).flat_map(|(bundle, factor)| numbers([bundle], |n| n * factor));
     assert_eq!(cluster.numbers("t"), rows.collect::<Vec<_>>());
 }
+
+#[test]
+fn a_browser_mends_a_run_with_the_options_that_it_had() {
+    let cluster = with_numbers("", 2);
+    cluster.ok("import base.rows numbers");
+    cluster.ok("run double.sql --into base.t");
+    let function = |n| format!("select block_number, {n} as n from rows where n = $only");
+    cluster.write("bug.sql", function("n + 0 / (n - 15)"));
+    cluster.write("fix.sql", function("n") + " and n != 15");
+    let options = "--namespace base --param only=15 --allow-shrink --blocks 1000:2000";
+    cluster.run(&format!("run bug.sql --into t --id r {options}")).exits(1);
+    cluster.ok(&advised(&showing(&cluster, "r"))[0].replace("FILE", "fix.sql"));
+    assert_eq!(cluster.numbers("base.t"), numbers([0], |n| n * 2));
+}

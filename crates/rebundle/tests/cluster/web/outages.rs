@@ -199,3 +199,36 @@ fn a_browser_does_not_advise_a_standby_when_the_catalog_is_at_fault() {
         .until(&format!("/no catalog is active/.test({trouble}) && !/takeover/.test({trouble})"));
     cluster.signal(catalog, Signal::CONT);
 }
+
+#[test]
+fn a_browser_marks_a_run_whose_only_bundle_is_on_a_frozen_worker() {
+    let cluster = with_numbers("--workers 1 --slots 1 --lease 10m", 1);
+    let browser = signed_in(&cluster);
+    let worker = cluster.active(Role::Worker);
+    cluster.signal(crate::workers::only_slot_of(worker), Signal::STOP);
+    cluster.ok("run double.sql --into t --id r --detach");
+    cluster.until("r", "it is leased", |status| status.counts.running > 0);
+    cluster.signal(worker, Signal::STOP);
+    browser.until("/1 on a silent worker/.test(document.querySelector('#run-r')?.innerText)");
+    browser.click("a[href='#/runs/r']");
+    browser.until("/1 on a silent worker/.test(document.querySelector('.title')?.innerText)");
+}
+
+#[test]
+fn a_browser_offers_a_successor_without_waiting_for_its_view_to_time_out() {
+    let cluster = with_numbers("--schedulers 2", 1);
+    let browser = signed_in(&cluster);
+    browser.click("a[href='#/cluster']");
+    browser.until_it_shows("scheduler\tstandby");
+    browser.click("a[href='#/runs']");
+    browser.until_it_shows("No runs yet");
+    browser.evaluate(
+        "void (window.fetch = ((real) => (url, options) => real(url, options).catch((error) => {
+            if (url.includes('/runs')) window.wasOffered ??= !!document.querySelector('#trouble a');
+            throw error;
+        }))(fetch))",
+    );
+    cluster.signal(cluster.active(Role::Scheduler), Signal::STOP);
+    browser.until("window.wasOffered != null");
+    assert_eq!(browser.evaluate("wasOffered"), true);
+}

@@ -248,3 +248,55 @@ fn a_browser_says_that_a_cancel_came_too_late() {
     browser.accept_dialog();
     browser.until_it_shows("The cancel came too late: r was done already.");
 }
+
+#[test]
+fn a_click_on_a_failed_range_brings_its_bundle_into_view() {
+    let cluster = with_numbers("", 2);
+    cluster.write("bug.sql", "select block_number, n + 0 / (n - 15) as n from numbers");
+    cluster.run("run bug.sql --into t --id r").exits(1);
+    let browser = signed_in(&cluster);
+    browser.act_as_a_phone();
+    browser.click("a[href='#/runs/r']");
+    browser.click("#errors a");
+    browser.until_it_shows("r.1000.0");
+    browser
+        .until("document.querySelector('#bundle').getBoundingClientRect().bottom <= innerHeight");
+}
+
+#[test]
+fn large_counts_and_long_names_hide_nothing_on_any_screen() {
+    let cluster = with_numbers("", 1);
+    cluster.ok("run double.sql --into uniswap_v3_swaps_with_prices_and_fees_by_pool_v2");
+    let browser = signed_in(&cluster);
+    browser.evaluate(
+        "void (window.fetch = ((real) => async (url, options) => {
+            const answer = await real(url, options);
+            if (!url.includes('/runs?')) return answer;
+            const large = (run) => ({ ...run, rows: 4123456789, rows_before: 4123456788 });
+            return Response.json((await answer.json()).map(large));
+        })(fetch))",
+    );
+    browser.until_it_shows("4,123,456,789 after");
+    let counts_fit = "((line) => line.scrollWidth <= line.clientWidth
+        && line.scrollHeight <= line.clientHeight)(document.querySelector('td:nth-child(3) .line + .line'))";
+    assert_eq!(browser.evaluate(counts_fit), true);
+    browser.act_as_a_phone();
+    browser.until(&format!("innerWidth == 390 && {counts_fit}"));
+    browser.click("a[href='#/tables']");
+    browser.until_it_shows("imported");
+    let cells = "[...document.querySelectorAll('td')]";
+    browser.until(&format!("{cells}.every((cell) => cell.getBoundingClientRect().right <= 390)"));
+}
+
+#[test]
+fn a_browser_shows_the_rate_of_a_run_that_has_every_slot() {
+    let cluster = with_numbers(&format!("--workers 1 --slots 1 --python {}", python()), 200);
+    cluster.write(
+        "f.py",
+        "import time\ndef transform(batch):\n    time.sleep(0.05)\n    return batch\n",
+    );
+    cluster.ok("run f.py --from numbers --into t --id r --detach");
+    let browser = signed_in(&cluster);
+    browser.until_it_shows("bundles/s");
+    assert!(cluster.status("r").counts.pending > 0);
+}

@@ -132,3 +132,17 @@ fn a_browser_follows_a_run_and_a_takeover_over_https() {
     browser.until_it_shows("2 committed");
     assert_eq!(browser.evaluate("location.protocol"), "https:");
 }
+
+#[test]
+fn a_sign_out_in_a_tab_on_the_old_scheduler_ends_the_session() {
+    let cluster = Cluster::start("--schedulers 2");
+    let (link, browser) = (cluster.ok("web").stdout, Browser::start());
+    browser.open(link.trim());
+    browser.until_it_shows("No runs yet");
+    replace_scheduler(&cluster);
+    browser.click("#user a");
+    browser.until_it_shows("The session has ended at every scheduler");
+    browser.until_it_shows("Sign in");
+    browser.open(link.trim());
+    browser.until_it_shows("This link does not work");
+}
