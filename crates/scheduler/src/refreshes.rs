@@ -3,13 +3,17 @@
 //! A task of this term does that, so neither a client nor an earlier term is needed. Every change to a
 //! machine is durable before anything acts on it or shows it.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use rebundle_model::api::refresh::{RefreshStatus, Refreshed};
 use rebundle_model::refresh::{Pass, PlanQuestion};
+use rebundle_model::state::Change;
 use rebundle_model::{Problem, ProblemKind, RunId, TableName, UserName};
 use rebundle_node::{State, Turns, now};
 use rebundle_scheduler_core::Command;
@@ -28,6 +32,9 @@ const GATHER: Duration = Duration::from_millis(20);
 /// Enough for the tables of one level to arrive together, and share their scans.
 const SUBMITS_AT_ONCE: usize = 64;
 const MAX_UNFINISHED_PER_USER: usize = 100;
+/// Holds the ID of each refresh that has ended, the latest end first.
+const HISTORY: Range<&str> = "refresh-history/".."refresh-history0";
+const ENDED_LISTED: usize = 20;
 
 pub struct Refreshes {
     core: Core,
@@ -108,6 +115,20 @@ impl Refreshes {
         record.transpose().map_err(|corrupt| Problem::unavailable(corrupt.to_string()))
     }
 
+    /// Those that are unfinished or have ended lately, newest first.
+    pub async fn list(&self) -> Result<Vec<RefreshStatus>, Problem> {
+        // In this order, one that ends in between is not missed.
+        let mut ids: BTreeSet<RunId> = self.unfinished.lock().keys().cloned().collect();
+        let history = HISTORY.start.into()..HISTORY.end.into();
+        for (key, value) in self.state.scan_range(history, ENDED_LISTED).await? {
+            let id = serde_json::from_slice(&value);
+            ids.insert(id.map_err(|error| self.state.undecodable(format!("{key}: {error}")))?);
+        }
+        let mut all = try_join_all(ids.iter().map(|id| self.status(id, Duration::ZERO))).await?;
+        all.sort_by_key(|it| Reverse(it.submitted_at));
+        Ok(all)
+    }
+
     /// Once it has ended, or after `patience`.
     pub async fn status(&self, id: &RunId, patience: Duration) -> Result<RefreshStatus, Problem> {
         if let Some(mut changes) = self.machine(id).map(|it| it.durable.subscribe()) {
@@ -152,7 +173,10 @@ impl Refreshes {
         let mut next = machine.durable.borrow().clone();
         let answer = change(&mut next);
         if next != *machine.durable.borrow() {
-            self.state.commit(next.save()).await?;
+            let (mut changes, RefreshStatus { run, ended_at, .. }) = (next.save(), next.status());
+            let key = ended_at.map(|at| format!("{}{:020}/{run}", HISTORY.start, u64::MAX - at.0));
+            changes.extend(key.map(|key| Change::put(key, run)));
+            self.state.commit(changes).await?;
             machine.durable.send_replace(next);
         }
         Ok(answer)

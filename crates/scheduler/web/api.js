@@ -45,13 +45,18 @@ export const getHealth = (id) => request("GET", ["health"], session(id), "", HEA
 
 export const newestRuns = (count) => request("GET", ["runs"], session(), `?newest=${count}`);
 
+const post = (collection, id, verb, query) =>
+  request("POST", [collection, id, verb], session(), query).catch((problem) => {
+    if (problem.kind !== "unavailable") throw problem;
+    const message = `It is not known whether the ${verb} of ${id} took effect: ${problem.message}`;
+    throw new Problem({ message, hint: "its state will tell, and it is safe to ask again" });
+  });
+
+export const cancelRefresh = (id) => post("refreshes", id, "cancel");
+
 // The revision keeps a request that arrives late from undoing a later one.
 export async function order({ run, revision }, verb) {
-  const { state, restores, counts } = await request("POST", ["runs", run, verb], session(), `?revision=${revision}`).catch((problem) => {
-    if (problem.kind !== "unavailable") throw problem;
-    const message = `It is not known whether the ${verb} of ${run} took effect: ${problem.message}`;
-    throw new Problem({ message, hint: "the run's state will tell, and it is safe to ask again" });
-  });
+  const { state, restores, counts } = await post("runs", run, verb, `?revision=${revision}`);
   if (verb === "cancel" && ["done", "failed"].includes(state)) {
     throw new Problem({ message: `The cancel came too late: ${run} ${state === "done" ? "was done" : "had failed"} already.` });
   }

@@ -4,6 +4,7 @@ import { Problem, adoptSession, get, hasSession, linkTo, signIn } from "./api.js
 import { clusterView } from "./cluster.js";
 import { h, link, prose, update } from "./dom.js";
 import { alarms, isActive, isUnanswered, mayHaveSuccessor, otherSchedulers, watchHealth } from "./health.js";
+import { refreshView, refreshesView } from "./refreshes.js";
 import { runView, runsView } from "./runs.js";
 import { signOut } from "./sign-out.js";
 import { tableView, tablesView } from "./tables.js";
@@ -23,6 +24,7 @@ let offered;
 
 function view(section, name, detail) {
   if (section === "cluster") return clusterView();
+  if (section === "refreshes") return name ? refreshView(name, { user, act }) : refreshesView();
   if (section === "tables") return name ? tableView(name) : tablesView();
   return name ? runView(name, detail, { user, act }) : runsView();
 }

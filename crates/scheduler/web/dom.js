@@ -38,7 +38,7 @@ const ROWS_SHOWN = 500;
 export function table(items, columns, whenEmpty, idOf) {
   if (items.length === 0) return h("p", {}, faint(prose(whenEmpty)));
   const headings = Object.keys(columns).map((name) => h("th", {}, name));
-  const cells = (item) => Object.values(columns).map((cell) => h("td", {}, cell(item)));
+  const cells = (item) => Object.entries(columns).map(([abbr, cell]) => h("td", { abbr }, cell(item)));
   const row = (item) => h("tr", idOf ? { id: idOf(item) } : {}, cells(item));
   const rows = items.slice(0, ROWS_SHOWN).map(row);
   const hidden = items.length - rows.length;

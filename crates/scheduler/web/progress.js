@@ -38,6 +38,8 @@ export const settled = ({ counts }) => `${number(counts.committed + counts.super
 export const rate = (run) =>
   run.bundles_per_second == null || stall(run) ? null : `${number(run.bundles_per_second)} bundles/s`;
 
+export const elapsed = (run) => (run.ended_at == null ? null : duration(run.ended_at - run.submitted_at));
+
 export const left = (run) => (run.seconds_left == null || stall(run) ? null : duration(run.seconds_left * 1000));
 
 export function waiting(run) {

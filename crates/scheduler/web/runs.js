@@ -7,13 +7,12 @@ import { badge, facts, faint, h, link, plain, prose, table } from "./dom.js";
 import { addFates } from "./fates.js";
 import { blocks, bundleOf, counted, duration, number, size, time } from "./format.js";
 import { bundleMap } from "./map.js";
-import { STATES, attention, bar, hasEnded, hasStopped, isUnstoppable, left, onSilentWorkers, rate, rowChange, settled, stateOf, waiting } from "./progress.js";
+import { STATES, attention, bar, elapsed, hasEnded, hasStopped, isUnstoppable, left, onSilentWorkers, rate, rowChange, settled, stateOf, waiting } from "./progress.js";
 
 const LINKS_SHOWN = 20;
 // The list is fetched every second, so it must not grow with the cluster's history.
 const RUNS_SHOWN = 200;
 
-const elapsed = (run) => (run.ended_at == null ? null : duration(run.ended_at - run.submitted_at));
 const lines = (...each) => each.map((line) => h("div", { className: "line" }, line));
 const named = (name, section) => Object.assign(link(name, section, name), { title: name });
 const tableOf = (run) => (run.is_gone ? run.table : named(run.table, "tables"));

@@ -1,8 +1,9 @@
 // The list of tables, and which run wrote each range of one.
 
-import { get } from "./api.js";
-import { facts, faint, h, link, prose, table } from "./dom.js";
+import { aside, get } from "./api.js";
+import { facts, faint, h, link, table } from "./dom.js";
 import { blocks, bundleOf, bundlesIn, number, size, typeName } from "./format.js";
+import { family, freshness, lineages, staleRanges, staleSection, tableLinks } from "./lineage.js";
 
 function kind({ columns, block_column }) {
   if (columns.imported) return block_column ? "imported" : "lookup";
@@ -10,19 +11,24 @@ function kind({ columns, block_column }) {
 }
 
 export async function tablesView() {
+  const [tables, all] = await Promise.all([get("tables"), lineages()]);
   const columns = {
     Table: ({ name }) => link(name, "tables", name),
     Kind: kind,
     Bundles: ({ bundles }) => number(bundles),
     Rows: ({ rows }) => number(rows),
     Size: ({ bytes }) => size(bytes),
+    State: ({ name }) => all?.has(name) && freshness(all.get(name)),
+    "Made from": ({ name }) => tableLinks(all?.get(name)?.sources ?? []),
   };
   const none = "No tables yet. `rebundle import` makes a source.";
-  return h("div", { id: "tables" }, h("h1", {}, "Tables"), table(await get("tables"), columns, none, ({ name }) => `table-${name}`));
+  return h("div", { id: "tables", className: "cards" }, h("h1", {}, "Tables"), table(tables, columns, none, ({ name }) => `table-${name}`));
 }
 
 export async function tableView(name) {
-  const detail = await get("tables", name);
+  const [detail, all, due, refreshes] = await Promise.all([get("tables", name), lineages(), staleRanges(name), aside(["refreshes"])]);
+  const lineage = all?.get(detail.name);
+  const by = (deed, run) => run && h("div", {}, faint(`${deed} by `), link(run, "runs", run));
   const writers = {
     Blocks: (written) => blocks(written.blocks),
     Bundles: (written) => number(bundlesIn(written.blocks)),
@@ -30,13 +36,13 @@ export async function tableView(name) {
     Owner: ({ user }) => user,
     Function: ({ digest }) => h("code", { title: digest }, digest.slice(0, 12)),
     Inputs: ({ inputs }) => inputs.map(({ table, version }) => [link(table, "tables", table), faint(` version ${version} `)]),
-    "": ({ restored_by }) => restored_by && [faint("put back by "), link(restored_by, "runs", restored_by)],
+    "": ({ restored_by, refreshed_by }) => [by("put back", restored_by), by("refreshed", refreshed_by)],
   };
   const columns = { Column: ({ name }) => name, Type: ({ type }) => h("code", {}, typeName(type)) };
   return h(
     "div",
     {},
-    h("h1", {}, detail.name),
+    h("div", { className: "title" }, h("h1", {}, detail.name), lineage && freshness(lineage)),
     facts({
       Kind: kind(detail),
       Bundles: number(detail.bundles),
@@ -45,11 +51,9 @@ export async function tableView(name) {
       Files: number(detail.files),
       "Block column": detail.block_column,
     }),
+    all && family(all, detail.name),
+    staleSection(detail, lineage, due, refreshes),
     detail.columns.target && [h("h2", {}, "Written by"), table(detail.written, writers, "Nothing yet.")],
-    detail.stale.length > 0 && [
-      h("h2", {}, "Stale"),
-      table(detail.stale, { Blocks: (stale) => blocks(stale.blocks), Because: ({ reason }) => prose(reason) }),
-    ],
     detail.partial.length > 0 && [
       h("h2", {}, "Partial bundles"),
       table(detail.partial, { Bundle: ({ start }) => String(bundleOf(start)), "Has only blocks": blocks }),

@@ -2,6 +2,7 @@
 
 use axum::extract::State;
 use rebundle_catalog_core::{Command, refresh};
+use rebundle_model::api::lineage::Lineage;
 use rebundle_model::api::refresh::StaleRange;
 use rebundle_model::refresh::{PlanQuestion, RefreshPlan, Removal};
 use rebundle_model::{Problem, TableName};
@@ -20,6 +21,13 @@ pub async fn stale(
     Path(name): Path<TableName>,
 ) -> ApiResult<Vec<StaleRange>> {
     answer(&shared, &caller, move |records| refresh::stale(records, &name, now().wall)).await
+}
+
+/// List what each table is made from, and how much of it is stale
+#[utoipa::path(get, path = "/api/v1/lineage",
+    responses((status = OK, body = [Lineage]), (status = "default", body = Problem)))]
+pub async fn lineage(State(shared): State<Shared>, caller: Caller) -> ApiResult<Vec<Lineage>> {
+    answer(&shared, &caller, |records| refresh::lineage(records, now().wall)).await
 }
 
 pub async fn plan(

@@ -2,6 +2,7 @@
 
 pub mod drafts;
 pub mod import_pages;
+pub mod lineage;
 pub mod nodes;
 pub mod receipts;
 pub mod refresh;

@@ -4,6 +4,7 @@ mod advice;
 mod hosts;
 mod outages;
 mod reading;
+mod refreshing;
 mod sessions;
 mod undoing;
 

@@ -39,8 +39,9 @@ use crate::web::sessions::{self, SessionEnd, Sessions};
 use crate::web::sign_outs::{KeptSignOuts, SignOuts};
 
 /// The catalog's part of the users' API, which is passed on so that users need one address.
-const CATALOG_COLLECTIONS: [&str; 13] = [
+const CATALOG_COLLECTIONS: [&str; 14] = [
     "tables",
+    "lineage",
     "versions",
     "hash-checks",
     "uploads",

@@ -20,6 +20,7 @@ const MAX_NAMED_TABLES: usize = 10_000;
 pub fn routes() -> OpenApiRouter<Arc<App>> {
     OpenApiRouter::new()
         .routes(routes!(refresh, refresh_status))
+        .routes(routes!(list_refreshes))
         .routes(routes!(dry_refresh))
         .routes(routes!(cancel_refresh))
 }
@@ -50,6 +51,13 @@ async fn dry_refresh(
     Json(request): Json<RefreshRequest>,
 ) -> ApiResult<Refreshed> {
     Ok(Json(app.refreshes.dry_run(&question(caller, request)?).await?))
+}
+
+/// List the unfinished refreshes, and the 20 that ended last, newest first
+#[utoipa::path(get, path = "/api/v1/refreshes", tag = "refreshes",
+    responses((status = OK, body = [RefreshStatus]), (status = "default", body = Problem)))]
+async fn list_refreshes(app: Shared) -> ApiResult<Vec<RefreshStatus>> {
+    Ok(Json(app.refreshes.list().await?))
 }
 
 /// Show a refresh, or wait for its end

@@ -71,7 +71,11 @@ pub async fn resolve(
         let path: Vec<_> = request.uri().path().split('/').collect();
         let allowed = request.method() == Method::GET
             || (request.method() == Method::DELETE && path == ["", "api", "v1", "sessions"])
-            || matches!(path[..], ["", "api", "v1", "runs", _, "cancel" | "resume"]);
+            || matches!(
+                path[..],
+                ["", "api", "v1", "runs", _, "cancel" | "resume"]
+                    | ["", "api", "v1", "refreshes", _, "cancel"]
+            );
         if !allowed {
             let refusal = "a session can only look, cancel and resume";
             return Err(Problem::new(ProblemKind::Forbidden, refusal).hint("use a token").into());

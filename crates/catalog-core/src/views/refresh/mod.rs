@@ -10,6 +10,8 @@ mod passes;
 
 use std::collections::BTreeMap;
 
+use itertools::Itertools;
+use rebundle_model::api::lineage::Lineage;
 use rebundle_model::api::refresh::{RefreshRequest, StaleRange};
 use rebundle_model::api::undo::Stale;
 use rebundle_model::refresh::{PlanQuestion, RefreshPlan, TablePlan};
@@ -26,7 +28,10 @@ use crate::{Records, Result};
 type Imports = BTreeMap<TableId, TablePin>;
 
 pub fn plan(records: &dyn Records, question: &PlanQuestion) -> Result<RefreshPlan> {
-    let graph = Graph::load(records, question)?;
+    plan_over(records, Graph::load(records, question)?, question)
+}
+
+fn plan_over(records: &dyn Records, graph: Graph, question: &PlanQuestion) -> Result<RefreshPlan> {
     let mut assessor = Assessor::new(records, &graph, question)?;
     let mut tables = Vec::new();
     for node in &graph.nodes {
@@ -72,4 +77,25 @@ pub fn stale(records: &dyn Records, name: &TableName, at: UnixMillis) -> Result<
         }
     }
     Ok(Vec::new())
+}
+
+/// Of every table that runs have written.
+pub fn lineage(records: &dyn Records, at: UnixMillis) -> Result<Vec<Lineage>> {
+    let tables = load::tables(records)?.into_iter().map(|it| it.name).collect();
+    let request = RefreshRequest { tables, ..RefreshRequest::default() };
+    let question = PlanQuestion { request, at, ..PlanQuestion::default() };
+    let graph = Graph::load(records, &question)?;
+    let sources = graph.nodes.iter().map(|node| {
+        let names = node.inputs().chain(node.imports()).map(|it| it.name.clone());
+        names.sorted().dedup().collect()
+    });
+    let sources = sources.collect_vec();
+    let plans = plan_over(records, graph, &question)?.tables.into_iter().zip_eq(sources);
+    let lineage = |(TablePlan { name: table, stale, work, .. }, sources)| Lineage {
+        table,
+        sources,
+        stale,
+        blocked_by: work.err(),
+    };
+    Ok(plans.map(lineage).collect())
 }
