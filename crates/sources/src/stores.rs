@@ -109,10 +109,13 @@ pub fn store_problem(error: impl Borrow<object_store::Error>) -> Problem {
         (ErrorKind::Changed, Precondition { path, .. }) => {
             Problem::conflict(format!("{path} has changed"))
         }
-        (ErrorKind::Refused(Refusal::Keys), _) => {
-            Problem::invalid(format!("the store refused the connection file's keys: {error}"))
-                .hint("ask the operator whether they have expired, and may read that bucket")
-        }
+        (ErrorKind::Refused(Refusal::Keys), _) => Problem::invalid(format!(
+            "the store refused the connection file's keys: {error}"
+        ))
+        .hint(
+            "check this machine's clock, which must be within 15 minutes of the cluster's. If it \
+                 is, ask the operator whether the keys have expired, and may read that bucket",
+        ),
         (ErrorKind::Refused(refusal), _) => {
             Problem::invalid(format!("the store refused a request: {error}")).hint(refusal.hint())
         }
