@@ -46,6 +46,8 @@ function mended({ remains, request }, ranges) {
     request.per_bundle && "--per-bundle",
     evolving(remains),
     allowed(request),
+    request.unique?.map((key) => option("unique", key.join(","))),
+    request.check?.map((condition) => option("check", condition)),
     option("task-timeout", request.task_timeout.replaceAll(" ", "")),
     within(request, ranges),
   ];
@@ -85,6 +87,7 @@ function afterUpgrade(run, known) {
 }
 
 function steps(run, known) {
+  if (run.added != null) return p("It was a diff, so it has changed nothing. Run it again to compare every bundle.");
   if (!known) return p("The catalog does not answer, so it is not known what other runs have done since, nor what is safe to do.");
   const { remains } = known;
   if (!remains) return p(run.is_gone ? "Nothing: its table has been dropped or replaced." : "A refresh started it, and the next refresh finishes its work.");

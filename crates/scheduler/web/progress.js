@@ -52,7 +52,8 @@ export function waiting(run) {
   return WAITS[run.waiting_for];
 }
 
-export function rowChange({ restores, repairs, rows, rows_before, rows_refused, counts }) {
+export function rowChange({ restores, repairs, rows, rows_before, rows_refused, counts, added, removed }) {
+  if (added != null) return `a diff: would add ${counted(added, "row")}, and remove ${number(removed)}`;
   if (restores) return "puts earlier rows back";
   if (repairs) return `repairs the files of ${repairs}`;
   if (rows_before == null) return counted(rows, "row");

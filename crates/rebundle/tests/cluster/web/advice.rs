@@ -100,7 +100,22 @@ fn a_browser_mends_a_run_with_the_options_that_it_had() {
     cluster.write("bug.sql", function("n + 0 / (n - 15)"));
     cluster.write("fix.sql", function("n") + " and n != 15");
     let options = "--namespace base --param only=15 --allow-shrink --blocks 1000:2000";
-    cluster.run(&format!("run bug.sql --into t --id r {options}")).exits(1);
-    cluster.ok(&advised(&showing(&cluster, "r"))[0].replace("FILE", "fix.sql"));
+    let checks = "--unique 'block_number,n' --check 'n > 0'";
+    cluster.run(&format!("run bug.sql --into t --id r {options} {checks}")).exits(1);
+    let command = advised(&showing(&cluster, "r")).remove(0);
+    assert!(command.contains(checks), "{command}");
+    cluster.ok(&command.replace("FILE", "fix.sql"));
     assert_eq!(cluster.numbers("base.t"), numbers([0], |n| n * 2));
+}
+
+#[test]
+fn a_browser_advises_no_write_after_a_failed_diff() {
+    let cluster = with_numbers("", 2);
+    cluster.ok("run double.sql --into t");
+    cluster.write("bug.sql", "select block_number, n - 1 + 0 / (n - 15) as n from numbers");
+    cluster.run("run bug.sql --into t --id r --diff").exits(1);
+    let browser = showing(&cluster, "r");
+    browser.until_it_shows("It was a diff, so it has changed nothing");
+    browser.until_it_shows("would add 10 rows, and remove 10");
+    assert!(browser.evaluate("document.querySelector('#advice pre')").is_null());
 }
