@@ -1,31 +1,71 @@
-//! The README's walk-through, read from the README and carried out as printed.
+//! The README's walk-through and the guide's recipes, carried out as printed.
 
 use object_store::ObjectStoreExt;
 use rebundle_model::api::runs::{RunState, RunStatus};
 use rebundle_model::connection::UploadChecksum;
 use rebundle_testkit::{Deployment, Layout, Seaweed, Shell, Signal, copy_folder, python_script};
+use serde_json::Value;
 
 const README: &str = include_str!("../../../../README.md");
+const GUIDE: &str = include_str!("../../../../docs/guide.md");
 
-/// The language and text of each code block under a heading.
-fn code_blocks(heading: &str) -> impl Iterator<Item = (&'static str, &'static str)> {
-    let section = README.split("\n## ").find(|section| section.starts_with(heading)).unwrap();
-    section.split("```").skip(1).step_by(2).map(|block| block.split_once('\n').unwrap())
+/// The info string and text of each code block.
+fn code_blocks(page: &str) -> impl Iterator<Item = (&str, &str)> {
+    page.split("```").skip(1).step_by(2).map(|block| block.split_once('\n').unwrap())
 }
 
-const WALK_THROUGH: &str = "Fix a table of your own";
-
-#[test]
-fn the_walk_through_works_as_printed() {
-    let (mut shell, mut up) = (Shell::default(), None);
-    let lines = code_blocks(WALK_THROUGH).flat_map(|(_, text)| text.lines());
-    for assignment in lines.filter_map(|line| line.strip_prefix("export ")) {
+/// A shell with the variables that a page exports.
+fn shell_for(page: &str) -> Shell {
+    let mut shell = Shell::default();
+    for assignment in page.lines().filter_map(|line| line.strip_prefix("export ")) {
         let (name, value) = assignment.split_once('=').unwrap();
         let value = value.replace("$PWD", shell.path("").to_str().unwrap());
         shell = shell.env(name, value);
     }
+    shell
+}
+
+#[test]
+fn the_walk_through_works_as_printed() {
+    let (shell, mut up) = (shell_for(README), None);
     walk_through(&shell, |words| up.insert(shell.spawn(words)).until_it_says("Ready in"));
     up.expect("the README starts a cluster").stop(Signal::TERM).exits(0);
+}
+
+#[test]
+fn the_guides_recipes_work_as_printed() {
+    let (shell, mut up) = (shell_for(GUIDE), None);
+    let mut follow = |text| {
+        carry_out(&shell, text, |words| up.insert(shell.spawn(words)).until_it_says("Ready in"))
+    };
+    let count = |sql: &str| shell.json::<Value>(&format!("query \"{sql}\""))[0]["n"].as_u64();
+    let in_volume = || count("select sum(transfers) as n from volume").unwrap();
+    let in_logs = || {
+        count(
+            "select count(*) as n from logs where topic3 is null and length(data) = 32 \
+             and topic0 = event_topic('Transfer(address,address,uint256)') \
+             and address in (select to_address(address) from tokens)",
+        )
+        .unwrap()
+    };
+    let (models, rest) = GUIDE.split_once("## The daily job").unwrap();
+    let (daily, rest) = rest.split_once("## Check a fix").unwrap();
+    let (fix, undo) = rest.split_once("## Undo one").unwrap();
+
+    follow(models);
+    let yesterday = in_volume();
+    assert_eq!(yesterday, in_logs());
+    let amounts =
+        "select count(amount) as n from transfers join tokens on to_address(address) = token";
+    assert_eq!(count("select count(usd) as n from dollars").unwrap(), count(amounts).unwrap());
+    follow(daily);
+    let today = in_volume();
+    assert!(today > yesterday && today == in_logs());
+    follow(fix);
+    assert!((1..today).contains(&in_volume()));
+    follow(undo);
+    assert_eq!(in_volume(), today);
+    up.expect("the guide starts a cluster").stop(Signal::TERM).exits(0);
 }
 
 #[test]
@@ -57,10 +97,10 @@ fn the_walk_through_works_on_seaweedfs() {
     assert_eq!(*read.unwrap(), [1, 2]);
 }
 
-/// `up` is given the words that start the cluster.
-fn walk_through(shell: &Shell, mut up: impl FnMut(&str)) {
+/// Returns what the page's Python prints. `up` is given the words that start the cluster.
+fn carry_out(shell: &Shell, page: &str, mut up: impl FnMut(&str)) -> String {
     let mut read = String::new();
-    for (language, text) in code_blocks(WALK_THROUGH) {
+    for (language, text) in code_blocks(page) {
         match language {
             "sql" => shell.write(text.lines().next().unwrap().trim_start_matches("-- "), text),
             "python" => read = run_python(shell, text),
@@ -77,10 +117,17 @@ fn walk_through(shell: &Shell, mut up: impl FnMut(&str)) {
                     }
                 }
             }
+            // A third party's program.
+            "console" => {}
+            _ if let Some(name) = language.strip_prefix("csv ") => shell.write(name, text),
             _ => panic!("this test cannot run {language}"),
         }
     }
+    read
+}
 
+fn walk_through(shell: &Shell, up: impl FnMut(&str)) {
+    let read = carry_out(shell, README, up);
     assert!(read.contains("shape: (5, 6)") && read.contains("recipient"), "{read}");
     let runs: Vec<RunStatus> = shell.json("runs");
     let ends: Vec<_> =
