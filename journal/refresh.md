@@ -40,6 +40,20 @@ Guards must forget retracted rows through any number of tables, after their vers
 Each counts the retractions that had reached its bundle, which tells a guard those that have come since. Retracted files are remembered by their checksums,
 so the next `--append` of the same folder passes them over.
 
+### A union's other arms
+
+At first a table ended with its shortest source, so a reorg of one chain took the other's last rows from their union.
+
+| Option | |
+|---|---|
+| Block the refresh | The orphaned rows would stay until the source had caught up |
+| Let a union reach as far as its longest arm | A source that is merely late would leave blocks that look complete |
+| **Keep the blocks that it has, until all arms have been retracted there** | Chosen |
+
+A run records the block up to which it read short sources as empty, and its provenance which imports those were. That was needed three times: to keep the
+blocks at the next refresh, to drop them when the last arm goes, and so that the guard on holes takes neither the source's absence for a dropped import,
+nor its return for a new one. Where no plan shows the arms, each import counts as one.
+
 ## Wrong guesses
 
 The [oracle](oracle.md) has histories of its own for refreshes, whose model knows only users' commands. They showed that:
