@@ -186,7 +186,11 @@ fn drive(slot: &mut Slot, runs: &[Run], logs: &Table, case: &Case) -> String {
             id: TaskId { epoch: Epoch(1), serial },
             by_blocks: false,
             tables: Vec::new(),
-            digests: Some(Digests { key: DigestKey(Digest(1)), only: Vec::new() }),
+            digests: Some(Digests {
+                key: DigestKey(Digest(1)),
+                only: Vec::new(),
+                may_spare: Vec::new(),
+            }),
             staged: None,
             bundle,
             span: Span { start: 0, end: runs[0].plan.splitting.extent(&files) },

@@ -9,7 +9,7 @@ use futures::{StreamExt, TryStreamExt, future};
 
 use crate::batches::slices;
 use crate::query::Query;
-use crate::sql::Pushdown;
+use crate::sql::{Pushdown, Witness};
 use crate::{Fault, StepCache};
 
 /// Nothing is computed until it is polled, so a reader that waits suspends the whole chain.
@@ -32,6 +32,11 @@ pub trait Function: Send + Sync {
     /// Set if its routes are a query's. It is then called on that query's rows of a whole bundle.
     fn query(&self) -> Option<&Query> {
         None
+    }
+
+    /// Set if it reads tables whole, and its rows follow from those and its input alone.
+    fn witness(&self) -> Option<&Arc<Witness>> {
+        self.query()?.sql.witness()
     }
 
     /// Kept for as long as a task runs the function. Otherwise its process may have to go.

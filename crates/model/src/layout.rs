@@ -6,7 +6,7 @@ use derive_more::Display;
 use serde_with::{DeserializeFromStr, SerializeDisplay};
 
 use crate::table::TableVersion;
-use crate::{AttemptId, JobId, Problem, TableId, TableName};
+use crate::{AttemptId, BundleId, JobId, Problem, TableId, TableName};
 
 /// What the keys of every table start with.
 pub const TABLES: &str = "tables/";
@@ -41,7 +41,7 @@ pub fn unsharded_job(table: TableId, job: &JobId) -> String {
     format!("{}/{job}", data(table, None))
 }
 
-/// The only prefix that an attempt may write under.
+/// The only prefix that an attempt may write rows under.
 pub fn attempt(table: TableId, attempt: &AttemptId) -> String {
     format!("{}/{}", job(table, &attempt.job), attempt.task)
 }
@@ -91,6 +91,11 @@ pub fn is_managed(key: &str) -> bool {
 /// Iceberg metadata, derived from the catalog's state.
 pub fn metadata(table_id: TableId) -> String {
     format!("{}/metadata", table(table_id))
+}
+
+/// What the job that last computed a bundle, from that position on, looked for in tables that it read whole.
+pub fn memo(table_id: TableId, bundle: BundleId, start: u64) -> String {
+    format!("{}/{:x}/memos/{}.{start}", table(table_id), bundle.0 % SHARDS, bundle.first_block())
 }
 
 /// The segments that index its hashes.

@@ -64,6 +64,9 @@ pub struct Digests {
     pub key: DigestKey,
     /// The jobs that upload nothing, since their rows are likely to be those of the table.
     pub only: Vec<JobId>,
+    /// The jobs that may report the digest which an earlier job had, if their input is no different.
+    #[serde(default)]
+    pub may_spare: Vec<JobId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -183,6 +186,9 @@ pub struct SpanResult {
     /// This attempt's share of the slot's time, and of the bytes that it fetched.
     pub cost_ms: u64,
     pub bytes_read: u64,
+    /// Its digest is an earlier job's, and nothing was computed.
+    #[serde(default)]
+    pub is_spared: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -24,7 +24,7 @@ use super::leaf::{Leaf, Routes};
 use super::operators::Operators;
 use super::pipeline::Pipeline;
 use super::table::SourceTable;
-use super::whole::{PerBundle, Whole};
+use super::whole::{PerBundle, Whole, Witness};
 use super::{cross_bundle, extension, flow};
 use crate::{Batches, Call, Function, Route};
 
@@ -49,6 +49,7 @@ pub struct SqlFunction {
     reads: Vec<SchemaRef>,
     routes: Vec<Route>,
     executor: Executor,
+    witness: Option<Arc<Witness>>,
 }
 
 /// What is known of the rows that only a hash ties together.
@@ -169,6 +170,9 @@ impl SqlFunction {
             whole.check(&plan)?;
         }
         let unbound = whole.is_read_by(&plan).then(|| plan.clone());
+        let witness = (unbound.is_some() && !Select::of(function)?.reads_clock())
+            .then(Arc::<Witness>::default);
+        let whole = &whole.seen_by(witness.clone());
         let plan = whole.bind(plan, &session).await?;
 
         let reads = columns_read(&plan, &schemas);
@@ -196,6 +200,9 @@ impl SqlFunction {
                 (executor.map_err(problem)?, routes.with_each_source(sources.len()))
             }
         };
+        if let Some(witness) = &witness {
+            witness.begin().await.map_err(|fault| Problem::unavailable(fault.to_string()))?;
+        }
         Ok(Self {
             output,
             kinds,
@@ -209,6 +216,7 @@ impl SqlFunction {
             plan: unbound.unwrap_or(plan),
             routes,
             executor,
+            witness,
         })
     }
 
@@ -268,6 +276,10 @@ pub fn plan_text(text: &str) -> String {
 impl Function for SqlFunction {
     fn routes(&self) -> &[Route] {
         &self.routes
+    }
+
+    fn witness(&self) -> Option<&Arc<Witness>> {
+        self.witness.as_ref()
     }
 
     fn orders_rows(&self) -> bool {

@@ -37,4 +37,4 @@ pub use function::{Planned, SqlFunction, Ties};
 pub use operators::EvenPool;
 pub use pushdown::Pushdown;
 pub use stages::{StageFunction, Staged, footprints};
-pub use whole::Whole;
+pub use whole::{Sought, Whole, Witness, fingerprint};

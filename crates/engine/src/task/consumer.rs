@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
-use futures::future::{BoxFuture, OptionFuture, Shared};
+use futures::future::{BoxFuture, OptionFuture, Shared, join};
 use futures::{FutureExt, TryStreamExt};
 use object_store::ObjectStore;
 use parking_lot::Mutex;
@@ -21,6 +21,7 @@ use tokio_util::task::TaskTracker;
 
 use super::held::Held;
 use super::lease::{Checkpoint, LeasedTask};
+use super::memo::{self, Memos};
 use super::pace::Pace;
 use crate::batches::visible_bytes;
 use crate::function::Batching;
@@ -37,6 +38,8 @@ pub struct Loaded {
     pub calls: Mutex<Pace>,
     /// In the rows of the largest source, for a step of whole blocks.
     pub steps: Mutex<Pace>,
+    /// As in [`memo::recipe`].
+    pub recipe: u128,
     orders_rows: bool,
     checks: Option<Arc<RowChecks>>,
 }
@@ -48,7 +51,16 @@ impl Loaded {
         let orders_rows = function.orders_rows();
         let checks = plan.checks.as_ref().map(RowChecks::new).transpose()?.map(Arc::new);
         let (calls, steps) = Default::default();
-        Ok(Self { plan: Arc::clone(plan), function, schemas, calls, steps, orders_rows, checks })
+        Ok(Self {
+            plan: Arc::clone(plan),
+            function,
+            schemas,
+            calls,
+            steps,
+            recipe: memo::recipe(plan),
+            orders_rows,
+            checks,
+        })
     }
 
     pub fn is_row_wise(&self) -> bool {
@@ -83,6 +95,7 @@ pub struct Consumer {
     digester: Option<Digester>,
     /// Has their keys.
     keys: Option<KeyProof>,
+    memos: Option<Memos>,
     /// Ready once every result so far has been reported, or never will be.
     reported: Shared<BoxFuture<'static, ()>>,
 }
@@ -136,6 +149,7 @@ impl Consumer {
             .map(|digests| Digester::new(digests.key, &run.plan.columns, ordered_by));
         let keys = run.checks.as_ref().and_then(|it| KeyProof::new(it, output.memory));
         Self {
+            memos: Memos::of(lease, &run, &output.store),
             at,
             run,
             inputs,
@@ -255,6 +269,7 @@ impl Consumer {
         }
         self.digester.as_mut().map(Digester::take);
         self.keys.as_mut().map(KeyProof::take);
+        self.memos.iter().for_each(Memos::discard);
     }
 
     /// Closes the open file. Once it is stored and all earlier ones are reported, it is reported as
@@ -263,6 +278,9 @@ impl Consumer {
         let (lease, at, earlier) = (Arc::clone(&self.lease), self.at, self.reported());
         let digest = self.digester.as_mut().map(Digester::take);
         let keys_differ = self.keys.as_mut().is_some_and(KeyProof::take);
+        let memo = OptionFuture::from(
+            self.memos.as_ref().map(|it| it.write(piece.span, digest, keys_differ)),
+        );
         let close = AssertUnwindSafe(|| self.file.take().map_or(Ok(None), FileWriter::close));
         let closed = std::panic::catch_unwind(close).map_err(|panic| Fault::panicked(&*panic));
         let report = async move {
@@ -270,7 +288,7 @@ impl Consumer {
                 earlier.await;
                 Ok(OptionFuture::from(closed??).await.transpose()?)
             };
-            match lease.ended(at).run_until_cancelled(stored).await {
+            match lease.ended(at).run_until_cancelled(join(stored, memo).map(|it| it.0)).await {
                 Some(Ok(file)) => lease.result(at, piece, file, digest, keys_differ),
                 Some(Err(fault)) => lease.end(at, ending(fault, false)),
                 None => {}

@@ -186,8 +186,28 @@ impl LeasedTask {
                 keys_differ,
                 cost_ms: millis(piece.cost),
                 bytes_read: piece.bytes_read,
+                is_spared: false,
             })
         });
+    }
+
+    /// Finishes an attempt that has not started, whose `rows` are known and sound. It does nothing after a split.
+    pub fn spare(&self, at: usize, rows: RowDigest, cost: Duration) {
+        let (state, &Task { span, by_blocks, .. }) = (self.state.lock(), &self.task);
+        if state.unclaimed == span && !self.ended[at].is_cancelled() {
+            self.outbox.report(Report::Result(SpanResult {
+                attempt: self.attempt(at),
+                span,
+                by_blocks,
+                files: Vec::new(),
+                digest: Some(rows),
+                cost_ms: millis(cost),
+                bytes_read: 0,
+                keys_differ: true,
+                is_spared: true,
+            }));
+            self.outbox.report(self.last_word(at, Ending::Finished));
+        }
     }
 
     /// Says that only its uploads are left.

@@ -10,6 +10,7 @@ mod consumer;
 mod gather;
 mod held;
 mod lease;
+mod memo;
 mod pace;
 mod replay;
 mod routes;
@@ -26,9 +27,10 @@ mod tests;
 use std::panic::AssertUnwindSafe;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::FutureExt;
+use futures::future::join_all;
 use itertools::Itertools;
 use rebundle_columnar::{Io, Limits};
 use rebundle_model::plan::{Language, Splitting};
@@ -42,6 +44,7 @@ use self::consumer::{Consumer, Output};
 pub use self::consumer::{Loaded, ending};
 pub use self::held::for_bundle;
 pub use self::lease::LeasedTask;
+use self::memo::Memos;
 pub use self::pace::{Pace, Pieces};
 use self::routes::Reads;
 pub use self::shared_scan::OUTPUT_BYTES;
@@ -122,9 +125,20 @@ impl Runner {
         lease: Arc<LeasedTask>,
         runs: Vec<(usize, Arc<Loaded>)>,
     ) -> Option<Prepared> {
+        join_all(runs.iter().map(|(at, run)| self.spare(&lease, *at, run))).await;
         let bytes: u64 = lease.task.inputs.iter().flatten().map(|file| file.bytes).sum();
         let credit = self.prefetch_credits.take(bytes.try_into().unwrap_or(usize::MAX)).await;
         self.begin(lease, runs, Some(credit))
+    }
+
+    /// Ends the job if its [`memo`]s tell its rows.
+    async fn spare(&self, lease: &Arc<LeasedTask>, at: usize, run: &Arc<Loaded>) -> Option<()> {
+        let (task, started) = (&lease.task, Instant::now());
+        task.digests.as_ref().filter(|it| it.may_spare.contains(&task.jobs[at]))?;
+        let memos = Memos::of(lease, run, &self.stores.data().ok()?)?;
+        let rows = self.stores.io.spawn(async move { memos.recall().await }).await.ok()??;
+        lease.spare(at, rows, started.elapsed());
+        Some(())
     }
 
     fn begin(

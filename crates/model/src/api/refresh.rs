@@ -78,6 +78,8 @@ pub struct TableRefresh {
     pub bundles: u64,
     /// Those of them whose rows came out the same.
     pub unchanged: u64,
+    /// Further bundles that were not computed, since nothing that they had looked for had changed.
+    pub spared: u64,
     /// The runs that the refresh has started in this table.
     pub runs: Vec<RunId>,
     /// Blocks that only some of its inputs have yet. They are not due.

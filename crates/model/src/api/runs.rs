@@ -380,6 +380,9 @@ pub struct Work {
     pub redone_ms: u64,
     pub bytes_read: u64,
     pub bytes_written: u64,
+    /// Bundles that a refresh did not compute, since nothing that they had looked for had changed.
+    #[serde(default)]
+    pub spared: u64,
     /// Bundles that were ever unresolved, the longest wait of any, and the 99th percentile.
     pub ever_unresolved: u64,
     pub longest_unresolved_ms: u64,

@@ -199,9 +199,16 @@ fn describe(Refreshed { tables, left_out }: &Refreshed) -> String {
     let row = |it: &TableRefresh| {
         let later = (!it.later.is_empty()).then(|| list_ranges(it.later.ranges()));
         let (table, state) = (it.table.to_string(), it.state.to_string());
-        [table, state, number(it.bundles), number(it.unchanged), output::or_dash(later)]
+        [
+            table,
+            state,
+            number(it.bundles),
+            number(it.unchanged),
+            number(it.spared),
+            output::or_dash(later),
+        ]
     };
-    let heading = ["TABLE", "STATE", "BUNDLES", "UNCHANGED", "NOT IN ALL SOURCES YET"];
+    let heading = ["TABLE", "STATE", "BUNDLES", "UNCHANGED", "SPARED", "NOT IN ALL SOURCES YET"];
     let mut text = match tables.is_empty() {
         true => {
             "No table is covered. `--downstream` adds those that are made from a source.".into()

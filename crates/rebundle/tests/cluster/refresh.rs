@@ -1,5 +1,7 @@
 //! `stale` and `refresh`, through the commands. The oracle has the ordering rules' many cases.
 
+mod sparing;
+
 use rebundle_model::api::nodes::Role;
 use rebundle_model::api::refresh::{RefreshStatus, Refreshed, StaleRange, TableState};
 use rebundle_model::api::tables::TableDetail;

@@ -58,6 +58,7 @@ struct Begun {
     subject: String,
     committed: u64,
     unchanged: u64,
+    spared: u64,
     end: Option<PassEnd>,
 }
 
@@ -129,8 +130,11 @@ impl Refresh {
         };
         let begun = self.runs.iter_mut().find(|it| it.run == *run).expect("it is awaited");
         (begun.committed, begun.unchanged) = (status.counts.committed, status.unchanged);
-        if status.state == RunState::Done || (status.state.has_ended() && !is_kept) {
-            begun.end = Some(PassEnd::of(status));
+        begun.spared = status.work.spared.min(begun.unchanged).min(begun.committed);
+        let is_over = status.state == RunState::Done || (status.state.has_ended() && !is_kept);
+        begun.end = is_over.then(|| PassEnd::of(status));
+        self.status.progress.tables.iter_mut().for_each(|it| count(it, &self.runs));
+        if is_over {
             return None;
         } else if status.state.has_ended() {
             // Until then it holds its tables.
@@ -231,9 +235,17 @@ impl Refresh {
                 stuck.get_or_insert(problem.clone());
                 continue;
             }
-            let (table, (committed, unchanged, end)) =
+            let (table, (committed, unchanged, spared, end)) =
                 (pass.target.name.clone(), Default::default());
-            self.runs.push(Begun { run: run.clone(), table, subject, committed, unchanged, end });
+            self.runs.push(Begun {
+                run: run.clone(),
+                table,
+                subject,
+                committed,
+                unchanged,
+                spared,
+                end,
+            });
             starts.runs.push((run, pass));
         }
         match starts.runs.len() > before {
@@ -275,16 +287,26 @@ fn judge(
         };
         let state = *verdict.as_ref().unwrap_or(&TableState::Blocked);
         states.insert(table.clone(), state);
-        let (bundles, unchanged, runs) = Default::default();
-        TableRefresh { table, state, bundles, unchanged, runs, later, blocked_by: verdict.err() }
+        let (bundles, unchanged, spared, runs) = Default::default();
+        TableRefresh {
+            table,
+            state,
+            bundles,
+            unchanged,
+            spared,
+            runs,
+            later,
+            blocked_by: verdict.err(),
+        }
     });
     each.collect()
 }
 
 fn count(table: &mut TableRefresh, runs: &[Begun]) {
     let own = runs.iter().filter(|it| it.table == table.table);
-    table.bundles = own.clone().map(|it| it.committed).sum();
-    table.unchanged = own.clone().map(|it| it.unchanged).sum();
+    table.bundles = own.clone().map(|it| it.committed - it.spared).sum();
+    table.unchanged = own.clone().map(|it| it.unchanged - it.spared).sum();
+    table.spared = own.clone().map(|it| it.spared).sum();
     let exists = |it: &&Begun| it.committed > 0 || !matches!(it.end, Some(PassEnd::Pass(_)));
     table.runs = own.filter(exists).map(|it| it.run.clone()).collect();
 }

@@ -101,7 +101,7 @@ impl Run {
     }
 
     /// For a job whose results tile its input.
-    pub(super) fn is_unchanged(&self, bundle: BundleId) -> bool {
+    pub fn is_unchanged(&self, bundle: BundleId) -> bool {
         let job = self.jobs[&bundle].working().expect("it is not sealed");
         job.digest().is_some_and(|digest| {
             job.accepted.iter().any(Accepted::lacks_files)
@@ -120,6 +120,15 @@ impl Run {
             Some(digest) => Manifest::Digested { files: files(), digest },
             None => Manifest::Files(files()),
         }
+    }
+
+    /// A user's run computes all that it was asked to.
+    fn may_spare(&self, job: &JobId) -> bool {
+        let is_unknown = self.comparison.next_page.is_some_and(|next| next <= job.bundle);
+        self.function().and_then(|it| it.mandate.as_ref()?.remaking()).is_some()
+            && self.recheck.is_none()
+            && (self.held_for(job).is_some() || is_unknown && job.generation == 0)
+            && self.working(job).is_some_and(|job| !job.must_write)
     }
 
     pub fn only_digests(&self, job: &JobId, config: &Config) -> bool {
@@ -170,7 +179,9 @@ impl Scheduler {
         let mut opens = jobs.iter().filter_map(|job| self.runs[&job.run].header.opened.as_ref());
         let key = opens.find_map(|opened| opened.digest_key)?;
         let only = jobs.iter().filter(|job| self.runs[&job.run].only_digests(job, &self.config));
-        Some(Digests { key, only: only.cloned().collect() })
+        let may_spare =
+            jobs.iter().filter(|job| self.runs[&job.run].may_spare(job)).cloned().collect();
+        Some(Digests { key, only: only.cloned().collect(), may_spare })
     }
 
     /// For a job whose results tile its input. Returns whether they still do: if its rows have

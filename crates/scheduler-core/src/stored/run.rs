@@ -119,6 +119,8 @@ pub(crate) struct WorkRecord {
     pub redone_ms: u64,
     pub bytes_read: u64,
     pub bytes_written: u64,
+    #[serde(default)]
+    pub spared: u64,
     pub ever_unresolved: u64,
     pub longest_unresolved_ms: u64,
 }
@@ -394,6 +396,7 @@ impl Cost {
             redone_ms: work.redone_ms,
             bytes_read: work.bytes_read,
             bytes_written: work.bytes_written,
+            spared: work.spared,
             ever_unresolved: work.ever_unresolved,
             longest_unresolved_ms: work.longest_unresolved_ms,
             p99_unresolved_ms: self

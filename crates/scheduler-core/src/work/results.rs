@@ -60,6 +60,7 @@ impl Scheduler {
             keys_differ,
             cost_ms,
             bytes_read,
+            is_spared,
         } = result;
         let now = self.now.tick;
         let Some(run) = self.runs.get_mut(&id.run) else {
@@ -130,6 +131,8 @@ impl Scheduler {
             self.on_recomputed(&id.run, id.bundle);
             self.end_if_finished(&id.run);
         } else if is_tiled && self.compare(&id) {
+            let run = self.runs.get_mut(&id.run).expect("a result ends no run");
+            run.header.cost.work.spared += u64::from(is_spared && run.is_unchanged(id.bundle));
             self.review_or_seal(&id.run, id.bundle);
         } else {
             if is_tiled && self.runs[&id.run].seat.is_some() && self.active.len() > 1 {

@@ -153,6 +153,7 @@ impl Slot {
                 sleep_until(began + takes).await;
                 let cost_ms = cost.as_millis() as u64;
                 SpanResult {
+                    is_spared: false,
                     attempt,
                     span,
                     by_blocks,

@@ -327,6 +327,7 @@ impl Slot {
                 continue;
             };
             let result = SpanResult {
+                is_spared: false,
                 attempt: attempt.clone(),
                 span,
                 by_blocks,

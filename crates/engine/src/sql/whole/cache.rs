@@ -19,6 +19,8 @@ pub struct Cache {
     keys: Box<dyn GroupValues>,
     /// By a key's number: its rows, which count through `old` and then `recent`.
     found: Vec<Range<usize>>,
+    /// Likewise, the first round of the side's sought keys that has yet to note it.
+    due: Vec<u32>,
     /// Two sets of columns, so that adding a few rows does not copy all.
     old: Vec<ArrayRef>,
     recent: Vec<ArrayRef>,
@@ -33,12 +35,20 @@ pub fn numbering(columns: &[ArrayRef]) -> Result<Box<dyn GroupValues>> {
 impl Cache {
     pub fn new(side: &Side, keys: &[ArrayRef]) -> Result<Self> {
         let old = side.fields.iter().map(|it| new_empty_array(it.data_type())).collect_vec();
-        Ok(Self { keys: numbering(keys)?, found: Vec::new(), recent: old.clone(), old })
+        Ok(Self {
+            keys: numbering(keys)?,
+            found: Vec::new(),
+            due: Vec::new(),
+            recent: old.clone(),
+            old,
+        })
     }
 
     pub fn bytes(&self) -> usize {
         let rows = self.old.iter().chain(&self.recent).map(|it| it.get_array_memory_size());
-        self.keys.size() + self.found.capacity() * size_of::<Range<usize>>() + rows.sum::<usize>()
+        self.keys.size()
+            + self.found.capacity() * size_of::<(Range<usize>, u32)>()
+            + rows.sum::<usize>()
     }
 
     /// For each row of `keys`, the numbers of the rows that match it.
@@ -52,7 +62,25 @@ impl Cache {
             }
             self.add(side, &take_arrays(keys, &UInt64Array::from(examples), None)?)?;
         }
+        self.note(side, keys, &numbers)?;
         Ok(numbers.into_iter().map(|number| self.found[number].clone()).collect())
+    }
+
+    fn note(&mut self, side: &Side, keys: &[ArrayRef], numbers: &[usize]) -> Result<()> {
+        let sought = side.sought.as_ref().map(|it| it.lock());
+        let Some(mut sought) = sought.filter(|it| !it.is_full()) else { return Ok(()) };
+        self.due.resize(self.found.len(), 0);
+        let (next, mut examples) = (sought.round + 1, Vec::new());
+        for (row, number) in (0..).zip(numbers) {
+            if self.due[*number] < next {
+                self.due[*number] = next;
+                examples.push(row);
+            }
+        }
+        if examples.is_empty() {
+            return Ok(());
+        }
+        side.note(&take_arrays(keys, &UInt64Array::from(examples), None)?, &mut sought)
     }
 
     fn add(&mut self, side: &Side, keys: &[ArrayRef]) -> Result<()> {

@@ -151,6 +151,20 @@ impl Cursor<'_> {
         Ok(entries(self.read(page)?).take_while(|(other, _)| is_before(other, key, or_at)).last())
     }
 
+    /// Shows `visit` the entries with these keys, and all between them.
+    pub fn between(
+        &mut self,
+        first: &[u8],
+        last: &[u8],
+        mut visit: impl FnMut(&[u8], &[u8]),
+    ) -> io::Result<()> {
+        for page in self.index.pages_with(first).start..self.index.pages_before(last, true) {
+            let from = entries(self.read(page)?).skip_while(|(key, _)| *key < first);
+            from.take_while(|(key, _)| *key <= last).for_each(|(key, value)| visit(key, value));
+        }
+        Ok(())
+    }
+
     fn read(&mut self, number: usize) -> io::Result<&[u8]> {
         let page = match self.page.take().filter(|(held, _)| *held == number) {
             Some(page) => page,

@@ -12,7 +12,8 @@ use datafusion::error::Result;
 use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
 use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{
-    Expr, Filter, Join, LogicalPlan, LogicalPlanBuilder, Operator, Projection, ident, lit, when,
+    Expr, ExprSchemable, Filter, Join, LogicalPlan, LogicalPlanBuilder, Operator, Projection,
+    ident, lit, when,
 };
 use datafusion::physical_expr::create_physical_expr;
 use itertools::Itertools;
@@ -22,6 +23,7 @@ use super::footprints::reads_a_bundle;
 use super::probe::{self, Condition};
 use super::side::{Shape, Side};
 use super::{Sides, Unbound, is_side, place};
+use crate::Fault;
 
 /// No name that SQL gives a column.
 const MATCH: &str = "\0match";
@@ -160,7 +162,11 @@ impl LookupJoin {
         values: Option<&[Column]>,
         sides: &Sides,
     ) -> Result<(Expr, bool), Unbound> {
-        let (mut own, mut keys): (Vec<_>, Vec<_>) = self.on.iter().cloned().unzip();
+        // With a time last, the entries that one bundle can match lie together.
+        let is_time =
+            |it: &(_, Expr)| it.1.get_type(self.side.schema()).is_ok_and(|it| it.is_temporal());
+        let (mut own, mut keys): (Vec<_>, Vec<_>) =
+            self.on.iter().cloned().sorted_by_key(is_time).unzip();
         let not_null = keys.iter().filter(|_| !self.nulls_match);
         let not_null = not_null.chain(self.as_of.iter().map(|it| &it.2));
         let plan = filtered(self.side.clone(), not_null.cloned().map(Expr::is_not_null))?;
@@ -184,6 +190,13 @@ impl LookupJoin {
             is_distinct: self.as_of.is_some() || values.is_none() && self.filter.is_none(),
         };
         let side = Arc::new(Side::build(&shape, sides).await?.map_err(Unbound::TooLarge)?);
+        if let Some(witness) = &sides.witness {
+            witness.add_side(&side);
+            // The planner may make such a probe once, outside any call.
+            if !own.iter().any(Expr::any_column_refs) {
+                witness.fix(&side.digest_of_all().map_err(Fault::scratch)?);
+            }
+        }
         let condition =
             self.filter.as_ref().map(|it| self.condition(it, ours, &columns, &side, sides));
         let all = values.is_some() && !side.index.is_unique;

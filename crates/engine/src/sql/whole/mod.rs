@@ -14,7 +14,9 @@ mod per_bundle;
 mod probe;
 mod reach;
 mod side;
+mod spans;
 mod table;
+mod witness;
 
 use std::collections::HashSet;
 use std::path::{Path, PathBuf};
@@ -43,6 +45,7 @@ pub use self::per_bundle::PerBundle;
 pub use self::probe::MATCHES;
 use self::reach::Reach;
 pub(super) use self::table::WholeTable;
+pub use self::witness::{Sought, Witness, fingerprint};
 use super::cross_bundle::{REQUIRE_HASH, is_block, prove};
 use super::table::SourceTable;
 use crate::Fault;
@@ -57,11 +60,13 @@ const SMALLER_SIDE: &str = "if matching rows are always in one block, add `a.blo
     a run of its own, and join that. Only a join on a time takes a table of any size";
 
 /// What one function may read whole.
+#[derive(Clone)]
 pub struct Whole {
     tables: Vec<WholeTable>,
     /// The output's.
     block_column: String,
     scratch: PathBuf,
+    witness: Option<Arc<Witness>>,
 }
 
 /// Where sides are computed.
@@ -69,6 +74,7 @@ pub struct Whole {
 struct Sides {
     session: SessionState,
     scratch: PathBuf,
+    witness: Option<Arc<Witness>>,
 }
 
 enum Unbound {
@@ -97,7 +103,16 @@ impl Whole {
         scratch: &Path,
     ) -> Result<Self, Problem> {
         let tables = inputs.iter().map(|it| WholeTable::new(it, stores)).try_collect()?;
-        Ok(Self { tables, block_column: block_column.to_owned(), scratch: scratch.to_owned() })
+        Ok(Self {
+            tables,
+            block_column: block_column.to_owned(),
+            scratch: scratch.to_owned(),
+            witness: None,
+        })
+    }
+
+    pub fn seen_by(&self, witness: Option<Arc<Witness>>) -> Self {
+        Self { witness, ..self.clone() }
     }
 
     pub fn only_lookups(mut self) -> Self {
@@ -212,7 +227,11 @@ impl Whole {
     }
 
     fn sides(&self, session: &SessionState) -> Sides {
-        Sides { session: session.clone(), scratch: self.scratch.clone() }
+        Sides {
+            session: session.clone(),
+            scratch: self.scratch.clone(),
+            witness: self.witness.clone(),
+        }
     }
 }
 
@@ -309,7 +328,12 @@ impl Sides {
             most => Err(too_many(rows, most)),
         };
         match (bound, reach) {
-            (Err(Unbound::TooLarge(_)), Some((_, side))) if has_time || rows > MAX_REREAD_ROWS => {
+            (Err(Unbound::TooLarge(_)), Some((reach, side)))
+                if has_time || rows > MAX_REREAD_ROWS =>
+            {
+                if let Some(witness) = &self.witness {
+                    witness.add_spanned(reach.spanned(&side, &self.session)?);
+                }
                 let place = |it: &LogicalPlan| if is_side(it) { side.clone() } else { it.clone() };
                 let inputs = plan.inputs().into_iter().map(place).collect();
                 Ok(with_inputs(plan, inputs)?)
@@ -334,7 +358,11 @@ impl Sides {
         })?;
         let mut values = Vec::new();
         for (subquery, plan) in found {
-            values.push((subquery, lit(self.scalar(plan).await?)));
+            let value = self.scalar(plan).await?;
+            if let Some(witness) = &self.witness {
+                witness.fix_value(&value)?;
+            }
+            values.push((subquery, lit(value)));
         }
         let names = NamePreserver::new(&node);
         let replace = |expr: Expr| match values.iter().find(|(subquery, _)| *subquery == expr) {

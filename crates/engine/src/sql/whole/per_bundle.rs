@@ -16,8 +16,9 @@ use tokio::sync::Mutex;
 use super::footprints::reads_a_bundle;
 use super::joins::LookupJoin;
 use super::reach::Reach;
+use super::spans::Grains;
 use super::table::WholeTable;
-use super::{Sides, Unbound, Whole};
+use super::{Sides, Unbound, Whole, Witness};
 use crate::sql::leaf::Routes;
 use crate::sql::operators::{Operators, Steady, minds_order};
 use crate::sql::table::SourceTable;
@@ -27,6 +28,7 @@ use crate::{Batches, Call, Fault};
 pub struct PerBundle {
     plan: LogicalPlan,
     sides: Sides,
+    witness: Option<Arc<Witness>>,
     /// By their joins' places in the plan. The first call makes them.
     summaries: Mutex<Vec<Option<Expr>>>,
 }
@@ -34,6 +36,7 @@ pub struct PerBundle {
 /// One call, while its joins are bound.
 pub(super) struct Bundle<'a> {
     call: &'a Call,
+    witness: Option<&'a Witness>,
     /// With how many joins have been bound.
     summaries: Mutex<(&'a mut Vec<Option<Expr>>, usize)>,
 }
@@ -46,15 +49,23 @@ impl PerBundle {
         whole: &Whole,
         session: &SessionState,
     ) -> datafusion::error::Result<Self> {
-        let sides = whole.sides(session);
+        let mut sides = whole.sides(session);
+        let witness = sides.witness.take();
+        for table in WholeTable::all_in(&plan).iter().filter(|it| it.reach.is_none()) {
+            witness.iter().for_each(|it| it.fix(&Vec::from_iter(table.files())));
+        }
         sides.compile(plan.clone(), sources).await?;
-        Ok(Self { plan, sides, summaries: Mutex::default() })
+        Ok(Self { plan, sides, witness, summaries: Mutex::default() })
     }
 
     pub fn run(self: Arc<Self>, call: Call) -> Batches {
         let start = async move {
             let mut summaries = self.summaries.lock().await;
-            let bundle = Bundle { call: &call, summaries: Mutex::new((&mut summaries, 0)) };
+            let bundle = Bundle {
+                call: &call,
+                witness: self.witness.as_deref(),
+                summaries: Mutex::new((&mut summaries, 0)),
+            };
             match self.sides.bind(self.plan.clone(), None, Some(&bundle)).await {
                 Ok(plan) => self.sides.run(plan, &call).await,
                 Err(Unbound::TooLarge(cause)) => {
@@ -79,7 +90,15 @@ impl Bundle<'_> {
             if summaries.len() == *bound {
                 summaries.push(reach.summary(&join, sides).await?);
             }
-            join.side = reach.side(&join, summaries[*bound].clone(), self.call, sides).await?;
+            let grains;
+            (join.side, grains) =
+                reach.side(&join, summaries[*bound].clone(), self.call, sides).await?;
+            if let Some(witness) = self.witness {
+                witness.want(
+                    *bound,
+                    |table| if reach.is_of(table) { grains } else { Some(Grains::ALL) },
+                );
+            }
             *bound += 1;
         }
         join.bind(wanted, sides).await

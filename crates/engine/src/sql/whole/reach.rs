@@ -5,10 +5,11 @@
 //! which has each key's last time in each period. The match is at that time, or in the row's own
 //! period.
 
+use std::cell::OnceCell;
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, RecordBatch};
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int64Array, RecordBatch};
 use arrow::datatypes::{DataType, Int64Type, TimeUnit};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Column, DFSchema, JoinType, ScalarValue};
@@ -26,6 +27,7 @@ use rebundle_columnar::{ColumnPredicate, Prune};
 use super::cache::numbering;
 use super::footprints::with_inputs;
 use super::joins::{LookupJoin, filtered, project};
+use super::spans::{Grains, GroupGrains, Spanned};
 use super::table::WholeTable;
 use super::{Sides, Unbound, place};
 use crate::Call;
@@ -92,14 +94,28 @@ impl Reach {
         Ok(Some(summary.value_in(Column::new_unqualified("time"), sides).await?))
     }
 
-    /// The join's side, less rows that no row of this call can match.
+    /// The table that is marked in this `side`.
+    pub fn spanned(&self, side: &LogicalPlan, session: &SessionState) -> Result<Spanned> {
+        let found = OnceCell::new();
+        restrict(side, self.theirs.clone(), &|key, column| found.set((key, column)).ok().and(None));
+        let (key, column) = found.into_inner().expect("that key has marked a table");
+        let table = WholeTable::all_in(side).into_iter().find(|it| it.reach.is_some());
+        let (_, of_group) = self.grains(key, &column, session)?;
+        Ok(Spanned::new(self.theirs.clone(), table.expect("it is marked"), of_group))
+    }
+
+    pub fn is_of(&self, table: &Spanned) -> bool {
+        self.theirs == table.key
+    }
+
+    /// The join's side, less rows that no row of this call can match, and the grains in which one could.
     pub async fn side(
         &self,
         join: &LookupJoin,
         summary: Option<Expr>,
         call: &Call,
         sides: &Sides,
-    ) -> Result<LogicalPlan, Unbound> {
+    ) -> Result<(LogicalPlan, Option<Grains>), Unbound> {
         let listed = join.on.iter().filter(|(_, key)| *key != self.theirs).collect_vec();
         let times = [whole_number(self.own.clone())].into_iter().chain(summary).collect_vec();
         let columns = times.iter().chain(listed.iter().map(|(own, _)| own)).enumerate();
@@ -139,11 +155,16 @@ impl Reach {
                 conditions.push(key.clone().in_list(items.map_ok(lit).try_collect()?, false));
             }
         }
+        let reached = wanted.first().zip(wanted.last()).map(|(&first, &last)| match &join.as_of {
+            None => Grains(first, last),
+            Some((_, op, _)) if looks_back(*op) => Grains(i64::MIN, last),
+            Some(_) => Grains(first, i64::MAX),
+        });
         let wanted = Arc::new(wanted);
         let only =
             |key: Expr, column: DFSchema| self.only(&wanted, key, column, &sides.session).ok();
         let side = restrict(&join.side, self.theirs.clone(), &only);
-        Ok(filtered(side.unwrap_or_else(|| join.side.clone()), conditions)?)
+        Ok((filtered(side.unwrap_or_else(|| join.side.clone()), conditions)?, reached))
     }
 
     /// Keeps the rows whose `key`, which rises with its one `column`, is in the `wanted` grains.
@@ -154,21 +175,11 @@ impl Reach {
         column: DFSchema,
         session: &SessionState,
     ) -> Result<Pushdown> {
-        let (key, field) =
-            (session.create_physical_expr(whole_number(key), &column)?, column.field(0));
-        let (schema, grain) = (Arc::clone(column.inner()), self.grain);
-        let grains = Arc::new(move |values: ArrayRef| -> Result<_> {
-            let values = RecordBatch::try_new(Arc::clone(&schema), vec![values])?;
-            let keys = key.evaluate(&values)?.into_array(values.num_rows())?;
-            Ok(keys.as_primitive::<Int64Type>().unary::<_, Int64Type>(|it| it.div_euclid(grain)))
-        });
-        let (bounded, of_bounds, among) =
-            (Arc::clone(field), Arc::clone(&grains), Arc::clone(wanted));
+        let (grains, of_group) = self.grains(key, &column, session)?;
+        let (field, among) = (column.field(0), Arc::clone(wanted));
         let prune: Prune = Arc::new(move |group| {
-            let bounds = prune::bounds(group, &bounded).and_then(|it| of_bounds(it).ok());
-            bounds.filter(|it| it.null_count() == 0).is_some_and(|it| {
-                among.range(it.value(0)..).next().is_none_or(|first| *first > it.value(1))
-            })
+            let Grains(first, last) = of_group(group);
+            last < i64::MAX && among.range(first..).next().is_none_or(|it| *it > last)
         });
         let wanted = Arc::clone(wanted);
         let test = move |values| {
@@ -179,6 +190,30 @@ impl Reach {
         };
         let predicates = vec![ColumnPredicate::new(Arc::clone(field), test)];
         Ok(Pushdown { predicates, prune: Some(prune), ..Pushdown::default() })
+    }
+
+    /// Those of `key`, for values of its `column` and for a row group.
+    fn grains(
+        &self,
+        key: Expr,
+        column: &DFSchema,
+        session: &SessionState,
+    ) -> Result<(impl Fn(ArrayRef) -> Result<Int64Array> + use<>, GroupGrains)> {
+        let key = session.create_physical_expr(whole_number(key), column)?;
+        let (schema, grain) = (Arc::clone(column.inner()), self.grain);
+        let grains = move |values: ArrayRef| -> Result<_> {
+            let values = RecordBatch::try_new(Arc::clone(&schema), vec![values])?;
+            let keys = key.evaluate(&values)?.into_array(values.num_rows())?;
+            Ok(keys.as_primitive::<Int64Type>().unary::<_, Int64Type>(|it| it.div_euclid(grain)))
+        };
+        let (field, of_bounds) = (Arc::clone(column.field(0)), grains.clone());
+        let of_group: GroupGrains = Arc::new(move |group| {
+            let bounds = prune::bounds(group, &field).and_then(|it| of_bounds(it).ok());
+            bounds
+                .filter(|it| it.null_count() == 0)
+                .map_or(Grains::ALL, |it| Grains(it.value(0), it.value(1)))
+        });
+        Ok((grains, of_group))
     }
 }
 

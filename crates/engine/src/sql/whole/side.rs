@@ -12,9 +12,12 @@ use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Operator, ident};
 use futures::TryStreamExt;
 use itertools::Itertools;
+use parking_lot::Mutex;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 use super::bloom::Bloom;
 use super::index::{Index, Writer};
+use super::witness::{KeyRange, SoughtKeys};
 use super::{Sides, WholeTable};
 use crate::Fault;
 
@@ -41,6 +44,10 @@ pub struct Side {
     pub index: Index,
     /// Of the values. All may be null.
     pub fields: Fields,
+    /// Set if a witness takes them.
+    pub sought: Option<Mutex<SoughtKeys>>,
+    /// How many bytes at the end of the keys that must be equal are a time.
+    time_bytes: usize,
     codec: Codec,
     bloom: Bloom,
     _memory: MemoryReservation,
@@ -133,8 +140,12 @@ impl Side {
             let memory = MemoryConsumer::new("an index").register(sides.pool());
             memory.grow(index.memory + bloom.bytes());
             let field = |it: &Arc<Field>| Field::new(it.name(), it.data_type().clone(), true);
+            let time =
+                Some(fields[equal - 1].data_type()).filter(|it| it.is_temporal() && op.is_none());
+            let time_bytes = time.and_then(|it| it.primitive_width()).map_or(0, |it| it + 1);
+            let sought = sides.witness.as_ref().map(|_| Mutex::default());
             let fields = fields[sorted..].iter().map(field).collect();
-            Self { index, fields, codec, bloom, _memory: memory }
+            Self { index, fields, sought, time_bytes, codec, bloom, _memory: memory }
         }))
     }
 
@@ -160,6 +171,41 @@ impl Side {
             found[row] = start..rows.num_rows();
         }
         Ok((found, self.codec.values.convert_rows(&rows)?))
+    }
+
+    pub fn note(&self, keys: &[ArrayRef], sought: &mut SoughtKeys) -> Result<()> {
+        let Keys { equal, times } = self.codec.encode(keys)?;
+        for (row, equal) in equal.iter().enumerate() {
+            let (key, time) = equal.data().split_at(equal.data().len() - self.time_bytes);
+            sought.add(key, times.as_ref().map_or(time, |it| it.row(row).data()));
+        }
+        Ok(())
+    }
+
+    /// Of all the entries that a search within these ranges could find.
+    pub fn digest(&self, ranges: &[KeyRange]) -> std::io::Result<u128> {
+        let (mut cursor, mut sum) = (self.index.cursor(), 0_u128);
+        let mut add = |key: &[u8], value: &[u8]| {
+            sum = sum.wrapping_add(xxh3_128_with_seed(value, xxh3_64(key)));
+        };
+        let may_have =
+            |key: &[u8]| key.is_empty() || self.time_bytes > 0 || self.bloom.may_have(key);
+        for KeyRange { key, times } in ranges.iter().filter(|it| may_have(&it.key)) {
+            let [first, last] = times.each_ref().map(|time| [&key[..], time].concat());
+            if self.codec.time.is_some()
+                && let Some((its, value)) = cursor.before(&first, false)?
+                && its.starts_with(key)
+            {
+                add(its, value);
+            }
+            cursor.between(&first, &last, &mut add)?;
+        }
+        Ok(sum)
+    }
+
+    pub fn digest_of_all(&self) -> std::io::Result<u128> {
+        // A key begins with a small number, which says whether it is null.
+        self.digest(&[KeyRange { key: Vec::new(), times: [Vec::new(), vec![u8::MAX]] }])
     }
 
     /// For each row of `keys`, at least the bytes that its matches take.

@@ -14,9 +14,10 @@ use datafusion::physical_plan::ExecutionPlan;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use parking_lot::Mutex;
+use parquet::file::metadata::RowGroupMetaData;
 use rebundle_columnar::{Error, Io, Prune, Route, Scan, ScanOptions, little_endian_columns};
 use rebundle_model::Problem;
-use rebundle_model::table::{TablePin, WholeInput};
+use rebundle_model::table::{SourceFile, TablePin, WholeInput};
 use rebundle_sql::any_node;
 
 use crate::sql::Pushdown;
@@ -80,6 +81,33 @@ impl WholeTable {
         let table_name = TableReference::bare(format!("{} (whole)", self.version.pin.name));
         let source = provider_as_source(Arc::new(self));
         LogicalPlan::TableScan(TableScan { table_name, source, ..scan.clone() })
+    }
+
+    pub fn files(&self) -> impl Iterator<Item = &SourceFile> {
+        self.version.files.iter().map(|(it, _)| &it.file)
+    }
+
+    /// Those of one file, unless their bounds may be of reversed values. It reads only the footer.
+    pub async fn visit_groups(
+        &self,
+        file: usize,
+        visit: impl Fn(&RowGroupMetaData) + Send + Sync + 'static,
+    ) -> Result<(), Fault> {
+        let Version { pin, schema, files, io, .. } = &*self.version;
+        if !little_endian_columns(&pin.columns).is_empty() {
+            return Ok(());
+        }
+        let prune: Prune = Arc::new(move |group| {
+            visit(group);
+            true
+        });
+        let options = ScanOptions {
+            prune: Some(prune),
+            io: io.clone(),
+            ..ScanOptions::new(Arc::clone(schema))
+        };
+        let batches = Scan::start(vec![files[file].0.clone()], options).into_stream();
+        Ok(batches.map_ok(drop).try_collect().await?)
     }
 
     /// The route's rows, but for those out of reach.

@@ -297,6 +297,7 @@ impl Worker {
             let writes =
                 (functions.gives_rows)(&attempt.job) && !held.task.only_digests(&attempt.job);
             let result = SpanResult {
+                is_spared: false,
                 digest: functions.row_digest.map(|each| digest(rows, each)),
                 attempt: attempt.clone(),
                 span,

@@ -142,6 +142,7 @@ impl Rig {
     fn result(&mut self, slot: usize, attempt: AttemptId, start: u64, end: u64) -> Vec<String> {
         let span = Span { start, end };
         let result = SpanResult {
+            is_spared: false,
             by_blocks: false,
             attempt,
             span,

@@ -86,6 +86,7 @@ impl Worker {
         let (files, span) = (Vec::from_iter(bucket.write(key, rows)), task.span);
         let ended = Report::Ended { attempt: attempt.clone(), ending: Ending::Finished };
         let result = SpanResult {
+            is_spared: false,
             attempt,
             span,
             by_blocks: task.by_blocks,

@@ -1,0 +1,149 @@
+//! What a function's calls look for in the tables that it reads whole, and a digest of what those have there.
+//!
+//! Where that digest is the same for other versions of the tables, so are the calls' rows. This holds
+//! only if every probe of a side is made within the call that uses its answer.
+
+use std::collections::HashMap;
+use std::iter::zip;
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::ipc::writer::StreamWriter;
+use datafusion::common::ScalarValue;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use serde_with::{Bytes, serde_as};
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::side::Side;
+use super::spans::{Grains, Spanned};
+use crate::Fault;
+
+/// Of one side. With more, checking the keys would cost much of what computing the rows does.
+const MAX_SOUGHT_BYTES: usize = 16 << 20;
+
+#[derive(Default)]
+pub struct Witness(Mutex<Parts>);
+
+#[derive(Clone, Default)]
+struct Parts {
+    /// Stands for what every row rests on, such as a scalar subquery's value.
+    fixed: u128,
+    sides: Vec<Arc<Side>>,
+    /// Each with the grains that have been wanted of it.
+    spanned: Vec<(Arc<Spanned>, Option<Grains>)>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Sought {
+    /// For each side, in order.
+    keys: Vec<Vec<KeyRange>>,
+    grains: Vec<Option<Grains>>,
+}
+
+/// A key as an index has it, with the first and last time that followed it. Without a time, those are empty.
+#[serde_as]
+#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct KeyRange {
+    #[serde_as(as = "Bytes")]
+    pub key: Vec<u8>,
+    #[serde_as(as = "[Bytes; 2]")]
+    pub times: [Vec<u8>; 2],
+}
+
+/// What has been looked for in one side, misses included.
+#[derive(Default)]
+pub struct SoughtKeys {
+    /// How often they have been taken.
+    pub round: u32,
+    times: HashMap<Vec<u8>, [Vec<u8>; 2]>,
+    bytes: usize,
+}
+
+impl SoughtKeys {
+    pub fn is_full(&self) -> bool {
+        self.bytes > MAX_SOUGHT_BYTES
+    }
+
+    pub fn add(&mut self, key: &[u8], time: &[u8]) {
+        match self.times.get_mut(key) {
+            Some([first, _]) if time < &first[..] => time.clone_into(first),
+            Some([_, last]) if time > &last[..] => time.clone_into(last),
+            Some(_) => {}
+            None => {
+                self.bytes += size_of::<KeyRange>() + key.len() + 2 * time.len();
+                self.times.insert(key.into(), [time.into(), time.into()]);
+            }
+        }
+    }
+
+    fn take(&mut self) -> Option<Vec<KeyRange>> {
+        let next = Self { round: self.round + 1, ..Self::default() };
+        let taken = Some(std::mem::replace(self, next)).filter(|it| !it.is_full())?;
+        let mut all =
+            Vec::from_iter(taken.times.into_iter().map(|(key, times)| KeyRange { key, times }));
+        all.sort_unstable();
+        Some(all)
+    }
+}
+
+impl Witness {
+    pub(super) fn fix(&self, value: &impl Serialize) {
+        let fixed = &mut self.0.lock().fixed;
+        *fixed = fingerprint(&(*fixed, value));
+    }
+
+    pub(super) fn fix_value(&self, value: &ScalarValue) -> datafusion::error::Result<()> {
+        let row = RecordBatch::try_from_iter([("", value.clone().compacted().to_array()?)])?;
+        let mut bytes = StreamWriter::try_new(Vec::new(), row.schema_ref())?;
+        bytes.write(&row)?;
+        self.fix(bytes.get_ref());
+        Ok(())
+    }
+
+    pub(super) fn add_side(&self, side: &Arc<Side>) {
+        self.0.lock().sides.push(Arc::clone(side));
+    }
+
+    pub(super) fn add_spanned(&self, table: Spanned) {
+        self.0.lock().spanned.push((Arc::new(table), None));
+    }
+
+    /// For the join with this `number` among those that each bundle binds.
+    pub(super) fn want(&self, number: usize, grains: impl FnOnce(&Spanned) -> Option<Grains>) {
+        let (table, known) = &mut self.0.lock().spanned[number];
+        *known = known.take().into_iter().chain(grains(table)).reduce(Grains::hull);
+    }
+
+    /// For a function that has just been planned. Any probe so far has become one of its constants.
+    pub async fn begin(&self) -> Result<(), Fault> {
+        if let Some(sought) = self.take() {
+            self.fix(&self.digest(&sought).await?);
+        }
+        Ok(())
+    }
+
+    /// By the calls since the last time. None if that is too much to keep.
+    pub fn take(&self) -> Option<Sought> {
+        let Parts { sides, spanned, .. } = &mut *self.0.lock();
+        let keys = Vec::from_iter(sides.iter().map(|it| it.sought.as_ref()?.lock().take()));
+        let grains = spanned.iter_mut().map(|(_, it)| it.take()).collect();
+        Some(Sought { keys: keys.into_iter().collect::<Option<_>>()?, grains })
+    }
+
+    pub async fn digest(&self, sought: &Sought) -> Result<u128, Fault> {
+        let Parts { fixed, sides, spanned } = self.0.lock().clone();
+        let mut found = vec![fixed];
+        for (side, keys) in zip(&sides, &sought.keys) {
+            found.push(side.digest(keys).map_err(Fault::scratch)?);
+        }
+        for ((table, _), grains) in zip(&spanned, &sought.grains) {
+            found.push(table.digest(*grains).await?);
+        }
+        Ok(fingerprint(&(found, sides.len(), spanned.len())))
+    }
+}
+
+pub fn fingerprint(value: &impl Serialize) -> u128 {
+    xxh3_128(&rmp_serde::to_vec_named(value).expect("a vector takes any bytes"))
+}
