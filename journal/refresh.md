@@ -79,9 +79,3 @@ The [simulator](simulator.md) has no refreshes, since its judge rests on the ord
 | 100 | 20 | 0 | 5.6 | 0.06 |
 | 3 | 42,000 | 0 | 2.9 | 0.27 |
 | 6 | 3,000 | 12 | 11.1 | 0.15 |
-
-## Not built: sparing bundles that new pools cannot touch
-
-Any change to a table that is read whole makes every bundle stale. Reading each old bundle's keys again would cost most of what its digest does.
-So a bundle would have to keep hashes of the keys that it looked for, and its span of times, to compare with the side's changed rows. At thousands of keys
-a bundle, those belong in files and not in the state, and collection would have to know them.
