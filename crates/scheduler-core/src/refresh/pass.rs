@@ -57,6 +57,7 @@ impl PreparedPass {
                 .collect(),
             skip_gaps: pass.skip_gaps,
             allow_shrink,
+            allow_other_chain: false,
             evolve_schema: specs[0].evolve_schema,
             null_if_missing: lacking(&pass.target, &specs[0].columns).map(|it| it.name).collect(),
             // Only those bind it that the table still keeps.

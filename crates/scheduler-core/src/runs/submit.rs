@@ -18,7 +18,7 @@ use rebundle_model::{
 use crate::outbox::Then;
 use crate::refresh::PreparedPass;
 use crate::run::{Phase, Run};
-use crate::stored::{self, Cost, FunctionSpec, Header, Purpose, Spec};
+use crate::stored::{self, Allowed, Cost, FunctionSpec, Header, Purpose, Spec};
 use crate::{CallId, CheckedRepair, CheckedRun, Described, Rare, Scheduler, Submission, Submitted};
 
 const MAX_RECENT_WRITES: usize = 1024;
@@ -74,7 +74,11 @@ impl Scheduler {
             Submitted::Pass(checked, pass) => self.check_pass(*checked, *pass, submitted_at)?,
             Submitted::Repair(checked) => {
                 let CheckedRepair { request, digest, bundles, function } = *checked;
-                let spec = Spec { bundles, purpose: Purpose::Function(Box::new(function)) };
+                let spec = Spec {
+                    allowed: Allowed::default(),
+                    bundles,
+                    purpose: Purpose::Function(Box::new(function)),
+                };
                 Particulars { target: request.table, digest, priority: 0, skipped: 0, spec }
             }
             Submitted::Rollback(run) => {
@@ -200,7 +204,14 @@ impl Scheduler {
             replay: Vec::new(),
             task_timeout: request.task_timeout.unwrap_or(self.config.task_timeout),
         };
-        let spec = Spec { bundles, purpose: Purpose::Function(Box::new(function)) };
+        let spec = Spec {
+            allowed: Allowed {
+                shrink: request.allow_shrink,
+                other_chain: request.allow_other_chain,
+            },
+            bundles,
+            purpose: Purpose::Function(Box::new(function)),
+        };
         Ok(Particulars { target: request.into, digest, priority: request.priority, skipped, spec })
     }
 
@@ -281,6 +292,7 @@ impl Scheduler {
             skipped: 0,
             // The catalog adds the bundles in which that run was superseded.
             spec: Spec {
+                allowed: Allowed::default(),
                 bundles: summary.committed.clone(),
                 purpose: Purpose::Rollback(id.clone()),
             },
@@ -298,8 +310,11 @@ impl Scheduler {
             return Err(Problem::unavailable(format!("run `{run}` is resuming or closing")));
         }
         // The catalog chooses the bundles.
-        let spec =
-            Spec { bundles: BundleSet::default(), purpose: Purpose::Restore(to.run.clone()) };
+        let spec = Spec {
+            allowed: Allowed::default(),
+            bundles: BundleSet::default(),
+            purpose: Purpose::Restore(to.run.clone()),
+        };
         Ok(Particulars { target: table, digest: to.digest.clone(), priority: 0, skipped: 0, spec })
     }
 

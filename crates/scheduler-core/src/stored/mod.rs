@@ -37,7 +37,9 @@ use utoipa::ToSchema;
 use self::job::JobRecord;
 pub(crate) use self::job::LogRecord;
 pub use self::run::Staging;
-pub(crate) use self::run::{Cost, Ending, FunctionSpec, Header, Purpose, Spec, Stop, Summary};
+pub(crate) use self::run::{
+    Allowed, Cost, Ending, FunctionSpec, Header, Purpose, Spec, Stop, Summary,
+};
 use crate::job::Job;
 use crate::refresh::Refresh;
 
@@ -205,7 +207,7 @@ pub fn bundle(
 /// A request for the same function over the same bundles, from the record at a [`spec_key`]. A
 /// rollback or a repair has none.
 pub fn function(status: &RunStatus, records: &[Record]) -> Result<Option<FunctionRun>, Corrupt> {
-    let (Spec { bundles, purpose }, _) = decode_run(&status.run, records)?;
+    let (Spec { allowed, bundles, purpose }, _) = decode_run(&status.run, records)?;
     let (Purpose::Function(spec), None) = (purpose, &status.repairs) else { return Ok(None) };
     let ranges = bundles.ranges().iter().filter(|_| spec.block_column != NO_BLOCK_COLUMN);
     let asked = spec.mandate.as_ref().and_then(|it| it.ask());
@@ -216,8 +218,8 @@ pub fn function(status: &RunStatus, records: &[Record]) -> Result<Option<Functio
         from: spec.sources.into_iter().map(|source| source.name).collect(),
         blocks: ranges.map(|r| BlockBounds { start: Some(r.start), end: Some(r.end) }).collect(),
         skip_gaps: false,
-        allow_shrink: false,
-        allow_other_chain: false,
+        allow_shrink: allowed.shrink,
+        allow_other_chain: allowed.other_chain,
         rewrite: false,
         per_bundle: spec.per_bundle,
         evolve_schema: false,

@@ -167,6 +167,15 @@ pub(crate) struct ErrorGroupRecord {
 pub(crate) struct Spec {
     pub bundles: BundleSet,
     pub purpose: Purpose,
+    #[serde(default)]
+    pub allowed: Allowed,
+}
+
+/// The guards that its request lifted, which a run that mends it has to lift too.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub(crate) struct Allowed {
+    pub shrink: bool,
+    pub other_chain: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]

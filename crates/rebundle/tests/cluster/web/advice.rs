@@ -92,8 +92,7 @@ fn a_browser_gives_a_python_run_its_sources_and_keeps_to_its_blocks() {
 }
 
 #[test]
-#[should_panic(expected = "it would lose nine tenths")]
-fn known_issue_a_browser_mends_a_run_with_the_options_that_it_had() {
+fn a_browser_mends_a_run_with_the_options_that_it_had() {
     let cluster = with_numbers("", 2);
     cluster.ok("import base.rows numbers");
     cluster.ok("run double.sql --into base.t");
