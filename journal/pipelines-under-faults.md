@@ -24,10 +24,12 @@ check once refreshes had failed for a while, so bundles are tried one by one, fi
 
 | Promise | Check |
 |---|---|
-| P1, P6: one query's rows on pinned, whole tables, also with `SOURCE`. No run reads a half-rewritten table. A table without blocks is never a mix | `one_querys_rows`, on every `query`, `export` and Iceberg scan |
+| P1, P6: one query's rows on pinned, whole tables, also with `SOURCE`, and after a cancel, new imports and a resume. No run reads a half-rewritten table. A table without blocks is never a mix | `one_querys_rows`, on every `query`, `export` and Iceberg scan |
 | P3, P4, P5, and fresh reads: a run that is done shows at once and stays, and a refused one changes nothing | The same. Only commands that exited 0 count |
 | P7: each bundle has its recipe's rows, whenever refreshes ran. Claims, updates, undos, added columns and retractions decide them | The same, after a refresh |
 | P7: one version of each import, over all tables | `one_version_of_each_import`, where no other writer was at work |
+| P8: a table's checks bind later runs | `exit_code` of a run that repeats keys or breaks a condition in every bundle, and the next reads |
+| `--diff` counts what the run would change, and changes nothing | `diffs::check`, against the reads just before it |
 | Only an undo takes a bundle back to earlier input | `no_earlier_input`, on the one table that reads only `logs` |
 | `stale` lists every bundle that lacks its fresh rows | `stale_listed_all` |
 | A refresh leaves nothing stale. A repair, a refused run or a clock makes nothing so | `nothing_is_due_twice` |
@@ -48,3 +50,7 @@ requests are left alone.
 | 4 | After a rollback, a bundle had the rows of a retracted fork, though a refresh had removed it before the undone run | The product, since fixed. The check is unchanged |
 | 4 | An analyst's reads and imports were refused, with a hint about expired keys | Her clock and the catalog's were each within 10 minutes of the store's, which is all that the manual asked, but over 15 apart. The scenario's offsets were cut from 600 s to 440 s |
 | 4 | A refresh seemed to leave two versions of an import | The scenario did not record the refresh that it starts before the backup. It now does |
+| 4 | `--diff` of a function that changes no row never ended | The product, since fixed |
+
+Seeds 1 (twice), 2, 7 and 14 on the stand-in, and 6, 9 and 12 on MinIO, found nothing in 9,894 calls under 602 faults, clock jumps included.
+Of those, only 1, 12 and 14 had checks and diffs. CI's record is forged in 25 ways.
