@@ -1,0 +1,15 @@
+# A timer interrupts the sandbox's look at a file
+
+Open. The test is `known_issue_no_timer_interrupts_the_opening_of_a_file`. A native call fails with `EINTR`; Python's own `open` retries.
+
+The kernel holds an `open` or an `mmap` until [the gate](../python-templates.md#chance) has judged it. Until the gate has taken the call,
+a signal whose handler lacks `SA_RESTART` ends it. Python's handlers lack that flag. `WAIT_KILLABLE_RECV` covers only the time after.
+
+| Fix | Why not |
+|---|---|
+| Give every handler `SA_RESTART` | Tried in plain Python 3.11. An alarm still ends `sleep`, `select` and a timed wait, but `Queue.get()` and the read of a pipe now hang. Alarms are set to end just such waits |
+| Take signals on another thread | Then they would end no wait at all |
+| Hold these calls only in templates | A fork inherits the filter, and no later one can relax it |
+| Hold them nowhere | Then mapped files escape the scratch limit, and forks cannot read `/proc/self/maps` |
+| Preload an `open` that retries | glibc's `fopen` and `dlopen` would not call it |
+| Preload a handler that restarts only the held calls, by changing the saved registers | Not built. It needs a native library in the sandbox, with code for each processor |
