@@ -20,9 +20,6 @@ pub struct Role {
     pub rows: Option<Share>,
     /// The block column is not among them.
     pub columns: BTreeMap<String, Share>,
-    /// Its rows may have met another import's in a join, a window or a choice, and not only in a union.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_joined: bool,
 }
 
 /// An import's part in the rows, or in one column.
@@ -42,6 +39,9 @@ pub struct Share {
     /// On some path, a row that it lacks leaves a null here, or no row.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_strict: bool,
+    /// On its way here it may have met another import in a join, a window or a choice, and not only in a union.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_joined: bool,
 }
 
 impl Share {
@@ -53,6 +53,7 @@ impl Share {
             is_thinned: self.is_thinned || other.is_thinned,
             aggregation: self.aggregation.max(other.aggregation),
             is_strict: self.is_strict || other.is_strict,
+            is_joined: self.is_joined || other.is_joined,
         }
     }
 
@@ -70,7 +71,6 @@ impl Role {
     pub fn absorb(&mut self, other: &Self) {
         self.paths = self.paths.saturating_add(other.paths);
         self.steps = self.steps.max(other.steps);
-        self.is_joined |= other.is_joined;
         other.rows.into_iter().for_each(|it| self.rows.get_or_insert_default().add(it));
         other
             .columns
@@ -142,7 +142,8 @@ impl Roles {
     /// Whether this `import` is known to give rows of its own, and to change no other's.
     pub fn only_adds(&self, import: TableId) -> bool {
         let own = || self.0.iter().filter_map(|(_, cast)| cast.get(&import));
-        own().any(Role::shapes_rows) && own().all(|it| !it.is_joined)
+        own().any(Role::shapes_rows)
+            && own().flat_map(|it| it.share_in(&Part::Any)).all(|it| !it.is_joined)
     }
 
     /// For `bundles` that are each made from all of these.
@@ -170,33 +171,39 @@ impl Roles {
 
 fn through(flow: &Flow, block_column: &str, sources: &[Read<&Cast>]) -> Cast {
     let mut all = Cast::new();
+    let mut meets = Vec::new();
     for (at, source) in sources.iter().enumerate() {
         let paths = match source {
-            Read::Import(id) => vec![(*id, 1, 0, false)],
-            Read::Target(cast) => cast
-                .iter()
-                .map(|(id, role)| (*id, role.paths, role.steps, role.is_joined))
-                .collect(),
+            Read::Import(id) => vec![(*id, 1, 0)],
+            Read::Target(cast) => cast.iter().map(|(id, it)| (*id, it.paths, it.steps)).collect(),
         };
         let mut meetings = flow.meetings.iter().filter(|it| it.0 != it.1 || paths.len() > 1);
-        let meets = meetings.any(|it| it.0 == at || it.1 == at)
-            && !(paths.len() == 1 && is_addend(flow, at));
-        for (id, paths, steps, is_joined) in paths {
+        meets.push(
+            meetings.any(|it| it.0 == at || it.1 == at)
+                && !(paths.len() == 1 && is_addend(flow, at)),
+        );
+        for (id, paths, steps) in paths {
             let role = all.entry(id).or_default();
             role.paths = role.paths.saturating_add(paths);
             role.steps = role.steps.max(steps + 1);
-            role.is_joined |= is_joined || meets;
         }
     }
+    let columns = || flow.columns.iter().filter(|it| it.0 != block_column);
+    let chooses = columns().any(|it| aggregation(it.1, sources) == Aggregation::Choice);
+    let met = |origin: &Origin, it: Share| Share {
+        is_joined: it.is_joined || meets[origin.source] || chooses,
+        ..it
+    };
     for id in shares(sources, &flow.repeats, |_, it| it).into_keys() {
         all.entry(id).or_default().rows = Some(Share::default());
     }
-    let only_paths = |it: Share| Share { paths: it.paths, ..Share::default() };
-    for (id, share) in shares(sources, &flow.rows, |_, it| only_paths(it)) {
+    let only_paths =
+        |it: Share| Share { paths: it.paths, is_joined: it.is_joined, ..Share::default() };
+    for (id, share) in shares(sources, &flow.rows, |origin, it| only_paths(met(origin, it))) {
         all.entry(id).or_default().rows = Some(share);
     }
     let blocks = Part::Column(block_column.into());
-    for (name, column) in flow.columns.iter().filter(|it| it.0 != block_column) {
+    for (name, column) in columns() {
         let ColumnFlow { from, keyed_by, keeps_all, .. } = column;
         let had = |source: usize| match sources[source] {
             Read::Import(_) => Vec::new(),
@@ -211,6 +218,7 @@ fn through(flow: &Flow, block_column: &str, sources: &[Read<&Cast>]) -> Cast {
         }));
         let origins = from.iter().chain(keyed_by.iter().filter(|it| it.part != blocks));
         let mut found = shares(sources, origins.clone(), |origin, was| {
+            let was = met(origin, was);
             if !from.contains(origin) {
                 return only_paths(was);
             }
@@ -242,7 +250,6 @@ fn through(flow: &Flow, block_column: &str, sources: &[Read<&Cast>]) -> Cast {
         for (id, share) in found {
             let (role, is_strict) =
                 (all.entry(id).or_default(), strict.get(&id).is_some_and(|it| it.is_strict));
-            role.is_joined |= aggregation == Aggregation::Choice;
             role.columns.insert(name.clone(), Share { aggregation, is_strict, ..share });
         }
     }

@@ -153,7 +153,9 @@ impl<'a> Place<'a> {
         old.had.is_some()
             && Weight::of(new.has) >= Weight::of(old.has).clamp(Weight::Repeats, Weight::Keys)
             && (old.has.is_none() || new.enters() || new.gain() > old.gain())
-            && (self.column.is_none() || old.may_give_way() || new.is.is_joined && new.enters())
+            && (self.column.is_none()
+                || old.may_give_way()
+                || new.has.is_some_and(|it| it.is_joined) && new.enters())
     }
 
     /// An update puts one column in the place of another. Or it mixes into a column what may be a later
