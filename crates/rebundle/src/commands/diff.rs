@@ -37,7 +37,7 @@ pub fn describe(status: &RunStatus, diff: &Diff) -> String {
 pub fn conclude(status: &RunStatus) -> Result<(), Exit> {
     let RunStatus { run, table, state, .. } = status;
     if *state == RunState::Done {
-        note(format_args!("`{table}` is as it was. Without `--diff`, the run writes these rows"));
+        note(format_args!("`{table}` is as it was"));
         return Ok(());
     }
     let ending = if *state == RunState::Cancelled { "was cancelled" } else { "failed" };

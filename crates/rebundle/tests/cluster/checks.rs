@@ -196,6 +196,23 @@ fn a_key_is_compared_across_the_pieces_of_a_split_bundle() {
     assert_eq!(cluster.numbers("t"), Vec::from_iter((0..1000).map(|n| (0, n))));
 }
 
+/// A slot of this size holds the hashes of under a million rows.
+#[test]
+fn a_key_is_checked_in_more_rows_than_memory_holds() {
+    let cluster = Cluster::start("--workers 1 --slots 1 --slot-memory 256MiB");
+    import(
+        &cluster,
+        "source",
+        "select 0 as block_number, value as n from range(1000001)",
+        "--blocks 0:1000",
+    );
+    for (modulus, code) in [(1_000_000, 1), (1_000_001, 0)] {
+        cluster.write("f.sql", format!("select block_number, n % {modulus} as n from source"));
+        let ended = cluster.run("run f.sql --into t --unique block_number,n").exits(code);
+        assert_eq!(ended.stderr.contains("block_number = 0, n = 0"), code == 1);
+    }
+}
+
 #[test]
 fn a_takeover_lets_no_repeated_key_through() {
     let cluster = with_numbers("--schedulers 2", 200);
