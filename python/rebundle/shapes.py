@@ -118,6 +118,7 @@ class TableRefresh(TypedDict):
     state: Literal["waiting", "running", "fresh", "blocked"]
     bundles: int
     unchanged: int
+    spared: int
     runs: list[str]
     later: list[dict[str, int]]
     blocked_by: dict[str, str] | None

@@ -54,9 +54,8 @@ pub async fn check(
     if let Some(from) = flags.from_block {
         let previous = Import::to_retract(previous.as_mut(), name)?;
         let source = (table.as_ref().expect("it has a version"), previous);
-        retraction = Some(
-            retraction::apply(shared, caller, source, &mut import, (from, flags.replace)).await?,
-        );
+        retraction =
+            Some(retraction::apply(shared, caller, source, &mut import, (from, flags)).await?);
         (flags.append, flags.replace) = (true, false);
     } else if let Some(previous) = previous.as_ref().filter(|_| flags.append) {
         retraction::refuse_to_bring_back(previous, &import)?;

@@ -207,8 +207,8 @@ impl Fork {
     pub fn way_on(&self) -> String {
         let or = ". If they are of two chains, pass `--allow-other-chain`";
         format!(
-            "extract those blocks again for the import that is behind, import it with `--replace`, \
-             and make any table between again{}",
+            "extract those blocks again for the import that is behind, import it with `--from-block`, \
+             and `refresh` any table between{}",
             if self.is_presumed { or } else { "" }
         )
     }

@@ -135,6 +135,18 @@ pub fn choose(
     }
 }
 
+/// For a refusal of [`choose`]. A refresh has neither `--blocks` nor `--skip-gaps`.
+pub fn advise_refresh(refusal: Problem, shortfalls: &[Shortfall], forks: &[Fork]) -> Problem {
+    match (forks, shortfalls) {
+        ([fork, ..], _) => refusal.hint(fork.way_on()),
+        (_, [_, ..]) => refusal.hint(Shortfall::WAY_ON),
+        ([], []) => refusal.hint(
+            "import those blocks, or run the source's function over them. If they are gone for good, \
+             retract them: import an empty folder with `--from-block`",
+        ),
+    }
+}
+
 /// The blocks that a request asks for, with its open bounds at the sources' ends, and without any.
 fn reach(request: &FunctionRun, extent: BlockRange) -> Result<(BlockSet, BlockSet), Problem> {
     let all = [BlockBounds { start: None, end: None }];

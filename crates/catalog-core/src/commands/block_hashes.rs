@@ -7,17 +7,19 @@ use std::collections::BTreeSet;
 
 use itertools::Itertools;
 use rebundle_model::api::tables::Import;
-use rebundle_model::chains::{BundleChains, ChainsByBundle};
+use rebundle_model::chains::{BundleChains, ChainName, ChainsByBundle};
 use rebundle_model::inspection::ReadChains;
 use rebundle_model::table::SourceFile;
 use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BlockSet, BundleId, BundleSet, TableId};
 
+use crate::lineage::recipes::onwards;
 use crate::state::censuses::{CensusId, Stamps};
 use crate::state::chains::{ChainIndex, ChainSpan};
 use crate::state::keys;
+use crate::state::records::Table;
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
-use crate::{Command, Result};
+use crate::{Command, Records, Result};
 
 /// About 22 MB, if each block has a hash.
 const BUNDLES_PER_PAGE: usize = 4096;
@@ -114,4 +116,23 @@ pub(crate) fn record(txn: &mut Txn, NewHashes { import, bundles }: &NewHashes) -
         txn.put(key, &index);
     }
     Ok(())
+}
+
+/// The named chains that have rows in a source's bundles from that block on.
+pub fn chains_from(
+    records: &dyn Records,
+    source: &Table,
+    from: u64,
+) -> Result<BTreeSet<ChainName>> {
+    let stamps = Stamps::load(records, source.id, source.version)?.within(&onwards(from));
+    let indexes =
+        records.find_many(stamps.iter().map(|(_, it)| keys::chain_index(source.id, it.census)))?;
+    let each = stamps.iter().zip(indexes).flat_map(|((blocks, _), index)| {
+        index
+            .unwrap_or_default()
+            .chains
+            .into_iter()
+            .filter(move |(_, it)| it.blocks.overlaps(blocks))
+    });
+    Ok(each.map(|(chain, _)| chain).filter(ChainName::names_one).collect())
 }

@@ -100,6 +100,11 @@ pub fn import(
             if (&old.kind, &old.block_column, old.totals) == (&kind, &block_column, totals)
                 && Tree::of_version(txn, old.id, old.version)?.root == import.files.root
                 && coverage::of_import(txn, old.id, old.version)? == import.coverage
+                && !(is_current
+                    && import
+                        .retraction
+                        .as_ref()
+                        .is_some_and(|it| it.blocks.start < it.blocks.end))
                 && is_stamped_alike(
                     &Stamps::load(txn, old.id, old.version)?,
                     stamps,
@@ -123,6 +128,13 @@ pub fn import(
     }
     let table = match old {
         Some(old) => {
+            // Its targets keep those bundles, until a later retraction takes them.
+            let lost =
+                txn.require(&keys::imported_bundles(old.id, old.version))?.difference(&covered);
+            if let Some(last) = lost.ranges().last().filter(|_| import.retraction.is_none()) {
+                let end = txn.find(&keys::former_end(old.id))?.unwrap_or(0).max(last.end);
+                txn.put(keys::former_end(old.id), &end);
+            }
             let mut table = Table { kind, has_kinds: true, block_column, totals, ..old };
             txn.advance(&mut table, StepKind::Import);
             table

@@ -237,9 +237,14 @@ pub fn retractions(import: TableId) -> Key<Retractions> {
     key(format!("retractions/{import}"))
 }
 
+/// The furthest end of a bundle that an import has lost without a retraction.
+pub fn former_end(import: TableId) -> Key<u64> {
+    key(format!("in/{import}/former-end"))
+}
+
 /// The last version of an import that did more than append or retract.
 pub fn last_replacement(import: TableId) -> Key<u64> {
-    key(format!("last-replacement/{import}"))
+    key(format!("in/{import}/last-replacement"))
 }
 
 pub fn ingredients(run: &RunId) -> Key<Ingredients> {

@@ -8,8 +8,8 @@ use std::iter::zip;
 
 use itertools::Itertools;
 use rebundle_model::census::Census;
-use rebundle_model::table::{FileMark, TableVersion};
-use rebundle_model::{BlockRange, BundleId, BundleSet, TableId};
+use rebundle_model::table::{FileMark, Listing, SourceFile, TableVersion};
+use rebundle_model::{BlockRange, BlockSet, BundleId, BundleSet, Problem, TableId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -21,10 +21,46 @@ use crate::{Records, Result};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Retraction {
-    /// Up to the end of the last bundle that the source had. It may be empty.
+    /// Up to the end of the last bundle that the source had, or had lost in another way. It may be empty.
     pub blocks: BlockRange,
     /// Those that it took rows from, or added only some of.
     pub files: Vec<FileMark>,
+}
+
+impl Retraction {
+    pub fn stands_from(records: &dyn Records, source: TableId, block: u64) -> Result<bool> {
+        Ok(Retractions::load(records, source)?.standing().any(|it| it.blocks.start == block))
+    }
+
+    /// Ends the `previous` listing of a source at a block. The `new` one gives up its files before that, which
+    /// are copies of the earlier rows of those that `go`. Also gives the bundles in which those took their place.
+    pub fn apply(
+        (records, source): (&dyn Records, TableId),
+        [previous, new]: [&mut Listing; 2],
+        from: u64,
+        goes: impl Fn(&SourceFile) -> bool,
+    ) -> Result<(Self, BundleSet)> {
+        let copies = Vec::from_iter(new.files.extract_if(.., |it| it.blocks.start < from));
+        if let Some(SourceFile { key, .. }) = copies.iter().find(|it| it.blocks.end > from) {
+            let message = format!("{key} has rows both before block {from} and from it on");
+            return Err(Problem::invalid(message)
+                .hint("cut it there, as `rebundle import --from-block` does"));
+        }
+        let ends = [
+            previous.covered.ranges().last().map(|it| it.end),
+            records.find(&keys::former_end(source))?,
+        ];
+        let blocks =
+            BlockRange { start: from, end: ends.into_iter().flatten().fold(from, u64::max) };
+        let gone = previous.retract(from, goes, copies.clone());
+        let changed = gone.iter().chain(&copies).map(|it| it.blocks).collect::<BlockSet>();
+        let files =
+            gone.iter().filter_map(SourceFile::mark).chain(new.passed_over.drain(..)).collect();
+        Ok((
+            Self { blocks, files },
+            changed.intersection(&BlockRange { start: 0, end: from }.into()).bundles(),
+        ))
+    }
 }
 
 /// Oldest first.

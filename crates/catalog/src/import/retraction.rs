@@ -3,14 +3,18 @@
 //! No reader could tell the retracted rows of a file from its others. So the import brings, beside the
 //! new files, a copy of the earlier rows of each file that reaches past the block.
 
+use std::collections::BTreeSet;
+
 use rebundle_catalog_core::records::Table;
-use rebundle_catalog_core::{Result, Retraction, censuses};
-use rebundle_model::api::tables::Import;
+use rebundle_catalog_core::{Records, Result, Retraction, block_hashes, censuses};
+use rebundle_model::api::tables::{Import, ImportFlags};
+use rebundle_model::chains::ChainName;
 use rebundle_model::inspection::CountImport;
 use rebundle_model::inspection_link::Asker;
 use rebundle_model::table::{Listing, SourceFile};
-use rebundle_model::{BlockRange, BlockSet, BundleSet, Problem, list_ranges};
+use rebundle_model::{BlockRange, BundleSet, Problem, list_ranges};
 use rebundle_node::Caller;
+use rebundle_sources::chains::are_shown_by;
 use rebundle_sources::names::reaches;
 
 use crate::{Shared, stored};
@@ -24,30 +28,53 @@ pub async fn apply(
     caller: &Caller,
     (table, previous): (&Table, &mut Import),
     import: &mut Import,
-    (from, may_lose): (u64, bool),
+    (from, flags): (u64, ImportFlags),
 ) -> Result<Retraction> {
     let (had, later) = (previous.listing.coverage(), BlockRange { start: from, end: u64::MAX });
     let lost = had.known.intersection(&later.into()).difference(&import.listing.coverage().blocks);
-    if !may_lose && lost.ranges().iter().map(|it| it.end - it.start).sum::<u64>() > MAX_BLOCKS_LOST
+    if !flags.replace
+        && lost.ranges().iter().map(|it| it.end - it.start).sum::<u64>() > MAX_BLOCKS_LOST
     {
         let (name, lost) = (&table.name, list_ranges(lost.ranges()));
         let message = format!("`{name}` would lose blocks {lost}, which is over {MAX_BLOCKS_LOST}");
         return Err(Problem::conflict(message)
             .hint("check `--from-block`, or pass `--replace` too if that is meant"));
     }
-    let is_earlier = |it: &mut SourceFile| it.blocks.start < from;
-    let copies = Vec::from_iter(import.listing.files.extract_if(.., is_earlier));
-    if let Some(SourceFile { key, .. }) = copies.iter().find(|it| it.blocks.end > from) {
-        return Err(Problem::invalid(format!(
-            "{key} has rows both before block {from} and from it on"
+    let (id, name) = (table.id, &table.name);
+    if let Some(BlockRange { start, .. }) = lost.hull().filter(|_| !flags.replace)
+        && has_all_files(previous, import, from)
+        && stored::read(&shared.state, move |it| Retraction::stands_from(it, id, from)).await?
+    {
+        let lost = list_ranges(lost.ranges());
+        return Err(Problem::conflict(format!(
+            "`{name}` has taken these files from block {from} already, and would now lose blocks {lost}"
         ))
-        .hint("cut it there, as `rebundle import --from-block` does"));
+        .hint(format!("go on with `--append`. If those blocks are orphaned too, pass `--from-block {start}`")));
     }
-    let gone = previous.listing.retract(from, |it| reaches(it, from), copies.clone());
+    if !flags.allow_other_chain
+        && let source = table.clone()
+        && let had =
+            stored::read(&shared.state, move |it| block_hashes::chains_from(it, &source, from))
+                .await?
+        && had.len() > 1
+        && let Some(ChainName(chain)) =
+            had.difference(&chains_from(shared, caller, import, from).await?).next()
+    {
+        return Err(Problem::conflict(format!(
+            "`{name}` holds several chains, and chain `{chain}` would lose its rows from block {from} on"
+        ))
+        .hint("add that chain's files, or pass `--allow-other-chain` if its rows are meant to go"));
+    }
+    let mut listings = [&mut previous.listing, &mut import.listing].map(std::mem::take);
+    let apply = move |records: &dyn Records| {
+        Ok((
+            Retraction::apply((records, id), listings.each_mut(), from, |it| reaches(it, from))?,
+            listings,
+        ))
+    };
+    let ((retraction, changed), listings) = stored::read(&shared.state, apply).await?;
+    [previous.listing, import.listing] = listings;
 
-    let earlier = BlockSet::from(BlockRange { start: 0, end: from });
-    let changed = gone.iter().chain(&copies).map(|it| it.blocks).collect::<BlockSet>();
-    let changed: BundleSet = changed.intersection(&earlier).bundles();
     let files = previous.listing.files.iter().filter(|it| changed.overlaps(it.blocks));
     let listing = Listing::whole(changed.clone(), files.cloned().collect());
     let (columns, block_column) = (previous.columns.clone(), previous.block_column.clone());
@@ -59,11 +86,37 @@ pub async fn apply(
         censuses::refuse_other_rows(it, &source, &changed, &rows, from)
     })
     .await?;
+    Ok(retraction)
+}
 
-    let end = had.blocks.widened().hull().map_or(0, |it| it.end).max(from);
-    let files =
-        gone.iter().filter_map(SourceFile::mark).chain(import.listing.passed_over.drain(..));
-    Ok(Retraction { blocks: BlockRange { start: from, end }, files: files.collect() })
+/// Whether the `import` has files from that block on, and the `previous` version has them all.
+fn has_all_files(previous: &Import, import: &Import, from: u64) -> bool {
+    let [old, new] = [previous, import].map(|it| {
+        Vec::from_iter(
+            it.listing.files.iter().filter(|it| it.blocks.start >= from).map(SourceFile::mark),
+        )
+    });
+    !new.is_empty() && new.iter().all(|it| it.is_some() && old.contains(it))
+}
+
+/// Those that the files which reach past that block name.
+async fn chains_from(
+    shared: &Shared,
+    caller: &Caller,
+    import: &Import,
+    from: u64,
+) -> Result<BTreeSet<ChainName>> {
+    let bundles = BundleSet::covering(
+        import.listing.files.iter().map(|it| it.blocks).filter(|it| it.end > from),
+    );
+    if bundles.is_empty() || !are_shown_by(&import.columns) {
+        return Ok(BTreeSet::new());
+    }
+    let mut question = block_hashes::question(import, bundles);
+    question.files.retain(|it| it.blocks.end > from);
+    let keys = super::keys_of(caller, shared.node.settings())?;
+    let found = shared.inspector.ask_with(keys, Asker::User(caller.name()), question).await?;
+    Ok(found.into_values().flat_map(|it| it.0.into_keys()).filter(ChainName::names_one).collect())
 }
 
 /// The command passes such files over before it asks.

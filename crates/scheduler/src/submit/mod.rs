@@ -362,7 +362,9 @@ impl Submitter {
         let forks = std::mem::take(&mut chains.forks);
         let choose = |shortfalls: &[_]| match is_whole_table {
             true => Ok(Chosen::whole_table()),
-            false => bundles::choose(request, &sources, &held, shortfalls, &forks),
+            false => bundles::choose(request, &sources, &held, shortfalls, &forks).map_err(|it| {
+                if pass.is_some() { bundles::advise_refresh(it, shortfalls, &forks) } else { it }
+            }),
         };
         // Shortfalls may leave fewer, but they depend on the function's plan.
         let chosen = choose(&[])?;

@@ -48,7 +48,10 @@ pub async fn find(
             return Err(problem.hint("give a local path, or `s3://bucket/prefix`").into());
         }
     };
-    if found.is_empty() && options.draft.flags.from_block.is_none() {
+    let only_retracts = options.draft.flags.from_block.is_some()
+        && options.only.is_none()
+        && !location.contains('*');
+    if found.is_empty() && !only_retracts {
         let hint = match &options.only {
             _ if location.contains('*') => PATTERN_HINT.into(),
             Some(pattern) => format!("no file's name or relative path matches `{pattern}`"),

@@ -34,7 +34,7 @@ impl Check<'_> {
                 }
                 let (old, new, blocks) = (&old.name, &new.name, list_ranges(blocks.ranges()));
                 let way_on = match new.table == new.import {
-                    true => format!("import those blocks of {new} again, with `--replace`"),
+                    true => format!("import those blocks of {new} again, with `--from-block`"),
                     false => format!("make `{}` again for those blocks first", new.table),
                 };
                 return Err(Problem::conflict(format!(

@@ -71,7 +71,7 @@ fn two_forks_are_a_gap_through_any_tables_until_both_inputs_are_on_one() {
         let refused = cluster.run(&format!("run join.sql --into {into}"));
         refused.exits(2).says("different forks").says("blocks 2980:3000").says("--skip-gaps");
     }
-    cluster.run("run join.sql --into joined --blocks 2000:3000").exits(2).says("`--replace`");
+    cluster.run("run join.sql --into joined --blocks 2000:3000").exits(2).says("`--from-block`");
     cluster.ok("run join.sql --into joined --skip-gaps");
     assert_eq!(cluster.numbers("joined"), rows(0..3000, MAIN));
 

@@ -135,7 +135,11 @@ fn nor_does_one_of_an_earlier_export_or_of_one_that_is_gone() {
     write(&cluster, "new", 0..500, &NEW);
     cluster.ok("import new new");
     runs(&cluster, "select * from new", "corrected");
-    cluster.run("run copy.sql --into corrected").exits(2).says("orphaned rows").says("--replace");
+    cluster
+        .run("run copy.sql --into corrected")
+        .exits(2)
+        .says("orphaned rows")
+        .says("--from-block");
     cluster.ok("drop logs");
     refuses_orphans(&cluster, "t", "blocks 490:500");
 }

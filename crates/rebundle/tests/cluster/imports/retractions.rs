@@ -125,19 +125,37 @@ fn a_resumed_run_does_not_bring_back_a_bundle_that_a_refresh_has_removed() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_refresh_follows_the_restore_of_an_append() {
+fn blocks_that_a_restore_has_taken_stay_in_targets_until_they_are_retracted() {
     let cluster = with_a_fix();
-    write(&cluster, "logs/logs__3200_to_4099.parquet", &rows(3200..4100, 1, 0), true);
-    for command in ["import logs logs --append", DAILY, "restore logs"] {
-        cluster.ok(command);
+    for (end, folder) in [(3200, "monday"), (3000, "tuesday")] {
+        cluster.ok(&format!("import logs none --from-block {end}"));
+        write(
+            &cluster,
+            &format!("{folder}/logs__{end}_to_4099.parquet"),
+            &rows(end..4100, 1, 0),
+            true,
+        );
+        for command in [&format!("import logs {folder} --append"), DAILY, "restore logs"] {
+            cluster.ok(command);
+        }
+        let said = cluster.run(DAILY).exits(1).says("has a gap").says("--from-block").stderr;
+        assert!(!said.contains("--skip-gaps"), "{said}");
+        assert_eq!(blocks(&cluster, "b"), "0:4100");
+        cluster.ok(&format!("import logs none --from-block {end}"));
+        cluster.ok(DAILY);
+        assert_eq!(cluster.numbers("b"), rows(0..end, 1, 0));
     }
-    let code = cluster.run(DAILY).code;
-    for way_on in ["import logs logs --append", "import logs none --from-block 3200", DAILY] {
-        cluster.ok(way_on);
-    }
-    assert_eq!(blocks(&cluster, "b"), "0:3200");
-    assert_eq!(code, 0, "known issue");
+}
+
+#[test]
+#[should_panic(expected = "--allow-shrink")]
+fn known_issue_an_edit_may_follow_a_reorg_that_took_most_of_a_bundles_rows() {
+    let cluster = with_a_fix();
+    cluster.write("t.sql", "select block_number, n from logs where block_number >= 3095");
+    cluster.ok("run t.sql --into t");
+    cluster.ok("import logs none --from-block 3100");
+    cluster.write("t.sql", "select block_number, -n as n from logs where block_number >= 3095");
+    cluster.ok("run t.sql --into t");
 }
 
 #[test]
@@ -289,4 +307,36 @@ fn an_undo_does_not_bring_back_what_a_refresh_had_removed_before_the_undone_run(
     assert_eq!(cluster.numbers("b"), rows(0..2900, 1, 3));
     cluster.ok(DAILY);
     assert_eq!(cluster.numbers("b"), [rows(0..2900, 1, 3), rows(2900..3100, 1, 4)].concat());
+}
+
+#[test]
+fn neither_a_repeated_reorg_nor_a_mistyped_pattern_retracts_sound_blocks() {
+    let cluster = with_a_fix();
+    fork(&cluster, 3100);
+    cluster.ok("import logs fork --from-block 3100");
+    write(&cluster, "monday/later.parquet", &rows(3200..3300, 1, 1), true);
+    cluster.ok("import logs monday --append");
+    cluster.run("import logs fork --from-block 3100").exits(2).says("--from-block 3200");
+    cluster.run("import logs monday --from-block 3200 --only 'latr*'").exits(2).says("latr*");
+    assert_eq!(blocks(&cluster, "logs"), "0:3300");
+    cluster.ok("import logs fork --from-block 3200");
+    assert_eq!(blocks(&cluster, "logs"), "0:3200");
+}
+
+#[test]
+fn one_chains_reorg_takes_no_rows_of_another_in_its_source() {
+    let cluster = Cluster::start("");
+    let export = |file: &str, blocks: &str, chains: &str| {
+        let rows = format!(
+            "select b as block_number, chain_id from range({blocks}) r(b), (values {chains}) c(chain_id)"
+        );
+        cluster.ok(&format!("query '{rows}' --out {file}.parquet"));
+    };
+    export("all", "0, 300", "(1), (8453)");
+    export("one", "250, 300", "(1)");
+    export("both", "250, 301", "(1), (8453)");
+    cluster.ok("import logs all.parquet");
+    cluster.run("import logs one.parquet --from-block 250").exits(2).says("chain `8453`");
+    cluster.ok("import logs both.parquet --from-block 250");
+    cluster.ok("import logs one.parquet --from-block 250 --allow-other-chain");
 }
