@@ -44,7 +44,13 @@ pub fn stand_ins(
     let distance = |(new, old): &(&Input, &Input)| {
         (stays(old), new.distance(old), part(cast, new) != part(had, old))
     };
-    let pairs = iproduct!(now.iter().filter(is_new), before).filter(|it| has_counts(it.0, it.1));
+    // Two datasets may have equal counts, so a new one with the old one's columns is the likelier successor.
+    let is_likeliest = |new: &Input, old: &Input| {
+        let is_alike = |it: &Input| it.reading.is_like(old.reading);
+        is_alike(new) || !now.iter().filter(is_new).any(is_alike)
+    };
+    let pairs = iproduct!(now.iter().filter(is_new), before)
+        .filter(|(new, old)| is_likeliest(new, old) && has_counts(new, old));
     let mut found = StandIns::new();
     for (new, old) in pairs.sorted_by_cached_key(distance) {
         if !found.values().contains(&old.reading.import) {
