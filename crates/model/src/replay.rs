@@ -38,6 +38,8 @@ pub struct PlannedStep {
     pub sources: Vec<(TableId, Readable)>,
     /// What is left of the tables that it read whole, under their names then.
     pub whole: Vec<TablePin>,
+    /// As in a [`ReplayStep`].
+    pub until: Option<u64>,
 }
 
 /// The bundles in which `steps` would surely read the rows that their runs read.
@@ -94,6 +96,9 @@ pub struct ReplayStep {
     pub submitted_at: UnixMillis,
     #[schema(value_type = Object)]
     pub task_timeout: Duration,
+    /// The block inside its last bundle at which a refresh ended its sources.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub until: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

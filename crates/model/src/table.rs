@@ -120,6 +120,13 @@ impl SourceFile {
         }
     }
 
+    /// As a task is to read it that ends at that block.
+    pub fn until(&self, end: u64) -> Option<Self> {
+        let mut file = (self.blocks.start < end).then(|| self.clone())?;
+        file.origin.read_until = (self.blocks.end > end).then_some(end);
+        Some(file)
+    }
+
     /// Whether only the digest in its key can show that it is damaged.
     pub fn is_unchecked_upload(&self) -> bool {
         self.rows > 0 && self.origin.chunk_crcs.is_empty() && UploadKey::parse(&self.key).is_some()
@@ -253,11 +260,7 @@ impl Listing {
         let end_of = |it: &Arc<Self>| it.coverage().blocks.end();
         let end = all.iter().map(end_of).min().unwrap_or(0);
         for listing in all.iter_mut().filter(|it| end % BUNDLE_BLOCKS != 0 && end_of(it) > end) {
-            let mut files = listing.files.clone();
-            files.retain(|it| it.blocks.start < end);
-            files
-                .iter_mut()
-                .for_each(|it| it.origin.read_until = (it.blocks.end > end).then_some(end));
+            let files = listing.files.iter().filter_map(|it| it.until(end)).collect();
             let later = BlockRange { start: end, end: u64::MAX }.into();
             *listing = Arc::new(Self::new(&listing.coverage().without(&later), files));
         }

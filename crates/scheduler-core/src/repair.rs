@@ -137,7 +137,7 @@ impl FunctionSpec {
 }
 
 pub(crate) fn step(
-    PlannedStep { run, bundles, mut columns, sources, whole, .. }: PlannedStep,
+    PlannedStep { run, bundles, mut columns, sources, whole, until, .. }: PlannedStep,
     table: TableId,
     spec: &FunctionSpec,
     submitted_at: UnixMillis,
@@ -166,6 +166,7 @@ pub(crate) fn step(
         block_column: spec.block_column.clone(),
         submitted_at,
         task_timeout: spec.task_timeout,
+        until,
     })
 }
 

@@ -5,12 +5,13 @@ use itertools::Itertools;
 use rebundle_model::job::DataFile;
 use rebundle_model::replay::{PlannedStep, Readable, ReadableVersion};
 use rebundle_model::table::{TablePin, TableVersion};
-use rebundle_model::{BundleSet, TableId};
+use rebundle_model::{BUNDLE_BLOCKS, BundleSet, TableId};
 
 use crate::lineage::applied::{self, Applied};
 use crate::lineage::history::{Bases, History};
 use crate::lineage::{inputs, whole};
 use crate::state::marks::{Input, Marks};
+use crate::state::provenance::Holes;
 use crate::state::records::{Table, TableKind};
 use crate::state::store::Typed;
 use crate::state::{keys, versions};
@@ -31,8 +32,12 @@ pub(crate) fn steps(
         let columns = records.require(&keys::run(&writer.run))?.opened.columns;
         let whole = recipe.whole.iter().map(|then| whole::readable(records, then));
         let whole = whole.flatten_ok().try_collect()?;
+        let is_of_refresh = remake.is_some() || recipe.asked.is_some_and(|it| it.is_claim);
         let (run, step) = remake.map_or((writer.run.clone(), 0), |(run, step, _)| (run, step));
-        steps.push(PlannedStep { run, step, bundles, columns, sources, whole });
+        let last_hole = Holes::of_run(records, &run)?.missing.ranges().last().copied();
+        let until =
+            last_hole.filter(|it| is_of_refresh && it.end % BUNDLE_BLOCKS == 0).map(|it| it.start);
+        steps.push(PlannedStep { run, step, bundles, columns, sources, whole, until });
     }
     Ok(steps)
 }

@@ -93,7 +93,14 @@ impl<L: AsyncFn(&Arc<RunPlan>) -> Result<Loaded, Problem>> Replay<'_, L> {
         reading: Vec<StepInput<'_>>,
     ) -> Result<Vec<SpanResult>, Ending> {
         let (runner, outer) = (self.runner, self.lease);
-        let (sources, inputs): (_, Vec<_>) = reading.into_iter().map(|it| self.input(it)).unzip();
+        let (sources, mut inputs): (_, Vec<Vec<_>>) =
+            reading.into_iter().map(|it| self.input(it)).unzip();
+        if let Some(end) = step.until.filter(|it| *it > outer.task.bundle.first_block()) {
+            inputs = inputs
+                .iter()
+                .map(|its| its.iter().filter_map(|it| it.until(end)).collect())
+                .collect();
+        }
         let plan = Arc::new(self.plan_of(step, sources));
         let loaded = outer.stop.run_until_cancelled((self.load)(&plan)).await;
         let loaded = loaded.ok_or(Ending::Released)?.map_err(|it| ending(it.into(), false))?;

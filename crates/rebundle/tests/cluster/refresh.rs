@@ -296,8 +296,7 @@ fn totals_windows_and_lookups_are_made_again_whole_and_reach_the_tables_that_joi
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_bundle_whose_inputs_ended_apart_can_be_repaired() {
+fn a_bundle_whose_inputs_ended_apart_can_be_repaired() {
     let cluster = with_numbers("", 1);
     append(&cluster, "l", 0, 100);
     append(&cluster, "r", 0, 100);
@@ -307,6 +306,6 @@ fn known_issue_a_bundle_whose_inputs_ended_apart_can_be_repaired() {
     append(&cluster, "r", 100, 300);
     cluster.ok("refresh t");
     let repair = lose_last_file(&cluster, 0);
-    let output = cluster.run(&repair);
-    assert_eq!(output.code, 0, "known issue: {}", output.stderr);
+    cluster.ok(&repair);
+    assert_eq!(cluster.numbers("t").len(), 600);
 }

@@ -164,6 +164,7 @@ fn step(
         columns: columns.clone(),
         sources: own.sources.iter().filter_map(readable).collect(),
         whole: tables.clone(),
+        until: None,
     };
     repair::step(planned, pass.target.id, &own, at)
 }
