@@ -1,5 +1,6 @@
 //! The checks of a lookup's next version. It has no blocks, so only its rows can show a mistake.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::row::{RowConverter, SortField};
@@ -15,6 +16,8 @@ use crate::{File, Version, columns};
 
 /// The hashes that are held at once. More rows take more passes.
 const ROWS_PER_PASS: u64 = 4 << 20;
+/// Of a larger import, only the first rows of each file are compared with the others.
+const MAX_COMPARED_ROWS: u64 = 1 << 20;
 const MAX_SHOWN_CHARS: usize = 200;
 
 /// Refuses to turn a lookup into a source with blocks, or the other way round.
@@ -36,6 +39,11 @@ pub(crate) async fn check(
         columns::refuse_renamed(version.files, previous)?;
         columns::refuse_partition_keys(version.files, version.columns)?;
     }
+    let (kept, new): (Vec<_>, Vec<_>) = version.files.iter().partition(|it| it.schema.is_none());
+    if !flags.allow_duplicates && !new.is_empty() && version.files.len() > 1 {
+        let all = version.files.iter().collect_vec();
+        refuse_copies(version.columns, if flags.append { &new } else { &all }).await?;
+    }
     let Some(previous) = previous else { return Ok(()) };
     let rows = rows(version.files);
     let before: u64 = previous.listing.files.iter().map(|it| it.rows).sum();
@@ -46,8 +54,6 @@ pub(crate) async fn check(
             .into());
     }
     if flags.append && !flags.allow_duplicates {
-        let (kept, new): (Vec<_>, Vec<_>) =
-            version.files.iter().partition(|it| it.schema.is_none());
         refuse_repeats(version.columns, &kept, &new).await?;
     }
     Ok(())
@@ -62,6 +68,26 @@ pub(crate) fn repeats(what: &str) -> Problem {
 
 fn rows<'a>(files: impl IntoIterator<Item = &'a File>) -> u64 {
     files.into_iter().map(|it| it.input.file.rows).sum()
+}
+
+async fn refuse_copies(columns: &[SourceColumn], files: &[&File]) -> Result<(), Problem> {
+    let share = rows(files.iter().copied()).div_ceil(MAX_COMPARED_ROWS).max(1);
+    let mut holders = HashMap::new();
+    for (at, &file) in files.iter().enumerate() {
+        let (mut left, mut holder) = (file.input.file.rows.div_ceil(share), at);
+        let ends = |hash| {
+            (holder, left) = (*holders.entry(hash).or_insert(at), left - 1);
+            holder != at || left == 0
+        };
+        if let Some(row) = find_row(columns, &[file], ends).await?.filter(|_| holder != at) {
+            return Err(Problem::invalid(format!(
+                "{} and {} both have the row ({row:.MAX_SHOWN_CHARS$}), so a join would double rows",
+                files[holder].name, file.name
+            ))
+            .hint("leave the copy out, or pass `--allow-duplicates` if twice is meant"));
+        }
+    }
+    Ok(())
 }
 
 async fn refuse_repeats(
@@ -98,7 +124,7 @@ async fn find_row(
 ) -> Result<Option<String>, Problem> {
     let invalid = |error: arrow::error::ArrowError| {
         Problem::invalid(format!("the rows cannot be compared: {error}"))
-            .hint("pass `--allow-duplicates` to append them unchecked")
+            .hint("pass `--allow-duplicates` to take them unchecked")
     };
     let schema = columns::schema(columns)?;
     let fields = schema.fields().iter().map(|it| SortField::new(it.data_type().clone()));

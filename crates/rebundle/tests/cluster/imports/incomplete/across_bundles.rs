@@ -164,6 +164,19 @@ fn with_rates(text: &str) -> Cluster {
 }
 
 #[test]
+fn a_lookup_does_not_take_in_a_copy_of_its_file() {
+    let cluster = Cluster::start("");
+    cluster.write("tokens/a.csv", "k,rate\n0,1\n1,2\n");
+    cluster.write("tokens/b.csv", "k,rate\n2,3\n2,3\n");
+    cluster.ok("import tokens tokens --lookup");
+    cluster.write("tokens/newer.csv", "k,rate\n5,1\n1,2\n");
+    for name in ["tokens", "first"] {
+        cluster.run(&format!("import {name} tokens --lookup")).exits(2).says("the row (1, 2)");
+        cluster.ok(&format!("import {name} tokens --lookup --allow-duplicates"));
+    }
+}
+
+#[test]
 fn a_smaller_lookup_under_a_dropped_ones_name_takes_no_rows_unasked() {
     let cluster = with_rates("k,rate\n0,1.5\n");
     let count = || cluster.ok("query 'select count(*) from t'").stdout;

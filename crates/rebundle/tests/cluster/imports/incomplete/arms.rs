@@ -68,6 +68,13 @@ fn nor_does_it_by_a_label() {
 }
 
 #[test]
+#[should_panic(expected = "may have a gap")]
+fn known_issue_a_new_arm_may_change_a_top_ten() {
+    let top = "select n % 7 as k, count(*) as n from $ group by 1 order by 2 desc, 1 limit 10";
+    gains_an_arm(ROWS, &[top.into()], true);
+}
+
+#[test]
 fn a_new_arm_is_added_to_sums_of_totals() {
     gains_an_arm(COUNTS, &grouped("sum(n)"), true);
 }

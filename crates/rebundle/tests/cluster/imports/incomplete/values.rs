@@ -100,6 +100,17 @@ fn a_column_is_computed_with_a_new_import_whose_missing_rows_would_show() {
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_an_export_with_a_file_that_lacks_a_column_clears_no_values() {
+    let cluster = decoded();
+    write_logs(&cluster, "other/a", &logs(0..1500, 5), &[INDEX, N]);
+    write_logs(&cluster, "other/b", &logs(1500..3000, 5), &[INDEX]);
+    cluster.ok("import other other");
+    cluster.write("f.sql", format!("{COPY} other"));
+    assert!(cluster.run("run f.sql --into t").code != 0, "known issue");
+}
+
+#[test]
 fn values_that_are_there_in_other_rows_do_not_count() {
     let cluster = decoded();
     let turned: Column = ("log_index", |_, index| 5 - index);
