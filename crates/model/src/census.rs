@@ -158,6 +158,9 @@ pub struct Census {
     /// Blocks that it lacks, or may.
     #[serde(default, skip_serializing_if = "BlockSet::is_empty")]
     pub unsure: BlockSet,
+    /// Those of its files that lack one of its columns, unless the user has vouched for them.
+    #[serde(default, skip_serializing_if = "BlockSet::is_empty")]
+    pub narrow: BlockSet,
     /// How often blocks of its bundle had been retracted.
     #[serde(default)]
     pub retractions: usize,
@@ -183,6 +186,8 @@ pub struct Recount {
     /// These may have other block hashes, and so get a new census whatever their counts.
     pub rehashed: BundleSet,
     pub vouching: Vouching,
+    /// The blocks of the new files that lack a column.
+    pub narrow: BlockSet,
     /// What vouched for these blocks before no longer does.
     pub withdrawn: BlockSet,
     /// It is meant to lack the rows that it takes away from the version before.

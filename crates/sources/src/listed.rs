@@ -187,7 +187,12 @@ pub async fn check_listing(
             .intersection(&survey.coverage((&[], &before), columns, block_column).await?.known);
     }
     let coverage = coverage::carry(Coverage::new(coverage.blocks, known), &before);
+    let narrow = files.iter().filter(|it| {
+        it.input.file.rows > 0
+            && it.schema.as_ref().is_some_and(|it| it.fields().len() < columns.len())
+    });
     let recount = Recount {
+        narrow: narrow.map(|it| it.input.file.blocks).collect(),
         rows,
         afresh,
         vouching,

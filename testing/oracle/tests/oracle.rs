@@ -74,6 +74,12 @@ fn a_filter_may_be_added_while_one_of_two_left_joins_is_dropped() {
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_an_edit_may_make_fewer_rows_while_it_drops_one_of_two_equal_joins() {
+    assert_holds(64_005_927);
+}
+
+#[test]
 fn a_seed_has_one_history() {
     for seed in 0..10 {
         let [first, second] = [(); 2].map(|()| play(SOUND, Script::new(seed)).to_string());

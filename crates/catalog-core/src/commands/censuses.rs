@@ -44,7 +44,9 @@ pub fn plan(
     recount: Recount,
     id: CensusId,
 ) -> Result<(Vec<NewCensus>, Stamps)> {
-    let Recount { mut rows, afresh, rehashed, vouching, withdrawn, replaces, retracted } = recount;
+    let Recount { mut rows, afresh, rehashed, vouching, withdrawn, replaces, retracted, narrow } =
+        recount;
+    let withdrawn = withdrawn.union(&narrow);
     let (covered, known) = (coverage.blocks.bundles(), &coverage.known);
     let (mut stamps, mut was_known) = (Stamps::default(), BlockSet::default());
     let (mut earlier, cut) = (Retractions::default(), BundleSet::covering(retracted));
@@ -95,7 +97,12 @@ pub fn plan(
             let carried = carried.within(&BlockSet::from(bundle.blocks()).difference(&withdrawn));
             let vouching = vouching.within(&bundle.blocks().into()).union(&carried);
             let retractions = earlier.count_in(bundle) + usize::from(cut.contains(bundle));
-            let census = Census { retractions, ..census(bundle, rows, &vouching, known) };
+            let kept = old.iter().filter(|_| !is_afresh);
+            let narrow = kept.fold(narrow.intersection(&bundle.blocks().into()), |all, it| {
+                all.union(&it.narrow)
+            });
+            let narrow = narrow.difference(&vouching.whole);
+            let census = Census { retractions, narrow, ..census(bundle, rows, &vouching, known) };
             if old.as_ref() != Some(&census) || rehashed.contains(bundle) {
                 changed.push(NewCensus { id, bundle, census });
             }
@@ -134,7 +141,12 @@ pub(super) fn census(
 ) -> Census {
     let blocks = BlockSet::from(bundle.blocks());
     let unsure = blocks.difference(known);
-    Census { rows, vouching: vouching.within(&blocks.difference(&unsure)), unsure, retractions: 0 }
+    Census {
+        rows,
+        vouching: vouching.within(&blocks.difference(&unsure)),
+        unsure,
+        ..Census::default()
+    }
 }
 
 /// Refuses unless these `rows` are what a source has in `bundles`, before that block.

@@ -45,7 +45,9 @@ impl Trust {
         let mut blocks = (bundle.first_block()..).zip(census.rows.unpack());
         if !census.unsure.is_empty() {
             Self::Unsure
-        } else if blocks.all(|(block, rows)| census.vouching.covers_without_names(block, rows)) {
+        } else if census.narrow.is_empty()
+            && blocks.all(|(block, rows)| census.vouching.covers_without_names(block, rows))
+        {
             Self::Vouched
         } else {
             Self::Sure

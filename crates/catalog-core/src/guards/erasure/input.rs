@@ -56,6 +56,8 @@ pub struct Block {
     pub rows: Option<u64>,
     pub is_vouched: bool,
     pub is_unsure: bool,
+    /// One of its files lacks a column.
+    pub is_narrow: bool,
     /// Its import has gained rows in it since.
     pub has_grown: bool,
     /// And it had been vouched for.

@@ -153,6 +153,7 @@ impl Replacement<'_> {
         let is_added = self.adds_a_path(&cast);
         let watches = shaping.map(|it| it.watch_of_holes(is_added));
         let watches = watches.chain(cases.iter().flat_map(Case::watches_of_rivals));
+        let watches = watches.chain(cases.iter().flat_map(Case::watches_of_columns));
         let watches = watches.filter(|it| !it.shortfall.blocks.is_empty());
         let watches = watches.sorted_by_key(|it| was_read(&it.shortfall)).collect_vec();
         if watches.is_empty() { Finding::Safe } else { Finding::DependsOnOutput(watches) }
@@ -193,6 +194,7 @@ impl Replacement<'_> {
                 rows,
                 is_vouched: false,
                 is_unsure: true,
+                is_narrow: false,
                 has_grown: false,
                 is_outdated: false,
             });
@@ -202,6 +204,7 @@ impl Replacement<'_> {
             rows: Some(rows),
             is_vouched: census.vouching.covers(block, rows),
             is_unsure: rows == 0 && census.unsure.contains(block),
+            is_narrow: census.narrow.contains(block),
             has_grown: false,
             is_outdated: false,
         });

@@ -92,6 +92,18 @@ impl Case<'_> {
         })
     }
 
+    /// Equal counts say nothing of the values in files that have lost a column.
+    pub fn watches_of_columns(&self) -> impl Iterator<Item = Watch> {
+        self.formers.iter().copied().chain(self.ousted()).map(|was| {
+            let was_full = |at: usize| was.blocks[at].may_have_rows() && !was.blocks[at].is_narrow;
+            let blocks = self.set((0..BLOCKS).filter(|at| self.at(*at).is_narrow && was_full(*at)));
+            Watch {
+                stake: Stake::Everything(was.reading.name.clone()),
+                shortfall: self.shortfall(Sign::LessOutput, span(&blocks)),
+            }
+        })
+    }
+
     fn ousted(&self) -> impl Iterator<Item = &Input<'_>> {
         self.rivals.iter().filter(|(_, its)| its.iter().any(|it| it.is_ousted)).map(|it| it.0)
     }

@@ -83,7 +83,9 @@ pub(super) fn shortfall(
                     had.retract(*bundle, blocks.start);
                 }
                 if !now.iter().any(|its| covers(*bundle, &its[at], &had, stays)) {
-                    let sign = if stays { Sign::FewerRows } else { Sign::InPlaceOf(name.clone()) };
+                    let is_by_count = stays && now[0][at].narrow == had.narrow;
+                    let sign =
+                        if is_by_count { Sign::FewerRows } else { Sign::InPlaceOf(name.clone()) };
                     let blocks = BlockSet::from(bundle.blocks());
                     return Ok(Some(Shortfall { import: first.clone(), sign, blocks }));
                 }
@@ -116,6 +118,9 @@ fn has(all: &Imports, import: TableId) -> bool {
 fn covers(bundle: BundleId, new: &Census, old: &Census, is_same: bool) -> bool {
     zip(bundle.first_block().., zip(new.rows.unpack(), old.rows.unpack())).all(
         |(block, (has, had))| {
+            if had > 0 && new.narrow.contains(block) && !old.narrow.contains(block) {
+                return false;
+            }
             has >= had
                 || new.vouching.covers_without_names(block, has)
                 || is_same && new.vouching.covers(block, has)

@@ -166,6 +166,7 @@ fn with_rates(text: &str) -> Cluster {
 #[test]
 fn a_lookup_does_not_take_in_a_copy_of_its_file() {
     let cluster = Cluster::start("");
+    std::fs::create_dir(cluster.path("tokens")).unwrap();
     cluster.write("tokens/a.csv", "k,rate\n0,1\n1,2\n");
     cluster.write("tokens/b.csv", "k,rate\n2,3\n2,3\n");
     cluster.ok("import tokens tokens --lookup");

@@ -100,14 +100,18 @@ fn a_column_is_computed_with_a_new_import_whose_missing_rows_would_show() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_an_export_with_a_file_that_lacks_a_column_clears_no_values() {
+fn an_export_with_a_file_that_lacks_a_column_clears_no_values() {
     let cluster = decoded();
     write_logs(&cluster, "other/a", &logs(0..1500, 5), &[INDEX, N]);
     write_logs(&cluster, "other/b", &logs(1500..3000, 5), &[INDEX]);
     cluster.ok("import other other");
-    cluster.write("f.sql", format!("{COPY} other"));
-    assert!(cluster.run("run f.sql --into t").code != 0, "known issue");
+    spares(&cluster, &format!("{COPY} other"), "t", 1, "column `n`");
+    runs(&cluster, "select sum(n) as n from logs", "all_of_it");
+    cluster.write("f.sql", "select sum(n) as n from other");
+    cluster.run("run f.sql --into all_of_it").exits(2).says("`other` may have a gap");
+    runs(&cluster, &format!("{TOTAL} other group by 1"), "totals");
+    cluster.ok("import other other --blocks 0:3000");
+    runs(&cluster, &format!("{COPY} other"), "t");
 }
 
 #[test]
