@@ -13,6 +13,7 @@ mod input;
 mod mixed;
 mod orphans;
 mod overwrites;
+mod retracted;
 mod rows;
 mod spanned;
 mod succession;
@@ -32,6 +33,7 @@ use self::compare::Tally;
 pub use self::continuity::refuse_broken_links;
 use self::input::Input;
 use self::overwrites::Update;
+use self::retracted::Way;
 use self::whole::Whole;
 use crate::lineage::givers::{Givers, Planned};
 use crate::lineage::{self, coverage, provenance};
@@ -138,6 +140,13 @@ impl<'a> Check<'a> {
                 &mut clearance,
             )?
             .map_err(refusal)?;
+            for source in &sources {
+                self.refuse_retracted(target, (source, Way::ByBundle), &bundles.difference(&gaps))?;
+            }
+            for pin in &question.whole {
+                let source = self.source(*pin)?;
+                self.refuse_retracted(target, (&source, Way::Whole), bundles)?;
+            }
             if digest.is_some() && pins.iter().all(|it| it.0 != target.id) {
                 self.refuse_other_blends(target, (&inputs_of(&sources), &new), bundles)?;
                 let mut blends =
@@ -225,6 +234,7 @@ impl<'a> Check<'a> {
             &mut Clearance::default(),
         )?
         .map_err(refusal)?;
+        self.refuse_retracted(old, (&sources[0], Way::Publish), &every_bundle())?;
         let blends = sources[0].whole_blends.clone();
         self.refuse_other_whole_blends(old, (&sources[0].spanned, blends), &every_bundle())?;
         self.refuse_other_blends(old, (&sources[0].inputs, &new), &every_bundle())

@@ -1,0 +1,63 @@
+//! A table that was made before a retraction does not put its rows back, though no block has a hash.
+
+use rebundle_testkit::Cluster;
+
+use super::{rows, two_levels, write};
+
+fn make(cluster: &Cluster, tables: &[&str], sql: &str) {
+    cluster.write("f.sql", sql);
+    for table in tables {
+        cluster.ok(&format!("run f.sql --into {table}"));
+    }
+}
+
+fn is_not_put_back(function: &str, from: i64, end: i64) {
+    let cluster = two_levels("logs/logs__0_to_3199.parquet", false);
+    make(&cluster, &["t", "old", "twin", "spare"], function);
+    make(&cluster, &["below"], "select * from old");
+    std::fs::create_dir(cluster.path("fork")).unwrap();
+    if from < end {
+        let file = format!("fork/logs__{from}_to_{}.parquet", end - 1);
+        write(&cluster, &file, &rows(from..end, 1, 1), false);
+    }
+    cluster.ok(&format!("import logs fork --from-block {from}"));
+    cluster.ok("refresh t");
+    cluster.write("old.sql", "select * from old");
+    cluster.write("below.sql", "select * from below");
+    for command in ["publish old --as t", "run old.sql --into t", "run below.sql --into t"] {
+        cluster.run(command).exits(2).says(&format!("blocks {from}:3200 were retracted"));
+    }
+    // It has those rows already.
+    cluster.ok("run old.sql --into twin");
+    cluster.ok("refresh old");
+    cluster.ok("publish old --as t");
+    cluster.ok("publish spare --as t --allow-other-chain");
+}
+
+const COPY: &str = "select block_number, n from logs";
+
+#[test]
+fn replaced_blocks_are_not_put_back() {
+    is_not_put_back(COPY, 2900, 3200);
+}
+
+#[test]
+fn a_bundle_that_was_retracted_whole_is_not_put_back() {
+    is_not_put_back(COPY, 3000, 3000);
+}
+
+#[test]
+fn a_total_of_retracted_blocks_is_not_put_back() {
+    is_not_put_back("select n % 7 as k, count(*) as n from logs group by 1", 3000, 3000);
+}
+
+#[test]
+fn the_blocks_before_a_retraction_may_still_be_copied() {
+    let cluster = two_levels("logs/logs__0_to_3199.parquet", false);
+    make(&cluster, &["t"], COPY);
+    write(&cluster, "fork/logs__2900_to_3199.parquet", &rows(2900..3200, 1, 1), false);
+    cluster.ok("import logs fork --from-block 2900");
+    cluster.ok("refresh t");
+    cluster.ok("run b.sql --into t --blocks 0:2000");
+    assert_eq!(cluster.numbers("t"), cluster.numbers("logs"));
+}
