@@ -129,6 +129,24 @@ It also asks less in these cases. No one else has read them.
 | Blames fewer rows on the right side of a `LEFT JOIN` (52056920) | Their number does not depend on it |
 | Finds a change applied twice through a lookup's first source (52021702) | A lookup keeps none of those values |
 
+## After plans showed more
+
+The judge again demands an update that adds an import's rows or values to a table, or keeps all its rows, unless an earlier run has thinned that table.
+Of the seven cases above, that narrows the first. The second and third are the same files either way, and the other four correct the judge.
+The excused swaps stay: each export was short when its bundle first read it, and no count shows that. There were 110 in the first batch below.
+
+The flows now say where sources meet, which they never had. Batches that a fix stopped are estimated from their CPU time.
+
+| Seeds | Code | Failed | Verdict |
+|---|---|---|---|
+| Earlier ones | | 52084979, 53033368, 53048767, 54011404 | The open refusals above. Fixed |
+| 20,000 from 60,000,000 | Near b69076a2 | None | Its worker still compared values where the real one counts them |
+| About 30,000 from 62,000,000 | 8e3f425f | 62010694, 62027842 | An import that had only enriched a table could not add to it. Fixed |
+| | | 62034274 | A loss: another dataset had an import's counts and stood for it, so its short export passed for an addition. Fixed |
+| 10,000 from 64,000,000 | 5925d19a | 64005927 | Open refusal: an edit makes fewer rows while it drops one of two equal, joined exports |
+
+So 100,000 seeds have not held on these rules.
+
 ## Wrong guesses
 
 Most failures were the judge's. It forgot that a `redo` has its run's bundles, that a superseded run has no

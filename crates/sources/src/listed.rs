@@ -191,8 +191,11 @@ pub async fn check_listing(
         it.input.file.rows > 0
             && it.schema.as_ref().is_some_and(|it| it.fields().len() < columns.len())
     });
+    let withdrawn = withdrawn.union(&narrow.clone().map(|it| it.input.file.blocks).collect());
+    let has_grown = previous.is_some_and(|it| it.columns.len() < columns.len());
+    let earlier = files.iter().filter(|it| has_grown && it.schema.is_none());
     let recount = Recount {
-        narrow: narrow.map(|it| it.input.file.blocks).collect(),
+        narrow: narrow.chain(earlier).map(|it| it.input.file.blocks).collect(),
         rows,
         afresh,
         vouching,

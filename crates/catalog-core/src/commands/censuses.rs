@@ -46,7 +46,6 @@ pub fn plan(
 ) -> Result<(Vec<NewCensus>, Stamps)> {
     let Recount { mut rows, afresh, rehashed, vouching, withdrawn, replaces, retracted, narrow } =
         recount;
-    let withdrawn = withdrawn.union(&narrow);
     let (covered, known) = (coverage.blocks.bundles(), &coverage.known);
     let (mut stamps, mut was_known) = (Stamps::default(), BlockSet::default());
     let (mut earlier, cut) = (Retractions::default(), BundleSet::covering(retracted));
@@ -60,7 +59,7 @@ pub fn plan(
     let touched = [
         rows.0.keys().copied().collect(),
         afresh.union(&rehashed).union(&cut),
-        withdrawn.bundles(),
+        withdrawn.union(&narrow).bundles(),
         known.union(&was_known).difference(&known.intersection(&was_known)).bundles(),
         claimed.difference(&stamps.with_trust(Trust::Vouched)),
     ];

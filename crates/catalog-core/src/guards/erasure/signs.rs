@@ -94,7 +94,11 @@ impl Case<'_> {
 
     /// Equal counts say nothing of the values in files that have lost a column.
     pub fn watches_of_columns(&self) -> impl Iterator<Item = Watch> {
-        self.formers.iter().copied().chain(self.ousted()).map(|was| {
+        // An import that has gained a column has lost none in its earlier files.
+        let own = self.input.reading;
+        let may_differ =
+            |was: &&Input| was.reading.import != own.import || was.reading.is_like(own);
+        self.formers.iter().copied().chain(self.ousted()).filter(may_differ).map(|was| {
             let was_full = |at: usize| was.blocks[at].may_have_rows() && !was.blocks[at].is_narrow;
             let blocks = self.set((0..BLOCKS).filter(|at| self.at(*at).is_narrow && was_full(*at)));
             Watch {

@@ -63,7 +63,7 @@ pub(super) fn shortfall(
     old: &Imports,
     new: &Imports,
 ) -> Result<Option<Shortfall>> {
-    for (id, name, _, was) in old.iter() {
+    for (id, name, dataset, was) in old.iter() {
         let stays = has(new, id);
         let heirs = new.iter().filter(|it| if stays { it.0 == id } else { !has(old, it.0) });
         let (heirs, mut open) = (heirs.collect_vec(), was.bundles());
@@ -82,8 +82,13 @@ pub(super) fn shortfall(
                 if let Some(blocks) = retractions.since(*bundle, Some(&had)) {
                     had.retract(*bundle, blocks.start);
                 }
-                if !now.iter().any(|its| covers(*bundle, &its[at], &had, stays)) {
-                    let is_by_count = stays && now[0][at].narrow == had.narrow;
+                let has_grown = stays && heirs.iter().all(|it| it.2 != dataset);
+                let is_as_wide = |it: &Census| has_grown || !has_lost_a_column(*bundle, it, &had);
+                if !now
+                    .iter()
+                    .any(|its| covers(*bundle, &its[at], &had, stays) && is_as_wide(&its[at]))
+                {
+                    let is_by_count = stays && is_as_wide(&now[0][at]);
                     let sign =
                         if is_by_count { Sign::FewerRows } else { Sign::InPlaceOf(name.clone()) };
                     let blocks = BlockSet::from(bundle.blocks());
@@ -114,13 +119,16 @@ fn has(all: &Imports, import: TableId) -> bool {
     all.iter().any(|it| it.0 == import)
 }
 
+fn has_lost_a_column(bundle: BundleId, new: &Census, old: &Census) -> bool {
+    let narrow = new.narrow.difference(&old.narrow);
+    zip(bundle.first_block().., old.rows.unpack())
+        .any(|(block, had)| had > 0 && narrow.contains(block))
+}
+
 /// Names vouch only for a later version of the same import.
 fn covers(bundle: BundleId, new: &Census, old: &Census, is_same: bool) -> bool {
     zip(bundle.first_block().., zip(new.rows.unpack(), old.rows.unpack())).all(
         |(block, (has, had))| {
-            if had > 0 && new.narrow.contains(block) && !old.narrow.contains(block) {
-                return false;
-            }
             has >= had
                 || new.vouching.covers_without_names(block, has)
                 || is_same && new.vouching.covers(block, has)

@@ -115,6 +115,20 @@ fn an_export_with_a_file_that_lacks_a_column_clears_no_values() {
 }
 
 #[test]
+fn an_append_that_brings_a_column_holds_up_only_the_tables_of_another_import() {
+    let cluster = decoded();
+    write_logs(&cluster, "other/a", &logs(0..1500, 5), &[INDEX]);
+    write_logs(&cluster, "later/b", &logs(1500..3000, 5), &[INDEX, N]);
+    cluster.ok("import other other");
+    runs(&cluster, "select block_number, log_index as n from other", "own");
+    runs(&cluster, "select count(*) as n from other", "all_of_it");
+    cluster.ok("import other later --append");
+    spares(&cluster, &format!("{COPY} other"), "t", 1, "column `n`");
+    runs(&cluster, &format!("{COPY} other"), "own");
+    cluster.ok("refresh all_of_it");
+}
+
+#[test]
 fn values_that_are_there_in_other_rows_do_not_count() {
     let cluster = decoded();
     let turned: Column = ("log_index", |_, index| 5 - index);
