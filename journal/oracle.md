@@ -143,7 +143,7 @@ The flows now say where sources meet, which they never had. Batches that a fix s
 | 20,000 from 60,000,000 | Near b69076a2 | None | Its worker still compared values where the real one counts them |
 | About 30,000 from 62,000,000 | 8e3f425f | 62010694, 62027842 | An import that had only enriched a table could not add to it. Fixed |
 | | | 62034274 | A loss: another dataset had an import's counts and stood for it, so its short export passed for an addition. Fixed |
-| 10,000 from 64,000,000 | 5925d19a | 64005927 | Open refusal: an edit makes fewer rows while it drops one of two equal, joined exports |
+| 20,000 from 64,000,000 | 5925d19a | 64005927 | Open refusal: an edit makes fewer rows while it drops one of two equal, joined exports |
 
 So 100,000 seeds have not held on these rules.
 
