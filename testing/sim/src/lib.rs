@@ -18,6 +18,7 @@ mod histories;
 mod nemesis;
 mod nodes;
 mod oracle;
+mod refreshes;
 mod scenario;
 mod stages;
 mod users;
@@ -31,6 +32,7 @@ use rayon::prelude::*;
 pub use coverage::{Coverage, Path};
 pub use nodes::inspector::InspectionEvent;
 pub use oracle::{Promise, Violation};
+pub use refreshes::RefreshEvent;
 pub use scenario::{Crowd, Scenario};
 pub use stages::StageEvent;
 
@@ -45,6 +47,7 @@ pub struct Outcome {
     pub coverage: Coverage,
     pub inspections: Vec<InspectionEvent>,
     pub stages: Vec<StageEvent>,
+    pub refreshes: Vec<RefreshEvent>,
     /// Empty, unless the scenario was [`replay`]ed.
     pub trace: Vec<String>,
 }

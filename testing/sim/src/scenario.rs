@@ -94,6 +94,8 @@ pub enum Deed {
     Withdraw(RunId),
     Resume(RunId),
     Close(RunId),
+    /// Of all that is made from the source.
+    Refresh(RunId),
     /// Each edition has other files.
     Import {
         edition: u64,

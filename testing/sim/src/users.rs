@@ -79,7 +79,7 @@ impl Env<'_> {
                 self.oracle.coverage.hit_if(is_retry, Seen::SubmitRetried);
                 return self.send_submit(index, deed);
             }
-            Deed::Cancel(_) | Deed::Resume(_) | Deed::Close(_) => {
+            Deed::Cancel(_) | Deed::Resume(_) | Deed::Close(_) | Deed::Refresh(_) => {
                 return self.tell_scheduler(1, index, deed);
             }
             Deed::Withdraw(run) => {

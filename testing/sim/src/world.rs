@@ -11,7 +11,8 @@ use crate::coverage::Seen;
 use crate::env::{Env, Event, Pid, Role};
 use crate::nodes::{Input, Node, catalog, scheduler, worker};
 use crate::oracle::{Promise, Verdict, Violation, ensure};
-use crate::scenario::{Deed, Rates, Scenario};
+use crate::refreshes::LAST_REFRESH;
+use crate::scenario::{Deed, Rates, Scenario, name};
 use crate::{Outcome, nemesis};
 
 /// How long anything may take once the faults have ended.
@@ -51,6 +52,8 @@ impl<'s> World<'s> {
             deeds.iter().for_each(|(at, deed)| self.env.plan(*at, deed.clone()));
             self.until("a sequel to end", Self::is_quiet)?;
         }
+        let last = self.env.refreshes.get(&name::<RunId>(LAST_REFRESH)).map(|it| it.status());
+        ensure!(last.is_none_or(|it| it.state == RunState::Done), Promise::Progress, "{last:?}");
 
         self.env.note(format_args!("everything expires"));
         self.env.skipped_ms += LONG_TIME_MS;
@@ -73,7 +76,15 @@ impl<'s> World<'s> {
         let trace = self.env.trace.unwrap_or_default();
         let inspections = self.env.inspections.into_iter().map(|(_, event)| event).collect();
         let stages = self.env.oracle.stages.seen.into_iter().collect();
-        Outcome { violation, coverage: self.env.oracle.coverage, inspections, stages, trace }
+        let refreshes = self.env.oracle.refresh_events.into_iter().collect();
+        Outcome {
+            violation,
+            coverage: self.env.oracle.coverage,
+            inspections,
+            stages,
+            refreshes,
+            trace,
+        }
     }
 
     fn scheduler(&self) -> Option<&scheduler::Server> {

@@ -8,7 +8,8 @@ use rayon::prelude::*;
 use rebundle_catalog_core as catalog;
 use rebundle_scheduler_core as scheduler;
 use rebundle_sim::{
-    Crowd, InspectionEvent, Path, Promise, Scenario, StageEvent, Survey, replay, simulate, survey,
+    Crowd, InspectionEvent, Outcome, Path, Promise, RefreshEvent, Scenario, StageEvent, Survey,
+    replay, simulate, survey,
 };
 use strum::IntoEnumIterator;
 
@@ -70,14 +71,17 @@ fn every_promise_holds_while_workers_answer_inspections() {
     assert_eq!(events.collect::<BTreeSet<_>>(), InspectionEvent::iter().collect());
 }
 
+fn violations(outcomes: &[(u64, Outcome)]) -> String {
+    let told =
+        |(seed, it): &(_, Outcome)| Some(format!("seed {seed} broke {}", it.violation.as_ref()?));
+    outcomes.iter().filter_map(told).join("; ")
+}
+
 #[test]
 fn every_promise_holds_for_runs_with_stages() {
     let seeds = (SHARE.start..SHARE.end / 2).into_par_iter();
     let outcomes: Vec<_> = seeds.map(|it| (it, simulate(&Scenario::with_stages(it)))).collect();
-    let mut broken = outcomes
-        .iter()
-        .filter_map(|(seed, it)| Some(format!("seed {seed} broke {}", it.violation.as_ref()?)));
-    assert_eq!(broken.join("; "), "");
+    assert_eq!(violations(&outcomes), "");
     let events = outcomes.into_iter().flat_map(|(_, it)| it.stages);
     assert_eq!(events.collect::<BTreeSet<_>>(), StageEvent::iter().collect());
 }
@@ -88,6 +92,24 @@ fn a_stage_begun_before_its_input_is_durable_is_caught() {
         *scenario = Scenario::with_stages(scenario.seed);
         scenario.scheduler.sabotage = Some(scheduler::Sabotage::StageBeforeDurable);
     });
+}
+
+#[test]
+fn every_promise_holds_beside_refreshes() {
+    let seeds = (SHARE.start..SHARE.end / 2).into_par_iter();
+    let outcomes: Vec<_> = seeds.map(|it| (it, simulate(&Scenario::with_refreshes(it)))).collect();
+    assert_eq!(violations(&outcomes), "");
+    let events = outcomes.into_iter().flat_map(|(_, it)| it.refreshes);
+    assert_eq!(events.collect::<BTreeSet<_>>(), RefreshEvent::iter().collect());
+}
+
+#[test]
+fn a_refresh_that_commits_over_any_rows_is_caught() {
+    let mut broken = broken(|scenario| {
+        *scenario = Scenario::with_refreshes(scenario.seed);
+        in_catalog(catalog::Sabotage::RemakeOverAnyRows)(scenario);
+    });
+    assert_eq!(broken.find(|it| *it == Promise::P7), Some(Promise::P7));
 }
 
 #[test]

@@ -14,7 +14,8 @@ use derive_more::Display;
 use rebundle_model::catalog_link::{Reply, Request};
 use rebundle_model::inspection_link::InspectionId;
 use rebundle_model::time::Now;
-use rebundle_model::{Epoch, Tick, UnixMillis};
+use rebundle_model::{Epoch, RunId, Tick, UnixMillis};
+use rebundle_scheduler_core::refresh::Refresh;
 
 use crate::coverage::{Path, Seen};
 use crate::dice::Dice;
@@ -104,6 +105,8 @@ pub struct Env<'s> {
     pub catalog_state: StateStore,
     pub scheduler_state: StateStore,
     pub users: Users,
+    /// Their records. Only the scheduler that holds the term changes one, and that is durable at once.
+    pub refreshes: BTreeMap<RunId, Refresh>,
     pub oracle: Oracle,
     pub inspections: Vec<(InspectionId, InspectionEvent)>,
     pub trace: Option<Vec<String>>,
@@ -125,6 +128,7 @@ impl<'s> Env<'s> {
             catalog_state: StateStore::default(),
             scheduler_state: StateStore::default(),
             users: Users::default(),
+            refreshes: BTreeMap::new(),
             oracle: Oracle::new(scenario),
             inspections: Vec::new(),
             trace: traced.then(Vec::new),

@@ -3,6 +3,7 @@
 pub mod catalog;
 mod collector;
 pub mod inspector;
+mod refreshes;
 pub mod scheduler;
 mod slot;
 mod submit;

@@ -12,6 +12,7 @@ use rebundle_scheduler_core::{
     Action, CallId, Described, Event, LinkId, Lookup, ReadId, Scheduler, stored,
 };
 
+use super::refreshes::Step;
 use super::submit::{Call, Try};
 use crate::coverage::Seen;
 use crate::env::network::{Link, Message};
@@ -19,6 +20,7 @@ use crate::env::state::scan;
 use crate::env::{Env, Pid, Role};
 use crate::nodes;
 use crate::oracle::{Heard, Promise, Verdict, ensure};
+use crate::refreshes::RefreshEvent;
 use crate::scenario::Deed;
 
 #[derive(Debug)]
@@ -29,6 +31,7 @@ pub enum Input {
     FetchListing(TableId, TableVersion),
     /// The function of this submit has been tried on a sample.
     Checked(Box<(Try, Described)>),
+    Refresh(RunId, Step),
     Core(Event),
 }
 
@@ -75,6 +78,12 @@ impl Server {
             durable,
             heard,
         };
+        for (id, refresh) in env.refreshes.clone() {
+            if !refresh.awaited().is_empty() {
+                env.oracle.refresh_events.insert(RefreshEvent::TakenOver);
+            }
+            server.later(env, Input::Refresh(id, Step::Observe));
+        }
         server.step(env)?;
         server.show(env)?;
         Ok((pid, server))
@@ -131,6 +140,7 @@ impl Server {
         match input {
             Input::Deed(index, deed) => self.begin(env, index, deed),
             Input::Checked(checked) => return self.submit_checked(env, checked.0, checked.1),
+            Input::Refresh(id, step) => return self.refresh(env, id, step),
             Input::Stray(reply) => self.inbox.push(Event::FromCatalog(reply)),
             Input::Core(event) => self.inbox.push(event),
             Input::Read(read, lookup) => {
@@ -231,6 +241,7 @@ impl Server {
         let live = || scan(env.scheduler_state.seen_by(self.pid), stored::LIVE);
         self.calls.is_empty()
             && self.turns.is_empty()
+            && env.refreshes.values().all(|it| it.status().state.has_ended())
             && self.core.runs(env.clock(self.pid)).iter().all(|run| run.state.has_ended())
             && stored::unfinished_prefixes(&live()).expect(INTACT).is_empty()
     }

@@ -6,6 +6,7 @@ use std::collections::VecDeque;
 use std::collections::btree_map::Entry;
 
 use rebundle_model::api::runs::{BlockBounds, FunctionRun, Redo, RunStatus, Submit};
+use rebundle_model::refresh::Pass;
 use rebundle_model::slot_link::Checked;
 use rebundle_model::stages::make_whole_table;
 use rebundle_model::table::NO_BLOCK_COLUMN;
@@ -18,6 +19,7 @@ use rebundle_scheduler_core::{
     Answer, CallId, CheckedRun, Command, Described, Event, Order, Submission, Submitted,
 };
 
+use super::refreshes::Step;
 use super::scheduler::{Input, Server};
 use crate::env::Env;
 use crate::function::BLOCK_COLUMN;
@@ -43,6 +45,10 @@ pub enum Call {
     Cancel(usize, RunId, u64),
     Resume(usize),
     Close(usize),
+    /// A refresh, the run that it submits, and those that it has yet to.
+    Pass(RunId, RunId, Vec<(RunId, Pass)>),
+    /// An order to one of its runs.
+    OfRefresh,
 }
 
 impl Server {
@@ -72,6 +78,7 @@ impl Server {
                 let close = self.order(env, deed, run, Order::Close);
                 self.call(env, close, Call::Close(deed));
             }
+            Deed::Refresh(id) => self.begin_refresh(env, deed, id),
             other => unreachable!("{other:?} is for the catalog"),
         }
     }
@@ -84,7 +91,7 @@ impl Server {
         Command::Order { run, order, revision }
     }
 
-    fn call(&mut self, env: &mut Env, command: Command, purpose: Call) {
+    pub(super) fn call(&mut self, env: &mut Env, command: Command, purpose: Call) {
         let call = CallId(env.next_serial());
         self.calls.insert(call, purpose);
         self.inbox.push(Event::Call { call, command });
@@ -119,6 +126,13 @@ impl Server {
         };
         let is_unknown = status.as_ref().is_err_and(|it| it.kind == ProblemKind::NotFound);
         match call {
+            Call::OfRefresh => {}
+            Call::Pass(id, run, rest) => {
+                if let Some(problem) = status.err().filter(|_| env.holds_term(self.pid)) {
+                    env.refreshes.get_mut(&id).expect("it is recorded").refuse(&run, problem);
+                }
+                self.later(env, Input::Refresh(id, Step::Start(rest)));
+            }
             Call::Attach(attempt) if is_unknown => match &attempt.body {
                 Body::Function(request) => {
                     let FunctionRun { from: sources, into: target, redo, .. } = as_sent(request);
@@ -183,30 +197,8 @@ impl Server {
             described.staging = read.map(|read| Box::new(Staging::new(stages, read)));
         }
         let checked = CheckedRun {
-            watched: Default::default(),
-            clearance: None,
-            kept_until: None,
-            other_digests: Vec::new(),
-            request: as_sent(request),
-            digest: request.function.text(),
-            skipped: 0,
-            checked: Checked {
-                columns: request.function.columns(),
-                splitting: request.function.splitting,
-                lock: None,
-                explain: String::new(),
-                reads_clock: false,
-                hashes: Default::default(),
-                read_share: 1.0,
-                extends: Vec::new(),
-                flow: None,
-                python: Default::default(),
-                preview: Vec::new(),
-            },
-            described,
-            bundles,
             block_column: block_column.into(),
-            new_table: TableId(env.dice.uuid()),
+            ..checked_run(env, request, described, bundles)
         };
         self.submit(env, attempt, Submitted::Function(Box::new(checked)));
         Ok(())
@@ -238,6 +230,40 @@ impl Server {
             None => drop(self.turns.remove(&attempt.run)),
         }
         Ok(())
+    }
+}
+
+pub(super) fn checked_run(
+    env: &mut Env,
+    request: &Request,
+    described: Described,
+    bundles: BundleSet,
+) -> CheckedRun {
+    CheckedRun {
+        watched: Default::default(),
+        clearance: None,
+        kept_until: None,
+        other_digests: Vec::new(),
+        request: as_sent(request),
+        digest: request.function.text(),
+        skipped: 0,
+        checked: Checked {
+            columns: request.function.columns(),
+            splitting: request.function.splitting,
+            lock: None,
+            explain: String::new(),
+            reads_clock: false,
+            hashes: Default::default(),
+            read_share: 1.0,
+            extends: Vec::new(),
+            flow: None,
+            python: Default::default(),
+            preview: Vec::new(),
+        },
+        described,
+        bundles,
+        block_column: BLOCK_COLUMN.into(),
+        new_table: TableId(env.dice.uuid()),
     }
 }
 

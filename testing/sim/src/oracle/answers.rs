@@ -281,7 +281,10 @@ impl Oracle {
                 bundles.flatten().partition(|swap| swap.version <= pin.version);
             let mut writers = seen.iter().map(|swap| &swap.by.run);
             let torn = writers.find(|writer| {
-                self.told[writer].resumes == 0 && missed.iter().any(|swap| swap.by.run == **writer)
+                // Users' runs never wait for a refresh, which changes no bundle's function.
+                (self.runs[*writer].open.remaking().is_none() || run.open.remaking().is_some())
+                    && self.told[writer].resumes == 0
+                    && missed.iter().any(|swap| swap.by.run == **writer)
             });
             ensure!(
                 torn.is_none(),

@@ -10,6 +10,7 @@ mod files;
 mod history;
 mod messages;
 mod order;
+mod refreshes;
 mod refusals;
 mod shrink;
 mod stages;
@@ -31,6 +32,7 @@ use rebundle_model::{BundleId, JobId, RunId, RunSeq, Span, TableId, TaskId, Unix
 pub use self::acks::Heard;
 use crate::coverage::Coverage;
 use crate::function::Behaviour;
+use crate::refreshes::RefreshEvent;
 use crate::scenario::{Body, Scenario};
 
 /// The promises, and the rules of the write-job protocol that keep them.
@@ -46,6 +48,8 @@ pub enum Promise {
     P4,
     #[display("P5 (a run is accepted whole, or not at all)")]
     P5,
+    #[display("P7 (a refresh leaves each recipe's rows from the pinned input)")]
+    P7,
     #[display("rule 1 (open)")]
     Rule1,
     #[display("rule 2 (upload)")]
@@ -108,6 +112,7 @@ pub(crate) use ensure;
 pub struct Oracle {
     pub coverage: Coverage,
     pub stages: stages::Stages,
+    pub refresh_events: BTreeSet<RefreshEvent>,
     /// None where clocks jump, since retention is a time on the catalog's clock.
     retention: Option<Duration>,
     limits: rebundle_scheduler_core::Config,

@@ -64,10 +64,13 @@ impl Oracle {
 
     fn was_sent_before(&self, first: &RunId, second: &RunId) -> bool {
         let span = |id: &RunId| {
-            let seq = self.runs[id].open.seq.expect("every submit here has a number");
-            self.submits.spans[&self.submits.deeds[&(id.clone(), seq)]]
+            let seq = self.runs[id].open.seq?;
+            Some(self.submits.spans[&self.submits.deeds[&(id.clone(), seq)]])
         };
-        span(first).sent.expect("it is open") < span(second).began
+        // Nobody sends a refresh's runs, which alone have no number.
+        span(first)
+            .zip(span(second))
+            .is_some_and(|(first, second)| first.sent.expect("it is open") < second.began)
     }
 
     /// Before the outcome's swap is noted. A rollback spares newer rows by a rule of its own.

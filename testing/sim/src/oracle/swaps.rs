@@ -120,7 +120,9 @@ impl Oracle {
         }
         write.closed.iter().try_for_each(|run| self.note_close(run))?;
         // It reads the whole table, which is too slow for a crowd's.
-        let tables = tables.into_iter().filter(|it| self.tables[it].totals.bundles <= 40);
+        let tables = tables
+            .into_iter()
+            .filter(|it| self.tables[it].totals.bundles <= 40 && !self.is_refreshed(*it));
         tables.collect_vec().into_iter().try_for_each(|table| self.check_marks(table, all))
     }
 
@@ -257,8 +259,8 @@ impl Oracle {
         versions_before: &BTreeMap<TableId, TableVersion>,
         bucket: &Bucket,
     ) -> Verdict<(TableId, BundleId)> {
-        let run = &self.runs[&id.run];
-        let (table, seq) = (&self.tables[&run.opened.table], run.opened.seq);
+        let (seq, run) = (self.check_recipe(id)?, &self.runs[&id.run]);
+        let table = &self.tables[&run.opened.table];
         let history = self.swaps.get(&(table.id, id.bundle)).map_or(&[][..], Vec::as_slice);
         if let Some(Swap { by, seq, .. }) = history.last() {
             ensure!(*seq <= run.opened.seq, Promise::P3, "{id} overwrote the newer {by}");
@@ -308,11 +310,13 @@ impl Oracle {
 
     /// A job is superseded or failed only for a reason that is true.
     fn check_refusal(&mut self, id: &JobId, job: &Job) -> Verdict {
-        let run = &self.runs[&id.run];
+        let table = self.runs[&id.run].opened.table;
         match (&job.outcome, &job.manifest) {
             (Outcome::Committed { .. }, _) => {}
+            (Outcome::Superseded { .. }, _) if self.gives_way(id) => {}
             (Outcome::Superseded { .. }, _) => self.check_superseded(id)?,
-            (Outcome::Conflicted { .. }, _) if self.may_be_outgrown(id) => {}
+            (Outcome::Conflicted { .. }, _)
+                if self.may_be_outgrown(id) || self.is_behind_a_refresh(id) => {}
             (Outcome::Conflicted { .. }, _) => self.check_conflicted(id)?,
             (Outcome::Failed { .. }, Manifest::Files(files) | Manifest::Digested { files, .. }) => {
                 ensure!(
@@ -323,7 +327,7 @@ impl Oracle {
             }
             (Outcome::Failed { .. }, Manifest::Unchanged(_)) => self.check_not_kept(id)?,
             (Outcome::Failed { .. }, Manifest::Restore) => {
-                let due = self.due(run.opened.table, id.bundle);
+                let due = self.due(table, id.bundle);
                 ensure!(
                     due.is_some_and(|due| self.seemed_bad(self.files(&due), id)),
                     Promise::Rule4,

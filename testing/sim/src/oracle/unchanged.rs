@@ -34,7 +34,7 @@ impl Oracle {
         Ok(())
     }
 
-    fn have_same_rows(&self, jobs: [&JobId; 2]) -> bool {
+    pub(super) fn have_same_rows(&self, jobs: [&JobId; 2]) -> bool {
         let [a, b] = jobs.map(|job| {
             let run = &self.runs[&job.run];
             let function = run.function.expect("only a function makes rows");

@@ -171,7 +171,8 @@ impl Oracle {
     /// In the end a bundle holds the wrong rows only where a rollback is known to have stopped
     /// short.
     pub(super) fn audit_rollbacks(&self) -> Verdict {
-        for (&(table, bundle), history) in &self.swaps {
+        for (&(table, bundle), history) in self.swaps.iter().filter(|it| !self.is_refreshed(it.0.0))
+        {
             let last = history.last().expect("a history begins with a swap");
             let due = self.due(table, bundle);
             let stopped_short = self.writers(table).into_iter().any(|(id, run)| {

@@ -1,0 +1,95 @@
+//! A refresh never changes a bundle's function, nor takes it back to earlier input. What its plan calls
+//! fresh has the rows of the pinned import.
+
+use rebundle_catalog_core::records::TableKind;
+use rebundle_model::refresh::{PlanQuestion, RefreshPlan};
+use rebundle_model::table::TablePin;
+use rebundle_model::{BundleId, JobId, RunSeq, TableId};
+
+use super::{Oracle, Promise, Verdict, ensure};
+use crate::refreshes::RefreshEvent;
+
+impl Oracle {
+    pub fn planned(&self, question: &PlanQuestion, plan: &RefreshPlan) -> Verdict {
+        let mut pins = question.imports.iter().zip(&plan.imports);
+        ensure!(pins.all(|(was, is)| was.version <= is.version), Promise::P7, "a pin went back");
+        for fresh in plan.tables.iter().filter(|it| it.stale == 0) {
+            let table =
+                self.tables.values().find(|it| it.name == fresh.name).expect("it exists").id;
+            for (_, swaps) in self.swaps.range((table, BundleId(0))..=(table, BundleId(u64::MAX))) {
+                let job = &swaps.last().expect("a history begins with a swap").by;
+                ensure!(self.has_read(job, &plan.imports), Promise::P7, "{job} is called fresh");
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether the job's input is that of these `imports`, or what its source has now.
+    fn has_read(&self, job: &JobId, imports: &[TablePin]) -> bool {
+        let read = self.runs[&job.run].source();
+        if let Some(pinned) = imports.iter().find(|it| it.id == read.id) {
+            return self.input(read, job.bundle) == self.input(pinned, job.bundle);
+        }
+        match [read.version, self.tables[&read.id].version]
+            .map(|it| self.content_at(read.id, job.bundle, it))
+        {
+            [Some(then), Some(now)] => self.have_same_rows([then, now]),
+            _ => false,
+        }
+    }
+
+    /// Its bundles do not follow from the order of its runs.
+    pub(super) fn is_refreshed(&self, table: TableId) -> bool {
+        self.runs.values().any(|it| it.opened.table == table && it.open.remaking().is_some())
+    }
+
+    /// Call it before the swap is noted. Gives the place that the rows have in the order of runs.
+    pub(super) fn check_recipe(&mut self, id: &JobId) -> Verdict<RunSeq> {
+        let run = &self.runs[&id.run];
+        let held = self.holder(run.opened.table, id.bundle);
+        let (seq, old) = held.map(|it| (it.seq, &self.runs[&it.by.run])).unzip();
+        if let Some(old) = old.filter(|it| it.open.remaking().or(run.open.remaking()).is_some()) {
+            let is_later = old.source().version <= run.source().version;
+            let [was, is] = [old, run].map(|it| self.input(it.source(), id.bundle));
+            let [then, now] = [old, run]
+                .map(|it| self.content_at(it.source().id, id.bundle, it.source().version));
+            let is_same =
+                was == is || then.zip(now).is_some_and(|it| self.have_same_rows(it.into()));
+            ensure!(is_later || is_same, Promise::P7, "{id} went back to earlier input");
+        }
+        let Some(remaking) = run.open.remaking() else { return Ok(run.opened.seq) };
+        ensure!(
+            old.is_none_or(|it| it.function == run.function),
+            Promise::P7,
+            "{id} changed its function"
+        );
+        let is_direct = self.is_imported(run.source());
+        let place = seq.unwrap_or(remaking.steps[0].run);
+        self.refresh_events.insert(if is_direct {
+            RefreshEvent::RemadeFromImport
+        } else {
+            RefreshEvent::RemadeFromTarget
+        });
+        Ok(place)
+    }
+
+    /// Whether the job is a refresh's, and its table is no longer as that had planned.
+    pub(super) fn gives_way(&mut self, id: &JobId) -> bool {
+        let Some(remaking) = self.runs[&id.run].open.remaking() else { return false };
+        let (table, premise) = (remaking.table, remaking.premise);
+        self.refresh_events.insert(RefreshEvent::GaveWay);
+        matches!(&self.tables[&table].kind, TableKind::Target(it) if it.turn != premise.turn)
+            || self.holder(table, id.bundle).is_some_and(|it| it.version > premise.version)
+    }
+
+    /// Whether a refresh has made the job's bundle from later input.
+    pub(super) fn is_behind_a_refresh(&mut self, id: &JobId) -> bool {
+        let run = &self.runs[&id.run];
+        let mut writers =
+            self.history(run.opened.table, id.bundle).iter().map(|it| &self.runs[&it.by.run]);
+        let is_behind = writers
+            .any(|it| it.open.remaking().is_some() && it.source().version > run.source().version);
+        self.refresh_events.extend(is_behind.then_some(RefreshEvent::KeptRunFromGoingBack));
+        is_behind
+    }
+}
