@@ -3,7 +3,7 @@ use std::ops::Range;
 
 use rayon::prelude::*;
 use rebundle_catalog_core::{Sabotage, Sabotaged};
-use rebundle_oracle::refreshes::{play, shrunk};
+use rebundle_oracle::refreshes::{FIRST_SEED_WITH_REORGS, play, shrunk};
 
 /// `REBUNDLE_REFRESH_SEEDS=A:B` plays others.
 fn seeds() -> Range<u64> {
@@ -14,8 +14,8 @@ fn seeds() -> Range<u64> {
 
 #[test]
 fn a_refresh_leaves_each_recipes_rows_from_scratch_after_any_history() {
-    let all: Vec<_> =
-        seeds().into_par_iter().map(|seed| (seed, play(seed, Sabotaged(None)))).collect();
+    let both = seeds().into_par_iter().flat_map(|it| [it, FIRST_SEED_WITH_REORGS + it]);
+    let all: Vec<_> = both.map(|seed| (seed, play(seed, Sabotaged(None)))).collect();
     let failed = Vec::from_iter(all.iter().filter(|it| it.1.violation.is_some()).map(|it| it.0));
     let show = |&seed: &u64| {
         let short = shrunk(seed, Sabotaged(None));
@@ -37,4 +37,11 @@ fn a_refresh_leaves_each_recipes_rows_from_scratch_after_any_history() {
 fn a_refresh_that_commits_over_a_users_command_is_caught() {
     let bug = Sabotaged(Some(Sabotage::RemakeOverAnyRows));
     assert!(seeds().par_bridge().any(|seed| play(seed, bug).violation.is_some()));
+}
+
+#[test]
+#[should_panic(expected = "nothing vouches")]
+fn known_issue_an_import_of_part_of_a_bundle_can_vouch() {
+    let commands = play(FIRST_SEED_WITH_REORGS + 88, Sabotaged(None)).commands;
+    assert!(!commands.contains("may have a gap"), "{commands}");
 }

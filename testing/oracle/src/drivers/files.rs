@@ -18,6 +18,7 @@ pub fn folder_name(import: &Import) -> &'static str {
 
 pub fn write(chain: &Chain, import: &Import, path: &Path) -> Folder {
     let folder = import.folder(chain);
+    std::fs::create_dir_all(path).unwrap();
     for File { name, rows, load, .. } in &folder.files {
         let column = |value: &dyn Fn(&Row) -> i64| {
             Arc::new(Int64Array::from_iter_values(rows.iter().map(value))) as ArrayRef

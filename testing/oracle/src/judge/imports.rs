@@ -43,7 +43,7 @@ impl Judge<'_> {
                     previous.tip <= version.tip
                         && (names_its_blocks || (reaches_each_bundle && !previous.names_blocks()))
                 }
-                Mode::Replace => true,
+                Mode::Replace | Mode::Retract => true,
             });
             // No word calls them parts, and no key tells them from two extractions that disagree.
             let may_be_copies = export.layout == Layout::RangedShards("w#_") && !version.is_keyed;

@@ -243,7 +243,9 @@ impl Judge<'_> {
             Shape::BlockTotals | Shape::BundleTotal => Scene::LosingTotalRefused,
             Shape::Union | Shape::Patch => Scene::LosingUnionRefused,
             Shape::Join => Scene::LosingJoinRefused,
-            Shape::LeftJoin | Shape::Lookup | Shape::Enrich => Scene::LosingLeftJoinRefused,
+            Shape::LeftJoin | Shape::Lookup | Shape::Enrich | Shape::Ahead => {
+                Scene::LosingLeftJoinRefused
+            }
         });
         let is_staging = |it: &usize| *it != table && self.tables[*it].version.is_none();
         self.scenes.count_if(plan.sources.iter().all(is_staging), Scene::LossThroughATableRefused);

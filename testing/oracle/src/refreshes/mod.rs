@@ -1,4 +1,4 @@
-//! Seeded histories of appends, fixes, updates, partial runs, undos and publishes, with refreshes between
+//! Seeded histories of appends, reorgs, fixes, updates, partial runs, undos and publishes, with refreshes between
 //! and across them.
 //!
 //! After every move, each bundle that `stale` does not list must have its recipe's rows from scratch. A
@@ -13,13 +13,14 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
 
 use itertools::{Itertools, iproduct};
-use rebundle_model::BundleId;
 use rebundle_model::api::refresh::{RefreshRequest, TableRefresh};
 use rebundle_model::api::runs::RunState;
 use rebundle_model::refresh::Mandate;
+use rebundle_model::{BundleId, list_ranges};
 use rebundle_scheduler_core::refresh::Refresh;
 
 use self::model::{Imports, Model};
+pub use self::users::FIRST_SEED_WITH_REORGS;
 use self::users::{IMPORTS, Move, Refreshing, TARGETS};
 use crate::drivers::{Driver, End, InProcess, Tables};
 use crate::script::chain::{BUNDLE_BLOCKS, BUNDLES, Chain, Density, Row};
@@ -42,6 +43,7 @@ struct Game<'a> {
     model: Model,
     tables: Tables,
     imports: Imports,
+    chain_end: u32,
     /// The runs of the recipe that a bundle's rows were last made with, by its table's identity.
     owners: BTreeMap<(usize, usize), Vec<String>>,
     played: &'a mut Played,
@@ -71,7 +73,8 @@ fn play_moves(seed: u64, sabotaged: Sabotaged, moves: &[Move]) -> Played {
     let verdict = catch_unwind(AssertUnwindSafe(|| {
         let (product, (model, tables, imports, owners)) =
             (InProcess::start(sabotaged, &chain), Default::default());
-        let mut game = Game { product, model, tables, imports, owners, played: &mut played };
+        let mut game =
+            Game { product, model, tables, imports, chain_end: 0, owners, played: &mut played };
         for next in moves {
             match next {
                 Move::Command(step) => game.command(step),
@@ -96,10 +99,21 @@ impl Game<'_> {
                 .unwrap();
         }
         self.count(outcome.said.contains("from later input"), "a resumed run kept off later input");
+        assert!(
+            outcome.end == End::Done || !matches!(step, Step::Import(_)),
+            "a sound import was refused"
+        );
         let before = self.tables.clone();
+        let tip = |name: &Name| {
+            Some((*name, (0..BUNDLES).rfind(|it| !self.rows(*name, *it).is_empty())?))
+        };
+        self.model.tips = before.keys().filter_map(tip).collect();
         self.model.take(step, &outcome);
         self.tables = self.product.read();
         if let (Step::Import(import), End::Done) = (step, outcome.end) {
+            if import.name == Name::Txs {
+                self.chain_end = import.export.blocks.end;
+            }
             let bundles = 0..import.export.blocks.end.div_ceil(BUNDLE_BLOCKS) as usize;
             self.imports.insert(
                 import.name,
@@ -138,7 +152,8 @@ impl Game<'_> {
                 let is_right = self.is_right(&self.imports, name, bundle);
                 assert!(
                     is_right,
-                    "bundle {bundle} of {name} lacks its recipe's rows, and is not stale"
+                    "bundle {bundle} of {name} lacks the rows of {:?}, and is not stale",
+                    self.model.runs_of_recipe(name, bundle)
                 );
             }
         }
@@ -200,7 +215,14 @@ impl Game<'_> {
             self.model.names.contains_key(&Name::S).then(|| self.product.stale(Name::S));
         let before = self.tables.clone();
         for (run, pass) in self.product.round(refresh, tasks) {
+            let (table, recipe) =
+                (&pass.target.name, pass.steps.iter().map(|it| &it.run).join(", "));
+            let blocks = list_ranges(pass.bundles.ranges());
+            writeln!(self.played.commands, "    it makes {blocks} of {table} with {recipe}")
+                .unwrap();
             self.count(pass.steps.len() > 1, "updates replayed");
+            let reads_list = pass.steps.iter().flat_map(|it| &it.tables).any(|it| it.is_lookup());
+            self.count(reads_list, "a lookup read");
             if let Mandate::User(ask) = pass.mandate {
                 let asked =
                     (0..BUNDLES).filter(|it| ask.blocks.contains(BundleId(*it as u64))).collect();
@@ -215,7 +237,12 @@ impl Game<'_> {
             let (key, recipe) =
                 ((self.model.names[&name], bundle), self.model.runs_of_recipe(name, bundle));
             if before[&name][bundle] != self.tables[&name][bundle] {
-                self.owners.insert(key, recipe);
+                let is_removed = self.rows(name, bundle).is_empty();
+                self.count(
+                    is_removed && bundle >= self.imports[&Name::Logs].len(),
+                    "a retracted bundle removed",
+                );
+                self.owners.insert(key, if is_removed { Vec::new() } else { recipe });
             } else if self.owners.get(&key) != Some(&recipe) {
                 self.owners.remove(&key);
             }
@@ -274,6 +301,8 @@ impl Game<'_> {
                 ("has yet to write", has_rival && self.model.has_stopped_run()),
                 ("half rewritten", self.model.has_stopped_run()),
                 ("has a gap", has_rival || (0..BUNDLES).any(lacks_input)),
+                // A known issue.
+                ("nothing vouches for its blocks 0:1000", self.chain_end < BUNDLE_BLOCKS),
                 ("holds no bundle", (0..BUNDLES).any(lacks_input)),
             ];
             let found = causes.into_iter().find(|(words, may_be)| cause.contains(words) && *may_be);

@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use itertools::Itertools;
 
 use crate::drivers::{End, Outcome};
-use crate::script::chain::{BUNDLES, Row};
-use crate::script::function::Function;
-use crate::script::{Name, RunOptions, Step};
+use crate::script::chain::{BUNDLE_BLOCKS, BUNDLES, Row};
+use crate::script::function::{Function, Shape};
+use crate::script::{Import, Mode, Name, RunOptions, Step};
 
 pub type Bundles = BTreeSet<usize>;
 /// The bundles that each import has.
@@ -18,6 +18,10 @@ pub struct Model {
     pub names: BTreeMap<Name, usize>,
     /// Oldest first. A table's identity is the place of its first.
     runs: Vec<Run>,
+    /// The bundles that have ever been retracted whole.
+    retracted: Bundles,
+    /// Each table's last bundle with rows, as the next command finds it.
+    pub tips: BTreeMap<Name, usize>,
 }
 
 #[derive(Clone)]
@@ -28,6 +32,9 @@ pub struct Run {
     bundles: Bundles,
     wrote: Bundles,
     has_committed: bool,
+    /// These two are as it began. One of its sources had nothing beyond its bundles.
+    is_at_tip: bool,
+    retracted: Bundles,
 }
 
 #[derive(Clone)]
@@ -67,6 +74,10 @@ impl Model {
                 let asked = asked(options).unwrap_or(outcome.bundles.clone());
                 self.again(id, of, (asked, false), outcome);
             }
+            Step::Import(Import { mode: Mode::Retract, export, .. }) => {
+                self.retracted
+                    .extend(export.blocks.start.div_ceil(BUNDLE_BLOCKS) as usize..BUNDLES);
+            }
             Step::Resume(id) => {
                 self.runs.iter_mut().find(|it| it.id == id.to_string()).unwrap().reach(outcome);
             }
@@ -103,7 +114,10 @@ impl Model {
 
     fn add(&mut self, id: impl ToString, table: usize, work: Work, outcome: &Outcome) {
         let (id, (bundles, wrote, has_committed)) = (id.to_string(), Default::default());
-        let mut run = Run { id, table, work, bundles, wrote, has_committed };
+        let sources = if let Work::Function(it) = &work { &it.function.sources[..] } else { &[] };
+        let is_at_tip = sources.iter().any(|it| self.tips.get(it) <= outcome.bundles.last());
+        let retracted = self.retracted.clone();
+        let mut run = Run { id, table, work, bundles, wrote, has_committed, is_at_tip, retracted };
         run.reach(outcome);
         self.runs.push(run);
     }
@@ -130,7 +144,10 @@ impl Model {
                 let mut newer = runs[place..].iter().filter(|(_, recipe)| !recipe.is_update());
                 run.wrote.contains(it) || newer.any(|(newer, _)| newer.wrote.contains(it))
             };
-            let mut older = runs[..place].iter().flat_map(|(it, _)| &it.wrote);
+            let is_left = |it: &&usize| {
+                !run.is_at_tip || Some(*it) <= run.bundles.last() || !run.retracted.contains(it)
+            };
+            let mut older = runs[..place].iter().flat_map(|(it, _)| &it.wrote).filter(is_left);
             match recipe.is_claim {
                 true => Some(recipe.asked.clone()),
                 false => older
@@ -167,9 +184,15 @@ impl Model {
         }
         let mut rows = None;
         for (_, Recipe { function, into, .. }) in self.recipe(name, bundle) {
-            let read =
-                |it: &Name| if it == into { rows.clone() } else { self.rows(imports, *it, bundle) };
-            let inputs: Vec<_> = function.sources.iter().map(read).collect::<Option<_>>()?;
+            let read = |(at, it): (usize, &Name)| match (function.shape, at) {
+                (Shape::Ahead, 1) => {
+                    Some((0..BUNDLES).filter_map(|at| self.rows(imports, *it, at)).concat())
+                }
+                _ if it == into => rows.clone(),
+                _ => self.rows(imports, *it, bundle),
+            };
+            let inputs: Vec<_> =
+                function.sources.iter().enumerate().map(read).collect::<Option<_>>()?;
             rows = Some(function.apply(&inputs.iter().map(Vec::as_slice).collect_vec()));
         }
         rows

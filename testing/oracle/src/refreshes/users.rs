@@ -1,7 +1,7 @@
 //! What users do around refreshes. `s` is made from imports, `t` from `s`, and `u` either from `t` or
 //! as the next `s`.
 
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -12,6 +12,8 @@ use crate::script::{Import, Mode, Name, RunNo, RunOptions, Step};
 
 pub const IMPORTS: [Name; 2] = [Name::Logs, Name::Txs];
 pub const TARGETS: [Name; 3] = [Name::S, Name::T, Name::U];
+/// Histories from this seed on also have reorgs, a lookup, and functions that read a table whole.
+pub const FIRST_SEED_WITH_REORGS: u64 = 1_000_000_000;
 const MOVES: usize = 16;
 
 #[derive(Clone, Debug)]
@@ -49,14 +51,19 @@ impl Move {
 struct Users {
     rng: ChaCha8Rng,
     is_staging: bool,
+    has_reorgs: bool,
+    forks: u32,
     end: u32,
     runs: Vec<(RunNo, Name)>,
 }
 
 pub fn moves(seed: u64) -> Vec<Move> {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
-    let mut users = Users { is_staging: rng.random(), rng, end: 0, runs: Vec::new() };
+    let has_reorgs = seed >= FIRST_SEED_WITH_REORGS;
+    let mut users =
+        Users { is_staging: rng.random(), has_reorgs, forks: 0, rng, end: 0, runs: Vec::new() };
     let mut steps = users.append(1000);
+    steps.extend(has_reorgs.then(|| users.list()));
     steps.extend(TARGETS.map(|into| users.run(into, false, RunOptions::default())));
     let mut moves = Vec::from_iter(steps.into_iter().map(Move::Command));
     if seed % 5 == 1 {
@@ -102,6 +109,9 @@ impl Users {
     }
 
     fn command(&mut self) -> Vec<Step> {
+        if self.has_reorgs && self.rng.random_ratio(3, 10) {
+            return if self.rng.random_ratio(1, 3) { vec![self.list()] } else { self.reorg() };
+        }
         let (into, (of, table)) = (self.pick(&TARGETS), self.earlier());
         vec![match self.rng.random_range(0..20) {
             0..4 if self.end < BLOCKS => return self.append(0),
@@ -127,6 +137,34 @@ impl Users {
         IMPORTS.map(|name| self.import(name, start, mode, None)).into()
     }
 
+    /// The new fork may be shorter or longer. If it is neither, an extractor may be yet to see it.
+    fn reorg(&mut self) -> Vec<Step> {
+        let (start, before) =
+            (self.end.saturating_sub(self.pick(&[20, 250, 500, 1000, 1250])).max(500), self.end);
+        self.end = self.pick(&[before, start.next_multiple_of(250), (before + 500).min(BLOCKS)]);
+        self.forks += 1;
+        let mut steps = IMPORTS
+            .map(|it| self.import(it, start, Mode::Retract, Some(Flaw::Fork(self.forks))))
+            .to_vec();
+        steps.shuffle(&mut self.rng);
+        steps.pop_if(|_| self.end == before && self.rng.random());
+        steps
+    }
+
+    fn list(&mut self) -> Step {
+        let start = self.rng.random_range(0..BLOCKS);
+        let flaw = Some(Flaw::Hole(start..start + 200));
+        let export = Export { blocks: 0..BLOCKS, layout: Layout::Days, files: 1, load: 0, flaw };
+        let (name, mode) = (Name::List, Mode::Replace);
+        Step::Import(Import {
+            name,
+            export,
+            mode,
+            declares_blocks: false,
+            allow_missing_shards: false,
+        })
+    }
+
     /// With other rows in some blocks, which the user vouches for.
     fn export_again(&mut self) -> Step {
         let (name, start) = (self.pick(&IMPORTS), self.rng.random_range(50..self.end - 250));
@@ -134,13 +172,13 @@ impl Users {
     }
 
     fn import(&self, name: Name, start: u32, mode: Mode, flaw: Option<Flaw>) -> Step {
-        let (blocks, files) = (start..self.end, (self.end - start) / 500);
+        let (blocks, files) = (start..self.end, ((self.end - start) / 500).max(1));
         let export = Export { blocks, layout: Layout::Ranges, files, load: 0, flaw };
         Step::Import(Import {
             name,
             export,
             mode,
-            declares_blocks: true,
+            declares_blocks: start < self.end,
             allow_missing_shards: false,
         })
     }
@@ -154,6 +192,10 @@ impl Users {
         let shapes =
             [Shape::Copy, Shape::Filter(3), Shape::BlockTotals, Shape::Union, Shape::LeftJoin];
         let (shape, other) = (self.pick(&shapes), self.pick(&[Name::Txs, Name::Txs, above]));
+        let (shape, other) = match self.has_reorgs && self.rng.random_ratio(1, 3) {
+            true => (Shape::Ahead, self.pick(&[Name::List, other])),
+            false => (shape, other),
+        };
         let sources = [if is_update { into } else { above }, other][..shape.sources()].to_vec();
         let function = Function { shape, sources, plus: self.rng.random_range(0..3) };
         Step::Run { id: self.id(into), function, into, options }

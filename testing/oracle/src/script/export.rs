@@ -61,6 +61,8 @@ pub enum Flaw {
     Hole(Range<u32>),
     /// A file of another extraction has the rows of these blocks again.
     Overlap(Range<u32>),
+    /// It is of the fork with this number, which has other values, and rows in fewer blocks.
+    Fork(u32),
 }
 
 #[derive(Clone, Debug)]
@@ -92,6 +94,10 @@ impl Export {
         if let Some(Flaw::Hole(hole)) = &self.flaw {
             rows.retain(|row| !hole.contains(&row.block));
         }
+        if let Some(Flaw::Fork(fork)) = self.flaw {
+            rows.retain(|row| !(row.block + fork).is_multiple_of(3));
+            rows.iter_mut().for_each(|row| row.value += i64::from(fork) << 20);
+        }
         let (mut files, mut lost) = (self.cut(dataset, &rows), None);
         let names = files.iter().map(|file| file.name.clone());
         let manifest = (self.tally() == Tally::Manifest).then(|| names.collect());
@@ -106,7 +112,7 @@ impl Export {
                 let again = self.file("again".into(), in_blocks(&rows, blocks.clone()));
                 files.push(File { load: self.load + (blocks.start % 2) as u8, ..again });
             }
-            Some(Flaw::LostFile(_) | Flaw::Hole(_)) | None => {}
+            Some(Flaw::LostFile(_) | Flaw::Hole(_) | Flaw::Fork(_)) | None => {}
         }
         Folder { files, manifest, lost }
     }

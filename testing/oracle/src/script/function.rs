@@ -4,7 +4,10 @@ use itertools::Itertools;
 use rebundle_model::flow::{Aggregation, ColumnFlow, Flow, Origin, Part};
 
 use super::Name;
-use super::chain::{BUNDLE_BLOCKS, Chain, Row};
+use super::chain::{BUNDLE_BLOCKS, Chain, Row, in_blocks};
+
+/// In hundreds of blocks.
+const AHEAD: u32 = 3;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Function {
@@ -31,6 +34,8 @@ pub enum Shape {
     Enrich,
     /// The first source's rows, and those of the second whose keys it lacks.
     Patch,
+    /// The first source's rows, plus the total of the second's a few hundred blocks on. That is read whole.
+    Ahead,
 }
 
 impl Shape {
@@ -42,7 +47,8 @@ impl Shape {
             | Self::LeftJoin
             | Self::Lookup
             | Self::Enrich
-            | Self::Patch => 2,
+            | Self::Patch
+            | Self::Ahead => 2,
         }
     }
 
@@ -56,7 +62,7 @@ impl Shape {
         let repeats = |source| Origin { source, part: Part::Repeats };
         let sums = [&y[..], &yk, &yv, &[repeats(1)]].concat();
         let repeated = match self {
-            Self::Copy | Self::Filter(_) => vec![repeats(0)],
+            Self::Copy | Self::Filter(_) | Self::Ahead => vec![repeats(0)],
             Self::BlockTotals | Self::BundleTotal => vec![],
             Self::Union | Self::Patch => vec![repeats(0), repeats(1)],
             Self::Join => vec![repeats(0)],
@@ -65,7 +71,7 @@ impl Shape {
             }
         };
         let (rows, k, v) = match self {
-            Self::Copy | Self::Enrich => (vec![x], vec![xk], vec![xv]),
+            Self::Copy | Self::Enrich | Self::Ahead => (vec![x], vec![xk], vec![xv]),
             Self::Filter(_) => (vec![x, xk.clone()], vec![xk], vec![xv]),
             Self::BlockTotals | Self::BundleTotal => {
                 (vec![x.clone()], vec![], vec![x, xv, vec![repeats(0)]])
@@ -95,7 +101,7 @@ impl Shape {
             rows: rows.into_iter().flatten().collect(),
             repeats: repeated.into_iter().collect(),
             columns: columns.into(),
-            meetings: (self.sources() > 1 && self != Self::Union)
+            meetings: (self.sources() > 1 && !matches!(self, Self::Union | Self::Ahead))
                 .then_some((0, 1))
                 .into_iter()
                 .collect(),
@@ -121,7 +127,7 @@ impl Shape {
         };
         match self {
             Self::Copy | Self::Union => [left.to_vec(), right.to_vec()],
-            Self::Enrich => [left.to_vec(), Vec::new()],
+            Self::Enrich | Self::Ahead => [left.to_vec(), Vec::new()],
             Self::Filter(every) => {
                 let is_kept = |row: &Row| !(row.block + row.index).is_multiple_of(every);
                 [left.iter().copied().filter(is_kept).collect(), Vec::new()]
@@ -167,6 +173,15 @@ impl Function {
                     row.value = own + found.map_or(0, |place| sums[place].value);
                 }
             }
+            Shape::Ahead => {
+                for row in &mut rows {
+                    let first = (row.block / 100 + AHEAD) * 100;
+                    row.value += in_blocks(inputs[1], first..first + 100)
+                        .iter()
+                        .map(|it| it.value % 97)
+                        .sum::<i64>();
+                }
+            }
             Shape::Copy | Shape::Filter(_) | Shape::Union | Shape::Enrich | Shape::Patch => {
                 rows.extend(right)
             }
@@ -210,6 +225,11 @@ impl Function {
                  from {x} x left join {sums} y {on}"
             ),
             Shape::Enrich => format!("select x.* from {x} x left join {sums} y {on}"),
+            Shape::Ahead => format!(
+                "select x.block_number, x.k, x.v + coalesce(y.v, 0) as v from {x} x left join \
+                 (select block_number / 100 as era, sum(v % 97) as v from {y} group by 1) y \
+                 on y.era = x.block_number / 100 + {AHEAD}"
+            ),
             Shape::Patch => format!(
                 "select * from {x} union all \
                  select y.* from {y} y left join {x} x {on} where x.k is null"

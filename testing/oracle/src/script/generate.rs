@@ -107,7 +107,7 @@ fn other_name(name: Name) -> Name {
         Name::Logs => Name::Logs2,
         Name::Logs2 => Name::Logs,
         Name::Txs => Name::Txs2,
-        Name::Txs2 => Name::Txs,
+        Name::Txs2 | Name::List => Name::Txs,
         Name::S => Name::T,
         Name::T => Name::U,
         Name::U => Name::S,

@@ -30,6 +30,8 @@ pub enum Name {
     Logs2,
     Txs,
     Txs2,
+    /// Some `txs`, imported as a lookup.
+    List,
     S,
     T,
     U,
@@ -39,7 +41,7 @@ impl Name {
     pub fn dataset(self) -> Option<Dataset> {
         match self {
             Self::Logs | Self::Logs2 => Some(Dataset::Logs),
-            Self::Txs | Self::Txs2 => Some(Dataset::Txs),
+            Self::Txs | Self::Txs2 | Self::List => Some(Dataset::Txs),
             Self::S | Self::T | Self::U => None,
         }
     }
@@ -112,6 +114,8 @@ pub enum Mode {
     Plain,
     Append,
     Replace,
+    /// From the first block of its export.
+    Retract,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -158,6 +162,11 @@ impl Step {
                 let switches = [
                     (*mode == Mode::Append, "append"),
                     (*mode == Mode::Replace, "replace"),
+                    (
+                        *mode == Mode::Retract,
+                        &format!("replace --from-block {}", export.blocks.start),
+                    ),
+                    (*name == Name::List, "lookup"),
                     (*allow_missing_shards, "allow-missing-shards"),
                 ];
                 let blocks = declares_blocks.then(|| export.blocks.clone());

@@ -68,10 +68,19 @@ impl Bucket {
     pub fn read(&self, files: &[SourceFile], bundle: BundleId) -> Option<Vec<Row>> {
         let mut rows = Vec::new();
         for file in files.iter().filter(|file| file.blocks.overlaps(bundle.blocks())) {
-            rows.extend_from_slice(in_bundle(self.rows.get(&file.key)?, bundle.0 as usize));
+            let is_read =
+                |it: &&Row| file.origin.read_until.is_none_or(|end| u64::from(it.block) < end);
+            rows.extend(
+                in_bundle(self.rows.get(&file.key)?, bundle.0 as usize).iter().filter(is_read),
+            );
         }
         rows.sort();
         Some(rows)
+    }
+
+    pub fn read_whole(&self, files: &[SourceFile]) -> Option<Vec<Row>> {
+        let each: Vec<_> = files.iter().map(|it| self.rows.get(&it.key)).collect::<Option<_>>()?;
+        Some(each.iter().flat_map(|it| it.iter().copied()).sorted().collect())
     }
 
     pub fn compare(&self, sides: &Sides) -> Difference {

@@ -5,13 +5,15 @@ use std::path::Path;
 
 use object_store::ObjectStoreExt;
 use rebundle_catalog_core::censuses::{self, CensusId};
-use rebundle_catalog_core::{Answer, Command, Edit, PagedImport, read};
+use rebundle_catalog_core::{Answer, Command, Edit, PagedImport, Retraction, read};
 use rebundle_model::api::drafts::DraftOptions;
 use rebundle_model::api::tables::{Import, ImportFlags, TableSummary};
+use rebundle_model::census::Recount;
 use rebundle_model::layout::{Digest, UploadKey};
-use rebundle_model::table::SourceFile;
+use rebundle_model::table::{NO_BLOCK_COLUMN, SourceFile};
 use rebundle_model::{BlockRange, Problem, TableName};
 use rebundle_sources::File;
+use rebundle_sources::names::reaches;
 use rebundle_sources::stores::Buckets;
 use rebundle_tables::{Destination, ImportOptions, Progress};
 use tokio::runtime::Runtime;
@@ -21,8 +23,9 @@ use super::bucket::{DATA_BUCKET, Uploads};
 use super::cluster::Cluster;
 use super::parsed;
 use crate::drivers::Outcome;
+use crate::script::chain::in_blocks;
 use crate::script::export::Folder;
-use crate::script::{self, Mode};
+use crate::script::{self, Mode, Name};
 
 thread_local! {
     static RUNTIME: Runtime =
@@ -47,9 +50,11 @@ impl Cluster {
         let blocks = BlockRange { start: blocks.start.into(), end: blocks.end.into() };
         let draft = DraftOptions {
             blocks: Vec::from_iter(import.declares_blocks.then_some(blocks)),
+            block_column: (import.name == Name::List).then(|| NO_BLOCK_COLUMN.into()),
             flags: ImportFlags {
                 append: import.mode == Mode::Append,
-                replace: import.mode == Mode::Replace,
+                replace: matches!(import.mode, Mode::Replace | Mode::Retract),
+                from_block: (import.mode == Mode::Retract).then_some(blocks.start),
                 allow_missing_shards: import.allow_missing_shards,
                 vouch: true,
                 ..ImportFlags::default()
@@ -110,7 +115,10 @@ impl Destination for Importer<'_> {
         for File { name, input, .. } in files {
             let mut file = input.file;
             if file.bucket.is_empty() {
-                let (bytes, store) = (std::fs::read(&name)?, &self.uploads.0);
+                let (bytes, store) = (
+                    input.store.get(&file.key.as_str().into()).await?.bytes().await?,
+                    &self.uploads.0,
+                );
                 file.bucket = DATA_BUCKET.into();
                 file.key = self.cluster.borrow_mut().upload_key(table, xxh3_128(&bytes))?;
                 let etag = match store.head(&file.key.as_str().into()).await {
@@ -120,7 +128,15 @@ impl Destination for Importer<'_> {
                 file.etag = etag.unwrap();
                 let written =
                     self.folder.files.iter().find(|it| Path::new(&name).ends_with(&it.name));
-                let rows = written.unwrap().rows.as_slice().into();
+                let rows = match written {
+                    Some(written) => written.rows.as_slice().into(),
+                    // It is a copy of the rows before a retraction.
+                    None => {
+                        let cluster = self.cluster.borrow();
+                        let all = cluster.bucket.read_whole(&cluster.files(table)?).unwrap();
+                        in_blocks(&all, file.blocks.start as u32..file.blocks.end as u32).into()
+                    }
+                };
                 self.cluster.borrow_mut().bucket.rows.insert(file.key.clone(), rows);
             }
             placed.push(file);
@@ -132,16 +148,26 @@ impl Destination for Importer<'_> {
         &self,
         table: &TableName,
         import: &Import,
-        flags: ImportFlags,
+        mut flags: ImportFlags,
         revision: u64,
     ) -> anyhow::Result<TableSummary> {
-        let (mut import, previous) = (import.clone(), self.cluster.borrow().version(table)?);
+        let (mut import, mut previous) = (import.clone(), self.cluster.borrow().version(table)?);
+        let mut retraction = None;
+        if let Some(from) = flags.from_block {
+            let listings =
+                [&mut Import::to_retract(previous.as_mut(), table)?.listing, &mut import.listing];
+            let records = &self.cluster.borrow().records;
+            let source = (records as _, read::table(records, table)?.id);
+            retraction = Some(Retraction::apply(source, listings, from, |it| reaches(it, from))?.0);
+            (flags.append, flags.replace) = (true, false);
+        }
         if let Some(previous) = previous.as_ref().filter(|_| flags.append) {
             import = rebundle_sources::with_previous(import, previous)?;
         }
         let (listing, recount) =
             rebundle_sources::check_listing(&self.uploads, &import, previous.as_ref(), flags, None)
                 .await?;
+        let recount = Recount { retracted: retraction.as_ref().map(|it| it.blocks), ..recount };
 
         let mut cluster = self.cluster.borrow_mut();
         let (new_table, id) = (cluster.new_table(), CensusId(cluster.next_serial() << 32));
@@ -151,8 +177,9 @@ impl Destination for Importer<'_> {
         for batch in censuses::batches(known.map_or(new_table, |it| it.id), new) {
             cluster.command(batch)?;
         }
-        let (name, import) =
+        let (name, mut import) =
             (table.clone(), Box::new(PagedImport::new(Import { listing, ..import })?));
+        import.retraction = retraction;
         let edit =
             Edit::Import { name, import, stamps, new_table, data_bucket: DATA_BUCKET.into() };
         cluster.command(Command::Edit(edit, revision))?;

@@ -22,7 +22,7 @@ use rebundle_testkit::Shell;
 use self::cluster::Cluster;
 use super::{Driver, FOLDER_BYTES, Outcome, Tables, files};
 use crate::script::Step;
-use crate::script::chain::Chain;
+use crate::script::chain::{Chain, in_bundle};
 
 pub struct InProcess<'a> {
     chain: &'a Chain,
@@ -100,7 +100,10 @@ impl Driver for InProcess<'_> {
     fn read(&mut self) -> Tables {
         let tables = read::tables(&self.cluster.records).unwrap().into_iter().map(|table| {
             let files = self.cluster.files(&table.name).unwrap();
-            let read = |it| self.cluster.bucket.read(&files, BundleId(it as u64)).map(Rc::from);
+            let read = |it| match table.pin().is_lookup() {
+                true => Some(in_bundle(&self.cluster.bucket.read_whole(&files)?, it).into()),
+                false => self.cluster.bucket.read(&files, BundleId(it as u64)).map(Rc::from),
+            };
             (table.name.name().parse().unwrap(), std::array::from_fn(read))
         });
         tables.collect()

@@ -1,6 +1,7 @@
 //! The calls that the command line and the scheduler's server make for a run.
 
 use itertools::Itertools;
+use rebundle_catalog_core::arms::{self, Shortening};
 use rebundle_catalog_core::{self as catalog, coverage, erasure, read, redo};
 use rebundle_model::api::runs::{BlockBounds, FunctionRun, Redo, RunState, RunStatus};
 use rebundle_model::census::{Reads, ShortfallQuestion};
@@ -8,6 +9,7 @@ use rebundle_model::flow::Flow;
 use rebundle_model::plan::Splitting;
 use rebundle_model::schema::{Column, ColumnType};
 use rebundle_model::slot_link::Checked;
+use rebundle_model::table::Listing;
 use rebundle_model::{DEFAULT_BLOCK_COLUMN, Problem, RunId};
 use rebundle_scheduler_core::refresh::PreparedPass;
 use rebundle_scheduler_core::{
@@ -69,34 +71,38 @@ impl Cluster {
     ) -> Result<Box<CheckedRun>, Problem> {
         let function = &self.worker.functions[&request.function.text];
         let sources = function.sources.iter().map(parsed).collect();
-        let (flow, redo) = (function.shape.flow(), request.redo.clone());
+        let (shape, flow, redo) = (function.shape, function.shape.flow(), request.redo.clone());
         let answer =
             self.call(Command::Describe { sources, target: request.into.clone(), redo })?;
         let Answer::Described(mut described) = answer else { panic!("no tables in {answer:?}") };
         let columns = [DEFAULT_BLOCK_COLUMN, "k", "v"].map(|it| Column::new(it, ColumnType::Long));
-        if let Some(pass) = pass {
-            pass.pin(&mut described)?;
-            pass.add_sources_of_updates(&mut described);
-        }
+        pass.iter().try_for_each(|it| it.pin(&mut described))?;
+        described.whole.extend(described.sources.pop_if(|_| shape == Shape::Ahead));
+        pass.iter().for_each(|it| it.add_sources_of_updates(&mut described));
         let flow = Some(&flow).filter(|_| !pass.is_some_and(PreparedPass::has_updates));
         let flow = Flow::or_unknown(flow, &columns, described.sources.len());
 
         let (records, pins) = (&self.records, &described.sources);
         let listings = pins.iter().map(|it| read::listing(records, it.id, it.version, DATA_BUCKET));
         let mut listings: Vec<_> = listings.map_ok(std::sync::Arc::new).try_collect()?;
+        let versions = pins.iter().map(|it| (it.id, it.version)).collect_vec();
+        let shortening =
+            described.target.as_ref().map(|it| arms::beyond(records, it.id, &versions));
+        let Shortening { gone, kept_until, .. } = shortening.transpose()?.unwrap_or_default();
+        Listing::extend_to(&mut listings, kept_until);
         if pass.is_some() {
-            rebundle_model::table::Listing::end_together(&mut listings);
+            Listing::end_together(&mut listings);
         }
         let coverages = listings.iter().map(|it| it.coverage()).collect_vec();
         let sources = pins.iter().map(|it| &it.name).zip(&coverages).collect_vec();
         let (mut held, mut found) = (Default::default(), erasure::Findings::default());
         if let Some(target) = read::find_table(records, &request.into)? {
             if bundles::needs_target(&request.blocks, &sources) {
-                held = coverage::of(records, &target)?;
+                held = coverage::of(records, &target)?.without(&gone);
             }
-            let versions = pins.iter().map(|it| (it.id, it.version)).collect_vec();
             let reads = Reads { sources: versions, bundles: bundles::wanted(&request, &sources)? };
-            let question = ShortfallQuestion { reads, whole: Vec::new(), flow: flow.clone() };
+            let question =
+                ShortfallQuestion { reads, whole: described.whole.clone(), flow: flow.clone() };
             found = erasure::of_submit(records, &question, &target)?;
         }
         let chosen = bundles::choose(&request, &sources, &held, &found.shortfalls, &[])?;
@@ -123,7 +129,7 @@ impl Cluster {
             skipped: chosen.skipped_gaps.len(),
             watched: found.watched,
             clearance: None,
-            kept_until: None,
+            kept_until,
             block_column: DEFAULT_BLOCK_COLUMN.into(),
             new_table: self.new_table(),
         }))

@@ -9,7 +9,7 @@ use rebundle_model::job::DataFile;
 use rebundle_model::layout::{self, Digest};
 use rebundle_model::plan::{self, RunPlan};
 use rebundle_model::replay::{ReplayStep, StepInput};
-use rebundle_model::table::{SourceFile, TablePin};
+use rebundle_model::table::{SourceFile, TablePin, WholeInput};
 use rebundle_model::worker_link::{
     Ending, Failure, Hello, Report, SpanResult, Task, ToScheduler, ToWorker,
 };
@@ -20,7 +20,10 @@ use xxhash_rust::xxh3::xxh3_128;
 use super::bucket::{Bucket, DATA_BUCKET};
 use super::parsed;
 use crate::script::chain::Row;
-use crate::script::function::Function;
+use crate::script::function::{Function, Shape};
+
+/// The tables that are read by the bundle, and those that are read whole.
+type Inputs<'a> = (&'a [(TablePin, Vec<SourceFile>)], &'a [WholeInput]);
 
 #[derive(Default)]
 pub struct Worker {
@@ -73,8 +76,8 @@ impl Worker {
         let inputs = plan.sources.iter().cloned().zip(files).collect_vec();
         let folder = layout::attempt(plan.target, &attempt);
         let rows = match &plan.replay[..] {
-            [] => self.apply(bucket, &plan.function, &inputs, task.bundle),
-            steps => self.replay((bucket, &folder), steps, &inputs, task.bundle),
+            [] => self.apply(bucket, &plan.function, (&inputs, &plan.whole), task.bundle),
+            steps => self.replay((bucket, &folder), steps, (&inputs, &plan.whole), task.bundle),
         };
         let Some(rows) = rows else {
             let ending = Ending::Failed(Failure { cause: "a file is gone".into(), detail: None });
@@ -104,7 +107,7 @@ impl Worker {
         &self,
         (bucket, folder): (&mut Bucket, &str),
         steps: &[ReplayStep],
-        listed: &[(TablePin, Vec<SourceFile>)],
+        (listed, whole): Inputs,
         bundle: BundleId,
     ) -> Option<Vec<Row>> {
         let last = steps.iter().rposition(|step| step.bundles.contains(bundle))?;
@@ -116,11 +119,11 @@ impl Worker {
         let run = |bucket: &Bucket, previous: Option<&[DataFile]>| {
             steps[last].readings(bundle, previous).into_iter().find_map(|reading| {
                 let inputs = reading.into_iter().map(input).collect_vec();
-                self.apply(bucket, &steps[last].function, &inputs, bundle)
+                self.apply(bucket, &steps[last].function, (&inputs, whole), bundle)
             })
         };
         run(bucket, None).or_else(|| {
-            let rows = self.replay((bucket, folder), &steps[..last], listed, bundle)?;
+            let rows = self.replay((bucket, folder), &steps[..last], (listed, whole), bundle)?;
             let file = bucket.write(format!("{folder}/{last}.parquet"), rows);
             run(bucket, Some(file.as_slice()))
         })
@@ -131,11 +134,16 @@ impl Worker {
         &self,
         bucket: &Bucket,
         function: &plan::Function,
-        inputs: &[(TablePin, Vec<SourceFile>)],
+        (inputs, whole): Inputs,
         bundle: BundleId,
     ) -> Option<Vec<Row>> {
         let function = &self.functions[&function.text];
-        let read = function.sources.iter().map(|name| {
+        let read = function.sources.iter().enumerate().map(|(at, name)| {
+            if (function.shape, at) == (Shape::Ahead, 1) {
+                return bucket.read_whole(
+                    &whole.iter().find(|it| it.pin.name == parsed(name)).unwrap().files,
+                );
+            }
             let input = inputs.iter().find(|(pin, _)| pin.name == parsed(name));
             bucket.read(&input.expect("a plan has each table that its SQL names").1, bundle)
         });
