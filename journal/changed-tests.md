@@ -121,6 +121,10 @@ No one else has read these changes. [The oracle's page](oracle.md#after-values-w
   records of a join that loses values. `known_issue_a_total_may_gain_an_arm_of_a_union` keeps the old demand.
 - Any writer of a table may now undo runs in it. `whoever_may_write_a_table_may_undo_runs_in_it_and_nobody_else` replaces
   `only_the_operator_restores_over_the_runs_of_others`, and the refusals of another user's undo in two other tests.
+- Two tests of forks expect `--from-block` in a hint, in the place of `--replace`.
+- `known_issue_a_refresh_follows_the_restore_of_an_append` demanded that a refresh drop blocks which nobody had retracted. Its successor,
+  `blocks_that_a_restore_has_taken_stay_in_targets_until_they_are_retracted`, demands a refusal and a way on in one command.
+- The simulator's rule that no run reads a table in the middle of another does not count a refresh's runs against a user's. No earlier scenario has any.
 
 ## Still on the clock
 

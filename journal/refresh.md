@@ -62,13 +62,19 @@ The [oracle](oracle.md) has histories of its own for refreshes, whose model know
 - An undo can leave bundles that no run claims. A refresh now removes them, as it does retracted ones.
 - An import beside a refresh made a guard refuse the refresh's older pin.
 
-Those histories have no reorgs, and a tester found two wrong answers there. After a retraction had emptied a bundle, a fix of all the rest made no claim, so
+At first those histories had no reorgs, and a tester found two wrong answers there. After a retraction had emptied a bundle, a fix of all the rest made no claim, so
 new blocks got the old function. A run now records which bundles were gone when it opened. And a resumed run put a removed bundle back.
 
 The test of the commit rule's sabotage had passed by luck. The order of runs also protects any bundle that the user's command wrote, so the rule alone matters
 only in others, such as one that is not made yet. Some histories now set that up.
 
-The [simulator](simulator.md) has no refreshes, since its judge rests on the order of runs. The oracle kills every node in the middle of some.
+Further seeds now have reorgs, a lookup and tables that are read whole. The first 200 showed no wrong row, and one needless refusal.
+
+The [simulator](simulator.md) has a workload of refreshes beside imports and fixes, under all its faults. Its judge of undos rests on the order of runs, so that
+workload has none, nor any update. The oracle has those, and kills every node in the middle of some refreshes.
+
+A `restore` of an append could have counted as a retraction. But then a short export in its place would erase rows unguarded. So the user says it, and
+`--from-block` reaches as far as the source ever did.
 
 ## Speed
 

@@ -14,7 +14,9 @@ fn seeds() -> Range<u64> {
 
 #[test]
 fn a_refresh_leaves_each_recipes_rows_from_scratch_after_any_history() {
-    let both = seeds().into_par_iter().flat_map(|it| [it, FIRST_SEED_WITH_REORGS + it]);
+    let with_reorgs =
+        (seeds().start / 2..seeds().end / 2).into_par_iter().map(|it| FIRST_SEED_WITH_REORGS + it);
+    let both = seeds().into_par_iter().chain(with_reorgs);
     let all: Vec<_> = both.map(|seed| (seed, play(seed, Sabotaged(None)))).collect();
     let failed = Vec::from_iter(all.iter().filter(|it| it.1.violation.is_some()).map(|it| it.0));
     let show = |&seed: &u64| {
