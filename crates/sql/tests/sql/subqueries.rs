@@ -218,3 +218,12 @@ async fn a_condition_that_can_fail_is_not_tried_on_rows_that_a_join_leaves_out()
     let kept = format!("{rows} SELECT k FROM g JOIN (SELECT 3 AS k) s USING (k) WHERE 10 / n > 6");
     assert!(answer(&kept).await.contains("by zero"));
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn known_issue_an_except_may_be_correlated() {
+    let own = |table| format!("SELECT tx FROM {table} t WHERE t.block_number = b.block_number");
+    let sql =
+        format!("SELECT gas FROM blocks b WHERE EXISTS ({} EXCEPT {})", own("txs"), own("events"));
+    assert_eq!(answer(&sql).await, "300", "known issue");
+}
