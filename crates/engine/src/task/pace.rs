@@ -11,6 +11,8 @@ use crate::{Batches, Fault, Input};
 /// Short enough that a split or a checkpoint never waits long. Functions that share a task are
 /// called in turn, so they share this too.
 const CALL_TIME: Duration = Duration::from_millis(200);
+/// Most sharers leave their part unused, and the costliest one would cut every step short.
+const LEAST_SHARE: Duration = Duration::from_millis(40);
 /// A new bundle's rows may cost 40 times what the last one's did, and a call cannot be split.
 const FIRST_CALL_TIME: Duration = Duration::from_millis(5);
 const MAX_GROWTH: f64 = 8.0;
@@ -60,7 +62,7 @@ impl Pace {
             // A light call on a short remainder says nothing against the pace.
             if load > 1.0 { fitting.max(1) } else { fitting.max(before) }
         };
-        self.rows = fit(self.rows, CALL_TIME / sharers);
+        self.rows = fit(self.rows, (CALL_TIME / sharers).max(LEAST_SHARE));
         self.first_rows = fit(self.first_rows, FIRST_CALL_TIME);
     }
 }

@@ -17,7 +17,7 @@ use crate::{Batches, Fault, Route};
 
 /// A scan that is cut into steps gives at most this many rows at a time. A page is then mostly used
 /// while it is in the cache, and a route that takes few rows still gets enough to be worth a call.
-const LONG_BATCH_ROWS: usize = 65_536;
+const LONG_BATCH_ROWS: usize = 131_072;
 
 /// One client for each bucket, so that connections outlive tasks.
 pub struct Stores {

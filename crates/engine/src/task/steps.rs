@@ -1,7 +1,7 @@
 //! Feeds a task step by step. A step is some of the task's span, with the rows of every route in it.
 //!
-//! Where a step may end depends on what the task's positions count. Steps are kept small, so that
-//! their rows stay in the cache, and a join or an aggregate over a hot bundle rarely needs to spill.
+//! Where a step may end depends on what the task's positions count. Each step pushes the plans and writers
+//! out of the cache, so steps are long. But they fit in memory, so that a hot bundle's join rarely spills.
 
 use std::sync::Arc;
 
@@ -22,8 +22,8 @@ use super::spool::Spool;
 use super::{Halt, LeasedTask};
 use crate::{Fault, Input};
 
-/// The rows of its largest source that a step of several blocks should have.
-const STEP_ROWS: u64 = 40_000;
+/// The rows of its largest source that a step of several blocks should have, if time and memory allow.
+const STEP_ROWS: u64 = 120_000;
 /// Files this many times smaller than the memory for a step's rows are taken to fit there.
 const EXPANSION: u64 = 4;
 
