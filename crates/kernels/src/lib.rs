@@ -6,6 +6,7 @@
 
 mod gather;
 pub mod hex;
+pub mod recycling;
 pub mod runs;
 #[cfg(test)]
 mod tests;

@@ -18,9 +18,10 @@ use rebundle_model::{JobId, RunId, TableName};
 
 use commands::{cluster, files, query, refresh, runs, setup, submit, tables, tokens, users};
 use global::Global;
+use rebundle_kernels::recycling::Recycling;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: Recycling<mimalloc::MiMalloc> = Recycling(mimalloc::MiMalloc);
 
 /// Rerun a function over a chain's history, and overwrite a table bundle by bundle, exactly once.
 #[derive(Parser)]
