@@ -147,6 +147,11 @@ impl Form {
     /// Each text, in decimal if it is a hex number.
     pub fn decimal_digits(self, column: &ArrayRef) -> Result<ArrayRef> {
         let texts = texts(column)?;
+        let is_decimal =
+            |it: &str| it.len() < 2 * WORD && matches!(it.as_bytes(), [b'1'..=b'9', ..] | [b'0']);
+        if texts.iter().flatten().all(is_decimal) {
+            return Ok(Arc::new(texts));
+        }
         let digits = texts.iter().map(|text| {
             let hex = self.hex_number(text.unwrap_or_default())?;
             let number = hex.and_then(|digits| Integer::parse(&format!("0x{digits}")));

@@ -11,6 +11,9 @@ use crate::fit::Word;
 /// The largest power of ten in a `u64` is 10^19.
 const DIGITS: usize = 19;
 
+/// A million tokens of 18 decimals have this many zeros.
+const SHORT_DIGITS: usize = 24;
+
 /// Correctly rounded.
 #[multiversion(targets(
     "x86_64+avx512f+avx512bw+avx512cd+avx512dq+avx512vl",
@@ -57,12 +60,10 @@ pub fn write_text(word: &Word, signed: bool, text: &mut Vec<u8>) {
     if negative {
         text.push(b'-');
     }
-    let mut digits = itoa::Buffer::new();
-    if a | b | c == 0 {
-        return text.extend_from_slice(digits.format(d).as_bytes());
-    }
-    if a | b == 0 {
-        let low = u128::from(c) << 64 | u128::from(d);
+    let (mut digits, low) = (itoa::Buffer::new(), u128::from(c) << 64 | u128::from(d));
+    if a | b == 0 && low < 10_u128.pow(SHORT_DIGITS as u32) {
+        return write_short(low, text);
+    } else if a | b == 0 {
         return text.extend_from_slice(digits.format(low).as_bytes());
     }
     let whole = U256::from_limbs([d, c, b, a]);
@@ -72,6 +73,31 @@ pub fn write_text(word: &Word, signed: bool, text: &mut Vec<u8>) {
         text.resize(text.len() + if place > 0 { DIGITS - group.len() } else { 0 }, b'0');
         text.extend_from_slice(group.as_bytes());
     }
+}
+
+/// Nothing could predict an amount's length, so all digits are made, and the leading zeros left behind.
+#[inline(always)]
+fn write_short(number: u128, text: &mut Vec<u8>) {
+    const EIGHT: u64 = 100_000_000;
+    let high = (number >> 16) as u64 / 5_u64.pow(16);
+    let low = (number as u64).wrapping_sub(high.wrapping_mul(EIGHT * EIGHT));
+    let groups @ [a, b, c] = [high, low / EIGHT, low % EIGHT].map(eight_digits);
+    let last = select(b == 0, 128 + (c | 1 << 56).trailing_zeros(), 64 + b.trailing_zeros());
+    let zeros = select(a == 0, last, a.trailing_zeros()) as usize / 8;
+    let mut padded = [[0; 8]; 6];
+    padded[..3].copy_from_slice(&groups.map(|it| (it | 0x3030_3030_3030_3030).to_le_bytes()));
+    text.extend_from_slice(&padded.as_flattened()[zeros..][..SHORT_DIGITS]);
+    text.truncate(text.len() - zeros);
+}
+
+/// One in each byte, the first in the lowest. Each step divides all parts of the word at once.
+#[inline(always)]
+fn eight_digits(number: u64) -> u64 {
+    let fours = (number / 10_000) | (number % 10_000) << 32;
+    let hundreds = ((fours * 10_486) >> 20) & 0x7f_0000_007f;
+    let twos = hundreds | (fours - 100 * hundreds) << 16;
+    let tens = ((twos * 103) >> 10) & 0x000f_000f_000f_000f;
+    tens | (twos - 10 * tens) << 8
 }
 
 /// The sign, and the absolute value's limbs from the highest. Signs are unpredictable, so nothing
@@ -86,4 +112,21 @@ fn magnitude(word: &Word, signed: bool) -> (bool, [u64; 4]) {
     let negate =
         |limb: u64, lower: u64| (limb ^ flip).wrapping_add((negative & (lower == 0)).into());
     (negative, [negate(a, b | c | d), negate(b, c | d), negate(c, d), negate(d, 0)])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn any_four_digits_are_written_right_in_any_place() {
+        for (four, place) in (0..10_000).flat_map(|it| (0..24).map(move |place| (it, place))) {
+            let round = four * 10_u128.pow(place);
+            for number in [round, round.saturating_sub(1)] {
+                let mut text = vec![b'x'];
+                write_text(&U256::from(number).to_be_bytes(), false, &mut text);
+                assert_eq!(text, format!("x{number}").as_bytes());
+            }
+        }
+    }
 }

@@ -5,7 +5,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, BinaryArray, FixedSizeBinaryArray, NullBufferBuilder, UInt32Array,
+    Array, ArrayRef, AsArray, BinaryArray, FixedSizeBinaryArray, NullBufferBuilder, StringArray,
+    UInt32Array,
 };
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer, OffsetBuffer};
 use arrow::datatypes::DataType;
@@ -13,7 +14,7 @@ use arrow::error::ArrowError;
 use multiversion::multiversion;
 use prefetch_index::prefetch_index;
 
-use crate::{even_width, hex, into_text};
+use crate::{even_width, hex};
 
 /// In place of a value's index.
 pub const NULL: u32 = u32::MAX;
@@ -226,9 +227,7 @@ pub fn take(columns: &[ArrayRef], rows: &[u32]) -> Result<Vec<ArrayRef>, ArrowEr
     let take = |column: &ArrayRef| -> Result<ArrayRef, ArrowError> {
         Ok(match column.data_type() {
             DataType::Binary => Arc::new(take_bytes(column.as_binary(), rows)?),
-            DataType::Utf8 => {
-                Arc::new(into_text(take_bytes(&column.as_string::<i32>().clone().into(), rows)?)?)
-            }
+            DataType::Utf8 => Arc::new(take_text(column.as_string(), rows)?),
             &DataType::FixedSizeBinary(size @ 1..)
                 if absent.is_none() && column.null_count() == 0 =>
             {
@@ -242,6 +241,13 @@ pub fn take(columns: &[ArrayRef], rows: &[u32]) -> Result<Vec<ArrayRef>, ArrowEr
         })
     };
     columns.iter().map(take).collect()
+}
+
+#[expect(unsafe_code, reason = "checking the text would read it all again")]
+fn take_text(column: &StringArray, rows: &[u32]) -> Result<StringArray, ArrowError> {
+    let (offsets, bytes, nulls) = take_bytes(&column.clone().into(), rows)?.into_parts();
+    // SAFETY: these are the parts of a valid array, and each value is one of `column`'s or empty.
+    Ok(unsafe { StringArray::new_unchecked(offsets, bytes, nulls) })
 }
 
 fn take_bytes(column: &BinaryArray, rows: &[u32]) -> Result<BinaryArray, ArrowError> {

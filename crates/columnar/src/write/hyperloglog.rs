@@ -127,6 +127,10 @@ fn quick_hash(value: &[u8]) -> u32 {
                 .iter()
                 .fold(rest, |all: u64, word| all.rotate_left(23) ^ u64::from_le_bytes(*word))
         }
+        // Hex text has four bits of a value in each byte, so those would cancel out in a mere fold.
+        (42 | 66, _) => value[2..].as_chunks().0.iter().fold(0, |all: u64, word| {
+            (all.rotate_left(29) ^ u64::from_le_bytes(*word)).wrapping_mul(0x9E37_79B9_7F4A_7C15)
+        }),
         _ => hash(&FixedState::default(), value),
     };
     let stir = |half: u32, by: u32| (half ^ half >> 15).wrapping_mul(by);
@@ -142,7 +146,9 @@ mod tests {
 
     #[test]
     fn regular_values_are_counted_to_within_a_tenth() {
-        let kinds: [fn(u64) -> Vec<u8>; 7] = [
+        let kinds: [fn(u64) -> Vec<u8>; 9] = [
+            |n| format!("0x{n:064x}").into(),
+            |n| format!("0x{:020x}{:020x}", n / 300, n % 300).into(),
             |n| (n as u32).to_le_bytes().into(),
             |n| n.to_le_bytes().into(),
             |n| (n << 40).to_le_bytes().into(),

@@ -72,7 +72,8 @@ impl Held {
 /// At least what [`take`] allocates.
 fn gathered_bytes(column: &ArrayRef, rows: &[u32]) -> usize {
     let longest = |offsets: &[i32]| {
-        offsets.array_windows().map(|[start, end]| (end - start) as usize).max().unwrap_or(0)
+        let lengths = offsets.array_windows().map(|[start, end]| end - start);
+        lengths.fold(0, i32::max) as usize
     };
     let widest = match column.data_type() {
         DataType::Binary => Some(4 + longest(column.as_binary::<i32>().offsets())),

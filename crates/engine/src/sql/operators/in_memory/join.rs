@@ -99,8 +99,15 @@ impl Pairs {
     fn firsts(mut numbers: Vec<u32>, table: &KeyTable) -> Self {
         let mut left = (0..numbers.len() as u32).collect_vec();
         if numbers.contains(&NONE) {
-            left.retain(|row| numbers[*row as usize] != NONE);
-            numbers.retain(|number| *number != NONE);
+            // Nothing could predict which rows match, so there is no branch on that.
+            let mut count = 0;
+            for row in 0..numbers.len() {
+                let number = numbers[row];
+                (left[count], numbers[count]) = (row as u32, number);
+                count += usize::from(number != NONE);
+            }
+            left.truncate(count);
+            numbers.truncate(count);
         }
         if !table.is_unique() {
             numbers.iter_mut().for_each(|it| *it = table.firsts[*it as usize]);

@@ -100,6 +100,15 @@ impl KeyTable {
     }
 
     fn check(&self, keys: &[ArrayRef], numbers: &[u32]) -> Result<()> {
+        let has_same_types = zip(keys, &self.keys).all(|(a, b)| a.data_type() == b.data_type());
+        if has_same_types
+            && fit_a_word(keys)
+            && fit_a_word(&self.keys)
+            && !has_nulls(keys)
+            && !has_nulls(&self.keys)
+        {
+            return Ok(());
+        }
         let first = |number: &u32| self.firsts.get(*number as usize).copied().unwrap_or(NONE);
         let rows: Vec<u32> = numbers.iter().map(first).collect();
         for (sought, held) in zip(keys, &self.keys) {
@@ -113,13 +122,50 @@ impl KeyTable {
 
 fn hashes(keys: &[ArrayRef]) -> Result<Vec<u64>> {
     let mut hashes = vec![0; keys[0].len()];
-    create_hashes(keys, &RandomState::default(), &mut hashes)?;
+    match fit_a_word(keys) {
+        true => hash_words(keys, &mut hashes),
+        false => _ = create_hashes(keys, &RandomState::default(), &mut hashes)?,
+    }
     // DataFusion leaves a hash as it is for a null, so keys with nulls in other places would collide.
     for (nulls, place) in zip(keys, 1_u64..).filter_map(|(key, at)| Some((key.nulls()?, at))) {
         let mix = |row: usize| hashes[row] = (hashes[row] ^ place).wrapping_mul(GOLDEN_RATIO);
         (!nulls.inner()).set_indices().for_each(mix);
     }
     Ok(hashes)
+}
+
+/// As a block does, or a block and a place in it.
+fn fit_a_word(keys: &[ArrayRef]) -> bool {
+    let width = |key: &ArrayRef| key.data_type().primitive_width();
+    match keys {
+        [key] => matches!(width(key), Some(4 | 8)),
+        [a, b] => [width(a), width(b)] == [Some(4); 2],
+        _ => false,
+    }
+}
+
+fn has_nulls(keys: &[ArrayRef]) -> bool {
+    keys.iter().any(|it| it.null_count() > 0)
+}
+
+/// Each step can be undone, so keys without nulls are equal if their hashes are.
+fn hash_words(keys: &[ArrayRef], hashes: &mut [u64]) {
+    for data in keys.iter().map(Array::to_data) {
+        let is_wide = data.data_type().primitive_width() == Some(8);
+        match is_wide {
+            true => hashes.copy_from_slice(&data.buffer(0)[..data.len()]),
+            false => zip(&mut *hashes, data.buffer::<u32>(0))
+                .for_each(|(hash, value)| *hash = *hash << 32 | u64::from(*value)),
+        }
+        let earlier = if is_wide { 0 } else { u64::MAX << 32 };
+        if let Some(nulls) = data.nulls() {
+            (!nulls.inner()).set_indices().for_each(|row| hashes[row] &= earlier);
+        }
+    }
+    for hash in hashes {
+        let stirred = (*hash ^ *hash >> 32 ^ GOLDEN_RATIO).wrapping_mul(GOLDEN_RATIO);
+        *hash = (stirred ^ stirred >> 32).wrapping_mul(GOLDEN_RATIO);
+    }
 }
 
 /// Whether each value of `a` equals that of `b` in its row among `rows`.
@@ -178,7 +224,7 @@ impl Pairs<'_> {
 mod tests {
     use std::sync::Arc;
 
-    use arrow::array::{BinaryArray, Int64Array};
+    use arrow::array::{BinaryArray, Int32Array, Int64Array};
 
     use super::*;
 
@@ -187,6 +233,15 @@ mod tests {
         let column = |values: [Option<i64>; 2]| Arc::new(Int64Array::from(values.to_vec())) as _;
         let keys = [column([Some(7); 2]), column([Some(1), None]), column([None, Some(1)])];
         assert!(KeyTable::new(&keys).unwrap().is_unique());
+        let short = |values: &[Option<i32>]| Arc::new(Int32Array::from(values.to_vec())) as _;
+        let (zero, one) = (Some(0), Some(1));
+        let keys = [
+            short(&[zero, None, zero, None, one, zero]),
+            short(&[zero, zero, None, None, zero, one]),
+        ];
+        let table = KeyTable::new(&keys).unwrap();
+        assert!(table.is_unique());
+        assert_eq!(table.find(&keys.map(|it| it.slice(3, 3)), false).unwrap(), [NONE, 4, 5]);
 
         let bytes = |value: &[u8]| [Arc::new(BinaryArray::from(vec![value])) as ArrayRef];
         let table = KeyTable::new(&bytes(&[1; 32])).unwrap();
