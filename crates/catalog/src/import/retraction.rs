@@ -12,7 +12,7 @@ use rebundle_model::chains::ChainName;
 use rebundle_model::inspection::CountImport;
 use rebundle_model::inspection_link::Asker;
 use rebundle_model::table::{Listing, SourceFile};
-use rebundle_model::{BlockRange, BundleSet, Problem, list_ranges};
+use rebundle_model::{BlockRange, BlockSet, BundleSet, Problem, list_ranges};
 use rebundle_node::Caller;
 use rebundle_sources::chains::are_shown_by;
 use rebundle_sources::names::reaches;
@@ -41,8 +41,8 @@ pub async fn apply(
             .hint("check `--from-block`, or pass `--replace` too if that is meant"));
     }
     let (id, name) = (table.id, &table.name);
+    let lost = only_left_out(previous, import, from);
     if let Some(BlockRange { start, .. }) = lost.hull().filter(|_| !flags.replace)
-        && has_all_files(previous, import, from)
         && stored::read(&shared.state, move |it| Retraction::stands_from(it, id, from)).await?
     {
         let lost = list_ranges(lost.ranges());
@@ -89,14 +89,14 @@ pub async fn apply(
     Ok(retraction)
 }
 
-/// Whether the `import` has files from that block on, and the `previous` version has them all.
-fn has_all_files(previous: &Import, import: &Import, from: u64) -> bool {
-    let [old, new] = [previous, import].map(|it| {
-        Vec::from_iter(
-            it.listing.files.iter().filter(|it| it.blocks.start >= from).map(SourceFile::mark),
-        )
-    });
-    !new.is_empty() && new.iter().all(|it| it.is_some() && old.contains(it))
+/// The blocks of the `previous` files from that block on that the `import` lacks, if it has some and no new one.
+fn only_left_out(previous: &Import, import: &Import, from: u64) -> BlockSet {
+    let [old, new] = [previous, import]
+        .map(|it| Vec::from_iter(it.listing.files.iter().filter(|it| it.blocks.start >= from)));
+    let has =
+        |all: &[&SourceFile], file: &SourceFile| all.iter().any(|it| it.mark() == file.mark());
+    let is_repeat = !new.is_empty() && new.iter().all(|it| has(&old, it));
+    old.iter().filter(|it| is_repeat && !has(&new, it)).map(|it| it.blocks).collect()
 }
 
 /// Those that the files which reach past that block name.

@@ -325,6 +325,23 @@ fn neither_a_repeated_reorg_nor_a_mistyped_pattern_retracts_sound_blocks() {
 }
 
 #[test]
+fn a_repeated_reorg_is_refused_though_its_sparse_files_may_cover_the_appended_blocks() {
+    let cluster = Cluster::start("");
+    for (folder, blocks) in [("logs", 0..3000), ("fork", 2900..3100), ("monday", 3100..3120)] {
+        write(
+            &cluster,
+            &format!("{folder}/{folder}.parquet"),
+            &rows(blocks, 10, (folder != "logs").into()),
+            true,
+        );
+    }
+    for options in ["logs", "fork --from-block 2900", "monday --append"] {
+        cluster.ok(&format!("import logs {options}"));
+    }
+    cluster.run("import logs fork --from-block 2900").exits(2).says("--from-block 3100");
+}
+
+#[test]
 fn one_chains_reorg_takes_no_rows_of_another_in_its_source() {
     let cluster = Cluster::start("");
     let export = |file: &str, blocks: &str, chains: &str| {
