@@ -37,9 +37,12 @@ The least of the three for "before" on mixed was 16.9. CPU seconds of the worker
 | Using freed blocks again | 4.95 to 4.79 | | 1.76 to 1.80 |
 | The small kernels | | | 1.91 to 1.76 |
 
-**Only the longer steps showed in every comparison that has steps of blocks.** A busy machine makes caches colder and the pace
+**Only the longer steps showed in every comparison on the mixed and varied sets.** A busy machine makes caches colder and the pace
 slower, so it flatters them. The realistic set is row-wise, and gained nothing clear. What was kept gives each sharer at least 40 ms
 for a call, where the trial gave twelve 67 ms each, and leaves a task's first call at 5 ms. That was not timed apart.
+
+On the mixed dozen in hex, the last two changes together took those samples from 9.0 to 7.9, in two rounds whose CPU times did not differ.
+They raised a slot's highest peak from 368 to 393 MiB, of 512.
 
 The allocator's front took about 6% of all samples out of mimalloc in both sets, of which at least one came back in the front itself.
 It keeps about 4 MiB at most. The small kernels were not timed apart:
@@ -54,6 +57,15 @@ It keeps about 4 MiB at most. The small kernels were not timed apart:
 | Trial | Result |
 |---|---|
 | Pages of output twice as large, and row-wise calls of 32,768 rows | Mixed 3.63 to 3.68. On varied, each alone gave 1.81 and 1.63 against 2.08, which deserves a quiet machine |
+
+Two settings of the build were timed on a quiet machine, with seed 8513. Each figure is the median of a run of three, in
+CPU seconds. Wall times differed no more. Neither was kept, since one lengthens the build and the other excludes older processors.
+
+| Build | Mixed, binary | Varied, binary |
+|---|---|---|
+| As it is | 23.7, 24.4, 24.1 | 9.62, 9.41, 9.80 |
+| `lto = "thin"` under `[profile.release]` | 23.9, 24.2, 23.6 | 9.25, 9.30, 9.63 |
+| That, and `rustflags = ["-C", "target-cpu=x86-64-v3"]` | 24.8, 24.1, 23.4 | 9.22, 10.1, 9.74 |
 
 ## What is left
 

@@ -83,6 +83,7 @@ Each was a switch in one build, never committed. CPU seconds on 16 bundles, as m
 | Twice the memory for scans | 10.4 | 9.5 |
 
 The last looked like a tenth, and was written. On a quieter machine it took 10.3 s against 9.7, and 10 MiB more, so it was dropped.
+Steps have [since become longer](cold-caches.md).
 
 ## What is left
 
