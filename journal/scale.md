@@ -416,3 +416,15 @@ in order, so later batches could not start. Both are changed in 4d7a6a6e, unmeas
 Footers are still read by one worker, and so are the rows of unsorted shards.
 
 Wrong guess: that the small cluster's rehearsal covered the large import. It had no hot files.
+
+## Questions for 0.6.0 on 800 slots
+
+The figures above are of earlier builds. One machine has neither hundreds of slots nor a saturated store of many machines, so it cannot say:
+
+1. Do the mixed models, which have never run on 800 slots, keep them busy?
+2. Is the decoders' backlog of commits at the end gone? It took 26 s of 143.
+3. Does a small run finish within 5 s beside them?
+4. Is the import, which took 672 s, now quick?
+5. Is every bundle of a full-size rerun right if a third of the workers, the active scheduler and the active catalog go at peak load?
+
+Each needs the large cluster as it was, or the answer could not be compared.
