@@ -358,3 +358,13 @@ fn one_chains_reorg_takes_no_rows_of_another_in_its_source() {
     cluster.ok("import logs both.parquet --from-block 250");
     cluster.ok("import logs one.parquet --from-block 250 --allow-other-chain");
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_job_that_retracts_without_files_and_then_appends_may_be_repeated() {
+    let cluster = with_a_fix();
+    write(&cluster, "fork/fork.parquet", &rows(3100..3200, 1, 1), true);
+    let job = ["import logs none --from-block 3100", "import logs fork --append"];
+    job.repeat(2).into_iter().for_each(|it| drop(cluster.run(it)));
+    assert_eq!(blocks(&cluster, "logs"), "0:3200", "known issue");
+}
