@@ -8,6 +8,7 @@ use arrow::array::{AsArray, RecordBatch};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Schema, UInt64Type};
 use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
 use rebundle_columnar::scan_schema;
 use rebundle_model::hash_keys::{
     BUCKETS, Compare, Compared, Computed, FindNull, HashInspection, IndexColumn, IndexKeys,
@@ -92,7 +93,7 @@ async fn read_column(
         let hashes = fingerprints(batch.columns().last().expect("it has the block column"));
         let rows = hashes.map_err(invalid)?.into_iter().zip(blocks.as_primitive::<UInt64Type>());
         let seen = rows.filter_map(|(hash, block)| Some(Sighting::new(hash?, block?, BOTH_SIDES)));
-        if sightings.send(seen.collect()).await.is_err() {
+        if sightings.send(seen.dedup().collect()).await.is_err() {
             break;
         }
     }

@@ -15,7 +15,7 @@ use rebundle_s3::{ErrorKind, Missing};
 use uuid::Uuid;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::sightings::{Sighting, condense};
+use super::sightings::{Buckets, Sighting};
 
 const LINE_BYTES: usize = 3 * size_of::<u64>();
 const DIRECTORY_BYTES: usize = BUCKETS as usize * LINE_BYTES;
@@ -26,40 +26,37 @@ pub struct SegmentWriter {
     store: Arc<dyn ObjectStore>,
     table: TableId,
     room: usize,
-    held: Vec<Sighting>,
+    held: Buckets,
     written: Vec<Segment>,
 }
 
 impl SegmentWriter {
     pub fn new(store: Arc<dyn ObjectStore>, table: TableId, memory: usize) -> Self {
         let room = (memory / (size_of::<Sighting>() + Sighting::BYTES)).clamp(1, MAX_ENTRIES);
-        Self { store, table, room, held: Vec::with_capacity(room), written: Vec::new() }
+        Self { store, table, room, held: Buckets::default(), written: Vec::new() }
     }
 
-    pub async fn add(&mut self, sightings: Vec<Sighting>) -> object_store::Result<()> {
+    pub async fn add(&mut self, mut sightings: Vec<Sighting>) -> object_store::Result<()> {
+        sightings.dedup_by(|later, kept| kept.absorb(*later));
         for sighting in sightings {
-            if self.held.last_mut().is_some_and(|last| last.absorb(sighting)) {
-                continue;
-            }
-            if self.held.len() == self.room {
+            if self.held.entries == self.room {
                 self.write().await?;
             }
-            self.held.push(sighting);
+            self.held.add(sighting);
         }
         Ok(())
     }
 
     pub async fn finish(mut self) -> object_store::Result<Vec<Segment>> {
-        if !self.held.is_empty() {
+        if self.held.entries > 0 {
             self.write().await?;
         }
         Ok(self.written)
     }
 
     async fn write(&mut self) -> object_store::Result<()> {
-        condense(&mut self.held);
-        let (body, entries) = (encode(&self.held), self.held.len() as u64);
-        self.held.clear();
+        let body = encode(self.held.take());
+        let entries = ((body.len() - DIRECTORY_BYTES) / Sighting::BYTES) as u64;
         let folder = layout::hash_index(self.table);
         let keys = repeat_with(|| Path::from(format!("{folder}/{}", Uuid::new_v4())));
         let (key, stored) = rebundle_s3::create_anew(&*self.store, keys, body.into()).await?;
@@ -69,17 +66,16 @@ impl SegmentWriter {
     }
 }
 
-fn encode(mut sorted: &[Sighting]) -> Vec<u8> {
-    let mut body = Vec::with_capacity(DIRECTORY_BYTES + sorted.len() * Sighting::BYTES);
+fn encode(buckets: Vec<Vec<Sighting>>) -> Vec<u8> {
+    let entries: usize = buckets.iter().map(Vec::len).sum();
+    let mut body = Vec::with_capacity(DIRECTORY_BYTES + entries * Sighting::BYTES);
     body.resize(DIRECTORY_BYTES, 0);
-    for bucket in 0..BUCKETS {
-        let (own, rest) = sorted.split_at(sorted.partition_point(|it| it.bucket() == bucket));
+    for (bucket, own) in (0..).zip(buckets) {
         let start = body.len();
         own.iter().for_each(|it| body.extend_from_slice(&it.encode()));
         let line = [start as u64, body.len() as u64, xxh3_64_with_seed(&body[start..], bucket)];
         body[bucket as usize * LINE_BYTES..][..LINE_BYTES]
             .copy_from_slice(line.map(u64::to_le_bytes).as_flattened());
-        sorted = rest;
     }
     body
 }

@@ -3,12 +3,14 @@
 use std::collections::BTreeSet;
 use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
+use std::thread;
 
 use arrow::array::{Array, AsArray};
 use arrow::compute::cast;
 use arrow::datatypes::DataType;
 use arrow::error::ArrowError;
 use itertools::{Either, Itertools};
+use parking_lot::Mutex;
 use rebundle_columnar::{ScratchFile, to_text};
 use rebundle_model::BundleId;
 use rebundle_model::hash_keys::{BUCKETS, Repeat, Repeats};
@@ -19,6 +21,7 @@ use xxhash_rust::xxh3::xxh3_128;
 pub const BOTH_SIDES: u8 = 0b11;
 /// The hash is also in another block of the same bundle.
 const SPREAD: u8 = 0b100;
+const SORTING_THREADS: usize = 4;
 
 /// Equal for every spelling of one hash.
 pub fn fingerprints(hashes: &dyn Array) -> Result<Vec<Option<u128>>, ArrowError> {
@@ -39,7 +42,12 @@ pub fn fingerprints(hashes: &dyn Array) -> Result<Vec<Option<u128>>, ArrowError>
             false => of_bytes(hash),
         }
     };
-    Ok(bytes.as_binary_view().iter().map(|hash| hash.map(fingerprint)).collect())
+    // A transaction's logs or traces lie together.
+    let mut found = Vec::with_capacity(bytes.len());
+    for (rows, hash) in bytes.as_binary_view().iter().dedup_with_count() {
+        found.extend(std::iter::repeat_n(hash.map(fingerprint), rows));
+    }
+    Ok(found)
 }
 
 /// A hash in a block. It keeps 96 bits of the fingerprint: with 64, a chain of five billion
@@ -92,43 +100,78 @@ impl Sighting {
     }
 }
 
-/// Sorts, and leaves one for each hash and bundle.
-pub fn condense(sightings: &mut Vec<Sighting>) {
-    sightings.sort_unstable();
-    sightings.dedup_by(|later, kept| kept.absorb(*later));
+/// Sightings in memory. Each bucket is sorted apart, so that it mostly fits a core's cache.
+pub struct Buckets {
+    each: Vec<Vec<Sighting>>,
+    pub entries: usize,
+}
+
+impl Default for Buckets {
+    fn default() -> Self {
+        Self { each: vec![Vec::new(); BUCKETS as usize], entries: 0 }
+    }
+}
+
+impl Buckets {
+    pub fn add(&mut self, sighting: Sighting) {
+        self.each[sighting.bucket() as usize].push(sighting);
+        self.entries += 1;
+    }
+
+    /// Each bucket's, sorted, with one for each hash and bundle.
+    pub fn take(&mut self) -> Vec<Vec<Sighting>> {
+        let mut each = std::mem::take(self).each;
+        let unsorted = Mutex::new(each.iter_mut());
+        let condense = || {
+            for bucket in std::iter::from_fn(|| unsorted.lock().next()) {
+                // One integer is compared without a branch.
+                bucket.sort_unstable_by_key(|it| it.high);
+                bucket.chunk_by_mut(|a, b| a.high == b.high).for_each(<[_]>::sort_unstable);
+                bucket.dedup_by(|later, kept| kept.absorb(*later));
+            }
+        };
+        thread::scope(|scope| (0..SORTING_THREADS).for_each(|_| _ = scope.spawn(condense)));
+        each
+    }
+}
+
+/// Whether these, which are all that one hash has, may show it in several blocks.
+fn may_repeat(sightings: &&[Sighting]) -> bool {
+    !matches!(sightings, [only] if only.flags & SPREAD == 0)
 }
 
 pub struct Sightings {
     scratch: PathBuf,
     room: usize,
-    held: Vec<Sighting>,
+    held: Buckets,
     sorted_runs: Vec<ScratchFile>,
 }
 
 impl Sightings {
     pub fn new(scratch: &Path, memory: usize) -> Self {
         let room = (memory / size_of::<Sighting>()).max(1);
-        let held = Vec::with_capacity(room);
+        let held = Buckets::default();
         Self { scratch: scratch.to_owned(), room, held, sorted_runs: Vec::new() }
     }
 
     pub fn add(&mut self, sighting: Sighting) -> io::Result<()> {
-        if self.held.len() == self.room {
+        if self.held.entries == self.room {
             let run = ScratchFile::new_in(&self.scratch)?;
             let mut writer = run.writer()?;
-            condense(&mut self.held);
-            self.held.drain(..).try_for_each(|it| writer.write_all(&it.encode()))?;
+            self.held.take().iter().flatten().try_for_each(|it| writer.write_all(&it.encode()))?;
             writer.flush()?;
             self.sorted_runs.push(run);
         }
-        self.held.push(sighting);
+        self.held.add(sighting);
         Ok(())
     }
 
     /// Only a hash that is on both sides counts.
     pub fn repeats(mut self) -> io::Result<Repeats> {
-        condense(&mut self.held);
-        let mut runs = vec![Either::Left(self.held.into_iter().map(Ok))];
+        let held = self.held.take();
+        let hashes = held.iter().flat_map(|it| it.chunk_by(|a, b| a.high == b.high));
+        let telling = hashes.filter(|it| !self.sorted_runs.is_empty() || may_repeat(it));
+        let mut runs = vec![Either::Left(telling.flatten().copied().map(Ok))];
         for run in &self.sorted_runs {
             let (mut reader, mut entry) = (run.reader()?, [0; Sighting::BYTES]);
             let read = move |_| reader.read_exact(&mut entry).map(|()| Sighting::decode(&entry));
