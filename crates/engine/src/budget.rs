@@ -25,11 +25,14 @@ impl Budget {
         self.usable / 8
     }
 
-    /// What a shared task of blocks may fetch besides, so that it holds ordinary row groups of all its
-    /// sources whole. Its steps give a function an eighth of the operators' share, and one that
-    /// needs much more leaves the scan.
-    pub fn shared_fetch(self) -> usize {
-        self.operators() * 3 / 7
+    /// What a task of blocks may fetch besides, so that it holds ordinary row groups of all its
+    /// sources whole. A shared task's steps give a function an eighth of the operators' share, and one
+    /// that needs much more leaves the scan. A lone one may need it all, but has only one writer.
+    pub fn extra_fetch(self, consumers: usize) -> usize {
+        match consumers {
+            1 => self.writers(false) - self.writer(false, 1),
+            _ => self.operators() * 3 / 7,
+        }
     }
 
     /// The pool of fetched input, open row groups and output on its way to the store.

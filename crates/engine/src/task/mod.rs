@@ -170,9 +170,10 @@ impl Runner {
         let memory = self.budget.writer(row_wise, runs.len());
         let is_sql = runs.iter().all(|(_, run)| run.plan.function.language == Language::Sql);
         let mut limits = self.budget.pool(row_wise && is_sql, memory * runs.len());
-        if is_sql && !row_wise && runs.len() > 1 {
-            reads.add_fetch_memory(self.budget.shared_fetch());
-            limits.total += self.budget.shared_fetch();
+        if is_sql && !row_wise && (runs.len() > 1 || unit == Splitting::Blocks) {
+            let extra = self.budget.extra_fetch(runs.len());
+            reads.add_fetch_memory(extra);
+            limits.total += extra;
         }
         reads.sources.iter_mut().for_each(|source| source.options.read_ahead = limits.read_ahead);
         let output = Output { store, io: self.stores.io.clone(), memory };
