@@ -31,6 +31,8 @@ const CLOSES_WAIT: Duration = Duration::from_secs(2);
 /// While submits overlap, their calls gather for up to this long after each answer. A request for each
 /// would use up a limited catalog's slack, and the last submit would then wait for three turns.
 const BURST_GATHERS_FOR: Duration = Duration::from_millis(90);
+/// Until one is opened they may be a script's dry runs, and each of those would wait.
+const DESCRIBES_GATHER_FOR: Duration = Duration::from_millis(15);
 const DESCRIBE_DEADLINE: Duration = Duration::from_secs(60);
 /// A page is about half a megabyte.
 const MAX_PAGES_PER_REQUEST: usize = 16;
@@ -178,8 +180,10 @@ impl Scheduler {
         let (control, arrivals) = (&self.catalog.control, &self.arrivals);
         let latest = control.last_answered + BURST_GATHERS_FOR;
         let waiting = control.describes.len() + control.opens.len();
-        if waiting == 0 || !arrivals.overlap(!control.opens.is_empty()) {
+        if waiting == 0 || !arrivals.overlap() {
             Tick(0)
+        } else if control.opens.is_empty() && !arrivals.has_opened() {
+            control.last_answered + DESCRIBES_GATHER_FOR
         } else if waiting < arrivals.expected(self.now.tick).count() {
             latest
         } else {

@@ -55,7 +55,8 @@ impl Scheduler {
         // slack just before the last of them needs it.
         let is_last =
             || !queue.is_recording() && self.active.iter().all(|id| self.runs[id].unsealed() == 0);
-        let at_once = hurry && (ending.any(|run| run.is_small()) || is_last());
+        let at_once = hurry
+            && (ending.any(|run| run.is_small() && !self.sharers_are_ending(run)) || is_last());
         self.time_out_batches(hurry);
         self.time_out_control();
         while self.catalog.connected {

@@ -151,7 +151,7 @@ impl CommitQueue {
         self.by_unresolved_since.iter().find(|(_, job)| job.run == *run).map(|(since, _)| *since)
     }
 
-    pub(super) fn is_recording(&self) -> bool {
+    pub fn is_recording(&self) -> bool {
         !self.recording.is_empty()
     }
 

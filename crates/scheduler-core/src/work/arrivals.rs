@@ -58,9 +58,12 @@ struct Burst {
 }
 
 impl Arrivals {
-    /// Whether submits overlap, of which one has been opened or `is_opening`.
-    pub fn overlap(&self, is_opening: bool) -> bool {
-        self.burst.overlap && (is_opening || self.burst.has_opened)
+    pub fn overlap(&self) -> bool {
+        self.burst.overlap
+    }
+
+    pub fn has_opened(&self) -> bool {
+        self.burst.has_opened
     }
 
     /// Unless another submit comes by then.

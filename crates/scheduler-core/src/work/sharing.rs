@@ -276,6 +276,16 @@ impl Scheduler {
         self.join_scan(id);
     }
 
+    /// Whether another run of its scan has only its last tasks left. A shared task's jobs are sealed
+    /// one by one, as their uploads end.
+    pub(crate) fn sharers_are_ending(&self, run: &Run) -> bool {
+        let members = run.seat.into_iter().flat_map(|seat| self.scans.0[&seat.group].members());
+        members.filter(|id| *id != run.id()).map(|id| &self.runs[id]).any(|other| {
+            self.scans.needed_by(other) == 0
+                && (other.unsealed() > 0 || self.catalog.queue.is_recording())
+        })
+    }
+
     /// Counts one sign that the run is bad company, and sends it off alone if there are many.
     pub(super) fn strike(&mut self, id: &RunId, blame: Blame) {
         if self.runs.get_mut(id).is_some_and(|run| run.record.strike(blame)) {

@@ -52,3 +52,44 @@ fn a_burst_is_opened_as_soon_as_its_last_submit_is_checked() {
         assert!(after_last < 125, "{after_last} ms when submitted over {spread_ms} ms");
     }
 }
+
+/// Two seconds of work for a dozen, on a store so near that an answer comes before the next call does.
+fn near_store() -> World {
+    let mut world = World::new(Config::default(), 1, 8, uneven(48, 5500, 1));
+    (world.write_ms, world.catalog_write_ms, world.result_gap_ms) = (2, 2, 2);
+    world.set_faults(Faults { requests_per_minute: Some(350), ..Faults::NONE });
+    world.pass(3000);
+    world
+}
+
+fn requests(world: &World) -> u64 {
+    world.scheduler.pressure(world.clock()).requests_sent
+}
+
+#[test]
+fn quick_answers_do_not_let_a_bursts_describes_use_up_the_catalogs_slack() {
+    for spread_ms in [11, 30, 60, 200] {
+        let mut world = near_store();
+        let start = submit_dozen(&mut world, spread_ms, 25);
+        let after_last = world.now - start - spread_ms;
+        assert!(after_last < 100, "{after_last} ms when submitted over {spread_ms} ms");
+    }
+}
+
+#[test]
+fn small_runs_that_share_their_last_task_commit_it_together() {
+    let mut world = near_store();
+    submit_dozen(&mut world, 11, 25);
+    let is_working = |world: &World, run: &str| {
+        let counts = world.status(run).counts;
+        counts.pending + counts.running > 0
+    };
+    while dozen_names().all(|run| is_working(&world, &run)) {
+        world.pass(1);
+    }
+    let before = requests(&world);
+    dozen_names().for_each(|run| _ = world.finish(&run));
+    // A batch that was due anyway, the rest, and the closes.
+    let sent = requests(&world) - before;
+    assert!(sent <= 3, "{sent} requests");
+}

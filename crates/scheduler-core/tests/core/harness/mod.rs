@@ -18,7 +18,7 @@ use rebundle_model::job::Manifest;
 use rebundle_model::layout::Digest;
 use rebundle_model::state::{Change, Record, Ticket};
 use rebundle_model::time::Now;
-use rebundle_model::worker_link::{Task, ToWorker};
+use rebundle_model::worker_link::{Report, Task, ToScheduler, ToWorker};
 use rebundle_model::{Epoch, Problem, Tick, UnixMillis, WorkerId, size};
 use rebundle_scheduler_core::{
     Action, Answer, CallId, Config, Event, LinkId, Lookup, Rare, Scheduler, stored,
@@ -61,6 +61,9 @@ pub struct World {
     pub functions: Functions,
     /// How long the scheduler's writes take.
     pub write_ms: u64,
+    pub catalog_write_ms: u64,
+    /// Between the results of one task's jobs, whose uploads end one by one.
+    pub result_gap_ms: u64,
     /// Decides whether a request is lost on its way, and whether a reply is.
     pub lose_request: Box<dyn FnMut(&Request) -> bool>,
     pub lose_replies: u32,
@@ -107,6 +110,8 @@ impl World {
             workers: Vec::new(),
             functions: Functions::default(),
             write_ms: WRITE_MS,
+            catalog_write_ms: WRITE_MS,
+            result_gap_ms: 0,
             lose_request: Box::new(|_| false),
             lose_replies: 0,
             reply_ms: HOP_MS,
@@ -291,8 +296,12 @@ impl World {
         if std::mem::replace(&mut worker.wake, wake) != wake {
             self.after(wake - self.now, Due::WakeWorker(index));
         }
+        let mut ms = HOP_MS;
         for (link, message) in link.into_iter().cycle().zip(messages) {
-            self.send(Event::FromWorker { link, message });
+            if matches!(message, ToScheduler::Report(Report::Result(_))) {
+                ms += self.result_gap_ms;
+            }
+            self.after(ms, Due::Scheduler(self.epoch, Event::FromWorker { link, message }));
         }
     }
 
@@ -380,7 +389,7 @@ impl World {
         for action in self.catalog.step(self.clock(), &self.catalog_store, event) {
             match action {
                 catalog::Action::Persist(ticket, changes) => {
-                    self.after(WRITE_MS, Due::CatalogWrite(ticket, changes));
+                    self.after(self.catalog_write_ms, Due::CatalogWrite(ticket, changes));
                 }
                 catalog::Action::CheckFiles(check, lookups) => {
                     let keys: Vec<_> = lookups.into_iter().map(|it| it.file.key).collect();
