@@ -24,7 +24,7 @@ use crate::error::{is_definite, is_spoiled_in_transit};
 use crate::hedge::Hedging;
 use crate::read::Resumed;
 use crate::stall::{Latency, WatchedBody, listen_for};
-use crate::throttle::Throttle;
+use crate::throttle::{Prefix, Throttle};
 
 /// A large read may take as long as it keeps moving.
 const SILENCE: Duration = Duration::from_secs(30);
@@ -75,7 +75,8 @@ impl HttpService for Transport {
         if is_damaged {
             *request.body_mut() = vec![0; request.body().content_length()].into();
         }
-        let sent_at = self.throttle.wait_for_turn().await;
+        let prefix = Prefix::of(request.method().is_safe(), request.uri().path());
+        let sent_at = self.throttle.wait_for_turn(&prefix).await;
         let reply = self.send_hedged(&request).await.map_err(|error| match error.kind() {
             HttpErrorKind::Connect => error,
             // This is the kind of error that the client never retries.
@@ -87,8 +88,8 @@ impl HttpService for Transport {
             _ => error,
         })?;
         match reply.status().as_u16() {
-            429 | 503 => self.throttle.note_refused(sent_at),
-            _ => self.throttle.note_accepted(),
+            429 | 503 => self.throttle.note_refused(prefix, sent_at),
+            _ => self.throttle.note_accepted(&prefix),
         }
         if !reply.status().is_success() && !is_damaged {
             decide_on_retry(&request, reply).await
