@@ -23,6 +23,8 @@ const BACKLOG_ALLOWANCE: f64 = 512.0;
 const LIMITED_BACKLOG_ALLOWANCE: f64 = 32.0;
 /// What a run may always have sealed, so that the others' backlog cannot stop it.
 const OWN_BACKLOG: u64 = 8;
+/// While asks would take the place of commits, a reply that may only be late gets this much longer.
+const ASKS_WAIT_WHEN_SATURATED: Duration = Duration::from_secs(4);
 
 /// Why the catalog leaves commits open.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -155,9 +157,11 @@ impl Scheduler {
 
     /// None if everything that waited has been settled meanwhile.
     pub(super) fn next_batch(&mut self, id: RequestId) -> Option<RequestBody> {
-        let for_asks = self.catalog.queue.waiting_asks().min(MAX_CALLS_PER_REQUEST / 2);
-        let for_commits = self.catalog.quota.commits.min(MAX_CALLS_PER_REQUEST - for_asks);
         let (mut commits, mut asks, mut files) = (Vec::new(), Vec::new(), 0);
+        if !self.asks_can_wait() {
+            self.add_asks(&mut asks, MAX_CALLS_PER_REQUEST / 2);
+        }
+        let for_commits = self.catalog.quota.commits.min(MAX_CALLS_PER_REQUEST - asks.len());
         // A request too large for the link would be sent again for ever.
         while commits.len() < for_commits
             && files < FILES_PER_REQUEST
@@ -169,14 +173,7 @@ impl Scheduler {
                 commits.push(Commit { manifest: sealed.manifest.clone(), job });
             }
         }
-        while commits.len() + asks.len() < MAX_CALLS_PER_REQUEST
-            && let Some(job) = self.catalog.queue.pop_ask()
-        {
-            if let Some((sent, _)) = self.sealed_mut(&job) {
-                *sent.asks += 1;
-                asks.push(job);
-            }
-        }
+        self.add_asks(&mut asks, MAX_CALLS_PER_REQUEST - commits.len());
         if commits.is_empty() && asks.is_empty() {
             return None;
         }
@@ -184,6 +181,30 @@ impl Scheduler {
         let batch = Batch { sent: self.now.tick, commits: committed, asks: asks.clone() };
         self.catalog.queue.sent(id, batch);
         Some(RequestBody::Jobs { commits, asks })
+    }
+
+    fn add_asks(&mut self, asks: &mut Vec<JobId>, most: usize) {
+        while asks.len() < most
+            && let Some(job) = self.catalog.queue.pop_ask()
+        {
+            if let Some((sent, _)) = self.sealed_mut(&job) {
+                *sent.asks += 1;
+                asks.push(job);
+            }
+        }
+    }
+
+    /// Whether several full requests are waiting for their turns.
+    pub(super) fn is_catalog_saturated(&self) -> bool {
+        self.catalog.queue.waiting_commits() >= 2 * MAX_CALLS_PER_REQUEST
+    }
+
+    fn asks_can_wait(&self) -> bool {
+        let queue = &self.catalog.queue;
+        let is_awaited = |id| self.runs[id].is_small() && queue.oldest_unresolved_of(id).is_some();
+        self.is_catalog_saturated()
+            && queue.unresolved().1.is_some_and(|it| self.now.tick - it < ASKS_WAIT_WHEN_SATURATED)
+            && !self.active.iter().any(is_awaited)
     }
 
     /// With `hurry`, somebody is waiting, and an ask that proves needless is cheaper than the wait.

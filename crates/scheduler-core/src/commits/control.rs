@@ -28,6 +28,8 @@ const RETRY_AFTER: Duration = Duration::from_millis(250);
 const LONGEST_RETRY_AFTER: Duration = Duration::from_secs(2);
 /// A close is seldom waited for, so while other runs need the catalog, closes gather for this long.
 const CLOSES_WAIT: Duration = Duration::from_secs(2);
+/// While a request for them would take the place of a full one of commits.
+const CLOSES_WAIT_WHEN_SATURATED: Duration = Duration::from_secs(15);
 /// While submits overlap, their calls gather for up to this long after each answer. A request for each
 /// would use up a limited catalog's slack, and the last submit would then wait for three turns.
 const BURST_GATHERS_FOR: Duration = Duration::from_millis(90);
@@ -151,7 +153,7 @@ impl Control {
     }
 
     /// When the next request should go, unless that waits for a reply.
-    pub(super) fn due(&self, others_are_running: bool) -> Option<Tick> {
+    pub(super) fn due(&self, closes_wait: Option<Duration>) -> Option<Tick> {
         let only_closes = self.describes.is_empty()
             && self.opens.is_empty()
             && self.releases.is_empty()
@@ -160,8 +162,8 @@ impl Control {
         if self.awaited.is_some() || (only_closes && self.closes.is_empty() && !self.closes_others)
         {
             None
-        } else if only_closes && others_are_running {
-            Some(self.not_before.max(self.last_sent + CLOSES_WAIT))
+        } else if let Some(wait) = closes_wait.filter(|_| only_closes) {
+            Some(self.not_before.max(self.last_sent + wait))
         } else if self.has_new_calls {
             Some(self.not_before)
         } else {
@@ -175,6 +177,14 @@ fn backed_off(first: Duration, times: u32, longest: Duration) -> Duration {
 }
 
 impl Scheduler {
+    /// None if no other run needs the catalog.
+    pub(super) fn closes_wait(&self) -> Option<Duration> {
+        let is_awaited = || self.catalog.control.closes.iter().any(|it| self.calls.is_held(it));
+        let is_costly = self.is_catalog_saturated() && !is_awaited();
+        let wait = if is_costly { CLOSES_WAIT_WHEN_SATURATED } else { CLOSES_WAIT };
+        (!self.active.is_empty()).then_some(wait)
+    }
+
     /// Until then, the calls that wait will probably be joined by those of other submits.
     pub(super) fn control_gathered(&self) -> Tick {
         let (control, arrivals) = (&self.catalog.control, &self.arrivals);

@@ -61,7 +61,7 @@ impl Scheduler {
         self.time_out_control();
         while self.catalog.connected {
             let not_before = self.catalog.pace.not_before().max(self.now.tick);
-            let control = self.catalog.control.due(!self.active.is_empty());
+            let control = self.catalog.control.due(self.closes_wait());
             let control = control.map(|due| due.max(not_before).max(self.control_gathered()));
             let jobs = self.batch_due(at_once).map(|due| due.max(not_before));
             let Some(due) = control.into_iter().chain(jobs).min() else { return };

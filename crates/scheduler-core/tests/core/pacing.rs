@@ -1,7 +1,10 @@
+use std::cell::Cell;
+use std::rc::Rc;
+
 use rebundle_model::api::nodes::Faults;
 use rebundle_model::api::runs::WaitingFor;
 use rebundle_model::catalog_link::RequestBody;
-use rebundle_scheduler_core::Config;
+use rebundle_scheduler_core::{Config, Rare};
 
 use crate::harness::scenes::{SlowLookups, dozen_names, last_commit, many_commits, slow_lookups};
 use crate::harness::{Ask, World};
@@ -29,6 +32,28 @@ fn the_standard_catalog_is_kept_at_its_limit_while_requests_wait_for_the_store()
     world.pass(30_000);
     let per_second = (committed(&world) - before) / 30;
     assert!(per_second >= 2600, "{per_second}");
+}
+
+#[test]
+fn a_saturated_catalog_is_not_asked_about_late_replies_but_is_about_lost_ones() {
+    let late = Faults { drop_reply: 0.0, delay_reply: 0.1, seed: 1, ..Faults::STANDARD };
+    let mut world = many_commits(late, 7000, 8000);
+    world.pass(5000);
+    let asks = Rc::new(Cell::new(0));
+    let counter = Rc::clone(&asks);
+    world.lose_request = Box::new(move |request| {
+        if let RequestBody::Jobs { asks, .. } = &request.body {
+            counter.update(|it| it + asks.len());
+        }
+        false
+    });
+    let before = world.count(Rare::SettledByLateReply);
+    world.pass(8000);
+    assert!(world.count(Rare::SettledByLateReply) > before);
+    assert_eq!(asks.get(), 0);
+    world.lose_replies = 2;
+    world.pass(8000);
+    assert!(asks.get() > 0);
 }
 
 #[test]
