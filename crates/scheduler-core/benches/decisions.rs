@@ -50,6 +50,8 @@ fn stragglers() {
 }
 
 fn tails() {
+    let runs: Vec<_> = (21..24).map(scenes::skewed_dozen).collect();
+    println!("the dozen over skewed bundles: (ms, of which after the last result) {runs:?}");
     for is_one_slow in [false, true] {
         let runs: Vec<_> = (10..13).map(|seed| scenes::tail(is_one_slow, seed)).collect();
         println!("the dozen, a slow machine {is_one_slow}: (ms, the last 5%'s part) {runs:.2?}");
@@ -85,6 +87,8 @@ fn small_runs() {
 }
 
 fn pacing() {
+    let runs: Vec<_> = (21..24).map(|seed| saturated_catalog(8, seed)).collect();
+    println!("beside small runs: (settled a second, their worst ms, longest unresolved) {runs:?}");
     let mut tails: Vec<_> = (0..40).map(scenes::last_commit).collect();
     tails.sort_unstable();
     println!("last result to done: median {} ms, worst {} ms", tails[20], tails[39]);
@@ -111,6 +115,31 @@ fn pacing() {
             work().map(|work| work.longest_unresolved_ms).max(),
         );
     }
+}
+
+/// The dozen at the standard catalog's limit, while another user runs 20 bundles, waits 5 s, and so on.
+/// Returns the bundles settled a second in this many `turns`, that user's worst time, and the longest
+/// that a bundle was unresolved.
+fn saturated_catalog(turns: u64, seed: u64) -> (u64, u64, u64) {
+    let mut world =
+        scenes::many_commits(Faults { seed, ..Faults::STANDARD }, 2500 * (turns + 1), 8000);
+    world.lookup_ms = Box::new(|_, _| 400);
+    world.write_ms = 75;
+    let committed =
+        |world: &World| dozen_names().map(|run| world.status(&run).counts.committed).sum::<u64>();
+    world.pass(5000);
+    let (start, before, mut worst) = (world.now, committed(&world), 0);
+    for turn in 0..turns {
+        let (run, began) = (format!("small-{turn}"), world.now);
+        world.submit(Ask::new(&run).by("bo").only(0..20));
+        while !world.status(&run).state.has_ended() {
+            world.pass(20);
+        }
+        worst = worst.max(world.now - began);
+        world.pass(5000);
+    }
+    let unresolved = dozen_names().map(|run| world.status(&run).work.longest_unresolved_ms);
+    ((committed(&world) - before) * 1000 / (world.now - start), worst, unresolved.max().unwrap())
 }
 
 fn slow_lookups() {

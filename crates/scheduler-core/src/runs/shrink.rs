@@ -77,7 +77,7 @@ impl HeldBack {
 }
 
 impl Run {
-    fn holds_back(&self) -> bool {
+    pub(crate) fn holds_back(&self) -> bool {
         self.header.guarded || self.header.awaits_trial
     }
 

@@ -39,7 +39,8 @@ impl Run {
 impl Scheduler {
     /// The best span to lease for this run, with every other run that needs the same span.
     pub(super) fn next_piece(&self, lead: &Run) -> Option<Assignment> {
-        let (bundle, readers) = self.scans.next_for(lead.seat?, self.expects_company(lead))?;
+        let cheapest = self.expects_company(lead) || self.wants_light_bundle(lead);
+        let (bundle, readers) = self.scans.next_for(lead.seat?, cheapest)?;
         let riders = readers.map(|id| &self.runs[id]).filter(|run| self.may_ride_along(run));
         let (mut runs, by_blocks) = crew(lead, &riders.collect_vec(), bundle);
         // Less urgent runs ride along only while they are too few to double the task's time.

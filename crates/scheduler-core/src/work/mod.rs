@@ -12,6 +12,7 @@ mod fleet;
 mod heat;
 mod inspections;
 mod leases;
+mod light;
 mod missing;
 mod outlook;
 mod preempt;

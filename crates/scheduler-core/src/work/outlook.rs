@@ -114,7 +114,7 @@ impl TrackRecord {
         Some(self.ms_per_weight()? * self.ordinary_weight)
     }
 
-    fn ms_per_weight(&self) -> Option<f64> {
+    pub(super) fn ms_per_weight(&self) -> Option<f64> {
         (self.results >= RESULTS_TO_PREDICT).then(|| self.cost_ms / self.weight)
     }
 }

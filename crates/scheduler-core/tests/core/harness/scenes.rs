@@ -240,3 +240,23 @@ pub fn tail(is_one_slow: bool, seed: u64) -> (u64, f64) {
     dozen_names().for_each(|run| _ = world.finish(&run));
     (world.now - start, (world.now - nearly_done) as f64 / (world.now - start) as f64)
 }
+
+/// The dozen on 200 slots, over 3,000 bundles whose sizes span a factor of 200. On average they come
+/// more slowly than the standard catalog takes them. Returns the time, and how much of it was left after
+/// the last result.
+pub fn skewed_dozen(seed: u64) -> (u64, u64) {
+    let skew = |noise: u64| (500.0 * 200_f64.powf((noise - 750) as f64 / 500.0)) as u64;
+    let rows = uneven(3000, 1000, seed).into_iter().map(skew).collect();
+    let mut world = World::new(Config::default(), 0, 0, rows);
+    world.set_faults(Faults { seed, ..Faults::STANDARD });
+    dozen_names().for_each(|run| _ = world.submit(Ask::new(&run)));
+    world.pass(5000);
+    (0..25).for_each(|_| world.add_worker(8));
+    let start = world.now;
+    while dozen_names().map(|run| world.status(&run).counts).any(|it| it.pending + it.running > 0) {
+        world.pass(100);
+    }
+    let computed = world.now;
+    dozen_names().for_each(|run| _ = world.finish(&run));
+    (world.now - start, world.now - computed)
+}
