@@ -1,9 +1,10 @@
 //! How long a small run takes beside its own user's dozen, and what that costs the dozen.
 
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use rebundle_corvid::{Chain, DOZEN, Digest, ERC20_TRANSFERS};
-use rebundle_testkit::STANDARD_FAULTS;
+use rebundle_testkit::{STANDARD_FAULTS, Shell};
 
 use crate::report::{figure, heading, number};
 use crate::rig::{Rig, first_bundles, shell};
@@ -22,11 +23,21 @@ pub struct Args {
     /// A row takes about 55 bytes
     #[arg(long, default_value_t = 300_000)]
     mean_rows: u64,
+    /// The `rebundle` to measure [default: the one beside this program]
+    #[arg(long, value_parser = |path: &str| std::fs::canonicalize(path))]
+    binary: Option<PathBuf>,
+    /// The options of `up` that make the store distant or narrow
+    #[arg(long, default_value = "", allow_hyphen_values = true)]
+    store: String,
 }
 
-pub fn run(&Args { workers, bundles, mean_rows }: &Args, seed: u64) {
+pub fn run(args: &Args, seed: u64) {
+    let &Args { workers, bundles, mean_rows, .. } = args;
+    let shell = args.binary.as_ref().map_or_else(shell, Shell::with_binary);
     let chain = Chain { seed, bundles, mean_rows, ..Chain::default() };
-    let rig = Rig::start(shell(), &format!("--workers {workers} --slots 4"), chain);
+    let mut rig = Rig::start(shell, &format!("--workers {workers} --slots 4"), chain);
+    rig.cluster.kill();
+    rig.cluster.up(&args.store);
     rig.ok(&format!("{STANDARD_FAULTS} --seed {seed}"));
     let small = |run| rig.time(run, ERC20_TRANSFERS.sql, &first_bundles(SMALL_BUNDLES)).0;
     let idle = small("idle");
@@ -47,6 +58,8 @@ pub fn run(&Args { workers, bundles, mean_rows }: &Args, seed: u64) {
     figure("first submit until all were done, s", number(seconds));
     figure("the dozen read, MB", work.iter().map(|work| work.bytes_read).sum::<u64>() / 1_000_000);
 
+    rig.cluster.kill();
+    rig.cluster.up("");
     for (decoder, expected) in DOZEN.iter().zip(rig.chain.expected_of_each(&DOZEN)) {
         rig.check_with(decoder.name, &expected, Digest::eq);
     }
