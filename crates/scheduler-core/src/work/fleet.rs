@@ -10,6 +10,7 @@ use rebundle_model::time::millis;
 use rebundle_model::{BundleId, JobId, RunId, Span, TaskId, Tick, WorkerId};
 
 use super::missing::Missing;
+use super::readers::Readers;
 use super::sources::Part;
 use crate::LinkId;
 use crate::job::WHOLE_SLOT;
@@ -27,6 +28,7 @@ pub(crate) struct Fleet {
     pub(super) links: BTreeMap<LinkId, WorkerId>,
     pub(super) tasks: BTreeMap<TaskId, Task>,
     pub(super) missing: Missing,
+    pub(super) readers: Readers,
     /// The last scheduler's workers, while they may yet come back with its leases.
     pub(super) expected: BTreeSet<WorkerId>,
     pub(super) expected_until: Tick,
@@ -157,11 +159,15 @@ impl Task {
         !self.waiting && !self.uploading
     }
 
-    /// In milliseconds, by its own pace.
-    pub fn measured_left(&self, now: Tick) -> Option<f64> {
+    pub fn ms_per_position(&self) -> Option<f64> {
         let (first, latest) = self.first.zip(self.latest)?;
         let read = latest.position.checked_sub(first.position).filter(|read| *read > 0)?;
-        let pace = latest.running_ms.saturating_sub(first.running_ms) as f64 / read as f64;
+        Some(latest.running_ms.saturating_sub(first.running_ms) as f64 / read as f64)
+    }
+
+    /// In milliseconds, by its own pace.
+    pub fn measured_left(&self, now: Tick) -> Option<f64> {
+        let (pace, latest) = self.ms_per_position().zip(self.latest)?;
         let unread = self.span.end.saturating_sub(latest.position) as f64;
         Some((unread * pace - millis(now - latest.at) as f64).max(0.0))
     }

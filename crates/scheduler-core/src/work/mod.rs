@@ -16,6 +16,7 @@ mod light;
 mod missing;
 mod outlook;
 mod preempt;
+mod readers;
 mod rebalance;
 mod results;
 mod scan;

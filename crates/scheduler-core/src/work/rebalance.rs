@@ -140,7 +140,10 @@ impl Scheduler {
         let stalled = stalled.map(|(id, ..)| *id).collect_vec();
         let long =
             outlooks.iter().filter(|(id, task, outlook)| self.should_split(*id, task, outlook));
-        let long = long.map(|(id, ..)| *id).take(idle - taken_back.len()).collect_vec();
+        let mut long = long.map(|(id, ..)| *id).collect_vec();
+        self.fleet.readers.count(self.fleet.tasks.values());
+        long.retain(|id| self.fleet.readers.admit(&self.fleet.tasks[id]));
+        long.truncate(idle - taken_back.len());
         let spare = idle - taken_back.len() - long.len();
 
         taken_back.into_iter().for_each(|id| self.take_back(id));

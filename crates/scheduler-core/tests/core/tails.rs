@@ -3,7 +3,7 @@
 use itertools::Itertools;
 use rebundle_scheduler_core::{Config, Rare};
 
-use crate::harness::scenes::{tail, uneven};
+use crate::harness::scenes::{skewed_dozen, tail, uneven};
 use crate::harness::{Ask, ROW_BYTES, World};
 
 #[test]
@@ -68,4 +68,32 @@ fn no_half_of_a_task_is_leased_again_before_its_cut_has_ended() {
     assert!(held.filter(|it| *it < 99).all_unique());
     world.workers[0].paused = false;
     world.finish("small");
+}
+
+#[test]
+fn the_smallest_bundles_are_not_all_left_for_the_catalog_at_the_end() {
+    // With the costliest first, a third of the time was.
+    let (ms, only_commits) = skewed_dozen(1);
+    assert!(only_commits * 100 < ms * 28, "{only_commits} of {ms} ms");
+}
+
+#[test]
+fn a_bundle_gets_more_readers_only_while_they_make_it_faster() {
+    let read = |ceiling: f64| {
+        let mut world = World::new(Config::default(), 50, 8, vec![20_000_000]);
+        world.submit(Ask::new("lone"));
+        let mut most = 0;
+        while !world.status("lone").state.has_ended() {
+            let readers = world.workers.iter().flat_map(|it| it.bundles()).count();
+            most = most.max(readers);
+            world
+                .workers
+                .iter_mut()
+                .for_each(|it| it.slowdown = (readers as f64 / ceiling).max(1.0));
+            world.pass(10);
+        }
+        most
+    };
+    let (saturated, free) = (read(20.0), read(f64::INFINITY));
+    assert!(saturated < 100 && free > 250, "{saturated} and {free}");
 }
