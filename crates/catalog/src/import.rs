@@ -17,7 +17,7 @@ use rebundle_model::api::drafts::{Draft, DraftRequest};
 use rebundle_model::api::tables::{Import, ImportFlags};
 use rebundle_model::census::Recount;
 use rebundle_model::inspection::{
-    CheckFooters, CheckImport, DraftImport, FindChecksums, Precheck, PrecheckFiles,
+    Abridged, CheckFooters, CheckImport, DraftImport, FindChecksums, Precheck, PrecheckFiles,
 };
 use rebundle_model::inspection_link::Asker;
 use rebundle_model::{Problem, ProblemKind, TableId, TableName, layout, size};
@@ -72,9 +72,11 @@ pub async fn check(
         hashed.map(|it| block_hashes::with_other_files([it, &import])).unwrap_or_default();
     let in_new_files = block_hashes::in_new_files(&import, previous.as_ref());
     let found = precheck(shared, caller, (&import, previous.as_ref()), flags).await?;
-    let question = CheckImport { import, previous, flags, found };
+    let import = Abridged::new(import, previous.as_ref());
+    let question = CheckImport { import, previous: previous.clone(), flags, found };
     let (import, recount) =
         shared.inspector.ask_with(keys.clone(), Asker::User(caller.name()), question).await?;
+    let import = import.whole(previous.as_ref());
     let recount =
         Recount { rehashed, retracted: retraction.as_ref().map(|it| it.blocks), ..recount };
 
@@ -134,7 +136,11 @@ async fn add_checksums(
     import: &mut Import,
     previous: Option<&Import>,
 ) -> Result<()> {
-    let (files, recorded) = (&mut import.listing.files, Recorded::of(previous));
+    let files = &mut import.listing.files;
+    if files.iter().all(|it| !it.origin.chunk_crcs.is_empty()) {
+        return Ok(());
+    }
+    let recorded = Recorded::of(previous);
     let due = files.iter().filter(|it| {
         it.origin.chunk_crcs.is_empty() && recorded.find(&it.bucket, &it.key, &it.etag).is_none()
     });

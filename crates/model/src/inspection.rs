@@ -3,6 +3,7 @@
 //!
 //! Each kind is a [`Question`], a variant of [`Inspection`], and an arm in the engine's `inspect`.
 
+mod abridged;
 mod precheck;
 
 use std::collections::BTreeMap;
@@ -12,6 +13,7 @@ use derive_more::From;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+pub use self::abridged::Abridged;
 pub use self::precheck::{Precheck, PrecheckFiles};
 use crate::api::drafts::{Draft, DraftRequest};
 use crate::api::tables::{Import, ImportFlags};
@@ -75,7 +77,7 @@ impl Question for DraftImport {
 /// Makes every check of a source's next version.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CheckImport {
-    pub import: Import,
+    pub import: Abridged,
     pub previous: Option<Import>,
     pub flags: ImportFlags,
     pub found: Option<Precheck>,
@@ -83,7 +85,7 @@ pub struct CheckImport {
 
 impl Question for CheckImport {
     /// The version as it is to be recorded, and what its censuses need.
-    type Facts = (Import, Recount);
+    type Facts = (Abridged, Recount);
 }
 
 /// Counts the rows in each block of files that were imported without a census.

@@ -36,20 +36,31 @@ pub async fn mark(
     previous: Option<&Import>,
     found: Option<&Precheck>,
 ) -> anyhow::Result<()> {
-    let earlier: HashSet<_> =
-        previous.iter().flat_map(|it| &it.listing.files).map(identity).collect();
-    let (kept, new): (Vec<_>, _) =
-        import.listing.files.iter().cloned().partition(|it| earlier.contains(&identity(it)));
-    let found = match precheck::of(found, new.iter()) {
+    let [own, earlier] = import.unshared(previous);
+    let earlier: HashSet<_> = earlier.iter().map(identity).collect();
+    let new = own.iter().filter(|it| !earlier.contains(&identity(it))).collect_vec();
+    let found = match precheck::of(found, new.iter().copied()) {
         Some(found) => found.digits.clone(),
-        None => read(access, new, unread(&Columns::Imported(import.columns.clone()))?).await?,
+        None => {
+            read(
+                access,
+                new.iter().copied().cloned().collect(),
+                unread(&Columns::Imported(import.columns.clone()))?,
+            )
+            .await?
+        }
     };
 
     // While all of the earlier files are kept, what they showed stands.
-    let before = previous.filter(|_| kept.len() == earlier.len()).map_or(&[][..], |it| &it.columns);
+    let before = previous
+        .filter(|_| own.len() - new.len() == earlier.len())
+        .map_or(&[][..], |it| &it.columns);
     let was_decimal = |name: &str| find(before, name).is_some_and(|it| it.kind.is_some());
     let (still, open): (BTreeMap<_, _>, _) =
         found.0.into_iter().partition(|(name, _)| was_decimal(name));
+    let new: HashSet<_> = new.into_iter().map(identity).collect();
+    let is_due = |it: &&SourceFile| !open.is_empty() && !new.contains(&identity(it));
+    let kept = import.listing.files.iter().filter(is_due).cloned().collect();
     let found = read(access, kept, Digits(open)).await?;
     for column in &mut import.columns {
         let is_decimal = still.contains_key(&column.name) || found.is_decimal(&column.name);

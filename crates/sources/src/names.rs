@@ -31,7 +31,7 @@ impl Named<'_> {
         let (start, end) = (self.blocks.start.max(blocks.start), self.blocks.end.min(blocks.end));
         let (folder, range) =
             (path.rsplit_once('/').map_or(".", |it| it.0), format!("{start}_to_{}", end - 1));
-        match TO.is_match(path) {
+        match split_at_to(path).is_some() {
             true => format!("{folder}/{}{range}{}", self.dataset, self.rest),
             false => format!("{folder}/{range}.parquet"),
         }
@@ -48,10 +48,22 @@ fn pattern(text: &str) -> Regex {
     Regex::new(text).expect("the pattern is valid")
 }
 
-/// cryo: `ethereum__logs__17000000_to_17000999.parquet`.
-static TO: LazyLock<Regex> = LazyLock::new(|| {
-    pattern(r"(?:^|/)(|[^/]*[^/[:alnum:]])([0-9]+)_to_([0-9]+)(|[^/[:alnum:]][^/]*)$")
-});
+/// cryo: `ethereum__logs__17000000_to_17000999.parquet`. Gives the last such range's numbers, and what is
+/// on either side. Every import parses all of a source's names, and a pattern's groups are slow.
+fn split_at_to(path: &str) -> Option<[&str; 4]> {
+    let name = path.rsplit('/').next()?;
+    let (is_digit, is_word) =
+        (|it: char| it.is_ascii_digit(), |it: char| it.is_ascii_alphanumeric());
+    name.rmatch_indices("_to_").find_map(|(at, to)| {
+        let (before, after) = (&name[..at], &name[at + to.len()..]);
+        let (dataset, rest) =
+            (before.trim_end_matches(is_digit), after.trim_start_matches(is_digit));
+        let (first, last) = (&before[dataset.len()..], &after[..after.len() - rest.len()]);
+        let is_apart = !dataset.ends_with(is_word) && !rest.starts_with(is_word);
+        (is_apart && !first.is_empty() && !last.is_empty()).then_some([dataset, first, last, rest])
+    })
+}
+
 /// Substreams: `0010000000-0010010000.parquet`.
 static PAIR: LazyLock<Regex> =
     LazyLock::new(|| pattern(r"(?:^|/)(0[0-9]{9})-(0[0-9]{9})(|[^/[:alnum:]][^/]*)$"));
@@ -76,14 +88,13 @@ static PART: LazyLock<Regex> = LazyLock::new(|| {
 /// The first and last address or topic of one of cryo's partitions.
 pub(crate) static PARTITION: LazyLock<Regex> =
     LazyLock::new(|| pattern("__0x[[:xdigit:]]+_to_0x[[:xdigit:]]+"));
-static BARE_PART: LazyLock<Regex> = LazyLock::new(|| pattern(r"^[-_.]+([0-9]{1,3})(?:\.|$)"));
+static BARE_PART: LazyLock<Regex> = LazyLock::new(|| pattern(r"^[-_.]+[0-9]{1,3}(?:\.|$)"));
 /// The end of a number and a separator, as before the day in `2024-01-31`.
 static AFTER_NUMBER: LazyLock<Regex> = LazyLock::new(|| pattern(r"(^|[^[:alnum:]])[0-9]+[-_.:]$"));
 static BEFORE_NUMBER: LazyLock<Regex> = LazyLock::new(|| pattern(r"^[-_.:][0-9]"));
 
 pub fn parse(path: &str) -> Option<Named<'_>> {
-    let (blocks, dataset, rest) = if let Some(found) = TO.captures(path) {
-        let (_, [dataset, first, last, rest]) = found.extract();
+    let (blocks, dataset, rest) = if let Some([dataset, first, last, rest]) = split_at_to(path) {
         // As in `2024-01-01_to_2024-01-31` and `2024-01-01_to_31`.
         if AFTER_NUMBER.is_match(dataset) && (BEFORE_NUMBER.is_match(rest) || last.len() <= 2) {
             return None;
@@ -104,8 +115,9 @@ pub fn parse(path: &str) -> Option<Named<'_>> {
         (start.is_multiple_of(size).then_some(blocks)?, "", "")
     };
     let is_marked = PART.is_match(rest);
-    let bare_number = BARE_PART.captures(rest).filter(|_| !is_marked);
-    let bare_number = bare_number.and_then(|found| found[1].parse().ok());
+    let bare_number = BARE_PART.find(rest).filter(|_| !is_marked);
+    let bare_number =
+        bare_number.and_then(|it| it.as_str().trim_matches(['-', '_', '.']).parse().ok());
     let is_partition = [dataset, rest].iter().any(|it| PARTITION.is_match(it));
     let is_part = is_marked || is_partition || bare_number.is_some();
     Some(Named { blocks, is_part, bare_number, dataset, rest })

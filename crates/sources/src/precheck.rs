@@ -25,9 +25,9 @@ pub(crate) fn identity(file: &SourceFile) -> [Cow<'_, str>; 3] {
 
 /// The new files, unless they are better read together.
 pub fn due(import: &Import, previous: Option<&Import>) -> Vec<SourceFile> {
-    let earlier: HashSet<_> =
-        previous.iter().flat_map(|it| &it.listing.files).map(identity).collect();
-    let new = || import.listing.files.iter().filter(|it| !earlier.contains(&identity(it)));
+    let [own, earlier] = import.unshared(previous);
+    let earlier: HashSet<_> = earlier.iter().map(identity).collect();
+    let new = || own.iter().filter(|it| !earlier.contains(&identity(it)));
     let seams = |file: &SourceFile| BundleSet::covering([file.blocks]).len().saturating_sub(1);
     let bundles = BundleSet::covering(new().map(|it| it.blocks)).len();
     let overlap = new().map(seams).fold(0, u64::saturating_add) / bundles.max(1);

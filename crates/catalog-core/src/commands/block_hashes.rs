@@ -34,20 +34,25 @@ pub struct NewHashes {
 
 /// The bundles whose files differ. They may be of another fork though their counts are equal.
 pub fn with_other_files(versions: [&Import; 2]) -> BundleSet {
-    let [a, b] = versions.map(|it| BTreeSet::from_iter(with_rows(it).map(identity)));
+    let [a, b] = versions[0]
+        .unshared(Some(versions[1]))
+        .map(|it| BTreeSet::from_iter(with_rows(it).map(identity)));
     BundleSet::covering(a.symmetric_difference(&b).map(|it| it.0))
 }
 
 /// Those of the bundles with these `stamps` in which `import` may have rows.
 pub fn pages(import: &Import, stamps: &Stamps) -> Vec<BundleSet> {
-    let spanned = BundleSet::covering(with_rows(import).map(|it| it.blocks));
+    let spanned = BundleSet::covering(with_rows(&import.listing.files).map(|it| it.blocks));
     let bundles = stamps.bundles().intersection(&spanned);
     bundles.iter().chunks(BUNDLES_PER_PAGE).into_iter().map(Iterator::collect).collect()
 }
 
 pub fn question(import: &Import, bundles: BundleSet) -> ReadChains {
     ReadChains {
-        files: with_rows(import).filter(|it| bundles.overlaps(it.blocks)).cloned().collect(),
+        files: with_rows(&import.listing.files)
+            .filter(|it| bundles.overlaps(it.blocks))
+            .cloned()
+            .collect(),
         columns: import.columns.clone(),
         block_column: import.block_column.clone(),
         bundles,
@@ -57,8 +62,9 @@ pub fn question(import: &Import, bundles: BundleSet) -> ReadChains {
 
 /// The blocks of the files that the `previous` version does not have.
 pub fn in_new_files(import: &Import, previous: Option<&Import>) -> BlockSet {
-    let old = BTreeSet::from_iter(previous.into_iter().flat_map(with_rows).map(identity));
-    with_rows(import).filter(|it| !old.contains(&identity(it))).map(|it| it.blocks).collect()
+    let [new, old] = import.unshared(previous);
+    let old = BTreeSet::from_iter(with_rows(old).map(identity));
+    with_rows(new).filter(|it| !old.contains(&identity(it))).map(|it| it.blocks).collect()
 }
 
 /// They ask which parents these `blocks` name, and those of the bundles on either side.
@@ -79,8 +85,8 @@ fn identity(file: &SourceFile) -> (BlockRange, impl Ord + '_) {
     (file.blocks, (&file.key, file.version(), &file.bucket, &file.origin.chain))
 }
 
-fn with_rows(import: &Import) -> impl Iterator<Item = &SourceFile> {
-    import.listing.files.iter().filter(|it| it.rows > 0)
+fn with_rows(files: &[SourceFile]) -> impl Iterator<Item = &SourceFile> {
+    files.iter().filter(|it| it.rows > 0)
 }
 
 /// The commands that store what one page has `found`.

@@ -4,7 +4,9 @@ use rebundle_model::api::drafts::Draft;
 use rebundle_model::api::tables::Import;
 use rebundle_model::census::Recount;
 use rebundle_model::connection::StoreAccess;
-use rebundle_model::inspection::{CheckFooters, CheckImport, DraftImport, Precheck, PrecheckFiles};
+use rebundle_model::inspection::{
+    Abridged, CheckFooters, CheckImport, DraftImport, Precheck, PrecheckFiles,
+};
 use rebundle_model::{Problem, ProblemKind};
 use rebundle_sources::steps::concurrently;
 use rebundle_sources::stores::{footer, inputs};
@@ -16,14 +18,15 @@ pub async fn draft(store: &StoreAccess, question: DraftImport) -> anyhow::Result
 pub async fn check(
     store: &StoreAccess,
     question: CheckImport,
-) -> anyhow::Result<(Import, Recount)> {
+) -> anyhow::Result<(Abridged, Recount)> {
     let CheckImport { import, previous, flags, found } = question;
+    let import = import.whole(previous.as_ref());
     let (listing, recount) =
         rebundle_sources::check_listing(store, &import, previous.as_ref(), flags, found.as_ref())
             .await?;
     let mut import = Import { listing, ..import };
     rebundle_sources::digits::mark(store, &mut import, previous.as_ref(), found.as_ref()).await?;
-    Ok((import, recount))
+    Ok((Abridged::new(import, previous.as_ref()), recount))
 }
 
 pub async fn precheck(

@@ -93,7 +93,7 @@ pub async fn places(files: &[&File]) -> anyhow::Result<Vec<Place>> {
 
 /// Whether folders beside this one, or beside one above it, may have other rows of its blocks.
 pub fn is_in_a_partition(folder: &str) -> bool {
-    locate(folder, false).0.partition.contains(|it| it != '/')
+    without_series(folder, false).partition.contains(|it| it != '/')
 }
 
 /// Whether a path names a shard or a partition. What is numbered 0 is the first of several.
@@ -139,6 +139,11 @@ fn are_counted(numbers: &[u64]) -> bool {
 
 /// Also gives the number in the name, if only those beside it can show that it is a part's.
 fn locate(path: &str, has_folder_zero: bool) -> (Place, Option<u64>) {
+    let (series, number) = series(&names::PARTITION.replace_all(folder::split(path).1, "__"));
+    (Place { series, ..without_series(path, has_folder_zero) }, number)
+}
+
+fn without_series(path: &str, has_folder_zero: bool) -> Place {
     let ((folders, name), mut place) = (folder::split(path), Place::default());
     for folder in folders.split('/') {
         let (shared, own) = match folder.split_once('=') {
@@ -154,13 +159,13 @@ fn locate(path: &str, has_folder_zero: bool) -> (Place, Option<u64>) {
         place.partition.extend([own, "/"]);
     }
     place.partition.extend(names::PARTITION.find_iter(name).map(|it| it.as_str()));
-    let (series, number) = series(&names::PARTITION.replace_all(name, "__"));
-    (Place { series, ..place }, number)
+    place
 }
 
 /// A slash stands for the number, since no name has one.
 fn series(name: &str) -> (String, Option<u64>) {
-    if let Some(found) = FORMS.iter().find_map(|form| form.captures(name)) {
+    if let Some(found) = FORMS.iter().find(|it| it.is_match(name)).and_then(|it| it.captures(name))
+    {
         return (format!("{}/", &found[1]), None);
     }
     if let Some(Part { series: (before, after), .. }) = Part::parse(name) {

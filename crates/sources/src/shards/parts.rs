@@ -69,7 +69,8 @@ impl<'a> Part<'a> {
 
     /// The number that a known form of name gives.
     pub fn parse(name: &'a str) -> Option<Self> {
-        let (found, writer) = FORMS.iter().find_map(|(it, by)| Some((it.captures(name)?, *by)))?;
+        let (form, writer) = FORMS.iter().find(|(form, _)| form.is_match(name))?;
+        let (found, writer) = (form.captures(name)?, *writer);
         let [before, number, mut after] =
             [1, 2, 3].map(|it| found.get(it).map_or("", |it| it.as_str()));
         let writer = match found.get(4) {
