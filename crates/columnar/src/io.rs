@@ -3,19 +3,14 @@
 //! Nobody waits for memory that only more computing would free. A writer waits for uploads, which
 //! end by themselves, and a scan borrows only beyond a share of its own.
 
-mod window;
-
 use std::collections::BTreeSet;
 use std::pin::pin;
-use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
-
-use self::window::Window;
 
 /// The least that S3 takes.
 const MIN_PART_BYTES: usize = 5 << 20;
@@ -45,8 +40,6 @@ pub struct Limits {
 #[derive(Clone, Default)]
 pub struct Io {
     runtime: Option<Handle>,
-    /// For reads, and for uploads.
-    windows: Arc<[Window; 2]>,
     pool: watch::Sender<Pool>,
 }
 
@@ -200,8 +193,7 @@ impl Io {
         transfer: impl Future<Output = T>,
     ) -> T {
         let allowed = SLOW_AFTER + Duration::from_secs_f64(bytes as f64 / SLOW_BYTES_PER_SECOND);
-        let window = &self.windows[usize::from(!matches!(purpose, Use::Input))];
-        let (mut transfer, began) = (pin!(window.run(bytes, transfer)), Instant::now());
+        let (mut transfer, began) = (pin!(transfer), Instant::now());
         let in_time = tokio::time::timeout(allowed, &mut transfer).await;
         self.pool.send_if_modified(|pool| {
             pool.is_near |= matches!(purpose, Use::Input) && began.elapsed() < NEAR;
