@@ -39,6 +39,7 @@ use crate::lineage::givers::{Givers, Planned};
 use crate::lineage::{self, coverage, provenance};
 use crate::state::provenance::{Blend, Imports, Provenance};
 use crate::state::records::{Table, TableKind};
+use crate::state::retractions::Retractions;
 use crate::state::store::Typed;
 use crate::state::summaries::{self, every_bundle};
 use crate::state::{keys, marks};
@@ -308,6 +309,18 @@ impl<'a> Check<'a> {
         })
     }
 
+    /// The `old` inputs in the bundles that have been retracted whole from an import that is still read. No
+    /// other chain has taken their place.
+    fn emptied(&self, old: &[Input], new: &[Input]) -> Result<Vec<Input>> {
+        let still_read = old.iter().filter(|old| new.iter().any(|it| old.is(it)));
+        let each = still_read.map(|old| {
+            let retracted = Retractions::load(self.records, old.import)?.bundles();
+            let now = new.iter().filter(|it| it.import == old.import);
+            Ok(old.within(&now.fold(retracted, |all, it| all.difference(&it.stamps.bundles()))))
+        });
+        each.filter_ok(|it: &Input| !it.with_rows.is_empty()).collect()
+    }
+
     /// The inner error says which input of the `target` would give way to another chain. The run
     /// will write none of the `gaps`.
     fn replace(
@@ -323,8 +336,10 @@ impl<'a> Check<'a> {
         }
         let (imports, with_rows) = occupants(self.records, target, &every_bundle())?;
         let (old, bundles) = (self.load(&target.name, &imports)?, bundles.intersection(&with_rows));
-        let mut cause = match self.displaced(&old, new, &bundles)? {
-            None => self.left_out(&old, new, &bundles)?,
+        let emptied = self.emptied(&old, new)?;
+        let read = &[&new[..], &emptied].concat();
+        let mut cause = match self.displaced(&old, read, &bundles)? {
+            None => self.left_out(&old, read, &bundles)?,
             cause => cause,
         };
         // An update that was staged in another table.
@@ -341,7 +356,9 @@ impl<'a> Check<'a> {
             cause = self.update(&own, &update, &bundles)?;
         }
         if cause.is_none() {
-            cause = self.demoted(target, (new, givers), &bundles)?;
+            let left =
+                emptied.iter().fold(bundles.clone(), |all, it| all.difference(&it.with_rows));
+            cause = self.demoted(target, (new, givers), &left)?;
         }
         if let Some(cause) = cause {
             return Ok(Err(cause));

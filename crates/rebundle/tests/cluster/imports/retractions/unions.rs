@@ -88,3 +88,24 @@ fn a_join_shortens_with_either_side() {
         (rows(0..2900, 1, 0), "0:2900".into())
     );
 }
+
+#[test]
+fn a_union_of_two_chains_follows_one_back_over_a_bundles_edge() {
+    let cluster = Cluster::start("");
+    for (name, chain) in [("logs", 0), ("other", 5)] {
+        write(&cluster, &format!("{name}/x__0_to_3199.parquet"), &rows(0..3200, 1, chain), true);
+        cluster.ok(&format!("import {name} {name}"));
+    }
+    make(
+        &cluster,
+        "t",
+        "select block_number, n from logs union all select block_number, n from other",
+    );
+    write(&cluster, "fork/x__2980_to_2999.parquet", &rows(2980..3000, 1, 1), true);
+    write(&cluster, "rest/x__3000_to_3199.parquet", &rows(3000..3200, 1, 1), true);
+    for import in ["import logs fork --from-block 2980", "import logs rest --append"] {
+        cluster.ok(import);
+        cluster.ok("refresh t");
+        has_both_arms(&cluster, "t", "0:3200");
+    }
+}
