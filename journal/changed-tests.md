@@ -125,6 +125,7 @@ No one else has read these changes. [The oracle's page](oracle.md#after-values-w
 - `known_issue_a_refresh_follows_the_restore_of_an_append` demanded that a refresh drop blocks which nobody had retracted. Its successor,
   `blocks_that_a_restore_has_taken_stay_in_targets_until_they_are_retracted`, demands a refusal and a way on in one command.
 - The simulator's rule that no run reads a table in the middle of another does not count a refresh's runs against a user's. No earlier scenario has any.
+- `a_union_keeps_the_last_blocks_of_the_arm_that_was_not_retracted` replaces its known issue, and compares every row.
 
 ## Still on the clock
 

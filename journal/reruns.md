@@ -69,6 +69,43 @@ At first 7 rounded every cost (4c6d9a25). A costly straggler in the model of the
 For 4, the catalog could have sent a second reply for the slow jobs, which spares their second call. But the scheduler would need a third
 state for a job, between awaited and unresolved. A slow job is answered `open` instead, and its look goes on.
 
+## Using the catalog's allowance
+
+These are in virtual time, on three seeds (`cargo bench -p rebundle-scheduler-core -- tail pacing`). None has been timed on real processes.
+
+| Change | Scene | Before | After |
+|---|---|---|---|
+| Light bundles go early while the catalog has room | The dozen over skewed bundles on 200 slots, s | 18.7, 18.5, 19.0 | 16.4, 15.1, 15.6 |
+| | Of which after the last result, s | 6.4, 6.3, 6.4 | 4.0, 2.7, 3.2 |
+| Asks wait 4 s, and closes 15, while full requests do | The dozen beside small runs, settled a second once under way | 2,530, 2,573, 2,626 | 2,654, 2,684, 2,731 |
+| | Its cost: the longest that a bundle was unresolved, s | 3.7, 3.4, 3.5 | 6.9, 5.6, 5.7 |
+| A bundle gets over 32 readers only while more gain | A bundle of 20 GB on 400 slots, whose file serves 20: attempts; s | 832; 10.4 | 186; 10.3 |
+| | Its cost, if the file serves any number, s | 0.9 | 1.8 |
+
+Asks and closes were not measured apart. By count, each spares 2% of the requests. The wait for a reply helps only with those that are late by about 5 s or less,
+as the standard faults' are. Light means that all slots together would outrun the catalog on such bundles, which is Johnson's rule for two machines in a row.
+Spreading all sizes evenly was not built: it would end every run on large bundles, also where the catalog is no limit.
+
+## A window on transfers did not help
+
+To spare small runs the store's queue, each slot kept between 2 and 32 transfers in flight each way, by how late they were (1be127fa, since removed).
+This is `bench/load own-small-run --workers 1 --bundles 80 --mean-rows 100000 --store '--store-total 15'`, both builds at once, at a load of 250.
+
+| Seed | Small run alone, s | Beside the dozen: without; with | The dozen: without; with |
+|---|--:|--:|--:|
+| 4402 | 14 | 32.7; 33.3 | 120; 117 |
+| 4403 | 11 | 35.3; 37.4 | 123; 121 |
+| 4401, with 60 bundles twice as large, at 25 MB/s | 23 | 79.0; 70.7 | 136; 125 |
+
+Here a small run waits for its share of the bytes, and a window narrows its transfers like the others'. To be quick it needs priority, so large runs would have to
+pause for it. Four slots may also be too few to show a deep queue.
+
+## An append
+
+With 28,000 files in the source, it took about 1.4 CPU s in the cluster and 0.5 in the command. Most went on encoding and decoding the list, which
+the check sent twice and got back once, and on patterns for names. The check now gets the list once, with what differs. Lists are compared only
+between their shared ends, and the commonest name is parsed without a pattern. That has not been timed.
+
 ## On 420,000 bundles
 
 One bundle in ten has a file, and the source has 420. There were 8 slots, a near store, no faults and a load of about 100.
