@@ -27,6 +27,9 @@ pub struct Footprint {
     sharing: Option<Sharing>,
     /// By process and name. To open one costs several times as much as to read it.
     files: HashMap<(i32, String), File>,
+    /// The processes that are frozen or have ended, as most are, with the `stat` that they had then.
+    /// It counts every thread's faults, so nothing has grown while it stays the same.
+    resting: HashMap<i32, (Vec<u8>, Option<Member>)>,
 }
 
 /// What was last measured exactly.
@@ -45,6 +48,7 @@ struct Member {
     original: Option<i32>,
     anonymous: u64,
     mapped: u64,
+    page_tables: u64,
     /// A page for each fault.
     faulted: u64,
 }
@@ -52,17 +56,23 @@ struct Member {
 impl Footprint {
     /// At least what they hold, and just that if it is above `limit`, unless their page tables are huge.
     pub fn bytes(&mut self, slot: &Process, descendants: &[&Process], limit: u64) -> u64 {
+        let (resident, members) = self.read(slot, descendants);
         let tables: u64 =
-            descendants.iter().chain([&slot]).filter_map(|it| self.page_tables(it)).sum();
+            members.iter().map(|it| it.page_tables).chain(self.page_tables(slot)).sum();
         let pages = match tables > limit / SPARSE_RATIO {
-            true => self.read(slot, descendants).0,
-            false => self.pages(slot, descendants, limit - tables),
+            true => resident,
+            false => self.pages(slot, descendants, (resident, members), limit - tables),
         };
         tables + pages
     }
 
-    fn pages(&mut self, slot: &Process, descendants: &[&Process], limit: u64) -> u64 {
-        let (resident, members) = self.read(slot, descendants);
+    fn pages(
+        &mut self,
+        slot: &Process,
+        descendants: &[&Process],
+        (resident, members): (u64, Vec<Member>),
+        limit: u64,
+    ) -> u64 {
         if members.len() < 2 {
             return resident;
         }
@@ -85,6 +95,7 @@ impl Footprint {
     fn read(&mut self, slot: &Process, descendants: &[&Process]) -> (u64, Vec<Member>) {
         let is_listed = |pid| pid == slot.pid || descendants.iter().any(|it| it.pid == pid);
         self.files.retain(|(pid, _), _| is_listed(*pid));
+        self.resting.retain(|pid, _| is_listed(*pid));
         let members: Vec<_> = descendants.iter().filter_map(|it| self.member(it)).collect();
         let own = self.parse::<StatM>(slot, "statm").map_or(0, |it| it.resident);
         let anonymous: u64 = members.iter().map(|it| it.anonymous).sum();
@@ -102,13 +113,26 @@ impl Footprint {
     }
 
     fn member(&mut self, process: &Process) -> Option<Member> {
-        let stat: Stat = self.parse(process, "stat")?;
+        let text = self.text(process, "stat".to_owned())?;
+        if let Some((_, member)) = self.resting.get(&process.pid).filter(|it| it.0 == text) {
+            return member.clone();
+        }
+        let stat = Stat::from_read(text.as_slice()).ok()?;
+        let member = self.measure(process, &stat);
+        if matches!((stat.state, &member), ('T', Some(_)) | ('Z', None)) {
+            self.resting.insert(process.pid, (text, member.clone()));
+        }
+        member
+    }
+
+    fn measure(&mut self, process: &Process, stat: &Stat) -> Option<Member> {
         let sizes = self.parse::<StatM>(process, "statm").filter(|it| it.resident > 0)?;
         Some(Member {
             pid: process.pid,
             original: (stat.flags & StatFlags::PF_FORKNOEXEC.bits() != 0).then_some(stat.ppid),
             anonymous: anonymous_pages(&sizes) * procfs::page_size(),
             mapped: sizes.shared * procfs::page_size(),
+            page_tables: self.page_tables(process).unwrap_or(0),
             faulted: stat.minflt * procfs::page_size(),
         })
     }
@@ -196,4 +220,29 @@ fn find(members: &[Member], pid: i32) -> Option<&Member> {
 
 pub fn anonymous_pages(sizes: &StatM) -> u64 {
     sizes.resident.saturating_sub(sizes.shared)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+
+    use super::*;
+
+    #[test]
+    fn a_process_that_grew_between_two_looks_is_measured_again_although_frozen_at_both() {
+        let script = "kill -STOP $$; printf -v held %20000000s; kill -STOP $$";
+        let mut child = Command::new("bash").args(["-c", script]).spawn().unwrap();
+        let (slot, pid) = (Process::myself().unwrap(), child.id().cast_signed());
+        let (process, mut footprint) = (Process::new(pid).unwrap(), Footprint::default());
+        let [before, after] = [(); 2].map(|()| {
+            while process.stat().unwrap().state != 'T' {
+                std::thread::sleep(Duration::from_millis(1));
+            }
+            let bytes = footprint.bytes(&slot, &[&process], u64::MAX);
+            Command::new("bash").args(["-c", &format!("kill -CONT {pid}")]).status().unwrap();
+            bytes
+        });
+        child.wait().unwrap();
+        assert!(after > before + 16_000_000, "{before}, and then {after}");
+    }
 }

@@ -7,6 +7,7 @@ use std::io;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::process::ExitStatusExt;
 use std::process::{Command, ExitStatus};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Once, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -23,6 +24,11 @@ use crate::shared::Shared;
 /// Past this share of the slot's memory, children go. The rest is a lead over the worker's
 /// watchdog, which would end the whole slot.
 const CROWDED: f64 = 0.75;
+/// About what a footprint's quick bound overstates. With less room, every look would walk the page
+/// tables, so the slot first gives up what it can cheaply get back.
+const ELBOW_ROOM: u64 = 48 << 20;
+/// Less than this is not worth giving up.
+const LEAST_GAIN: u64 = 16 << 20;
 /// About what an interpreter takes once it has imported pyarrow and numpy.
 const NEWCOMER_BYTES: u64 = 100 << 20;
 const SHORTEST_PAUSE: Duration = Duration::from_millis(10);
@@ -56,6 +62,10 @@ pub struct Children {
     zombies: Mutex<Vec<(OwnedFd, Process)>>,
     /// The size of the slot itself, when it held nothing that it had freed.
     trimmed: Mutex<u64>,
+    /// What it had mapped, when that was none of its code.
+    unmapped: Mutex<u64>,
+    /// It has lacked [`ELBOW_ROOM`] since it was last trimmed.
+    is_cramped: AtomicBool,
     watching: Once,
 }
 
@@ -81,8 +91,9 @@ struct State {
 impl Children {
     pub fn new(slot_memory: u64) -> Self {
         let crowded = (slot_memory as f64 * CROWDED) as u64;
-        let (all, footprint, zombies, trimmed) = Default::default();
-        Self { crowded, all, footprint, zombies, trimmed, watching: Once::new() }
+        let (all, footprint, zombies, trimmed, unmapped, is_cramped) = Default::default();
+        let watching = Once::new();
+        Self { crowded, all, footprint, zombies, trimmed, unmapped, is_cramped, watching }
     }
 
     pub fn start(self: &Arc<Self>, mut command: Command, hold: &Hold) -> io::Result<Arc<Child>> {
@@ -130,8 +141,10 @@ impl Children {
         let size = || Process::myself().map_or(0, |slot| anonymous_bytes(&slot));
         let mut trimmed = self.trimmed.lock();
         *trimmed = size().min(*trimmed);
-        if is_tight || size().saturating_sub(*trimmed) > self.crowded / 4 {
+        let kept = if self.is_cramped.load(Relaxed) { LEAST_GAIN } else { u64::MAX };
+        if is_tight || size().saturating_sub(*trimmed) > kept.min(self.crowded / 4) {
             give_back();
+            self.is_cramped.store(false, Relaxed);
             *trimmed = size();
         }
     }
@@ -159,10 +172,11 @@ impl Children {
         for child in living.iter().filter(|child| !child.state.lock().is_held()) {
             if may_be_crowded {
                 used = footprint.bytes(&slot, &processes, most);
-                if used > most {
-                    unmap_program(&slot);
+                let least_gain = if used > most { 0 } else { 2 * LEAST_GAIN };
+                if used + ELBOW_ROOM > most && self.shed_code(&slot, least_gain) {
                     used = footprint.bytes(&slot, &processes, most);
                 }
+                self.is_cramped.fetch_or(used + ELBOW_ROOM > most, Relaxed);
                 may_be_crowded = used > most;
             }
             let template = child.state.lock().template;
@@ -171,6 +185,18 @@ impl Children {
             }
         }
         most.saturating_sub(used).min(MOST_ROOM)
+    }
+
+    /// False if the slot has mapped too little since the last time.
+    fn shed_code(&self, slot: &Process, least_gain: u64) -> bool {
+        let mapped = || slot.statm().map_or(0, |sizes| sizes.shared * procfs::page_size());
+        let mut unmapped = self.unmapped.lock();
+        let is_worthwhile = mapped().saturating_sub(*unmapped) >= least_gain;
+        if is_worthwhile {
+            unmap_program(slot);
+            *unmapped = mapped();
+        }
+        is_worthwhile
     }
 
     fn reap(&self) {

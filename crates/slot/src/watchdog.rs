@@ -4,13 +4,14 @@
 //! limits would not do: they bound one file, or all the threads of a user.
 
 use std::fs::{self, Metadata};
-use std::io::ErrorKind;
+use std::io::{BufRead, BufReader, ErrorKind};
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use procfs::process::{MMapPath, Process, StatFlags};
+use procfs::FromBufRead;
+use procfs::process::{MMapPath, MemoryMaps, Process, StatFlags};
 use rebundle_footprint::Footprint;
 use tokio::task::spawn_blocking;
 use walkdir::WalkDir;
@@ -174,12 +175,14 @@ pub(crate) fn file_bytes(pid: i32, folder: &Path, disk: Disk) -> u64 {
 /// A file that only a mapping holds cannot be measured, unless the slot has kept a handle on it. So a
 /// process that has one is charged with all that it has ever written, or with what it maps if more.
 fn mapped_bytes(process: &Process, folder: &Path, seen: &[Metadata]) -> u64 {
-    let maps = process.maps().into_iter().flatten();
+    // An interpreter has a thousand mappings, and to parse one costs more than to read it.
+    let lines = process.open_relative("maps").map(|it| BufReader::new(it).split(b'\n'));
+    let deleted =
+        lines.into_iter().flatten().map_while(Result::ok).filter(|it| it.ends_with(b" (deleted)"));
+    let maps = deleted.flat_map(|line| MemoryMaps::from_buf_read(line.as_slice())).flatten();
     let hidden = maps.filter(|map| {
         let MMapPath::Path(path) = &map.pathname else { return false };
-        path.starts_with(folder)
-            && path.as_os_str().as_encoded_bytes().ends_with(b" (deleted)")
-            && !seen.iter().any(|file| file.ino() == map.inode)
+        path.starts_with(folder) && !seen.iter().any(|file| file.ino() == map.inode)
     });
     let mapped = hidden.map(|map| map.address.1 - map.address.0).sum();
     if mapped == 0 {
