@@ -26,6 +26,8 @@ const PYTHON_DEADLINE: Duration = Duration::from_secs(10 * 60);
 pub struct Checker {
     launcher: Launcher,
     pub sample_time: Duration,
+    /// Started children with nothing to do. There are never more than could be busy at once.
+    warm: Mutex<Vec<Slot>>,
     /// Python's checks may wait minutes for dependencies, and SQL's should not wait behind them.
     sql: Places,
     python: Places,
@@ -34,9 +36,6 @@ pub struct Checker {
 struct Places {
     first: FairSemaphore,
     further: FairSemaphore,
-    /// Started children with nothing to do. There are never more than could be busy at once. Python's
-    /// have templates, which it would have to start again in another if SQL took them.
-    warm: Mutex<Vec<Slot>>,
 }
 
 impl Places {
@@ -44,7 +43,6 @@ impl Places {
         Self {
             first: FairSemaphore::new("checks", FIRST_CHECKS, 1),
             further: FairSemaphore::new("checks", FURTHER_CHECKS.0, FURTHER_CHECKS.1),
-            warm: Mutex::default(),
         }
     }
 
@@ -61,7 +59,7 @@ impl Checker {
     pub fn new(launcher: Launcher, sample_time: Duration) -> Self {
         // If it cannot start now, the first check says why.
         let warm = Mutex::new(launcher.start().into_iter().collect());
-        Self { launcher, sample_time, sql: Places { warm, ..Places::new() }, python: Places::new() }
+        Self { launcher, sample_time, warm, sql: Places::new(), python: Places::new() }
     }
 
     pub async fn query(
@@ -128,20 +126,20 @@ impl Checker {
             Language::Python => (&self.python, PYTHON_DEADLINE),
         };
         let _turn = turns.take(user).await?;
-        let mut slot = self.slot(turns)?;
+        let mut slot = self.slot()?;
         let asked = Instant::now();
         slot.control().send(question);
         let answer = timeout(deadline, slot.next()).await.ok();
         // An abandoned sample must not meet the next function. Python's process ends with its check.
         if matches!(answer, Some(Ok(_))) && asked.elapsed() < self.sample_time {
-            turns.warm.lock().push(slot);
+            self.warm.lock().push(slot);
         }
         answer.ok_or_else(|| too_slow(language, deadline))?.map_err(died)
     }
 
-    fn slot(&self, own: &Places) -> Result<Slot, Problem> {
+    fn slot(&self) -> Result<Slot, Problem> {
         // One that died while it was idle must not be blamed on the next function.
-        while let Some(mut slot) = [own, &self.sql].iter().find_map(|it| it.warm.lock().pop()) {
+        while let Some(mut slot) = self.warm.lock().pop() {
             if slot.next().now_or_never().is_none() {
                 return Ok(slot);
             }
