@@ -15,7 +15,7 @@ the pool was not timed again.
 | A frozen or ended process is measured again only if its `stat` has changed | The worker, which is mostly its watchdog | 2.15, 4.67, 4.39, 3.81 | 1.30, 2.70, 2.99, 2.65 | Yes |
 | Within 48 MiB of evicting, a slot unmaps its code and trims its heap | The slots, which also gain from the first | 7.18, 11.36, 8.76, 9.19 | 6.24, 8.77, 8.24, 7.73 | Yes |
 | The scratch watchdog parses only deleted mappings | The worker | 2.70, 2.99, 2.65 | 2.60, 3.08, 2.65 | Yes, although no gain shows |
-| The scheduler keeps Python's checking slots apart from SQL's ("Keep Python's checking slots apart from SQL's") | New slots in a round | 5, 5, 4 | 8, 12, 6 | No |
+| The scheduler keeps Python's checking slots apart from SQL's (76a7b70b) | New slots in a round | 5, 5, 4 | 8, 12, 6 | No |
 | Huge pages from glibc and both jemallocs | Page faults of seven functions, outside a cluster | | 1 to 21% fewer, with times in no order | No |
 | Advising `BATCH_ROWS = 65536` | Python, with DuckDB connecting in each call | 8.2 | 4.3 | No. The other seven took 0.81 to 1.27 times as long |
 
