@@ -48,20 +48,22 @@ fn pattern(text: &str) -> Regex {
     Regex::new(text).expect("the pattern is valid")
 }
 
-/// cryo: `ethereum__logs__17000000_to_17000999.parquet`. Gives the last such range's numbers, and what is
+/// cryo: `ethereum__logs__17000000_to_17000999.parquet`. Gives the range's numbers, and what is
 /// on either side. Every import parses all of a source's names, and a pattern's groups are slow.
 fn split_at_to(path: &str) -> Option<[&str; 4]> {
     let name = path.rsplit('/').next()?;
     let (is_digit, is_word) =
         (|it: char| it.is_ascii_digit(), |it: char| it.is_ascii_alphanumeric());
-    name.rmatch_indices("_to_").find_map(|(at, to)| {
+    let ranges = name.match_indices("_to_").filter_map(|(at, to)| {
         let (before, after) = (&name[..at], &name[at + to.len()..]);
         let (dataset, rest) =
             (before.trim_end_matches(is_digit), after.trim_start_matches(is_digit));
         let (first, last) = (&before[dataset.len()..], &after[..after.len() - rest.len()]);
         let is_apart = !dataset.ends_with(is_word) && !rest.starts_with(is_word);
         (is_apart && !first.is_empty() && !last.is_empty()).then_some([dataset, first, last, rest])
-    })
+    });
+    // Of several, the one that begins the name counts, or else the last.
+    ranges.max_by_key(|[dataset, ..]| dataset.is_empty())
 }
 
 /// Substreams: `0010000000-0010010000.parquet`.
