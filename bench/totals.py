@@ -1,4 +1,4 @@
-"""Times groups and windows across bundles, against one DuckDB query over the whole table.
+"""Times joins, groups and windows across bundles, against one DuckDB query over the whole tables.
 
 Both get the same cores and write Parquet. DuckDB reads local files, and has no limit on its memory.
 Every answer is compared with DuckDB's.
@@ -6,6 +6,7 @@ Every answer is compared with DuckDB's.
 
 import argparse
 import os
+import re
 import shutil
 import statistics
 import tempfile
@@ -16,26 +17,8 @@ from pathlib import Path
 
 import cluster
 import duckdb
+from totals_cases import BUNDLE_ROWS, KINDS, LOOKUPS, QUERIES, for_duckdb, generate
 from work import RELEASE, cpu_seconds
-
-BUNDLE_ROWS = 50_000
-BLOCK_ROWS = BUNDLE_ROWS // 1000
-QUERIES = {
-    "daily": """SELECT block_time::DATE AS day, token, count(*) AS n, sum(amount)::BIGINT AS volume
-        FROM transfers GROUP BY 1, 2""",
-    "distinct": """SELECT block_time::DATE AS day, token, count(*) AS n,
-        count(DISTINCT holder) AS holders FROM transfers GROUP BY 1, 2""",
-    "many_keys": """SELECT token, holder, count(*) AS n, sum(amount)::BIGINT AS total
-        FROM transfers GROUP BY 1, 2""",
-    "first_seen": """SELECT block_number, holder, token FROM transfers
-        QUALIFY row_number() OVER (PARTITION BY holder ORDER BY block_number, log_index) = 1""",
-    "balances": """SELECT block_number, token, holder, (sum(amount) OVER (PARTITION BY token, holder
-        ORDER BY block_number, log_index))::BIGINT AS balance FROM transfers""",
-    "lag": """SELECT block_number, log_index, amount - lag(amount) OVER (PARTITION BY token
-        ORDER BY block_number, log_index) AS change FROM transfers""",
-    "one_key": """SELECT block_number, log_index,
-        (sum(amount) OVER (ORDER BY block_number, log_index))::BIGINT AS total FROM transfers""",
-}
 
 Seconds = tuple[float, float]
 """On the clock, and of CPU."""
@@ -48,8 +31,9 @@ def arguments() -> argparse.Namespace:
         formatter_class=argparse.ArgumentDefaultsHelpFormatter,
     )
     add = parser.add_argument
-    add("--queries", nargs="+", choices=QUERIES, default=list(QUERIES))
+    add("--queries", nargs="+", choices=[*KINDS, *QUERIES], default=list(KINDS))
     add("--bundles", nargs="+", type=int, default=[20, 200], help=f"each of {BUNDLE_ROWS} rows")
+    add("--priced", type=int, default=200, help="tokens with a price in most minutes")
     add("--cores", type=int, default=4)
     add("--repeats", type=int, default=3)
     add("--seed", type=int, default=1)
@@ -57,32 +41,15 @@ def arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def generate(folder: Path, bundles: int, seed: int) -> None:
-    """Tokens and holders are log-uniform, so a few are hot and most are rare."""
-
-    def address(name: str, count: int) -> str:
-        share = f"hash(i, {seed}, '{name}') / 2.0 ** 64"
-        return f"unhex(sha1(floor({count} ** ({share}))::BIGINT::VARCHAR)) AS {name}"
-
-    folder.mkdir()
-    with duckdb.connect(config={"threads": 1}) as duck:
-        for start in range(0, bundles * BUNDLE_ROWS, BUNDLE_ROWS):
-            duck.sql(f"""SELECT i // {BLOCK_ROWS} AS block_number, i % {BLOCK_ROWS} AS log_index,
-                make_timestamp((1700000000 + block_number * 12) * 1000000) AS block_time,
-                {address("token", 3000)}, {address("holder", bundles * BUNDLE_ROWS)},
-                (hash(i, {seed}) % 1000000000)::BIGINT AS amount
-                FROM range({start}, {start + BUNDLE_ROWS}) t(i)
-            """).to_parquet(f"{folder}/{start}.parquet", compression="zstd")
-
-
-def by_duckdb(query: str, source: Path, out: Path, cores: set[int]) -> Seconds:
+def by_duckdb(query: str, sources: Path, out: Path, cores: set[int]) -> Seconds:
     os.sched_setaffinity(0, cores)
     config = {"threads": len(cores), "preserve_insertion_order": False}
     with duckdb.connect(config=dict(config)) as duck:
         duck.sql("SET enable_progress_bar = false")
-        duck.sql(f"CREATE VIEW transfers AS FROM '{source}/*.parquet'")
+        for source in sources.iterdir():
+            duck.sql(f"CREATE VIEW {source.name} AS FROM '{source}/*.parquet'")
         began, cpu = time.monotonic(), time.process_time()
-        duck.sql(query).to_parquet(str(out), compression="zstd")
+        duck.sql(for_duckdb(query)).to_parquet(str(out), compression="zstd")
         return time.monotonic() - began, time.process_time() - cpu
 
 
@@ -105,21 +72,31 @@ def by_cluster(ours: cluster.Cluster, function: Path, wanted: Path) -> Seconds:
 
 
 def measure(options: argparse.Namespace, bundles: int, cores: set[int], folder: Path) -> None:
-    source, wanted = folder / "transfers", folder / "duckdb.parquet"
-    generate(source, bundles, options.seed)
+    sources, wanted = folder / "sources", folder / "duckdb.parquet"
+    names = [name for chosen in options.queries for name in KINDS.get(chosen, [chosen])]
+    tables = {it for name in names for it in re.findall(r"(?:FROM|JOIN) (\w+s)\b", QUERIES[name])}
+    for table in tables:
+        generate(sources / table, table, bundles, options.priced, options.seed)
+    medians = {}
     with (
         cluster.running(options.binary, folder / "cluster", cores, []) as ours,
         ProcessPoolExecutor(1, get_context("spawn")) as peer,
     ):
-        ours.command("import", "transfers", source)
-        for name in options.queries:
+        for table in tables:
+            ours.command("import", table, sources / table, *["--lookup"] * (table in LOOKUPS))
+        for name in names:
             function, rounds = folder / f"{name}_rows.sql", []
             function.write_text(QUERIES[name])
             for _ in range(options.repeats):
-                theirs = peer.submit(by_duckdb, QUERIES[name], source, wanted, cores).result()
+                theirs = peer.submit(by_duckdb, QUERIES[name], sources, wanted, cores).result()
                 rounds.append(by_cluster(ours, function, wanted) + theirs)
-            medians = " | ".join(f"{statistics.median(it):.2f}" for it in zip(*rounds, strict=True))
-            print(f"| {name} | {bundles * BUNDLE_ROWS:,} | {medians} |", flush=True)
+            medians[name] = [statistics.median(it) for it in zip(*rounds, strict=True)]
+            cells = " | ".join(f"{it:.2f}" for it in medians[name])
+            print(f"| {name} | {bundles * BUNDLE_ROWS:,} | {cells} |", flush=True)
+    if KINDS["decoders"].keys() <= medians.keys():
+        pairs = zip(medians["decoder"], medians["decoder_tokens"], strict=True)
+        cells = " | ".join(f"{joined / alone - 1:+.0%}" for alone, joined in pairs)
+        print(f"| The join adds | {bundles * BUNDLE_ROWS:,} | {cells} |", flush=True)
 
 
 def main() -> None:
