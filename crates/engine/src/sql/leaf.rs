@@ -40,6 +40,8 @@ pub struct CallInputs(pub Vec<Input>);
 pub struct Routes {
     /// The first so many sources are inputs already, with all their rows and in their planned types.
     given: usize,
+    /// Then those inputs are partials, whose columns are dense.
+    pub is_of_stage: bool,
     new: Vec<Route>,
 }
 
@@ -58,7 +60,11 @@ pub struct Leaf {
 impl Routes {
     /// For a plan that is made once its call's inputs are settled. New routes come after those.
     pub fn after(given: usize) -> Self {
-        Self { given, new: Vec::new() }
+        Self { given, ..Self::default() }
+    }
+
+    pub fn of_stage(partials: usize) -> Self {
+        Self { is_of_stage: true, ..Self::after(partials) }
     }
 
     pub fn finish(self) -> Vec<Route> {
@@ -89,9 +95,11 @@ impl Routes {
             flatten(pipeline, !is_given && self.new.len() < MAX_ROUTES)?;
         let mut read = Arc::clone(&steps[0].input);
         let mut input = source;
-        if !is_given {
+        if !is_given || self.is_of_stage {
             let dense = |it: &FieldRef| Field::clone(it).with_data_type(dense_type(it.data_type()));
             read = Arc::new(Schema::new(read.fields().iter().map(dense).collect_vec()));
+        }
+        if !is_given {
             let pushdown = Pushdown::new(tests, conditions, &pipeline.scan, session)?;
             input = self.given + self.add(Route { source, schema: Arc::clone(&read), pushdown });
         }

@@ -1,5 +1,7 @@
 //! Reads what a task of a stage takes, from partials and from its sources, and cuts that into calls.
 
+mod pieces;
+
 use std::sync::{Arc, OnceLock};
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -12,6 +14,7 @@ use rebundle_model::table::SourceFile;
 use rebundle_model::worker_link::Task;
 use rebundle_model::{BlockRange, BundleId};
 
+use self::pieces::{Piece, Pieces};
 use super::by_block::leading;
 use super::gather::{Gather, Size, Step};
 use super::routes::Reads;
@@ -27,6 +30,8 @@ const STEP_ROWS: u64 = 1 << 17;
 const FIRST_STEP_ROWS: u64 = 1 << 13;
 /// Each row may give a large value, or many rows.
 const FRUGAL_STEP_ROWS: u64 = 1 << 9;
+/// The rows of a small partial keep all of its file in memory.
+const PINNED_BYTES: usize = 64 << 10;
 /// Where a broadcast's rows are.
 const BUCKET_ZERO: BlockRange = BlockRange { start: 0, end: 1 };
 
@@ -51,7 +56,7 @@ impl<'a> StageInputs<'a> {
 
     pub async fn feed(&self, pass: &mut Pass<'_>) -> Result<(), Fault> {
         if self.stage.run.plan.stages[self.task.stage].tables.is_empty() {
-            return self.all_at_once(self.task.places, pass).await;
+            return self.by_places(pass).await;
         }
         match self.stage.function.splitting {
             Splitting::Rows => self.by_rows(pass).await,
@@ -63,6 +68,48 @@ impl<'a> StageInputs<'a> {
                 Ok(())
             }
         }
+    }
+
+    async fn by_places(&self, pass: &mut Pass<'_>) -> Result<(), Fault> {
+        let Some(pieces) = self.pieces(pass.frugal).await? else {
+            return self.all_at_once(self.task.places, pass).await;
+        };
+        for piece in pieces {
+            let rows: Vec<u64> =
+                piece.iter().map(|it| it.iter().map(|it| it.num_rows() as u64).sum()).collect();
+            let inputs = piece.into_iter().map(Input::of).collect();
+            self.lease.beat();
+            pass.call(inputs, rows).await?;
+        }
+        Ok(())
+    }
+
+    /// None if the partials do not fit in the memory of a scan, or if each call has a fixed cost.
+    async fn pieces(&self, frugal: bool) -> Result<Option<Vec<Piece>>, Fault> {
+        let (function, places, inputs) =
+            (&self.stage.function, self.task.places, self.task.partials.len());
+        let files = (0..inputs).flat_map(|at| self.partials(at, places).1).collect_vec();
+        let room = self.runner.budget.scan().saturating_sub(files.len() * PINNED_BYTES);
+        if frugal
+            || function.is_single
+            || function.binds_each_call()
+            || (0..inputs).any(|at| self.is_broadcast(at))
+            || files.iter().map(|it| share(it.bytes, it, places)).sum::<u64>() > room as u64
+        {
+            return Ok(None);
+        }
+        let mut pieces = Pieces::new();
+        for input in 0..inputs {
+            let mut batches = self.partial(input, places)?.open();
+            while let Some(batch) = batches.try_next().await? {
+                let places = function.received_places(input, &batch)?;
+                pieces.add(input, batch, &places);
+                if pieces.bytes() > room {
+                    return Ok(None);
+                }
+            }
+        }
+        Ok(Some(pieces.finish(inputs)))
     }
 
     async fn by_rows(&self, pass: &mut Pass<'_>) -> Result<(), Fault> {
@@ -168,12 +215,10 @@ impl<'a> StageInputs<'a> {
         let (files, sources) =
             (self.files(places), self.lease.task.inputs_of(&self.stage.run.plan));
         let sources = sources.into_iter().map(|at| files[at].iter().map(|it| it.rows).sum());
-        // A file's rows are taken to be spread evenly over its places.
-        let share = |it: &DataFile| {
-            let width = |range: BlockRange| (range.end - range.start) as f64;
-            (it.rows as f64 * (width(places) / width(it.blocks)).min(1.0)) as u64
-        };
-        partials.map(|files| files.iter().map(share).sum()).chain(sources).collect()
+        partials
+            .map(|files| files.iter().map(|it| share(it.rows, it, places)).sum())
+            .chain(sources)
+            .collect()
     }
 
     fn is_broadcast(&self, input: usize) -> bool {
@@ -212,6 +257,12 @@ impl<'a> StageInputs<'a> {
         let function = Arc::clone(&self.stage.function);
         Ok(rows.map(move |batch| function.receive(input, &batch)))
     }
+}
+
+/// At most the part of a `file`'s rows or bytes that lies in these `places`, if `all` are spread evenly.
+fn share(all: u64, file: &DataFile, places: BlockRange) -> u64 {
+    let width = |range: BlockRange| (range.end - range.start) as f64;
+    (all as f64 * (width(places) / width(file.blocks)).min(1.0)) as u64
 }
 
 fn step_rows(most: u64, pass: &Pass) -> u64 {

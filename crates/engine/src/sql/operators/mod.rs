@@ -1,5 +1,5 @@
 //! Runs any plan in one partition and in bounded memory, on DataFusion's operators and a few of ours.
-//! A step of a block-local plan is first tried [in memory](in_memory).
+//! A step of a block-local plan, or a small call of a stage, is first tried [in memory](in_memory).
 
 mod bounded;
 mod few_rows;
@@ -47,6 +47,8 @@ use crate::sql::leaf::{CallInputs, Leaf, Routes};
 
 /// The digest and the writer then read a batch from the processor's cache.
 const OUTPUT_ROWS: usize = 8192;
+/// A larger call is unlikely to fit in memory, and its input would be read twice.
+const SMALL_CALL_ROWS: u64 = 1 << 18;
 
 pub struct Operators {
     in_memory: Option<InMemory>,
@@ -97,8 +99,8 @@ impl Operators {
         let (whole, plan) = (plan.clone(), routes.cut(plan, &session)?);
         let physical = physical(&plan, &session).await?;
         let is_stateless = !any_node(&plan, keeps_state);
-        let in_memory =
-            (by_block && is_stateless).then(|| InMemory::compile(&whole, routes, &session));
+        let in_memory = ((by_block || routes.is_of_stage) && is_stateless)
+            .then(|| InMemory::compile(&whole, routes, &session));
         let in_memory = in_memory.and_then(Result::ok);
         let template =
             is_stateless.then(|| Mutex::new(Template { logical: plan.clone(), physical }));
@@ -115,7 +117,9 @@ impl Operators {
     }
 
     pub async fn execute(&self, call: Call) -> Result<Rows> {
-        if let Some(in_memory) = self.in_memory.as_ref().filter(|_| !call.frugal) {
+        let is_small =
+            self.splitting == Splitting::Blocks || call.rows.iter().sum::<u64>() <= SMALL_CALL_ROWS;
+        if let Some(in_memory) = self.in_memory.as_ref().filter(|_| is_small && !call.frugal) {
             if let Ok(Held { batch, memory }) = in_memory.run(&call, &self.session).await {
                 let batches = slices(batch, OUTPUT_ROWS).inspect(move |_| _ = &memory);
                 return Ok(stream::iter(batches).map(Ok).boxed());

@@ -42,6 +42,8 @@ pub struct StageFunction {
     pub is_single: bool,
     /// The columns of each stage that it reads.
     received: Vec<SchemaRef>,
+    /// Likewise, how their rows were placed.
+    placings: Vec<Placing>,
     /// With its columns as a partial holds them. None for the last stage.
     sent: Option<(Placing, SchemaRef)>,
     orders_rows: bool,
@@ -98,7 +100,7 @@ impl<'a> Staged<'a> {
         } else {
             // Any piece is as small as a step of blocks.
             let steps = splitting.in_task(true);
-            let mut routes = Routes::after(given);
+            let mut routes = Routes::of_stage(given);
             let executor = Executor::compile(&bound, session, steps, &mut routes).await;
             (executor.map_err(problem)?, routes.finish())
         };
@@ -109,6 +111,11 @@ impl<'a> Staged<'a> {
             splitting,
             is_single: *is_single,
             received,
+            placings: stage
+                .inputs
+                .iter()
+                .filter_map(|at| self.stages[*at].placing.clone())
+                .collect(),
             sent: placing.clone().map(|it| (it, Arc::new(sent))),
             orders_rows: stage.cut == Cut::Blocks && is_ordered(&self.planned.plan),
             routes,
@@ -152,7 +159,21 @@ impl StageFunction {
 
     /// Rows of a partial, as its `input` takes them.
     pub fn receive(&self, input: usize, rows: &RecordBatch) -> Result<RecordBatch, Fault> {
-        Ok(as_planned(rows, &self.received[input])?)
+        Ok(if self.binds_each_call() {
+            as_planned(rows, &self.received[input])?
+        } else {
+            rows.clone()
+        })
+    }
+
+    /// The places that these rows of a partial were given.
+    pub fn received_places(&self, input: usize, rows: &RecordBatch) -> Result<Vec<u64>, Fault> {
+        self.placings[input].places(rows)
+    }
+
+    /// Whether each call reads a table anew.
+    pub fn binds_each_call(&self) -> bool {
+        matches!(self.executor, Executor::PerBundle(_))
     }
 }
 

@@ -55,6 +55,7 @@ impl Lowering<'_> {
                 LogicalPlan::Join(it) => self.join(it, exprs)?,
                 LogicalPlan::Aggregate(it) => self.group(it, exprs)?,
                 LogicalPlan::Window(it) => self.window(it, exprs)?,
+                LogicalPlan::Sort(it) => self.sort(it, exprs)?,
                 _ => None,
             };
             own.map_or_else(|| self.stock(plan, exprs), Ok)
@@ -265,6 +266,25 @@ impl Lowering<'_> {
         let above =
             above.into_iter().map(|it| substitute(it, |at| column(places[at]))).try_collect()?;
         self.map(Node::new(schema, planned, Kind::Window(window)), Vec::new(), above).map(Some)
+    }
+
+    fn sort(&mut self, plan: &logical::Sort, exprs: &[Expr]) -> Result<Option<Node>> {
+        let keys = positional(plan.expr.iter().map(|it| &it.expr), plan.input.schema())?;
+        if plan.fetch.is_some() || !are_keys(&plan.input, &keys)? {
+            return Ok(None);
+        }
+        let mut wanted = Wanted::default();
+        let by = |(key, it): (Expr, &logical::SortExpr)| {
+            let at = wanted.place(key);
+            let options = SortOptions::new(!it.asc, it.nulls_first);
+            PhysicalSortExpr::new(Arc::new(Column::new(&at.to_string(), at)), options)
+        };
+        let order = zip(keys, &plan.expr).map(by).collect();
+        let outputs = wanted.take(exprs, is_field)?;
+        let input = self.node(&plan.input, &wanted.0)?;
+        let (schema, planned) = (Arc::clone(&input.schema), Arc::clone(&input.planned));
+        let node = Node::new(schema, planned, Kind::Sort(input, order));
+        self.map(node, Vec::new(), outputs).map(Some)
     }
 
     fn stock(&mut self, plan: &LogicalPlan, exprs: &[Expr]) -> Result<Node> {

@@ -1,4 +1,4 @@
-//! Runs a block-local plan on the rows of one step, if they fit in memory, with dense columns throughout.
+//! Runs a block-local plan or a stage on the rows of one step, if they fit in memory, with dense columns throughout.
 //!
 //! Any error, lack of memory included, only means that the operators that spill must do this step.
 //! So they alone decide whether a bundle fails, and an expression may be tried on rows that a join drops.
@@ -73,6 +73,7 @@ enum Kind {
     Join(Join),
     Group(Group),
     Window(Window),
+    Sort(Node, Vec<PhysicalSortExpr>),
     Stock(Stock),
 }
 
@@ -192,6 +193,12 @@ impl Node {
                 Kind::Join(join) => join.run(schema, step).await,
                 Kind::Group(group) => group.run(schema, step).await,
                 Kind::Window(window) => window.run(schema, step).await,
+                Kind::Sort(input, keys) => {
+                    let rows = input.run(step).await?;
+                    let memory = memory.new_empty();
+                    memory.try_grow(rows.memory.size() + rows.num_rows() * ROW_BYTES)?;
+                    Held::gather(&rows, &super::sort::order(&encode_order(keys, &rows)?), &memory)
+                }
                 Kind::Stock(stock) => stock.run(schema, step).await,
             }
         };

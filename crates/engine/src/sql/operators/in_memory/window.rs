@@ -36,7 +36,12 @@ impl Window {
         let numbers: ArrayRef = Arc::new(UInt32Array::from(table.keys.numbers.clone()));
         let columns = rows.columns().iter().cloned().chain([numbers]).collect_vec();
         let numbered = assemble(&self.numbered, columns, rows.num_rows())?;
-        let order = order(&encode_order(&self.order, &numbered)?);
+        let (keys, (_, together)) =
+            (encode_order(&self.order, &numbered)?, table.keys.rows_by_key());
+        // A chain's rows mostly come in the order that a window asks for.
+        let is_sorted = together.is_sorted_by_key(|row| keys.row(*row as usize));
+        let order = if is_sorted { together } else { order(&keys) };
+        drop(keys);
         let sorted = Held::gather(&numbered, &order, &step.memory)?;
         drop((rows, numbered, table));
         Held::new(self.functions.compute(vec![sorted.batch.clone()])?, &step.memory)
