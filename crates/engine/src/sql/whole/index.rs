@@ -1,12 +1,17 @@
 //! Keys and values in the order of their keys, in a file on the slot's scratch disk.
 //!
 //! Only the first key of each page stays in memory, so five million tokens take a few megabytes.
+//! A small index may also be loaded whole, with a hash table.
 
 use std::io;
 use std::iter::from_fn;
+use std::ops::Range;
 use std::path::Path;
 
+use datafusion::common::HashMap;
+use itertools::Itertools;
 use rebundle_columnar::{Frame, OpenScratch, ScratchFile};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// A search reads one page. Halving it would double the memory for first keys.
 const PAGE_BYTES: usize = 4 << 10;
@@ -16,12 +21,19 @@ const ENTRY_BYTES: usize = 32;
 pub struct Index {
     file: OpenScratch,
     pages: Vec<Page>,
+    loaded: Option<Loaded>,
     /// No two entries have one key.
     pub is_unique: bool,
     /// The weight of the entries of the key that has most.
     pub heaviest: usize,
     pub file_bytes: u64,
     pub memory: usize,
+}
+
+struct Loaded {
+    entries: Vec<u8>,
+    /// Where each key's first entry is, by the key's hash.
+    starts: HashMap<u64, usize>,
 }
 
 struct Page {
@@ -44,7 +56,15 @@ pub struct Writer {
 impl Writer {
     pub fn new(scratch: &Path, is_distinct: bool) -> io::Result<Self> {
         let (file, pages) = (ScratchFile::new_in(scratch)?.open()?, Vec::new());
-        let index = Index { file, pages, is_unique: true, heaviest: 0, file_bytes: 0, memory: 0 };
+        let index = Index {
+            file,
+            pages,
+            loaded: None,
+            is_unique: true,
+            heaviest: 0,
+            file_bytes: 0,
+            memory: 0,
+        };
         Ok(Self { index, page: Vec::new(), last_key: None, weight_of_last_key: 0, is_distinct })
     }
 
@@ -97,7 +117,35 @@ fn entries(mut page: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
     from_fn(move || Some((part()?, part()?)))
 }
 
+/// Where each entry begins, and its key.
+fn starts(page: &[u8]) -> impl Iterator<Item = (usize, &[u8])> {
+    entries(page).scan(0, |next, (key, value)| {
+        let end = *next + size_of::<[u32; 2]>() + key.len() + value.len();
+        Some((std::mem::replace(next, end), key))
+    })
+}
+
 impl Index {
+    /// If a page cannot be read, or two keys have one hash, searches go on reading pages.
+    pub fn load(&mut self) {
+        let mut entries = Vec::with_capacity(self.file_bytes as usize);
+        for page in &self.pages {
+            let Ok(page) = self.file.read(page.frame) else { return };
+            entries.extend(page);
+        }
+        let firsts = starts(&entries).dedup_by(|a, b| a.1 == b.1);
+        let firsts = firsts.map(|(start, key)| (xxh3_64(key), start)).collect_vec();
+        let (keys, starts) = (firsts.len(), firsts.into_iter().collect::<HashMap<_, _>>());
+        if starts.len() == keys {
+            self.memory += entries.len() + starts.allocation_size();
+            self.loaded = Some(Loaded { entries, starts });
+        }
+    }
+
+    pub fn is_loaded(&self) -> bool {
+        self.loaded.is_some()
+    }
+
     pub fn cursor(&self) -> Cursor<'_> {
         Cursor { index: self, page: None }
     }
@@ -116,7 +164,7 @@ impl Index {
         self.pages.partition_point(|it| is_before(&it.first_key, key, or_at))
     }
 
-    fn pages_with(&self, key: &[u8]) -> std::ops::Range<usize> {
+    fn pages_with(&self, key: &[u8]) -> Range<usize> {
         let end = self.pages_before(key, true);
         let first = if self.is_unique { end } else { self.pages_before(key, false) };
         first.saturating_sub(1)..end
@@ -130,25 +178,40 @@ fn is_before(key: &[u8], other: &[u8], or_at: bool) -> bool {
 /// Keeps the page that it read last, so searches are cheapest in the order of their keys.
 pub struct Cursor<'a> {
     index: &'a Index,
-    page: Option<(usize, Vec<u8>)>,
+    page: Option<OpenPage>,
+}
+
+struct OpenPage {
+    number: usize,
+    entries: Vec<u8>,
+    starts: Vec<usize>,
+}
+
+impl OpenPage {
+    fn count_before(&self, key: &[u8], or_at: bool) -> usize {
+        let entry = |start: &usize| entries(&self.entries[*start..]).next();
+        self.starts.partition_point(|it| entry(it).is_some_and(|it| is_before(it.0, key, or_at)))
+    }
+
+    fn skip(&self, count: usize) -> impl Iterator<Item = (&[u8], &[u8])> {
+        entries(self.starts.get(count).map_or(&[][..], |start| &self.entries[*start..]))
+    }
 }
 
 impl Cursor<'_> {
     /// Shows `visit` the value of each entry with this key.
     pub fn equal(&mut self, key: &[u8], mut visit: impl FnMut(&[u8])) -> io::Result<()> {
-        for page in self.index.pages_with(key) {
-            let from = entries(self.read(page)?).skip_while(|(other, _)| *other < key);
-            from.take_while(|(other, _)| *other == key).for_each(|(_, value)| visit(value));
-        }
-        Ok(())
+        self.between(key, key, |_, value| visit(value))
     }
 
     /// The last entry before this key, or at it.
     pub fn before(&mut self, key: &[u8], or_at: bool) -> io::Result<Option<(&[u8], &[u8])>> {
-        let Some(page) = self.index.pages_before(key, or_at).checked_sub(1) else {
+        let page = self.around(key).or_else(|| self.index.pages_before(key, or_at).checked_sub(1));
+        let Some(page) = page else {
             return Ok(None);
         };
-        Ok(entries(self.read(page)?).take_while(|(other, _)| is_before(other, key, or_at)).last())
+        let page = self.read(page)?;
+        Ok(page.skip(page.count_before(key, or_at) - 1).next())
     }
 
     /// Shows `visit` the entries with these keys, and all between them.
@@ -158,19 +221,39 @@ impl Cursor<'_> {
         last: &[u8],
         mut visit: impl FnMut(&[u8], &[u8]),
     ) -> io::Result<()> {
-        for page in self.index.pages_with(first).start..self.index.pages_before(last, true) {
-            let from = entries(self.read(page)?).skip_while(|(key, _)| *key < first);
+        if let Some(all) = self.index.loaded.as_ref().filter(|_| first == last) {
+            let start = all.starts.get(&xxh3_64(first)).map_or(all.entries.len(), |it| *it);
+            let own = entries(&all.entries[start..]).take_while(|(key, _)| *key == first);
+            own.for_each(|(key, value)| visit(key, value));
+            return Ok(());
+        }
+        let start = self.around(first).unwrap_or_else(|| self.index.pages_with(first).start);
+        let later = self.index.pages[start..].iter().take_while(|it| *it.first_key <= *last);
+        for page in start..start + later.count() {
+            let page = self.read(page)?;
+            let from = page.skip(page.count_before(first, false));
             from.take_while(|(key, _)| *key <= last).for_each(|(key, value)| visit(key, value));
         }
         Ok(())
     }
 
-    fn read(&mut self, number: usize) -> io::Result<&[u8]> {
-        let page = match self.page.take().filter(|(held, _)| *held == number) {
+    /// The open page, if `key` is between its first key and the next page's.
+    fn around(&self, key: &[u8]) -> Option<usize> {
+        let number = self.page.as_ref()?.number;
+        let [own, next] = self.index.pages[number..].first_chunk()?;
+        (*own.first_key < *key && *key < *next.first_key).then_some(number)
+    }
+
+    fn read(&mut self, number: usize) -> io::Result<&OpenPage> {
+        let page = match self.page.take().filter(|it| it.number == number) {
             Some(page) => page,
-            None => (number, self.index.file.read(self.index.pages[number].frame)?),
+            None => {
+                let entries = self.index.file.read(self.index.pages[number].frame)?;
+                let starts = starts(&entries).map(|it| it.0).collect();
+                OpenPage { number, entries, starts }
+            }
         };
-        Ok(&self.page.insert(page).1)
+        Ok(self.page.insert(page))
     }
 }
 
@@ -180,6 +263,10 @@ mod tests {
 
     #[test]
     fn searches_agree_with_a_list_across_pages() {
+        [false, true].into_iter().for_each(assert_searches_agree);
+    }
+
+    fn assert_searches_agree(is_loaded: bool) {
         let scratch = tempfile::tempdir().unwrap();
         let copies = |key: u16| if key == 40 { 2000 } else { u32::from(key % 3) };
         let all: Vec<_> = (2..3000_u16)
@@ -187,7 +274,11 @@ mod tests {
             .collect();
         let mut writer = Writer::new(scratch.path(), false).unwrap();
         all.iter().for_each(|(key, value)| writer.add(key, value).unwrap());
-        let index = writer.finish().unwrap();
+        let mut index = writer.finish().unwrap();
+        if is_loaded {
+            index.load();
+        }
+        assert_eq!(index.is_loaded(), is_loaded);
         assert!(!index.is_unique && index.pages.len() > 10);
 
         let mut cursor = index.cursor();

@@ -112,7 +112,8 @@ impl Side {
                 .transpose()?,
             values: converter(sorted..fields.len(), false)?,
         };
-        let rows = WholeTable::all_in(&plan).iter().map(|it| it.version.rows).sum();
+        let rows =
+            WholeTable::all_in(&plan).iter().map(|it| it.version.rows).sum1().unwrap_or(u64::MAX);
         let write = async |frugal| {
             let writer = Writer::new(&sides.scratch, is_distinct);
             let (mut writer, mut bloom) = (writer.map_err(Fault::scratch)?, Bloom::new(rows));
@@ -136,7 +137,12 @@ impl Side {
             Err(Fault::Memory(_)) => write(true).await,
             outcome => outcome,
         };
-        Ok(written?.map(|(index, bloom)| {
+        Ok(written?.map(|(mut index, bloom)| {
+            // All runs together leave most of the pool to their caches and operators.
+            let room = (sides.memory() / 4).saturating_sub(sides.pool().reserved()) / 4;
+            if op.is_none() && index.file_bytes <= room as u64 {
+                index.load();
+            }
             let memory = MemoryConsumer::new("an index").register(sides.pool());
             memory.grow(index.memory + bloom.bytes());
             let field = |it: &Arc<Field>| Field::new(it.name(), it.data_type().clone(), true);
@@ -155,7 +161,11 @@ impl Side {
         let (parser, mut rows) = (self.codec.values.parser(), self.codec.values.empty_rows(0, 0));
         let (mut cursor, mut key, mut found) = (self.index.cursor(), Vec::new(), vec![0..0; count]);
         let likely = keys.equal.iter().zip(0..).filter(|(key, _)| self.bloom.may_have(key.data()));
-        for (_, row) in likely.sorted_unstable() {
+        let mut likely = likely.collect_vec();
+        if !self.index.is_loaded() {
+            likely.sort_unstable();
+        }
+        for (_, row) in likely {
             keys.write(row, &mut key);
             let start = rows.num_rows();
             match self.codec.time {
@@ -190,15 +200,20 @@ impl Side {
         };
         let may_have =
             |key: &[u8]| key.is_empty() || self.time_bytes > 0 || self.bloom.may_have(key);
+        let mut bounds = [Vec::new(), Vec::new()];
         for KeyRange { key, times } in ranges.iter().filter(|it| may_have(&it.key)) {
-            let [first, last] = times.each_ref().map(|time| [&key[..], time].concat());
+            for (bound, time) in bounds.iter_mut().zip(times) {
+                bound.clone_from(key);
+                bound.extend_from_slice(time);
+            }
+            let [first, last] = &bounds;
             if self.codec.time.is_some()
-                && let Some((its, value)) = cursor.before(&first, false)?
+                && let Some((its, value)) = cursor.before(first, false)?
                 && its.starts_with(key)
             {
                 add(its, value);
             }
-            cursor.between(&first, &last, &mut add)?;
+            cursor.between(first, last, &mut add)?;
         }
         Ok(sum)
     }

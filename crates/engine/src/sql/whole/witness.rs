@@ -3,13 +3,12 @@
 //! Where that digest is the same for other versions of the tables, so are the calls' rows. This holds
 //! only if every probe of a side is made within the call that uses its answer.
 
-use std::collections::HashMap;
 use std::iter::zip;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::ipc::writer::StreamWriter;
-use datafusion::common::ScalarValue;
+use datafusion::common::{HashMap, ScalarValue};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use serde_with::{Bytes, serde_as};
@@ -82,7 +81,9 @@ impl SoughtKeys {
         let taken = Some(std::mem::replace(self, next)).filter(|it| !it.is_full())?;
         let mut all =
             Vec::from_iter(taken.times.into_iter().map(|(key, times)| KeyRange { key, times }));
-        all.sort_unstable();
+        // Comparing numbers is quicker, and leaves the full sort little to do.
+        all.sort_by_cached_key(|it| it.key.first_chunk().copied().map(u64::from_be_bytes));
+        all.sort();
         Some(all)
     }
 }
