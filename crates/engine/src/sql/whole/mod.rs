@@ -16,6 +16,7 @@ mod reach;
 mod side;
 mod spans;
 mod table;
+mod thinning;
 mod witness;
 
 use std::collections::HashSet;
