@@ -16,7 +16,6 @@ mod reach;
 mod side;
 mod spans;
 mod table;
-mod thinning;
 mod witness;
 
 use std::collections::HashSet;

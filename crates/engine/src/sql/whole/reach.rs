@@ -23,14 +23,12 @@ use datafusion::logical_expr::{
 use futures::TryStreamExt;
 use itertools::Itertools;
 use rebundle_columnar::{ColumnPredicate, Prune};
-use rebundle_sql::any_node;
 
 use super::cache::numbering;
 use super::footprints::with_inputs;
 use super::joins::{LookupJoin, filtered, project};
 use super::spans::{Grains, GroupGrains, Spanned};
 use super::table::WholeTable;
-use super::thinning::Thinned;
 use super::{Sides, Unbound, place};
 use crate::Call;
 use crate::sql::{Pushdown, prune};
@@ -82,23 +80,15 @@ impl Reach {
     /// For a row of an as-of join's probe, the time of its match among each period's last rows.
     pub async fn summary(&self, join: &LookupJoin, sides: &Sides) -> Result<Option<Expr>, Unbound> {
         let Some((own, op, _)) = join.as_of.clone() else { return Ok(None) };
-        let (time, length) = (ident("at"), self.grain * PERIOD);
+        let (time, length) = (whole_number(self.theirs.clone()), self.grain * PERIOD);
         let floor = when(time.clone().lt(lit(0_i64)), lit(length - 1)).otherwise(lit(0_i64))?;
         let names = (0..join.on.len()).map(|at| format!("key {at}")).collect_vec();
         let keys = join.on.iter().zip(&names).map(|((_, key), name)| key.clone().alias(name));
-        let columns = keys.chain([whole_number(self.theirs.clone()).alias("at")]).collect();
-        let rows = filtered(project(join.side.clone(), columns)?, [time.clone().is_not_null()])?;
-        let rows = if names.is_empty() || any_node(&rows, holds_rows) {
-            LogicalPlanBuilder::from(rows)
-        } else {
-            let pick = if looks_back(op) { i64::max } else { i64::min };
-            Thinned { rows, sides: sides.clone(), period: length, pick }.scan()?
-        };
-        let groups =
-            names.iter().map(ident).chain([((time.clone() - floor) / lit(length)).alias("period")]);
+        let groups = keys.chain([((time.clone() - floor) / lit(length)).alias("period")]);
         let last = if looks_back(op) { max(time) } else { min(time) }.alias("time");
         let mut summary = join.clone();
-        summary.side = rows.aggregate(groups, [last])?.build()?;
+        summary.side =
+            LogicalPlanBuilder::from(join.side.clone()).aggregate(groups, [last])?.build()?;
         summary.on.iter_mut().zip(names).for_each(|((_, key), name)| *key = ident(name));
         summary.as_of = Some((whole_number(own), op, ident("time")));
         Ok(Some(summary.value_in(Column::new_unqualified("time"), sides).await?))
@@ -225,11 +215,6 @@ impl Reach {
         });
         Ok((grains, of_group))
     }
-}
-
-fn holds_rows(node: &LogicalPlan) -> bool {
-    use LogicalPlan::{Filter, Projection, SubqueryAlias, TableScan};
-    !matches!(node, Filter(_) | Projection(_) | SubqueryAlias(_) | TableScan(_))
 }
 
 fn looks_back(op: Operator) -> bool {

@@ -113,7 +113,7 @@ impl Side {
             values: converter(sorted..fields.len(), false)?,
         };
         let rows =
-            WholeTable::all_in(&plan).iter().map(|it| it.version.rows).sum1().unwrap_or(u64::MAX);
+            WholeTable::all_in(&plan).iter().map(|it| it.version.rows).sum();
         let write = async |frugal| {
             let writer = Writer::new(&sides.scratch, is_distinct);
             let (mut writer, mut bloom) = (writer.map_err(Fault::scratch)?, Bloom::new(rows));
@@ -200,20 +200,15 @@ impl Side {
         };
         let may_have =
             |key: &[u8]| key.is_empty() || self.time_bytes > 0 || self.bloom.may_have(key);
-        let mut bounds = [Vec::new(), Vec::new()];
         for KeyRange { key, times } in ranges.iter().filter(|it| may_have(&it.key)) {
-            for (bound, time) in bounds.iter_mut().zip(times) {
-                bound.clone_from(key);
-                bound.extend_from_slice(time);
-            }
-            let [first, last] = &bounds;
+            let [first, last] = times.each_ref().map(|time| [&key[..], time].concat());
             if self.codec.time.is_some()
-                && let Some((its, value)) = cursor.before(first, false)?
+                && let Some((its, value)) = cursor.before(&first, false)?
                 && its.starts_with(key)
             {
                 add(its, value);
             }
-            cursor.between(first, last, &mut add)?;
+            cursor.between(&first, &last, &mut add)?;
         }
         Ok(sum)
     }

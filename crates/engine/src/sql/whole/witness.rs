@@ -81,9 +81,7 @@ impl SoughtKeys {
         let taken = Some(std::mem::replace(self, next)).filter(|it| !it.is_full())?;
         let mut all =
             Vec::from_iter(taken.times.into_iter().map(|(key, times)| KeyRange { key, times }));
-        // Comparing numbers is quicker, and leaves the full sort little to do.
-        all.sort_by_cached_key(|it| it.key.first_chunk().copied().map(u64::from_be_bytes));
-        all.sort();
+        all.sort_unstable();
         Some(all)
     }
 }
