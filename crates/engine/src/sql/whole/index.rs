@@ -193,7 +193,7 @@ impl OpenPage {
         self.starts.partition_point(|it| entry(it).is_some_and(|it| is_before(it.0, key, or_at)))
     }
 
-    fn skip(&self, count: usize) -> impl Iterator<Item = (&[u8], &[u8])> {
+    fn after(&self, count: usize) -> impl Iterator<Item = (&[u8], &[u8])> {
         entries(self.starts.get(count).map_or(&[][..], |start| &self.entries[*start..]))
     }
 }
@@ -211,7 +211,7 @@ impl Cursor<'_> {
             return Ok(None);
         };
         let page = self.read(page)?;
-        Ok(page.skip(page.count_before(key, or_at) - 1).next())
+        Ok(page.after(page.count_before(key, or_at) - 1).next())
     }
 
     /// Shows `visit` the entries with these keys, and all between them.
@@ -231,7 +231,7 @@ impl Cursor<'_> {
         let later = self.index.pages[start..].iter().take_while(|it| *it.first_key <= *last);
         for page in start..start + later.count() {
             let page = self.read(page)?;
-            let from = page.skip(page.count_before(first, false));
+            let from = page.after(page.count_before(first, false));
             from.take_while(|(key, _)| *key <= last).for_each(|(key, value)| visit(key, value));
         }
         Ok(())
