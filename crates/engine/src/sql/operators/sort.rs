@@ -206,10 +206,6 @@ pub fn order(keys: &Rows) -> Vec<u32> {
     let mut ties = vec![(0..entries.len(), 0)];
     while let Some((run, agreed)) = ties.pop() {
         let (mut start, tied) = (run.start, &mut entries[run]);
-        // As are one token's rows by their time. Its address alone would take four more passes.
-        if agreed > 0 && tied.is_sorted_by_key(|it| key(it.1)) {
-            continue;
-        }
         for (word, row) in tied.iter_mut() {
             *word = first_word(&key(*row)[agreed..]);
         }
