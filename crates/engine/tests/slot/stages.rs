@@ -266,6 +266,13 @@ fn more_keys_than_a_slot_holds_are_merged() {
 }
 
 #[test]
+fn a_task_that_is_cut_into_several_calls_keeps_each_key_and_bundle_together() {
+    Chain::new(70_000).assert_right(
+        "SELECT count(*) c, sum(r) s, sum(l) t FROM (SELECT row_number() OVER w r, lag(block_number) OVER w l FROM logs WINDOW w AS (PARTITION BY id ORDER BY block_number))",
+    );
+}
+
+#[test]
 fn a_missing_or_damaged_partial_is_named() {
     let mut chain = Chain::new(300);
     let plan = chain.submit("SELECT kind, count(*) c FROM logs GROUP BY 1");

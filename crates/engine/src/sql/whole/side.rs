@@ -112,8 +112,7 @@ impl Side {
                 .transpose()?,
             values: converter(sorted..fields.len(), false)?,
         };
-        let rows =
-            WholeTable::all_in(&plan).iter().map(|it| it.version.rows).sum();
+        let rows = WholeTable::all_in(&plan).iter().map(|it| it.version.rows).sum();
         let write = async |frugal| {
             let writer = Writer::new(&sides.scratch, is_distinct);
             let (mut writer, mut bloom) = (writer.map_err(Fault::scratch)?, Bloom::new(rows));
