@@ -32,6 +32,15 @@ These were weighed by reasoning. Only the chosen one was built.
 The old fingerprint had 64 bits. Five billion hashes make 1.25 × 10¹⁹ pairs, against 1.8 × 10¹⁹ values, so half of all such chains would have
 been refused for a collision. It now has 96.
 
+## The first submit
+
+One thread sorted every segment and every comparison, while the readers waited. Now each bucket is sorted apart, by one integer, on
+four threads. A hash that repeats in the next row gets no new fingerprint, and a comparison merges only hashes that have two sightings.
+
+In one profile of the mixed dozen's first dry run on 16 bundles, the sorts fell from 1,167 samples to 484, and the workers in all from 5,010
+to 4,160. Two other pairs showed no gain in CPU time beyond their noise. The machine's load was about 250, so **the gain in wall time is not measured.**
+A third of what is left is the kernel's, since each inspection is a new process. A lone worker of 8 slots runs one user's inspections one at a time.
+
 ## What still grows
 
 - A new version reads only its new files, but merges the whole index: up to 256 inspections, each with two requests for each segment.

@@ -210,8 +210,8 @@ impl Scheduler {
     /// With `hurry`, somebody is waiting, and an ask that proves needless is cheaper than the wait.
     pub(super) fn time_out_batches(&mut self, hurry: bool) {
         let link = &self.catalog;
-        // With more than a request's worth still to send, the end is not near.
-        let hurry = hurry && link.queue.waiting_commits() < link.quota.commits;
+        // With a full request still to send, the end is not near. Fewer gather behind one lost reply.
+        let hurry = hurry && link.queue.waiting_commits() < MAX_CALLS_PER_REQUEST;
         let deadline = |batch: &Batch| batch.sent + link.pace.timeout(batch.commits.len(), hurry);
         let deadlines = link.queue.awaited().iter().map(|(id, batch)| (*id, deadline(batch)));
         for (id, deadline) in deadlines.collect_vec() {

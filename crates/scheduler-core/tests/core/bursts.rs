@@ -93,3 +93,13 @@ fn small_runs_that_share_their_last_task_commit_it_together() {
     let sent = requests(&world) - before;
     assert!(sent <= 3, "{sent} requests");
 }
+
+#[test]
+fn a_reply_that_is_lost_shortly_before_the_end_is_not_waited_for() {
+    let mut world = near_store();
+    submit_dozen(&mut world, 11, 25);
+    world.pass(1000);
+    world.lose_replies = 1;
+    let left = world.until(|it| dozen_names().all(|run| it.status(&run).state.has_ended()));
+    assert!(left < 1100, "{left} ms");
+}
