@@ -63,7 +63,42 @@ faster kernels, so this does not show their own gains.
 
 [The manual](../docs/performance.md#every-run) has those of the second, 58b8ee11. At the median, its CPU time is 22, 13 and 14% less.
 Its wall time is 14 and 18% less on the mixed dozen, and **the same on the decoders**, which kept 5.6 to 6.8 cores busy, down from
-about 7.2. The cause was not found. The new rule for opens is a suspect.
+about 7.2. The next section has the likely cause.
+
+## Calls that trickle
+
+The standard catalog has a slack of six requests, and then takes one every 171 ms. A log of the varied dozen on 48 bundles showed where
+the slack went. The twelve describes took four or five requests. The last task's jobs were sealed one by one, and each small run hurried its own
+commit: four requests in 35 ms, of which the last waited 87 ms. The load was about 270, so only the counts are exact.
+
+The model had hidden both. Its store took 12 ms, in which calls gathered by themselves, and a task's results came together. **A quicker store
+makes it worse.** So these are virtual times with a store of 2 ms and 2 ms between results, for 48 bundles on 8 slots under the standard faults.
+They are means of 40 seeds, in milliseconds. The steps were switched off in a draft that was not committed.
+
+| Submitted over 30 ms | All accepted | Last result to done | Done | Requests | Done, if submitted over 200 ms |
+|---|--:|--:|--:|--:|--:|
+| Before | 377 | 253 | 2,246 | 19.3 | 2,121 |
+| A: a burst's describes gather for 15 ms after each answer | 98 | 138 | 2,009 | 15.8 | 2,122 |
+| B: a small run does not hurry while its sharers are ending | 377 | 173 | 2,166 | 17.5 | 2,112 |
+| A and B | 98 | 136 | 2,007 | 12.6 | 2,113 |
+| **A, B and C** | 98 | 42 | 1,912 | 12.6 | 2,029 |
+
+C is about a lost reply. Commits gather behind it for 1.2 s. That wait was cut short at a run's end only if they fitted the quota, and a short run's quota
+is still small. Now they need only fit a full request.
+
+| Also tried, on 10 seeds, and not committed | Result |
+|---|---|
+| Describes gather for 20 ms | No better, and twelve describes in a row put off their opens enough to fail a test |
+| A rerun's releases gather for 500 ms | 13 requests in place of 19, and 31 ms slower |
+| The costliest bundles go first as soon as a burst ends, not 200 ms later | The last result came within 10 ms of the same time |
+
+With A at 20 ms and B, a rerun took 1,972 ms and a first run 1,943.
+
+## A join alone
+
+Only a shared task had memory to hold row groups whole, so a lone join read them in the smallest windows. It now fetches with the share of the writers that it does
+not have. `token_transfers` on 16 bundles made 1,248 requests before, and 568 after, in rounds that read 0.80 and 0.82 times their sources.
+Any change in CPU time was within the noise.
 
 ## What is left
 
@@ -72,6 +107,6 @@ about 7.2. The cause was not found. The new rule for opens is a suspect.
 | Each piece of a split fetches its whole row group | With 12 bundles on 8 slots, a dozen read 1.1 to 2.1 times its source, staggered or not |
 | The scheduler, catalog and worker | A tenth of the CPU time, of which a third is the kernel's. No function stands out |
 | The slots' transfers | An eighth, of which half is the kernel's |
-| The submit plans twice, and each slot once more | 46 ms from describe to record for one run, under load |
+| The submit plans twice, and each slot once more | 46 ms from describe to record for one run, under load. The mixed dozen's checks take 0.33 CPU seconds, three at a time, with a flat profile |
 | A join to 100,000 tokens | It adds 35 to 145% to a decoder's CPU time on 1.5 million rows, 60% at the median. That is spread over building the index in three processes, first searches, probing and writing two more columns |
 | An as-of join to 40 million prices | 12 CPU seconds on two new slots, of which 43% was clearing pages |
