@@ -210,8 +210,11 @@ impl Scheduler {
     /// With `hurry`, somebody is waiting, and an ask that proves needless is cheaper than the wait.
     pub(super) fn time_out_batches(&mut self, hurry: bool) {
         let link = &self.catalog;
-        // With a full request still to send, the end is not near. Fewer gather behind one lost reply.
-        let hurry = hurry && link.queue.waiting_commits() < MAX_CALLS_PER_REQUEST;
+        // With more than a request's worth still to send, the end is not near. A quota that is
+        // growing soon takes all that has gathered behind a lost reply.
+        let quota = link.quota.commits;
+        let most = if quota > FIRST_QUOTA { MAX_CALLS_PER_REQUEST } else { quota };
+        let hurry = hurry && link.queue.waiting_commits() < most;
         let deadline = |batch: &Batch| batch.sent + link.pace.timeout(batch.commits.len(), hurry);
         let deadlines = link.queue.awaited().iter().map(|(id, batch)| (*id, deadline(batch)));
         for (id, deadline) in deadlines.collect_vec() {
