@@ -84,7 +84,8 @@ They are means of 40 seeds, in milliseconds. The steps were switched off in a dr
 | **A, B and C** | 98 | 42 | 1,912 | 12.6 | 2,029 |
 
 C is about a lost reply. Commits gather behind it for 1.2 s. That wait was cut short at a run's end only if they fitted the quota, and a short run's quota
-is still small. Now they need only fit a full request.
+is still small. Now they need only fit a full request, once the quota has begun to grow. Without that condition, a limit on swaps that appeared
+between runs left jobs unresolved for over 15 s.
 
 | Also tried, on 10 seeds, and not committed | Result |
 |---|---|
