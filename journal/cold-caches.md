@@ -45,7 +45,9 @@ On the mixed dozen in hex, the last two changes together took those samples from
 They raised a slot's highest peak from 368 to 393 MiB, of 512.
 
 The allocator's front took about 6% of all samples out of mimalloc in both sets, of which at least one came back in the front itself.
-It keeps about 4 MiB at most. The small kernels were not timed apart:
+That is no clear gain, and it was unsafe code, so it was removed. It is in 2e95c0be. The figures for longer scans include it.
+
+The small kernels were not timed apart:
 
 - A key of up to eight bytes is its own hash, so it needs no check.
 - A join drops unmatched rows without a branch, and does not check gathered text again.

@@ -6,7 +6,6 @@
 
 mod gather;
 pub mod hex;
-pub mod recycling;
 pub mod runs;
 #[cfg(test)]
 mod tests;

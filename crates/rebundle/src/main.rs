@@ -18,10 +18,9 @@ use rebundle_model::{JobId, RunId, TableName};
 
 use commands::{cluster, files, query, refresh, runs, setup, submit, tables, tokens, users};
 use global::Global;
-use rebundle_kernels::recycling::Recycling;
 
 #[global_allocator]
-static ALLOCATOR: Recycling<mimalloc::MiMalloc> = Recycling(mimalloc::MiMalloc);
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Rerun a function over a chain's history, and overwrite a table bundle by bundle, exactly once.
 #[derive(Parser)]

@@ -35,7 +35,6 @@ const STACK_BYTES: usize = 64 << 20;
 /// Call it on the process's first thread. Only for that one does mimalloc always search its arenas
 /// in the same order. Any other moves to fresh pages when an arena is added, and raises the peak.
 pub fn run() -> anyhow::Result<()> {
-    rebundle_kernels::recycling::recycle_on_this_thread();
     let input = BufReader::new(io::stdin());
     stacker::grow(STACK_BYTES, || serve(input, io::stdout(), CHECKPOINT_INTERVAL))
 }
