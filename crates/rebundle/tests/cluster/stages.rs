@@ -152,6 +152,12 @@ fn an_unfinished_rerun_of_the_same_groups_leaves_its_table_half_rewritten() {
 }
 
 #[test]
+fn a_function_that_cannot_be_cut_is_refused_for_that_cause() {
+    let sql = "select block_number / 7200 * 7200 as block_number, sum(n) n from numbers group by 1";
+    run(&with_numbers("", 1), sql, "--into t").exits(2).says("give the column another name");
+}
+
+#[test]
 fn a_run_of_some_blocks_cannot_double_the_rows_that_have_moved() {
     let cluster = with_numbers("", 3);
     run(&cluster, LATEST, "--into t --blocks :1k").exits(0);

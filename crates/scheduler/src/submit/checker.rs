@@ -84,14 +84,14 @@ impl Checker {
         }
     }
 
-    /// None for a function that cannot be planned. Its check says why, in its turn.
+    /// The inner error says why the function cannot be planned, or cut into stages.
     pub async fn footprints(
         &self,
         user: &UserName,
         question: FootprintQuestion,
-    ) -> Result<Option<Footprints>, Problem> {
+    ) -> Result<Result<Footprints, Problem>, Problem> {
         match self.ask(user, Language::Sql, ToSlot::Footprints(Box::new(question))).await? {
-            FromSlot::Footprints(footprints) => Ok(footprints.ok()),
+            FromSlot::Footprints(footprints) => Ok(footprints),
             other => Err(unexpected(&other)),
         }
     }

@@ -298,7 +298,7 @@ impl Submitter {
         }
         let named = request.block_column.clone().or(target.map(|it| it.block_column.clone()));
 
-        let mut footprints = None;
+        let (mut footprints, mut uncut) = (None, None);
         if let Some(sql) = sql.as_ref().filter(|_| !request.per_bundle) {
             let tables = &described.sources;
             let listings = try_join_all(tables.iter().map(|pin| self.listings.of(pin))).await?;
@@ -311,7 +311,12 @@ impl Submitter {
                 block_column: named.as_deref().unwrap_or(DEFAULT_BLOCK_COLUMN).into(),
                 submitted_at,
             };
-            footprints = self.checker.footprints(user, question).await?;
+            let may_stage = question.may_stage;
+            match self.checker.footprints(user, question).await? {
+                Ok(found) => footprints = Some(found),
+                // It waits for the check's turn, after the refusals of the sources.
+                Err(problem) => uncut = may_stage.then_some(problem),
+            }
         }
         let stages = footprints.as_ref().map(|it| it.stages.clone()).unwrap_or_default();
         let block_column = match named {
@@ -393,7 +398,9 @@ impl Submitter {
             sample_time: self.checker.sample_time,
         };
         tracing::info!(table = %request.into, "trying a function");
-        let mut checked = self.checker.check(user, &check).await?;
+        // A check without stages would say only that the function reaches across bundles.
+        let cause = |own: Problem| uncut.filter(|it| it.kind == own.kind).unwrap_or(own);
+        let mut checked = self.checker.check(user, &check).await.map_err(cause)?;
         if pass.is_some_and(PreparedPass::has_updates) {
             (checked.flow, checked.extends) = Default::default();
         }
