@@ -28,10 +28,24 @@ It costs five stages, and most when keys are rare, as nearly every row is then a
 
 ## Speed
 
-The aim was to beat DuckDB, and [it was missed](../docs/performance.md#groups-and-windows-across-bundles). On ten million rows, runs take 1.2 to 2.7 times its wall time, and 0.9 to 1.6 times its CPU
-time. Ten times the rows took at most 9.6 times the CPU time. Nothing has been profiled or tuned. A window's first pass does not yet use the operators that work in memory.
+The aim was to beat DuckDB, and [it was missed](../docs/performance.md#groups-and-windows-across-bundles). On ten million rows, runs at first took 1.2 to 2.7 times its wall time, and 0.9 to 1.6 times its CPU
+time. Ten times the rows took at most 9.6 times the CPU time.
+
+Only a first stage used the operators that work in memory. Now a task cuts its partials into ranges of places of 65,536 rows, keeps their columns dense,
+and calls those operators on each. They gained a sort, and a window skips its own where each partition comes in order. These were measured only together.
+
+| CPU seconds, for 1.2 million rows | `daily` | `distinct` | `many_keys` | `first_seen` | `balances` | `lag` | `one_key` |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Before | 0.6 | 2.1 | 1.1 | 2.1 | 6.4 | 2.6 | 2.1 |
+| After | 0.7 | 1.1 | 0.9 | 1.8 | 4.4 | 2.3 | 2.0 |
+
+Each is one run on four slots, but `daily` and `first_seen` are medians of four. The machine's load was over 250 on 32 cores, and repeats differed by a fifth or more.
+What is left is flat: copies take under a tenth, and fresh pages up to a quarter. A reader hashes its keys again, though the partial holds their places.
 
 ## What was wrong
 
 The guard against ordering untyped bytes knows only what its own slot has met. With the top bit clear in one bundle and set in another, `max(data)` finished
 where one query fails. Such values are now sent as rows. Of 2,700 generated queries, 842 were answered in stages, and none wrongly.
+
+Of sixteen more models, written before their author read the code, fifteen were right on three seeds, one of them with 42 nodes killed. The other rounds its block down to a day's first.
+That block may lie before the source's first bundle, where the run has no job, so it is still refused. But the submit dropped that refusal, and said instead that no total can span bundles.

@@ -80,5 +80,24 @@ has two builds of the index in a row, at the submit and in the slots.
 | The ERC-20 decoder, with 6% | 1.0 to 1.5 | 2.7 to 3.8 | 2.8 to 3.0 |
 
 The aim was a quarter on top of the decoder, and this more than doubles it. By `perf`, about a fifth of all time is each slot's first search for each key, which a longer run would
-spread thin. About as much is the cache's hash table and the copying of matched values, which it would not. Filling the cache at once from a side
-that fits would remove the first part. It was not tried.
+spread thin. About as much is the cache's hash table and the copying of matched values, which it would not.
+
+## Tuning
+
+`bench/run totals` has bundles of 50,000 rows, with very many distinct keys in each. There the join to tokens added 170 to 390% to the decoder's CPU time.
+Joins to pools and to prices by the minute took 9 to 16 times DuckDB's. By `perf`, there are two causes, and both remain:
+
+- Each bundle notes, sorts, digests and stores every key that it looked for, so that a refresh can [spare it](sparing-bundles.md).
+- The submit and every slot each sort and index the side. That is most of a join to two million prices.
+
+The machine's load was over 250 on 32 cores, so a change of under a fifth may be noise.
+
+| Change | Case | CPU seconds before | After | Kept |
+|---|---|--:|--:|---|
+| A small index is loaded whole, with a hash table, and sought keys have a quicker hash | The decoder with tokens, 1.15 million rows | 3.8, 4.4, 3.9 | 3.3, 3.9, 3.3 | Yes |
+| A page is searched by halves | 2.3 million prices by the minute, one slot | 6.8, 7.5 | 6.8, 8.3 | Yes, though it showed no gain here |
+| Sought keys are sorted by a prefix, and digested without allocating | The decoder with tokens | 3.9, 3.3 | 3.9, 3.5 | No: 1c78a3bf |
+| The sort skips ties that are in order | The prices | 6.8, 8.3 | 6.5, 7.5 | No: 55b8c9ae |
+| Prices are thinned to one for each key and period before the summary's aggregate | As of, 300 million prices, one slot | 32.9 | 28.5 | No: 1c78a3bf |
+
+The guess that the summary's time went to its large hash table was wrong: it goes to decoding and hashing each row's address. It needs dividing among the slots, as a stage. That was not built.
