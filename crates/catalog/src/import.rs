@@ -59,6 +59,8 @@ pub async fn check(
         (flags.append, flags.replace) = (true, false);
     } else if let Some(previous) = previous.as_ref().filter(|_| flags.append) {
         retraction::refuse_to_bring_back(previous, &import)?;
+        let source = (table.as_ref().expect("it has a version"), previous);
+        retraction::refuse_to_pass_over(shared, source, &import).await?;
     }
     if let Some(previous) = previous.as_ref().filter(|_| flags.append) {
         import = rebundle_sources::with_previous(import, previous)?;

@@ -96,7 +96,7 @@ pub struct SourceFile {
 }
 
 /// Tells a file from others, wherever it is and whatever it is called.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct FileMark {
     pub bytes: u64,

@@ -82,11 +82,11 @@ pub async fn import(
     options.flags.allow_missing_shards |= is_snapshot;
     options.flags.allow_missing_columns |= is_snapshot;
     let mut flags = options.flags;
-    let (mut cut, mut copies) = (None, Vec::new());
+    let (mut cut, mut copies, mut passed_over) = (None, Vec::new(), Vec::new());
     if let Some(from) = flags.from_block {
         let previous = Import::to_retract(previous.as_mut(), table)?;
         let cut = cut.insert(Cut::at(from, cluster.buckets(), previous, found).await?);
-        found = take(&mut cut.found);
+        (found, passed_over) = (take(&mut cut.found), take(&mut cut.passed_over));
         copies = cluster.place(table, (false, revision), take(&mut cut.copies), progress).await?;
         previous.listing.retract(from, |it| reaches(it, from), copies.clone());
         options.blocks.iter_mut().for_each(|it| it.start = it.start.max(from));
@@ -94,7 +94,8 @@ pub async fn import(
     } else if let Some(Import { listing, block_column, .. }) =
         previous.as_ref().filter(|_| flags.append)
     {
-        found = retraction::without(found, listing.passed_over.clone(), block_column).await?;
+        (found, passed_over) =
+            retraction::without(found, listing.passed_over.clone(), block_column).await?;
     }
 
     let draft = if let Ok(Some(bucket)) = found.iter().map(|it| it.bucket.clone()).all_equal_value()
@@ -117,7 +118,7 @@ pub async fn import(
 
     let Draft { mut import, partial_columns, bundles_dropped, unplaced } = draft;
     import.listing.files.extend(copies);
-    import.listing.passed_over.extend(cut.iter().flat_map(|it| &it.passed_over));
+    import.listing.passed_over = passed_over;
     let table = cluster.record(table, &import, flags, revision).await?;
     let coverage = import.listing.coverage();
     let (gaps, holes, partial) = (coverage.blocks.gaps(), coverage.missing(), coverage.partial());

@@ -25,11 +25,28 @@ pub struct Retraction {
     pub blocks: BlockRange,
     /// Those that it took rows from, or added only some of.
     pub files: Vec<FileMark>,
+    /// For each that it took rows from, the blocks in which other rows would show that those were orphans.
+    /// They are empty if its own files have shown that.
+    pub vacated: Vec<BlockRange>,
 }
 
 impl Retraction {
     pub fn stands_from(records: &dyn Records, source: TableId, block: u64) -> Result<bool> {
         Ok(Retractions::load(records, source)?.standing().any(|it| it.blocks.start == block))
+    }
+
+    /// The blocks of those of the `passed` files in whose place none of the `present` ones has come.
+    pub fn unreplaced(
+        (records, source): (&dyn Records, TableId),
+        passed: &[FileMark],
+        present: &BlockSet,
+    ) -> Result<BlockSet> {
+        let (all, mut vacated) = (Retractions::load(records, source)?, BTreeMap::new());
+        for it in all.standing() {
+            vacated.extend(it.files.iter().zip(0..).map(|(mark, at)| (mark, it.vacated.get(at))));
+        }
+        let each = passed.iter().filter_map(|it| vacated.get(it)?.copied());
+        Ok(each.filter(|it| it.start < it.end && !present.overlaps(*it)).collect())
     }
 
     /// Ends the `previous` listing of a source at a block. The `new` one gives up its files before that, which
@@ -56,8 +73,14 @@ impl Retraction {
         let changed = gone.iter().chain(&copies).map(|it| it.blocks).collect::<BlockSet>();
         let files =
             gone.iter().filter_map(SourceFile::mark).chain(new.passed_over.drain(..)).collect();
+        let new_end = new.files.iter().map(|it| it.blocks.end).max();
+        let marked = gone.iter().filter(|it| it.mark().is_some());
+        let vacated = marked.map(|SourceFile { blocks, .. }| match new_end {
+            Some(end) if end > blocks.start => BlockRange { start: blocks.end, ..*blocks },
+            _ => BlockRange { start: new_end.unwrap_or(from).min(blocks.end), ..*blocks },
+        });
         Ok((
-            Self { blocks, files },
+            Self { blocks, files, vacated: vacated.collect() },
             changed.intersection(&BlockRange { start: 0, end: from }.into()).bundles(),
         ))
     }

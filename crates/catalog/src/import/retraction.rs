@@ -46,10 +46,12 @@ pub async fn apply(
         && stored::read(&shared.state, move |it| Retraction::stands_from(it, id, from)).await?
     {
         let lost = list_ranges(lost.ranges());
+        let option =
+            if start > from { format!("--from-block {start}") } else { "--replace".into() };
         return Err(Problem::conflict(format!(
-            "`{name}` has taken these files from block {from} already, and would now lose blocks {lost}"
+            "`{name}` has had this reorg from block {from} already, and would now lose blocks {lost}"
         ))
-        .hint(format!("go on with `--append`. If those blocks are orphaned too, pass `--from-block {start}`")));
+        .hint(format!("go on with `--append`. If those blocks are orphaned too, pass `{option}`")));
     }
     if !flags.allow_other_chain
         && let source = table.clone()
@@ -89,13 +91,13 @@ pub async fn apply(
     Ok(retraction)
 }
 
-/// The blocks of the `previous` files from that block on that the `import` lacks, if it has some and no new one.
+/// The blocks of the `previous` files from that block on that the `import` lacks, if it has no new one.
 fn only_left_out(previous: &Import, import: &Import, from: u64) -> BlockSet {
     let [old, new] = [previous, import]
         .map(|it| Vec::from_iter(it.listing.files.iter().filter(|it| it.blocks.start >= from)));
     let has =
         |all: &[&SourceFile], file: &SourceFile| all.iter().any(|it| it.mark() == file.mark());
-    let is_repeat = !new.is_empty() && new.iter().all(|it| has(&old, it));
+    let is_repeat = new.iter().all(|it| has(&old, it));
     old.iter().filter(|it| is_repeat && !has(&new, it)).map(|it| it.blocks).collect()
 }
 
@@ -129,5 +131,32 @@ pub fn refuse_to_bring_back(previous: &Import, import: &Import) -> Result<()> {
     import.listing.files.iter().find(is_retracted).map_or(Ok(()), |SourceFile { key, .. }| {
         Err(Problem::conflict(format!("rows of {key} have been retracted"))
             .hint("leave it out, or import it with `--from-block`"))
+    })
+}
+
+/// Until other rows take a retracted file's place, it may be an orphan, or have been retracted by mistake.
+pub async fn refuse_to_pass_over(
+    shared: &Shared,
+    (table, previous): (&Table, &Import),
+    import: &Import,
+) -> Result<()> {
+    let (id, passed) = (table.id, import.listing.passed_over.clone());
+    if passed.is_empty() {
+        return Ok(());
+    }
+    let files = previous.listing.files.iter().chain(&import.listing.files);
+    let present = BlockSet::from_iter(files.map(|it| it.blocks));
+    let find = move |it: &dyn Records| Retraction::unreplaced((it, id), &passed, &present);
+    let lacking = stored::read(&shared.state, find).await?;
+    lacking.hull().map_or(Ok(()), |BlockRange { start, .. }| {
+        let (name, blocks) = (&table.name, list_ranges(lacking.ranges()));
+        Err(Problem::conflict(format!(
+            "these files' rows of blocks {blocks} were retracted from `{name}`, and no others have \
+             taken their place"
+        ))
+        .hint(format!(
+            "if they are orphans, leave their files out, as with `--only`. To bring them back, import \
+             them and all later files with `--from-block {start}`"
+        )))
     })
 }

@@ -7,7 +7,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 
 use arrow::row::{RowConverter, SortField};
-use itertools::Itertools;
+use itertools::{Either, Itertools};
 use rebundle_columnar::Input;
 use rebundle_model::api::tables::Import;
 use rebundle_model::schema::SourceColumn;
@@ -35,22 +35,22 @@ pub struct Cut {
     folder: TempDir,
 }
 
-/// Those that have none of these `marks`.
+/// Those that have none of these `marks`, and the marks of the others.
 pub async fn without(
     found: Vec<Found>,
     marks: Vec<FileMark>,
     block_column: &str,
-) -> anyhow::Result<Vec<Found>> {
+) -> anyhow::Result<(Vec<Found>, Vec<FileMark>)> {
     let marks = Arc::new(marks.into_iter().into_group_map_by(|it| it.bytes));
     let sift = |found: Found| {
         let (marks, block_column) = (marks.clone(), block_column.to_owned());
         async move {
-            let Some(alike) = marks.get(&found.meta.size) else { return Ok(Some(found)) };
+            let Some(alike) = marks.get(&found.meta.size) else { return Ok(Either::Left(found)) };
             let mark = examine(found.clone(), block_column).await?.input.file.mark();
-            Ok(mark.is_none_or(|it| !alike.contains(&it)).then_some(found))
+            Ok(mark.filter(|it| alike.contains(it)).map_or(Either::Left(found), Either::Right))
         }
     };
-    Ok(concurrently(found, || (), sift).await?.into_iter().flatten().collect())
+    Ok(concurrently(found, || (), sift).await?.into_iter().partition_map(|it| it))
 }
 
 /// As a local file is, so that it has its checksums.
@@ -78,7 +78,7 @@ impl Cut {
         found.retain(|Found { bucket, meta, .. }| {
             !in_place.contains(&(bucket.as_ref(), meta.location.as_ref(), meta.e_tag.as_ref()))
         });
-        let found = without(
+        let (found, _) = without(
             found,
             kept.iter().filter_map(|it| it.mark()).collect(),
             &previous.block_column,

@@ -360,11 +360,30 @@ fn one_chains_reorg_takes_no_rows_of_another_in_its_source() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_job_that_retracts_without_files_and_then_appends_may_be_repeated() {
+fn a_job_that_retracts_without_files_and_then_appends_may_be_repeated() {
     let cluster = with_a_fix();
     write(&cluster, "fork/fork.parquet", &rows(3100..3200, 1, 1), true);
     let job = ["import logs none --from-block 3100", "import logs fork --append"];
-    job.repeat(2).into_iter().for_each(|it| drop(cluster.run(it)));
-    assert_eq!(blocks(&cluster, "logs"), "0:3200", "known issue");
+    let codes = Vec::from_iter(job.repeat(2).into_iter().map(|it| cluster.run(it).code));
+    assert_eq!((codes, blocks(&cluster, "logs")), (vec![0, 0, 2, 0], "0:3200".into()));
+}
+
+#[test]
+fn an_append_passes_over_no_retracted_file_that_nothing_has_replaced() {
+    for (folder, end) in [("none", 3100), ("fork", 3150)] {
+        let cluster = with_a_fix();
+        write(&cluster, "fork/fork.parquet", &rows(3100..3150, 1, 1), true);
+        write(&cluster, "days/monday.parquet", &rows(end..3200, 1, 1), true);
+        let retract = format!("import logs {folder} --from-block 3100 --replace");
+        let (append, way_on) = ("import logs days --append", format!("--from-block {end}"));
+        for command in [&retract, append, &retract] {
+            cluster.ok(command);
+        }
+        cluster.run(append).exits(2).says(&way_on);
+        write(&cluster, "days/tuesday.parquet", &rows(3200..3300, 1, 1), true);
+        cluster.run(append).exits(2).says(&way_on);
+        cluster.ok(&format!("import logs days {way_on}"));
+        cluster.ok(append);
+        assert_eq!(cluster.numbers("logs"), [rows(0..3100, 1, 0), rows(3100..3300, 1, 1)].concat());
+    }
 }
