@@ -22,5 +22,6 @@ mod task;
 pub use fault::Fault;
 pub use function::{Batches, Call, Function, Input, Printer, Route};
 pub use inspect::{Room, inspect};
+pub use rebundle_sql::bind_checks;
 pub use slot::{CHECKPOINT_INTERVAL, run, serve};
 pub use step_cache::StepCache;

@@ -19,6 +19,7 @@ mod walk;
 
 pub use errors::{duplicate, problem};
 pub use exact::{LISTING, canonical, canonical_keys, holds_all, try_calls};
+pub use params::bind_checks;
 pub use patch::Patch;
 pub use rebundle_abi::OutputKinds;
 pub use select::{Select, Table};

@@ -4,8 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{Expr, Statement, UnaryOperator, Value};
+use datafusion::sql::sqlparser::tokenizer::{Location, Token};
 use rebundle_model::Problem;
+use rebundle_model::plan::Function;
 
+use crate::errors::problem;
+use crate::select::as_shown;
 use crate::visit::visit_expressions_mut;
 
 /// Of all values, each counted as often as it is used.
@@ -35,6 +39,46 @@ pub fn bind(query: &mut Statement, params: &BTreeMap<String, String>) -> Result<
         Err(Problem::invalid(format!("the SQL does not use the parameter `{name:.40}`"))
             .hint(format!("write `${name:.40}` in the place of a value, outside any quotes")))
     })
+}
+
+/// Writes the `function`'s parameters into `checks` as constants, since a table keeps its checks for runs that
+/// have other parameters. Takes from the function those that only the checks name.
+pub fn bind_checks(checks: &mut [String], function: &mut Function) -> Result<(), Problem> {
+    let mut used = BTreeSet::new();
+    for check in checks.iter_mut().filter(|it| it.contains('$')) {
+        *check = as_shown(check);
+        for token in rebundle_abi::tokenize(check).map_err(problem)?.into_iter().rev() {
+            let Token::Placeholder(written) = token.token else { continue };
+            if let Some(value) = written.strip_prefix('$').and_then(|it| function.params.get(it)) {
+                let start = offset(check, token.span.start);
+                check.replace_range(start..start + written.len(), &constant(value));
+                used.insert(written);
+            }
+        }
+    }
+    let goes_on = |rest: &str| rest.starts_with(|it: char| it.is_alphanumeric() || it == '_');
+    for written in used {
+        if function.text.split(&written).skip(1).all(goes_on) {
+            function.params.remove(&written[1..]);
+        }
+    }
+    Ok(())
+}
+
+fn offset(text: &str, Location { line, column }: Location) -> usize {
+    let start: usize = text.split_inclusive('\n').take(line as usize - 1).map(str::len).sum();
+    start + text[start..].chars().take(column as usize - 1).map(char::len_utf8).sum::<usize>()
+}
+
+/// SQL that is read as the [`literal`] of `value`. The parser's own printing takes two quotes for one.
+fn constant(value: &str) -> String {
+    match literal(value) {
+        Expr::Value(it) if matches!(it.value, Value::SingleQuotedString(_)) => {
+            format!("'{}'", value.replace('\'', "''"))
+        }
+        Expr::Value(it) => it.to_string(),
+        negative => format!("({negative})"),
+    }
 }
 
 fn name_of(expr: &Expr) -> Option<&str> {

@@ -18,7 +18,7 @@ use datafusion::prelude::{SQLOptions, SessionConfig};
 use datafusion::sql::parser::{DFParserBuilder, Statement};
 use datafusion::sql::resolve::resolve_table_references;
 use datafusion::sql::sqlparser::ast;
-use datafusion::sql::sqlparser::tokenizer::TokenWithSpan;
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use futures::FutureExt;
 use itertools::Itertools;
 use rebundle_abi::OutputKinds;
@@ -60,6 +60,27 @@ impl Select {
         Self::with(&function.text, &function.params, function.namespace.as_deref())
     }
 
+    /// The query that gives one expression for each row of a `table`. Positions in errors are those of the `text`.
+    pub fn of_expression(text: &str, table: &str) -> Result<Self, Problem> {
+        let tokenize = |text: &str| rebundle_abi::tokenize(text).map_err(problem);
+        let unplaced = |text: &str| {
+            tokenize(text)
+                .map(|all| all.into_iter().map(|it| TokenWithSpan::wrap(it.token)).collect_vec())
+        };
+        size::parsing(tokenize(&as_shown(text))?, |tokens| {
+            let mut parser = DFParserBuilder::new(tokens.clone()).build().map_err(problem)?.parser;
+            let whole = parser.parse_expr().and_then(|_| parser.expect_token(&Token::EOF));
+            whole.map_err(|error| problem(error.into()))?;
+            let query = [
+                unplaced("SELECT (")?,
+                tokens,
+                unplaced(&format!(") AS result FROM \"{table}\""))?,
+            ];
+            let namespace = TableName::DEFAULT_NAMESPACE.to_owned();
+            Self::of_tokens(query.concat(), &BTreeMap::new(), namespace, Patches::default())
+        })
+    }
+
     fn with(
         text: &str,
         params: &BTreeMap<String, String>,
@@ -67,9 +88,7 @@ impl Select {
     ) -> Result<Self, Problem> {
         let namespace =
             TableName::checked_namespace(namespace.unwrap_or(TableName::DEFAULT_NAMESPACE))?;
-        let text = text.strip_prefix('\u{feff}').unwrap_or(text);
-        // Editors show a lone CR as the end of a line, but a comment would run on past it.
-        let text = &text.split("\r\n").map(|line| line.replace('\r', "\n")).join("\r\n");
+        let text = &as_shown(text);
         let patches = Patches::of(text)?;
         let tokens = rebundle_abi::tokenize(text).map_err(problem)?;
         size::parsing(tokens, |tokens| {
@@ -229,6 +248,12 @@ impl Select {
 }
 
 const LOOKING_HINT: &str = "`rebundle tables` lists tables, and `rebundle table NAME` shows one";
+
+/// Editors show a lone CR as the end of a line, but a comment would run on past it.
+pub(crate) fn as_shown(text: &str) -> String {
+    let text = text.strip_prefix('\u{feff}').unwrap_or(text);
+    text.split("\r\n").map(|line| line.replace('\r', "\n")).join("\r\n")
+}
 
 fn statement_of(query: &ast::Statement) -> Statement {
     Statement::Statement(Box::new(query.clone()))

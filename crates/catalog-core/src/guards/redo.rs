@@ -24,7 +24,12 @@ pub(crate) const ANOTHER_RUN: &str =
 
 /// The name that a run's target has now.
 pub fn target(records: &dyn Records, id: &RunId) -> Result<TableName> {
-    let table = load::table_with_id(records, load::run(records, id)?.opened.table)?;
+    let run = load::run(records, id)?;
+    if run.diff.is_some() {
+        return Err(Problem::invalid(format!("run `{id}` is a diff, and wrote no table"))
+            .hint("give `rebundle run` the same arguments, without `--diff`"));
+    }
+    let table = load::table_with_id(records, run.opened.table)?;
     table.filter(|it| it.retired.is_none()).map(|it| it.name).ok_or_else(|| {
         Problem::conflict(format!("the table that run `{id}` wrote has been dropped or replaced"))
             .hint("name the table to write with `--into`")

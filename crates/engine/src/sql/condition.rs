@@ -35,8 +35,7 @@ impl Condition {
     pub fn plan(text: &str, columns: &[Column], now: UnixMillis) -> Result<Self, Problem> {
         let not_of_a_row =
             || Problem::invalid("it must be one expression of a single row's columns");
-        // The text may end in a comment.
-        let select = Select::parse(&format!("SELECT ({text}\n) AS holds FROM \"{TABLE}\""))?;
+        let select = Select::of_expression(text, TABLE)?;
         let name = select.tables().into_iter().exactly_one().map_err(|_| not_of_a_row())?;
         let columns = Columns::Target(columns.to_vec());
         let rows = Arc::new(SourceTable::new(0, scan_schema(&columns)?, ""));

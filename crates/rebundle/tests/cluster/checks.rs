@@ -55,6 +55,9 @@ fn a_check_that_cannot_be_tried_is_refused_at_submit() {
         ("--unique block_number,m", "no column `m`"),
         ("--unique ''", "no column ``"),
         ("--check 'm > 0'", "`m > 0` cannot be used"),
+        ("--check 'n > m'", "line 1, column 5"),
+        ("--check 'n<0) or (true'", "line 1, column 4"),
+        ("--check 'n > $least'", "--param least=VALUE"),
         ("--check n", "not true or false"),
         ("--check ''", "cannot be used"),
         ("--check 'sum(n) > 0'", "single row"),
@@ -65,6 +68,17 @@ fn a_check_that_cannot_be_tried_is_refused_at_submit() {
         cluster.run(&format!("run double.sql --into t {options}")).exits(2).says(cause);
     }
     cluster.run("table t").exits(2);
+}
+
+#[test]
+fn a_table_keeps_a_check_with_the_values_of_its_parameters() {
+    let cluster = with_numbers("", 1);
+    cluster.write("f.sql", "select block_number, n + $nudge as n, $tag as tag from numbers");
+    let check = r#"--check "tag || 'é$n' = $tag || 'é$n' and n > 0-$n""#;
+    let run = r#"run f.sql --into t --param "tag=a'' or '\b""#;
+    cluster.ok(&format!("{run} {check} --param n=-1 --param nudge=2"));
+    assert_eq!(kept(&cluster, "t"), [r"tag || 'é$n' = 'a'''' or ''\b' || 'é$n' and n > 0-(-1)"]);
+    cluster.run(&format!("{run} --param nudge=0")).exits(1).says("fails the check");
 }
 
 #[test]

@@ -35,6 +35,7 @@ fn a_diff_counts_and_samples_rows_and_leaves_nothing_behind() {
     });
     assert_eq!(found["samples"], samples);
     assert!(cluster.ok("wait d").stdout.contains("1 of 3"));
+    cluster.run("redo d").exits(2).says("is a diff");
     cluster.run("rollback d").exits(2).says("is a diff");
     cluster.run("restore t --to d").exits(2).says("is a diff");
     cluster.run("redo d --into t").exits(2);
