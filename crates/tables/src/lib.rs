@@ -3,6 +3,7 @@
 mod export;
 mod import;
 mod query;
+mod type_names;
 mod verify;
 
 use rebundle_sources::{steps, stores};
@@ -11,4 +12,5 @@ pub use export::{Exported, export};
 pub use import::{Destination, ImportOptions, Imported, import};
 pub use query::{Answer, Preview, query};
 pub use steps::Progress;
+pub use type_names::type_name;
 pub use verify::{Damage, Verified, verify};

@@ -193,7 +193,10 @@ pub async fn import(global: &Global, args: ImportArgs) -> anyhow::Result<()> {
         && imported.table.pin.is_lookup()
     {
         // One stray value makes a column of CSV text, which should not come as a surprise later.
-        let columns: Vec<_> = columns.iter().map(|it| format!("{} {}", it.name, it.ty)).collect();
+        let columns: Vec<_> = columns
+            .iter()
+            .map(|it| format!("{} {}", it.name, rebundle_tables::type_name(it)))
+            .collect();
         note(format_args!("Its columns are {}", printable(&columns.join(", "))));
     }
     if imported.bundles_dropped > 0 {

@@ -141,9 +141,10 @@ fn describe(detail: &TableDetail) -> String {
         None => [name.clone(), ty],
     };
     let columns: Vec<_> = match &table.pin.columns {
-        Columns::Imported(columns) => {
-            columns.iter().map(|it| row(&it.name, it.ty.clone(), it.kind)).collect()
-        }
+        Columns::Imported(columns) => columns
+            .iter()
+            .map(|it| row(&it.name, rebundle_tables::type_name(it), it.kind))
+            .collect(),
         Columns::Target(columns) => {
             columns.iter().map(|it| row(&it.name, it.ty.to_string(), it.kind)).collect()
         }

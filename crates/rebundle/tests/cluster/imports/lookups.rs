@@ -31,7 +31,9 @@ fn a_csv_column_is_text_unless_all_its_values_are_plain_numbers_or_times() {
              4,,,,,,,,\n"
         ),
     );
-    cluster.ok("import a a.csv --lookup");
+    cluster
+        .ok("import a a.csv --lookup")
+        .says("id long, address string, code string, price decimal(38, 2)");
     let (text, time) = ("Utf8View", "Timestamp(µs, \"+00:00\")");
     let (price, wide) = ("Decimal128(38, 2)", "Decimal128(38, 0)");
     assert_eq!(
