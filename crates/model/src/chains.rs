@@ -141,6 +141,8 @@ pub struct ChainQuestion {
     pub digest: Option<String>,
     /// The sources to which the function is proved only to add.
     pub extends: Vec<TableId>,
+    /// If it replays a recipe with updates: each run of that, with the other tables that it now reads.
+    pub replayed: Vec<(crate::RunId, Vec<(TableId, TableVersion)>)>,
 }
 
 /// The answer, unless it is that the run would replace another chain's rows.

@@ -82,6 +82,7 @@ impl Harness {
             flow: None,
             digest: None,
             extends: Vec::new(),
+            replayed: Vec::new(),
         }
     }
 

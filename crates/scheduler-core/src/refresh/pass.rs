@@ -10,8 +10,8 @@ use rebundle_model::refresh::{Mandate, Pass, PassStep};
 use rebundle_model::replay::{PlannedStep, Readable, ReadableVersion, ReplayStep};
 use rebundle_model::schema::{Column, Columns};
 use rebundle_model::state::Record;
-use rebundle_model::table::TablePin;
-use rebundle_model::{BlockRange, Problem, UnixMillis};
+use rebundle_model::table::{TablePin, TableVersion};
+use rebundle_model::{BlockRange, Problem, RunId, TableId, UnixMillis};
 
 use crate::stored::{self, FunctionSpec};
 use crate::{Described, repair};
@@ -70,6 +70,16 @@ impl PreparedPass {
 
     pub fn has_updates(&self) -> bool {
         !self.updates.is_empty()
+    }
+
+    /// Each of its runs, with the other tables that it reads. None unless it has updates.
+    pub fn replayed(&self) -> Vec<(RunId, Vec<(TableId, TableVersion)>)> {
+        let Pass { target, steps, .. } = &self.pass;
+        let of = |PassStep { run, tables, .. }: &PassStep| {
+            let others = tables.iter().filter(|it| it.id != target.id);
+            (run.clone(), others.map(|it| (it.id, it.version)).collect())
+        };
+        steps.iter().filter(|_| self.has_updates()).map(of).collect()
     }
 
     /// Puts the planned versions in the place of the present ones.

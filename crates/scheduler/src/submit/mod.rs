@@ -410,7 +410,8 @@ impl Submitter {
             self.targets.shortfalls(target, tables, wanted.clone(), flow).await?;
         let chosen = choose(&shortfalls)?;
         if chains.depends_on_plan() {
-            chains = self.targets.check_chains(request, tables, wanted, Some(&checked)).await?;
+            chains =
+                self.targets.check_chains(request, tables, wanted, Some((&checked, pass))).await?;
         }
         if let Some(refusal) = chains.overwrite {
             return Err(refusal);

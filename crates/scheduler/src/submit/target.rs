@@ -15,6 +15,7 @@ use rebundle_model::{BundleSet, Coverage, Problem};
 use rebundle_node::Settings;
 use rebundle_node::http::Catalogs;
 use rebundle_node::link::{HASHES_PATH, SHARED_HASHES_PATH};
+use rebundle_scheduler_core::refresh::PreparedPass;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -78,8 +79,9 @@ impl Targets {
         request: &FunctionRun,
         (sources, whole): (&[TablePin], &[TablePin]),
         bundles: BundleSet,
-        checked: Option<&Checked>,
+        planned: Option<(&Checked, Option<&PreparedPass>)>,
     ) -> Result<ChainCheck, Problem> {
+        let (checked, pass) = planned.unzip();
         let reads =
             Reads { sources: sources.iter().map(|it| (it.id, it.version)).collect(), bundles };
         let is_extended =
@@ -95,6 +97,7 @@ impl Targets {
             flow,
             digest,
             extends,
+            replayed: pass.flatten().map(PreparedPass::replayed).unwrap_or_default(),
         };
         self.catalogs.check_chains(&request.into, &question, &self.token).await
     }

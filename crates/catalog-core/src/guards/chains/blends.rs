@@ -5,17 +5,18 @@
 use std::collections::BTreeSet;
 
 use itertools::Itertools;
-use rebundle_model::{BundleSet, Problem, list_ranges};
+use rebundle_model::table::TableVersion;
+use rebundle_model::{BundleSet, Problem, RunId, TableId, list_ranges};
 
 use super::input::Input;
 use super::overwrites::members;
 use super::rows::Side;
 use super::whole::at_risk;
-use super::{Check, makers};
+use super::{Check, inputs_of, makers};
 use crate::Result;
 use crate::state::keys;
 use crate::state::provenance::{Blend, Provenance};
-use crate::state::records::Table;
+use crate::state::records::{Table, TableKind};
 use crate::state::store::Typed;
 use crate::state::summaries::every_bundle;
 use crate::state::writers::is_one_function;
@@ -28,14 +29,42 @@ struct OfTwoChains {
 }
 
 impl Check<'_> {
+    /// The runs of a replay's `steps`, unless two chains may have changed places in one. A replay has no plan,
+    /// but its function is theirs.
+    pub(super) fn replayed_alike(
+        &mut self,
+        steps: &[(RunId, Vec<(TableId, TableVersion)>)],
+    ) -> Result<Vec<RunId>> {
+        for (run, tables) in steps {
+            let sources: Vec<_> = tables.iter().map(|it| self.source(*it)).try_collect()?;
+            let new = inputs_of(&sources);
+            let Some(first) = new.first() else { continue };
+            let Provenance { read, whole, .. } = Provenance::of_run(self.records, run)?;
+            let name = &sources[0].table.name;
+            let old = [self.load(name, &read)?, self.load(name, &whole)?].concat();
+            let are_imports =
+                sources.iter().all(|it| matches!(it.table.kind, TableKind::Imported(_)));
+            let are_known = new.iter().all(|new| old.iter().any(|it| it.is(new)));
+            if !(are_known && (are_imports || self.is_only(first, &new, false)?)) {
+                return Ok(Vec::new());
+            }
+        }
+        Ok(steps.iter().map(|it| it.0.clone()).collect())
+    }
+
+    /// The `same` runs are known to have had the `new` function.
     pub(super) fn refuse_other_blends(
         &mut self,
         target: &Table,
         new: Side,
+        same: &[RunId],
         bundles: &BundleSet,
     ) -> Result<()> {
         let mut others = Vec::new();
         for (run, its) in makers(self.records, target, bundles)? {
+            if same.contains(&run) {
+                continue;
+            }
             // Of a run with no record of its plan, only the function is known.
             if !(Provenance::of_run(self.records, &run)?.bases.is_empty()
                 && self

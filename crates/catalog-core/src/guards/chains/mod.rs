@@ -101,6 +101,7 @@ impl<'a> Check<'a> {
             flow,
             digest,
             extends,
+            replayed,
         } = question;
         whole.iter().try_for_each(|it| self.refuse_mixed_forks(*it))?;
         let mut clearance = Clearance::default();
@@ -149,7 +150,8 @@ impl<'a> Check<'a> {
                 self.refuse_retracted(target, (&source, Way::Whole), bundles)?;
             }
             if digest.is_some() && pins.iter().all(|it| it.0 != target.id) {
-                self.refuse_other_blends(target, (&inputs_of(&sources), &new), bundles)?;
+                let same = self.replayed_alike(replayed)?;
+                self.refuse_other_blends(target, (&inputs_of(&sources), &new), &same, bundles)?;
                 let mut blends =
                     lineage::whole::blends(self.records, question.whole.clone(), run.digest)?;
                 blends.extend(sources.iter().flat_map(|it| it.whole_blends.clone()));
@@ -238,7 +240,7 @@ impl<'a> Check<'a> {
         self.refuse_retracted(old, (&sources[0], Way::Publish), &every_bundle())?;
         let blends = sources[0].whole_blends.clone();
         self.refuse_other_whole_blends(old, (&sources[0].spanned, blends), &every_bundle())?;
-        self.refuse_other_blends(old, (&sources[0].inputs, &new), &every_bundle())
+        self.refuse_other_blends(old, (&sources[0].inputs, &new), &[], &every_bundle())
     }
 
     fn source(&mut self, (id, version): (TableId, TableVersion)) -> Result<Source> {

@@ -109,3 +109,27 @@ fn a_union_of_two_chains_follows_one_back_over_a_bundles_edge() {
         has_both_arms(&cluster, "t", "0:3200");
     }
 }
+
+#[test]
+fn a_refresh_replays_an_update_that_added_a_second_chain() {
+    let cluster = Cluster::start("");
+    for (start, end, option) in [(0, 1500, ""), (1500, 2500, "--append"), (2500, 2600, "--append")]
+    {
+        for (name, chain) in [("logs", 0), ("other", 5)] {
+            let file = format!("{name}/x__{start}_to_{}.parquet", end - 1);
+            write(&cluster, &file, &rows(start..end, 1, chain), true);
+            cluster.ok(&format!("import {name} {name} {option}"));
+        }
+        if start == 0 {
+            make(&cluster, "copy", "select block_number, n from other");
+            for (table, second) in [("t", "other"), ("u", "copy")] {
+                make(&cluster, table, "select block_number, n from logs");
+                let both =
+                    format!("select * from {table} union all select block_number, n from {second}");
+                make(&cluster, table, &both);
+            }
+        }
+        cluster.ok(ALL);
+        ["t", "u"].iter().for_each(|it| has_both_arms(&cluster, it, &format!("0:{end}")));
+    }
+}
