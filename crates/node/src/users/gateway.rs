@@ -29,6 +29,7 @@ use rebundle_model::connection::StoreAccess;
 use rebundle_model::{Problem, UserName};
 use rebundle_s3::{ACCEPTS_SIGNED_URL, Place, READ_CONDITIONS};
 use s3s::auth::{S3Auth, SecretKey};
+use s3s::config::{S3Config, StaticConfigProvider};
 use s3s::route::S3Route;
 use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::{S3, S3Error, S3Request, S3Response, S3Result, s3_error};
@@ -46,6 +47,8 @@ const KEPT_SOURCES: NonZeroUsize = NonZeroUsize::new(64).unwrap();
 const PATIENCE: Duration = Duration::from_secs(30);
 /// It is used at once. The rest allows for the store's clock, and is how long it outlasts a revocation.
 const SIGNED_URL_LIFE: Duration = Duration::from_mins(2);
+/// An analyst's clock and this one may each be 15 minutes from the store's.
+const MAX_SKEW_SECONDS: u32 = 30 * 60;
 
 pub(crate) struct Gateway {
     signatures: S3Service,
@@ -64,6 +67,9 @@ impl Gateway {
     pub fn new(node: &Node, keys: &KeyPair) -> Result<Self, Problem> {
         let store = keys.to(&node.settings().store);
         let mut signatures = S3ServiceBuilder::new(NoOperations);
+        let mut config = S3Config::default();
+        config.presigned_url_max_skew_time_secs = MAX_SKEW_SECONDS;
+        signatures.set_config(Arc::new(StaticConfigProvider::new(config.into())));
         signatures.set_auth(AnalystKeys(node.directory().clone()));
         signatures.set_route(AnalystKeys(node.directory().clone()));
         let client_for = |bucket: &String| {

@@ -15,8 +15,8 @@ use crate::recorder::Recorder;
 
 /// Holds the offset of the processes that work in its folder.
 const CLOCK: &str = "clock";
-/// A signed request is refused between two clocks that are 15 minutes apart.
-const MAX_OFFSET_SECONDS: i32 = 440;
+/// The manual asks for clocks within 15 minutes of the store's.
+const MAX_OFFSET_SECONDS: i32 = 600;
 
 /// Gives each process a wall clock of its own, through libfaketime. The machine's is never touched.
 pub fn with_own_clocks(shell: Shell) -> Shell {
