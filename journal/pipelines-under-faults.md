@@ -48,7 +48,7 @@ requests are left alone.
 | Seed | Failure | Cause |
 |---|---|---|
 | 4 | After a rollback, a bundle had the rows of a retracted fork, though a refresh had removed it before the undone run | The product, since fixed. The check is unchanged |
-| 4 | An analyst's reads and imports were refused, with a hint about expired keys | Her clock and the catalog's were each within 10 minutes of the store's, which is all that the manual asked, but over 15 apart. The scenario's offsets were cut from 600 s to 440 s |
+| 4 | An analyst's reads and imports were refused, with a hint about expired keys | Her clock and the catalog's were each within 10 minutes of the store's, which is all that the manual asked, but over 15 apart. The product, since fixed: a catalog allows 30. The offsets had been cut to 440 s, and are 600 s again |
 | 4 | A refresh seemed to leave two versions of an import | The scenario did not record the refresh that it starts before the backup. It now does |
 | 4 | `--diff` of a function that changes no row never ended | The product, since fixed |
 

@@ -10,3 +10,7 @@ from a source of both. A mistyped `--only` retracted, and added nothing. Every c
 **Fix:** All three are refused. A repeat is known by its first block and its files' checksums, and the chains by what the source has recorded.
 
 **Tests:** `neither_a_repeated_reorg_nor_a_mistyped_pattern_retracts_sound_blocks` and `one_chains_reorg_takes_no_rows_of_another_in_its_source`.
+
+**What that missed:** A repeat with no files, or with `--replace`. The first is now refused too. And a retraction records the blocks that each file has vacated,
+so an append that would pass one over is refused until other rows are there. Orphans that are left in a folder are refused meanwhile, since nothing tells them from
+sound files. The test is `an_append_passes_over_no_retracted_file_that_nothing_has_replaced`.
