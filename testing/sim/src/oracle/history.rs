@@ -71,6 +71,10 @@ impl Oracle {
     fn flaw(&self, table: TableId, content: &JobId) -> Option<String> {
         let (bundle, behind) = (content.bundle, self.behind(content).collect_vec());
         let claims = self.claims(table, bundle).into_iter();
+        // A refresh has no place in the order, but may make a bundle that no user's run has.
+        let first = self.history(table, bundle).first().map(|it| &it.by);
+        let is_refresh = |it: &&JobId| self.runs[&it.run].open.remaking().is_some();
+        let claims = claims.filter(|it| !is_refresh(it)).chain(first.filter(is_refresh));
         let replay = claims.take_while_inclusive(|it| self.runs[&it.run].updates().is_some());
         // One function over one table writes rows of one kind, whichever run it was.
         let kind = |job: &JobId| {
@@ -101,6 +105,7 @@ impl Oracle {
                     && other.source().id == run.source().id
             };
             run.function.is_some()
+                && run.open.remaking().is_none()
                 && run.open.bundles.contains(bundle)
                 && of_run(&self.jobs, id).any(|(job, _)| self.has_committed(job))
                 && self.stands(id)
@@ -116,7 +121,9 @@ impl Oracle {
         let mut writers = self.writers(table).into_iter();
         let newest =
             writers.rfind(|(_, it)| it.function.is_none() || it.open.bundles.contains(bundle));
-        newest.is_some_and(|(id, run)| *id == content.run && run.updates().is_none())
+        newest.is_some_and(|(id, run)| {
+            *id == content.run && run.updates().is_none() && run.open.remaking().is_none()
+        })
     }
 
     /// Holds what `table` would now say against the oracle's own account.

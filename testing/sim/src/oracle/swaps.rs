@@ -120,9 +120,7 @@ impl Oracle {
         }
         write.closed.iter().try_for_each(|run| self.note_close(run))?;
         // It reads the whole table, which is too slow for a crowd's.
-        let tables = tables
-            .into_iter()
-            .filter(|it| self.tables[it].totals.bundles <= 40 && !self.is_refreshed(*it));
+        let tables = tables.into_iter().filter(|it| self.tables[it].totals.bundles <= 40);
         tables.collect_vec().into_iter().try_for_each(|table| self.check_marks(table, all))
     }
 
