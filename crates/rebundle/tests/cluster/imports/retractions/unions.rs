@@ -133,3 +133,29 @@ fn a_refresh_replays_an_update_that_added_a_second_chain() {
         ["t", "u"].iter().for_each(|it| has_both_arms(&cluster, it, &format!("0:{end}")));
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_refresh_replays_the_update_of_a_union_of_two_chains_tables() {
+    let cluster = Cluster::start("");
+    for (name, chain) in [("logs", 0), ("other", 5)] {
+        write(&cluster, &format!("{name}/x__0_to_1499.parquet"), &rows(0..1500, 1, chain), true);
+        cluster.ok(&format!("import {name} {name}"));
+        write(
+            &cluster,
+            &format!("{name}/x__1500_to_1599.parquet"),
+            &rows(1500..1600, 1, chain),
+            true,
+        );
+    }
+    make(&cluster, "copy", "select block_number, n from other");
+    let both = "select * from copy union all select block_number, n from logs";
+    make(&cluster, "t", both);
+    make(&cluster, "t", "select block_number, n + 0 as n from t");
+    cluster.ok("import logs logs --append");
+    cluster.ok("import other other --append");
+    let said = cluster.run(ALL).stderr;
+    make(&cluster, "t", both);
+    has_both_arms(&cluster, "t", "0:1600");
+    assert!(!said.contains("whose rows it returns"), "known issue");
+}
