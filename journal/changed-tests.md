@@ -127,6 +127,25 @@ No one else has read these changes. [The oracle's page](oracle.md#after-values-w
 - The simulator's rule that no run reads a table in the middle of another does not count a refresh's runs against a user's. No earlier scenario has any.
 - `a_union_keeps_the_last_blocks_of_the_arm_that_was_not_retracted` replaces its known issue, and compares every row.
 
+## A second reading
+
+It covers the section on what a plan shows, that on refresh from its third entry, and the changes to the [pipelines' scenario](pipelines-under-faults.md#findings).
+
+| Change | Verdict |
+|---|---|
+| A user's run may read a table that the simulator's refresh is writing | Accepted. Users' runs are promised never to wait for one, and each swap must keep its bundle's function. A refresh's own reads are not exempt. It would be too wide for totals, which that workload lacks |
+| The simulator did not check a refreshed table's half-rewritten marks, and this page did not say so | **Put back.** The judge now gives a refresh no place in the order of runs. CI's seeds pass |
+| Nor does it audit such a table's rollbacks | Accepted, as that workload has none. So no simulation undoes a refreshed table |
+| The pipelines' clock offsets, cut to 440 s | **Put back** to 600 s. The manual had been narrowed to fit the failure. A catalog now allows what 0.5.0's manual did |
+| The pipelines' record has the refresh from before the backup | Accepted. The restored state has it, and the same code judges it as any detached refresh |
+| Any writer may undo runs | Accepted as a change of the promise, which the changelog gives. Someone who may not write is still refused, and the rows are compared |
+| A refresh after the restore of an append is refused | Accepted. Only a retraction may shorten a table, and the way on is tested to its rows |
+| A total's dropped arm fails with exit code 1 | Accepted. The refusal comes later, and the total is shown to be unchanged |
+| A total needs `--allow-other-chain` to gain a second chain | Weaker, and still a known issue |
+| The union's test, and the hints | As strict or stricter |
+
+The job that retracts without files is no longer a known issue. Its test now checks the exit codes too.
+
 ## Still on the clock
 
 - Most cluster tests give a sample 3 s. Three more that assert its rows now give it two minutes.
