@@ -14,7 +14,8 @@ use crate::Halt;
 
 pub(crate) const PREFIX: &str = "REBUNDLE_";
 /// In the environment, these are separated by commas.
-const LISTS: [&str; 2] = ["schedulers", "catalogs"];
+const LISTS: [&str; 4] =
+    ["schedulers", "catalogs", "catalog.glue.namespaces", "catalog.rest.namespaces"];
 const FORMS: &str = "values look like `8`, `true`, `\"text\"`, `\"90s\"` or `\"512MiB\"`, and the \
     keys of a section go under its `[name]`";
 
