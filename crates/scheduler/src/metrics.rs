@@ -108,10 +108,12 @@ impl Metrics {
 
         self.waiting_tasks.set(core.waiting_tasks(now) as f64);
         let mut workers = core.workers();
-        self.busy_slots.set(workers.iter().map(|worker| f64::from(worker.busy_slots)).sum());
+        // A sum of no floats is -0.
+        self.busy_slots
+            .set(workers.iter().map(|worker| u64::from(worker.busy_slots)).sum::<u64>() as f64);
         workers.retain(|worker| worker.active);
         self.workers.set(workers.len() as f64);
-        self.slots.set(workers.iter().map(|worker| f64::from(worker.slots)).sum());
+        self.slots.set(workers.iter().map(|worker| u64::from(worker.slots)).sum::<u64>() as f64);
     }
 }
 
