@@ -180,7 +180,11 @@ impl Replacement<'_> {
         let rivals = rivals.filter(|(_, its)| !its.is_empty()).collect();
         let had_rows = |at: &usize| before.iter().any(|it| it.blocks[*at].may_have_rows());
         let open = (0..BLOCKS).filter(|at| !input.blocks[*at].is_vouched).filter(had_rows);
-        let void = self.voids.of(&[import]);
+        let mut void = self.voids.of(&[import]);
+        // That ends with the table, though another arm's input may have gone on.
+        if is_new && void.overlaps(self.bundle.blocks()) {
+            void = void.union(&self.missing);
+        }
         let open = open.filter(|at| !void.contains(self.bundle.first_block() + *at as u64));
         Case { bundle: self.bundle, input, formers, is_new, rivals, open: open.collect() }
     }

@@ -159,3 +159,16 @@ fn known_issue_a_refresh_replays_the_update_of_a_union_of_two_chains_tables() {
     has_both_arms(&cluster, "t", "0:1600");
     assert!(!said.contains("whose rows it returns"), "known issue");
 }
+
+#[test]
+fn a_retracted_arm_may_grow_back_into_a_bundle_that_the_other_has_filled() {
+    let cluster = with_a_union();
+    write(&cluster, "logs/logs__3200_to_4099.parquet", &rows(3200..4100, 1, 0), true);
+    write(&cluster, "rest/rest.parquet", &rows(2980..3300, 1, 6), false);
+    for import in ["logs logs --append", "other none --from-block 2980", "other rest --append"] {
+        cluster.ok(&format!("import {import}"));
+        cluster.ok("refresh t");
+    }
+    let early = |table| cluster.numbers(table).into_iter().filter(|it| it.0 < 3300);
+    assert!(early("t").sorted().eq(early("logs").chain(early("other")).sorted()));
+}
