@@ -68,7 +68,7 @@ fn flags_override_a_file_from_any_editor_and_saving_loses_nothing() {
 /// The environment is the whole process's, so this runs itself again with one of its own.
 #[test]
 fn the_environment_overrides_the_file() {
-    const VARIABLES: [(&str, &str); 7] = [
+    const VARIABLES: [(&str, &str); 10] = [
         ("REBUNDLE_ALLOW_SHARED_STATE", "true"),
         ("REBUNDLE_STORE__SECRET_KEY", "00123"),
         ("REBUNDLE_WORKER__SLOTS", "7"),
@@ -76,6 +76,9 @@ fn the_environment_overrides_the_file() {
         ("REBUNDLE_CATALOG__TESTING", "true"),
         ("REBUNDLE_SCHEDULERS", "http://127.0.0.1:1, http://127.0.0.1:2"),
         ("REBUNDLE_CLUSTER", "cluster.json"),
+        ("REBUNDLE_CATALOG__GLUE__NAMESPACES", "shared"),
+        ("REBUNDLE_CATALOG__REST__NAMESPACES", "ours, theirs"),
+        ("REBUNDLE_CATALOG__REST__URI", "http://127.0.0.1:3"),
     ];
     if std::env::var(VARIABLES[0].0).as_deref() != Ok(VARIABLES[0].1) {
         let mut again = std::process::Command::new(std::env::current_exe().unwrap());
@@ -87,5 +90,7 @@ fn the_environment_overrides_the_file() {
     assert_eq!(settings.store.secret_key.expose(), "00123");
     assert_eq!((settings.worker.slots, settings.worker.slot_memory), (7, ByteSize::gib(1)));
     assert!(settings.catalog.testing && settings.allow_shared_state);
+    assert_eq!(settings.catalog.glue.unwrap().namespaces, ["shared"]);
+    assert_eq!(settings.catalog.rest.unwrap().namespaces, ["ours", "theirs"]);
     assert_eq!(settings.schedulers, ["http://127.0.0.1:1", "http://127.0.0.1:2"]);
 }
