@@ -18,6 +18,7 @@ use rebundle_footprint::{Footprint, anonymous_pages};
 use rustix::process::{
     Pid, PidfdFlags, Signal, WaitId, WaitIdOptions, pidfd_open, pidfd_send_signal, waitid,
 };
+use tokio::io::unix::AsyncFd;
 
 use crate::shared::Shared;
 
@@ -310,6 +311,13 @@ impl Child {
 
     pub fn has_ended(&self) -> bool {
         self.wait(0)
+    }
+
+    #[allow(unsafe_code)]
+    pub async fn ended(&self) -> io::Result<()> {
+        // SAFETY: the borrow keeps the descriptor open, and the same.
+        let handle = unsafe { AsyncFd::register(self.handle.as_fd()) }?;
+        handle.readable().await.map(drop)
     }
 
     #[allow(unsafe_code)]

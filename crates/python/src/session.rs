@@ -144,12 +144,23 @@ impl Session {
         start().map_err(cannot_start)
     }
 
-    /// Connects a fork of this process, which must be frozen. The fork then answers.
+    /// Connects a fork of this process, which must be frozen. Await its [`Self::first_answer`].
     pub(crate) fn introduce(&self, child: Arc<Child>, turn: Turn) -> Result<Self, Failure> {
         let (link, prints, given, ends) = connect().map_err(cannot_start)?;
         self.link.send_files(&[ends.link.as_fd(), ends.prints.as_fd()]).map_err(cannot_start)?;
         let environment = Arc::clone(&self.environment);
         Ok(Self { child, link, prints, given, environment, turn: Some(turn) })
+    }
+
+    /// A fork that dies before it has taken its link does not close that, so its end is watched too.
+    pub(crate) async fn first_answer(&mut self, print: Print<'_>) -> Result<(), Failure> {
+        let child = Arc::clone(&self.child);
+        tokio::select! {
+            biased;
+            answer = self.answer(print) => return answer,
+            ended = child.ended() => ended.map_err(cannot_start)?,
+        }
+        Err(self.lost(&io::ErrorKind::UnexpectedEof.into()))
     }
 
     pub(crate) fn home(&self) -> Option<&Arc<Home>> {

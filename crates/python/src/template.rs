@@ -70,7 +70,7 @@ impl Template {
         hold: &Hold,
         print: Print<'_>,
     ) -> Result<Session, Failure> {
-        let Frozen { session, home, stage } = &mut frozen;
+        let Frozen { session, home, .. } = &mut frozen;
         session.child.protect();
         let gate = home.gate.as_ref().expect("only a process with a gate becomes a template");
         let mut permit = Permit::new(Arc::clone(gate), Arc::clone(&session.child), hold);
@@ -81,13 +81,11 @@ impl Template {
         let child = child.ok_or_else(|| Failure::new("the function's process did not fork"))?;
         let mut fork = session.introduce(child, turn)?;
         // A package's hook may have run in it since it was last inspected.
-        if is_fit(session, home) {
-            session.child.keep_as(*stage);
-            *self.0.lock() = Some(frozen);
-        } else {
-            drop(frozen);
-        }
-        fork.answer::<()>(print).await?;
+        let kept = is_fit(session, home).then_some(frozen);
+        let kept = kept.inspect(|it| it.session.child.keep_as(it.stage));
+        // Until then the fork's link may lie in the template's socket, and spoil its next request.
+        fork.first_answer(print).await?;
+        *self.0.lock() = kept;
         Ok(fork)
     }
 }

@@ -2,10 +2,13 @@
 
 use std::process::Command;
 use std::time::Duration;
+use std::{fs, thread};
 
 use itertools::Itertools;
-use rebundle_model::slot_link::FromSlot;
-use rebundle_model::worker_link::Report;
+use procfs::process::Process;
+use rebundle_model::AttemptId;
+use rebundle_model::slot_link::{FromSlot, ToSlot};
+use rebundle_model::worker_link::{Ending, Report};
 use tempfile::TempDir;
 
 use crate::data::{Shape, logs};
@@ -359,6 +362,45 @@ fn a_hook_that_runs_at_a_fork_gains_the_function_nothing() {
     let forking = "import ctypes, os\nforks = []
 os.register_at_fork(after_in_child=lambda: forks.append(ctypes.CDLL(None).fork()))";
     assert_eq!(see(forking, "forks"), ["[-1]"; TASKS]);
+}
+
+/// A run, and its template. While the folder has a file named for that, each of its forks gets
+/// `signal` before it can take its link.
+fn with_forks_struck_by(signal: &str) -> (Bench, TempDir, Run, Process) {
+    let hook = format!(
+        "import os, signal, sys
+def strike():
+    if os.path.exists(f'{{sys.prefix}}/{{os.getppid()}}'): os.kill(os.getpid(), signal.{signal})
+os.register_at_fork(after_in_child=strike)"
+    );
+    let (mut bench, folder) = bench_with([("eth_utils.py".to_owned(), hook.as_str())]);
+    let run = bench.submit("import eth_utils", "os.getppid()");
+    let (_, template) = bench.task(&run);
+    fs::write(folder.path().join(&template), "").unwrap();
+    (bench, folder, run, Process::new(template.parse().unwrap()).unwrap())
+}
+
+#[test]
+fn a_task_that_is_revoked_as_it_forks_does_not_hang_the_next() {
+    let (mut bench, folder, run, template) = with_forks_struck_by("SIGSTOP");
+    let is_stopped =
+        |pid| Process::new(pid).and_then(|it| it.stat()).is_ok_and(|it| it.state == 'T');
+    let forks = || template.task_main_thread().unwrap().children().unwrap();
+    let (earlier, task) = (forks(), bench.slot.start(&[&run], run.all()));
+    let is_struck = |pid: u32| !earlier.contains(&pid) && is_stopped(pid.cast_signed());
+    while !(forks().into_iter().any(is_struck) && is_stopped(template.pid)) {
+        thread::sleep(Duration::from_millis(1));
+    }
+    fs::remove_file(folder.path().join(template.pid.to_string())).unwrap();
+    bench.slot.send(ToSlot::Revoke(AttemptId { task: task.id, job: task.jobs[0].clone() }));
+    assert_eq!(bench.slot.follow(&task, |_, _| {})[0].ending, Ending::Released);
+    assert_eq!(bench.slot.complete(&run, run.all()).row_count(), 1);
+}
+
+#[test]
+fn a_fork_that_dies_before_it_has_its_link_is_replaced() {
+    let (mut bench, _folder, run, template) = with_forks_struck_by("SIGKILL");
+    assert_ne!(bench.task(&run).1, template.pid.to_string());
 }
 
 #[test]
