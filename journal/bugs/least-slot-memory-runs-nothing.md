@@ -8,3 +8,13 @@
 - **Test:** `settings::a_mistake_is_named_with_a_hint_and_no_secret`. It was not run without the fix; the script that
   first showed the bug failed before, and passes now.
 - **Cost:** Smaller values halt.
+
+## Again at 128 MiB
+
+- **How it showed:** A `GROUP BY` of 40,000 rows was killed for its memory.
+- **Cause:** The program had grown. A release build's slot had 108 MiB of it mapped, beside 31 MiB of data.
+- **Fix:** The program's pages count only so far as they leave the slot 96 MiB.
+- **Not chosen:** Never counting them would loosen every limit, and every test of one, by 100 MiB. A larger least value would halt
+  workers that run today, and be outgrown again.
+- **Test:** `the_smallest_slot_groups_rows_however_much_of_its_program_is_mapped`.
+- **Cost:** The resident size of a slot of under about 220 MiB can pass its limit, by pages that all slots share.

@@ -104,11 +104,20 @@ impl Footprint {
         (own * procfs::page_size() + anonymous + mapped, members)
     }
 
-    /// Only one line is parsed, since a process can give itself a name that is not text.
+    /// The part of [`Self::bytes`] that is the slot's program and libraries. It maps no other file.
+    pub fn program_bytes(&mut self, slot: &Process) -> u64 {
+        self.status_bytes(slot, "\nRssFile:").unwrap_or(0)
+    }
+
     fn page_tables(&mut self, process: &Process) -> Option<u64> {
+        self.status_bytes(process, "\nVmPTE:")
+    }
+
+    /// Only one line is parsed, since a process can give itself a name that is not text.
+    fn status_bytes(&mut self, process: &Process, label: &str) -> Option<u64> {
         let status = self.text(process, "status".to_owned())?;
         let status = String::from_utf8_lossy(&status);
-        let kib = status.split_once("\nVmPTE:")?.1.split_whitespace().next()?;
+        let kib = status.split_once(label)?.1.split_whitespace().next()?;
         Some(kib.parse::<u64>().ok()? << 10)
     }
 

@@ -6,7 +6,11 @@ use crate::with_numbers;
 
 /// A small slot, and a table `t` with so many values of `n` in one block, each with `bytes` of `data`.
 fn with_rows(rows: u64, bytes: u64) -> Cluster {
-    let cluster = with_numbers("--workers 1 --slots 1 --slot-memory 256MiB", 1);
+    with_rows_on("256MiB", rows, bytes)
+}
+
+fn with_rows_on(memory: &str, rows: u64, bytes: u64) -> Cluster {
+    let cluster = with_numbers(&format!("--workers 1 --slots 1 --slot-memory {memory}"), 1);
     let make = format!(
         "select block_number, value as n, repeat(md5(value::text), {bytes} / 32) as data \
          from (select min(block_number) as block_number from numbers), range({rows})"
@@ -26,6 +30,13 @@ fn assert_total(cluster: &Cluster, sql: &str, total: u64) {
     cluster.ok("run f.sql --into total --per-bundle");
     let totals: Vec<_> = cluster.numbers("total").into_iter().map(|(_, n)| n as u64).collect();
     assert_eq!(totals, [total], "{sql}");
+}
+
+#[test]
+fn the_smallest_slot_groups_rows_however_much_of_its_program_is_mapped() {
+    let rows = 40_000;
+    let grouped = "select block_number, count(*) as x from t group by block_number, data";
+    assert_total(&with_rows_on("128MiB", rows, 64), grouped, rows);
 }
 
 #[test]
