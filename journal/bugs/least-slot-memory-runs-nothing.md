@@ -18,3 +18,6 @@
   workers that run today, and be outgrown again.
 - **Test:** `the_smallest_slot_groups_rows_however_much_of_its_program_is_mapped`.
 - **Cost:** The resident size of a slot of under about 220 MiB can pass its limit, by pages that all slots share.
+
+The same pages decided by chance whether a Python file could be loaded, so `a_query_takes_no_memory_from_the_loading_of_its_file`
+sometimes failed. Just after a slot had unmapped its code, it had from 22 to 45 MiB mapped. Evictions now count 20 MiB of that at most.

@@ -22,8 +22,8 @@ const SPARSE_RATIO: u64 = 8;
 /// More than the files that are read usually hold.
 const FILE_BYTES: usize = 2048;
 
-#[derive(Default)]
 pub struct Footprint {
+    most_for_program: u64,
     sharing: Option<Sharing>,
     /// By process and name. To open one costs several times as much as to read it.
     files: HashMap<(i32, String), File>,
@@ -54,6 +54,13 @@ struct Member {
 }
 
 impl Footprint {
+    /// No more of the slot's own program can take it past a limit. All slots share those pages, and
+    /// the kernel maps them by the megabyte, whether or not they are run.
+    pub fn new(most_for_program: u64) -> Self {
+        let (sharing, files, resting) = Default::default();
+        Self { most_for_program, sharing, files, resting }
+    }
+
     /// At least what they hold, and just that if it is above `limit`, unless their page tables are huge.
     pub fn bytes(&mut self, slot: &Process, descendants: &[&Process], limit: u64) -> u64 {
         let (resident, members) = self.read(slot, descendants);
@@ -63,7 +70,13 @@ impl Footprint {
             true => resident,
             false => self.pages(slot, descendants, (resident, members), limit - tables),
         };
-        tables + pages
+        let held = tables + pages;
+        if held <= limit {
+            return held;
+        }
+        // A slot maps no other file. One that fits only without those pages is still full.
+        let program = self.status_bytes(slot, "\nRssFile:").unwrap_or(0);
+        held.saturating_sub(program.saturating_sub(self.most_for_program)).max(limit)
     }
 
     fn pages(
@@ -102,11 +115,6 @@ impl Footprint {
         // Interpreters map the same libraries, so only the one that maps most is charged for them.
         let mapped = members.iter().map(|it| it.mapped).max().unwrap_or(0);
         (own * procfs::page_size() + anonymous + mapped, members)
-    }
-
-    /// The part of [`Self::bytes`] that is the slot's program and libraries. It maps no other file.
-    pub fn program_bytes(&mut self, slot: &Process) -> u64 {
-        self.status_bytes(slot, "\nRssFile:").unwrap_or(0)
     }
 
     fn page_tables(&mut self, process: &Process) -> Option<u64> {
@@ -242,7 +250,7 @@ mod tests {
         let script = "kill -STOP $$; printf -v held %20000000s; kill -STOP $$";
         let mut child = Command::new("bash").args(["-c", script]).spawn().unwrap();
         let (slot, pid) = (Process::myself().unwrap(), child.id().cast_signed());
-        let (process, mut footprint) = (Process::new(pid).unwrap(), Footprint::default());
+        let (process, mut footprint) = (Process::new(pid).unwrap(), Footprint::new(u64::MAX));
         let [before, after] = [(); 2].map(|()| {
             while process.stat().unwrap().state != 'T' {
                 std::thread::sleep(Duration::from_millis(1));

@@ -25,6 +25,9 @@ use crate::shared::Shared;
 /// Past this share of the slot's memory, children go. The rest is a lead over the worker's
 /// watchdog, which would end the whole slot.
 const CROWDED: f64 = 0.75;
+/// What the slot's program counts for. Once unmapped, it at once maps 20 to 45 MiB again, and that
+/// chance must not decide whether a function fits.
+const PROGRAM_BYTES: u64 = 20 << 20;
 /// About what a footprint's quick bound overstates. With less room, every look would walk the page
 /// tables, so the slot first gives up what it can cheaply get back.
 const ELBOW_ROOM: u64 = 48 << 20;
@@ -92,8 +95,8 @@ struct State {
 impl Children {
     pub fn new(slot_memory: u64) -> Self {
         let crowded = (slot_memory as f64 * CROWDED) as u64;
-        let (all, footprint, zombies, trimmed, unmapped, is_cramped) = Default::default();
-        let watching = Once::new();
+        let (all, zombies, trimmed, unmapped, is_cramped) = Default::default();
+        let (footprint, watching) = (Mutex::new(Footprint::new(PROGRAM_BYTES)), Once::new());
         Self { crowded, all, footprint, zombies, trimmed, unmapped, is_cramped, watching }
     }
 

@@ -24,8 +24,7 @@ const BYTES_PER_SECOND: f64 = 16e9;
 const SHORTEST_PAUSE: Duration = Duration::from_millis(2);
 const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 
-/// A slot's program counts towards its memory, but always leaves it this much. All slots share those
-/// pages, and the kernel may map a hundred megabytes of them, of which few are ever run.
+/// A slot's program counts towards its memory, but always leaves it this much.
 const LEAST_DATA_BYTES: u64 = 96 << 20;
 
 /// Room for a few libraries that each start a thread for every core.
@@ -43,7 +42,7 @@ const FEW_INODES: Range<u64> = 16..10_000;
 /// Returns once the family of `pid` holds more than `limit` bytes, or has too many threads.
 pub async fn memory_and_threads(pid: i32, limit: u64) -> ExitCause {
     let (mut processes, mut listed) = (family(pid), Instant::now());
-    let mut footprint = Footprint::default();
+    let mut footprint = Footprint::new(limit.saturating_sub(LEAST_DATA_BYTES));
     loop {
         // Listing reads a file for each thread, so it is done less often than measuring.
         if listed.elapsed() >= LONGEST_PAUSE {
@@ -55,9 +54,7 @@ pub async fn memory_and_threads(pid: i32, limit: u64) -> ExitCause {
         }
         add_forks(&mut processes, &mut footprint);
         let used = processes.split_first().map_or(0, |(slot, descendants)| {
-            let used = footprint.bytes(slot, &Vec::from_iter(descendants), limit);
-            let program = if used > limit { footprint.program_bytes(slot) } else { 0 };
-            used.saturating_sub(program.saturating_sub(limit.saturating_sub(LEAST_DATA_BYTES)))
+            footprint.bytes(slot, &Vec::from_iter(descendants), limit)
         });
         let Some(headroom) = limit.checked_sub(used) else {
             return ExitCause::OutOfMemory { limit };
