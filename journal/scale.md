@@ -125,6 +125,70 @@ longest unresolved was 11.4 s, and all 24,000 bundles were right.
 
 From the 42,000 small bundles, a mean of 100 MB was extrapolated to take 16 to 43 minutes on 328 cores.
 
+### From builds before 0.6.0
+
+Twelve reruns at once, at about 100 MB a bundle and ten bundles a slot. The seed was 10337 for the decoders on 800 slots, and 9241 for the mixed models.
+
+| Aim | Result |
+|---|---|
+| 90% of the store's ceiling | Met by decoders on 104 slots, with 102%. **Missed** on 800, with 83%, and by the mixed models on 104, with 62% |
+| Or 85% of linear scaling to 800 slots | **Missed**: 58%. The store's own ceiling scaled to 71% |
+| The last 5% of bundles in under 10% of the time | Met by decoders, with 2% on 800 slots. **Missed** by the mixed models, with 18% |
+| A small run under 5 s meanwhile | **Missed**: 9 to 45 s |
+| Right rows, also when machines fail | None wrong of the 132,960 bundles that were checked, in four runs |
+
+#### Hardware and data
+
+The machines have 4 GiB a core, and their speeds can differ by a factor of two. Some store machines lost half of their CPU time to
+their hosts. **Traffic goes through tunnels** that use the machines' cores, with a round trip of 2 ms or more. Nothing used TLS.
+
+| | Small cluster | Large cluster |
+|---|---|---|
+| Workers, of 8 cores and 8 slots | 13 | 100 |
+| MinIO, on machines of 4 cores | 20 | 150 |
+| The store's ceiling | 3.7 GB/s | 20.1 GB/s |
+
+Each scheduler and catalog had 4 cores and a standby, and the state was in `rebundle store`. MinIO 2025-01-20 ran with
+sets of two machines, no parity and `--no-compat`. A store with redundancy would need more machines. The ceiling is what curl moves in 10 s,
+in objects of 16 MiB without checksums, with two PUTs for each GET and 32 streams on each worker.
+
+The [dozen decoders](../docs/performance.md#method) read a Corvid chain, in which one bundle in a hundred has 40 times the ordinary mean. The
+[mixed models](../docs/performance.md#sets-of-functions), which have been tuned on, read four tables. Before each timing, functions with a bug
+leave a fiftieth of the rows in each table. The standard faults are on: 2% each of the catalog's replies dropped, delayed and duplicated,
+and 350 requests a minute. [A later section](#reruns-on-real-machines) names the release builds, which all precede 0.6.0.
+
+#### The dozens
+
+Times run from the first submit until the slowest command has returned. The rate counts bytes read and written.
+
+| Work | Slots | Bundles, GB | Time | 95% committed | GB/s | Read, over the source | Slot time redone | A run of 20 bundles meanwhile |
+|---|--:|--:|--:|--:|--:|--:|--:|---|
+| Decoders | 104 | 1,040, 105 | 84.8 s | 84.5 s | 3.75 | 1.06 | 0.8% | 24 and 45 s |
+| Decoders | 800 | 8,000, 793 | 143.1 s | 140.7 s | 16.7 | 1.04 | 0.3% | 9 to 39 s |
+| Mixed | 104 | 1,040, 91 | 64.4 s | 52.8 s | 2.34 | 1.13 | 2.0% | 22 and 26 s |
+
+Every bundle of the decoders was compared with the oracle's counts and checksums. The mixed run has only its number of rows checked, against
+an earlier run whose every bundle was. The mixed models have not run on 800 slots.
+
+**The store is the limit** for as long as there is data to move, and workers use about a third of their CPU or less. On 800 slots that lasts 117 s, at the
+ceiling. Then 33,000 bundles wait to be committed, since the smallest come last and outrun the catalog.
+
+A small run waits behind the others' requests at the store. On the large cluster, curl meanwhile took 1.2 s at the median to
+upload 8 MiB, and 8.5 s at worst.
+
+**Extrapolated, not measured:** at the rate of 800 slots, 42,000 bundles take 13 minutes. Five would need a store that moves 42 GB/s.
+
+Importing the 793 GB in place took 11 minutes, mostly over the checksums of files of 2.8 GB. Such a file now gets eight requests at once in
+place of one, which has not been timed.
+
+#### Machines failing
+
+The decoders reran 1,000 bundles on 800 slots. About six seconds in, a third of the workers were cut off for good, and then destroyed.
+The active scheduler and the active catalog lost power next, and did not come back.
+
+The run took 38.7 s. It redid 15% of its slot time, no bundle was unresolved for over 7.6 s, and all 12,000 were right.
+It has no twin without those faults.
+
 ### From 5caeee6
 
 First runs, just before 0.2.0.
@@ -428,3 +492,32 @@ The figures above are of earlier builds. One machine has neither hundreds of slo
 5. Is every bundle of a full-size rerun right if a third of the workers, the active scheduler and the active catalog go at peak load?
 
 Each needs the large cluster as it was, or the answer could not be compared.
+
+The third was dropped as a question, since [its change did not help](reruns.md#a-window-on-transfers-did-not-help). Small runs were timed all the same.
+
+## What f5b7d2e7 did on 800 slots
+
+[The figures](../docs/scale.md) cost 896 core-hours.
+
+1. **The mixed models keep three quarters of the slots busy.** Commits ran at about 700 a second for the first 69 s, and at 2,300 after that. So the backlog
+   still reaches 35,000. Probably the catalog's lookups wait at the saturated store; none was traced. Mixing light bundles in cannot help while that is so.
+2. Not answered: the decoders' import was too slow.
+3. No: 5.5 to 25 s.
+4. **No.** The shared part took about 15 s for each of the first two large tables, but [one worker still examines every file](bugs/one-worker-examines-an-import.md).
+5. Not answered, because of the crash below.
+
+It also found a [collapse on one slow store machine](bugs/slots-overwhelm-a-slow-store-machine.md), and [a file that blocks its job for good](bugs/denied-staged-file-never-resolves.md).
+
+### A rerun crashed both catalogs
+
+The rerun that was meant for failing machines went into tables whose first runs had been cancelled at 99%, and so had scattered holes. About a second after the submits the
+active catalog panicked in `summaries::locate`, and then its standby. They did so again at both restarts, the second after the submits were ended and the one open run was
+cancelled. The faults came 20 s after the submits, and so hit an idle cluster. From the code, the shrink guard's spot check drew a row in a leaf with over four extents, for
+which the level above records no rows. The timed rerun had fewer holes, and escaped.
+
+### Mistakes in the method
+
+- The decoders' chain was generated and imported beside the first import and the first run, to use the wait. So neither import has a clean time.
+- The first run's other errors hid that of the submit whose hashes were being checked.
+- The store machines' samples of the timed rerun were not collected.
+- Wrong guess: that the checksums were all that made an import slow.
