@@ -309,8 +309,11 @@ pub(crate) fn locate(
         let nodes = records.find_many(nodes)?;
         for (found, node) in found.iter_mut().zip(nodes) {
             let (((blocks, _), row), node) = (*found, node.unwrap_or_default());
-            let parts = node.parts().map(|it| (it.blocks(), it.rows));
-            *found = part_with(row, parts.filter(|it| it.0.overlaps(blocks)));
+            // A leaf's bundle is found already. The part above it may be wider, or have no count.
+            if blocks != BundleId::of_block(blocks.start).blocks() {
+                let parts = node.parts().map(|it| (it.blocks(), it.rows));
+                *found = part_with(row, parts.filter(|it| it.0.overlaps(blocks)));
+            }
         }
     }
     Ok(found.iter().map(|((blocks, rows), _)| (BundleId::of_block(blocks.start), *rows)).collect())

@@ -102,3 +102,25 @@ fn a_spot_check_draws_by_rows_and_holds_only_while_the_table_is_unchanged() {
     catalog.commit_each("even", &[4999], Some(1));
     assert!(!passes(&mut catalog, 100));
 }
+
+/// The draws of a rerun of `bundles`, over a table that has only those that were `written`.
+fn draws(written: &[u64], bundles: std::ops::Range<u64>) -> BTreeSet<u64> {
+    let fresh_key = Some(DigestKey(Digest(7)));
+    let mut catalog = Harness::with(Config { fresh_key, ..Config::default() });
+    catalog.open("old", "t", 0..5000);
+    catalog.commit_each("old", written, Some(100));
+    let open = catalog.submit("fix", "t", bundles, columns(), &[]);
+    let check = catalog.try_open(&Open { guarded: true, ..open }).unwrap().spot_check.unwrap();
+    check.draws.iter().map(|(bundle, _)| bundle.0).collect()
+}
+
+#[test]
+fn a_spot_check_draws_among_the_scattered_bundles_of_a_stopped_run() {
+    let scattered = [1, 3, 5, 7, 9, 11, 4200];
+    assert_eq!(draws(&scattered, 0..5000), scattered.into());
+}
+
+#[test]
+fn a_spot_check_draws_no_bundle_outside_its_run() {
+    assert_eq!(draws(&Vec::from_iter(0..64), 60..5000), (60..64).collect());
+}
