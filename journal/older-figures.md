@@ -3,6 +3,104 @@
 These stood in the manual, and describe the commits that they name. The data path, the store client, the
 scheduler's tail and takeover have changed since most were taken. `docs/performance.md` has the commands that take them again.
 
+## While 0.6.0 was built
+
+The pool's wall time over ours, for twelve functions at once.
+
+| Set | Form | Times as fast, in each pair | Goal |
+|---|---|---|--:|
+| Mixed, held out | Binary | 1.88, 1.77, 1.86 | 2.5 |
+| | Hex | 2.21, 2.53, 2.05 | 2.5 |
+| Decoders, held out | Binary | 2.20, 2.32, 2.75 | 3.5 |
+| Python with `SOURCE`, held out | Binary | 1.49, 1.25, 1.34 | 2.5 |
+| Mixed, tuned on | Binary | 2.04, 1.51, 1.95 | 2.5 |
+| | Hex | 2.11, 2.03, 2.03 | 2.5 |
+| Varied decoders, tuned on | Binary | 2.44, 2.05, 1.56 | 3.5 |
+
+```sh
+bench/run --seed 7411 --work holdout_mixed/binary holdout_mixed/hex holdout_decoders/binary --peers polars --ways --repeats 1
+bench/run --seed 4101 --work mixed/binary mixed/hex varied/binary --peers polars --ways --repeats 1
+bench/run --seed 6307 --work holdout_python_source/binary --peers polars --bundles 16
+```
+
+For SQL, release builds (Rust 1.95) ran three times each, on 48 bundles. The held-out sets ran on 58b8ee11. The others ran on
+the earlier ccd92b01, in turn with 0.5.0. Python ran on an incremental release build of 6c214883, and not against 0.5.0.
+The machines were virtual, with 32 AMD EPYC cores. They ran nothing else, but their hosts were often busy.
+
+| Work | Engine | Wall s | CPU s | Output MB | Times the source read |
+|---|---|---|---|--:|---|
+| `holdout_mixed/binary` | 0.6.0 | 3.14, 3.48, 3.90 | 22.9, 21.5, 24.7 | 768 | 0.96, 0.87, 1.10 |
+| | `polars` | 5.89, 6.17, 7.25 | 44.9, 47.0, 54.1 | 749 | |
+| `holdout_mixed/hex` | 0.6.0 | 4.78, 4.46, 5.39 | 35.1, 33.9, 39.0 | 815 | 0.98, 0.98, 0.99 |
+| | `polars` | 10.58, 11.27, 11.03 | 81.8, 87.6, 85.2 | 743 | |
+| `holdout_decoders/binary` | 0.6.0 | 2.34, 2.12, 1.95 | 13.2, 11.8, 13.3 | 822 | 1.03, 1.09, 1.03 |
+| | `polars` | 5.15, 4.92, 5.36 | 40.2, 38.4, 41.8 | 829 | |
+| `holdout_python_source/binary` | 0.6.0 | 7.56, 8.19, 8.05 | 53.4 at the median | 138 | 2.11 |
+| | The pool | 11.29, 10.21, 10.79 | 72.8 at the median | 145 | |
+| `mixed/binary` | 0.6.0 | 6.00, 6.23, 4.40 | 43.5, 42.5, 32.8 | 2,128 | 1.18, 1.22, 0.92 |
+| | `polars` | 12.25, 9.41, 8.57 | 90.8, 72.0, 65.8 | 2,027 | |
+| | 0.5.0 | 14.59, 11.98, 11.65 | 108.8, 87.6, 89.2 | 1,998 | 4.47, 4.34, 4.20 |
+| `mixed/hex` | 0.6.0 | 9.85, 6.60, 6.71 | 74.9, 49.6, 50.3 | 2,208 | 0.81, 1.01, 1.07 |
+| | `polars` | 20.74, 13.40, 13.60 | 156.8, 103.8, 105.0 | 2,012 | |
+| | 0.5.0 | 32.71, 25.44, 24.57 | 243.9, 198.1, 191.2 | 2,070 | 4.62, 4.70, 4.60 |
+| `varied/binary` | 0.6.0 | 2.50, 2.12, 2.73 | 17.9, 13.5, 13.2 | 516 | 1.49, 1.37, 1.35 |
+| | `polars` | 6.11, 4.35, 4.27 | 45.6, 33.5, 32.9 | 502 | |
+| | 0.5.0 | 5.19, 4.04, 4.02 | 36.3, 28.7, 29.6 | 501 | 4.62, 4.92, 4.59 |
+
+The untimed first round of the held-out mixed dozen, on newly imported sources, is only about as fast as the pool: 6.0 to 6.8 s on
+binary, and 9.5 to 11.8 s on hex. The journal has [those sets against 0.5.0](#the-held-out-sets-against-050).
+
+## A group by a hash, in 0.3.0
+
+[`by_hash`](../bench/kinds/by_hash.sql) groups by a hash alone, so its first submit [has every hash read](../docs/sql-reference.md#across-blocks). These are its
+seconds from submit to done on 9.8 million logs, from [0.3.0's runs](#releases-030-and-050):
+
+| Engine | Near store | With 30 ms |
+|---|---|---|
+| 0.3.0 | 1.58, 1.62, 1.71 | 3.33, 3.33, 3.53 |
+| 0.2.0 | 1.26, 1.03, 0.89 | 1.55, 1.29, 1.35 |
+| DuckDB | 0.54, 0.59, 0.50 | |
+
+In 0.3.0 that check ran on one core, at each submit. The other kinds and the commands have only
+[older figures](#kinds-of-function-and-commands).
+
+## Totals before tuning
+
+`bench/run totals` times a whole run against one DuckDB query, on the same four cores, and compares their rows. **DuckDB is faster in every case.**
+It reads local files and has no memory limit. The store has other cores, and there are no faults. These are seconds, with CPU seconds in brackets: medians of three
+runs for the small table, and one run for the large. The machine's load was 60 to 96 on 32 cores, so wall times are rough.
+
+| Query | 1 million rows | DuckDB | 10 million rows | DuckDB |
+|---|--:|--:|--:|--:|
+| `daily` | 0.24 (0.23) | 0.04 (0.09) | 0.53 (0.95) | 0.24 (0.65) |
+| `distinct` | 0.37 (0.56) | 0.13 (0.31) | 3.28 (4.88) | 1.22 (3.46) |
+| `many_keys` | 0.87 (0.46) | 0.20 (0.36) | 1.89 (4.42) | 1.62 (3.91) |
+| `first_seen` | 1.03 (1.16) | 0.77 (0.85) | 3.59 (7.24) | 2.32 (8.50) |
+| `balances` | 4.41 (4.24) | 1.10 (1.71) | 10.55 (26.36) | 7.01 (16.50) |
+| `lag` | 1.16 (1.42) | 0.87 (0.93) | 2.98 (8.81) | 1.82 (7.01) |
+| `one_key` | 0.81 (0.81) | 0.36 (0.39) | 2.00 (5.35) | 1.17 (3.44) |
+
+## Scheduling on a virtual clock, and takeover in 0.2.0
+
+`cargo bench -p rebundle-scheduler-core` drives the real decisions with model workers and a virtual clock. So these
+figures are the same on any machine, and are not a cluster's speed. They are of 0.2.0 or earlier.
+
+| Case | Result |
+|---|---|
+| 1% of bundles 40x hot, by size or CPU, first or last; 24 slots | 1.01 to 1.02 times the work divided by the slots |
+| One ordinary bundle whose every task waits 3 s for the store; 400 slots | 2 attempts at it |
+| A dozen of 5 s, submitted over 0.45 s, standard faults | 1.22 times one run's bytes |
+| The dozen on 11 machines, one of them capped at 100 Mbit/s | The last 5% of bundles take 2% of the time |
+| Another user's 20 bundles, while tasks of a minute or more fill 8 slots | 0.7 s when idle; 1.2 to 2.1 s beside one user, 4.1 to 4.9 s beside twelve |
+| 20 bundles of 100 MB beside their own user's dozen; 112 slots | 1.5 s, of which 1 s is one task |
+| 350 requests a minute, standard faults | 2,500 bundles/s, no request refused |
+| 60 and 15 requests a minute | 408 and 88 bundles/s, with 1% and 4.8% refused |
+| Every request waits 1 s for the store | 3,100 bundles/s; 1,700 at 350 requests a minute |
+| From the dozen's last result to done, standard faults | 43 ms at the median, 262 ms at worst in 40 seeds |
+
+In 0.2.0, commits resumed 4.1 to 4.4 s after the active scheduler or catalog was paused, under twelve runs and the standard faults.
+That is four takeovers of `cargo bench -p rebundle --bench takeover -- 14000 2`, in a development build on a busy machine.
+
 ## The held-out sets against 0.5.0
 
 Release builds of 40689b8e and 0.5.0 took turns, with seed 5203 and 48 bundles, on hosts that were often busy.

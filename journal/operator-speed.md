@@ -120,7 +120,7 @@ So the first 262,144 groups mark a bitmap and are aggregated as they come, and o
 are dealt out. No group is ever in two places, so this needs nothing of the aggregate functions.
 
 Wall seconds on 6 million logs of seed 5077, which nothing was tuned on. The builds alternated on a quiet
-machine with AMD EPYC (family 25) cores. [performance.md](../docs/performance.md#a-hot-bundle-that-cannot-be-split)
+machine with AMD EPYC (family 25) cores. [Older figures](older-figures.md#a-hot-bundle-that-cannot-be-split)
 has the method.
 
 | | a09e169 | 7d617cc | DuckDB's median |

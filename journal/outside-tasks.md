@@ -61,7 +61,7 @@ faster kernels, so this does not show their own gains.
 | Mixed, hex | 1d8bb01c | 5.82, 5.79, 6.99 | 40.3, 40.4, 49.2 | 1.23, 1.24, 1.38 | 1.82, 1.83, 1.72 |
 | Decoders | 1d8bb01c | 2.31, 2.03, 2.13 | 16.0, 14.9, 15.4 | 1.34, 1.24, 1.16 | 2.43, 2.42, 2.41 |
 
-[The manual](../docs/performance.md#every-run) has those of the second, 58b8ee11. At the median, its CPU time is 22, 13 and 14% less.
+[Older figures](older-figures.md#while-060-was-built) has those of the second, 58b8ee11. At the median, its CPU time is 22, 13 and 14% less.
 Its wall time is 14 and 18% less on the mixed dozen, and **the same on the decoders**, which kept 5.6 to 6.8 cores busy, down from
 about 7.2. The next section has the likely cause.
 
