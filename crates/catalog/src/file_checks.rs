@@ -140,7 +140,12 @@ impl FileChecks {
         {
             return sound;
         }
-        match self.sight(&file.key).await {
+        // A new file can be made again, so its job does not wait for a store that may never show it.
+        let if_denied = match is_read {
+            true => Sighting::StoreError,
+            false => Sighting::Damaged(format!("{} is listed, but cannot be read", file.key)),
+        };
+        match self.sight(&file.key, if_denied).await {
             Sighting::Found { bytes, etag }
                 if bytes == file.bytes && (*is_read || !has_etag(file, &etag)) => {}
             sighting => return sighting,
@@ -157,7 +162,7 @@ impl FileChecks {
         }
     }
 
-    pub async fn sight(&self, key: &str) -> Sighting {
+    pub async fn sight(&self, key: &str, if_denied: Sighting) -> Sighting {
         let _turn = self.lookups.acquire().await;
         let head = GetOptions::new().with_head(true);
         let error = match rebundle_s3::get(&self.store, &key.into(), head).await {
@@ -165,6 +170,7 @@ impl FileChecks {
                 let (bytes, etag) = (found.meta.size, found.meta.e_tag.unwrap_or_default());
                 return Sighting::Found { bytes, etag };
             }
+            Err(error) if rebundle_s3::is_denied(&error) => return if_denied,
             Err(error) => error,
         };
         let hint = match ErrorKind::of(&error) {

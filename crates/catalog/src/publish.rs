@@ -114,7 +114,7 @@ async fn look_up(
 ) -> Result<Option<DataFile>> {
     let key = &file.key;
     for _ in 0..TRIES {
-        let flaw = match shared.file_checks.sight(key).await {
+        let flaw = match shared.file_checks.sight(key, Sighting::StoreError).await {
             Sighting::Found { bytes, etag } if bytes == file.bytes => {
                 return Ok((is_read || !has_etag(&file, &etag)).then_some(file));
             }

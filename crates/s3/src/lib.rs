@@ -36,7 +36,7 @@ pub use self::credentials::{
     BRIEF_KEYS_LAST, Lender, borrow_keys, brief_keys, current_keys, for_borrower, lend_keys,
 };
 pub use self::error::{ErrorKind, Missing, Refusal, cause, cause_of_answer};
-pub use self::missing::{get, is_listed};
+pub use self::missing::{get, is_denied, is_listed};
 pub use self::place::Place;
 pub use self::read::read_range;
 pub use self::signed_urls::{ACCEPTS_SIGNED_URL, READ_CONDITIONS};

@@ -5,6 +5,7 @@
 //! A store that has too few drives up denies an object for as long as that lasts. A listing is right
 //! or fails.
 
+use std::fmt;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, future};
@@ -18,6 +19,22 @@ use crate::{ErrorKind, Missing};
 const DENIED_FOR: Duration = Duration::from_secs(30);
 const PAUSE: Duration = Duration::from_millis(500);
 
+#[derive(Debug)]
+struct Denied(Path);
+
+impl fmt::Display for Denied {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "the store lists {}, but cannot read it", self.0)
+    }
+}
+
+impl std::error::Error for Denied {}
+
+/// Whether [`get`] gave up on an object that the store lists. It may be back later, or never.
+pub fn is_denied(error: &Error) -> bool {
+    matches!(error, Error::Generic { source, .. } if source.is::<Denied>())
+}
+
 /// As [`ObjectStore::get_opts`], except that `NotFound` can be believed.
 pub async fn get(store: &dyn ObjectStore, path: &Path, options: GetOptions) -> Result<GetResult> {
     confirmed(store, path, || store.get_opts(path, options.clone())).await
@@ -28,7 +45,7 @@ async fn confirmed<T, Read: Future<Output = Result<T>>>(
     path: &Path,
     read: impl Fn() -> Read,
 ) -> Result<T> {
-    let outage = |message: String| Error::Generic { store: "S3", source: message.into() };
+    let outage = |source| Error::Generic { store: "S3", source };
     let began = Instant::now();
     loop {
         let denial = match read().await {
@@ -37,14 +54,14 @@ async fn confirmed<T, Read: Future<Output = Result<T>>>(
         };
         match is_listed(store, path).await {
             Ok(true) if began.elapsed() < DENIED_FOR => sleep(PAUSE).await,
-            Ok(true) => return Err(outage(format!("the store lists {path}, but cannot read it"))),
+            Ok(true) => return Err(outage(Denied(path.clone()).into())),
             Ok(false) => return Err(denial),
             Err(error) => {
                 return Err(match ErrorKind::of(&error) {
                     ErrorKind::Missing(Missing::Bucket) => error,
                     // These keys will never get a better answer.
                     ErrorKind::Refused(_) => denial,
-                    _ => outage(format!("cannot tell whether {path} exists: {error}")),
+                    _ => outage(format!("cannot tell whether {path} exists: {error}").into()),
                 });
             }
         }

@@ -26,6 +26,16 @@ fn a_lookup_that_stays_refused_fails_its_bundle_and_the_run_can_be_resumed() {
 }
 
 #[test]
+fn a_new_file_that_stays_denied_but_listed_is_made_again() {
+    let cluster = start();
+    let proxy = &link(&cluster, "catalog-1").proxy;
+    proxy.set(Condition::Refuses(("HEAD", "/r.1000.0/"), ("404 Not Found", "NoSuchKey")));
+    cluster.ok("run f.sql --into t --id r");
+    assert_eq!(cluster.json::<Value>("job r.1000.1")["state"], "committed");
+    assert_eq!(cluster.numbers("t"), numbers(0..3, |n| n));
+}
+
+#[test]
 fn a_file_that_is_denied_but_listed_fails_no_rollback_and_no_publish() {
     let cluster = start();
     cluster.write("g.sql", "select block_number, n * 2 as n from numbers");
