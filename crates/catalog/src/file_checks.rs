@@ -17,7 +17,7 @@ use object_store::{GetOptions, ObjectStore};
 use rebundle_catalog_core::{Lookup, Sighting};
 use rebundle_model::inspection::{CheckFiles, Condition, Difference};
 use rebundle_model::job::DataFile;
-use rebundle_model::{JobId, RunId};
+use rebundle_model::{JobId, RunId, layout};
 use rebundle_s3::{ErrorKind, Missing};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
@@ -141,9 +141,9 @@ impl FileChecks {
             return sound;
         }
         // A new file can be made again, so its job does not wait for a store that may never show it.
-        let if_denied = match is_read {
-            true => Sighting::StoreError,
-            false => Sighting::Damaged(format!("{} is listed, but cannot be read", file.key)),
+        let if_denied = match layout::job_of(&file.key).as_ref() == Some(job) {
+            true => Sighting::Damaged(format!("{} is listed, but cannot be read", file.key)),
+            false => Sighting::StoreError,
         };
         match self.sight(&file.key, if_denied).await {
             Sighting::Found { bytes, etag }
