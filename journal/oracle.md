@@ -144,6 +144,7 @@ The flows now say where sources meet, which they never had. Batches that a fix s
 | About 30,000 from 62,000,000 | 8e3f425f | 62010694, 62027842 | An import that had only enriched a table could not add to it. Fixed |
 | | | 62034274 | A loss: another dataset had an import's counts and stood for it, so its short export passed for an addition. Fixed |
 | 20,000 from 64,000,000 | 5925d19a | 64005927 | Open refusal: an edit makes fewer rows while it drops one of two equal, joined exports |
+| About 28,000 from 71,000,000 | 31e59bdd | 71001702 | Open refusal of a plain run, for a block that nothing vouches for. Not examined |
 
 So 100,000 seeds have not held on these rules.
 

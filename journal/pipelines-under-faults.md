@@ -54,3 +54,5 @@ requests are left alone.
 
 Seeds 1 (twice), 2, 7 and 14 on the stand-in, and 6, 9 and 12 on MinIO, found nothing in 9,894 calls under 602 faults, clock jumps included.
 Of those, only 1, 12 and 14 had checks and diffs. CI's record is forged in 25 ways.
+
+At b214ad31, with offsets of 600 s, seed 4 on the stand-in and seed 9 on MinIO found nothing in 2,363 calls under 169 faults.

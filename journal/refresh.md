@@ -78,7 +78,12 @@ A `restore` of an append could have counted as a retraction. But then a short ex
 
 ## Speed
 
-`bench/load fresh` has not been run at its full size, of 100 tables of 42,000 bundles. These are from a debug build, on two or three slots of a busy machine.
+`bench/load fresh --seed 311 --appends 8` ran once at its full size: 100 tables of 42,000 bundles beside twelve reruns, on 16 slots. The build was a release one, a little before f5b7d2e7, and
+the machine's load was 50 to 100 on 32 cores. Making the tables took 1,475 s. By the logs, the four refreshes took 63, 58, 62 and 108 s from their first run's opening to their last one's end.
+Another 17 to 47 s lay between them, for the append, `stale`, new reruns and planning. So the goal of 60 s is missed. The harness gave up on the fourth, before it had
+checked rows or printed the times of `stale`.
+
+These are from a debug build, on two or three slots of a busy machine.
 
 | Tables | Bundles of each | Reruns beside them | Slowest append and refresh, s | Slowest `stale`, s |
 |---|---|---|---|---|

@@ -513,7 +513,7 @@ It also found a [collapse on one slow store machine](bugs/slots-overwhelm-a-slow
 The rerun that was meant for failing machines went into tables whose first runs had been cancelled at 99%, and so had scattered holes. About a second after the submits the
 active catalog panicked in `summaries::locate`, and then its standby. They did so again at both restarts, the second after the submits were ended and the one open run was
 cancelled. The faults came 20 s after the submits, and so hit an idle cluster. From the code, the shrink guard's spot check drew a row in a leaf with over four extents, for
-which the level above records no rows. The timed rerun had fewer holes, and escaped.
+which the level above records no rows. The timed rerun had fewer holes, and escaped. [It is fixed](bugs/spot-check-panics-on-scattered-bundles.md).
 
 ### Mistakes in the method
 
