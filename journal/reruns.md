@@ -136,3 +136,8 @@ At that cost, 10,000 a second take 1.6 cores of the catalog and 0.9 of the sched
 - Two fifths of the catalog's CPU are SlateDB's point reads, three or four for each commit.
 - A durable write is three requests in a row: the log, the look for a successor, and the mark.
 - An append still checks its whole listing.
+
+## The full size again
+
+One run at 5ad26473 (seed 880417) settled 2,417 bundles a second, against 2,491 at 6c214883 (seed 771203). The other user's worst run took 5.7 s, against 4.8.
+So the 4% that waiting asks and closes gained in virtual time did not show on real processes. The two were not alternated.
