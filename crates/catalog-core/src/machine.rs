@@ -20,8 +20,8 @@ use crate::commands::commit::trials::{Counting, Trials};
 use crate::commands::config::Config;
 use crate::commands::faults::{Fate, FaultPlayer};
 use crate::commands::{
-    block_hashes, censuses, checksums, collect, expire, faults, hash_keys, kinds, late_counts,
-    pending_censuses, removal, repair, reservations, restore, runs, tables, unchanged, uploads,
+    amendments, block_hashes, censuses, checksums, collect, expire, faults, hash_keys, kinds,
+    late_counts, pending_censuses, repair, reservations, restore, runs, tables, unchanged, uploads,
 };
 use crate::guards::staged::{Suspects, ToCheck};
 use crate::state::load;
@@ -341,7 +341,7 @@ impl Catalog {
                     reservations::withdraw(txn, &run, owner.as_ref(), up_to).map(Answer::Withdrawal)
                 }
                 Command::Resume(run) => reservations::fence_undos(txn, &run).map(|()| Answer::Done),
-                Command::Remove(it) => removal::remove(txn, &it).map(|()| Answer::Done),
+                Command::Amend(it) => amendments::amend(txn, &it).map(|()| Answer::Done),
                 Command::Expire(table) => expire::expire(txn, table, config.retention),
                 Command::WithdrawOffers(offers) => {
                     uploads::withdraw(txn, &offers).map(|()| Answer::Done)

@@ -48,7 +48,7 @@ pub struct Ask {
     /// A bound that was left out is as wide as can be.
     pub blocks: BundleSet,
     pub skip_gaps: bool,
-    /// It claims just these blocks, as `refresh --using` does.
+    /// It claims just these blocks. Such runs stood for `refresh --using` before there was a [`Choice`].
     pub is_claim: bool,
     /// Its `now()`, if that has a say in which rows it makes.
     pub clock: Option<UnixMillis>,
@@ -108,9 +108,17 @@ pub struct PlanQuestion {
     pub imports: Vec<TablePin>,
     /// When the refresh was accepted.
     pub at: UnixMillis,
+    /// The last place in the order of runs that had been given out by then. None for the present one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub after: Option<RunSeq>,
 }
 
 impl PlanQuestion {
+    /// Fixes what its first plan found.
+    pub fn accept(&mut self, first: RefreshPlan) {
+        (self.imports, self.after) = (first.imports, Some(first.after));
+    }
+
     pub fn may_write(&self, table: &TableName) -> bool {
         self.writable.as_ref().is_none_or(|all| all.iter().any(|it| it.matches(table)))
     }
@@ -120,7 +128,9 @@ impl PlanQuestion {
 pub struct RefreshPlan {
     /// The question's, or else the present version of each.
     pub imports: Vec<TablePin>,
-    /// Some import has a later version than that.
+    /// Likewise.
+    pub after: RunSeq,
+    /// Some import has a later version than the one that is read.
     pub is_behind: bool,
     /// Inputs first.
     pub tables: Vec<TablePlan>,
@@ -142,7 +152,30 @@ pub struct TablePlan {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Work {
     Pass(Box<Pass>),
+    Amendment(Amendment),
+}
+
+/// A change to a table that needs no worker, and so no run.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Amendment {
     Removal(Removal),
+    /// With the table's turn, as in a [`Premise`].
+    Choice {
+        name: TableName,
+        table: TableId,
+        turn: u64,
+        choice: Choice,
+    },
+}
+
+/// What `refresh --using` has decided for blocks whose function was unknown.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Choice {
+    /// It comes between this run and the next.
+    pub after: RunSeq,
+    /// Users' runs, newest first.
+    pub recipe: Vec<RunSeq>,
+    pub bundles: BundleSet,
 }
 
 /// Bundles that a table is no longer to have.
@@ -162,9 +195,11 @@ pub struct Pass {
     pub target: TablePin,
     pub bundles: BundleSet,
     pub skip_gaps: bool,
+    /// Those of its unfinished runs, which bind it as well as the table's.
+    pub checks: Checks,
     /// Oldest first.
     pub steps: Vec<PassStep>,
-    pub mandate: Mandate,
+    pub remaking: Remaking,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

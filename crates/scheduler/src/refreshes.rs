@@ -97,7 +97,7 @@ impl Refreshes {
             return Err(Problem::new(ProblemKind::Overloaded, message)
                 .hint("nothing was started; try again when one has ended"));
         }
-        question.imports = self.submitter.plan_refresh(&question).await?.imports;
+        question.accept(self.submitter.plan_refresh(&question).await?);
         let refresh = Refresh::new(id, user, question);
         self.state.commit(refresh.save()).await?;
         let status = refresh.status().clone();
@@ -200,15 +200,15 @@ impl Refreshes {
                 let covered: BTreeSet<&TableName> = covered.collect();
                 writers.retain(|_, table| covered.contains(table));
                 let busy = writers.values().cloned().collect();
-                let Steps { runs: starts, removals } =
+                let Steps { runs: starts, amendments } =
                     self.change(machine, |it| it.advance(now().wall, plan, &busy)).await?;
                 waits_for =
                     writers.into_keys().chain(starts.iter().map(|it| it.0.clone())).collect();
                 self.start(machine, starts).await?;
-                for removal in &removals {
-                    self.submitter.remove(removal).await?;
+                for amendment in &amendments {
+                    self.submitter.amend(amendment).await?;
                 }
-                if !removals.is_empty() {
+                if !amendments.is_empty() {
                     waits_for.clear();
                     continue;
                 }

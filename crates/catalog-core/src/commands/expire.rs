@@ -12,6 +12,7 @@ use crate::commands::{collect, repair, uploads};
 use crate::state::keys;
 use crate::state::records::{Area, Content, Step, StepKind, Table, TableKind};
 use crate::state::store::Typed;
+use crate::state::succession;
 use crate::state::txn::Txn;
 use crate::{Answer, Rare, Result};
 
@@ -104,6 +105,7 @@ fn forget(txn: &mut Txn, table: &Table, step: &Step) -> Result<()> {
 fn purge(txn: &mut Txn, mut table: Table) -> Result<Answer> {
     let now = txn.now;
     txn.put(keys::purged(table.id), &now);
+    succession::keep(txn, &table)?;
     collect::schedule(txn, Area::Table(table.id));
     let end = TableVersion(table.version.0 + 1);
     let versions = end.0 - table.oldest.0;

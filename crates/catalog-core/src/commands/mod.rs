@@ -1,5 +1,6 @@
 //! The changes to the state. Each is checked in full before it writes.
 
+pub mod amendments;
 pub mod backup_eras;
 pub mod block_hashes;
 pub mod censuses;

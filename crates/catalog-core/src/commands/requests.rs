@@ -6,7 +6,7 @@ use rebundle_model::api::tables::TableSummary;
 use rebundle_model::api::undo::Restored;
 use rebundle_model::digest::{DigestKey, RowDigest};
 use rebundle_model::layout::{Digest, UploadKey};
-use rebundle_model::refresh::Removal;
+use rebundle_model::refresh::Amendment;
 use rebundle_model::schema::Digits;
 use rebundle_model::table::{SourceFile, TableVersion};
 use rebundle_model::{JobId, RunId, RunSeq, TableId, TableName, UserName};
@@ -41,7 +41,7 @@ pub enum Command {
     /// Refused if its subject has changed since this [`crate::views::read::revision`].
     Edit(Edit, u64),
     /// Part of a refresh.
-    Remove(Removal),
+    Amend(Amendment),
     /// Gives up some of what the table need no longer retain. Files may be deleted only afterwards.
     Expire(TableId),
     /// Gives up on the imports that these were made for.

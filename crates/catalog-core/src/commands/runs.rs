@@ -7,7 +7,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use rebundle_model::api::runs::Redo;
 use rebundle_model::catalog_link::{Call, CallAnswer, Open, OpenKind, Opened, RequestId};
 use rebundle_model::flow::Flow;
-use rebundle_model::refresh::Mandate;
 use rebundle_model::schema::Column;
 use rebundle_model::table::{TablePin, TableVersion};
 use rebundle_model::{Problem, RunId, RunSeq, TableId, TableName, size};
@@ -20,7 +19,7 @@ use crate::guards::erasure;
 use crate::guards::redo::Newcomer;
 use crate::guards::{chains, checks, columns, overwrites, redo, redo_sources, revisions, shrink};
 use crate::lineage::whole;
-use crate::lineage::{arms, coverage, givers, ingredients, inputs, provenance};
+use crate::lineage::{arms, asks, coverage, givers, ingredients, inputs, provenance};
 use crate::state::records::{
     Area, Diffing, FinishedRun, Guard, Progress, Run, Schema, Table, TableKind, Target, Totals, Use,
 };
@@ -162,7 +161,7 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
             let origin =
                 redo.map(|it| redo::origin(txn, it, request, existing.as_ref(), is_update));
             let redo_of = origin.transpose()?.flatten();
-            let is_at_tip = coverage::ends_with(txn, sources, &request.bundles)?;
+            let (edges, is_at_tip) = asks::edges(txn, (sources, whole_pins), &request.bundles)?;
             let ended = existing.as_ref().filter(|_| is_at_tip);
             let gone = ended.map(|it| arms::gone_after(txn, it, &request.bundles));
             let recipe = Recipe {
@@ -174,7 +173,8 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
                 redo_from: redo.filter(|_| redo_of.is_none()).map(|it| it.run.clone()),
                 is_repair: false,
                 meaning: *meaning,
-                asked: mandate.as_deref().and_then(Mandate::ask).cloned(),
+                asked: asks::of(txn, mandate.as_deref(), redo)?,
+                edges: Some(edges),
                 is_at_tip,
                 gone: gone.transpose()?.unwrap_or_default(),
                 builds_on: remake::read_by(txn, sources, existing.as_ref(), &request.bundles)?,

@@ -2,6 +2,7 @@
 //! published over. So an undo takes checks away, or brings them back, with no record of its own.
 
 use itertools::Itertools;
+use rebundle_model::RunSeq;
 use rebundle_model::checks::Checks;
 use rebundle_model::refresh::Ask;
 
@@ -13,18 +14,43 @@ use crate::{Records, Result};
 pub fn kept(records: &dyn Records, table: &Table) -> Result<Checks> {
     let TableKind::Target(target) = &table.kind else { return Ok(Checks::default()) };
     let history = History::load(records, table.id)?;
-    let has_a_say = |asked: &&Ask| asked.drops_checks || !asked.checks.is_empty();
-    let askers = history.standing();
-    let askers = askers.filter_map(|(run, it)| Some((run, it.asked.as_ref().filter(has_a_say)?)));
-    let mut askers = askers.collect_vec();
-    let runs = load::runs(records, askers.iter().map(|(it, _)| &it.run))?;
-    askers.retain(|(it, _)| runs[&it.run].1.settled == it.bundles.len());
-
-    let since = askers.iter().filter(|(_, asked)| asked.drops_checks).map(|(it, _)| it.seq).max();
+    let (done, _) = askers(records, &history)?;
+    let since = last_drop(&done);
     let inherited = target.inherited_checks.iter().filter(|it| Some(it.after) >= since);
-    let own = askers.iter().rev().filter(|(it, _)| Some(it.seq) >= since);
+    let own = done.iter().rev().filter(|(run, _)| Some(*run) >= since);
     let all = inherited.map(|it| &it.checks).chain(own.map(|(_, asked)| &*asked.checks));
     Ok(all.fold(Checks::default(), Checks::and))
+}
+
+/// Those of a recipe's runs that are not done. They bind only what is made under those runs' names.
+pub(crate) fn pending(
+    records: &dyn Records,
+    history: &History,
+    recipe: &[RunSeq],
+) -> Result<Checks> {
+    let (done, others) = askers(records, history)?;
+    let since = last_drop(&done);
+    let own = others.iter().rev().filter(|(run, _)| recipe.contains(run) && Some(*run) >= since);
+    Ok(own.map(|(_, asked)| &*asked.checks).fold(Checks::default(), Checks::and))
+}
+
+type Askers<'a> = Vec<(RunSeq, &'a Ask)>;
+
+/// The standing runs that add or drop checks, newest first: those that are done, and the others.
+fn askers<'a>(records: &dyn Records, history: &'a History) -> Result<(Askers<'a>, Askers<'a>)> {
+    let has_a_say = |asked: &&Ask| asked.drops_checks || !asked.checks.is_empty();
+    let all = history.standing();
+    let all = all.filter_map(|(run, it)| Some((run.seq, it.asked.as_ref().filter(has_a_say)?)));
+    let all = all.collect_vec();
+    let runs = load::runs(records, all.iter().map(|(it, _)| &history.get(*it).run))?;
+    Ok(all.into_iter().partition(|(run, _)| {
+        let writer = history.get(*run);
+        runs[&writer.run].1.settled == writer.bundles.len()
+    }))
+}
+
+fn last_drop(done: &Askers) -> Option<RunSeq> {
+    done.iter().filter(|(_, asked)| asked.drops_checks).map(|(run, _)| *run).max()
 }
 
 /// For a table that is being published over another. The caller stores it.

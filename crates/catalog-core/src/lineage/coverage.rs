@@ -4,8 +4,8 @@
 //! partial, but any can have blocks that its sources were unsure of. One record for the run says
 //! which. A bundle finds it by the job that made its rows, which a rollback keeps.
 
-use rebundle_model::table::{Listing, TablePin, TableVersion};
-use rebundle_model::{BlockSet, BundleId, BundleSet, Coverage, JobId, TableId};
+use rebundle_model::table::{Listing, TableVersion};
+use rebundle_model::{BlockSet, BundleSet, Coverage, JobId, TableId};
 
 use crate::state::censuses::{Stamps, Trust};
 use crate::state::provenance::Holes;
@@ -97,22 +97,6 @@ pub(crate) fn of_run(
         holes.unsure = holes.unsure.union(&source.unsure().intersection(&blocks));
     }
     Ok(holes)
-}
-
-/// Whether some source lacks the bundle that follows the last of these.
-pub(crate) fn ends_with(
-    records: &dyn Records,
-    sources: &[TablePin],
-    bundles: &BundleSet,
-) -> Result<bool> {
-    let next = BundleSet::from_iter(bundles.iter().next_back().map(|last| BundleId(last.0 + 1)));
-    for &TablePin { id, version, .. } in sources {
-        let source = at(records, &retained(records, id, version)?, version, &next)?;
-        if !source.blocks.bundles().intersects(&next) {
-            return Ok(true);
-        }
-    }
-    Ok(false)
 }
 
 /// Whether two jobs of one bundle had the same blocks of it as input.

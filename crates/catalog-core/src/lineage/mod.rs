@@ -3,6 +3,7 @@
 pub mod ancestry;
 pub mod applied;
 pub mod arms;
+pub mod asks;
 pub mod copies;
 pub mod coverage;
 pub mod givers;

@@ -1,34 +1,49 @@
 //! Which functions each bundle of a table is to have, whether it has been made or not.
 //!
-//! That follows from users' runs alone: which of them stand, what they asked for, and how far they got.
-//! Nothing here looks at what the table holds, so it cannot matter when a refresh ran.
+//! That follows from users' commands alone: which runs stand, what they asked for, how far they got, and
+//! what `--using` chose. Nothing here looks at what the table holds, so it cannot matter when a refresh ran.
+//!
+//! A function reaches only blocks that its run asked for, or that its sources did not have yet. A stopped
+//! run takes no other's blocks unless it wrote them.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use itertools::Itertools;
 use rangemap::RangeMap;
-use rebundle_model::{BlockRange, BundleSet, RunSeq};
+use rebundle_model::refresh::Choice;
+use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BundleSet, RunSeq};
 
 use crate::lineage::history::History;
 use crate::lineage::reach;
-use crate::state::load;
 use crate::state::marks::overlap;
+use crate::state::store::Typed;
 use crate::state::writers::{Recipe, Writer, is_one_function};
+use crate::state::{keys, load};
 use crate::{Records, Result};
 
 #[derive(Default)]
 pub(crate) struct Recipes {
     /// Each is a basis: updates, newest first, and then the run that they build on.
     pub bundles: BTreeMap<Vec<RunSeq>, BundleSet>,
-    pub unknown: Option<Unknown>,
+    pub unknown: Vec<Unknown>,
 }
 
-/// Blocks beyond a table's end, which two recipes could go on into. They have neither.
+impl Recipes {
+    /// That of the last bundles which have this run's function.
+    pub fn last_with(&self, run: RunSeq) -> Option<&Vec<RunSeq>> {
+        let known = self.bundles.iter().filter(|(recipe, _)| recipe.contains(&run));
+        let doubted = || self.unknown.iter().map(|it| &it.claimed).find(|it| it.contains(&run));
+        known.max_by_key(|(_, its)| its.ranges().last()).map(|it| it.0).or_else(doubted)
+    }
+}
+
+/// Blocks that users' commands leave in doubt. They have no recipe.
 pub(crate) struct Unknown {
     pub bundles: BundleSet,
+    /// The recipe that they would have but for the doubt.
     pub claimed: Vec<RunSeq>,
-    /// The later run of another function.
+    /// The run that may or may not be meant for them. It is among `claimed` if no other asked for them.
     pub rival: RunSeq,
 }
 
@@ -37,7 +52,8 @@ struct Standing<'a> {
     writer: &'a Writer,
     recipe: &'a Recipe,
     wrote: BundleSet,
-    claim: Option<BundleSet>,
+    /// With the bundles that later runs wrote whole.
+    replaced: BundleSet,
 }
 
 pub(crate) fn onwards(start: u64) -> BundleSet {
@@ -45,109 +61,223 @@ pub(crate) fn onwards(start: u64) -> BundleSet {
 }
 
 pub(crate) fn of(records: &dyn Records, history: &History) -> Result<Recipes> {
-    let mut runs = standing(records, history)?;
-    let (at_the_end, end) = at_the_end(&runs);
-    let asked = |it: &Standing| match &it.recipe.asked {
-        Some(asked) => asked.blocks.clone(),
-        // It is not known whether it named an end, and a table that stops growing would not say so.
-        None => it.writer.bundles.union(&onwards(end)),
-    };
-    let asked = runs.iter().fold(BundleSet::default(), |all, it| all.union(&asked(it)));
-    stake_claims(&mut runs, &asked);
-
-    let mut all = RangeMap::<u64, Vec<RunSeq>>::new();
-    for Standing { writer, recipe, wrote, claim } in &runs {
-        for blocks in claim.iter().fold(wrote.clone(), |all, it| all.union(it)).ranges() {
-            let blocks = blocks.start..blocks.end;
-            if !recipe.is_update {
-                all.insert(blocks, vec![writer.seq]);
-                continue;
-            }
-            let on_top = |(part, beneath): (_, &Vec<_>)| {
-                (overlap(part, &blocks), [&[writer.seq], &beneath[..]].concat())
-            };
-            all.extend(all.overlapping(&blocks).map(on_top).collect_vec());
-        }
+    let runs = standing(records, history)?;
+    let choices = records.all(keys::choices(history.table))?;
+    let mut choices = choices.iter().sorted_by_key(|it| it.after).peekable();
+    let unrecorded = runs.iter().filter(|it| it.recipe.asked.is_none()).map(|it| it.span().end);
+    let (recipes, doubts, wrote, end) = Default::default();
+    let unrecorded_end = unrecorded.max().unwrap_or(0);
+    let mut claims = Claims { history, recipes, doubts, wrote, end, unrecorded_end };
+    for run in &runs {
+        choices.peeking_take_while(|it| it.after < run.writer.seq).for_each(|it| claims.choose(it));
+        claims.take(run);
     }
-
-    let unknown = all.get(&end).and_then(|claimed| {
-        let is_rival = |Standing { writer, recipe, claim, .. }: &Standing| {
-            claim.is_none()
-                && writer.seq > claimed[claimed.len() - 1]
-                && all.iter().any(|(_, its)| its.contains(&writer.seq))
-                && !claimed.iter().any(|it| is_alike(history.recipe(*it), recipe))
-        };
-        let &(rival, start) = at_the_end.iter().find(|(place, _)| is_rival(&runs[*place]))?;
-        let beyond = asked.intersection(&onwards(start));
-        let bundles = runs.iter().fold(beyond, |left, it| left.difference(&it.wrote));
-        Some(Unknown { bundles, claimed: claimed.clone(), rival: runs[rival].writer.seq })
-    });
-    for blocks in unknown.iter().flat_map(|it| it.bundles.ranges()) {
-        all.remove(blocks.start..blocks.end);
-    }
-    let ranges = all.into_iter().map(|(Range { start, end }, it)| (it, BlockRange { start, end }));
-    let each = ranges.into_group_map().into_iter().map(|(it, its)| (it, BundleSet::covering(its)));
-    Ok(Recipes { bundles: each.collect(), unknown })
+    choices.for_each(|it| claims.choose(it));
+    Ok(claims.into_recipes())
 }
 
 /// Oldest first.
 fn standing<'a>(records: &dyn Records, history: &'a History) -> Result<Vec<Standing<'a>>> {
     let loaded = load::runs(records, history.standing().map(|(it, _)| &it.run))?;
-    let mut runs = Vec::new();
+    let (mut runs, mut overwritten) = (Vec::new(), BundleSet::default());
     for (writer, recipe) in history.standing().filter(|(_, it)| !it.is_repair) {
         let (run, progress) = &loaded[&writer.run];
         if progress.first_swap.is_some() {
             let wrote = reach::of(records, &writer.run, run, progress)?;
-            runs.push(Standing { writer, recipe, wrote, claim: None });
+            let replaced = wrote.union(&overwritten);
+            if !recipe.is_update {
+                overwritten.clone_from(&replaced);
+            }
+            runs.push(Standing { writer, recipe, wrote, replaced });
         }
     }
     runs.reverse();
     Ok(runs)
 }
 
-/// A run that was asked for all that older ones wrote, and left none of their rows, claims all that
-/// any was `asked` for.
-fn stake_claims(runs: &mut [Standing], asked: &BundleSet) {
-    let (mut older, mut so_far) = (Vec::new(), BundleSet::default());
-    for run in runs.iter() {
-        older.push(so_far.difference(&run.recipe.gone));
-        so_far = so_far.union(&run.wrote);
+impl Standing<'_> {
+    fn span(&self) -> Range<u64> {
+        let ranges = self.writer.bundles.ranges();
+        ranges[0].start..ranges[ranges.len() - 1].end
     }
-    let mut overwritten = BundleSet::default();
-    for (Standing { writer, recipe, wrote, claim }, older) in runs.iter_mut().zip(older).rev() {
-        let own = recipe.asked.as_ref().map_or(&writer.bundles, |it| &it.blocks);
-        if recipe.asked.as_ref().is_some_and(|it| it.is_claim) {
-            *claim = Some(own.clone());
-        } else if older.difference(&own.intersection(&wrote.union(&overwritten))).is_empty()
-            && !(recipe.is_update && older.is_empty())
-        {
-            *claim = Some(asked.clone());
-        }
-        if !recipe.is_update {
-            overwritten = overwritten.union(wrote);
-        }
+
+    fn is_finished(&self) -> bool {
+        self.writer.bundles.difference(&self.replaced).is_empty()
     }
 }
 
-/// Where users' runs have left the table's end, and the places of those that reach it, each with the
-/// block from which it went beyond older ones.
-///
-/// A refresh may have carried the end as far as the sources go. So a run reaches it there too.
-fn at_the_end(runs: &[Standing]) -> (Vec<(usize, u64)>, u64) {
-    let (mut reaching, mut end) = (Vec::new(), 0);
-    for (place, Standing { writer, recipe, .. }) in runs.iter().enumerate() {
-        let ranges = writer.bundles.ranges();
-        let (first, last) = (ranges[0].start, ranges[ranges.len() - 1].end);
-        if recipe.gone.ranges().first().is_some_and(|it| it.start == last && it.end >= end) {
-            end = end.min(last);
+/// What a table's commands have come to so far, oldest first.
+struct Claims<'a> {
+    history: &'a History,
+    /// Of the blocks in doubt too.
+    recipes: RangeMap<u64, Vec<RunSeq>>,
+    /// Each with its rival.
+    doubts: RangeMap<u64, RunSeq>,
+    wrote: BundleSet,
+    /// Where the runs have left the table's end. A refresh may have carried it as far as the sources go.
+    end: u64,
+    /// That of the runs whose `--blocks` were not recorded.
+    unrecorded_end: u64,
+}
+
+impl Claims<'_> {
+    fn take(&mut self, run: &Standing) {
+        let (Standing { recipe, wrote, .. }, last) = (run, run.span().end);
+        if recipe.gone.ranges().first().is_some_and(|it| it.start == last && it.end >= self.end) {
+            self.end = self.end.min(last);
         }
-        if last >= end && (place == 0 || first <= end || recipe.is_at_tip) {
-            reaching.retain(|_| last == end);
-            reaching.push((place, first.max(end)));
-            end = last;
+        let asked = match &recipe.asked {
+            Some(asked) => asked.blocks.clone(),
+            // It is not known whether it named an end, and a table that stops growing would not say so.
+            None if last >= self.end => run.writer.bundles.union(&onwards(self.unrecorded_end)),
+            None => run.writer.bundles.clone(),
+        };
+        let left = self.wrote.difference(&recipe.gone);
+        let left = left.difference(&asked.intersection(&run.replaced));
+        let unasked = self.taken().difference(&asked);
+        if recipe.asked.as_ref().is_some_and(|it| it.is_claim) {
+            self.give(run, &asked.union(wrote));
+        } else if run.is_finished()
+            && left.is_empty()
+            && (recipe.is_at_tip || !unasked.intersects(&onwards(last)))
+        {
+            self.take_whole(run, &asked, &unasked);
+        } else {
+            self.take_part(run, &asked);
+        }
+        // An update has built on whatever its bundles had.
+        ranges(wrote).for_each(|it| self.doubts.remove(it));
+        (self.wrote, self.end) = (self.wrote.union(wrote), self.end.max(last));
+    }
+
+    /// For a run over all of the table. Only older runs have asked for the `unasked` blocks.
+    fn take_whole(&mut self, run: &Standing, asked: &BundleSet, unasked: &BundleSet) {
+        let Range { start, end } = run.span();
+        let earlier = unasked.difference(&onwards(start));
+        match run.recipe.edges.map(|it| it.is_at_start) {
+            Some(true) => self.give(run, &earlier),
+            Some(false) => {}
+            None => self.contest(run, &earlier),
+        }
+        self.give(run, &asked.union(&run.wrote).union(&unasked.intersection(&onwards(end))));
+    }
+
+    /// For one over a part of it, or one that has stopped.
+    fn take_part(&mut self, run: &Standing, asked: &BundleSet) {
+        let (Standing { recipe, wrote, .. }, Range { start, end }) = (run, run.span());
+        let beyond = onwards(self.end.max(start));
+        // A redo of a run that stands says nothing new about other blocks, unless it goes further.
+        let is_repeat =
+            recipe.redo_of.is_some_and(|it| self.history.undoer(it).is_none()) && end < self.end;
+        if !is_repeat && self.reaches_the_end(run, asked) {
+            if run.is_finished() && !recipe.is_update && end >= self.end {
+                self.doubts.remove(end..u64::MAX);
+            }
+            self.contest(run, &beyond.difference(wrote));
+        } else if !is_repeat {
+            self.contest(run, &beyond.intersection(asked).difference(wrote));
+        }
+        let first_to_ask = asked.difference(&self.taken());
+        let is_sure =
+            run.is_finished() || self.recipes.iter().all(|(_, it)| self.has_function(it, run));
+        if !is_sure && !recipe.is_update {
+            self.doubts.extend(ranges(&first_to_ask).map(|it| (it, run.writer.seq)));
+        }
+        self.give(run, &first_to_ask.union(wrote));
+    }
+
+    fn reaches_the_end(&self, run: &Standing, asked: &BundleSet) -> bool {
+        let (Standing { recipe, .. }, Range { start, end }) = (run, run.span());
+        let may_be_held_up = || asked.ranges()[0].start == 0 && end + BUNDLE_BLOCKS >= self.end;
+        match recipe.edges {
+            _ if recipe.asked.is_none() => end >= self.end,
+            _ if end >= self.end && (start <= self.end || recipe.is_at_tip) => true,
+            Some(edges) => edges.is_held_up,
+            None => may_be_held_up(),
         }
     }
-    (reaching, end)
+
+    fn give(&mut self, Standing { writer, recipe, .. }: &Standing, bundles: &BundleSet) {
+        for blocks in ranges(bundles) {
+            if recipe.is_update {
+                let on_top = |(part, beneath)| (part, [&[writer.seq][..], beneath].concat());
+                self.recipes.extend(self.within(&blocks).map(on_top).collect_vec());
+            } else {
+                self.doubts.remove(blocks.clone());
+                self.recipes.insert(blocks, vec![writer.seq]);
+            }
+        }
+    }
+
+    /// Puts in doubt those of `bundles` whose recipe lacks the run's function.
+    fn contest(&mut self, run: &Standing, bundles: &BundleSet) {
+        for blocks in ranges(bundles) {
+            let others = self.within(&blocks).filter(|(_, it)| !self.has_function(it, run));
+            self.doubts.extend(others.map(|(part, _)| (part, run.writer.seq)).collect_vec());
+        }
+    }
+
+    /// A choice settles only what has no recipe without it, and goes with the runs that it names.
+    fn choose(&mut self, Choice { recipe, bundles, .. }: &Choice) {
+        let stands = |run: &&RunSeq| self.history.undoer(**run).is_none();
+        let chosen = recipe.iter().filter(stands).copied().collect_vec();
+        if chosen.last() != recipe.last() {
+            return;
+        }
+        let settled = self.taken().difference(&covered(&self.doubts));
+        for blocks in ranges(&bundles.difference(&settled)) {
+            let with_updates = |(part, claimed): (_, &[RunSeq])| {
+                let updates = claimed[..claimed.len() - 1].iter().filter(|it| **it > chosen[0]);
+                (part, updates.chain(&chosen).copied().collect())
+            };
+            let parts = self.within(&blocks).map(with_updates).collect_vec();
+            self.doubts.remove(blocks.clone());
+            self.recipes.insert(blocks, chosen.clone());
+            self.recipes.extend(parts);
+        }
+    }
+
+    /// Whether a recipe gives the rows that this run would. If that has stopped, its checks may be why.
+    fn has_function(&self, recipe: &[RunSeq], run: &Standing) -> bool {
+        let has_checks = run.recipe.asked.as_ref().is_some_and(|it| !it.checks.is_empty());
+        (run.is_finished() || !has_checks)
+            && recipe.iter().any(|it| is_alike(self.history.recipe(*it), run.recipe))
+    }
+
+    fn taken(&self) -> BundleSet {
+        covered(&self.recipes)
+    }
+
+    fn within(&self, blocks: &Range<u64>) -> impl Iterator<Item = (Range<u64>, &[RunSeq])> {
+        self.recipes.overlapping(blocks.clone()).map(|(part, it)| (overlap(part, blocks), &it[..]))
+    }
+
+    fn into_recipes(mut self) -> Recipes {
+        let mut doubted = Vec::new();
+        for (blocks, rival) in std::mem::take(&mut self.doubts) {
+            doubted.extend(self.within(&blocks).map(|(part, it)| (part, (it.to_vec(), rival))));
+            self.recipes.remove(blocks);
+        }
+        let unknown = |((claimed, rival), bundles)| Unknown { bundles, claimed, rival };
+        let unknown = grouped(doubted).into_iter().map(unknown).collect();
+        Recipes { bundles: grouped(self.recipes), unknown }
+    }
+}
+
+fn ranges(bundles: &BundleSet) -> impl Iterator<Item = Range<u64>> {
+    bundles.ranges().iter().map(|it| it.start..it.end)
+}
+
+fn covered<T>(map: &RangeMap<u64, T>) -> BundleSet {
+    BundleSet::covering(map.iter().map(|(&Range { start, end }, _)| BlockRange { start, end }))
+}
+
+fn grouped<T: Ord>(parts: impl IntoIterator<Item = (Range<u64>, T)>) -> BTreeMap<T, BundleSet> {
+    let mut all = BTreeMap::<_, Vec<_>>::new();
+    for (Range { start, end }, key) in parts {
+        all.entry(key).or_default().push(BlockRange { start, end });
+    }
+    all.into_iter().map(|(key, its)| (key, BundleSet::covering(its))).collect()
 }
 
 /// A Python function's text does not name its sources.

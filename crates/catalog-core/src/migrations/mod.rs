@@ -10,6 +10,7 @@ mod lineage;
 mod listings;
 mod provenance;
 mod runner;
+mod successors;
 mod summaries;
 mod writers;
 
@@ -39,4 +40,6 @@ pub const MIGRATIONS: &[Migration] = &[
     // It needs the summaries, and each writer's inputs.
     Migration::new("provenance", "run/", provenance::of_run),
     Migration::new("heirs", "table/", heirs::inherit),
+    // Format 7.
+    Migration::new("successors", "edit/", successors::of_edit),
 ];

@@ -10,6 +10,7 @@ use rebundle_model::chains::BundleChains;
 use rebundle_model::digest::DigestKey;
 use rebundle_model::hash_keys::{HashColumn, HashFact, IndexPart};
 use rebundle_model::layout::Digest;
+use rebundle_model::refresh::Choice;
 use rebundle_model::table::TableVersion;
 use rebundle_model::{
     BundleId, BundleSet, RunId, RunSeq, TableId, TableName, UnixMillis, UserName,
@@ -27,6 +28,7 @@ use crate::state::records::{
 };
 use crate::state::remakes::{LastRemakes, Remake};
 use crate::state::retractions::Retractions;
+use crate::state::succession::Successor;
 use crate::state::summaries::RangeSummary;
 use crate::state::writers::{Application, Writer};
 
@@ -139,6 +141,11 @@ pub fn tables() -> Keys<Table> {
 /// All that is left of a dropped or replaced table once its retention time is over.
 pub fn purged(table: TableId) -> Key<UnixMillis> {
     key(format!("purged/{table}"))
+}
+
+/// Of a purged table.
+pub fn successor(table: TableId) -> Key<Successor> {
+    key(format!("successor/{table}"))
 }
 
 /// The key from which a purge goes on. A scan from the start would pass all that it has deleted.
@@ -330,6 +337,14 @@ pub fn applications(digest: &str) -> Keys<Application> {
 
 pub fn inherited(table: TableId, from: TableId) -> Key<Inherited> {
     key(format!("in/{table}/inherited/{from}"))
+}
+
+pub fn choice(table: TableId, turn: u64) -> Key<Choice> {
+    key(format!("in/{table}/choice/{turn:020}"))
+}
+
+pub fn choices(table: TableId) -> Keys<Choice> {
+    under(&format!("in/{table}/choice"))
 }
 
 pub fn all_inherited(table: TableId) -> Keys<Inherited> {

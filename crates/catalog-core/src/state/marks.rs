@@ -20,7 +20,7 @@ use crate::state::ancestry::Ancestry;
 use crate::state::records::Table;
 use crate::state::txn::Txn;
 use crate::state::versioned::{self, Versioned};
-use crate::state::{keys, load};
+use crate::state::{keys, load, succession};
 use crate::{Records, Result};
 
 /// One source as a run read it.
@@ -106,13 +106,12 @@ impl Input {
     }
 
     /// The table that a function would now read in its place: what has the name that was read or,
-    /// if nothing has, the name that the table was given since.
+    /// if nothing has, what has become of that table.
     pub(crate) fn table_now(&self, records: &dyn Records) -> Result<Option<Table>> {
         if let Some(table) = load::find_table(records, &self.name)? {
             return Ok(Some(table));
         }
-        let read = load::table_with_id(records, self.id)?;
-        read.map_or(Ok(None), |read| load::find_table(records, &read.name))
+        succession::living(records, self.id)
     }
 }
 

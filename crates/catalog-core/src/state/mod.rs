@@ -17,6 +17,7 @@ pub mod retractions;
 pub mod roles;
 pub mod sabotage;
 pub mod store;
+pub mod succession;
 pub mod summaries;
 pub mod txn;
 pub mod versioned;

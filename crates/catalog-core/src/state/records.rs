@@ -13,6 +13,7 @@ use rebundle_model::census::Census;
 use rebundle_model::chains::BundleChains;
 use rebundle_model::digest::DigestKey;
 use rebundle_model::hash_keys::{HashFact, IndexPart};
+use rebundle_model::refresh::Choice;
 use rebundle_model::{BundleSet, RunId, RunSeq, TableId, UnixMillis, stored_records};
 
 use crate::state::censuses::{PendingCensus, StampsRecord, Uncounted};
@@ -23,6 +24,7 @@ use crate::state::marks::MarksRecord;
 use crate::state::provenance::{Holes, Provenance};
 use crate::state::remakes::{LastRemakes, Remake};
 use crate::state::retractions::Retractions;
+use crate::state::succession::Successor;
 use crate::state::summaries::RangeSummary;
 use crate::state::writers::{Application, Writer};
 
@@ -43,6 +45,7 @@ stored_records![
     BundleChains,
     Census,
     ChainIndex,
+    Choice,
     DigestKey,
     FaultsRecord,
     FinishedRun,
@@ -74,6 +77,7 @@ stored_records![
     StampsRecord,
     Step,
     String,
+    Successor,
     Sweep,
     Table,
     TableId,

@@ -59,12 +59,24 @@ pub struct Recipe {
     /// Its last bundle was the last that one of its sources had.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_at_tip: bool,
+    /// None if they were not recorded.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub edges: Option<Edges>,
     /// The later bundles that its table had lost by then, or had only from retracted blocks.
     #[serde(default, skip_serializing_if = "BundleSet::is_empty")]
     pub gone: BundleSet,
     /// For an update, the remakes whose rows it read.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub builds_on: Vec<Remade>,
+}
+
+/// Why a run's bundles may begin and end where they do, whatever its user wanted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Edges {
+    /// One of its sources had no earlier bundle.
+    pub is_at_start: bool,
+    /// It could not have written the next bundle, since one input lagged behind another.
+    pub is_held_up: bool,
 }
 
 /// A function run, kept under its function's digest. Unlike its [`Writer`], it outlasts its table.

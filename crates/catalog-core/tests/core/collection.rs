@@ -184,10 +184,11 @@ fn a_purge_passes_each_deleted_record_once_even_across_restarts() {
     let (passed, deleted) = (catalog.state.tombstones_passed.get(), catalog.state.tombstones.len());
     assert!(deleted >= 10_000 && passed <= deleted, "it passed {passed} of {deleted}");
     let left = catalog.state.records.keys().filter(|key| key.contains(&table.to_string()));
-    let writer = format!("writer/{table}/{:020}", 1);
+    let kept = [format!("writer/{table}/{:020}", 1), format!("successor/{table}")];
     assert!(
-        left.clone()
-            .all(|key| key.starts_with("purged/") || key.starts_with("sweep/") || *key == writer),
+        left.clone().all(|key| key.starts_with("purged/")
+            || key.starts_with("sweep/")
+            || kept.contains(key)),
         "{left:?}"
     );
 }

@@ -3,6 +3,7 @@
 mod ageing;
 mod ancestry;
 mod chains;
+mod claims;
 mod collection;
 mod commits;
 mod costs;
@@ -29,6 +30,7 @@ mod rollback;
 #[cfg(feature = "sabotage")]
 mod sabotage;
 mod shrinking;
+mod succession;
 mod summaries;
 mod tables;
 mod unchanged;

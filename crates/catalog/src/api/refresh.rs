@@ -4,7 +4,7 @@ use axum::extract::State;
 use rebundle_catalog_core::{Command, refresh};
 use rebundle_model::api::lineage::Lineage;
 use rebundle_model::api::refresh::StaleRange;
-use rebundle_model::refresh::{PlanQuestion, RefreshPlan, Removal};
+use rebundle_model::refresh::{Amendment, PlanQuestion, RefreshPlan};
 use rebundle_model::{Problem, TableName};
 use rebundle_node::http::{Json, Path};
 use rebundle_node::{ApiResult, Caller, now};
@@ -39,11 +39,11 @@ pub async fn plan(
     Ok(Json(shared.read(move |records| refresh::plan(records, &question)).await?))
 }
 
-pub async fn remove(
+pub async fn amend(
     State(shared): State<Shared>,
     caller: Caller,
-    Json(removal): Json<Removal>,
+    Json(amendment): Json<Amendment>,
 ) -> ApiResult<()> {
     caller.require_scheduler()?;
-    Ok(Json(shared.command_of(&caller, Command::Remove(removal)).await.map(drop)?))
+    Ok(Json(shared.command_of(&caller, Command::Amend(amendment)).await.map(drop)?))
 }

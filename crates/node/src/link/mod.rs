@@ -37,7 +37,7 @@ pub const HASHES_PATH: &str = "/link/v1/hashes";
 pub const SHARED_HASHES_PATH: &str = "/link/v1/shared-hashes";
 pub const REPAIRS_PATH: &str = "/link/v1/repairs";
 pub const REFRESHES_PATH: &str = "/link/v1/refreshes";
-pub const REMOVALS_PATH: &str = "/link/v1/removals";
+pub const AMENDMENTS_PATH: &str = "/link/v1/amendments";
 /// Where the scheduler accepts workers.
 pub const WORKER_PATH: &str = "/link/v1/worker";
 

@@ -1,5 +1,7 @@
 //! `stale` and `refresh`, through the commands. The oracle has the ordering rules' many cases.
 
+mod claims;
+mod sources;
 mod sparing;
 
 use rebundle_model::api::nodes::Role;

@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rebundle_model::api::refresh::{RefreshStatus, Refreshed, TableRefresh, TableState};
 use rebundle_model::api::runs::{RunState, RunStatus};
-use rebundle_model::refresh::{Pass, PlanQuestion, RefreshPlan, Removal, TablePlan, Work};
+use rebundle_model::refresh::{Amendment, Pass, PlanQuestion, RefreshPlan, TablePlan, Work};
 use rebundle_model::state::{Change, Record};
 use rebundle_model::{Problem, ProblemKind, RunId, TableName, UnixMillis, UserName, list_ranges};
 use serde::{Deserialize, Serialize};
@@ -46,7 +46,7 @@ pub struct Refresh {
 pub struct Steps {
     pub runs: Vec<(RunId, Pass)>,
     /// These need no record, since the catalog carries each out at once or not at all.
-    pub removals: Vec<Removal>,
+    pub amendments: Vec<Amendment>,
 }
 
 /// A run that has been submitted, or is about to be.
@@ -174,7 +174,7 @@ impl Refresh {
         plan: Result<RefreshPlan, Problem>,
         busy: &BTreeSet<TableName>,
     ) -> Steps {
-        let RefreshPlan { mut imports, is_behind, tables, left_out } = match plan {
+        let RefreshPlan { mut imports, is_behind, tables, left_out, .. } = match plan {
             _ if self.is_stopping() => return Steps::default(),
             Ok(plan) => plan,
             Err(problem) => {
@@ -213,18 +213,18 @@ impl Refresh {
         for work in work {
             let pass = match work {
                 Work::Pass(pass) => *pass,
-                Work::Removal(removal) => {
-                    starts.removals.push(removal);
+                Work::Amendment(amendment) => {
+                    starts.amendments.push(amendment);
                     return Ok(TableState::Waiting);
                 }
             };
-            let (own, premise) = (&self.status.run, pass.mandate.remaking().map(|it| it.premise));
+            let (own, premise) = (&self.status.run, pass.remaking.premise);
             let read =
                 pass.steps.iter().flat_map(|it| &it.tables).filter(|it| it.id != pass.target.id);
             let read = Vec::from_iter(read.map(|it| (it.id, it.version)));
             let recipe = Vec::from_iter(pass.steps.iter().map(|it| &it.run));
-            let subject = hash(&(recipe, read, premise.map(|it| it.turn)));
-            let detail = hash(&(own, &subject, &pass.bundles, premise.map(|it| it.rows)));
+            let subject = hash(&(recipe, read, premise.turn));
+            let detail = hash(&(own, &subject, &pass.bundles, premise.rows));
             let run: RunId =
                 format!("{:.100}-{detail}", own.as_str()).parse().expect("it is short");
             let earlier = self.runs.iter().find_map(|it| match it.end.as_ref()? {

@@ -60,9 +60,8 @@ impl PreparedPass {
             allow_other_chain: false,
             evolve_schema: specs[0].evolve_schema,
             null_if_missing: lacking(&pass.target, &specs[0].columns).map(|it| it.name).collect(),
-            // Only those bind it that the table still keeps.
-            unique: Vec::new(),
-            check: Vec::new(),
+            unique: pass.checks.unique.clone(),
+            check: pass.checks.check.clone(),
             ..stored::function(&runs[0].0, &runs[0].1).ok().flatten().expect("it was just read")
         };
         Ok(Self { pass, request, updates })
@@ -117,21 +116,13 @@ impl PreparedPass {
     /// Makes the run of its checked [`Self::request`] the run of the whole pass.
     pub(crate) fn apply_to(self, spec: &mut FunctionSpec, at: UnixMillis) -> Result<(), Problem> {
         let Self { pass, updates, .. } = self;
-        let mut mandate = pass.mandate.clone();
-        match &mut mandate {
-            Mandate::User(ask) => {
-                ask.clock = spec.mandate.as_ref().and_then(|it| it.ask()?.clock);
-            }
-            Mandate::Refresh(remaking) => {
-                (spec.redo, spec.other_digests) = Default::default();
-                let functions =
-                    [&spec.function].into_iter().chain(updates.iter().map(|it| &it.function));
-                for (step, function) in remaking.steps.iter_mut().zip_eq(functions) {
-                    step.meaning = function.language.meaning();
-                }
-            }
+        let mut remaking = pass.remaking.clone();
+        (spec.redo, spec.other_digests) = Default::default();
+        let functions = [&spec.function].into_iter().chain(updates.iter().map(|it| &it.function));
+        for (step, function) in remaking.steps.iter_mut().zip_eq(functions) {
+            step.meaning = function.language.meaning();
         }
-        spec.mandate = Some(mandate);
+        spec.mandate = Some(Mandate::Refresh(remaking));
         if let Some(last) = updates.last() {
             let first = step(&pass, &pass.steps[0], spec, at)?;
             spec.left_null = lacking(&pass.target, &last.columns).collect();

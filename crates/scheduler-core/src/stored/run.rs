@@ -211,7 +211,7 @@ pub(crate) struct FunctionSpec {
     pub left_null: Vec<Column>,
     pub block_column: String,
     /// Whether the submit said so. Only a later run of the same function asks.
-    #[serde(default)]
+    #[serde(default = "saw_one_bundle")]
     pub per_bundle: bool,
     #[serde(default)]
     pub rewrite: bool,
@@ -242,6 +242,11 @@ pub(crate) struct FunctionSpec {
     /// For a diff, the table that it would have written, if that exists.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub compared: Option<TablePin>,
+}
+
+/// Every function did, until a spec had to say so.
+fn saw_one_bundle() -> bool {
+    true
 }
 
 impl FunctionSpec {

@@ -100,5 +100,5 @@ fn question(caller: Caller, request: RefreshRequest) -> Result<PlanQuestion, Pro
         Caller::Analyst { writable, .. } => Some(writable),
         Caller::Worker | Caller::Scheduler => Some(Vec::new()),
     };
-    Ok(PlanQuestion { request, writable, imports: Vec::new(), at: now().wall })
+    Ok(PlanQuestion { request, writable, imports: Vec::new(), at: now().wall, after: None })
 }

@@ -1,8 +1,8 @@
 //! The runs of a refresh pass the checks and guards of any other.
 
-use rebundle_model::refresh::{Pass, PlanQuestion, RefreshPlan, Removal};
+use rebundle_model::refresh::{Amendment, Pass, PlanQuestion, RefreshPlan};
 use rebundle_model::{Problem, RunId};
-use rebundle_node::link::{REFRESHES_PATH, REMOVALS_PATH};
+use rebundle_node::link::{AMENDMENTS_PATH, REFRESHES_PATH};
 use rebundle_scheduler_core::refresh::{PreparedPass, Refresh};
 use rebundle_scheduler_core::{Submission, Submitted};
 
@@ -13,8 +13,8 @@ impl Submitter {
         self.targets.ask(REFRESHES_PATH, question).await
     }
 
-    pub async fn remove(&self, removal: &Removal) -> Result<(), Problem> {
-        self.targets.ask(REMOVALS_PATH, removal).await
+    pub async fn amend(&self, amendment: &Amendment) -> Result<(), Problem> {
+        self.targets.ask(AMENDMENTS_PATH, amendment).await
     }
 
     pub async fn check_pass(

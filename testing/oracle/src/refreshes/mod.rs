@@ -15,7 +15,7 @@ use std::rc::Rc;
 use itertools::{Itertools, iproduct};
 use rebundle_model::api::refresh::{RefreshRequest, TableRefresh};
 use rebundle_model::api::runs::RunState;
-use rebundle_model::refresh::Mandate;
+use rebundle_model::refresh::Amendment;
 use rebundle_model::{BundleId, list_ranges};
 use rebundle_scheduler_core::refresh::Refresh;
 
@@ -104,10 +104,10 @@ impl Game<'_> {
             "a sound import was refused"
         );
         let before = self.tables.clone();
-        let tip = |name: &Name| {
-            Some((*name, (0..BUNDLES).rfind(|it| !self.rows(*name, *it).is_empty())?))
+        let held = |name: &Name| {
+            (*name, (0..BUNDLES).filter(|it| !self.rows(*name, *it).is_empty()).collect())
         };
-        self.model.tips = before.keys().filter_map(tip).collect();
+        self.model.held = before.keys().map(held).collect();
         self.model.take(step, &outcome);
         self.tables = self.product.read();
         if let (Step::Import(import), End::Done) = (step, outcome.end) {
@@ -214,7 +214,17 @@ impl Game<'_> {
         let was_stale =
             self.model.names.contains_key(&Name::S).then(|| self.product.stale(Name::S));
         let before = self.tables.clone();
-        for (run, pass) in self.product.round(refresh, tasks) {
+        let steps = self.product.round(refresh, tasks);
+        for amendment in steps.amendments {
+            if let Amendment::Choice { name, choice, .. } = amendment {
+                let is_chosen = |it: &usize| choice.bundles.contains(BundleId(*it as u64));
+                let using = refresh.question().request.using.as_ref().unwrap();
+                let bundles = (0..BUNDLES).filter(is_chosen).collect();
+                self.model.choose(name.name().parse().unwrap(), using.as_str(), bundles);
+                self.count(true, "a choice of --using");
+            }
+        }
+        for (_, pass) in steps.runs {
             let (table, recipe) =
                 (&pass.target.name, pass.steps.iter().map(|it| &it.run).join(", "));
             let blocks = list_ranges(pass.bundles.ranges());
@@ -223,14 +233,6 @@ impl Game<'_> {
             self.count(pass.steps.len() > 1, "updates replayed");
             let reads_list = pass.steps.iter().flat_map(|it| &it.tables).any(|it| it.is_lookup());
             self.count(reads_list, "a lookup read");
-            if let Mandate::User(ask) = pass.mandate {
-                let asked =
-                    (0..BUNDLES).filter(|it| ask.blocks.contains(BundleId(*it as u64))).collect();
-                let outcome = self.product.outcome_of(&run);
-                self.model.again(run, &pass.steps[0].run, (asked, true), &outcome);
-                self.owners.clear();
-                self.count(true, "a run of --using");
-            }
         }
         self.tables = self.product.read();
         for (name, bundle) in self.bundles() {
@@ -295,9 +297,13 @@ impl Game<'_> {
                     && self.model.rows(&self.imports, table, bundle).is_none()
             };
             let has_rival = self.model.has_rival(table, 0).0;
+            let is_unclaimed = |bundle| {
+                self.model.runs_of_recipe(table, bundle).is_empty()
+                    && !self.rows(table, bundle).is_empty()
+            };
             let causes = [
                 ("is blocked", true),
-                ("is unknown", has_rival),
+                ("is unknown", has_rival || (0..BUNDLES).any(is_unclaimed)),
                 ("has yet to write", has_rival && self.model.has_stopped_run()),
                 ("half rewritten", self.model.has_stopped_run()),
                 ("has a gap", has_rival || (0..BUNDLES).any(lacks_input)),

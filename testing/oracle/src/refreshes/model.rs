@@ -20,8 +20,8 @@ pub struct Model {
     runs: Vec<Run>,
     /// The bundles that have ever been retracted whole.
     retracted: Bundles,
-    /// Each table's last bundle with rows, as the next command finds it.
-    pub tips: BTreeMap<Name, usize>,
+    /// Each table's bundles with rows, as the next command finds them.
+    pub held: BTreeMap<Name, Bundles>,
 }
 
 #[derive(Clone)]
@@ -32,8 +32,9 @@ pub struct Run {
     bundles: Bundles,
     wrote: Bundles,
     has_committed: bool,
-    /// These two are as it began. One of its sources had nothing beyond its bundles.
+    /// These are as it began. One of its sources had nothing beyond its bundles, or before them.
     is_at_tip: bool,
+    is_at_start: bool,
     retracted: Bundles,
 }
 
@@ -41,6 +42,8 @@ pub struct Run {
 enum Work {
     Function(Recipe),
     Undo(Vec<String>),
+    /// The runs of the recipe that `--using` named, oldest first.
+    Choice(Vec<String>),
 }
 
 #[derive(Clone)]
@@ -49,7 +52,6 @@ struct Recipe {
     /// The name by which it may read its own table.
     into: Name,
     asked: Bundles,
-    is_claim: bool,
 }
 
 impl Recipe {
@@ -66,13 +68,15 @@ impl Model {
             Step::Run { id, function, into, options } => {
                 let table = *self.names.entry(*into).or_insert(self.runs.len());
                 let asked = asked(options).unwrap_or((0..BUNDLES).collect());
-                let recipe =
-                    Recipe { function: function.clone(), into: *into, asked, is_claim: false };
+                let recipe = Recipe { function: function.clone(), into: *into, asked };
                 self.add(id, table, Work::Function(recipe), outcome);
             }
             Step::Redo { id, of, options } => {
-                let asked = asked(options).unwrap_or(outcome.bundles.clone());
-                self.again(id, of, (asked, false), outcome);
+                let Run { table, work: Work::Function(recipe), .. } = self.run(of).clone() else {
+                    panic!("an undo was redone")
+                };
+                let asked = asked(options).unwrap_or(recipe.asked);
+                self.add(id, table, Work::Function(Recipe { asked, ..recipe }), outcome);
             }
             Step::Import(Import { mode: Mode::Retract, export, .. }) => {
                 self.retracted
@@ -98,26 +102,47 @@ impl Model {
         }
     }
 
-    /// A run of another's function, with what it was asked for and whether it claims just that.
-    pub fn again(
-        &mut self,
-        id: impl ToString,
-        of: impl ToString,
-        (asked, is_claim): (Bundles, bool),
-        outcome: &Outcome,
-    ) {
-        let Run { table, work: Work::Function(recipe), .. } = self.run(of).clone() else {
-            panic!("an undo was redone")
-        };
-        self.add(id, table, Work::Function(Recipe { asked, is_claim, ..recipe }), outcome);
+    /// For `--using`. An update stands for itself and those that it builds on in its last bundle.
+    pub fn choose(&mut self, name: Name, using: &str, bundles: Bundles) {
+        let mut recipes = (0..BUNDLES).rev().map(|it| self.runs_of_recipe(name, it));
+        let mut recipes =
+            recipes.by_ref().zip((0..BUNDLES).rev()).filter(|it| !bundles.contains(&it.1));
+        let with_it = recipes.find(|it| it.0.iter().any(|it| it == using)).unwrap_or_default().0;
+        let runs = with_it.into_iter().take_while(|it| it != using).chain([using.into()]).collect();
+        let (id, wrote, has_committed, is_at_tip, is_at_start, retracted) = Default::default();
+        let (table, work) = (self.names[&name], Work::Choice(runs));
+        self.runs.push(Run {
+            id,
+            table,
+            work,
+            bundles,
+            wrote,
+            has_committed,
+            is_at_tip,
+            is_at_start,
+            retracted,
+        });
     }
 
     fn add(&mut self, id: impl ToString, table: usize, work: Work, outcome: &Outcome) {
         let (id, (bundles, wrote, has_committed)) = (id.to_string(), Default::default());
         let sources = if let Work::Function(it) = &work { &it.function.sources[..] } else { &[] };
-        let is_at_tip = sources.iter().any(|it| self.tips.get(it) <= outcome.bundles.last());
+        let held =
+            || sources.iter().filter(|it| **it != Name::List).filter_map(|it| self.held.get(it));
+        let is_at_tip = held().any(|it| it.last() <= outcome.bundles.last());
+        let is_at_start = held().any(|it| it.first() >= outcome.bundles.first());
         let retracted = self.retracted.clone();
-        let mut run = Run { id, table, work, bundles, wrote, has_committed, is_at_tip, retracted };
+        let mut run = Run {
+            id,
+            table,
+            work,
+            bundles,
+            wrote,
+            has_committed,
+            is_at_tip,
+            is_at_start,
+            retracted,
+        };
         run.reach(outcome);
         self.runs.push(run);
     }
@@ -148,12 +173,21 @@ impl Model {
                 !run.is_at_tip || Some(*it) <= run.bundles.last() || !run.retracted.contains(it)
             };
             let mut older = runs[..place].iter().flat_map(|(it, _)| &it.wrote).filter(is_left);
-            match recipe.is_claim {
-                true => Some(recipe.asked.clone()),
-                false => older
-                    .all(|it| recipe.asked.contains(it) && is_replaced(it))
-                    .then(|| runs.iter().flat_map(|(_, it)| it.asked.clone()).collect()),
-            }
+            let makers = runs[..place].iter().filter(|(_, it)| !it.is_update());
+            let unasked =
+                &makers.flat_map(|(_, it)| it.asked.clone()).collect::<Bundles>() - &recipe.asked;
+            let is_later = |it: &usize| Some(it) > run.bundles.last();
+            let is_earlier = |it: &usize| run.is_at_start && Some(it) < run.bundles.first();
+            (run.bundles.iter().all(is_replaced)
+                && older.all(|it| recipe.asked.contains(it) && is_replaced(it))
+                && (run.is_at_tip || !unasked.iter().any(is_later)))
+            .then(|| {
+                &unasked
+                    .into_iter()
+                    .filter(|it| is_later(it) || is_earlier(it))
+                    .collect::<Bundles>()
+                    | &recipe.asked
+            })
         };
         runs.iter()
             .enumerate()
@@ -163,11 +197,30 @@ impl Model {
 
     /// Oldest first.
     fn recipe(&self, name: Name, bundle: usize) -> Vec<(&Run, &Recipe)> {
-        let mut found = Vec::new();
-        for (run, recipe, claim) in self.standing(name) {
-            if run.wrote.contains(&bundle) || claim.is_some_and(|it| it.contains(&bundle)) {
-                found.retain(|_| recipe.is_update());
-                found.extend((found.is_empty() != recipe.is_update()).then_some((run, recipe)));
+        let (standing, mut found) = (self.standing(name), Vec::<(&Run, &Recipe)>::new());
+        let find = |id: &String| standing.iter().find(|it| it.0.id == *id);
+        let mut may_be_unknown = true;
+        for command in self.runs.iter().filter(|it| self.names.get(&name) == Some(&it.table)) {
+            if let Work::Choice(runs) = &command.work {
+                if may_be_unknown && command.bundles.contains(&bundle) && find(&runs[0]).is_some() {
+                    let chosen = runs.iter().filter_map(find).map(|it| (it.0, it.1)).collect_vec();
+                    let place = |run: &Run| standing.iter().position(|it| it.0.id == run.id);
+                    found.retain(|it| {
+                        it.1.is_update() && place(it.0) > place(chosen[chosen.len() - 1].0)
+                    });
+                    (found, may_be_unknown) = ([chosen, found].concat(), false);
+                }
+            } else if let Some(&(run, recipe, ref claim)) = find(&command.id) {
+                let is_sure = run.wrote.contains(&bundle)
+                    || claim.as_ref().is_some_and(|it| it.contains(&bundle));
+                if is_sure || (found.is_empty() && recipe.asked.contains(&bundle)) {
+                    found.retain(|_| recipe.is_update());
+                    found.extend((found.is_empty() != recipe.is_update()).then_some((run, recipe)));
+                }
+                may_be_unknown = match is_sure {
+                    true => may_be_unknown && recipe.is_update() && !run.wrote.contains(&bundle),
+                    false => may_be_unknown || claim.is_none(),
+                };
             }
         }
         found
@@ -209,13 +262,17 @@ impl Model {
                 && !claimed.is_empty()
                 && claimed.iter().all(|(_, it)| it.function != recipe.function)
         };
+        let is_chosen =
+            |it: &Run| matches!(it.work, Work::Choice(_)) && it.bundles.contains(&bundle);
+        let is_chosen =
+            self.runs.iter().any(|it| self.names.get(&name) == Some(&it.table) && is_chosen(it));
         let rivals = runs.iter().filter(|it| it.2.is_none()).collect_vec();
-        (!rivals.is_empty(), rivals.iter().any(is_sure))
+        (!rivals.is_empty(), !is_chosen && rivals.iter().any(is_sure))
     }
 
     /// Whether any run has left some of its bundles as they were.
     pub fn has_stopped_run(&self) -> bool {
-        self.runs.iter().any(|it| it.wrote != it.bundles)
+        self.runs.iter().any(|it| it.wrote != it.bundles && !matches!(it.work, Work::Choice(_)))
     }
 }
 

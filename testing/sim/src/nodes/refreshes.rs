@@ -41,7 +41,7 @@ impl Server {
             let mut question =
                 PlanQuestion { request, at: env.clock(self.pid).wall, ..PlanQuestion::default() };
             match planner::plan(&env.catalog_state.records, &question) {
-                Ok(plan) => question.imports = plan.imports,
+                Ok(plan) => question.accept(plan),
                 Err(problem) => return env.answer(deed, Some(&problem)),
             }
             env.refreshes.insert(id.clone(), Refresh::new(id.clone(), name("ada"), question));
@@ -71,7 +71,7 @@ impl Server {
             }
             Step::Advance(busy, plan) => {
                 let steps = refresh.advance(now, *plan, &(&busy | &writing));
-                assert!(steps.removals.is_empty(), "nothing is undone or retracted here");
+                assert!(steps.amendments.is_empty(), "nothing is undone or retracted here");
                 Step::Start(steps.runs)
             }
             Step::Start(mut rest) => {

@@ -13,11 +13,10 @@ use super::Imports;
 use super::graph::{Graph, Node};
 use crate::lineage::applied::{self, Applied};
 use crate::lineage::arms::Shortening;
-use crate::lineage::history::Bases;
+use crate::lineage::recipes::Unknown;
 use crate::lineage::stale::{Causes, Sources};
 use crate::lineage::{arms, coverage, stale};
 use crate::state::ancestry::unite;
-use crate::state::summaries;
 use crate::{Records, Result};
 
 pub(super) struct Assessor<'a> {
@@ -25,7 +24,7 @@ pub(super) struct Assessor<'a> {
     at: UnixMillis,
     pub imports: Imports,
     sources: Sources<'a>,
-    held: BTreeMap<TableId, (Bases, Vec<Applied>)>,
+    held: BTreeMap<TableId, Vec<Applied>>,
     /// Imports too.
     assessed: BTreeMap<TableId, Rc<Assessment>>,
 }
@@ -46,12 +45,10 @@ pub(super) struct Assessment {
 impl<'a> Assessor<'a> {
     pub fn new(records: &'a dyn Records, graph: &Graph, question: &PlanQuestion) -> Result<Self> {
         let mut held = BTreeMap::new();
-        for Node { table, history, .. } in &graph.nodes {
-            let bases = history.bases(&summaries::current(records, table)?);
-            let applied = applied::of(records, history, &bases)?;
-            held.insert(table.id, (bases, applied));
+        for Node { table, history, bases, .. } in &graph.nodes {
+            held.insert(table.id, applied::of(records, history, bases)?);
         }
-        let imports = pin(graph, question, held.values().flat_map(|it| &it.1));
+        let imports = pin(graph, question, held.values().flatten());
         let mut assessed = BTreeMap::new();
         for pin in imports.values() {
             let blocks = coverage::recorded(records, pin.id, pin.version)?.blocks;
@@ -64,8 +61,8 @@ impl<'a> Assessor<'a> {
 
     /// Its inputs must have been assessed.
     pub fn assess(&mut self, node: &Node) -> Result<Rc<Assessment>> {
-        let Node { table, history, recipes, .. } = node;
-        let (bases, applied) = self.held.remove(&table.id).expect("each is assessed once");
+        let Node { table, history, bases, recipes, .. } = node;
+        let applied = self.held.remove(&table.id).expect("each is assessed once");
         let has = coverage::of(self.records, table)?.blocks;
         let causes = stale::outdated(&mut self.sources, table, history, &applied)?;
         let mut found = Assessment { causes, blocks: has.clone(), ..Assessment::default() };
@@ -80,22 +77,20 @@ impl<'a> Assessor<'a> {
             unclaimed = unclaimed.difference(bundles);
             let differs =
                 |basis: &[RunSeq]| !basis.iter().map(|it| history.age(*it)).eq(recipe.clone());
-            let known =
-                recipes.unknown.iter().fold(bundles.clone(), |all, it| all.difference(&it.bundles));
             let run = &history.get(recipe[0]).run;
-            found.note(format!("run `{run}` claims it"), &bases.bundles(&known, differs));
+            found.note(format!("run `{run}` claims it"), &bases.bundles(bundles, differs));
             self.follow_inputs(node, (recipe, bundles), &has, &mut found)?;
+        }
+        for Unknown { bundles, claimed, rival } in &recipes.unknown {
+            unclaimed = unclaimed.difference(bundles);
+            for recipe in recipes.last_with(*rival).into_iter().chain([claimed]) {
+                self.follow_inputs(node, (recipe, bundles), &has, &mut found)?;
+            }
+            found.note("its function is unknown", &bundles.intersection(&found.blocks.bundles()));
         }
         found.note("no run that stands claims it", &unclaimed);
         found.blocks = found.blocks.difference(&(&unclaimed).into());
         found.surplus = has.bundles().difference(&found.blocks.bundles());
-        if let Some(unknown) = &recipes.unknown {
-            if node.using.is_none() {
-                self.follow_inputs(node, (&unknown.claimed, &unknown.bundles), &has, &mut found)?;
-            }
-            let there = unknown.bundles.intersection(&found.blocks.bundles());
-            found.note("its function is unknown", &there);
-        }
         found.stale =
             BundleSet::covering(found.causes.values().flat_map(BundleSet::ranges).copied());
         let found = Rc::new(found);
@@ -145,7 +140,7 @@ impl<'a> Assessor<'a> {
         let noted = found.causes.values().fold(lacking, |left, it| left.difference(it));
         found.note("its sources have more of its blocks", &noted);
         if !node.skips_gaps(recipe) {
-            found.note("it is due, but a source has a gap", &gaps.difference(&made));
+            found.note("it is due, but a source has a gap", &gaps.difference(has).bundles());
         }
         found.note("it was made from blocks that were retracted", &gone.bundles());
         found.blocks = found.blocks.difference(&gone).union(&sound);
@@ -171,7 +166,7 @@ impl Node {
 /// How far a recipe's bundled inputs reach into the blocks that it claims.
 struct Growth {
     sound: BlockSet,
-    gaps: BundleSet,
+    gaps: BlockSet,
     later: BlockSet,
 }
 
@@ -198,7 +193,7 @@ impl Growth {
         };
         let gaps = any(&|it| wanted.difference(it));
         let later = any(&|it| beyond.intersection(it));
-        Self { sound: wanted.difference(&gaps.widened()), gaps: gaps.bundles(), later }
+        Self { sound: wanted.difference(&gaps.widened()), gaps, later }
     }
 }
 

@@ -5,15 +5,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use itertools::Itertools;
 use rebundle_model::api::runs::Redo;
 use rebundle_model::refresh::PlanQuestion;
-use rebundle_model::{Problem, RunSeq, TableId, TableName};
+use rebundle_model::{BlockRange, BundleSet, Problem, RunSeq, TableId, TableName};
 
 use crate::guards::{redo, redo_sources};
-use crate::lineage::history::History;
-use crate::lineage::recipes::{self, Recipes};
-use crate::state::ancestry::unite;
-use crate::state::load;
+use crate::lineage::history::{Bases, History};
+use crate::lineage::recipes::{self, Recipes, Unknown, onwards};
 use crate::state::marks::Input;
 use crate::state::records::{Table, TableKind};
+use crate::state::{load, succession, summaries};
 use crate::{Records, Result};
 
 pub(super) struct Graph {
@@ -25,7 +24,8 @@ pub(super) struct Graph {
 pub(super) struct Node {
     pub table: Table,
     pub history: History,
-    /// Blocks whose function is unknown count as the rival's, or as those of `using`.
+    /// Of the rows that it has.
+    pub bases: Bases,
     pub recipes: Recipes,
     /// The recipe that `--using` names, if it is this table's.
     pub using: Option<Vec<RunSeq>>,
@@ -51,9 +51,11 @@ impl Graph {
             for table in load::tables(records)?.into_iter().filter(is_target) {
                 others.insert(table.id, Node::load(records, table, using)?);
             }
-            let own: Vec<_>;
-            (own, left_out) =
-                downstream(&pending, &others).partition(|it| question.may_write(&it.name));
+            // It finds the cycles.
+            others = in_order(others).into_iter().map(|it| (it.table.id, it)).collect();
+            let (own, below): (Vec<_>, _);
+            below = downstream(records, &pending, &others)?;
+            (own, left_out) = below.into_iter().partition(|it| question.may_write(&it.name));
             pending.extend(own);
         }
         let mut covered = BTreeMap::new();
@@ -78,9 +80,20 @@ impl Graph {
 }
 
 /// The tables that are made from `roots`, through any others.
-fn downstream(roots: &[Table], all: &BTreeMap<TableId, Node>) -> impl Iterator<Item = Table> {
-    let reads = all.values().flat_map(|node| node.sources.values().map(move |it| (it.id, node)));
-    let (readers, mut found) = (reads.into_group_map(), Vec::new());
+fn downstream(
+    records: &dyn Records,
+    roots: &[Table],
+    all: &BTreeMap<TableId, Node>,
+) -> Result<Vec<Table>> {
+    let mut reads = Vec::new();
+    for node in all.values() {
+        reads.extend(node.sources.values().map(|it| (it.id, node)));
+        // What blocks a table must not hide it.
+        if node.obstacle.is_some() {
+            reads.extend(made_from(records, &node.history)?.into_iter().map(|it| (it, node)));
+        }
+    }
+    let (readers, mut found) = (reads.into_iter().into_group_map(), Vec::new());
     let mut pending = roots.iter().map(|it| it.id).collect_vec();
     let mut seen = BTreeSet::from_iter(pending.clone());
     while let Some(id) = pending.pop() {
@@ -91,7 +104,24 @@ fn downstream(roots: &[Table], all: &BTreeMap<TableId, Node>) -> impl Iterator<I
             }
         }
     }
-    found.into_iter()
+    Ok(found)
+}
+
+/// All that a table's standing runs read, through any tables, and whatever has taken their places.
+fn made_from(records: &dyn Records, history: &History) -> Result<BTreeSet<TableId>> {
+    let (mut read, mut present) = (BTreeSet::new(), BTreeSet::new());
+    let mut pending = vec![history.clone()];
+    while let Some(history) = pending.pop() {
+        let inputs = history.standing().flat_map(|(_, it)| it.tables());
+        for Input { name, id, .. } in inputs.unique_by(|it| (&it.name, it.id)) {
+            let now = [load::find_table(records, name)?, succession::living(records, *id)?];
+            present.extend(now.iter().flatten().map(|it| it.id));
+            if read.insert(*id) {
+                pending.push(History::load(records, *id)?);
+            }
+        }
+    }
+    Ok(&read | &present)
 }
 
 /// Each cycle is cut at one table, which is blocked, and so blocks the others.
@@ -116,18 +146,20 @@ impl Node {
     fn load(records: &dyn Records, table: Table, using: Option<(TableId, RunSeq)>) -> Result<Self> {
         let history = History::load(records, table.id)?;
         let mut recipes = recipes::of(records, &history)?;
+        let bases = history.bases(&summaries::current(records, &table)?);
+        recipes.unknown.extend(unclaimed(&history, &recipes, &bases));
         let using = using.filter(|it| it.0 == table.id);
-        let using = using.map(|(_, run)| recipe_of(&history, &recipes, run)).transpose()?;
-        if let Some(unknown) = &recipes.unknown {
-            let rival = || recipe_of(&history, &recipes, unknown.rival);
-            let recipe = using.clone().map_or_else(rival, Ok)?;
-            unite(&mut recipes.bundles, recipe, &unknown.bundles);
-        }
+        let using =
+            using.map(|(_, run)| recipe_of(records, &history, &recipes, run)).transpose()?;
         let (mut sources, mut obstacle) = (BTreeMap::new(), None);
-        let claimed = recipes.unknown.as_ref().map(|it| &it.claimed);
-        for &run in recipes.bundles.keys().chain(using.as_ref().or(claimed)).flatten().unique() {
+        let doubted = recipes.unknown.iter().map(|it| &it.claimed);
+        let rivals = recipes.unknown.iter().filter_map(|it| recipes.last_with(it.rival));
+        let may_run = recipes.bundles.keys().chain(rivals).flatten().map(|it| (*it, true));
+        // A source that only such a recipe reads is no obstacle to choosing another.
+        let doubted = doubted.flatten().map(|it| (*it, using.is_none()));
+        for (run, is_needed) in may_run.chain(doubted).unique_by(|it| it.0) {
             let (id, recipe) = (&history.get(run).run, history.recipe(run));
-            if recipe.tables().next().is_none() {
+            if is_needed && recipe.tables().next().is_none() {
                 let message = format!("it is not known which tables run `{id}` read");
                 obstacle = Some(Problem::conflict(message).hint(redo::ANOTHER_RUN));
             }
@@ -138,11 +170,12 @@ impl Node {
                 }
                 match crate::unless_unreadable(redo_sources::in_place_of(records, id, input))? {
                     Ok(source) => drop(sources.insert(key, source)),
-                    Err(problem) => obstacle = Some(problem),
+                    Err(problem) if is_needed => obstacle = Some(problem),
+                    Err(_) => {}
                 }
             }
         }
-        Ok(Self { table, history, recipes, using, sources, obstacle })
+        Ok(Self { table, history, bases, recipes, using, sources, obstacle })
     }
 
     /// None for an update's own table, and where there is an obstacle.
@@ -173,16 +206,47 @@ impl Node {
     }
 }
 
+/// Rows that no run claims, though all the runs behind them stand. Nobody has undone those, so they stay.
+fn unclaimed(history: &History, recipes: &Recipes, bases: &Bases) -> Vec<Unknown> {
+    let taken = recipes.bundles.values().chain(recipes.unknown.iter().map(|it| &it.bundles));
+    let taken = BundleSet::covering(taken.flat_map(BundleSet::ranges).copied());
+    let (mut found, held) = (Vec::new(), bases.within(0..u64::MAX).collect_vec());
+    for (place, (blocks, basis)) in held.iter().enumerate() {
+        let own = BundleSet::covering([BlockRange { start: blocks.start, end: blocks.end }]);
+        let claimed = basis.iter().map(|it| history.age(*it)).collect_vec();
+        if !own.difference(&taken).is_empty()
+            && claimed.iter().all(|it| history.undoer(*it).is_none())
+        {
+            // The table may have been meant to go on growing.
+            let bundles = if place + 1 == held.len() { onwards(blocks.start) } else { own };
+            found.push(Unknown { bundles: bundles.difference(&taken), rival: claimed[0], claimed });
+        }
+    }
+    found
+}
+
 /// A run, and if it is an update, those that it builds on in its last bundles.
-fn recipe_of(history: &History, recipes: &Recipes, run: RunSeq) -> Result<Vec<RunSeq>> {
-    if !history.recipe(run).is_update {
+fn recipe_of(
+    records: &dyn Records,
+    history: &History,
+    recipes: &Recipes,
+    run: RunSeq,
+) -> Result<Vec<RunSeq>> {
+    let run = history.age(run);
+    let id = &history.get(run).run;
+    let refusal = |why| {
+        Problem::conflict(format!("run `{id}` {why}"))
+            .hint("name a run that `rebundle table` lists")
+    };
+    if history.undoer(run).is_some() {
+        return Err(refusal("has been undone"));
+    } else if load::run_and_progress(records, id)?.1.first_swap.is_none() {
+        return Err(refusal("has committed nothing"));
+    } else if !history.recipe(run).is_update {
         return Ok(vec![run]);
     }
-    let with_it = recipes.bundles.iter().filter(|(recipe, _)| recipe.contains(&run));
-    let (recipe, _) = with_it.max_by_key(|(_, its)| its.ranges().last()).ok_or_else(|| {
-        let id = &history.get(run).run;
-        Problem::conflict(format!("run `{id}` is an update, and no bundle has its rows any more"))
-            .hint("name a run that `rebundle table` lists")
-    })?;
+    let recipe = recipes.last_with(run);
+    let recipe =
+        recipe.ok_or_else(|| refusal("is an update, and no bundle has its rows any more"))?;
     Ok(recipe.iter().copied().skip_while(|it| *it != run).collect())
 }

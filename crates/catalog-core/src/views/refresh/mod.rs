@@ -16,12 +16,13 @@ use rebundle_model::api::refresh::{RefreshRequest, StaleRange};
 use rebundle_model::api::undo::Stale;
 use rebundle_model::refresh::{PlanQuestion, RefreshPlan, TablePlan};
 use rebundle_model::table::TablePin;
-use rebundle_model::{BlockRange, TableId, TableName, UnixMillis};
+use rebundle_model::{BlockRange, RunSeq, TableId, TableName, UnixMillis};
 
 use self::assess::Assessor;
 use self::graph::Graph;
 use crate::lineage::stale;
-use crate::state::load;
+use crate::state::store::Typed;
+use crate::state::{keys, load};
 use crate::{Records, Result};
 
 /// The version of each import that a refresh reads.
@@ -32,6 +33,8 @@ pub fn plan(records: &dyn Records, question: &PlanQuestion) -> Result<RefreshPla
 }
 
 fn plan_over(records: &dyn Records, graph: Graph, question: &PlanQuestion) -> Result<RefreshPlan> {
+    let present = || Result::Ok(records.find(&keys::last_seq())?.unwrap_or(RunSeq(0)));
+    let after = question.after.map_or_else(present, Ok)?;
     let mut assessor = Assessor::new(records, &graph, question)?;
     let mut tables = Vec::new();
     for node in &graph.nodes {
@@ -43,7 +46,7 @@ fn plan_over(records: &dyn Records, graph: Graph, question: &PlanQuestion) -> Re
             later: found.later.clone(),
             work: crate::unless_unreadable(passes::of(
                 records,
-                question,
+                (question, after),
                 &assessor.imports,
                 node,
                 &found,
@@ -56,7 +59,7 @@ fn plan_over(records: &dyn Records, graph: Graph, question: &PlanQuestion) -> Re
         .flat_map(|it| it.imports())
         .any(|it| assessor.imports[&it.id].version < it.version);
     let imports = assessor.imports.into_values().collect();
-    Ok(RefreshPlan { imports, is_behind, tables, left_out: graph.left_out })
+    Ok(RefreshPlan { imports, after, is_behind, tables, left_out: graph.left_out })
 }
 
 /// With all that a stale input might change. In block order.

@@ -3,7 +3,7 @@
 use itertools::Itertools;
 use rebundle_model::catalog_link::RowCount;
 use rebundle_model::refresh::{
-    Ask, Mandate, Pass, PassStep, PlanQuestion, Premise, Remaking, RemakingStep, Removal, Work,
+    Amendment, Choice, Pass, PassStep, PlanQuestion, Premise, Remaking, RemakingStep, Removal, Work,
 };
 use rebundle_model::table::TablePin;
 use rebundle_model::{BundleSet, Problem, ProblemKind, RunSeq, list_ranges};
@@ -11,6 +11,7 @@ use rebundle_model::{BundleSet, Problem, ProblemKind, RunSeq, list_ranges};
 use super::Imports;
 use super::assess::Assessment;
 use super::graph::Node;
+use crate::guards::checks;
 use crate::lineage::recipes::Unknown;
 use crate::state::marks::Input;
 use crate::state::records::TableKind;
@@ -28,7 +29,7 @@ struct Planner<'a> {
 
 pub(super) fn of(
     records: &dyn Records,
-    question: &PlanQuestion,
+    (question, after): (&PlanQuestion, RunSeq),
     imports: &Imports,
     node: &Node,
     Assessment { stale, has_stale_input, surplus, .. }: &Assessment,
@@ -37,13 +38,16 @@ pub(super) fn of(
     if let Some(obstacle) = &node.obstacle {
         return Err(obstacle.clone());
     }
-    let unknown =
-        recipes.unknown.as_ref().filter(|it| it.bundles.intersects(&stale.difference(surplus)));
-    if let (Some(unknown), None) = (unknown, &node.using) {
-        return Err(unknown_function(node, unknown, stale));
-    }
-    let own_run = planner.own_run(unknown, stale)?;
-    if *has_stale_input || (stale.is_empty() && own_run.is_none()) {
+    // A run that was sent after the refresh is no part of what its user decided on.
+    let settled = recipes.unknown.iter().filter(|it| it.rival <= after);
+    let settled = BundleSet::covering(settled.flat_map(|it| it.bundles.ranges()).copied());
+    let choice = node.using.clone().filter(|_| !settled.is_empty());
+    let choice = choice.map(|recipe| Choice { after, recipe, bundles: settled });
+    let due = stale.difference(surplus);
+    let unknown = recipes.unknown.iter().find(|it| it.bundles.intersects(&due));
+    if let (Some(unknown), None) = (unknown, &choice) {
+        return Err(unknown_function(node, unknown, &due));
+    } else if choice.is_none() && (*has_stale_input || stale.is_empty()) {
         return Ok(Vec::new());
     } else if !question.may_write(&table.name) {
         let message = format!("`{}` is stale, and not yours to write", table.name);
@@ -52,13 +56,15 @@ pub(super) fn of(
     }
 
     let TableKind::Target(target) = &table.kind else { panic!("an import has no recipe") };
-    if !surplus.is_empty() {
+    if let Some(choice) = choice {
+        let (name, table, turn) = (table.name.clone(), table.id, target.turn);
+        return Ok(vec![Work::Amendment(Amendment::Choice { name, table, turn, choice })]);
+    } else if !surplus.is_empty() {
         let tables = [table].into_iter().chain(node.inputs()).chain(node.imports());
         let (name, tables) = (table.name.clone(), tables.map(|it| (it.id, it.version)).collect());
         let bundles = surplus.iter().rev().take(BUNDLES_PER_REMOVAL).collect();
-        return Ok(vec![Work::Removal(Removal { name, tables, turn: target.turn, bundles })]);
-    } else if let Some(pass) = own_run {
-        return Ok(vec![pass]);
+        let removal = Removal { name, tables, turn: target.turn, bundles };
+        return Ok(vec![Work::Amendment(Amendment::Removal(removal))]);
     }
     let replaced: u64 = summaries::held(records, table.id, stale)?.iter().map(|it| it.rows).sum();
     let rows = RowCount { before: table.totals.rows, after: table.totals.rows - replaced };
@@ -71,55 +77,38 @@ pub(super) fn of(
         };
         let steps = recipe.iter().rev().map(step).collect();
         let remaking = Remaking { table: table.id, premise, at: question.at, steps };
-        passes.push(planner.pass(
-            recipe,
-            bundles.intersection(stale),
-            Mandate::Refresh(remaking),
-        )?);
+        passes.push(planner.pass(recipe, bundles.intersection(stale), remaking)?);
     }
     Ok(passes)
 }
 
-fn unknown_function(node: &Node, unknown: &Unknown, stale: &BundleSet) -> Problem {
-    let [claimed, rival] = [unknown.claimed[0], unknown.rival].map(|it| &node.history.get(it).run);
-    let (name, blocks) = (&node.table.name, unknown.bundles.intersection(stale));
-    Problem::conflict(format!(
-        "the function for blocks {} of `{name}` is unknown: run `{claimed}` was over all of it, and \
-         the later run `{rival}` has put another function at its end",
-        list_ranges(blocks.ranges())
-    ))
-    .hint(format!("choose with `rebundle refresh {name} --using {rival}`, or `--using {claimed}`"))
+fn unknown_function(node: &Node, unknown: &Unknown, due: &BundleSet) -> Problem {
+    let id = |run| &node.history.get(run).run;
+    let (claimed, rival) = (id(unknown.claimed[0]), id(unknown.rival));
+    let with_updates = node.recipes.last_with(unknown.rival).map_or(rival, |it| id(it[0]));
+    let (name, blocks) = (&node.table.name, unknown.bundles.intersection(due));
+    let command = format!("`rebundle refresh {name} --using {with_updates}`");
+    let (why, hint) = match unknown.claimed.contains(&unknown.rival) {
+        true => (
+            format!(
+                "run `{rival}` may have been meant for them, but no finished run asked for them"
+            ),
+            format!("give them its function with {command}, or run another on those `--blocks`"),
+        ),
+        false => (
+            format!(
+                "run `{claimed}` asked for them, but the later run `{rival}` of another function may have been meant for them too"
+            ),
+            format!("choose with {command}, or `--using {claimed}`"),
+        ),
+    };
+    let blocks = list_ranges(blocks.ranges());
+    Problem::conflict(format!("the function for blocks {blocks} of `{name}` is unknown: {why}"))
+        .hint(hint)
 }
 
 impl Planner<'_> {
-    /// The next of the runs that `--using` stands for. There is one for each step of its recipe.
-    fn own_run(&self, unknown: Option<&Unknown>, stale: &BundleSet) -> Result<Option<Work>> {
-        let Node { history, recipes, using: Some(using), .. } = self.node else { return Ok(None) };
-        let claim = |run: RunSeq| history.recipe(run).asked.as_ref().filter(|it| it.is_claim);
-        let next_step = |(recipe, bundles): (&Vec<RunSeq>, &BundleSet)| {
-            let (next, done) = using[using.len().checked_sub(recipe.len() + 1)?..].split_first()?;
-            let origins = recipe.iter().map(|it| claim(*it).and(history.recipe(*it).redo_of));
-            let made = history.get(recipe[0]).bundles.intersection(bundles);
-            (origins.eq(done.iter().copied().map(Some))
-                && !made.is_empty()
-                && !made.intersects(stale))
-            .then(|| (*next, bundles.clone(), made))
-        };
-        let first_step = |Unknown { bundles, .. }: &Unknown| {
-            (using[using.len() - 1], bundles.clone(), bundles.intersection(stale))
-        };
-        let step = unknown.map(first_step).or_else(|| recipes.bundles.iter().find_map(next_step));
-        let Some((run, blocks, bundles)) = step else { return Ok(None) };
-        let ask = Ask {
-            blocks,
-            skip_gaps: self.node.skips_gaps(&[run]),
-            is_claim: true,
-            ..Ask::default()
-        };
-        self.pass(&[run], bundles, Mandate::User(ask)).map(Some)
-    }
-
-    fn pass(&self, recipe: &[RunSeq], bundles: BundleSet, mandate: Mandate) -> Result<Work> {
+    fn pass(&self, recipe: &[RunSeq], bundles: BundleSet, remaking: Remaking) -> Result<Work> {
         let step = |&seq: &RunSeq| -> Result<_> {
             let run = self.node.history.get(seq).run.clone();
             let columns = load::run(self.records, &run)?.opened.columns;
@@ -127,7 +116,8 @@ impl Planner<'_> {
         };
         let (target, skip_gaps) = (self.node.table.pin(), self.node.skips_gaps(recipe));
         let steps = recipe.iter().rev().map(step).try_collect()?;
-        Ok(Work::Pass(Box::new(Pass { target, bundles, skip_gaps, steps, mandate })))
+        let checks = checks::pending(self.records, &self.node.history, recipe)?;
+        Ok(Work::Pass(Box::new(Pass { target, bundles, skip_gaps, checks, steps, remaking })))
     }
 
     /// What a run's function is to read, under the names that it has for them.

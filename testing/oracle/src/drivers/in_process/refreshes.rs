@@ -12,7 +12,6 @@ use rebundle_scheduler_core::{Command, Lookup, Submission, Submitted, stored};
 
 use super::runs::USER;
 use super::{InProcess, parsed};
-use crate::drivers::Outcome;
 use crate::script::Name;
 
 impl InProcess<'_> {
@@ -26,13 +25,13 @@ impl InProcess<'_> {
     pub fn begin_refresh(&mut self, request: RefreshRequest) -> Result<Refresh, Problem> {
         let cluster = &mut self.cluster;
         let mut question = PlanQuestion { request, at: cluster.now.wall, ..Default::default() };
-        question.imports = planner::plan(&cluster.records, &question)?.imports;
+        question.accept(planner::plan(&cluster.records, &question)?);
         Ok(Refresh::new(parsed(format!("f{}", cluster.next_serial())), parsed(USER), question))
     }
 
     /// The worker does at most so many `tasks`, and keeps the others for whatever comes next. Gives the
-    /// runs that were accepted.
-    pub fn round(&mut self, refresh: &mut Refresh, tasks: Option<usize>) -> Vec<(RunId, Pass)> {
+    /// steps that were accepted.
+    pub fn round(&mut self, refresh: &mut Refresh, tasks: Option<usize>) -> Steps {
         let cluster = &mut self.cluster;
         cluster.worker.tasks_left = tasks;
         let busy = cluster.scheduler.writers_by_run().into_values().collect();
@@ -46,9 +45,9 @@ impl InProcess<'_> {
             refresh.wind_up(cluster.now.wall);
         }
         let plan = planner::plan(&cluster.records, refresh.question());
-        let Steps { runs: mut starts, removals } = refresh.advance(cluster.now.wall, plan, &busy);
-        for removal in removals {
-            cluster.command(rebundle_catalog_core::Command::Remove(removal)).unwrap();
+        let Steps { runs: mut starts, amendments } = refresh.advance(cluster.now.wall, plan, &busy);
+        for amendment in &amendments {
+            cluster.command(rebundle_catalog_core::Command::Amend(amendment.clone())).unwrap();
         }
         starts.retain(|(run, pass)| {
             let refusal = self.start_pass(refresh, run, pass.clone()).err();
@@ -56,7 +55,7 @@ impl InProcess<'_> {
         });
         self.cluster.pause();
         self.cluster.worker.tasks_left = tasks.map(|_| 0);
-        starts
+        Steps { runs: starts, amendments }
     }
 
     pub fn pause_worker(&mut self, is_paused: bool) {
@@ -65,10 +64,6 @@ impl InProcess<'_> {
 
     pub fn restart(&mut self) {
         self.cluster.restart();
-    }
-
-    pub fn outcome_of(&mut self, run: &RunId) -> Outcome {
-        self.cluster.wait(run)
     }
 
     fn start_pass(&mut self, refresh: &Refresh, run: &RunId, pass: Pass) -> Result<(), Problem> {

@@ -1,0 +1,57 @@
+//! Which table has taken the place of one that was dropped or published over.
+//!
+//! While a table is retained its own record tells, so a restore undoes that. Its purge leaves the answer behind.
+
+use rebundle_model::{TableId, TableName};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::state::records::Table;
+use crate::state::store::Typed;
+use crate::state::txn::Txn;
+use crate::state::{keys, load};
+use crate::{Records, Result};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Successor {
+    /// It was published over it.
+    Table(TableId),
+    /// Whatever has the name under which it was dropped.
+    Name(TableName),
+}
+
+impl Successor {
+    /// None while the table has a name.
+    fn of(records: &dyn Records, table: &Table) -> Result<Option<Self>> {
+        let Some(retired) = &table.retired else { return Ok(None) };
+        Ok(Some(match &retired.successor {
+            Some(run) => Self::Table(load::run(records, run)?.opened.table),
+            None => Self::Name(table.name.clone()),
+        }))
+    }
+}
+
+/// For a table that is being purged.
+pub(crate) fn keep(txn: &mut Txn, table: &Table) -> Result<()> {
+    if let Some(successor) = Successor::of(txn, table)? {
+        txn.put(keys::successor(table.id), &successor);
+    }
+    Ok(())
+}
+
+/// The table itself under its present name, or else the last of its successors.
+pub(crate) fn living(records: &dyn Records, mut id: TableId) -> Result<Option<Table>> {
+    loop {
+        let successor = match load::table_with_id(records, id)? {
+            Some(table) if table.retired.is_none() => return Ok(Some(table)),
+            Some(table) => Successor::of(records, &table)?,
+            None => records.find(&keys::successor(id))?,
+        };
+        match successor {
+            Some(Successor::Table(next)) => id = next,
+            Some(Successor::Name(name)) => return load::find_table(records, &name),
+            None => return Ok(None),
+        }
+    }
+}

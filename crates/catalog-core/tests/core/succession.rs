@@ -1,0 +1,26 @@
+//! A table's readers follow its successors, however long ago it was purged.
+
+use rebundle_catalog_core::refresh;
+use rebundle_model::api::lineage::Lineage;
+
+use crate::harness::{Harness, id};
+use crate::marks::decoded;
+
+fn lineage(catalog: &Harness, table: &str) -> Lineage {
+    let all = refresh::lineage(&catalog.state, Default::default()).unwrap();
+    all.into_iter().find(|it| it.table == id(table)).unwrap()
+}
+
+#[test]
+fn a_reader_follows_a_purged_tables_successor_also_after_an_upgrade() {
+    let mut catalog = decoded();
+    catalog.derive("second", "logs", "v2", 0..3);
+    catalog.derive("sums", "v2", "volume", 0..3);
+    catalog.publish("v2", "swaps").unwrap();
+    catalog.derive("third", "logs", "v3", 0..3);
+    catalog.publish("v3", "swaps").unwrap();
+    catalog.purge();
+    assert_eq!(lineage(&catalog, "volume").sources, [id("swaps")]);
+    catalog.make_anew("successors", "successor/");
+    assert_eq!(lineage(&catalog, "volume").sources, [id("swaps")]);
+}

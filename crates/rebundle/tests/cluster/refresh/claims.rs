@@ -1,0 +1,146 @@
+//! Which function a refresh gives to blocks that no user's run has written.
+
+use rebundle_testkit::{Cluster, numbers};
+
+use super::{DAILY, append, stale};
+use crate::with_numbers;
+
+/// `first` has made two bundles of `t`, and a refresh the next two.
+fn grown() -> Cluster {
+    let cluster = with_numbers("", 2);
+    cluster.ok("run double.sql --into t --id first");
+    cluster.import_numbers("numbers", 2..4);
+    cluster.ok(DAILY);
+    cluster
+}
+
+#[test]
+fn a_stopped_run_gets_no_refreshed_blocks_that_it_did_not_write() {
+    let cluster = grown();
+    cluster.write("bad.sql", "select block_number, n * 3 + 0 / (n - 35) as n from numbers");
+    cluster.run("run bad.sql --into t --id bad").exits(1);
+    cluster.import_numbers("numbers", [4]);
+    cluster.run(DAILY).exits(1).says("the function for blocks 3000:5000 of `t` is unknown");
+    assert_eq!(cluster.numbers("t"), numbers(0..4, |n| n * if n < 30 { 3 } else { 2 }));
+    cluster.ok("rollback bad");
+    cluster.ok(DAILY);
+    assert_eq!(cluster.numbers("t"), numbers(0..5, |n| n * 2));
+}
+
+#[test]
+fn an_update_in_two_halves_is_applied_once() {
+    let cluster = grown();
+    cluster.write("ten.sql", "select block_number, n * 10 as n from t");
+    cluster.ok("run ten.sql --into t --blocks 0:2k");
+    cluster.ok("run ten.sql --into t --blocks 2k:4k --id second");
+    cluster.ok(DAILY);
+    assert_eq!(cluster.numbers("t"), numbers(0..4, |n| n * 20));
+    cluster.ok("refresh t --using second");
+    cluster.import_numbers("numbers", [4]);
+    cluster.ok(DAILY);
+    assert_eq!(cluster.numbers("t"), numbers(0..5, |n| n * 20));
+}
+
+#[test]
+fn a_fix_that_a_lagging_input_cut_short_leaves_no_new_blocks_to_the_bug() {
+    let cluster = with_numbers("", 2);
+    append(&cluster, "numbers", 2000, 2400);
+    cluster.ok("run double.sql --into side");
+    let sql = "select block_number, n * $by as n from numbers where 0 in (select n from side)";
+    cluster.write("f.sql", sql);
+    cluster.ok("run f.sql --into t --param by=2");
+    append(&cluster, "numbers", 2400, 4000);
+    cluster.run("run f.sql --into t --param by=3").exits(2).says("pass `--blocks :2000`");
+    cluster.ok("run f.sql --into t --param by=3 --blocks :2000 --id fix");
+    cluster.run(DAILY).exits(1).says("--using fix");
+    cluster.ok("refresh t --using fix");
+    assert_eq!(cluster.numbers("t").last(), Some(&(3999, 3999 * 3)));
+}
+
+#[test]
+fn blocks_go_to_the_run_that_asked_for_them_and_not_to_an_older_one() {
+    let cluster = with_numbers("", 2);
+    cluster.import_numbers("numbers", [3]);
+    cluster.ok("run double.sql --into t --blocks 0:1k");
+    cluster.ok("run triple.sql --into t --blocks 1k:4k --skip-gaps");
+    cluster.import_numbers("numbers", [2]);
+    cluster.ok(DAILY);
+    assert_eq!(cluster.numbers("t"), numbers(0..4, |n| n * if n < 10 { 2 } else { 3 }));
+}
+
+#[test]
+fn a_fix_of_all_that_its_source_had_gets_a_backfill_too() {
+    let cluster = with_numbers("", 1);
+    cluster.import_numbers("late", 1..3);
+    cluster.write("f.sql", "select block_number, n * $by as n from late");
+    cluster.ok("run f.sql --into t --param by=2");
+    cluster.ok("run f.sql --into t --param by=3 --blocks 1k:3k");
+    cluster.import_numbers("late", [0, 3]);
+    cluster.ok("refresh t");
+    assert_eq!(cluster.numbers("t"), numbers(0..4, |n| n * 3));
+}
+
+#[test]
+fn rows_that_lose_their_claim_stay_while_their_runs_stand() {
+    let cluster = with_numbers("", 2);
+    cluster.ok("run double.sql --into t --id first");
+    cluster.ok("run triple.sql --into t --blocks 0:2k --id fix");
+    cluster.import_numbers("numbers", [2]);
+    cluster.ok(DAILY);
+    cluster.ok("rollback first");
+    cluster.run(DAILY).exits(1).says("--using fix");
+    assert_eq!(cluster.numbers("t"), numbers(0..3, |n| n * 3));
+    cluster.import_numbers("numbers", [3]);
+    cluster.ok("refresh t --using fix");
+    assert_eq!(cluster.numbers("t"), numbers(0..4, |n| n * 3));
+}
+
+#[test]
+fn a_choice_goes_with_the_run_that_it_names() {
+    let cluster = grown();
+    cluster.ok("run triple.sql --into t --blocks 3k: --id tail");
+    cluster.import_numbers("numbers", [4]);
+    cluster.ok("refresh t --using tail");
+    cluster.ok("rollback tail");
+    cluster.run("refresh t --using tail").exits(2).says("has been undone");
+    cluster.ok(DAILY);
+    assert_eq!(cluster.numbers("t"), numbers(0..5, |n| n * 2));
+}
+
+#[test]
+fn a_redo_asks_for_what_its_run_did_but_takes_no_later_runs_blocks() {
+    let cluster = with_numbers("", 2);
+    cluster.ok("run double.sql --into t --id first");
+    cluster.import_numbers("numbers", [2]);
+    cluster.ok("run triple.sql --into t --blocks 2k: --id tail");
+    cluster.ok("refresh t --using tail");
+    cluster.ok("redo first");
+    cluster.ok("redo first --into copy");
+    cluster.import_numbers("numbers", [3]);
+    cluster.ok(DAILY);
+    assert_eq!(cluster.numbers("t"), numbers(0..4, |n| n * if n < 20 { 2 } else { 3 }));
+    assert_eq!(cluster.numbers("copy"), numbers(0..4, |n| n * 2));
+}
+
+#[test]
+fn a_refresh_keeps_the_checks_of_a_run_that_failed_them() {
+    let cluster = with_numbers("", 2);
+    cluster.run("run double.sql --into t --check 'n != 30'").exits(1);
+    cluster.run(DAILY).exits(1).says("n != 30");
+    assert_eq!(cluster.numbers("t"), numbers(0..1, |n| n * 2));
+    cluster.ok("run double.sql --into t --blocks :1k --drop-checks");
+    cluster.ok(DAILY);
+    assert_eq!((cluster.numbers("t"), stale(&cluster, "t")), (numbers(0..2, |n| n * 2), vec![]));
+}
+
+#[test]
+fn a_function_of_format_1_goes_on_seeing_one_bundle() {
+    let cluster = crate::upgrades::left_in_format(1);
+    for command in ["faults --clear", "resume totals", "wait totals"] {
+        cluster.ok(command);
+    }
+    append(&cluster, "numbers", 4000, 5000);
+    cluster.ok("refresh totals");
+    let totals = [(0, 45), (1000, 145), (2000, 245), (3000, 345), (4000, 4_499_500)];
+    assert_eq!(cluster.numbers("totals"), totals);
+}

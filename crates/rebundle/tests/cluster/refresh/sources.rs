@@ -1,0 +1,36 @@
+//! What a refresh reads, and which tables it covers, once names have changed hands.
+
+use rebundle_testkit::numbers;
+
+use super::{DAILY, three_levels};
+use crate::with_numbers;
+
+#[test]
+fn a_draft_under_a_staging_name_that_was_used_before_is_not_read() {
+    let cluster = with_numbers("", 2);
+    cluster.write("b.sql", "select block_number, n + 1 as n from next");
+    cluster.ok("run double.sql --into next");
+    cluster.ok("run b.sql --into b");
+    cluster.ok("publish next --as a");
+    cluster.ok("run triple.sql --into next");
+    cluster.ok("publish next --as a");
+    cluster.ok(DAILY);
+    cluster.ok("run double.sql --into next");
+    cluster.run(DAILY).exits(1).says("is `a` now, and another table has its name");
+    assert_eq!(cluster.numbers("b"), numbers(0..2, |n| n * 3 + 1));
+    cluster.ok("drop next");
+    cluster.ok(DAILY);
+}
+
+#[test]
+fn the_daily_job_reports_a_table_whose_source_is_lost() {
+    let cluster = three_levels("", 2);
+    cluster.ok("drop a");
+    cluster.run(DAILY).exits(1).says("there is no table `a`").says("c: its source `b` is blocked");
+    cluster.ok("restore a");
+    cluster.ok("publish c --as a");
+    cluster.run(DAILY).exits(1).says("would be made from itself, by way of");
+    cluster.ok("restore a");
+    cluster.ok("publish b --as a");
+    cluster.run(DAILY).exits(1).says("since it was published over its own source");
+}
