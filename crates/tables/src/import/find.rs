@@ -1,5 +1,6 @@
 //! Finds the Parquet files under a folder or a prefix, and passes over what else lies there.
 
+use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::sync::Arc;
@@ -35,19 +36,11 @@ pub async fn find(
 ) -> anyhow::Result<Vec<Found>> {
     let wanted = Wanted::new(options.only.as_deref(), with_csv)?;
     let location = &options.location;
-    let (scheme, rest) = location.split_once("://").unwrap_or(("", location));
-    let mut found = match &*scheme.to_ascii_lowercase() {
-        "" => in_folder(rest.as_ref(), &wanted).await?,
-        "file" => {
-            let path = Url::parse(location).ok().and_then(|url| url.to_file_path().ok());
-            in_folder(path.as_deref().unwrap_or(rest.as_ref()), &wanted).await?
-        }
-        "s3" | "s3a" => in_store(access, rest, &wanted).await?,
-        _ => {
-            let problem = Problem::invalid(format!("cannot import from a `{scheme}://` address"));
-            return Err(problem.hint("give a local path, or `s3://bucket/prefix`").into());
-        }
-    };
+    let mut found = at_location(access, location, &wanted).await?;
+    if with_csv {
+        let all = at_location(access, location, &wanted.widened()).await?;
+        found.extend(more_csv(&found, all).await?);
+    }
     let only_retracts = options.draft.flags.from_block.is_some()
         && options.only.is_none()
         && !location.contains('*');
@@ -76,6 +69,50 @@ pub async fn find(
     }
     found.sort_by(|a, b| a.name.cmp(&b.name));
     Ok(found)
+}
+
+async fn at_location(
+    access: &dyn Buckets,
+    location: &str,
+    wanted: &Wanted,
+) -> anyhow::Result<Vec<Found>> {
+    let (scheme, rest) = location.split_once("://").unwrap_or(("", location));
+    match &*scheme.to_ascii_lowercase() {
+        "" => in_folder(rest.as_ref(), wanted).await,
+        "file" => {
+            let path = Url::parse(location).ok().and_then(|url| url.to_file_path().ok());
+            in_folder(path.as_deref().unwrap_or(rest.as_ref()), wanted).await
+        }
+        "s3" | "s3a" => in_store(access, rest, wanted).await,
+        _ => {
+            let problem = Problem::invalid(format!("cannot import from a `{scheme}://` address"));
+            Err(problem.hint("give a local path, or `s3://bucket/prefix`").into())
+        }
+    }
+}
+
+/// Those of `all` that were not `found` by their names, but have the header of a CSV file that was.
+async fn more_csv(found: &[Found], mut all: Vec<Found>) -> anyhow::Result<Vec<Found>> {
+    let names: HashSet<_> = found.iter().map(|it| &it.name).collect();
+    all.retain(|it| !names.contains(&it.name));
+    if all.is_empty() {
+        return Ok(all);
+    }
+    let named = found.iter().filter(|it| !is_named_parquet(&it.name)).cloned().collect();
+    let headers = concurrently(named, || (), with_first_line).await?;
+    let headers: HashSet<_> = headers.into_iter().map(|(_, line)| line).collect();
+    let others = concurrently(all, || (), with_first_line).await?.into_iter();
+    Ok(others.filter(|(_, line)| headers.contains(line)).map(|(file, _)| file).collect())
+}
+
+async fn with_first_line(file: Found) -> anyhow::Result<(Found, String)> {
+    const MAX_BYTES: u64 = 4096;
+    let start = match file.meta.size.min(MAX_BYTES) {
+        0 => Default::default(),
+        end => file.store.get_range(&file.meta.location, 0..end).await.map_err(store_problem)?,
+    };
+    let start = String::from_utf8_lossy(&start).replace(['\u{feff}', '"'], "");
+    Ok((file, start.trim_start().split(['\r', '\n']).next().unwrap_or_default().into()))
 }
 
 fn push_within_limit<T>(found: &mut Vec<T>, file: T) -> Result<(), Problem> {

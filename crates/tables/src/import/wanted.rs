@@ -26,6 +26,11 @@ const OTHER: [&str; 15] = [
     "md",
     "txt",
 ];
+/// After `.csv`, these name an earlier copy of that file, or a note about it.
+const BESIDE_CSV: [&str; 15] = [
+    "old", "orig", "backup", "swp", "lock", "md5", "sha1", "sha256", "sha512", "sig", "asc", "dvc",
+    "metadata", "yml", "yaml",
+];
 /// As in `logs.parquet.gzip`, which is how pandas's manual names a file.
 const CODECS: [&str; 7] = ["gzip", "gz", "snappy", "zstd", "zst", "lz4", "brotli"];
 
@@ -50,6 +55,8 @@ pub enum Naming {
 pub struct Wanted {
     only: Option<Pattern>,
     with_csv: bool,
+    /// For a name that says nothing.
+    unsure: Naming,
 }
 
 impl Wanted {
@@ -57,7 +64,12 @@ impl Wanted {
         let only = only.map(Pattern::new).transpose();
         let only =
             only.map_err(|error| Problem::invalid(format!("`--only` is not valid: {error}")))?;
-        Ok(Self { only, with_csv })
+        Ok(Self { only, with_csv, unsure: Naming::Unsure })
+    }
+
+    /// Also takes each file whose name says nothing.
+    pub fn widened(self) -> Self {
+        Self { unsure: Naming::Data, ..self }
     }
 
     /// An empty path is the location itself.
@@ -76,8 +88,16 @@ impl Wanted {
         match extensions[..] {
             _ if is_named_parquet(&name) => Naming::Data,
             [.., "csv" | "tsv"] if self.with_csv => Naming::Data,
+            [.., "csv" | "tsv", "txt"] if self.with_csv => Naming::Data,
+            [.., "txt"] if self.with_csv => self.unsure,
             [.., last] if OTHER.contains(&last) => Naming::PassedOver,
-            _ => Naming::Unsure,
+            [.., last] if BESIDE_CSV.contains(&last) => Naming::Unsure,
+            _ if self.with_csv && extensions.iter().any(|it| ["csv", "tsv"].contains(it)) => {
+                Naming::Data
+            }
+            // An editor's copy.
+            _ if name.ends_with(['~', '#']) => Naming::Unsure,
+            _ => self.unsure,
         }
     }
 }

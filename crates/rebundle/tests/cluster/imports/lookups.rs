@@ -80,6 +80,9 @@ fn csv_as_people_save_it_is_the_same_lookup_or_is_refused_with_the_cause() {
         (b"name,n\na,1\n\xe9,2\n", "line 3: it is not UTF-8"),
         (b"n\0,\0", "not UTF-8"),
         (b"name,n\na,1\nname,n\n", "the header is repeated"),
+        (b"name\na\nname\nb\n", "the header is repeated"),
+        (b"\xef\xbb\xbfname,n\na,1\n\xef\xbb\xbf\"name\",n\nb,2\n", "the header is repeated"),
+        (b"name,n\n \"a,b\"\n", "line 2: a field has a stray quote"),
         (b"0xab,spam\n0xcd,spam\n", "no column names"),
         (b"USDC,6\nDAI,18\n", "`6` is a value"),
         (b"USDC,1e6\nDAI,1e18\n", "`1e6` is a value"),
@@ -100,6 +103,43 @@ fn csv_as_people_save_it_is_the_same_lookup_or_is_refused_with_the_cause() {
     cluster.write("c.csv", "1inch,24h,0x_fee,e,nan,2024_total,0x\n1,2,3,4,5,6,7\n");
     cluster.ok("import c c.csv --lookup");
     cluster.run("import b a.csv").exits(2).says("--lookup");
+}
+
+#[test]
+fn numbers_with_exponents_are_numbers() {
+    let cluster = Cluster::start("");
+    let import = |text: &str, options: &str| {
+        cluster.write("p.csv", format!("price,odd,wei,plain,n,hex,symbol\n{text}"));
+        cluster.run(&format!("import p p.csv {options}"))
+    };
+    let first = "9.5e-06,inf,1E+18,0.5,1,12e45678,INF\n0.00011,2,1000000000000000001,2,2,1,NaN\n";
+    import(first, "--lookup").exits(0);
+    let (wei, plain, text) = ("Decimal128(38, 0)", "Decimal128(38, 1)", "Utf8View");
+    assert_eq!(types(&cluster, "p"), ["Float64", "Float64", wei, plain, "Int64", text, text]);
+    import("1e999,,,,,,\n", "--append").exits(2).says("cannot hold `1e999`");
+    import("1e-999,,,,,,\n", "--append").exits(2).says("cannot hold `1e-999`");
+    import(",,,,15e-1,,\n", "--append").exits(2).says("cannot hold `15e-1`");
+    import("1e-300,,-2.5e1,-1e-1,1.2e3,,\n", "--append").exits(0);
+    let sums = "select max(price) = 0.00011 a, sum(wei) b, sum(plain) c, sum(n) d from p";
+    let sums = cluster.ok(&format!("query --csv '{sums}'")).stdout;
+    assert_eq!(sums, "a,b,c,d\ntrue,1999999999999999976,2.4,1203\n");
+}
+
+#[test]
+fn no_file_with_a_lookups_rows_is_passed_over_for_its_name() {
+    let cluster = Cluster::start("");
+    std::fs::create_dir_all(cluster.path("k")).unwrap();
+    let shards = ["a.csv", "a.csv.1", "b.CSV.txt", "part-00000", "c.txt"];
+    let others = ["a.csv.bak", "a.csv.old", "a.csv~", "a.csv.md5"];
+    for (n, name) in shards.iter().chain(&others).enumerate() {
+        cluster.write(&format!("k/{name}"), format!("name,n\n{name},{n}\n"));
+    }
+    cluster.write("k/README", "Prices, by month\n");
+    cluster.ok("import k k --lookup");
+    let names = cluster.ok("query --csv 'select name from k order by n'").stdout;
+    assert_eq!(names.lines().skip(1).collect::<Vec<_>>(), shards);
+    cluster.write("k/d.csv.gz", b"\x1f\x8b\x08\0");
+    cluster.run("import k k").exits(2).says("d.csv.gz").says("uncompressed");
 }
 
 #[test]

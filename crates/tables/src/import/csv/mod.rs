@@ -1,5 +1,6 @@
 //! Turns a lookup's CSV files into Parquet files, which are then imported as any others.
 
+mod numbers;
 mod records;
 mod types;
 
@@ -99,7 +100,8 @@ impl<'a> Table<'a> {
         let text = bytes.utf8_chunks().next().map_or("", |it| it.valid());
         // UTF-16 without a mark has a zero in every other byte.
         if let Some(end) = text.find('\0').or((text.len() < bytes.len()).then_some(text.len())) {
-            let hint = "a lookup is Parquet, or uncompressed CSV that is saved as UTF-8";
+            let hint = "a lookup is Parquet, or uncompressed CSV that is saved as UTF-8. Convert the \
+                        file, or leave it out with `--only`";
             return Err(refusal(name, &text[..end], "it is not UTF-8 text", hint));
         }
         let text = text.trim_start_matches('\u{feff}');

@@ -84,7 +84,7 @@ impl<'a> Sheet<'a> {
             let ((at, row), width) = (row?, self.header.len());
             let cause = if row.len() != width {
                 format!("the row has {} fields, and the header has {width}", row.len())
-            } else if width > 1 && row == self.header {
+            } else if row == self.header {
                 "the header is repeated".into()
             } else {
                 return Ok((at, row));
@@ -109,8 +109,13 @@ impl<'a> Records<'a> {
         let is_end = |byte: u8| [delimiter, b'\r', b'\n'].contains(&byte);
         let Some(quoted) = rest.strip_prefix('"') else {
             let length = rest.bytes().position(is_end).unwrap_or(rest.len());
+            let field = &rest[..length];
+            if field.trim_start().starts_with('"') || field.matches('"').count() % 2 == 1 {
+                let cause = "a field has a stray quote".into();
+                return Err(Flaw { at: start, cause, hint: QUOTING });
+            }
             self.at += length;
-            return Ok((length > 0).then(|| rest[..length].into()));
+            return Ok((length > 0).then(|| field.into()));
         };
         let (flaw, mut from) =
             (|cause: &str| Flaw { at: start, cause: cause.into(), hint: QUOTING }, 0);
@@ -139,6 +144,8 @@ impl<'a> Iterator for Records<'a> {
 
     fn next(&mut self) -> Option<Self::Item> {
         while self.at < self.text.len() {
+            // Files that were joined each bring their own mark.
+            self.at = self.text.len() - self.text[self.at..].trim_start_matches('\u{feff}').len();
             let (start, mut record) = (self.at, Vec::new());
             loop {
                 match self.field() {

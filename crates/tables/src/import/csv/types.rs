@@ -1,30 +1,25 @@
-//! The type of a column of CSV. It is text unless every value is a plain number, or an ISO time.
+//! The type of a column of CSV. It is text unless every value is a number, or an ISO time.
 
 use std::sync::{Arc, LazyLock};
 
-use arrow::array::{ArrayRef, BinaryArray, Date32Array, Int64Array, StringArray, new_null_array};
+use arrow::array::{
+    ArrayRef, AsArray, BinaryArray, Date32Array, Int64Array, StringArray, new_null_array,
+};
 use arrow::compute::{CastOptions, cast, cast_with_options};
-use arrow::datatypes::{DataType, TimeUnit};
+use arrow::datatypes::{DataType, Float64Type, TimeUnit};
 use chrono::{DateTime, NaiveDate, NaiveDateTime, NaiveTime, TimeDelta};
 use regex::Regex;
 
-const MAX_DIGITS: usize = 38;
+use super::numbers::{Number, Numbers, is_not_finite};
 
 /// What all values so far have been.
 #[derive(Clone, Copy, Default)]
 pub enum Guess {
     #[default]
     Nothing,
-    Numbers(Number),
+    Numbers(Numbers),
     Times(Form),
     Text,
-}
-
-#[derive(Clone, Copy)]
-pub struct Number {
-    whole_digits: usize,
-    scale: usize,
-    is_long: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -36,15 +31,6 @@ pub struct Form {
 
 impl Guess {
     pub fn add(&mut self, value: &str) {
-        let numbers = |a: Number| {
-            number(value).map(|b| {
-                Self::Numbers(Number {
-                    whole_digits: a.whole_digits.max(b.whole_digits),
-                    scale: a.scale.max(b.scale),
-                    is_long: a.is_long && b.is_long,
-                })
-            })
-        };
         let times = |a: Form| {
             time(value).map(|(_, b)| {
                 Self::Times(Form {
@@ -56,9 +42,9 @@ impl Guess {
         };
         let guess = match *self {
             Self::Nothing => {
-                number(value).map(Self::Numbers).or_else(|| Some(Self::Times(time(value)?.1)))
+                Numbers::of(value).map(Self::Numbers).or_else(|| Some(Self::Times(time(value)?.1)))
             }
-            Self::Numbers(so_far) => numbers(so_far),
+            Self::Numbers(so_far) => Numbers::of(value).map(|it| Self::Numbers(so_far.and(it))),
             Self::Times(so_far) => times(so_far),
             Self::Text => None,
         };
@@ -67,20 +53,15 @@ impl Guess {
 
     /// A column keeps its `earlier` type. A decimal may gain digits.
     pub fn data_type(self, earlier: Option<&DataType>) -> DataType {
-        let decimal = |whole: usize, scale: usize| match whole + scale {
-            ..=MAX_DIGITS => DataType::Decimal128(MAX_DIGITS as u8, scale as i8),
-            _ => DataType::Decimal256(2 * MAX_DIGITS as u8, scale as i8),
-        };
         match (earlier.filter(|it| !it.is_null()), self) {
             (
                 Some(DataType::Decimal128(_, old) | DataType::Decimal256(_, old)),
                 Self::Numbers(new),
-            ) if new.scale as i8 > *old => decimal(new.whole_digits, new.scale),
+            ) if new.scale > *old as usize => new.decimal(),
             (Some(DataType::Utf8View), _) | (None, Self::Nothing | Self::Text) => DataType::Utf8,
             (Some(DataType::BinaryView), _) => DataType::Binary,
             (Some(earlier), _) => earlier.clone(),
-            (None, Self::Numbers(Number { is_long: true, .. })) => DataType::Int64,
-            (None, Self::Numbers(it)) => decimal(it.whole_digits, it.scale),
+            (None, Self::Numbers(it)) => it.data_type(),
             (None, Self::Times(Form { has_time: false, .. })) => DataType::Date32,
             (None, Self::Times(it)) => DataType::Timestamp(
                 if it.needs_nanoseconds { TimeUnit::Nanosecond } else { TimeUnit::Microsecond },
@@ -98,21 +79,6 @@ pub fn is_value(text: &str) -> bool {
         Regex::new(&format!("(?i-u)^({figures}|{hex}|true|false)$")).expect("it is valid")
     });
     VALUE.is_match(text)
-}
-
-fn number(text: &str) -> Option<Number> {
-    let digits = text.strip_prefix('-').unwrap_or(text);
-    let (whole, fraction) = digits.split_once('.').map_or((digits, None), |(a, b)| (a, Some(b)));
-    let is_digits = |part: &str| !part.is_empty() && part.bytes().all(|it| it.is_ascii_digit());
-    let (whole_digits, scale) = (whole.trim_start_matches('0').len(), fraction.map_or(0, str::len));
-    let is_plain = is_digits(whole)
-        && fraction.is_none_or(is_digits)
-        && (whole == "0" || whole_digits == whole.len());
-    (is_plain && whole_digits + scale <= MAX_DIGITS).then(|| Number {
-        whole_digits,
-        scale,
-        is_long: text.parse::<i64>().is_ok(),
-    })
 }
 
 /// In UTC, as a time without a zone is taken to be.
@@ -138,7 +104,7 @@ fn time(text: &str) -> Option<(NaiveDateTime, Form)> {
     Some((if is_west { local + offset } else { local - offset }, form))
 }
 
-/// None unless `ty` holds every value exactly.
+/// None unless `ty` holds every value: exactly, or as the nearest float.
 pub fn convert(texts: &StringArray, ty: &DataType) -> Option<ArrayRef> {
     fn each<'a, T, A: FromIterator<Option<T>>>(
         texts: &'a StringArray,
@@ -147,9 +113,12 @@ pub fn convert(texts: &StringArray, ty: &DataType) -> Option<ArrayRef> {
         texts.iter().map(|text| text.map_or(Some(None), |it| read(it).map(Some))).collect()
     }
     let exactly = CastOptions { safe: false, ..CastOptions::default() };
-    let has_scale = |most: i8| {
-        let fits = |it: Number| it.scale as i8 <= most;
-        texts.iter().flatten().all(|text| number(text).is_some_and(fits))
+    let with_scale = |most: usize| {
+        let plain: StringArray = each(texts, |text| {
+            let plain = Number::parse(text)?.plain();
+            (plain.split_once('.').map_or(0, |(_, it)| it.len()) <= most).then_some(plain)
+        })?;
+        cast_with_options(&plain, ty, &exactly).ok()
     };
     Some(match ty {
         DataType::Utf8 => Arc::new(texts.clone()),
@@ -176,13 +145,23 @@ pub fn convert(texts: &StringArray, ty: &DataType) -> Option<ArrayRef> {
             })?;
             cast(&counts, ty).ok()?
         }
-        DataType::Decimal128(_, scale) | DataType::Decimal256(_, scale) if has_scale(*scale) => {
-            cast_with_options(texts, ty, &exactly).ok()?
+        DataType::Decimal128(_, scale) | DataType::Decimal256(_, scale) => {
+            with_scale(usize::try_from(*scale).ok()?)?
         }
-        // A float or a boolean is the type of an earlier import from Parquet.
-        _ if ty.is_integer() && has_scale(0) || ty.is_floating() || *ty == DataType::Boolean => {
-            cast_with_options(texts, ty, &exactly).ok()?
+        _ if ty.is_integer() => with_scale(0)?,
+        _ if ty.is_floating() => {
+            let floats = cast_with_options(texts, ty, &exactly).ok()?;
+            let doubles = cast(&floats, &DataType::Float64).ok()?;
+            let is_in_range = |(text, value): (&str, f64)| {
+                let mut digits = text.chars().take_while(|it| !matches!(it, 'e' | 'E'));
+                value.is_finite() != is_not_finite(text)
+                    && (value != 0.0 || !digits.any(|it| matches!(it, '1'..='9')))
+            };
+            let values = doubles.as_primitive::<Float64Type>().iter().flatten();
+            texts.iter().flatten().zip(values).all(is_in_range).then_some(floats)?
         }
+        // The type of an earlier import from Parquet.
+        DataType::Boolean => cast_with_options(texts, ty, &exactly).ok()?,
         _ => texts.iter().all(|it| it.is_none()).then(|| new_null_array(ty, texts.iter().len()))?,
     })
 }

@@ -1,0 +1,139 @@
+//! Numbers as CSV spells them, and the types that hold them.
+
+use std::borrow::Cow;
+
+use arrow::datatypes::DataType;
+
+const MAX_DIGITS: usize = 38;
+const MAX_WIDE_DIGITS: usize = 76;
+/// A double gives back any number with this many significant digits.
+const DOUBLE_DIGITS: usize = f64::DIGITS as usize;
+
+/// What it takes to hold some numbers.
+#[derive(Clone, Copy)]
+pub struct Numbers {
+    whole_digits: usize,
+    pub scale: usize,
+    are_longs: bool,
+    /// A double gives back all the digits of each.
+    fit_doubles: bool,
+    /// One has an exponent or is not finite, which is how programs write their doubles.
+    has_double: bool,
+    has_finite: bool,
+}
+
+impl Numbers {
+    pub fn of(text: &str) -> Option<Self> {
+        let Some(number) = Number::parse(text) else {
+            return is_not_finite(text).then_some(Self {
+                whole_digits: 0,
+                scale: 0,
+                are_longs: false,
+                fit_doubles: true,
+                has_double: true,
+                has_finite: false,
+            });
+        };
+        let plain = number.plain();
+        let (whole, fraction) = plain.split_once('.').unwrap_or((&plain, ""));
+        Some(Self {
+            whole_digits: whole.trim_start_matches(['-', '0']).len(),
+            scale: fraction.len(),
+            are_longs: text.parse::<i64>().is_ok(),
+            fit_doubles: number.fits_a_double(),
+            has_double: number.exponent.is_some(),
+            has_finite: true,
+        })
+    }
+
+    pub fn and(self, other: Self) -> Self {
+        Self {
+            whole_digits: self.whole_digits.max(other.whole_digits),
+            scale: self.scale.max(other.scale),
+            are_longs: self.are_longs && other.are_longs,
+            fit_doubles: self.fit_doubles && other.fit_doubles,
+            has_double: self.has_double || other.has_double,
+            has_finite: self.has_finite || other.has_finite,
+        }
+    }
+
+    /// If no type holds them all, it is a decimal, to which one of them then fails to convert.
+    pub fn data_type(self) -> DataType {
+        let is_too_wide = self.whole_digits + self.scale > MAX_WIDE_DIGITS;
+        // Functions read 256-bit integers from their digits.
+        let are_words = self.scale == 0 && !self.has_double && self.whole_digits > MAX_DIGITS;
+        if self.are_longs {
+            DataType::Int64
+        } else if are_words || !self.has_finite {
+            DataType::Utf8
+        } else if self.fit_doubles && (self.has_double || is_too_wide) {
+            DataType::Float64
+        } else {
+            self.decimal()
+        }
+    }
+
+    pub fn decimal(self) -> DataType {
+        let scale = self.scale.min(MAX_WIDE_DIGITS) as i8;
+        match self.whole_digits + self.scale {
+            ..=MAX_DIGITS => DataType::Decimal128(MAX_DIGITS as u8, scale),
+            _ => DataType::Decimal256(MAX_WIDE_DIGITS as u8, scale),
+        }
+    }
+}
+
+pub fn is_not_finite(text: &str) -> bool {
+    let word = text.strip_prefix('-').unwrap_or(text);
+    ["inf", "infinity", "nan"].iter().any(|it| word.eq_ignore_ascii_case(it))
+}
+
+/// A finite number without leading zeros.
+pub struct Number<'a> {
+    text: &'a str,
+    whole: &'a str,
+    fraction: &'a str,
+    exponent: Option<isize>,
+}
+
+impl<'a> Number<'a> {
+    pub fn parse(text: &'a str) -> Option<Self> {
+        let unsigned = text.strip_prefix('-').unwrap_or(text);
+        let (digits, exponent) = match unsigned.split_once(['e', 'E']) {
+            // Beyond those of doubles it is rather hex, as `12e45678` is.
+            Some((digits, it)) => {
+                (digits, Some(it.parse().ok().filter(|it| (-324..=308).contains(it))?))
+            }
+            None => (unsigned, None),
+        };
+        let (whole, fraction) =
+            digits.split_once('.').map_or((digits, None), |(a, b)| (a, Some(b)));
+        let is_digits = |part: &str| !part.is_empty() && part.bytes().all(|it| it.is_ascii_digit());
+        let is_number = is_digits(whole)
+            && fraction.is_none_or(is_digits)
+            && (whole == "0" || !whole.starts_with('0'));
+        is_number.then(|| Self { text, whole, fraction: fraction.unwrap_or_default(), exponent })
+    }
+
+    /// The same number without an exponent.
+    pub fn plain(&self) -> Cow<'a, str> {
+        let Some(exponent) = self.exponent else { return self.text.into() };
+        let zeros = |count: isize| "0".repeat(count.max(0).cast_unsigned());
+        let point = self.whole.len().cast_signed() + exponent;
+        let after = zeros(exponent - self.fraction.len().cast_signed());
+        let digits = [&zeros(-point), self.whole, self.fraction, &after].concat();
+        let (whole, fraction) = digits.split_at(point.max(0).cast_unsigned());
+        let sign = if self.text.starts_with('-') { "-" } else { "" };
+        let point = if fraction.is_empty() { "" } else { "." };
+        format!("{sign}{:0>1}{point}{fraction}", whole.trim_start_matches('0')).into()
+    }
+
+    fn fits_a_double(&self) -> bool {
+        if self.exponent.is_none() && self.whole.len() + self.fraction.len() <= DOUBLE_DIGITS {
+            return true;
+        }
+        let digits = [self.whole, self.fraction].concat();
+        let digits = digits.trim_matches('0');
+        let double = self.text.parse::<f64>().expect("it is a number").abs();
+        format!("{double:.*e}", digits.len().saturating_sub(1)).replace('.', "").starts_with(digits)
+    }
+}
