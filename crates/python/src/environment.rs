@@ -153,14 +153,20 @@ impl Environment {
     }
 
     pub(crate) fn is_intact(&self) -> bool {
-        self.installation.as_ref().is_none_or(Installation::is_intact)
+        self.installation
+            .as_ref()
+            .map_or_else(|| self.interpreter.is_unchanged(), Installation::is_intact)
     }
 
-    /// What a prepared interpreter has of the packages that a function asks for.
+    /// What a prepared interpreter has of the packages that a function asks for or imports.
     pub(crate) fn versions_for(&self, function: &str) -> Result<Versions, Problem> {
         match self.installation {
             Some(_) => Ok(Versions::new()),
-            None => self.interpreter.versions_for(&Metadata::parse(function)?),
+            None => {
+                let mut versions = self.interpreter.versions_for(&Metadata::parse(function)?)?;
+                versions.extend(self.interpreter.imported_by(function));
+                Ok(versions)
+            }
         }
     }
 

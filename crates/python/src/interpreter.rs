@@ -26,6 +26,8 @@ pub struct Interpreter {
     pub abi: String,
     pub has_pyarrow: bool,
     installed: Versions,
+    /// The modules of each package that has none of its own name.
+    modules: BTreeMap<String, Vec<String>>,
     /// Such as `3.12.4`.
     release: String,
     markers: marker::Variables,
@@ -82,6 +84,24 @@ impl Interpreter {
             versions.insert(wanted.name, has.clone());
         }
         Ok(versions)
+    }
+
+    /// The packages with a module that an `import` statement of `function` names.
+    pub fn imported_by(&self, function: &str) -> Versions {
+        let mut named = Vec::new();
+        for statement in function.split(['\n', ';', ':']) {
+            if let Some(("import" | "from", rest)) = statement.trim().split_once(' ') {
+                let modules = rest.split(" import").next().unwrap_or_default().split(',');
+                named.extend(modules.filter_map(|it| it.trim().split(['.', ' ', '#']).next()));
+            }
+        }
+        let has = |package: &String, module: &str| match self.modules.get(package) {
+            Some(modules) => modules.iter().any(|it| it == module),
+            None => module.to_lowercase().replace('_', "-") == *package,
+        };
+        let mut imported = self.installed.clone();
+        imported.retain(|package, _| named.iter().any(|it| has(package, it)));
+        imported
     }
 
     fn meets(&self, marker: &str) -> Result<bool, Problem> {

@@ -11,7 +11,13 @@ from pathlib import Path
 
 # The first on the path is the one that is imported. Their names are quicker than their metadata.
 records = [it for at in reversed(sys.path) for it in Path(at).glob("*-*.*-info")]
-installed = [record.stem.split("-") for record in records]
+installed, modules = {}, {}
+for record in records:
+    name, version = record.stem.split("-")[:2]
+    installed[package := re.sub(r"[_.]+", "-", name).lower()] = version
+    if not record.with_name(name).exists() and (record / "RECORD").exists():
+        files = (record / "RECORD").read_text(errors="replace")
+        modules[package] = sorted(set(re.findall(r"^\w+", files, re.MULTILINE)))
 
 release = ".".join(map(str, sys.version_info[:3]))
 kernel = os.uname()
@@ -23,7 +29,8 @@ facts = {
     "prefixes": [sys.prefix, sys.exec_prefix, sys.base_prefix, sys.base_exec_prefix],
     "path": sys.path,
     "has_pyarrow": importlib.util.find_spec("pyarrow") is not None,
-    "installed": {re.sub(r"[_.]+", "-", it[0]).lower(): it[1] for it in installed},
+    "installed": installed,
+    "modules": modules,
     "release": release,
     "markers": {
         "extra": "",

@@ -7,9 +7,11 @@ imported, and are checked whether the function calls them or leaves that to the 
 import datetime
 import decimal
 import functools
+import importlib
 import inspect
+import re
 import sys
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from importlib.machinery import ModuleSpec, PathFinder
 from math import isnan
 from types import ModuleType, SimpleNamespace
@@ -40,6 +42,10 @@ DUCKDB_CONVERSIONS = (
     "to_arrow_table",
 )
 POLARS_CONVERSIONS = ("__arrow_c_stream__", "to_arrow")
+# By a float's width in bytes. From this power of two on, it stands for several integers.
+FLOAT_BITS = {2: 11, 4: 24, 8: 53, 16: 53}
+TIMES = (datetime.date, datetime.time)
+UNNAMED = "(unnamed)"
 
 Conversion = Callable[..., Any]
 
@@ -59,6 +65,9 @@ def unstorable(column: str, what: str, hint: str) -> Misuse:
 def check_conversions() -> None:
     """Call it before any of the libraries is imported."""
     sys.meta_path.insert(0, CheckingFinder())
+    # Tables, batches and chunked arrays are made of columns through the second.
+    for module in (pa, pa.lib):
+        wrap(module, ["array"], of_column)
 
 
 class CheckingFinder:
@@ -108,6 +117,22 @@ def adapt_duckdb(duckdb: Any) -> None:
         columns = duckdb.description(connection=options.get("connection"))
         return from_duckdb(columns, lambda: convert(*args, **options))
 
+    def to_polars(convert: Conversion, result: Any, *args: Any, **options: Any) -> Any:
+        """Polars makes a null of the time 24:00, so times are looked at on their way there."""
+        kinds = " ".join(str(kind) for _, kind, *_ in result.description or ())
+        if not re.search(r"\bTIME(_NS)?\b", kinds):
+            return convert(result, *args, **options)
+        rows = pa.table(result.arrow())
+        for name, column in zip(rows.column_names, rows.columns, strict=True):
+            try:
+                column.validate(full=True)
+            except pa.ArrowInvalid:
+                raise unstorable(name, "the time 24:00", AS_TEXT) from None
+        frame = importlib.import_module("polars").from_arrow(rows)
+        return frame.lazy() if options.get("lazy") else frame
+
+    wrap(duckdb.DuckDBPyRelation, ["pl"], to_polars)
+    wrap(duckdb.DuckDBPyConnection, ["pl"], to_polars)
     wrap(duckdb.DuckDBPyRelation, DUCKDB_CONVERSIONS, of_relation)
     wrap(duckdb.DuckDBPyConnection, DUCKDB_CONVERSIONS, of_connection)
     wrap(duckdb, DUCKDB_CONVERSIONS, of_module)
@@ -192,41 +217,126 @@ def adapt_pandas(compat: Any) -> None:
     """Takes the module of pyarrow through which every frame of pandas is converted."""
 
     def of_frame(convert: Conversion, frame: Any, *args: Any, **options: Any) -> Any:
-        pandas = sys.modules["pandas"]
         given = inspect.signature(convert).bind(frame, *args, **options).arguments
-        # With a schema, the function has said what each column is to become.
-        if given.get("schema") is None:
-            for name, column in frame.items():
-                if given.get("columns") is None or name in given["columns"]:
-                    check_objects(pandas, name, column)
-            for level, name in enumerate(frame.index.names):
-                if name is not None and given.get("preserve_index") is not False:
-                    check_objects(pandas, name, frame.index.get_level_values(level))
+        columns, schema = list(frame.items()), given.get("schema")
+        for level, name in enumerate(frame.index.names):
+            if name is not None and given.get("preserve_index") is not False:
+                columns.append((name, frame.index.get_level_values(level)))
+        chosen = given.get("columns") if schema is None else schema.names
+        for name, column in columns:
+            if chosen is None or name in chosen:
+                check_column(name, column, None if schema is None else schema.field(name).type)
         return convert(frame, *args, **options)
 
     wrap(compat, ["dataframe_to_arrays"], of_frame)
 
 
-def check_objects(pandas: Any, name: str, column: Any) -> None:
-    """pyarrow gives objects the type of the first, and forces the others into it."""
+def of_column(convert: Conversion, obj: Any, type: Any = None, *args: Any, **options: Any) -> Any:
+    """In place of `pa.array`, whose parameters these are."""
+    caller = sys._getframe(2).f_globals.get("__name__", "")
+    # A whole frame has been checked. And pandas tries conversions to learn which of them work.
+    if caller != "pyarrow.pandas_compat" and not caller.startswith("pandas."):
+        kind = pa.lib.ensure_type(type, allow_none=True)
+        if isinstance(obj, list | tuple):
+            if kind is not None:
+                check_cast(UNNAMED, obj, kind)
+            elif isinstance(next((it for it in obj if it is not None), None), TIMES):
+                check_alike(UNNAMED, obj)
+        elif hasattr(getattr(obj, "dtype", None), "kind") and getattr(obj, "ndim", 0) == 1:
+            check_column(getattr(obj, "name", None) or UNNAMED, obj, kind)
+    return convert(obj, type, *args, **options)
+
+
+def check_column(name: str, column: Any, kind: pa.DataType | None = None) -> None:
+    """Takes a column of pandas or numpy, and the type that it is to become, if one was given."""
     column = getattr(column.dtype, "categories", column)
     # pyarrow ends each value at its first zero byte, and numpy has dropped those at its end.
-    if column.dtype.kind == "S":
+    if column.dtype.kind == "S" and kind != pa.binary(column.dtype.itemsize):
         raise unstorable(name, "numpy's padded bytes", "keep them as objects: no `.astype(bytes)`")
-    if column.dtype == "object":
-        check_alike(pandas, name, column.tolist())
+    if column.dtype == "object" and kind is None:
+        check_alike(name, column.tolist())
+    elif column.dtype == "object":
+        check_cast(name, column.tolist(), kind)
+    elif column.dtype.kind == "f" and kind is not None and is_exact(kind):
+        width = column.dtype.itemsize
+        if (abs(column) >= 2.0 ** FLOAT_BITS[width]).any():
+            raise rounded(name, width)
 
 
-def check_alike(pandas: Any, name: str, values: list[Any]) -> None:
-    absent = (type(None), type(pandas.NA), type(pandas.NaT))
+def is_exact(kind: pa.DataType) -> bool:
+    return bool(pa.types.is_integer(kind) or pa.types.is_decimal(kind))
+
+
+def rounded(name: str, width: int) -> Misuse:
+    return Misuse(
+        f"column `{name}` holds a float of 2^{FLOAT_BITS[width]} or more, which may be rounded",
+        "keep integers as integers: beside a null, pandas needs "
+        "`to_pandas(types_mapper=pd.ArrowDtype)`",
+    )
+
+
+def check_cast(name: str, values: Sequence[Any], kind: pa.DataType) -> None:
+    """pyarrow forces objects into the type that it is given."""
+    if is_exact(kind):
+        check_numbers(name, values, kind)
+    elif pa.types.is_date(kind) or pa.types.is_time(kind):
+        check_alike(name, [it for it in values if isinstance(it, TIMES)])
+    elif pa.types.is_timestamp(kind) and kind.unit != "ns":
+        check_nanoseconds(name, present(values))
+    elif pa.types.is_map(kind):
+        pairs = [it.items() if isinstance(it, dict) else it for it in present(values)]
+        entry = pa.struct([kind.key_field, kind.item_field])
+        check_cast(name, [pair for some in pairs for pair in some], entry)
+    elif pa.types.is_struct(kind):
+        rows = [it for it in values if isinstance(it, dict | tuple)]
+        for place, field in enumerate(kind):
+            parts = [it.get(field.name) if isinstance(it, dict) else it[place] for it in rows]
+            check_cast(f"{name}.{field.name}", parts, field.type)
+    elif kind.num_fields == 1:
+        lists = [it for it in values if isinstance(it, Collection)]
+        check_cast(name, [item for some in lists for item in some], kind.field(0).type)
+
+
+def check_numbers(name: str, values: Sequence[Any], kind: pa.DataType) -> None:
+    types = set(map(type, values))
+    floats = {it for it in types if it.__name__.startswith("float")}
+    for value in [it for it in values if type(it) in floats] if floats else ():
+        if abs(value) >= 2 ** FLOAT_BITS[width := getattr(value, "itemsize", 8)]:
+            raise rounded(name, width)
+    cut = floats | types & {decimal.Decimal} if pa.types.is_integer(kind) else set()
+    if cut and any(type(it) in cut and not isnan(it) and it != int(it) for it in values):
+        raise unstorable(name, f"fractions as {kind}", "round them first")
+
+
+def absent_types() -> tuple[type, ...]:
+    pandas = sys.modules.get("pandas")
+    return (type(None), type(pandas.NA), type(pandas.NaT)) if pandas else (type(None),)
+
+
+def present(values: Sequence[Any]) -> list[Any]:
+    absent = absent_types()
+    return [v for v in values if not (isinstance(v, absent) or isinstance(v, float) and isnan(v))]
+
+
+def check_nanoseconds(name: str, values: Sequence[Any]) -> None:
+    if any(getattr(value, "nanosecond", 0) for value in values):
+        raise unstorable(name, "nanoseconds", "round them, or store them as integers")
+
+
+def check_alike(name: str, values: Sequence[Any]) -> None:
+    """pyarrow gives objects the type of the first, and forces the others into it."""
     # The usual columns need no loop in Python.
-    if set(map(type, values)).difference(absent) in ({bytes}, {str}, {int}, {decimal.Decimal}):
+    if set(map(type, values)).difference(absent_types()) in (
+        {bytes},
+        {str},
+        {int},
+        {decimal.Decimal},
+    ):
         return
-    values = [v for v in values if not (isinstance(v, absent) or isinstance(v, float) and isnan(v))]
+    values = present(values)
     kinds = {kind_of(kind) for kind in set(map(type, values))}
     if kinds in ({"datetime"}, {"time"}):
-        if any(getattr(value, "nanosecond", 0) for value in values):
-            raise unstorable(name, "nanoseconds", "round them, or store them as integers")
+        check_nanoseconds(name, values)
         zones = {" with a zone" if value.tzinfo else "" for value in values}
         kinds = {kind + zone for kind in kinds for zone in zones}
     if len(kinds) > 1:
@@ -235,24 +345,27 @@ def check_alike(pandas: Any, name: str, values: list[Any]) -> None:
     if kinds == {"time with a zone"}:
         raise unstorable(name, "times of day with a zone", "convert them to UTC, or to text")
     if kinds == {"list"}:
-        check_alike(pandas, name, [item for value in values for item in value])
+        check_alike(name, [item for value in values for item in value])
     if kinds == {"dict"}:
         for key in {key for value in values for key in value}:
-            check_alike(pandas, f"{name}.{key}", [value.get(key) for value in values])
+            check_alike(f"{name}.{key}", [value.get(key) for value in values])
 
 
 def kind_of(kind: type) -> str:
     """Types of one kind become one Arrow type without loss, or pyarrow raises."""
-    numpy = sys.modules["numpy"]
+
+    def of_numpy(*names: str) -> list[type]:
+        return [getattr(sys.modules["numpy"], name) for name in names if "numpy" in sys.modules]
+
     kinds: dict[str, Any] = {
-        "bool": (bool, numpy.bool_),
-        "number": (int, float, decimal.Decimal, numpy.integer, numpy.float32),
+        "bool": (bool, *of_numpy("bool_")),
+        "number": (int, float, decimal.Decimal, *of_numpy("integer", "float32")),
         "text": str,
         "bytes": (bytes, bytearray, memoryview),
         "datetime": datetime.datetime,
         "date": datetime.date,
         "time": datetime.time,
-        "list": (list, tuple, set, numpy.ndarray),
+        "list": (list, tuple, set, *of_numpy("ndarray")),
         "dict": dict,
     }
     return next((name for name, some in kinds.items() if issubclass(kind, some)), kind.__name__)

@@ -8,7 +8,7 @@ from typing import Any
 
 import pyarrow as pa
 import pyarrow.compute as pc
-from rebundle_conversions import AS_TEXT, Misuse, check_objects, unstorable
+from rebundle_conversions import AS_TEXT, Misuse, check_column, unstorable
 
 SLICE_BYTES = 4 << 20
 SLICE_ROWS = 32768
@@ -69,7 +69,7 @@ def reader_of(result: Any) -> pa.RecordBatchReader:
     if pandas and isinstance(result, pandas.DataFrame):
         return pandas_reader(pandas, result)
     if pandas and isinstance(result, pandas.Series):
-        check_objects(pandas, str(result.name), result)
+        check_column(str(result.name), result)
     return pa.RecordBatchReader.from_stream(result)
 
 

@@ -140,9 +140,11 @@ impl Starter {
         print: Print<'_>,
     ) -> Result<(Session, Description), Failure> {
         let started = self.load(terms, print).await;
-        // Asked last, since the file's imports may have missed what was deleted meanwhile.
+        // Asked last, since the file's imports may have missed what was changed meanwhile.
         if !self.common.environment.is_intact() {
-            return Err(Failure::of_node("files of the function's packages have been deleted"));
+            return Err(Failure::of_node(
+                "files of the function's packages have been deleted or replaced",
+            ));
         }
         let (mut session, description) = started?;
         session.share_memory(print).await?;

@@ -138,3 +138,27 @@ fn without_uv_the_refusal_says_what_to_install() {
     let cluster = with_uv(Shell::default().env("PATH", "/nowhere"), "--workers 0");
     run(&cluster, "t", SAME, "").exits(2).says("need `uv`").says("--python");
 }
+
+#[test]
+fn a_prepared_package_is_pinned_though_it_is_not_listed() {
+    const INSTALL: &str = "import pathlib, shutil, sys, sysconfig, venv
+folder, version = pathlib.Path(sys.argv[1]), sys.argv[2]
+if version == '1': venv.create(folder, symlinks=True)
+[site] = folder.glob('lib/*/site-packages')
+(site / 'base.pth').write_text(sysconfig.get_path('purelib'))
+(site / 'tiny.py').write_text(f'VERSION = {version}')
+shutil.rmtree(site / 'tiny_lib-1.dist-info', ignore_errors=True)
+(site / f'tiny_lib-{version}.dist-info').mkdir()
+(site / f'tiny_lib-{version}.dist-info/RECORD').write_text('tiny.py,,')";
+    let folder = tempfile::tempdir().unwrap();
+    let install = |version| {
+        let mut script = rebundle_testkit::python_script(INSTALL);
+        assert!(script.arg(folder.path()).arg(version).status().unwrap().success());
+    };
+    install("1");
+    let python = folder.path().join("bin/python");
+    let cluster = crate::with_numbers(&format!("--python {}", python.display()), 2);
+    run(&cluster, "t", &format!("import tiny\n{SAME}"), "").exits(0);
+    install("2");
+    cluster.run("redo t --blocks 0:1000").exits(2).says("lacks tiny-lib 1");
+}

@@ -134,3 +134,51 @@ def transform_bundle(numbers):
         );
     }
 }
+
+#[test]
+fn a_conversion_with_a_schema_or_by_column_changes_no_value() {
+    let cluster = with_python("", 1);
+    let cases = [
+        ("frame([2.0**60, None], pa.int64())", "2^53 or more"),
+        ("frame(np.float32([2**24]), pa.int64())", "2^24 or more"),
+        ("frame(objects(1, 2.7), pa.int64())", "fractions as int64"),
+        ("frame([np.array([2.0**60])], pa.list_(pa.int64()))", "2^53 or more"),
+        ("frame([{'a': 2.0**60}], pa.struct({'a': pa.int64()}))", "`x.a` holds a float"),
+        ("frame([[('a', 2.0**60)]], pa.map_(pa.string(), pa.int64()))", "2^53 or more"),
+        ("frame(objects(noon.date(), noon), pa.date32())", "(date, datetime)"),
+        ("columns(pd.Series([2.0**60, None]), pa.int64())", "2^53 or more"),
+        ("columns([2.0**60], pa.int64())", "2^53 or more"),
+        ("columns(objects(noon.date(), noon))", "(date, datetime)"),
+        ("columns([noon.date(), noon])", "(date, datetime)"),
+        (r"columns(np.array([b'a\0b']))", "padded bytes"),
+        ("pl.from_pandas(pd.DataFrame({'x': objects(noon.date(), noon)}))", "(date, datetime)"),
+        (r#"duckdb.sql("SELECT [TIME '24:00'] AS x").pl()"#, "the time 24:00"),
+        (r#"duckdb.sql("SELECT TIME '23:00' AS x").pl().to_arrow()"#, "[datetime.time(23, 0)]"),
+        ("frame([2.0**53 - 1, None], pa.int64())", "[9007199254740991, None]"),
+        ("frame(objects(2**60 + 1, 2.0, np.nan), pa.int64())", "[1152921504606846977, 2, None]"),
+        ("frame([2.0**60], pa.float64())", "[1.152921504606847e+18]"),
+        (r"columns(np.array([b'a\0b']), pa.binary(3))", r"[b'a\x00b']"),
+    ];
+    let calls: Vec<_> = cases.iter().map(|(call, _)| format!("lambda: {call}")).collect();
+    let code = format!(
+        "import datetime as dt, duckdb, numpy as np, pandas as pd, polars as pl, pyarrow as pa
+noon = dt.datetime(2024, 1, 1, 12)
+objects = lambda *values: pd.Series(values, dtype=object)
+frame = lambda x, kind: pa.Table.from_pandas(pd.DataFrame(dict(x=x)), pa.schema(dict(x=kind)))
+columns = lambda x, kind=None: pa.table(dict(x=x), schema=kind and pa.schema(dict(x=kind)))
+def transform_bundle(numbers):
+    for block, call in enumerate([{}]):
+        try:
+            outcome = str(call()['x'].to_pylist())
+        except Exception as error:
+            outcome = str(error)
+        yield pa.table(dict(block_number=[100 + block], x=[outcome]))",
+        calls.join(", ")
+    );
+    run(&cluster, "t", &code, "").exits(0);
+    let rows = cluster.rows("t", &["block_number", "x"]);
+    assert_eq!(rows.len(), cases.len());
+    for (row, (call, outcome)) in rows.iter().zip(cases) {
+        assert!(row[1].contains(outcome), "{call}: {}", row[1]);
+    }
+}
