@@ -182,8 +182,8 @@ impl Driver {
                 }
             }
             Action::Note(note) => {
-                if let Note::Finished(_, table) = note {
-                    self.warehouse.run_finished(table);
+                if let Note::Due(table) = note {
+                    self.warehouse.make_due(table);
                 }
                 self.metrics.note(&note);
             }

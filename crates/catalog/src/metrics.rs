@@ -67,6 +67,7 @@ impl Metrics {
                 (&self.runs, ("event", "refused"))
             }
             Note::Finished(..) => (&self.runs, ("event", "finished")),
+            Note::Due(_) => return,
             Note::Closed(run) => {
                 info!(%run, "closed a run");
                 (&self.runs, ("event", "closed"))

@@ -46,7 +46,7 @@ impl Generation {
         format!("v{}.metadata.json", self.0)
     }
 
-    fn of_document(name: &str) -> Option<Self> {
+    pub fn of_document(name: &str) -> Option<Self> {
         name.strip_prefix('v')?.strip_suffix(".metadata.json")?.parse().ok().map(Self)
     }
 
@@ -112,6 +112,10 @@ impl Folder {
             (Err(Error::NotFound { .. }), stored) => stored.ok()?,
             _ => None,
         }
+    }
+
+    pub async fn last_generation(&self) -> Result<Generation> {
+        Ok(self.list().await?.0)
     }
 
     pub async fn newest(&self) -> Result<Newest> {

@@ -39,7 +39,7 @@ pub struct History {
 pub enum Need {
     EveryCommit,
     /// Commits of unfinished runs may be missing.
-    FinishedRuns,
+    Due,
 }
 
 impl History {
@@ -56,15 +56,19 @@ impl History {
 
     /// Whether `document` is new enough, and lists no snapshot whose files may be gone.
     pub fn is_told_by(&self, document: Option<&Document>, need: Need) -> bool {
+        let due = match &self.table.kind {
+            TableKind::Target(target) if need == Need::Due => target.due,
+            TableKind::Target(_) | TableKind::Imported(_) => self.table.version,
+        };
         let Some(Document { last_sequence_number, snapshots, refs, .. }) = document else {
-            return need == Need::FinishedRuns && self.finished.is_empty();
+            return need == Need::Due && due == TableVersion::default();
         };
         let is_listed = |run: &FinishedRun| {
             let place = snapshots.binary_search_by_key(&run.version, |it| it.sequence_number);
             place.is_ok_and(|place| snapshots[place].summary.contains_key(MADE_BY))
                 && refs.contains_key(run.run.as_str())
         };
-        (need == Need::FinishedRuns || *last_sequence_number >= self.table.version)
+        *last_sequence_number >= due
             && snapshots.iter().all(|snapshot| snapshot.sequence_number >= self.table.oldest)
             && self.finished.iter().all(is_listed)
     }

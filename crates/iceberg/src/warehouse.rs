@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use rebundle_catalog_core::records::{Table, TableKind};
 use rebundle_catalog_core::{Result, read};
 use rebundle_model::api::tables::IcebergLocation;
-use rebundle_model::{Problem, TableId};
+use rebundle_model::{Problem, TableId, layout};
 use tokio::sync::{Notify, Semaphore};
 
 use crate::folder::{Folder, Generation, Newest, Stored};
@@ -47,7 +47,7 @@ struct Inner {
     writers: [tokio::sync::Mutex<()>; WRITERS],
     large_writer: tokio::sync::Mutex<()>,
     files: Semaphore,
-    /// Tables whose finished runs may not be in their metadata yet.
+    /// Tables whose due version may not be in their metadata yet.
     due: Mutex<BTreeSet<TableId>>,
     became_due: Notify,
     changed: Notify,
@@ -75,7 +75,7 @@ impl Warehouse {
     }
 
     /// Has [`Self::follow_runs`] write the table's metadata soon.
-    pub fn run_finished(&self, table: TableId) {
+    pub fn make_due(&self, table: TableId) {
         self.0.due.lock().insert(table);
         self.0.became_due.notify_one();
         self.changed();
@@ -90,7 +90,7 @@ impl Warehouse {
         self.0.changed.notified().await;
     }
 
-    /// Writes the metadata of each table that a run finishes. Returns only when the term is over.
+    /// Writes the metadata of each table that becomes due. Returns only when the term is over.
     pub async fn follow_runs(self) -> Result<()> {
         // The last catalog may have died between a run's last commit and its metadata.
         let targets = targets(&self.moment().await?).await?;
@@ -103,7 +103,7 @@ impl Warehouse {
             drop(moment);
             for (table, problem) in &failures {
                 tracing::warn!(%table, %problem, "the metadata will be tried again");
-                self.run_finished(*table);
+                self.make_due(*table);
             }
             if !failures.is_empty() {
                 tokio::time::sleep(RETRY_PAUSE).await;
@@ -162,11 +162,21 @@ impl Warehouse {
             return Ok(false);
         }
         // A table has none until its first run finishes, or someone reads it.
-        let was_due =
-            generation > Generation::default() || !history.is_told_by(None, Need::FinishedRuns);
+        let was_due = generation > Generation::default() || !history.is_told_by(None, Need::Due);
         self.write(history, Need::EveryCommit, Reuse::Nothing).await?;
         self.changed();
         Ok(was_due)
+    }
+
+    /// Whether our store has the `metadata.json` at `url`, or a later one of its table. A copy of the
+    /// cluster has the same bucket's name, but not what the original has written since.
+    pub(crate) async fn has_written(&self, url: &str) -> Result<bool> {
+        let key = url.strip_prefix(&format!("s3://{}/", self.0.bucket));
+        let generation = url.rsplit('/').next().and_then(Generation::of_document);
+        let Some(((table, _), generation)) = key.and_then(layout::place).zip(generation) else {
+            return Ok(false);
+        };
+        Ok(generation <= self.folder(table).last_generation().await?)
     }
 
     async fn turn(&self, table: TableId) -> tokio::sync::MutexGuard<'_, ()> {
@@ -185,7 +195,7 @@ impl Warehouse {
 
     pub(crate) async fn catch_up(&self, moment: &Moment, table: TableId) -> Result<Option<Stored>> {
         match history_of(moment, table).await? {
-            Some(history) => self.update(history, Need::FinishedRuns).await,
+            Some(history) => self.update(history, Need::Due).await,
             None => Ok(None),
         }
     }
@@ -207,7 +217,7 @@ impl Warehouse {
         let folder = self.folder(table);
         let totals = wanted.table.totals;
         let is_large = totals.bundles > SMALL_TABLE_BUNDLES;
-        let can_wait = need == Need::FinishedRuns && is_large;
+        let can_wait = need == Need::Due && is_large;
         let _large = if can_wait { Some(self.0.large_writer.lock().await) } else { None };
         let _turn = self.turn(table).await;
         let files = totals.files.max(totals.bundles).min(FILES_AT_ONCE.into()) as u32;

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use rebundle_model::Problem;
 use rebundle_model::refresh::Removal;
 
+use crate::Result;
 use crate::commands::remake;
 use crate::guards::revisions;
 use crate::lineage::history::History;
@@ -14,7 +15,6 @@ use crate::state::store::Typed;
 use crate::state::summaries::Extent;
 use crate::state::txn::Txn;
 use crate::state::{keys, load, summaries};
-use crate::{Note, Result};
 
 /// Outdated unless the table and its sources are just as the plan found them, however late it comes.
 pub fn remove(txn: &mut Txn, Removal { name, tables, turn, bundles }: &Removal) -> Result<()> {
@@ -39,10 +39,7 @@ pub fn remove(txn: &mut Txn, Removal { name, tables, turn, bundles }: &Removal) 
     }
     summaries::update(txn, table.id, &swapped)?;
     revisions::raise(txn, keys::name_revision(name))?;
+    txn.make_due(&mut table);
     txn.put(keys::table(table.id), &table);
-    // So that its Iceberg metadata is written.
-    if let Some((_, last)) = swapped.pop_last() {
-        txn.note(Note::Finished(last.by.holder, table.id));
-    }
     Ok(())
 }

@@ -361,6 +361,7 @@ fn create_target(
             last_field_id,
             newest_run: request.run.clone(),
             turn: 0,
+            due: version,
             inherited_checks: Vec::new(),
         }),
         block_column: block_column.into(),
@@ -422,6 +423,7 @@ pub fn finish(
         let finished = FinishedRun { run: id.clone(), version: table.version, at: txn.now };
         txn.put(keys::finished_run(table.id, table.version, id), &finished);
         txn.note(Note::Finished(id.clone(), table.id));
+        txn.make_due(table);
     }
     collect::schedule(txn, Area::Run(table.id, id.clone()));
     Ok(())

@@ -4,6 +4,7 @@
 //! fact or an explicit unknown, and may use any other part of the crate to do so.
 
 mod censuses;
+mod due;
 mod heirs;
 mod indexes;
 mod lineage;
@@ -42,4 +43,5 @@ pub const MIGRATIONS: &[Migration] = &[
     Migration::new("heirs", "table/", heirs::inherit),
     // Format 7.
     Migration::new("successors", "edit/", successors::of_edit),
+    Migration::new("due", "table/", due::present_version),
 ];

@@ -11,6 +11,8 @@ pub enum Note {
     Refused(RunId, Problem),
     /// The run has changed this table, and can change it no more.
     Finished(RunId, TableId),
+    /// The table's Iceberg metadata is to be written.
+    Due(TableId),
     Closed(RunId),
     Recorded(JobId, Outcome),
     Rejected(JobId, String),

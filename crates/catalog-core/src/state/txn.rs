@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 
 use crate::state::keys::{self, Key, Keys};
 use crate::state::long_reads::LongReads;
-use crate::state::records::{Step, StepKind, Stored, Table};
+use crate::state::records::{Step, StepKind, Stored, Table, TableKind};
 use crate::state::store::Typed;
 use crate::{Note, Rare, Records, Result};
 
@@ -77,8 +77,20 @@ impl<'a> Txn<'a> {
     pub fn advance(&mut self, table: &mut Table, kind: StepKind) {
         table.version = TableVersion(table.version.0 + 1);
         table.changed_at = self.now;
+        if !matches!(kind, StepKind::Swap { .. }) {
+            self.make_due(table);
+        }
         let step = Step { version: table.version, at: self.now, kind };
         self.put(keys::step(table.id, table.version), &step);
+    }
+
+    /// Has the present version shown to readers who do not ask the catalog. Swaps wait for this, and
+    /// no other step does. The caller stores the table.
+    pub fn make_due(&mut self, table: &mut Table) {
+        if let TableKind::Target(target) = &mut table.kind {
+            target.due = table.version;
+            self.note(Note::Due(table.id));
+        }
     }
 
     /// For a migration's own records, which have no [`Key`].

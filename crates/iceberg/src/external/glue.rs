@@ -51,14 +51,15 @@ impl Glue {
 
 #[async_trait::async_trait]
 impl Catalog for Glue {
-    async fn entries(&self, namespace: &str) -> Result<BTreeMap<String, Entry>> {
+    async fn entries(&self, namespace: &str) -> Result<BTreeMap<String, Result<Entry>>> {
         let (mut entries, mut request) = (BTreeMap::new(), json!({ "DatabaseName": namespace }));
         loop {
             let page = self.call("GetTables", namespace, request.clone()).await?;
             for record in http::field::<Vec<Value>>(&page, "TableList")? {
                 let location = record["Parameters"]["metadata_location"].as_str();
                 let metadata_location = location.unwrap_or_default().into();
-                entries.insert(http::field(&record, "Name")?, Entry { metadata_location, record });
+                entries
+                    .insert(http::field(&record, "Name")?, Ok(Entry { metadata_location, record }));
             }
             let Some(token) = http::next_page(&page["NextToken"]) else { return Ok(entries) };
             request["NextToken"] = token.into();

@@ -53,19 +53,22 @@ impl Rest {
 
 #[async_trait::async_trait]
 impl Catalog for Rest {
-    async fn entries(&self, namespace: &str) -> Result<BTreeMap<String, Entry>> {
+    async fn entries(&self, namespace: &str) -> Result<BTreeMap<String, Result<Entry>>> {
         let (mut entries, mut token) = (BTreeMap::new(), None);
         loop {
             let list = self.request(Method::GET, &["namespaces", namespace, "tables"]);
             let what = format!("listing `{namespace}` in the REST catalog");
             let page = http::send(list.query(&[("pageToken", &token)]), &what).await?;
-            for table in http::field::<Vec<Value>>(&page, "identifiers")? {
+            for table in
+                http::field::<Option<Vec<Value>>>(&page, "identifiers")?.unwrap_or_default()
+            {
                 let name: String = http::field(&table, "name")?;
                 let load = self.request(Method::GET, &["namespaces", namespace, "tables", &name]);
                 let what = format!("loading `{namespace}.{name}` from the REST catalog");
-                let loaded = http::send(load.query(&[("snapshots", "refs")]), &what).await?;
-                let metadata_location = http::field(&loaded, "metadata-location")?;
-                entries.insert(name, Entry { metadata_location, record: Value::Null });
+                let loaded = http::send(load.query(&[("snapshots", "refs")]), &what).await;
+                let location = loaded.and_then(|it| http::field(&it, "metadata-location"));
+                let entry = |metadata_location| Entry { metadata_location, record: Value::Null };
+                entries.insert(name, location.map(entry));
             }
             token = http::next_page(&page["next-page-token"]);
             if token.is_none() {

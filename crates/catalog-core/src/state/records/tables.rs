@@ -45,6 +45,9 @@ pub struct Target {
     /// Rises whenever a user's run opens or settles a job, so no bundle's recipe changes without it.
     #[serde(default)]
     pub turn: u64,
+    /// Its published Iceberg metadata must reach this version. Later ones are commits of unfinished runs.
+    #[serde(default)]
+    pub due: TableVersion,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub inherited_checks: Vec<InheritedChecks>,
 }

@@ -1,7 +1,7 @@
 """A company's catalog on loopback: moto's Glue, or a mock of a REST catalog.
 
 It prints its URL. `/rows/NAME` reads a table through it with pyiceberg, and `/writes/off` and
-`/writes/on` begin and end an outage of its writes.
+`/writes/on` begin and end an outage of its writes. `/fault/KIND/NAME` spoils a REST entry.
 
 Usage: python -c SCRIPT glue|rest CONNECTION_FILE
 """
@@ -25,9 +25,11 @@ OPTIONS = {
     "client.secret-access-key": store["secret_key"],
 }
 THEIRS = "s3://theirs/metadata/v1.metadata.json"
+NEWER = "/v999.metadata.json"
 SHARED = "/v1/main/namespaces/shared"
 logging.getLogger("werkzeug").setLevel(logging.ERROR)
 app, tables, state = Flask(__name__), {"taken": THEIRS}, {"writes": "on"}
+hidden, first_locations = set(), {}
 server = make_server("127.0.0.1", 0, app, threaded=True)
 url = f"http://127.0.0.1:{server.port}"
 
@@ -63,16 +65,16 @@ def config():
 
 @app.get(f"{SHARED}/tables")
 def one_page():
-    rest = sorted(name for name in tables if name > request.args.get("pageToken", ""))
+    rest = sorted(it for it in tables.keys() - hidden if it > request.args.get("pageToken", ""))
     page = [{"namespace": ["shared"], "name": name} for name in rest[:1]]
     return {"identifiers": page, "next-page-token": rest[0] if rest[1:] else None}
 
 
 @app.get(f"{SHARED}/tables/<name>")
 def load(name):
-    if (location := tables.get(name)) is None:
+    if (location := tables.get(name)) in (None, "gone"):
         return {"error": {"message": name, "type": "NoSuchTableException", "code": 404}}, 404
-    if location == THEIRS:
+    if location == THEIRS or location.endswith(NEWER):
         return {"metadata-location": location, "metadata": {}}
     metadata = StaticTable.from_metadata(location, OPTIONS).metadata
     return {"metadata-location": location, "metadata": json.loads(metadata.model_dump_json())}
@@ -84,6 +86,7 @@ def register():
     if name in tables and not request.json.get("overwrite"):
         abort(409)
     tables[name] = request.json["metadata-location"]
+    first_locations.setdefault(name, tables[name])
     return load(name)
 
 
@@ -97,6 +100,26 @@ def drop(name):
 @app.get("/writes/<switch>")
 def writes(switch):
     state["writes"] = switch
+    return []
+
+
+@app.get("/fault/<fault>/<name>")
+def spoil(fault, name):
+    match fault:
+        case "late":
+            tables[name] = first_locations[name]
+        case "gone":
+            tables[name] = "gone"
+        case "newer":
+            tables[name] = tables[name].rpartition("/")[0] + NEWER
+        case "hidden":
+            hidden.add(name)
+    return []
+
+
+@app.get("/is-newer/<name>")
+def is_newer(name):
+    assert tables[name].endswith(NEWER)
     return []
 
 

@@ -74,6 +74,26 @@ fn follows_runs_names_outages_and_takeovers(kind: &str, section: &str) {
     shows("t", Vec::new());
     cluster.ok("drop shared.taken");
     cluster.ok("gc");
+    if kind == "rest" {
+        shows("u", run("shared.u", 1));
+        let newest = run("shared.u", 2);
+        shows("u", newest.clone());
+        for fault in ["late", "gone"] {
+            ask(&format!("fault/{fault}/u"));
+            shows("u", newest.clone());
+        }
+        // As a copy of the cluster finds its original's entry.
+        ask("fault/newer/u");
+        cluster.ok("gc");
+        ask("is-newer/u");
+        ask("fault/hidden/u");
+        cluster.run("gc").exits(2).says("409");
+    }
+    shows("short", run("shared.short", 1));
+    std::fs::create_dir(cluster.path("nothing")).unwrap();
+    cluster.ok("import numbers nothing --from-block 1000");
+    cluster.ok("refresh shared.short");
+    shows("short", numbers(0..1, |n| n));
     ask("theirs");
     assert!(company.wait().unwrap().success());
 }
