@@ -1,6 +1,6 @@
 //! Decides what columns hold where the files' types do not say, as in ClickHouse's.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, FieldRef, Fields, Schema};
@@ -10,6 +10,7 @@ use rebundle_model::Problem;
 use rebundle_model::api::drafts::DraftOptions;
 use rebundle_model::api::tables::Import;
 use rebundle_model::schema::SourceColumn;
+use rebundle_model::table::{Projection, SourceFile};
 
 use crate::columns::{find, merge};
 use crate::{File, likeness, with_bytes};
@@ -22,7 +23,7 @@ pub async fn columns(
     options: &DraftOptions,
 ) -> Result<Vec<SourceColumn>, Problem> {
     let DraftOptions { little_endian, raw_bytes, flags, .. } = options;
-    let before = previous.map_or(&[][..], |previous| &previous.columns);
+    let before = &previous.map(|previous| renamed(previous, new)).unwrap_or_default()[..];
     let earlier = if flags.append { before } else { &[] };
     let mut found = BTreeMap::<&String, (Content, &DataType)>::new();
     for (field, content) in new.iter().flat_map(|file| file.contents()) {
@@ -99,6 +100,28 @@ pub async fn columns(
         }
     }
     merge(earlier, &added)
+}
+
+/// The `previous` columns, under the names that the `new` files of their snapshot now give them.
+fn renamed(previous: &Import, new: &[&File]) -> Vec<SourceColumn> {
+    fn projected(file: &SourceFile) -> Option<((u64, u32), &Projection)> {
+        Some(((file.bytes, file.footer_crc?), file.origin.projection.as_deref()?))
+    }
+    let old: HashMap<_, _> = previous.listing.files.iter().filter_map(projected).collect();
+    let mut names = HashMap::new();
+    for (file, now) in new.iter().filter_map(|it| projected(&it.input.file)) {
+        let Some(then) = old.get(&file) else { continue };
+        for stored in then.names.keys().chain(now.names.keys()) {
+            let [was, is] =
+                [*then, now].map(|it| it.names.get(stored).map_or(Some(stored), Option::as_ref));
+            names.extend(was.map(|was| (was, is)));
+        }
+    }
+    let column = |it: &SourceColumn| {
+        let name = names.get(&it.name).copied().unwrap_or(Some(&it.name))?;
+        Some(SourceColumn { name: name.clone(), ..it.clone() })
+    };
+    previous.columns.iter().filter_map(column).collect()
 }
 
 fn as_text(ty: &DataType) -> Option<DataType> {

@@ -12,8 +12,9 @@ use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_reader::{
     ArrowReaderOptions, ParquetRecordBatchReaderBuilder, RowSelection,
 };
-use rebundle_model::table::Projection;
-use rebundle_sources::draft::Found;
+use rebundle_model::table::{NO_BLOCK_COLUMN, Projection};
+use rebundle_sources::Survey;
+use rebundle_sources::draft::{Found, inspect};
 
 use crate::query::parquet_properties;
 use crate::stores::Content;
@@ -26,8 +27,10 @@ pub async fn copy_rows(
     kept: BooleanArray,
     folder: &std::path::Path,
 ) -> anyhow::Result<Found> {
-    let mut whole = tempfile::tempfile_in(folder)?;
+    let mut whole = tempfile::NamedTempFile::new_in(folder)?;
     Content::read(store, key, etag, |it| whole.write_all(it)).await?;
+    check_values(whole.path(), key, projection.clone()).await?;
+    let whole = whole.into_file();
     // An Arrow schema in the file may lack the field IDs by which a projection goes.
     let with_ids = ArrowReaderOptions::new().with_skip_arrow_metadata(projection.is_some());
     let reader = ParquetRecordBatchReaderBuilder::try_new_with_options(whole, with_ids)?;
@@ -41,6 +44,23 @@ pub async fn copy_rows(
         writer.write(&batch?)?;
     }
     writer.close()?;
+    local(&path, projection).await
+}
+
+/// Refuses a local file with a value that the stock reader would change, such as an INT96 out of range.
+pub async fn check_values(
+    path: &std::path::Path,
+    name: &str,
+    projection: Option<Box<Projection>>,
+) -> anyhow::Result<()> {
+    let file = Found { name: name.into(), ..local(path, projection).await? };
+    inspect(file, None, NO_BLOCK_COLUMN.into(), Survey::default()).await.map(drop)
+}
+
+async fn local(
+    path: &std::path::Path,
+    projection: Option<Box<Projection>>,
+) -> anyhow::Result<Found> {
     let store = Arc::new(LocalFileSystem::new());
     let meta = store.head(&Path::from_filesystem_path(path)?).await?;
     Ok(Found { name: String::new(), bucket: None, store, meta, projection })

@@ -23,6 +23,8 @@ enum Format {
 }
 
 impl Format {
+    const ALL: [Self; 3] = [Self::Delta, Self::Hudi, Self::Iceberg];
+
     /// The folder, in a table's own, that lists its current files.
     fn log(self) -> &'static str {
         match self {
@@ -55,16 +57,15 @@ pub async fn refuse(files: &[Found], only: Option<&str>) -> anyhow::Result<()> {
     let mut suspects = BTreeSet::new();
     for file in files {
         let mut parts: Vec<_> = file.meta.location.as_ref().split('/').collect();
-        // A partition is no table's own folder, and an Iceberg table has its files in `data`.
+        // A partition is no table's own folder.
         parts.pop();
         while let Some(last) = parts.last().copied() {
             if !last.contains('=') {
-                suspects.extend([Format::Delta, Format::Hudi].map(|it| (parts.join("/"), it)));
+                suspects.extend(Format::ALL.map(|it| (parts.join("/"), it)));
             }
             parts.pop();
-            suspects.extend((last == "data").then(|| (parts.join("/"), Format::Iceberg)));
         }
-        suspects.extend([Format::Delta, Format::Hudi].map(|it| (String::new(), it)));
+        suspects.extend(Format::ALL.map(|it| (String::new(), it)));
     }
     let is_appended_to = only == Some(EVERY_FILE);
     let judge = |(folder, format): (String, Format)| {

@@ -287,5 +287,59 @@ def delta_deletion_vectors():
     return delta_rows()
 
 
+def iceberg_with_a_lone_value(column, partition):
+    data = pa.table({"block_number": [0], "chain-name": ["base"], "at": [{"day": "1", "n": 1}]})
+    table = catalog().create_table(f"raw.{scene}", data.schema)
+    pq.write_table(data, f"{root}/{scene}.parquet")
+    table.add_files([f"{root}/{scene}.parquet"])
+    table.update_spec().add_field(column, "identity", partition).commit()
+    list_file(table, pa.table({"block_number": [1], "at": [{"n": 1}]}), "DATA", "x")
+    return table.metadata_location, pa.table({})
+
+
+def iceberg_escaped_partition():
+    return iceberg_with_a_lone_value("chain-name", "chain-name")
+
+
+def iceberg_nested_partition():
+    return iceberg_with_a_lone_value("at.day", "day")
+
+
+def iceberg_words():
+    data = pa.table(
+        {"block_number": [0], "wei": pa.array([(5).to_bytes(32, "little")], pa.binary(32))}
+    )
+    table = catalog().create_table(
+        "raw.words", data.schema, root, properties={"write.data.path": root}
+    )
+    table.append(data)
+    return table.metadata_location, pa.table({})
+
+
+def iceberg_words_renamed():
+    table = catalog().load_table("raw.words")
+    table.update_schema().rename_column("wei", "amount").commit()
+    return table.metadata_location, pa.table({})
+
+
+def delta_with_a_far_time():
+    from deltalake import write_deltalake
+    from pyroaring import BitMap64
+
+    times = [dt.datetime(9999, 12, 31, tzinfo=dt.UTC)] * 2
+    data = pa.table({"block_number": [0, 1], "until": times})
+    write_deltalake(root, data, configuration={"delta.enableDeletionVectors": "true"})
+    add, bitmap = logged(0, "add"), struct.pack("<I", 1681511377) + BitMap64([0]).serialize()
+    pq.write_table(data, path := Path(root, add["path"]), flavor="spark", store_schema=False)
+    vector = {
+        "storageType": "i",
+        "pathOrInlineDv": z85(bitmap),
+        "sizeInBytes": len(bitmap),
+        "cardinality": 1,
+    }
+    commit(1, {"add": add | {"size": path.stat().st_size, "deletionVector": vector}})
+    return root, pa.table({})
+
+
 location, table = globals()[scene]()
 print(json.dumps([location, sorted(table.to_pylist(), key=lambda it: it.get("n"))], default=str))

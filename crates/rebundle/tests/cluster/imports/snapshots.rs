@@ -176,3 +176,44 @@ fn rows_in_a_deletion_vector_are_left_out() {
     assert_eq!(first, cluster.json("import t s3://rebundle/lake"));
     assert_holds(&cluster, "t", &rows);
 }
+
+#[test]
+fn a_partitions_value_with_an_escaped_name_is_not_taken_for_null() {
+    let cluster = start();
+    let (location, _) = write(&cluster, "iceberg_escaped_partition", "lake");
+    cluster
+        .run(&format!("import t {location}"))
+        .exits(2)
+        .says("`chain-name` that only its metadata");
+}
+
+#[test]
+fn a_partitions_value_in_a_struct_is_not_taken_for_null() {
+    let cluster = start();
+    let (location, _) = write(&cluster, "iceberg_nested_partition", "lake");
+    cluster.run(&format!("import t {location}")).exits(2).says("`at.day` that only its metadata");
+}
+
+#[test]
+fn a_copy_without_deleted_rows_wraps_no_time() {
+    let cluster = start();
+    let (location, _) = write(&cluster, "delta_with_a_far_time", "lake");
+    cluster.run(&format!("import t {location}")).exits(2).says("until");
+}
+
+#[test]
+fn an_iceberg_folder_is_known_wherever_it_has_its_files() {
+    let cluster = start();
+    write(&cluster, "iceberg_words", "lake");
+    cluster.run("import t lake --raw-bytes wei").exits(2).says("belong to an Iceberg table");
+}
+
+#[test]
+fn a_renamed_column_stays_little_endian() {
+    let cluster = start();
+    let (location, _) = write(&cluster, "iceberg_words", "lake");
+    cluster.ok(&format!("import t {location} --little-endian wei"));
+    cluster.ok(&format!("import t {}", write(&cluster, "iceberg_words_renamed", "lake").0));
+    let sql = "select to_uint256(amount) = 5 a from t";
+    assert_eq!(cluster.ok(&format!("query --csv '{sql}'")).stdout, "a\ntrue\n");
+}

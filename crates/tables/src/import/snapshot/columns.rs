@@ -19,6 +19,7 @@ pub struct TableColumn {
 
 /// What a column holds if the file lacks it: a partition's value, or a default.
 pub struct Fill {
+    /// With dots for a struct's field.
     pub column: String,
     pub constant: Result<Constant, Problem>,
 }
@@ -34,7 +35,7 @@ pub fn project(
         let column = column_of(field, columns);
         if let Some(column) = column {
             name_nested(file, field, column, &mut projection)?;
-            fills.retain(|it| it.column != column.name);
+            fills.retain(|it| !has_path(field, column, &it.column));
             is_related = true;
         }
         let name = column.map(|it| &it.name);
@@ -59,6 +60,14 @@ fn column_of<'a>(field: &Field, columns: &'a [TableColumn]) -> Option<&'a TableC
         (Some(_), None) => column.stored_as.contains(field.name()),
         (None, _) => column.stored_as.iter().any(|it| it.eq_ignore_ascii_case(field.name())),
     })
+}
+
+fn has_path(field: &Field, column: &TableColumn, path: &str) -> bool {
+    let Some(rest) = path.strip_prefix(&column.name) else { return false };
+    let Some(rest) = rest.strip_prefix('.') else { return rest.is_empty() };
+    struct_fields(field.data_type())
+        .into_iter()
+        .any(|inner| column_of(inner, &column.fields).is_some_and(|own| has_path(inner, own, rest)))
 }
 
 fn name_nested(

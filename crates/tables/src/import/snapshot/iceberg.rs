@@ -153,24 +153,45 @@ fn entry(
         let mut values = manifest.partition_spec().fields().iter().zip(file.partition().iter());
         let own =
             values.find(|(it, _)| it.source_id == field.id && it.transform == Transform::Identity);
+        let column = schema.name_by_field_id(field.id)?.to_owned();
         // A partition's value has the type that its column had then.
         let (typed, value) = match own {
+            // Manifests escape such a name, and the library then gives a null for its value.
+            Some((partition, None)) if !is_avro_name(&partition.name) => {
+                let what = format!(
+                    "a value of the partition `{}` that only its metadata has",
+                    partition.name
+                );
+                return Some(Fill { column, constant: Err(unsupported(what)) });
+            }
             Some((_, value)) => (manifest.schema().field_by_id(field.id).unwrap_or(field), value),
             None => (field, Some(field.initial_default.as_ref()?)),
         };
-        let constant = constant(&field.name, &typed.field_type, value).ok_or_else(|| {
-            let (name, ty) = (&field.name, &field.field_type);
-            unsupported(format!("a value of the {ty} `{name}` that only its metadata has"))
+        let constant = match schema.as_struct().field_by_id(field.id) {
+            Some(_) => constant(&column, &typed.field_type, value),
+            None => value.map(|_| None)?,
+        };
+        let constant = constant.ok_or_else(|| {
+            let ty = &field.field_type;
+            unsupported(format!("a value of the {ty} `{column}` that only its metadata has"))
         });
-        Some(Fill { column: field.name.clone(), constant })
+        Some(Fill { column, constant })
     };
+    let partitions = manifest.partition_spec().fields().iter();
+    let nested = partitions.filter(|it| schema.as_struct().field_by_id(it.source_id).is_none());
+    let nested = nested.filter_map(|it| schema.field_by_id(it.source_id));
     Ok(Entry {
         address,
         has_deletes: file.content_type() != DataContentType::Data,
         bytes: file.file_size_in_bytes(),
         sequence: entry.sequence_number().unwrap_or(listed.sequence_number),
-        fills: schema.as_struct().fields().iter().filter_map(fill).collect(),
+        fills: schema.as_struct().fields().iter().chain(nested).filter_map(fill).collect(),
     })
+}
+
+fn is_avro_name(name: &str) -> bool {
+    !name.starts_with(|it: char| it.is_ascii_digit())
+        && name.chars().all(|it| it.is_ascii_alphanumeric() || it == '_')
 }
 
 fn constant(name: &str, of: &Type, value: Option<&Literal>) -> Option<Constant> {
