@@ -7,6 +7,7 @@ use utoipa::ToSchema;
 
 use crate::checks::TableChecks;
 use crate::inspection::Question;
+use crate::schema::{Column, ColumnKind, ColumnType};
 use crate::table::SourceFile;
 use crate::worker_link::Failure;
 
@@ -70,9 +71,30 @@ pub struct DiffRows {
     /// For the new rows. All of its columns are compared.
     pub checks: TableChecks,
     pub held: Vec<SourceFile>,
+    /// The table's, whose kinds say which numbers its words are.
+    pub held_columns: Vec<Column>,
     pub new: Vec<SourceFile>,
     pub samples_added: bool,
     pub samples_removed: bool,
+}
+
+/// Each word that is signed in only one of the two, as its places in the `new` columns from the top down.
+pub fn changes_of_sign(old: &[Column], new: &[Column]) -> Vec<Vec<usize>> {
+    let inner = |column: &Column| match &column.ty {
+        ColumnType::Struct(fields) => fields.clone(),
+        ColumnType::List(element) => vec![Column::clone(element)],
+        ColumnType::Map { key, value } => vec![Column::clone(key), Column::clone(value)],
+        _ => Vec::new(),
+    };
+    let is_signed = |column: &Column| column.kind == Some(ColumnKind::Int256);
+    let mut paths = Vec::new();
+    for (place, new) in new.iter().enumerate() {
+        let Some(old) = old.iter().find(|it| it.name == new.name) else { continue };
+        paths.extend((is_signed(old) != is_signed(new)).then(|| vec![place]));
+        let below = changes_of_sign(&inner(old), &inner(new));
+        paths.extend(below.into_iter().map(|path| [vec![place], path].concat()));
+    }
+    paths
 }
 
 impl Question for DiffRows {

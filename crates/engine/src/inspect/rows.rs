@@ -6,14 +6,15 @@ use std::collections::HashMap;
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
-use arrow::array::{AsArray, BooleanArray, RecordBatch};
+use arrow::array::{Array, AsArray, BooleanArray, RecordBatch};
 use arrow::compute::{cast, filter_record_batch};
 use arrow::datatypes::{DataType, Schema, SchemaRef, UInt64Type};
 use foldhash::quality::FixedState;
 use itertools::Itertools;
 use rebundle_columnar::{Input, Scan, ScanOptions, scan_schema};
+use rebundle_digest::RowHasher;
 use rebundle_model::checks::CheckRows;
-use rebundle_model::diff::{Diff, DiffRows, SampleRows};
+use rebundle_model::diff::{Diff, DiffRows, SampleRows, changes_of_sign};
 use rebundle_model::schema::Columns;
 use rebundle_model::table::SourceFile;
 use rebundle_model::worker_link::Failure;
@@ -103,8 +104,9 @@ impl Reader<'_> {
 
     pub async fn diff(&self, question: DiffRows) -> anyhow::Result<Diff> {
         let mut diff = Diff::default();
-        if question.held != question.new {
-            self.compare(&question, &mut diff).await.map_err(problem)?;
+        let signs = changes_of_sign(&question.held_columns, &question.checks.columns);
+        if question.held != question.new || !signs.is_empty() {
+            self.compare(&question, signs, &mut diff).await.map_err(problem)?;
         }
         diff.bundles_changed = u64::from(diff.added + diff.removed > 0);
         let DiffRows { checks, new, .. } = question;
@@ -116,15 +118,21 @@ impl Reader<'_> {
         Ok(diff)
     }
 
-    async fn compare(&self, question: &DiffRows, diff: &mut Diff) -> Result<(), Fault> {
-        let DiffRows { checks, held, new, samples_added, samples_removed } = question;
-        let all = Key::of(checks.columns.clone())?;
+    async fn compare(
+        &self,
+        question: &DiffRows,
+        signs: Vec<Vec<usize>>,
+        diff: &mut Diff,
+    ) -> Result<(), Fault> {
+        let DiffRows { checks, held, new, samples_added, samples_removed, .. } = question;
+        let Key { hasher, schema } = Key::of(checks.columns.clone())?;
+        let all = Compared { hasher, schema, signs };
         for share in Share::all((rows(held) + rows(new)) * 2 * BYTES_PER_HASH, self.memory) {
             let mut surplus = Surplus::default();
             for (files, sign) in [(held, -1), (new, 1)] {
                 let mut scan = self.scan(files, &all.schema)?;
                 while let Some(read) = scan.next().await? {
-                    let hashes = all.hasher.hash(read.batch.columns()).into_iter();
+                    let hashes = all.hashes(&read.batch, sign).into_iter();
                     for hash in hashes.filter(|it| share.has(*it)) {
                         *surplus.entry(hash).or_default() += sign;
                     }
@@ -148,13 +156,13 @@ impl Reader<'_> {
     async fn sample(
         &self,
         files: &[SourceFile],
-        all: &Key,
+        all: &Compared,
         (surplus, sign): (&mut Surplus, i64),
         sample: &mut SampleRows,
     ) -> Result<(), Fault> {
         let mut scan = self.scan(files, &all.schema)?;
         while let Some(read) = scan.next().await? {
-            for (row, hash) in all.hasher.hash(read.batch.columns()).iter().enumerate() {
+            for (row, hash) in all.hashes(&read.batch, sign).iter().enumerate() {
                 let Some(left) = surplus.get_mut(hash).filter(|it| **it * sign > 0) else {
                     continue;
                 };
@@ -174,6 +182,40 @@ impl Reader<'_> {
         let input = |file: &SourceFile| Input { store: Arc::clone(&store), file: file.clone() };
         Ok(Scan::start(files.iter().map(input).collect(), ScanOptions::new(Arc::clone(schema))))
     }
+}
+
+/// All columns of a diff's rows.
+struct Compared {
+    hasher: RowHasher,
+    schema: SchemaRef,
+    /// The words that only one side takes for signed.
+    signs: Vec<Vec<usize>>,
+}
+
+impl Compared {
+    /// A row whose bytes are other numbers on the other `side` has another hash there.
+    fn hashes(&self, batch: &RecordBatch, side: i64) -> Vec<u128> {
+        let mut hashes = self.hasher.hash(batch.columns());
+        for (row, hash) in hashes.iter_mut().enumerate() {
+            let differs = |path: &Vec<usize>| has_top_bit(batch.column(path[0]), &path[1..], row);
+            *hash ^= u128::from(side < 0 && self.signs.iter().any(differs));
+        }
+        hashes
+    }
+}
+
+fn has_top_bit(array: &dyn Array, path: &[usize], row: usize) -> bool {
+    let any = |items: &dyn Array, path| (0..items.len()).any(|at| has_top_bit(items, path, at));
+    array.is_valid(row)
+        && match (array.data_type(), path) {
+            (DataType::BinaryView, []) => array.as_binary_view().value(row).first() >= Some(&0x80),
+            (DataType::Struct(_), [place, rest @ ..]) => {
+                has_top_bit(array.as_struct().column(*place), rest, row)
+            }
+            (DataType::List(_), [_, rest @ ..]) => any(&array.as_list::<i32>().value(row), rest),
+            (DataType::Map(..), _) => any(&array.as_map().value(row), path),
+            _ => false,
+        }
 }
 
 fn rows(files: &[SourceFile]) -> u64 {

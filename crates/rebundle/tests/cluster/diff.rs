@@ -108,3 +108,29 @@ fn a_diff_counts_each_bundle_once_across_a_takeover_and_beside_a_newer_run() {
     cluster.ok("wait r");
     assert_eq!(cluster.numbers("t"), numbers(0..200, |n| n * 3));
 }
+
+#[test]
+fn the_same_bytes_as_another_number_are_a_change() {
+    let cluster = with_numbers("", 2);
+    let word = format!("case when n = 3 then 0x{} else 0x{} end", "ff".repeat(32), "01".repeat(32));
+    for (table, column) in [("plain", "@"), ("listed", "[@]")] {
+        let sql = |kind| {
+            let column = column.replace('@', &format!("to_{kind}({word})"));
+            format!("select block_number, {column} as v from numbers")
+        };
+        cluster.write("f.sql", sql("uint256"));
+        cluster.ok(&format!("run f.sql --into {table}"));
+        assert_eq!(counts(&diff(&cluster, &sql("uint256"), table)), [0, 0, 0]);
+        assert_eq!(counts(&diff(&cluster, &sql("int256"), table)), [1, 1, 1]);
+    }
+}
+
+#[test]
+fn unchanged_rows_are_held_to_the_tables_checks() {
+    let cluster = with_numbers("", 3);
+    cluster.ok("run double.sql --into t");
+    cluster.ok("run double.sql --into t --blocks 2000:3000 --check 'n <> 22'");
+    cluster.write("f.sql", DOUBLE);
+    let found: Value = cluster.run("run f.sql --diff --into t --json").json();
+    assert_eq!(found["bundles_failing_checks"], 1);
+}

@@ -9,10 +9,11 @@ use std::mem;
 
 use itertools::Itertools;
 use rebundle_model::checks::{CheckRows, TableChecks};
-use rebundle_model::diff::{Diff, DiffRows};
+use rebundle_model::diff::{Diff, DiffRows, changes_of_sign};
 use rebundle_model::inspection::Inspection;
 use rebundle_model::inspection_link::{Asker, Encoded, InspectJob, InspectRequest, InspectionId};
 use rebundle_model::job::DataFile;
+use rebundle_model::schema::{Column, Columns};
 use rebundle_model::table::{NO_BLOCK_COLUMN, SourceFile};
 use rebundle_model::worker_link::Failure;
 use rebundle_model::{BlockRange, BlockSet, BundleId, Problem, RunId};
@@ -89,14 +90,23 @@ impl Run {
             checks,
             new: if self.is_unchanged(bundle) { held.clone() } else { new },
             held,
+            held_columns: self.compared_columns().to_vec(),
             samples_added: !diff.samples.added.is_full(),
             samples_removed: !diff.samples.removed.is_full(),
         })
     }
 
-    fn brings_checks(&self) -> bool {
-        let asked = self.function().and_then(|it| it.mandate.as_ref()?.ask());
-        asked.is_some_and(|it| !it.checks.is_empty())
+    fn compared_columns(&self) -> &[Column] {
+        match self.function().and_then(|it| it.compared.as_ref()).map(|it| &it.columns) {
+            Some(Columns::Target(columns)) => columns,
+            Some(Columns::Imported(_)) | None => &[],
+        }
+    }
+
+    /// Whether a diff must read even rows whose bytes stay: they may fail a check, or be other numbers.
+    fn reviews_unchanged(&self) -> bool {
+        let TableChecks { checks, columns, .. } = self.table_checks();
+        !checks.is_empty() || !changes_of_sign(self.compared_columns(), &columns).is_empty()
     }
 }
 
@@ -121,7 +131,8 @@ impl Scheduler {
         let run = &self.runs[id];
         if !run.needs_review(bundle) {
             self.seal_or_hold_back(id, bundle);
-        } else if run.header.diff.is_some() && run.is_unchanged(bundle) && !run.brings_checks() {
+        } else if run.header.diff.is_some() && run.is_unchanged(bundle) && !run.reviews_unchanged()
+        {
             self.count_diff(id, bundle, Diff::default());
             self.review_probes(id);
             self.end_if_finished(id);
