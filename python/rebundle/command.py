@@ -15,7 +15,7 @@ from .errors import Error, OutcomeUnknown, Overloaded, RefreshFailed, Refused, R
 
 log = logging.getLogger("rebundle")
 
-ERRORS = {2: Refused, 3: Overloaded, 4: OutcomeUnknown, 130: OutcomeUnknown}
+ERRORS = {2: Refused, 3: Overloaded, 4: OutcomeUnknown, 130: OutcomeUnknown, None: OutcomeUnknown}
 
 
 def find_binary() -> str:
@@ -56,6 +56,15 @@ def spell(value: object) -> str:
             return str(value)
 
 
+def exit_code(child: "subprocess.Popen[str]") -> int | None:
+    """`None` if it was lost, as when this program ignores SIGCHLD. `Popen.wait` would give 0."""
+    try:
+        child.returncode = os.waitstatus_to_exitcode(os.waitpid(child.pid, 0)[1])
+    except ChildProcessError:
+        return None
+    return child.returncode
+
+
 def call(arguments: Sequence[str]) -> Any:
     """Returns what the command printed, and logs its progress as it comes."""
     environment = {name: value for name, value in os.environ.items() if name != "CLICOLOR_FORCE"}
@@ -80,7 +89,7 @@ def call(arguments: Sequence[str]) -> Any:
                     failure.append(line)
                 else:
                     log.info("%s", line.rstrip())
-            code = child.wait()
+            code = exit_code(child)
         except BaseException:
             # Such as a task's timeout. The run goes on.
             child.kill()
@@ -88,12 +97,12 @@ def call(arguments: Sequence[str]) -> Any:
         stdout.seek(0)
         printed = stdout.read()
 
-    if code == 0:
-        return json.loads(printed) if printed else None
+    if printed and (code == 0 or code is None and not failure):
+        return json.loads(printed)
     if not failure:
         raise OutcomeUnknown(f"`rebundle` ended with code {code} before it gave an answer")
     message = "".join(failure).removeprefix("error: ").rstrip()
-    if code == 1 and printed:
+    if code in (1, None) and printed:
         ended = json.loads(printed)
         raise (RefreshFailed if "tables" in ended else RunFailed)(message, ended)
     raise ERRORS.get(code, Error)(message)

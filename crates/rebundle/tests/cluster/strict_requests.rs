@@ -136,3 +136,13 @@ fn a_status_counts_the_bundles_that_it_lists_while_its_run_is_resumed() {
         });
     }
 }
+
+#[test]
+fn a_function_has_one_digest_however_its_namespace_is_spelt() {
+    let cluster = with_a_table();
+    let text = "select block_number, n from numbers";
+    let sql = json!({"language": "sql", "text": text, "namespace": "Default"});
+    let submit = json!({"function": {"function": sql, "into": "u"}});
+    assert_eq!(ask(&cluster, Method::PUT, "/api/v1/runs/r", &submit).0, StatusCode::OK);
+    assert_eq!(cluster.status("r").digest, cluster.status("first").digest);
+}

@@ -13,8 +13,9 @@ use rebundle_model::api::runs::{
     BundleDetail, BundleState, BundleStatus, Cancelled, DryRun, FunctionRun, ListQuery,
     MAX_FUNCTION_BYTES, RunLogs, RunStatus, StatusQuery, Stretch, Submit,
 };
+use rebundle_model::plan::Function;
 use rebundle_model::schema::Column;
-use rebundle_model::{BUNDLE_BLOCKS, BundleId, Problem, ProblemKind, RunId, UserName};
+use rebundle_model::{BUNDLE_BLOCKS, BundleId, Problem, ProblemKind, RunId, TableName, UserName};
 use rebundle_node::http::{
     ApiResult, BodyCredit, Credit, EncodedResult, Json, Path, Query, Revision, body_limit,
 };
@@ -69,10 +70,13 @@ async fn submit(
     Path(run): Path<RunId>,
     Query(SubmitQuery { mut seq }): Query<SubmitQuery>,
     Extension(credit): Extension<BodyCredit>,
-    Json(submit): Json<Submit>,
+    Json(mut submit): Json<Submit>,
 ) -> ApiResult<RunStatus> {
-    let table = match &submit {
-        Submit::Function(request) => request.into.clone(),
+    let table = match &mut submit {
+        Submit::Function(request) => {
+            respell(&mut request.function)?;
+            request.into.clone()
+        }
         Submit::Rollback(earlier) => named(&app, earlier).await?.table,
         Submit::Repair(repair) => repair.table.clone(),
         Submit::Restore { table, .. } => table.clone(),
@@ -87,6 +91,14 @@ async fn submit(
     Ok(Json(app.submitter.clone().submit(run, seq, caller.name(), bearer, submit, credit).await?))
 }
 
+/// Guards know a function by its digest, so it must have one spelling.
+fn respell(function: &mut Function) -> Result<(), Problem> {
+    let namespace = function.namespace.as_deref().map(TableName::checked_namespace).transpose()?;
+    function.namespace =
+        namespace.as_deref().filter(|it| *it != TableName::DEFAULT_NAMESPACE).map(Into::into);
+    Ok(())
+}
+
 /// Check a function and preview its output, writing nothing
 #[utoipa::path(post, path = "/api/v1/dry-run", tag = "runs", request_body = FunctionRun,
     responses((status = OK, body = DryRun), (status = "default", body = Problem)))]
@@ -94,8 +106,9 @@ async fn dry_run(
     app: Shared,
     caller: Caller,
     bearer: Bearer,
-    Json(request): Json<FunctionRun>,
+    Json(mut request): Json<FunctionRun>,
 ) -> ApiResult<DryRun> {
+    respell(&mut request.function)?;
     caller.require_write(&request.into)?;
     let dry_run = app.submitter.dry_run(&caller.name(), &request).await;
     // Even a refusal may quote rows.

@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use arrow::array::RecordBatch;
-use arrow::datatypes::{Field, Schema};
+use arrow::compute::{CastOptions, cast_with_options};
+use arrow::datatypes::{DataType, Field, FieldRef, Schema, TimeUnit};
 use datafusion::parquet::arrow::ArrowWriter;
 use datafusion::parquet::basic::{Compression, ZstdLevel};
 use datafusion::parquet::file::properties::WriterProperties;
@@ -42,21 +43,43 @@ impl Answer {
         // Without their tables' field IDs, which two joined tables would repeat.
         let fields = self.0.schema().fields().clone();
         let fields = (unique_names(&fields).into_iter().zip(&fields))
-            .map(|(name, field)| Field::new(name, field.data_type().clone(), true));
+            .map(|(name, field)| Field::new(name, portable(field.data_type()), true));
         let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
         let failed = || format!("cannot write {shown}");
         let mut writer =
             ArrowWriter::try_new(&mut file, schema.clone(), Some(parquet_properties()))
                 .with_context(failed)?;
-        let mut rows = 0;
+        let (mut rows, exactly) = (0, CastOptions { safe: false, ..CastOptions::default() });
         while let Some(batch) = self.next().await? {
             rows += batch.num_rows() as u64;
-            let batch = RecordBatch::try_new(schema.clone(), batch.columns().to_vec())?;
+            let columns = (batch.columns().iter().zip(schema.fields()))
+                .map(|(column, field)| cast_with_options(column, field.data_type(), &exactly));
+            let batch = RecordBatch::try_new(schema.clone(), columns.collect::<Result<_, _>>()?)?;
             writer.write(&batch).with_context(failed)?;
         }
         writer.close().with_context(failed)?;
         file.as_file().sync_all().with_context(failed)?;
         file.persist(path).with_context(failed)?;
         Ok(rows)
+    }
+}
+
+/// A type for the same values that Parquet can name, and that all of pyarrow's kernels take.
+fn portable(ty: &DataType) -> DataType {
+    use DataType::*;
+    let inner = |it: &FieldRef| Arc::new(Field::clone(it).with_data_type(portable(it.data_type())));
+    match ty {
+        Utf8View | Interval(_) => Utf8,
+        BinaryView => Binary,
+        Timestamp(TimeUnit::Second, zone) => Timestamp(TimeUnit::Millisecond, zone.clone()),
+        Time32(_) => Time32(TimeUnit::Millisecond),
+        Date64 => Date32,
+        Dictionary(_, values) => portable(values),
+        List(item) | ListView(item) => List(inner(item)),
+        LargeList(item) | LargeListView(item) => LargeList(inner(item)),
+        FixedSizeList(item, length) => FixedSizeList(inner(item), *length),
+        Struct(fields) => Struct(fields.iter().map(inner).collect()),
+        Map(entries, is_sorted) => Map(inner(entries), *is_sorted),
+        _ => ty.clone(),
     }
 }

@@ -181,3 +181,27 @@ error = raises(rebundle.RefreshFailed, 'no table `t`', cluster.refresh, 'u')
 assert error.refresh['tables'][0]['state'] == 'blocked'";
     passes(&cluster, script);
 }
+
+#[test]
+fn a_lost_exit_code_is_not_taken_for_success() {
+    let cluster = crate::with_numbers("", 1);
+    let script = "
+import signal
+signal.signal(signal.SIGCHLD, signal.SIG_IGN)
+assert cluster.run('double.sql', 't')['state'] == 'done'
+raises(rebundle.OutcomeUnknown, 'imported source', cluster.run, 'double.sql', 'numbers')";
+    passes(&cluster, script);
+}
+
+#[test]
+fn a_query_gives_times_as_times_and_types_that_pyarrow_can_sort() {
+    let cluster = crate::with_numbers("", 1);
+    let script = "
+import datetime as dt
+rows = cluster.query('''select from_unixtime(n) a, [from_unixtime(n)] b, make_time(1, 2, 3) c,
+    interval '1 month' d, arrow_cast(n, 'Utf8View') e from numbers''')
+epoch = dt.datetime(1970, 1, 1, tzinfo=dt.UTC)
+first = rows.sort_by('a').to_pylist()[0]
+assert list(first.values()) == [epoch, [epoch], dt.time(1, 2, 3), '1 mons', '0'], first";
+    passes(&cluster, script);
+}
