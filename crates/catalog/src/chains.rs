@@ -19,19 +19,20 @@ use crate::{Shared, late_counts, stored};
 
 const PAGES_AT_ONCE: usize = 8;
 
-/// For the bundles of `import` that have these `stamps`.
+/// For the bundles of `import` that have these `stamps`. It must read the files of the `new` blocks.
 pub async fn record_hashes(
     shared: &Shared,
     (keys, asker): (Option<KeyPair>, Asker),
     id: TableId,
     import: &Import,
     stamps: &Stamps,
+    new: &BlockSet,
 ) -> Result<()> {
     if !rebundle_sources::chains::are_shown_by(&import.columns) {
         return Ok(());
     }
     let record = |bundles| {
-        let question = block_hashes::question(import, bundles);
+        let question = block_hashes::question(import, bundles, new);
         let asked = shared.inspector.ask_with(keys.clone(), asker.clone(), question);
         async move { shared.inbox.commands(block_hashes::batches(id, stamps, asked.await?)).await }
     };

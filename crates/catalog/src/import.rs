@@ -24,7 +24,7 @@ use rebundle_model::{Problem, ProblemKind, TableId, TableName, layout, size};
 use rebundle_node::settings::KeyPair;
 use rebundle_node::{Caller, Settings};
 use rebundle_sources::chains::are_shown_by;
-use rebundle_sources::checksums::Recorded;
+use rebundle_sources::checksums::{self, Recorded};
 use uuid::Uuid;
 
 use crate::inspector::batches;
@@ -50,7 +50,9 @@ pub async fn check(
         return Err(problem.hint("a run can read that table by its name, with no import"));
     }
     let (table, mut previous) = current(shared, name).await?.unzip();
-    let mut retraction = None;
+    // A file is recognised by its checksums, and one in the store comes without them.
+    add_checksums(shared, caller, &mut import, previous.as_ref()).await?;
+    let (mut retraction, mut passed_over) = (None, Vec::new());
     if let Some(from) = flags.from_block {
         let previous = Import::to_retract(previous.as_mut(), name)?;
         let source = (table.as_ref().expect("it has a version"), previous);
@@ -59,15 +61,13 @@ pub async fn check(
         (flags.append, flags.replace) = (true, false);
     } else if let Some(previous) = previous.as_ref().filter(|_| flags.append) {
         retraction::refuse_to_bring_back(previous, &import)?;
-        let source = (table.as_ref().expect("it has a version"), previous);
-        retraction::refuse_to_pass_over(shared, source, &import).await?;
+        passed_over = std::mem::take(&mut import.listing.passed_over);
     }
     if let Some(previous) = previous.as_ref().filter(|_| flags.append) {
         import = rebundle_sources::with_previous(import, previous)?;
     }
     size::check_columns("the files'", &import.columns, size::MAX_TABLE_COLUMN_BYTES)?;
     let keys = keys_of(caller, shared.node.settings())?;
-    add_checksums(shared, caller, &mut import, previous.as_ref()).await?;
     let hashed =
         previous.as_ref().filter(|it| [it, &&import].iter().any(|it| are_shown_by(&it.columns)));
     let rehashed =
@@ -94,7 +94,8 @@ pub async fn check(
         shared.inbox.command(Command::BeginCensus(id, census)).await?;
     }
     let reader = (keys, Asker::User(caller.name()));
-    chains::record_hashes(shared, reader.clone(), id, &import, &new).await?;
+    chains::record_hashes(shared, reader.clone(), id, &import, &new, &in_new_files).await?;
+    retraction::refuse_to_pass_over(shared, (id, name), (&import, &stamps), passed_over).await?;
     let (version, change) = ((&import, &stamps), (in_new_files, flags));
     chains::refuse_discontinuity(shared, reader, source, version, change).await?;
     shared.inbox.commands(censuses::batches(id, changed)).await?;
@@ -143,9 +144,11 @@ async fn add_checksums(
         return Ok(());
     }
     let recorded = Recorded::of(previous);
-    let due = files.iter().filter(|it| {
-        it.origin.chunk_crcs.is_empty() && recorded.find(&it.bucket, &it.key, &it.etag).is_none()
-    });
+    for file in files.iter_mut() {
+        let known = recorded.find(&file.bucket, &file.key, &file.etag).cloned();
+        checksums::inherit(file, known.as_ref());
+    }
+    let due = files.iter().filter(|it| it.origin.chunk_crcs.is_empty());
     let questions = batches(due.cloned().collect(), |it| it.bytes).into_iter();
     let questions = questions.map(|files| FindChecksums { files }).collect();
     let keys = keys_of(caller, shared.node.settings())?;

@@ -126,6 +126,7 @@ async fn round(shared: &Shared, import: TableId) -> Result<()> {
                 import,
                 &pass.import,
                 &pass.stamps,
+                &Default::default(),
             )
             .await?;
             shared.inbox.commands(tokio::task::block_in_place(|| pass.commands(found))).await

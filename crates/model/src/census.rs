@@ -13,6 +13,7 @@ use serde_with::{DeserializeFromStr, SerializeDisplay};
 use utoipa::ToSchema;
 
 use crate::flow::Flow;
+use crate::losses::Losses;
 use crate::table::{TablePin, TableVersion};
 use crate::{BUNDLE_BLOCKS, BlockSet, BundleId, BundleSet, TableId, TableName, list_ranges};
 
@@ -192,6 +193,8 @@ pub struct Recount {
     pub withdrawn: BlockSet,
     /// It is meant to lack the rows that it takes away from the version before.
     pub replaces: bool,
+    /// If it is to lose nothing, what its files have shown that it lacks. The censuses show the rest.
+    pub losses: Option<Losses>,
 }
 
 /// What a pass finds in files that were imported without being counted.

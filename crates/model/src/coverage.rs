@@ -144,9 +144,28 @@ impl Coverage {
         self.blocks.difference(&self.known)
     }
 
+    /// The blocks to tell users of. Unsure ones beside a gap or an end are left out, so that whoever
+    /// fills that extracts them too.
+    pub fn trimmed(&self) -> BlockSet {
+        let lacking =
+            BlockSet::from(BlockRange { start: 0, end: u64::MAX }).difference(&self.blocks);
+        self.blocks.difference(&self.around(&lacking))
+    }
+
+    /// These `gaps`, with the unsure blocks beside them.
+    pub fn around(&self, gaps: &BlockSet) -> BlockSet {
+        let touches = |it: &&BlockRange| {
+            gaps.overlaps(BlockRange {
+                start: it.start.saturating_sub(1),
+                end: it.end.saturating_add(1),
+            })
+        };
+        gaps.union(&self.unsure().ranges().iter().filter(touches).copied().collect())
+    }
+
     /// What it has of the bundles that it has only part of.
     pub fn partial(&self) -> BlockSet {
-        self.blocks.intersection(&self.missing().widened())
+        self.trimmed().intersection(&self.missing().widened())
     }
 
     #[must_use]

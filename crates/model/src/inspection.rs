@@ -255,6 +255,8 @@ pub struct ReadChains {
     pub bundles: BundleSet,
     /// Gives each block the hash that the next one names as its parent, in place of its own.
     pub as_parents: bool,
+    /// It fails if it cannot read a file of these blocks. Any other that is lost shows nothing.
+    pub required: crate::BlockSet,
 }
 
 impl Question for ReadChains {

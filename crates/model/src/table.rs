@@ -106,7 +106,11 @@ pub struct FileMark {
 }
 
 impl SourceFile {
+    /// None until it has its checksums.
     pub fn mark(&self) -> Option<FileMark> {
+        if self.rows > 0 && self.origin.chunk_crcs.is_empty() {
+            return None;
+        }
         let mix = |all: u64, it: &u32| all.wrapping_mul(0x100_0000_01b3) ^ u64::from(*it);
         let chunks = self.origin.chunk_crcs.iter().fold(0, mix);
         Some(FileMark { bytes: self.bytes, footer_crc: self.footer_crc?, chunks })

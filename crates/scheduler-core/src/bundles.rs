@@ -1,12 +1,16 @@
 //! Which bundles a run covers. All of it is arithmetic on ranges, so a huge request is refused as
 //! quickly as a small one.
 
+use std::iter::zip;
+
 use itertools::Itertools;
 use rebundle_model::api::runs::{BlockBounds, FunctionRun, MAX_RUN_BUNDLES};
 use rebundle_model::census::Shortfall;
 use rebundle_model::chains::Fork;
 use rebundle_model::plan::Function;
+use rebundle_model::schema::Columns;
 use rebundle_model::stages::WHOLE_TABLE;
+use rebundle_model::table::TablePin;
 use rebundle_model::{
     BUNDLE_BLOCKS, BlockRange, BlockSet, BundleSet, Coverage, Problem, TableName, list_ranges,
 };
@@ -95,17 +99,20 @@ pub fn choose(
             sources.iter().find(|(_, other)| !other.known.intersection(&gaps).is_empty());
         let other_arm = has_rows_there.filter(|_| has_union(&request.function));
         arms.extend(other_arm.map(|(other, _)| union_hint(name, other)));
-        causes.push((gap_refusal(name, &gaps), gaps));
+        causes.push((gap_refusal(name, &source.around(&gaps)), gaps));
         past_the_ends = past_the_ends.union(&together);
     }
+    let shown = |gaps: &BlockSet| {
+        sources.iter().fold(gaps.clone(), |all, (_, it)| all.union(&it.around(gaps)))
+    };
     let lost = past_the_ends.intersection(&target.known);
-    causes.push((fewer_blocks_refusal(&request.into, &lost), lost));
+    causes.push((fewer_blocks_refusal(&request.into, &shown(&lost)), lost));
     causes.extend(forks.iter().map(|it| (it.refusal(), it.blocks.clone())));
     causes.extend(
         shortfalls.iter().map(|it| (shortfall_refusal(it, &request.into), it.blocks.clone())),
     );
     let left = beyond.intersection(&target.blocks).difference(&wanted);
-    causes.push((left_behind_refusal(&request.into, &left, extent), left));
+    causes.push((left_behind_refusal(&request.into, &shown(&left), extent), left));
 
     causes.retain(|(_, blocks)| !blocks.is_empty());
     let skipped = causes.iter().fold(BlockSet::default(), |all, (_, blocks)| all.union(blocks));
@@ -136,15 +143,32 @@ pub fn choose(
 }
 
 /// For a refusal of [`choose`]. A refresh has neither `--blocks` nor `--skip-gaps`.
-pub fn advise_refresh(refusal: Problem, shortfalls: &[Shortfall], forks: &[Fork]) -> Problem {
-    match (forks, shortfalls) {
-        ([fork, ..], _) => refusal.hint(fork.way_on()),
-        (_, [_, ..]) => refusal.hint(Shortfall::WAY_ON),
-        ([], []) => refusal.hint(
-            "import those blocks, or run the source's function over them. If they are gone for good, \
-             retract them: import an empty folder with `--from-block`",
-        ),
-    }
+pub fn advise_refresh(
+    refusal: Problem,
+    (pins, sources): (&[TablePin], &[Coverage]),
+    (target, wanted): (&Coverage, &BundleSet),
+    shortfalls: &[Shortfall],
+    forks: &[Fork],
+) -> Problem {
+    // A retraction takes every later block too, so it is advised only from an import's end.
+    let ended = zip(pins, sources).find(|(pin, it)| {
+        matches!(pin.columns, Columns::Imported(_))
+            && (it.blocks.end() < target.blocks.end()
+                || it.blocks.widened().end() < BlockSet::from(wanted).end())
+    });
+    let fill = "import those blocks, or run the source's function over them";
+    refusal.hint(match (forks, shortfalls, ended) {
+        ([fork, ..], ..) => fork.way_on(),
+        (_, [_, ..], _) => Shortfall::WAY_ON.into(),
+        ([], [], Some((TablePin { name, .. }, source))) => {
+            let end = source.known.end();
+            format!(
+                "{fill}. If the blocks of `{name}` from {end} on are gone for good, retract them: \
+                 import an empty folder with `--from-block {end}`"
+            )
+        }
+        ([], [], None) => fill.into(),
+    })
 }
 
 /// The blocks that a request asks for, with its open bounds at the sources' ends, and without any.

@@ -45,7 +45,6 @@ fn name_and_hash(columns: &[SourceColumn], of_parent: bool) -> [Option<SourceCol
     [first_of(columns, &CHAIN), hash].map(|it| it.filter(is_flat))
 }
 
-/// A file that cannot be read shows nothing. No run can make rows from it either.
 pub async fn read(access: &StoreAccess, question: ReadChains) -> anyhow::Result<ChainsByBundle> {
     let [name, hash] = name_and_hash(&question.columns, question.as_parents);
     let mut chains = scan(access, &question, [name, hash.clone()]).await?;
@@ -69,7 +68,7 @@ type Hashes = BTreeMap<BundleId, Option<BTreeMap<u16, Fingerprint>>>;
 
 async fn scan(
     access: &StoreAccess,
-    ReadChains { files, columns, block_column, bundles, as_parents }: &ReadChains,
+    ReadChains { files, columns, block_column, bundles, as_parents, required }: &ReadChains,
     name_and_hash: [Option<SourceColumn>; 2],
 ) -> anyhow::Result<BTreeMap<ChainName, Hashes>> {
     let (mut wanted, within) =
@@ -84,13 +83,17 @@ async fn scan(
     let read = |input: Input| {
         let (access, found) = (access.clone(), found.clone());
         let (wanted, block_column) = (wanted.clone(), block_column.clone());
+        let is_required = required.overlaps(input.file.blocks);
         async move {
             let folder = input.file.origin.chain.as_deref().or(chain_in(&input.file.key));
             let add = |batch: &RecordBatch, blocks: &[i64]| {
                 found.add(batch, blocks, folder).map_err(|it| Problem::invalid(it.to_string()))
             };
             let scan = || blocks::scan(input.clone(), wanted.clone(), &block_column, within, add);
-            Ok(unless_unreadable(&access, &input, scan).await?)
+            if is_required {
+                return Ok(scan().await?);
+            }
+            Ok(unless_unreadable(&access, &input, scan).await.map(drop)?)
         }
     };
     scanning(inputs(access, files.clone())?, || (), read).await?;

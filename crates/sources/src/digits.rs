@@ -42,7 +42,7 @@ pub async fn mark(
     let found = match precheck::of(found, new.iter().copied()) {
         Some(found) => found.digits.clone(),
         None => {
-            read(
+            read_new(
                 access,
                 new.iter().copied().cloned().collect(),
                 unread(&Columns::Imported(import.columns.clone()))?,
@@ -74,19 +74,38 @@ pub async fn mark(
 pub async fn read(
     access: &StoreAccess,
     files: Vec<SourceFile>,
+    known: Digits,
+) -> anyhow::Result<Digits> {
+    let of_file = |input: Input, known: Digits| {
+        let access = access.clone();
+        async move {
+            let read = || of_file(input.clone(), known.clone());
+            Ok(unless_unreadable(&access, &input, read).await?.unwrap_or_default())
+        }
+    };
+    read_each(access, files, known, of_file).await
+}
+
+/// As [`read`], for the new files of an import, which fails if it cannot read one.
+pub(crate) async fn read_new(
+    access: &StoreAccess,
+    files: Vec<SourceFile>,
+    known: Digits,
+) -> anyhow::Result<Digits> {
+    read_each(access, files, known, |input, known| async { Ok(of_file(input, known).await?) }).await
+}
+
+async fn read_each<F: Future<Output = anyhow::Result<Digits>> + Send + 'static>(
+    access: &StoreAccess,
+    files: Vec<SourceFile>,
     mut known: Digits,
+    of_file: impl Fn(Input, Digits) -> F,
 ) -> anyhow::Result<Digits> {
     let mut files = inputs(access, files.into_iter().filter(|it| it.rows > 0))?.into_iter();
     // The first file rules most columns out.
     let mut at_once = 1;
     while !known.0.is_empty() && files.len() > 0 {
-        let of_file = |input: Input| {
-            let (access, known) = (access.clone(), known.clone());
-            async move {
-                let read = || of_file(input.clone(), known.clone());
-                Ok(unless_unreadable(&access, &input, read).await?.unwrap_or_default())
-            }
-        };
+        let of_file = |input| of_file(input, known.clone());
         for found in scanning(files.by_ref().take(at_once).collect(), || (), of_file).await? {
             known.merge(&found);
         }

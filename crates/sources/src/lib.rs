@@ -31,13 +31,14 @@ use rebundle_columnar::{Content, Footer, Input};
 use rebundle_model::api::tables::{Import, ImportFlags};
 use rebundle_model::inspection::Precheck;
 use rebundle_model::layout::UploadKey;
+use rebundle_model::losses::Losses;
 use rebundle_model::schema::SourceColumn;
 use rebundle_model::table::NO_BLOCK_COLUMN;
 use rebundle_model::{Coverage, Problem};
 
 pub use self::coverage::{Survey, counting, vouching};
 pub use self::listed::{check_listing, with_previous};
-pub use self::losses::likeness;
+pub use self::losses::{is_same_file, likeness};
 pub use self::meanings::with_bytes;
 pub use self::shards::mark_counted;
 use self::steps::Progress;
@@ -122,15 +123,18 @@ pub struct Version<'a> {
 
 impl Version<'_> {
     /// Refuses what would lose, double or misread rows, unless `flags` say that it is meant.
+    ///
+    /// Where only the catalog can tell all that is lost, this gives what it has found of that instead.
     pub async fn check(
         &self,
         previous: Option<&Import>,
         flags: ImportFlags,
         progress: &dyn Progress,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<Losses> {
         meanings::check(self, previous).await?;
         if self.block_column == NO_BLOCK_COLUMN {
-            return lookups::check(self, previous, flags).await;
+            lookups::check(self, previous, flags).await?;
+            return Ok(Losses::default());
         }
         if !flags.allow_duplicates {
             copies::refuse_by_name(self).await?;
@@ -144,12 +148,15 @@ impl Version<'_> {
             let earlier = copies::Earlier { files, is_appended_to: flags.append };
             copies::refuse(self, earlier, progress).await?;
         }
-        if let Some(previous) = previous.filter(|_| !flags.replace) {
-            losses::refuse(previous, self, progress).await?;
+        if let Some(previous) = previous.filter(|_| !flags.replace)
+            && let losses = losses::find(previous, self, progress).await?
+            && losses != Losses::default()
+        {
+            return Ok(losses);
         }
         if !flags.allow_missing_shards {
             shards::refuse(self, flags.allow_duplicates).await?;
         }
-        Ok(())
+        Ok(Losses::default())
     }
 }

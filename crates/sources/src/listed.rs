@@ -161,7 +161,7 @@ pub async fn check_listing(
     let found = precheck::of(found, new);
     let version =
         Version { access, files: &files, columns, block_column, coverage: &coverage, found };
-    version.check(previous, flags, &()).await?;
+    let losses = version.check(previous, flags, &()).await?;
     let mut checked: HashMap<_, _> =
         files.iter().map(|it| (place(&it.input.file), &it.input.file)).collect();
     let in_order = listing.files.iter().filter_map(|file| checked.remove(&place(file)).cloned());
@@ -201,6 +201,7 @@ pub async fn check_listing(
         vouching,
         withdrawn,
         replaces: flags.replace,
+        losses: (!flags.replace).then_some(losses),
         ..Recount::default()
     };
     Ok((Listing::new(&coverage, in_order), recount))

@@ -8,16 +8,16 @@ use itertools::Itertools;
 use rebundle_columnar::{Input, Scan, ScanOptions, little_endian_columns, to_text};
 use rebundle_model::Problem;
 use rebundle_model::api::tables::{Import, ImportFlags};
+use rebundle_model::losses::Losses;
 use rebundle_model::schema::{Columns, SourceColumn};
 use xxhash_rust::xxh3::xxh3_128;
 
+use crate::losses::Turnover;
 use crate::stores::read_problem;
 use crate::{File, Version, columns};
 
 /// The hashes that are held at once. More rows take more passes.
-const ROWS_PER_PASS: u64 = 4 << 20;
-/// Of a larger import, only the first rows of each file are compared with the others.
-const MAX_COMPARED_ROWS: u64 = 1 << 20;
+const ROWS_PER_PASS: u64 = 3 << 20;
 const MAX_SHOWN_CHARS: usize = 200;
 
 /// Refuses to turn a lookup into a source with blocks, or the other way round.
@@ -53,6 +53,9 @@ pub(crate) async fn check(
             .hint("pass `--append` to add them to it, or `--replace` if it is meant to shrink")
             .into());
     }
+    if !flags.replace {
+        refuse_vanished_files(&Turnover::between(previous, version).await?).await?;
+    }
     if flags.append && !flags.allow_duplicates {
         refuse_repeats(version.columns, &kept, &new).await?;
     }
@@ -70,16 +73,50 @@ fn rows<'a>(files: impl IntoIterator<Item = &'a File>) -> u64 {
     files.into_iter().map(|it| it.input.file.rows).sum()
 }
 
+/// Where other files stay, the rows of one whose name has gone must be in the new ones.
+async fn refuse_vanished_files(files: &Turnover<'_>) -> Result<(), Problem> {
+    if files.is_counted() || files.staying().next().is_none() {
+        return Ok(());
+    }
+    let (readable, mut lost): (Vec<_>, Vec<_>) =
+        files.vanished().partition(|it| it.schema.is_some());
+    // Of those that cannot be read, only the same number of rows shows that they were compacted.
+    if rows(files.gone.iter().map(|it| &it.file)) == rows(files.added.iter().copied()) {
+        lost.clear();
+    }
+    let passes = rows(readable.iter().copied()).div_ceil(ROWS_PER_PASS);
+    for pass in 0..passes * u64::from(!files.columns.is_empty()) {
+        let mut sought = HashMap::new();
+        for (at, &file) in readable.iter().enumerate() {
+            let note = |hash: u128| {
+                sought.extend((hash as u64 % passes == pass).then_some((hash as u64, at)));
+                false
+            };
+            find_row(&files.columns, &[file], note).await?;
+        }
+        let is_last = |hash: u128| sought.remove(&(hash as u64)).is_some() && sought.is_empty();
+        find_row(&files.columns, &files.added, is_last).await?;
+        lost.extend(sought.into_values().unique().map(|at| readable[at]));
+    }
+    let files = lost.iter().map(|it| it.name.clone()).sorted().dedup().collect();
+    Losses { files, ..Losses::default() }.refuse()
+}
+
 async fn refuse_copies(columns: &[SourceColumn], files: &[&File]) -> Result<(), Problem> {
-    let share = rows(files.iter().copied()).div_ceil(MAX_COMPARED_ROWS).max(1);
+    let passes = rows(files.iter().copied()).div_ceil(ROWS_PER_PASS);
     let mut holders = HashMap::new();
-    for (at, &file) in files.iter().enumerate() {
-        let (mut left, mut holder) = (file.input.file.rows.div_ceil(share), at);
-        let ends = |hash| {
-            (holder, left) = (*holders.entry(hash).or_insert(at), left - 1);
-            holder != at || left == 0
+    for (pass, (at, &file)) in (0..passes).cartesian_product(files.iter().enumerate()) {
+        if at == 0 {
+            holders.clear();
+        }
+        let mut holder = at;
+        let is_held = |hash: u128| {
+            if hash as u64 % passes == pass {
+                holder = *holders.entry(hash.to_le_bytes()).or_insert(at as u32) as usize;
+            }
+            holder != at
         };
-        if let Some(row) = find_row(columns, &[file], ends).await?.filter(|_| holder != at) {
+        if let Some(row) = find_row(columns, &[file], is_held).await? {
             return Err(Problem::invalid(format!(
                 "{} and {} both have the row ({row:.MAX_SHOWN_CHARS$}), so a join would double rows",
                 files[holder].name, file.name

@@ -1,28 +1,30 @@
-//! Refuses a version that lacks blocks or rows of the one before it.
+//! Finds the blocks and rows that a version lacks of the one before it.
 //!
-//! Rows are counted block by block, and logs by their index, so other new rows make up for no loss. Of a file that has
-//! been overwritten or deleted, only its number of rows and its first and last blocks are known.
+//! Rows are counted block by block, and logs by their index, so other new rows make up for no loss. Those of a file
+//! whose name has gone must be found again by their key, or whole if other files stay. Of a file that has been
+//! overwritten or deleted, only the catalog's censuses know the rows in each block.
 
-use std::collections::{BTreeSet, HashSet};
+mod turnover;
+
+use std::iter::zip;
 
 use arrow::array::{AsArray, RecordBatch, new_null_array};
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, SchemaRef, UInt64Type};
+use arrow::datatypes::{DataType, UInt64Type};
 use arrow::error::ArrowError;
 use itertools::Itertools;
 use rebundle_model::api::tables::Import;
+use rebundle_model::losses::{Losses, LostRows};
 use rebundle_model::schema::SourceColumn;
 use rebundle_model::table::SourceFile;
-use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BlockSet, Problem, ProblemKind, list_ranges};
+use rebundle_model::{BlockRange, BlockSet};
 
+pub(crate) use self::turnover::Turnover;
 use crate::columns::{LOG_INDEX, first_of, is_whole};
+use crate::copies::{hashes, key_of};
 use crate::passes::{Entries, Passes, Tally};
-use crate::steps::{Progress, concurrently};
-use crate::stores::{footer, inputs};
+use crate::steps::Progress;
 use crate::{File, Version, blocks};
-
-const HINT: &str = "add files to the source with `--append`, or pass `--replace` if this version \
-                    is meant to have less; nothing was imported";
 
 /// What copies of one file have in common, whichever release imported them.
 pub fn likeness(file: &SourceFile) -> (BlockRange, u64, u64) {
@@ -38,91 +40,161 @@ pub(crate) fn have_same_checksums(a: &SourceFile, b: &SourceFile) -> bool {
         && ours.iter().zip(theirs).all(|(ours, theirs)| ours == theirs)
 }
 
-pub(crate) async fn refuse(
+/// Wherever each is, and whichever release imported it.
+pub fn is_same_file(a: &SourceFile, b: &SourceFile) -> bool {
+    likeness(a) == likeness(b) && have_same_checksums(a, b)
+}
+
+/// Refuses them if they are known to be all.
+pub(crate) async fn find(
     previous: &Import,
     next: &Version<'_>,
     progress: &dyn Progress,
-) -> anyhow::Result<()> {
-    let with_rows = previous.listing.files.iter().filter(|file| file.rows > 0);
-    let mut gone = with_rows.into_group_map_by(|file| likeness(file));
-    let (kept, added): (Vec<&File>, Vec<&File>) = next.files.iter().partition(|it| {
-        let file = &it.input.file;
-        let alike = gone.get_mut(&likeness(file));
-        alike
-            .and_then(|alike| alike.extract_if(.., |old| have_same_checksums(old, file)).next())
-            .is_some()
-    });
-    let kept: BlockSet = kept.iter().map(|file| file.input.file.blocks).collect();
+) -> anyhow::Result<Losses> {
+    let files = Turnover::between(previous, next).await?;
+    let mut losses = Losses { blocks: lost_blocks(previous, next, &files), ..Losses::default() };
+    let gone = || files.gone.iter().map(|it| &it.file);
+    let (readable, unreadable): (Vec<_>, Vec<_>) = gone().partition(|it| it.schema.is_some());
+    let comparison = Comparison { went: &readable, came: &files.added, next, progress };
 
+    let (mut regions, mut shared) = (Regions::of(&unreadable), Vec::<BlockRange>::new());
+    let index = Vec::from_iter(first_of(&files.columns, &LOG_INDEX));
+    let count = |block: BlockRange, found: Found| {
+        losses.rows.add(block, found.lost);
+        regions.count(block, found.came.saturating_sub(found.went));
+        match shared.last_mut().filter(|it| it.end == block.start) {
+            _ if !found.repeats => {}
+            Some(last) => last.end = block.end,
+            None => shared.push(block),
+        }
+    };
+    comparison.run(&spans(gone()).difference(&losses.blocks), (&index, true), count).await?;
+
+    let (staying, key) = (spans(files.staying()), key_of(&files.columns));
+    let is_among_others = |file: &File| {
+        let BlockRange { start, end } = file.input.file.blocks;
+        !files.is_counted()
+            && start + 2 < end
+            && staying.overlaps(BlockRange { start: start + 1, end: end - 1 })
+    };
+    let (mut sought, unread): (Vec<_>, Vec<_>) =
+        files.vanished().partition(|it| it.schema.is_some());
+    sought.retain(|it| !key.is_empty() || is_among_others(it));
+    let mut wanted = spans(sought.iter().copied()).difference(&losses.blocks);
+    if !index.is_empty() {
+        // An index that no two logs share is their whole key.
+        wanted = wanted.intersection(&staying.union(&shared.into()));
+    }
+    let (mut unfound, mut places) = (LostRows::default(), Vec::new());
+    let count = |block, found: Found| {
+        unfound.add(block, found.lost);
+        // Fewer rows speak for themselves.
+        places.extend((found.lost > found.went.saturating_sub(found.came)).then_some(block));
+    };
+    let columns = if key.is_empty() { &files.columns } else { &key };
+    comparison.run(&wanted, (columns, !key.is_empty()), count).await?;
+    losses.rows.merge(unfound);
+    losses.rows.merge(regions.shortfall(&losses.blocks));
+
+    let places = BlockSet::from(places);
+    sought.retain(|it| places.overlaps(it.input.file.blocks));
+    // Compacting shards keeps their number of rows, and exporting again keeps none of them. So if
+    // one is gone from among the others, and there are more rows, those may hide its loss.
+    let may_be_hidden = |it: &&File| is_among_others(it) && regions.has_more(it.input.file.blocks);
+    sought.extend(unread.into_iter().filter(may_be_hidden));
+    losses.files = sought.iter().map(|it| it.name.clone()).collect();
+    if unreadable.is_empty() {
+        losses.refuse()?;
+    }
+    Ok(losses)
+}
+
+fn spans<'a>(files: impl Iterator<Item = &'a File>) -> BlockSet {
+    files.map(|it| it.input.file.blocks).collect()
+}
+
+fn lost_blocks(previous: &Import, next: &Version<'_>, files: &Turnover) -> BlockSet {
     let (before, after) = (previous.listing.coverage(), &next.coverage.blocks);
     let mut lost = before.known.difference(after);
     // With the same files, bundles that were only unsure have turned out to be gaps.
-    if gone.values().any(|files| !files.is_empty()) {
+    if !files.gone.is_empty() {
         lost = lost.union(&before.blocks.difference(&after.widened()));
     }
     // A hole that is found inside a file that stays was there before.
-    let lost = lost.difference(&kept);
-    if !lost.is_empty() {
-        // The new files may be taken to reach a little way into them.
-        let doubted = before.known.difference(&next.coverage.known);
-        let around = doubted.ranges().iter().copied().filter(|blocks| lost.overlaps(*blocks));
-        let lost = list_ranges(lost.union(&around.collect()).ranges());
-        let message = format!("this import lacks blocks {lost}, which the source has now");
-        return Err(Problem::conflict(message).hint(HINT).into());
+    let lost = lost.difference(&spans(files.kept.iter().copied()));
+    // The new files may be taken to reach a little way into them.
+    let doubted = before.known.difference(&next.coverage.known);
+    lost.union(&doubted.ranges().iter().copied().filter(|it| lost.overlaps(*it)).collect())
+}
+
+struct Comparison<'a> {
+    went: &'a [&'a File],
+    came: &'a [&'a File],
+    next: &'a Version<'a>,
+    progress: &'a dyn Progress,
+}
+
+/// The rows of one block.
+#[derive(Default)]
+struct Found {
+    went: u64,
+    came: u64,
+    /// Those that went, and whose key did not come as often.
+    lost: u64,
+    /// Two that went have one key, or one has no index.
+    repeats: bool,
+}
+
+impl Comparison<'_> {
+    /// Shows `visit` each of the `wanted` blocks that has rows, in order.
+    async fn run(
+        &self,
+        wanted: &BlockSet,
+        (key, has_index): (&[SourceColumn], bool),
+        mut visit: impl FnMut(BlockRange, Found),
+    ) -> anyhow::Result<()> {
+        let Self { went, came, next, progress } = *self;
+        let names = key.iter().map(|it| it.name.clone()).collect();
+        let sides = Sides { went: went.len(), key: names, has_index };
+        let columns = [&blocks::column(next.columns, next.block_column), key].concat();
+        let columns = columns.into_iter().unique_by(|it| it.name.clone()).collect_vec();
+        let count = |entries: &Entries<u64, [Side; 2]>| {
+            for (start, sides) in &entries.iter().chunk_by(|((block, _), _)| *block) {
+                let mut found = Found::default();
+                for (_, [went, came]) in sides {
+                    let unfound = u64::from((went.indexes & !came.indexes).count_ones());
+                    found.went += went.rows;
+                    found.came += came.rows;
+                    found.lost += went.keyed.saturating_sub(came.keyed).max(unfound);
+                    found.repeats |= went.rows > went.indexes.count_ones().into();
+                }
+                found.lost = found.lost.max(found.went.saturating_sub(found.came));
+                visit(BlockRange { start, end: start + 1 }, found);
+            }
+            Ok(())
+        };
+        let files = &[went, came].concat();
+        let passes = Passes { files, block_column: next.block_column, progress };
+        passes.run(wanted, &columns, sides, count).await
     }
-
-    let gone = gone.into_values().flatten().sorted_by_key(|file| file.blocks).cloned();
-    let has_same_blocks = previous.block_column == next.block_column;
-    let try_to_read = |input| async move {
-        match footer(&input).await {
-            Err(problem) if problem.kind == ProblemKind::Unavailable => Err(problem.into()),
-            read => Ok((File::kept(input), read.is_ok() && has_same_blocks)),
-        }
-    };
-    let gone = concurrently(inputs(next.access, gone)?, || (), try_to_read).await?;
-    let wanted = gone.iter().map(|(file, _)| file.input.file.blocks).collect();
-    let (readable, unreadable): (Vec<_>, Vec<_>) = gone.iter().partition(|(_, is_there)| *is_there);
-    let unreadable = unreadable.iter().map(|(file, _)| &file.input.file).collect_vec();
-
-    let mut ledger = Ledger::new(&unreadable);
-    let is_in_both = |index: &SourceColumn| {
-        let has_it = |schema: &SchemaRef| schema.column_with_name(&index.name).is_some();
-        previous.columns.iter().any(|it| it.reads_like(index))
-            && added.iter().all(|it| it.schema.as_ref().is_some_and(has_it))
-    };
-    let index = first_of(next.columns, &LOG_INDEX).filter(is_in_both);
-    let sides = Sides { went: readable.len(), index: index.as_ref().map(|it| it.name.clone()) };
-    let columns = blocks::column(next.columns, next.block_column).into_iter().chain(index);
-    let files = readable.iter().map(|(file, _)| file).chain(added).collect_vec();
-    let count = |entries: &Entries<u64, [Side; 2]>| {
-        for (block, sides) in &entries.iter().chunk_by(|((block, _), _)| *block) {
-            let (rows, logs) = sides.fold(([0, 0], 0), |([a, b], logs), (_, [went, came])| {
-                ([a + went.rows, b + came.rows], logs + (went.logs & !came.logs).count_ones())
-            });
-            ledger.count(block, rows, logs.into());
-        }
-        Ok(())
-    };
-    let passes = Passes { files: &files, block_column: next.block_column, progress };
-    passes
-        .run(&wanted, &columns.unique_by(|it| it.name.clone()).collect_vec(), sides, count)
-        .await?;
-    ledger.refuse_shortfall()?;
-    Ok(ledger.refuse_vanished_shard(&unreadable, &kept, next)?)
 }
 
 /// Counts the rows of the files that went, which are the first so many, and of those that came.
 #[derive(Clone)]
 struct Sides {
     went: usize,
-    index: Option<String>,
+    key: Vec<String>,
+    /// A row with a null in the key's first column may be any other.
+    has_index: bool,
 }
 
 #[derive(Clone, Copy, Default)]
 struct Side {
     rows: u64,
-    /// A bit for each of the 64 indexes that share a key.
-    logs: u64,
+    /// Those of them that have a key.
+    keyed: u64,
+    /// A bit for each of the 64 indexes that share an entry.
+    indexes: u64,
 }
 
 impl Tally for Sides {
@@ -134,46 +206,48 @@ impl Tally for Sides {
         file: usize,
         batch: &RecordBatch,
     ) -> Result<Vec<(u64, [Side; 2])>, ArrowError> {
-        let indexes = match self.index.as_ref().map(|name| &batch[name]) {
-            Some(index) if is_whole(index.data_type()) => cast(index, &DataType::UInt64)?,
-            Some(_) | None => new_null_array(&DataType::UInt64, batch.num_rows()),
+        let first = self.key.first().filter(|_| self.has_index).map(|name| &batch[name]);
+        let nulls = first.and_then(|it| it.logical_nulls());
+        let (indexes, rest) = match first.filter(|it| is_whole(it.data_type())) {
+            Some(index) => (cast(index, &DataType::UInt64)?, &self.key[1..]),
+            None => (new_null_array(&DataType::UInt64, batch.num_rows()), &self.key[..]),
         };
-        let entry = |index: Option<u64>| {
+        let entry = |(row, (index, rest)): (usize, (Option<u64>, u64))| {
             let mut sides = [Side::default(); 2];
-            let logs = index.map_or(0, |index| 1 << (index % 64));
-            sides[usize::from(file >= self.went)] = Side { rows: 1, logs };
-            (index.unwrap_or(0) / 64, sides)
+            sides[usize::from(file >= self.went)] = Side {
+                rows: 1,
+                keyed: nulls.as_ref().is_none_or(|it| it.is_valid(row)).into(),
+                indexes: index.map_or(0, |index| 1 << (index % 64)),
+            };
+            (rest.wrapping_add(index.unwrap_or(0) / 64), sides)
         };
-        Ok(indexes.as_primitive::<UInt64Type>().iter().map(entry).collect())
+        let rows = zip(indexes.as_primitive::<UInt64Type>(), hashes(batch, rest)?);
+        Ok(rows.enumerate().map(entry).collect())
     }
 
     fn merge(a: [Side; 2], b: [Side; 2]) -> [Side; 2] {
-        [0, 1].map(|it| Side { rows: a[it].rows + b[it].rows, logs: a[it].logs | b[it].logs })
+        [(a[0], b[0]), (a[1], b[1])].map(|(a, b)| Side {
+            rows: a.rows + b.rows,
+            keyed: a.keyed + b.keyed,
+            indexes: a.indexes | b.indexes,
+        })
     }
 }
 
-/// Blocks that unreadable files spanned.
+/// Blocks that unreadable files spanned. Their sums hold even where a release before 0.6.0 took no census.
 struct Region {
     blocks: BlockRange,
     had: u64,
     has: u64,
 }
 
-#[derive(Default)]
-struct Ledger {
-    lost_rows: u64,
-    /// Where they were, with those less than a bundle apart joined.
-    lost: Vec<BlockRange>,
-    regions: Vec<Region>,
-    /// The first and last blocks of unreadable files, until rows are found in them.
-    ends: BTreeSet<u64>,
-}
+/// In block order.
+struct Regions(Vec<Region>);
 
-impl Ledger {
-    /// `unreadable` is in block order.
-    fn new(unreadable: &[&SourceFile]) -> Self {
-        let regions =
-            unreadable.iter().map(|it| Region { blocks: it.blocks, had: it.rows, has: 0 });
+impl Regions {
+    fn of(unreadable: &[&File]) -> Self {
+        let files = unreadable.iter().map(|it| &it.input.file);
+        let regions = files.map(|it| Region { blocks: it.blocks, had: it.rows, has: 0 });
         let regions = regions.coalesce(|a, b| match a.blocks.overlaps(b.blocks) {
             true => {
                 let blocks = BlockRange { end: a.blocks.end.max(b.blocks.end), ..a.blocks };
@@ -181,70 +255,32 @@ impl Ledger {
             }
             false => Err((a, b)),
         });
-        let ends =
-            unreadable.iter().flat_map(|it| [it.blocks.start, it.blocks.end.saturating_sub(1)]);
-        Self { regions: regions.collect(), ends: ends.collect(), ..Self::default() }
+        Self(regions.collect())
     }
 
-    fn region(&self, block: u64) -> Option<usize> {
-        let place = self.regions.partition_point(|region| region.blocks.end <= block);
-        self.regions.get(place).filter(|region| region.blocks.start <= block).map(|_| place)
+    fn place(&self, blocks: BlockRange) -> Option<usize> {
+        let place = self.0.partition_point(|region| region.blocks.end <= blocks.start);
+        self.0.get(place).filter(|region| region.blocks.overlaps(blocks)).map(|_| place)
     }
 
-    /// Blocks come in order.
-    fn count(&mut self, block: u64, [went, came]: [u64; 2], lost_logs: u64) {
-        let lost = went.saturating_sub(came).max(lost_logs);
-        if lost > 0 {
-            self.lost_rows += lost;
-            match self.lost.last_mut().filter(|last| block < last.end + BUNDLE_BLOCKS) {
-                Some(last) => last.end = block + 1,
-                None => self.lost.push(BlockRange { start: block, end: block + 1 }),
-            }
-        } else if let Some(place) = self.region(block).filter(|_| came > went) {
-            self.regions[place].has += came - went;
-            self.ends.remove(&block);
+    fn count(&mut self, block: BlockRange, rows: u64) {
+        if let Some(place) = self.place(block) {
+            self.0[place].has += rows;
         }
     }
 
-    fn refuse_shortfall(&self) -> Result<(), Problem> {
-        let short = self.regions.iter().filter(|region| region.has < region.had);
-        let rows =
-            short.clone().fold(self.lost_rows, |sum, it| sum.saturating_add(it.had - it.has));
-        let lost: BlockSet = short.map(|region| region.blocks).chain(self.lost.clone()).collect();
-        let message = match self.ends.first() {
-            _ if rows > 0 => {
-                let lost = list_ranges(lost.ranges());
-                format!("this import lacks {rows} of the rows that the source has in blocks {lost}")
-            }
-            Some(block) => format!("this import lacks rows of block {block} that the source has"),
-            None => return Ok(()),
-        };
-        Err(Problem::conflict(message).hint(HINT))
+    fn has_more(&self, blocks: BlockRange) -> bool {
+        self.place(blocks).is_some_and(|it| self.0[it].has > self.0[it].had)
     }
 
-    /// Compacting shards keeps their number of rows, and exporting again keeps none of them. So if
-    /// one is gone from among the others, and the count differs, other rows may hide its loss.
-    fn refuse_vanished_shard(
-        &self,
-        unreadable: &[&SourceFile],
-        kept: &BlockSet,
-        next: &Version<'_>,
-    ) -> Result<(), Problem> {
-        let keys: HashSet<_> = next.files.iter().map(|file| &file.input.file.key).collect();
-        let has_vanished = |file: &&&SourceFile| {
-            let BlockRange { start, end } = file.blocks;
-            let region = self.region(start).map(|place| &self.regions[place]);
-            !keys.contains(&file.key)
-                && start + 2 < end
-                && kept.overlaps(BlockRange { start: start + 1, end: end - 1 })
-                && region.is_some_and(|region| region.has != region.had)
-        };
-        unreadable.iter().find(has_vanished).map_or(Ok(()), |SourceFile { key, blocks, .. }| {
-            let message = format!(
-                "this import lacks the shard {key}, and nothing shows that the new files hold its \
-                 rows of blocks {blocks}"
-            );
-            Err(Problem::conflict(message).hint(HINT))
-        })
+    /// Of those that do not lie wholly in blocks which are `named` as lost already.
+    fn shortfall(&self, named: &BlockSet) -> LostRows {
+        let mut lost = LostRows::default();
+        for region in
+            self.0.iter().filter(|it| !BlockSet::from(it.blocks).difference(named).is_empty())
+        {
+            lost.add(region.blocks, region.had.saturating_sub(region.has));
+        }
+        lost
     }
 }

@@ -9,6 +9,8 @@ use rebundle_model::table::SourceFile;
 use rebundle_model::{BUNDLE_BLOCKS, BlockRange};
 use regex::Regex;
 
+use crate::shards::exports::is_a_share;
+
 /// Two numbers that are further apart are no range of blocks, but timestamps or a mistake.
 pub const MAX_BLOCKS: u64 = 100_000_000;
 
@@ -40,8 +42,36 @@ impl Named<'_> {
 
 /// Whether a listed file has rows from that block on, or its name says that it may.
 pub fn reaches(file: &SourceFile, block: u64) -> bool {
-    let named = parse(file.origin.name.as_ref().unwrap_or(&file.key)).map(|it| it.blocks);
-    file.blocks.end > block || named.is_some_and(|it| it.overlaps(file.blocks) && it.end > block)
+    span(file).end > block
+}
+
+/// As much as is recorded.
+pub(crate) fn path(file: &SourceFile) -> &str {
+    file.origin.name.as_ref().unwrap_or(&file.key)
+}
+
+/// The blocks of a listed file's rows and of its name.
+fn span(file: &SourceFile) -> BlockRange {
+    let named = parse(path(file)).map(|it| it.blocks).filter(|it| it.overlaps(file.blocks));
+    let BlockRange { start, end } = named.unwrap_or(file.blocks);
+    BlockRange { start: start.min(file.blocks.start), end: end.max(file.blocks.end) }
+}
+
+/// Those that are no shard or partition. Neighbours may be cut inside a block.
+pub fn alone<'a>(
+    files: impl Iterator<Item = &'a SourceFile>,
+) -> impl Iterator<Item = &'a SourceFile> {
+    let inner = |it: BlockRange| BlockRange { end: (it.start + 2).max(it.end) - 1, ..it };
+    let mut files = Vec::from_iter(files.map(|it| (inner(span(it)), it)));
+    files.sort_by_key(|it| it.0);
+    let (mut overlaps, mut reach) = (Vec::new(), 0);
+    for (blocks, _) in &files {
+        overlaps.push(BlockRange { end: blocks.end.min(reach), ..*blocks });
+        reach = reach.max(blocks.end);
+    }
+    let shared = rebundle_model::BlockSet::from(overlaps);
+    files.retain(|(blocks, file)| !shared.overlaps(*blocks) && !is_a_share(path(file)));
+    files.into_iter().map(|it| it.1)
 }
 
 fn pattern(text: &str) -> Regex {

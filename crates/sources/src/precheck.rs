@@ -62,6 +62,6 @@ pub async fn read(access: &StoreAccess, question: PrecheckFiles) -> Option<Prech
         files: listed.iter().map(|it| identity(it).map(Into::into)).collect(),
         rows: counting::of_changes(&version, None).await.ok()?.0,
         has_no_copies: !allow_duplicates && copies::refuse(&version, earlier, &()).await.is_ok(),
-        digits: digits::read(access, listed, unread).await.ok()?,
+        digits: digits::read_new(access, listed, unread).await.ok()?,
     })
 }

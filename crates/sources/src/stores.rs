@@ -79,7 +79,13 @@ pub async fn unless_unreadable<T, F: Future<Output = Result<T, Problem>>>(
         outcome.as_ref().is_err_and(|problem| problem.kind == ProblemKind::Unavailable)
     };
     let witness = || async {
-        rebundle_s3::connect(access)?.head(&WITNESS.into()).await.map_err(store_problem)
+        // A source's bucket may be on another store, and has no such object. Any answer will do.
+        let bucket = &input.file.bucket;
+        let answer = access.open(bucket)?.head(&WITNESS.into()).await.map_err(store_problem);
+        answer.map(drop).or_else(|problem| {
+            let is_down = *bucket == access.bucket || problem.kind == ProblemKind::Unavailable;
+            if is_down { Err(problem) } else { Ok(()) }
+        })
     };
     let outcome = read().await;
     if !is_outage(&outcome) {

@@ -13,13 +13,14 @@ mod snapshot;
 mod upload;
 mod wanted;
 
+use std::collections::BTreeSet;
 use std::mem::take;
 
 use itertools::Itertools;
 use rebundle_model::api::drafts::{Draft, DraftOptions, DraftRequest, StoredFile};
 use rebundle_model::api::tables::{Import, TableSummary};
-use rebundle_model::table::NO_BLOCK_COLUMN;
-use rebundle_model::{BlockSet, TableName};
+use rebundle_model::table::{NO_BLOCK_COLUMN, SourceFile};
+use rebundle_model::{BlockRange, BlockSet, TableName};
 use rebundle_sources::draft::{self, Found};
 use rebundle_sources::names::reaches;
 use serde::Serialize;
@@ -52,6 +53,11 @@ pub struct Imported {
     pub partial_columns: Vec<String>,
     pub bundles_dropped: u64,
     pub unplaced: Vec<String>,
+    /// The files that an append left out, since rows of theirs had been retracted.
+    pub passed_over: Vec<String>,
+    /// The blocks that `--from-block` took, whether or not other rows came in their place.
+    pub retracted: BlockSet,
+    pub retracted_rows: u64,
 }
 
 pub async fn import(
@@ -83,19 +89,27 @@ pub async fn import(
     options.flags.allow_missing_columns |= is_snapshot;
     let mut flags = options.flags;
     let (mut cut, mut copies, mut passed_over) = (None, Vec::new(), Vec::new());
+    let (mut left_out, mut retracted, mut retracted_rows) = (Vec::new(), BlockSet::default(), 0);
     if let Some(from) = flags.from_block {
         let previous = Import::to_retract(previous.as_mut(), table)?;
         let cut = cut.insert(Cut::at(from, cluster.buckets(), previous, found).await?);
         (found, passed_over) = (take(&mut cut.found), take(&mut cut.passed_over));
         copies = cluster.place(table, (false, revision), take(&mut cut.copies), progress).await?;
-        previous.listing.retract(from, |it| reaches(it, from), copies.clone());
+        let later = BlockRange { start: from, end: u64::MAX };
+        retracted = previous.listing.coverage().trimmed().intersection(&later.into());
+        let gone = previous.listing.retract(from, |it| reaches(it, from), copies.clone());
+        let [had, kept] = [&gone, &copies].map(|it| it.iter().map(|it| it.rows).sum::<u64>());
+        retracted_rows = had.saturating_sub(kept);
         options.blocks.iter_mut().for_each(|it| it.start = it.start.max(from));
         (options.flags.append, options.flags.replace) = (true, false);
     } else if let Some(Import { listing, block_column, .. }) =
         previous.as_ref().filter(|_| flags.append)
     {
-        (found, passed_over) =
-            retraction::without(found, listing.passed_over.clone(), block_column).await?;
+        // One that the source has again is like any other: a damaged copy of it is mended.
+        let listed = BTreeSet::from_iter(listing.files.iter().filter_map(SourceFile::mark));
+        let marks = listing.passed_over.iter().filter(|it| !listed.contains(it)).copied();
+        let (others, passed) = retraction::without(found, marks.collect(), block_column).await?;
+        (found, (left_out, passed_over)) = (others, passed.into_iter().unzip());
     }
 
     let draft = if let Ok(Some(bucket)) = found.iter().map(|it| it.bucket.clone()).all_equal_value()
@@ -121,8 +135,20 @@ pub async fn import(
     import.listing.passed_over = passed_over;
     let table = cluster.record(table, &import, flags, revision).await?;
     let coverage = import.listing.coverage();
-    let (gaps, holes, partial) = (coverage.blocks.gaps(), coverage.missing(), coverage.partial());
-    Ok(Imported { table, gaps, holes, partial, partial_columns, bundles_dropped, unplaced })
+    let (gaps, holes, partial) =
+        (coverage.trimmed().gaps(), coverage.missing(), coverage.partial());
+    Ok(Imported {
+        table,
+        gaps,
+        holes,
+        partial,
+        partial_columns,
+        bundles_dropped,
+        unplaced,
+        passed_over: left_out,
+        retracted,
+        retracted_rows,
+    })
 }
 
 fn stored(Found { meta, projection, .. }: Found) -> StoredFile {

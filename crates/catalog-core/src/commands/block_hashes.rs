@@ -47,7 +47,7 @@ pub fn pages(import: &Import, stamps: &Stamps) -> Vec<BundleSet> {
     bundles.iter().chunks(BUNDLES_PER_PAGE).into_iter().map(Iterator::collect).collect()
 }
 
-pub fn question(import: &Import, bundles: BundleSet) -> ReadChains {
+pub fn question(import: &Import, bundles: BundleSet, required: &BlockSet) -> ReadChains {
     ReadChains {
         files: with_rows(&import.listing.files)
             .filter(|it| bundles.overlaps(it.blocks))
@@ -55,6 +55,7 @@ pub fn question(import: &Import, bundles: BundleSet) -> ReadChains {
             .collect(),
         columns: import.columns.clone(),
         block_column: import.block_column.clone(),
+        required: required.intersection(&(&bundles).into()),
         bundles,
         as_parents: false,
     }
@@ -76,7 +77,7 @@ pub fn parent_questions(import: &Import, blocks: &BlockSet) -> Vec<ReadChains> {
     let pages = around.iter().chunks(BUNDLES_PER_PAGE);
     let ask = |bundles: BundleSet| {
         let children = bundles.ranges().iter().map(|it| BlockRange { end: it.end + 1, ..*it });
-        ReadChains { as_parents: true, ..question(import, BundleSet::covering(children)) }
+        ReadChains { as_parents: true, ..question(import, BundleSet::covering(children), blocks) }
     };
     pages.into_iter().map(|it| ask(it.collect())).collect()
 }

@@ -7,7 +7,8 @@ use std::iter::zip;
 
 use itertools::Itertools;
 use rebundle_model::census::{BlockCounts, Census, Recount, RowCounts, Vouching};
-use rebundle_model::{BlockSet, BundleId, BundleSet, Coverage, Problem, TableId};
+use rebundle_model::losses::LostRows;
+use rebundle_model::{BlockRange, BlockSet, BundleId, BundleSet, Coverage, Problem, TableId};
 
 use crate::lineage::coverage;
 pub use crate::state::censuses::{CensusId, Stamp, Stamps, Trust};
@@ -29,14 +30,14 @@ pub struct NewCensus {
 }
 
 impl NewCensus {
-    pub(super) fn stamp(&self) -> (rebundle_model::BlockRange, Stamp) {
+    pub(super) fn stamp(&self) -> (BlockRange, Stamp) {
         let trust = Trust::of(self.bundle, &self.census);
         (self.bundle.blocks(), Stamp { census: self.id, trust })
     }
 }
 
 /// For the version that follows the `previous` one and has this `coverage`: the censuses that it
-/// changes, which get this `id`, and all of its stamps.
+/// changes, which get this `id`, and all of its stamps. Refuses one that loses rows unasked.
 pub fn plan(
     records: &dyn Records,
     previous: Option<&Table>,
@@ -44,8 +45,17 @@ pub fn plan(
     recount: Recount,
     id: CensusId,
 ) -> Result<(Vec<NewCensus>, Stamps)> {
-    let Recount { mut rows, afresh, rehashed, vouching, withdrawn, replaces, retracted, narrow } =
-        recount;
+    let Recount {
+        mut rows,
+        afresh,
+        rehashed,
+        vouching,
+        withdrawn,
+        replaces,
+        retracted,
+        narrow,
+        losses,
+    } = recount;
     let (covered, known) = (coverage.blocks.bundles(), &coverage.known);
     let (mut stamps, mut was_known) = (Stamps::default(), BlockSet::default());
     let (mut earlier, cut) = (Retractions::default(), BundleSet::covering(retracted));
@@ -66,7 +76,7 @@ pub fn plan(
     let untouched = touched.iter().fold(stamps.bundles(), |left, it| left.difference(it));
     let touched = if replaces { covered } else { covered.difference(&untouched) };
 
-    let (mut changed, mut uncounted) = (Vec::new(), Vec::new());
+    let (mut changed, mut uncounted, mut lost) = (Vec::new(), Vec::new(), LostRows::default());
     for bundles in &touched.iter().chunks(CENSUSES_PER_CHANGE) {
         let key = |it| Some(keys::census(previous?.id, stamps.at(it)?.census, it));
         let bundles = bundles.collect_vec();
@@ -88,6 +98,12 @@ pub fn plan(
             }
             let kept = old.iter().filter(|_| !is_afresh).map(|it| &it.rows);
             let rows: BlockCounts = kept.chain(&added).sum();
+            if let Some((old, losses)) = old.as_ref().zip(losses.as_ref()).filter(|_| is_afresh) {
+                let both = zip(bundle.first_block().., zip(old.rows.unpack(), rows.unpack()));
+                for (start, (had, has)) in both.filter(|it| !losses.blocks.contains(it.0)) {
+                    lost.add(BlockRange { start, end: start + 1 }, had.saturating_sub(has));
+                }
+            }
             let carried = match &old {
                 Some(old) => carried(bundle, old, &rows, replaces),
                 None if replaces && was_uncounted => where_rows(bundle.blocks().into()),
@@ -106,6 +122,10 @@ pub fn plan(
                 changed.push(NewCensus { id, bundle, census });
             }
         }
+    }
+    if let Some(mut losses) = losses {
+        losses.rows.merge(lost);
+        losses.refuse()?;
     }
     let stamps =
         stamps.iter().chain(uncounted).chain(changed.iter().map(NewCensus::stamp)).collect();

@@ -90,6 +90,14 @@ pub fn import(
     let is_current = revisions::claim(txn, &[keys::name_revision(&name)], seen)?;
     let old = load::find_table(txn, &name)?;
     let mut offers = txn.all(keys::offers_for(&name))?;
+    let retracted = import.retraction.as_ref().map(|it| it.blocks).filter(|it| it.start < it.end);
+    let last = match old.as_ref().filter(|_| retracted.is_some()) {
+        Some(old) => Retractions::load(txn, old.id)?.of_version(old.version),
+        None => None,
+    };
+    // No table can have read those blocks since the same retraction took them.
+    let is_first_try =
+        is_current && last.is_none_or(|it| Some(it.start) != retracted.map(|it| it.start));
     match &old {
         Some(Table { kind: TableKind::Target(_), .. }) => {
             return Err(Problem::conflict(format!("`{name}` is a target, which runs write"))
@@ -100,15 +108,11 @@ pub fn import(
             if (&old.kind, &old.block_column, old.totals) == (&kind, &block_column, totals)
                 && Tree::of_version(txn, old.id, old.version)?.root == import.files.root
                 && coverage::of_import(txn, old.id, old.version)? == import.coverage
-                && !(is_current
-                    && import
-                        .retraction
-                        .as_ref()
-                        .is_some_and(|it| it.blocks.start < it.blocks.end))
+                && !(is_first_try && retracted.is_some())
                 && is_stamped_alike(
                     &Stamps::load(txn, old.id, old.version)?,
                     stamps,
-                    is_current,
+                    is_first_try,
                 ) =>
         {
             // Another import may be under way, and keeps its other offers.

@@ -7,7 +7,7 @@ use rebundle_model::{BundleSet, RunId, TableId};
 use crate::lineage::coverage;
 use crate::state::ingredients::Ingredients;
 use crate::state::marks::Input;
-use crate::state::records::TableKind;
+use crate::state::records::{Table, TableKind};
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
 use crate::state::writers::Recipe;
@@ -47,6 +47,14 @@ pub(crate) fn record(txn: &mut Txn, request: &Open, recipe: &Recipe) -> Result<(
 /// For a version that does more than append or retract.
 pub(crate) fn note_replacement(txn: &mut Txn, import: TableId, version: TableVersion) {
     txn.put(keys::last_replacement(import), &version.0);
+}
+
+/// To go back to an `earlier` version than the last replacement is one too.
+pub(crate) fn note_restore(txn: &mut Txn, import: &Table, earlier: TableVersion) -> Result<()> {
+    if txn.find(&keys::last_replacement(import.id))?.is_some_and(|it| it > earlier.0) {
+        note_replacement(txn, import.id, import.version);
+    }
+    Ok(())
 }
 
 /// An update gives other rows each time that it is applied.

@@ -1,10 +1,13 @@
 //! The blocks of a target that were made from retracted blocks, through any tables. No guard keeps them.
 
+use std::iter::{once, zip};
+
+use rebundle_model::census::Census;
 use rebundle_model::{BlockSet, BundleId, BundleSet, RunId, TableId};
 
 use crate::lineage::ingredients;
 use crate::state::censuses::Stamps;
-use crate::state::provenance::Provenance;
+use crate::state::provenance::{Imports, Provenance};
 use crate::state::retractions::Retractions;
 use crate::state::store::Typed;
 use crate::state::{keys, summaries};
@@ -19,49 +22,125 @@ pub(crate) fn rows(
     let held_in = |bundles: &BundleSet| -> Result<u64> {
         Ok(summaries::held(records, table, bundles)?.iter().map(|it| it.rows).sum())
     };
-    let mut found = 0;
+    let lost_in = |bundles: &BundleSet| -> Result<u64> {
+        let left = made.iter().filter(|it| bundles.contains(it.0)).map(|it| it.1).sum();
+        Ok(held_in(bundles)?.saturating_sub(left))
+    };
+    let (mut found, new) = (0, Provenance::of_run(records, run)?);
     for (maker, its) in summaries::by_maker(&summaries::held(records, table, bundles)?) {
         let old = Provenance::of_run(records, maker)?;
         let own = behind(records, &old, &its)?.bundles();
-        let spanned = old.spanned.iter().map(|(import, .., stamps)| (import, stamps));
-        let is_local = since(records, spanned, &summaries::every_bundle())?.is_empty();
+        let is_local = since(records, stamps(&old.spanned), &summaries::every_bundle())?.is_empty();
         let reached = if is_local { &own } else { &its };
         if reached.is_empty() {
             continue;
         }
-        // Where only the chain has changed, whatever is lost went with it.
         let same = ingredients::of_run(records, run)?
             .shared_with(&ingredients::of_run(records, maker)?, reached);
-        let left = made.iter().filter(|it| same.contains(it.0)).map(|it| it.1).sum();
-        found += held_in(&same)?.saturating_sub(left);
+        let of_bundle = |bundle| {
+            let (its, imports) = (BundleSet::from_iter([bundle]), old.imports());
+            let input = Input::count(records, imports.map(|it| (it.0, it.3)), &its)?;
+            Result::Ok((input, held_in(&its)?))
+        };
+        if same.is_empty() || !has_new_rows(records, [&old.spanned, &new.spanned])? {
+            // Where only the chain has changed, whatever is lost went with it.
+            found += lost_in(&same)?;
+        } else {
+            // One new row of what is read whole can take any other, as a null does from `NOT IN`.
+            let (mut by_bundle, mut by_whole) = (0, 0);
+            for bundle in own.intersection(&same).iter() {
+                let (input, rows) = of_bundle(bundle)?;
+                by_bundle += input.share_of(rows);
+            }
+            for import in stamps(&old.spanned).filter(|_| !is_local) {
+                let input = Input::count(records, once(import), &summaries::every_bundle())?;
+                by_whole += input.share_of(held_in(&same)?);
+            }
+            found += lost_in(&same)?.min(by_bundle.max(by_whole));
+        }
         for bundle in own.difference(&same).iter().filter(|_| is_local) {
-            found += by_censuses(records, &old, bundle, held_in(&BundleSet::from_iter([bundle]))?)?;
+            // No record counts a target's rows by block, so those of another function are known to be
+            // retracted only if no input is left, or it made one of each.
+            let (input, rows) = of_bundle(bundle)?;
+            if input.retracted == input.rows || rows == input.rows {
+                found += input.share_of(rows);
+            }
         }
     }
     Ok(found)
 }
 
-/// Those of a bundle's `rows` that its imports' counts show to be retracted: all if no input is left, and
-/// one for each if it had one for each. No record counts a target's rows by block, so any others still count.
-fn by_censuses(
-    records: &dyn Records,
-    run: &Provenance,
-    bundle: BundleId,
+fn stamps(imports: &Imports) -> impl Iterator<Item = (TableId, &Stamps)> {
+    imports.iter().map(|(import, .., stamps)| (import, stamps))
+}
+
+/// The rows that were read of some imports.
+#[derive(Default)]
+struct Input {
     rows: u64,
-) -> Result<u64> {
-    let (mut had, mut left) = (0, 0);
-    for reading in run.at(bundle) {
-        let census = records.find(&keys::census(reading.import, reading.stamp.census, bundle))?;
-        let Some(mut census) = census else { return Ok(0) };
-        had += census.rows.unpack().iter().sum::<u64>();
-        if let Some(blocks) =
-            Retractions::load(records, reading.import)?.since(bundle, Some(&census))
-        {
-            census.retract(bundle, blocks.start);
+    retracted: u64,
+}
+
+impl Input {
+    /// None counts as retracted unless all were counted.
+    fn count<'a>(
+        records: &dyn Records,
+        imports: impl Iterator<Item = (TableId, &'a Stamps)>,
+        bundles: &BundleSet,
+    ) -> Result<Self> {
+        let mut all = Self::default();
+        for (import, stamps) in imports {
+            let retractions = Retractions::load(records, import)?;
+            for bundle in stamps.within(bundles).bundles().iter() {
+                let Some(census) = census(records, (import, stamps), bundle)? else {
+                    return Ok(Self { rows: u64::MAX, retracted: 0 });
+                };
+                let rows: u64 = census.rows.unpack().iter().sum();
+                all.rows += rows;
+                all.retracted += rows - left(&retractions, bundle, census).iter().sum::<u64>();
+            }
         }
-        left += census.rows.unpack().iter().sum::<u64>();
+        Ok(all)
     }
-    Ok(if left == 0 || rows == had { rows - left } else { 0 })
+
+    /// As large a part of these `rows` as was retracted of its own.
+    fn share_of(&self, rows: u64) -> u64 {
+        let share = (u128::from(rows) * u128::from(self.retracted)).checked_div(self.rows.into());
+        share.map_or(rows, |it| it as u64)
+    }
+}
+
+fn census(
+    records: &dyn Records,
+    (import, stamps): (TableId, &Stamps),
+    bundle: BundleId,
+) -> Result<Option<Census>> {
+    stamps.at(bundle).map_or(Ok(None), |it| records.find(&keys::census(import, it.census, bundle)))
+}
+
+/// The rows of each block that have not been retracted since a `census`.
+fn left(retractions: &Retractions, bundle: BundleId, mut census: Census) -> Vec<u64> {
+    if let Some(blocks) = retractions.since(bundle, Some(&census)) {
+        census.retract(bundle, blocks.start);
+    }
+    census.rows.unpack()
+}
+
+/// Whether the `new` imports have more than retractions have left of the `old` ones.
+fn has_new_rows(records: &dyn Records, [old, new]: [&Imports; 2]) -> Result<bool> {
+    for now @ (import, its) in stamps(new) {
+        let retractions = Retractions::load(records, import)?;
+        for was in stamps(old).filter(|it| it.0 == import) {
+            for bundle in its.bundles().difference(&its.shared_with(was.1)).iter() {
+                let Some(now) = census(records, now, bundle)? else { return Ok(true) };
+                let was = census(records, was, bundle)?.unwrap_or_default();
+                if zip(left(&retractions, bundle, was), now.rows.unpack()).any(|it| it.0 < it.1) {
+                    return Ok(true);
+                }
+            }
+        }
+    }
+    Ok(false)
 }
 
 /// In these `bundles` of a run with this provenance.
@@ -82,11 +161,10 @@ pub(crate) fn since<'a>(
     let mut found = Vec::new();
     for (import, stamps) in imports.filter(|_| !bundles.is_empty()) {
         let retractions = Retractions::load(records, import)?;
-        for bundle in retractions.bundles().intersection(bundles).iter() {
-            if let Some(stamp) = stamps.at(bundle) {
-                let census = records.find(&keys::census(import, stamp.census, bundle))?;
-                found.extend(retractions.since(bundle, census.as_ref()));
-            }
+        // A retraction reaches as far as any stray block did.
+        for bundle in stamps.within(&retractions.bundles().intersection(bundles)).bundles().iter() {
+            let census = census(records, (import, stamps), bundle)?;
+            found.extend(retractions.since(bundle, census.as_ref()));
         }
     }
     Ok(found.into())

@@ -3,7 +3,7 @@
 //! A census counts the retractions that had reached its bundle when it was taken. So whatever was made
 //! from it, through any tables, knows which have come since.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::iter::zip;
 
 use itertools::Itertools;
@@ -28,6 +28,13 @@ pub struct Retraction {
     /// For each that it took rows from, the blocks in which other rows would show that those were orphans.
     /// They are empty if its own files have shown that.
     pub vacated: Vec<BlockRange>,
+    /// Those of its files that were no shard or partition, so that any rows of their blocks take their
+    /// place. Releases before 0.7.0 did not record that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub alone: Option<Vec<FileMark>>,
+    /// What its bundles had before it, if that was recorded.
+    #[serde(default)]
+    pub former: Stamps,
 }
 
 impl Retraction {
@@ -35,18 +42,35 @@ impl Retraction {
         Ok(Retractions::load(records, source)?.standing().any(|it| it.blocks.start == block))
     }
 
-    /// The blocks of those of the `passed` files in whose place none of the `present` ones has come.
+    /// The blocks of those of the `passed` files that are not shown to be orphans by a version which has
+    /// files of the `present` blocks, and these `stamps`.
     pub fn unreplaced(
         (records, source): (&dyn Records, TableId),
         passed: &[FileMark],
-        present: &BlockSet,
+        (present, stamps): (&BlockSet, &Stamps),
     ) -> Result<BlockSet> {
-        let (all, mut vacated) = (Retractions::load(records, source)?, BTreeMap::new());
-        for it in all.standing() {
-            vacated.extend(it.files.iter().zip(0..).map(|(mark, at)| (mark, it.vacated.get(at))));
+        let (all, mut found) = (Retractions::load(records, source)?, Vec::new());
+        let mut passed = BTreeSet::from_iter(passed);
+        for it in all.standing().rev() {
+            let own = it.files.iter().filter(|mark| passed.remove(mark)).collect::<BTreeSet<_>>();
+            if own.is_empty() {
+                continue;
+            }
+            let fork = first_fork((records, source), [&it.former, stamps])?;
+            let brought = &it.files[it.vacated.len()..];
+            for (mark, &vacated) in zip(&it.files, &it.vacated) {
+                let is_orphan = fork.is_some_and(|block| block < vacated.end);
+                if !own.contains(mark) || brought.contains(mark) || is_orphan {
+                    continue;
+                }
+                if it.alone.as_ref().map_or(it.vacated.len() == 1, |all| all.contains(mark)) {
+                    found.extend(Some(vacated).filter(|it| !present.overlaps(*it)));
+                } else {
+                    found.push(BlockRange { start: it.blocks.start, ..vacated });
+                }
+            }
         }
-        let each = passed.iter().filter_map(|it| vacated.get(it)?.copied());
-        Ok(each.filter(|it| it.start < it.end && !present.overlaps(*it)).collect())
+        Ok(found.into())
     }
 
     /// Ends the `previous` listing of a source at a block. The `new` one gives up its files before that, which
@@ -80,10 +104,38 @@ impl Retraction {
             _ => BlockRange { start: new_end.unwrap_or(from).min(blocks.end), ..*blocks },
         });
         Ok((
-            Self { blocks, files, vacated: vacated.collect() },
+            Self {
+                blocks,
+                files,
+                vacated: vacated.collect(),
+                alone: None,
+                former: Stamps::default(),
+            },
             changed.intersection(&BlockRange { start: 0, end: from }.into()).bundles(),
         ))
     }
+}
+
+/// The block from which every chain of the `old` stamps is on another fork in the `new` ones.
+fn first_fork(
+    (records, import): (&dyn Records, TableId),
+    [old, new]: [&Stamps; 2],
+) -> Result<Option<u64>> {
+    let mut forks = BTreeMap::<_, Option<u64>>::new();
+    for bundle in old.bundles().iter() {
+        let hashes = |stamps: &Stamps| match stamps.at(bundle) {
+            Some(it) => records.find(&keys::block_hashes(import, it.census, bundle)),
+            None => Ok(None),
+        };
+        let now = hashes(new)?.unwrap_or_default().0;
+        for (chain, was) in hashes(old)?.unwrap_or_default().0 {
+            let mut both = zip(was.unpack(), now.get(&chain).map_or([0; _], |it| it.unpack()));
+            let place = both.position(|(was, now)| was != 0 && now != 0 && was != now);
+            let first = forks.entry(chain).or_default();
+            *first = first.or(place.map(|it| bundle.first_block() + it as u64));
+        }
+    }
+    Ok(forks.into_values().reduce(|a, b| Some(a?.max(b?))).flatten())
 }
 
 /// Oldest first.
@@ -116,7 +168,7 @@ impl Retractions {
         Ok(())
     }
 
-    fn standing(&self) -> impl Iterator<Item = &Retraction> {
+    fn standing(&self) -> impl DoubleEndedIterator<Item = &Retraction> {
         self.0.iter().filter(|it| it.version.is_some()).map(|it| &it.retraction)
     }
 
@@ -150,9 +202,9 @@ impl Retractions {
         stamps: &Stamps,
     ) -> Result<BundleSet> {
         let (mut orphaned, mut found) = (BundleSet::default(), BundleSet::default());
-        let mut counts = BTreeMap::<BundleId, usize>::new();
+        let (mut counts, held) = (BTreeMap::<BundleId, usize>::new(), stamps.bundles());
         for Made { retraction: Retraction { blocks, .. }, version } in &self.0 {
-            let reached = BundleSet::covering([*blocks]);
+            let reached = BundleSet::covering([*blocks]).intersection(&held);
             let read = reached.iter().filter_map(|it| Some((it, stamps.at(it)?))).collect_vec();
             let keys = read.iter().map(|(bundle, it)| keys::census(import, it.census, *bundle));
             let censuses = zip(&read, records.find_many(keys)?);
@@ -166,7 +218,7 @@ impl Retractions {
             let beyond = BundleSet::covering([BlockRange { end: u64::MAX, ..*blocks }]);
             if version.is_some() {
                 orphaned = orphaned.union(&before);
-                if stamps.bundles().difference(&orphaned).intersects(&beyond) {
+                if held.difference(&orphaned).intersects(&beyond) {
                     found = found.union(&before);
                 }
             }

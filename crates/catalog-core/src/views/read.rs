@@ -48,14 +48,15 @@ pub fn detail(records: &dyn Records, name: &TableName) -> Result<TableDetail> {
             (written, stale)
         }
     };
-    let (partial, blocks) = (coverage.partial(), coverage.blocks);
-    let (covered, gaps) = (blocks.bundles(), blocks.gaps().ranges().to_vec());
+    let (partial, blocks) = (coverage.partial(), coverage.trimmed());
+    let (covered, gaps) = (coverage.blocks.bundles(), blocks.gaps().ranges().to_vec());
     Ok(TableDetail {
         summary: table.summary(),
         covered,
         blocks,
         partial,
         gaps,
+        unsure: coverage.unsure(),
         written,
         stale,
         checks: checks::kept(records, &table)?,

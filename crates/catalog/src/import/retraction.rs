@@ -5,17 +5,19 @@
 
 use std::collections::BTreeSet;
 
+use rebundle_catalog_core::censuses::Stamps;
 use rebundle_catalog_core::records::Table;
 use rebundle_catalog_core::{Records, Result, Retraction, block_hashes, censuses};
 use rebundle_model::api::tables::{Import, ImportFlags};
 use rebundle_model::chains::ChainName;
 use rebundle_model::inspection::CountImport;
 use rebundle_model::inspection_link::Asker;
-use rebundle_model::table::{Listing, SourceFile};
-use rebundle_model::{BlockRange, BlockSet, BundleSet, Problem, list_ranges};
+use rebundle_model::table::{FileMark, Listing, SourceFile};
+use rebundle_model::{BlockRange, BlockSet, BundleSet, Problem, TableId, TableName, list_ranges};
 use rebundle_node::Caller;
 use rebundle_sources::chains::are_shown_by;
-use rebundle_sources::names::reaches;
+use rebundle_sources::is_same_file;
+use rebundle_sources::names::{alone, reaches};
 
 use crate::{Shared, stored};
 
@@ -67,6 +69,8 @@ pub async fn apply(
         ))
         .hint("add that chain's files, or pass `--allow-other-chain` if its rows are meant to go"));
     }
+    let alone = alone(previous.listing.files.iter().filter(|it| reaches(it, from)));
+    let alone = Some(alone.filter_map(SourceFile::mark).collect());
     let mut listings = [&mut previous.listing, &mut import.listing].map(std::mem::take);
     let apply = move |records: &dyn Records| {
         Ok((
@@ -84,19 +88,19 @@ pub async fn apply(
     let keys = super::keys_of(caller, shared.node.settings())?;
     let rows = shared.inspector.ask_with(keys, Asker::User(caller.name()), question).await?.rows;
     let source = table.clone();
-    stored::read(&shared.state, move |it| {
-        censuses::refuse_other_rows(it, &source, &changed, &rows, from)
-    })
-    .await?;
-    Ok(retraction)
+    let bundles = BundleSet::covering([retraction.blocks]);
+    let former = stored::read(&shared.state, move |it| {
+        censuses::refuse_other_rows(it, &source, &changed, &rows, from)?;
+        Ok(Stamps::load(it, id, source.version)?.within(&bundles))
+    });
+    Ok(Retraction { alone, former: former.await?, ..retraction })
 }
 
 /// The blocks of the `previous` files from that block on that the `import` lacks, if it has no new one.
 fn only_left_out(previous: &Import, import: &Import, from: u64) -> BlockSet {
     let [old, new] = [previous, import]
         .map(|it| Vec::from_iter(it.listing.files.iter().filter(|it| it.blocks.start >= from)));
-    let has =
-        |all: &[&SourceFile], file: &SourceFile| all.iter().any(|it| it.mark() == file.mark());
+    let has = |all: &[&SourceFile], file: &SourceFile| all.iter().any(|it| is_same_file(it, file));
     let is_repeat = new.iter().all(|it| has(&old, it));
     old.iter().filter(|it| is_repeat && !has(&new, it)).map(|it| it.blocks).collect()
 }
@@ -114,7 +118,7 @@ async fn chains_from(
     if bundles.is_empty() || !are_shown_by(&import.columns) {
         return Ok(BTreeSet::new());
     }
-    let mut question = block_hashes::question(import, bundles);
+    let mut question = block_hashes::question(import, bundles.clone(), &(&bundles).into());
     question.files.retain(|it| it.blocks.end > from);
     let keys = super::keys_of(caller, shared.node.settings())?;
     let found = shared.inspector.ask_with(keys, Asker::User(caller.name()), question).await?;
@@ -134,29 +138,33 @@ pub fn refuse_to_bring_back(previous: &Import, import: &Import) -> Result<()> {
     })
 }
 
-/// Until other rows take a retracted file's place, it may be an orphan, or have been retracted by mistake.
+/// For an append that has `passed` over retracted files, and would give a source this version. Such a
+/// file may be an orphan, or have been retracted by mistake, or along with another partition.
 pub async fn refuse_to_pass_over(
     shared: &Shared,
-    (table, previous): (&Table, &Import),
-    import: &Import,
+    (id, name): (TableId, &TableName),
+    (import, stamps): (&Import, &Stamps),
+    mut passed: Vec<FileMark>,
 ) -> Result<()> {
-    let (id, passed) = (table.id, import.listing.passed_over.clone());
     if passed.is_empty() {
         return Ok(());
     }
-    let files = previous.listing.files.iter().chain(&import.listing.files);
-    let present = BlockSet::from_iter(files.map(|it| it.blocks));
-    let find = move |it: &dyn Records| Retraction::unreplaced((it, id), &passed, &present);
+    let (files, stamps) = (&import.listing.files, stamps.clone());
+    let listed = BTreeSet::from_iter(files.iter().filter_map(SourceFile::mark));
+    passed.retain(|it| !listed.contains(it));
+    let present = BlockSet::from_iter(files.iter().map(|it| it.blocks));
+    let find =
+        move |it: &dyn Records| Retraction::unreplaced((it, id), &passed, (&present, &stamps));
     let lacking = stored::read(&shared.state, find).await?;
     lacking.hull().map_or(Ok(()), |BlockRange { start, .. }| {
-        let (name, blocks) = (&table.name, list_ranges(lacking.ranges()));
+        let blocks = list_ranges(lacking.ranges());
         Err(Problem::conflict(format!(
-            "these files' rows of blocks {blocks} were retracted from `{name}`, and no others have \
-             taken their place"
+            "these files' rows of blocks {blocks} were retracted from `{name}`, and nothing shows \
+             that others have taken their place"
         ))
         .hint(format!(
             "if they are orphans, leave their files out, as with `--only`. To bring them back, import \
-             them and all later files with `--from-block {start}`"
+             them and all other files from there on with `--from-block {start}`"
         )))
     })
 }

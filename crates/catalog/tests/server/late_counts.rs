@@ -184,3 +184,18 @@ async fn a_read_that_failed_in_an_outage_is_repeated_before_the_file_is_blamed()
         assert_eq!(found.is_some(), is_read);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_a_late_count_passes_over_a_file_whose_hashes_it_cannot_read() {
+    use rebundle_catalog_core::block_hashes::question;
+    use rebundle_sources::chains::read;
+
+    let (access, _running) = crate::stand_in().await;
+    let cluster = Cluster::start(access.clone()).await;
+    let mut import = import(&cluster, "sound.parquet", 0..0).await;
+    import.listing.files[0].key = "absent.parquet".into();
+    let all = import.listing.coverage().blocks;
+    assert!(read(&access, question(&import, all.bundles(), &all)).await.is_err());
+    let late = question(&import, all.bundles(), &Default::default());
+    assert!(read(&access, late).await.unwrap().is_empty());
+}

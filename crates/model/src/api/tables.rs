@@ -48,12 +48,15 @@ pub struct TableDetail {
     #[serde(flatten)]
     pub summary: TableSummary,
     pub covered: BundleSet,
-    /// The blocks of those bundles that it has.
+    /// The blocks of those bundles that it has, less `unsure` ones beside a gap or an end.
     pub blocks: BlockSet,
     /// Those of `blocks` that are in bundles which it has only part of.
     pub partial: BlockSet,
     /// Between the first and the last of `blocks`.
     pub gaps: Vec<BlockRange>,
+    /// Blocks of those bundles that may be missing, or may just have no rows.
+    #[serde(default, skip_serializing_if = "BlockSet::is_empty")]
+    pub unsure: BlockSet,
     /// Empty for an imported source.
     pub written: Vec<Written>,
     /// Bundles whose inputs have changed since they were made, or that a run left half rewritten.

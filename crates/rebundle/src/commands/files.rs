@@ -175,6 +175,19 @@ pub async fn import(global: &Global, args: ImportArgs) -> anyhow::Result<()> {
             "Left out {files} with no rows, naming no blocks of this dataset: {first}"
         ));
     }
+    for file in &imported.passed_over {
+        note(format_args!(
+            "Left out {}, which a `--from-block` has retracted or cut",
+            printable(file)
+        ));
+    }
+    if !imported.retracted.is_empty() {
+        let rows = counted(imported.retracted_rows, "row");
+        note(format_args!(
+            "Retracted {rows} of blocks {}",
+            list_ranges(imported.retracted.ranges())
+        ));
+    }
     if !imported.gaps.is_empty() {
         note(format_args!("No file covers blocks {}", list_ranges(imported.gaps.ranges())));
     }

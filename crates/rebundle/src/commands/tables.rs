@@ -133,6 +133,9 @@ fn describe(detail: &TableDetail) -> String {
             ("partial", list_ranges(detail.partial.ranges())),
             ("gaps", list_ranges(&detail.gaps)),
         ]);
+        if !detail.unsure.is_empty() {
+            facts.push(("unsure", list_ranges(detail.unsure.ranges())));
+        }
     }
     facts.extend(detail.checks.unique.iter().map(|key| ("unique", key.join(","))));
     facts.extend(detail.checks.check.iter().map(|it| ("check", it.clone())));

@@ -11,6 +11,7 @@ mod incomplete;
 mod lakes;
 mod listings;
 mod lookups;
+mod losses;
 mod many_files;
 mod meanings;
 mod missing_shards;
@@ -36,6 +37,14 @@ fn write_layout(cluster: &Cluster, layout: &str) {
     let mut script = python_script(include_str!("layouts.py"));
     script.arg(layout).arg(cluster.path(layout));
     assert!(script.status().unwrap().success());
+}
+
+/// Writes the rows of a query to a file.
+pub fn write_query(cluster: &Cluster, file: &str, query: &str) {
+    let path = cluster.path(format!("{file}.parquet"));
+    fs::create_dir_all(path.parent().unwrap()).unwrap();
+    cluster.ok(&format!("query \"{query}\" --out written.parquet"));
+    fs::rename(cluster.path("written.parquet"), path).unwrap();
 }
 
 /// Copies a folder's files to the store, as an extractor would have written them there.

@@ -368,7 +368,17 @@ impl Submitter {
         let choose = |shortfalls: &[_]| match is_whole_table {
             true => Ok(Chosen::whole_table()),
             false => bundles::choose(request, &sources, &held, shortfalls, &forks).map_err(|it| {
-                if pass.is_some() { bundles::advise_refresh(it, shortfalls, &forks) } else { it }
+                if pass.is_some() {
+                    bundles::advise_refresh(
+                        it,
+                        (pins, &coverages),
+                        (&held, &wanted),
+                        shortfalls,
+                        &forks,
+                    )
+                } else {
+                    it
+                }
             }),
         };
         // Shortfalls may leave fewer, but they depend on the function's plan.

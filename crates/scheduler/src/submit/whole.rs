@@ -63,7 +63,7 @@ pub fn input(
         return Err(Problem::invalid(format!(
             "the function reads `{name}` whole, and that has a gap: it lacks blocks {}, whose rows \
              any bundle may need",
-            list_ranges(blocks.gaps().ranges())
+            list_ranges(listing.coverage().around(&blocks.gaps()).ranges())
         ))
         .hint("import the missing files, or run its function over those `--blocks`"));
     } else if end < needed && !pin.is_lookup() && bundles.is_empty() {

@@ -9,7 +9,7 @@ use rebundle_model::{BlockRange, BlockSet, Problem};
 use super::tallies::{Indexes, NO_KEY, Row, Seen};
 use super::{Comparison, names_of};
 use crate::File;
-use crate::columns::{LOG_INDEX, TRACE, are_blocks, are_raw_logs, block_hash, first_of};
+use crate::columns::{CHAIN, LOG_INDEX, TRACE, are_blocks, are_raw_logs, block_hash, first_of};
 use crate::passes::Entries;
 
 /// Some extractors count logs within a transaction.
@@ -47,6 +47,16 @@ impl Kind {
             Self::Blocks => "hash",
         }
     }
+}
+
+/// The columns that name a log or a transaction within its block, beginning with its index.
+pub(crate) fn key_of(columns: &[SourceColumn]) -> Vec<SourceColumn> {
+    let Some((index, kind)) = Kind::of(columns).filter(|it| it.1 != Kind::Blocks) else {
+        return Vec::new();
+    };
+    let trace = first_of(columns, &TRACE).filter(|_| kind == Kind::Transactions);
+    let all = [Some(index), first_of(columns, &TRANSACTION), first_of(columns, &CHAIN), trace];
+    all.into_iter().flatten().dedup().collect()
 }
 
 impl Comparison<'_> {

@@ -20,6 +20,7 @@ use rebundle_model::table::SourceFile;
 use rebundle_model::{BlockRange, BlockSet, Problem};
 
 use self::keys::Kind;
+pub(crate) use self::keys::key_of;
 pub(crate) use self::names::refuse as refuse_by_name;
 pub(crate) use self::tallies::hashes;
 use self::tallies::{NO_KEY, Row, Rows};

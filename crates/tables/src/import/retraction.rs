@@ -35,19 +35,22 @@ pub struct Cut {
     folder: TempDir,
 }
 
-/// Those that have none of these `marks`, and the marks of the others.
+/// Those that have none of these `marks`, and the names and marks of the others.
 pub async fn without(
     found: Vec<Found>,
     marks: Vec<FileMark>,
     block_column: &str,
-) -> anyhow::Result<(Vec<Found>, Vec<FileMark>)> {
+) -> anyhow::Result<(Vec<Found>, Vec<(String, FileMark)>)> {
     let marks = Arc::new(marks.into_iter().into_group_map_by(|it| it.bytes));
     let sift = |found: Found| {
         let (marks, block_column) = (marks.clone(), block_column.to_owned());
         async move {
             let Some(alike) = marks.get(&found.meta.size) else { return Ok(Either::Left(found)) };
             let mark = examine(found.clone(), block_column).await?.input.file.mark();
-            Ok(mark.filter(|it| alike.contains(it)).map_or(Either::Left(found), Either::Right))
+            Ok(match mark.filter(|it| alike.contains(it)) {
+                Some(mark) => Either::Right((found.name, mark)),
+                None => Either::Left(found),
+            })
         }
     };
     Ok(concurrently(found, || (), sift).await?.into_iter().partition_map(|it| it))

@@ -183,7 +183,7 @@ fn an_export_keeps_bundles_that_have_no_rows() {
     cluster.ok("export rare copy");
     cluster.ok("import copy copy");
     let detail: rebundle_model::api::tables::TableDetail = cluster.json("table copy");
-    assert_eq!(list_ranges(detail.blocks.ranges()), "0:6000");
+    assert_eq!(list_ranges(detail.blocks.union(&detail.unsure).ranges()), "0:6000");
 }
 
 #[test]
@@ -241,7 +241,7 @@ fn new_rows_make_up_for_no_lost_ones() {
     cluster.ok("import raw s3://rebundle/raw");
     write_logs(&cluster, "raw/part", &logs(0..1000, 4), &[N]);
     upload_folder(&cluster, "raw");
-    cluster.run("import raw s3://rebundle/raw --append").exits(2).says("block 2999");
+    cluster.run("import raw s3://rebundle/raw --append").exits(2).says("blocks 1000:3000");
 }
 
 #[test]

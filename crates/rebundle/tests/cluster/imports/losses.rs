@@ -1,0 +1,91 @@
+//! A refusal names all that a source lacks, or would lose.
+
+use rebundle_model::api::tables::TableDetail;
+use rebundle_testkit::Cluster;
+
+use super::{upload_folder, write_query};
+
+/// With these indexes in each of these blocks.
+fn logs(blocks: &str, indexes: &str) -> String {
+    format!(
+        "select b as block_number, i as log_index, i as n from range({blocks}) r(b), range({indexes}) s(i)"
+    )
+}
+
+#[test]
+fn an_overwritten_file_may_not_trade_some_blocks_rows_for_others() {
+    let cluster = Cluster::start("");
+    let import = |query: &str| {
+        write_query(&cluster, "raw/0_to_999", query);
+        upload_folder(&cluster, "raw");
+        cluster.run("import logs s3://rebundle/raw")
+    };
+    import(&logs("1000", "1")).exits(0);
+    import(&(logs("1000", "2") + " where b < 300 or b >= 700")).exits(2).says("300:700");
+    import(&logs("1000", "2")).exits(0);
+}
+
+#[test]
+fn a_new_partition_hides_no_lost_one_and_a_corrected_export_is_none() {
+    let cluster = Cluster::start("");
+    for (name, key, options) in
+        [("keyless", "id", ""), ("keyed", "transaction_hash", ""), ("lookup", "id", "--lookup")]
+    {
+        let import = |export: u8, file: &str, parts: &[(&str, u8)]| {
+            for (token, n) in parts {
+                let query = format!(
+                    "select b as block_number, '{token}' || b as {key}, {n} as n from range(2000) r(b)"
+                );
+                write_query(&cluster, &format!("{name}{export}/token={token}/{file}"), &query);
+            }
+            cluster.run(&format!("import {name} {name}{export} {options}"))
+        };
+        import(1, "data_0", &[("dai", 1), ("uni", 1)]).exits(0);
+        import(2, "data_0", &[("dai", 1), ("weth", 1)]).exits(2).says("token=uni/data_0");
+        import(3, "data_0", &[("dai", 2), ("weth", 1)]).exits(2).says("token=uni/data_0");
+        import(4, "data_0", &[("dai", 1), ("uni", 2)]).exits(0);
+        import(5, "part_0", &[("dai", 3), ("uni", 3)]).exits(0);
+    }
+}
+
+#[test]
+fn one_refusal_names_a_lost_end_and_a_lost_shard() {
+    let cluster = Cluster::start("");
+    for (folder, end, shards) in [("all", "3000", 4), ("less", "2000", 3)] {
+        for n in 0..shards {
+            write_query(
+                &cluster,
+                &format!("{folder}/data_{n}"),
+                &logs(end, &format!("{n}, {}", n + 1)),
+            );
+        }
+    }
+    cluster.ok("import logs all");
+    cluster.run("import logs less").exits(2).says("blocks 2000:3000").says("2000 of the rows");
+}
+
+#[test]
+fn a_named_gap_or_end_reaches_to_the_nearest_rows() {
+    let cluster = Cluster::start("");
+    for (day, blocks) in
+        [("monday", "2400"), ("tuesday", "2400, 3600"), ("wednesday", "3600, 4800")]
+    {
+        write_query(&cluster, &format!("{day}/data_0"), &logs(blocks, "2"));
+    }
+    cluster.write("t.sql", "select * from logs");
+    cluster.ok("import logs monday").says("only blocks 2000:2400");
+    assert_eq!(cluster.json::<TableDetail>("table logs").blocks.end(), 2400);
+    cluster.ok("import logs wednesday --append").says("blocks 2400:3600");
+    cluster.run("run t.sql --into t").exits(2).says("blocks 2400:3600");
+    cluster.ok("import logs tuesday --append");
+    cluster.ok("run t.sql --into t");
+    assert_eq!(cluster.numbers("t").len(), 9600);
+}
+
+#[test]
+fn the_files_of_a_large_lookup_may_not_share_their_last_and_first_rows() {
+    let cluster = Cluster::start("");
+    write_query(&cluster, "prices/a", "select * from range(600001) r(minute) order by 1");
+    write_query(&cluster, "prices/b", "select * from range(600000, 1200000) r(minute) order by 1");
+    cluster.run("import prices prices --lookup").exits(2).says("(600000)");
+}
