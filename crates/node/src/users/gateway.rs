@@ -120,8 +120,10 @@ impl Gateway {
         let Some(analyst) = verdict.extensions().get::<UserName>() else {
             return Ok(verdict.map(Body::new));
         };
-        let place = Place::of(&self.store, bucket_and_rest(&head).0);
+        let (bucket, rest) = bucket_and_rest(&head);
+        let place = Place::of(&self.store, bucket);
         let place = place.map_err(|problem| s3_error!(InvalidBucketName, "{problem}"))?;
+        place.url(rest).map_err(|problem| s3_error!(InvalidURI, "{problem}"))?;
         if let Some(url) = self.signed_url(&place, &head).await {
             let headers = [(LOCATION, &*url), (CACHE_CONTROL, "no-store")];
             return Ok((StatusCode::NO_CONTENT, headers).into_response());
