@@ -7,18 +7,19 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{BoxFuture, Shared, lazy};
+use futures::future::{BoxFuture, OptionFuture, Shared, lazy};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use itertools::Itertools;
 use moka::future::Cache;
-use object_store::{GetOptions, ObjectStore};
+use object_store::{GetOptions, ObjectStore, ObjectStoreExt};
 
 use rebundle_catalog_core::{Lookup, Sighting};
 use rebundle_model::inspection::{CheckFiles, Condition, Difference};
 use rebundle_model::job::DataFile;
-use rebundle_model::{JobId, RunId, layout};
+use rebundle_model::{JobId, RunId};
 use rebundle_s3::{ErrorKind, Missing};
+use rebundle_sources::stores::WITNESS;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 
@@ -135,15 +136,15 @@ impl FileChecks {
         let Lookup { job, file, is_read, .. } = lookup;
         let sound = Sighting::Found { bytes: file.bytes, etag: file.etag.clone() };
         // A file that has been read whole needs no lookup. Of any other, that tells what is wrong.
-        if let Some(reading) = reading.clone()
-            && reading.of(&file.key).await == Ok(Condition::Sound)
-        {
-            return sound;
-        }
-        // A new file can be made again, so its job does not wait for a store that may never show it.
-        let if_denied = match layout::job_of(&file.key).as_ref() == Some(job) {
-            true => Sighting::Damaged(format!("{} is listed, but cannot be read", file.key)),
-            false => Sighting::StoreError,
+        let read = OptionFuture::from(reading.clone().map(|it| it.of(&file.key))).await;
+        let denial = format!("{} is listed, but cannot be read", file.key);
+        let if_denied = match read {
+            Some(Ok(Condition::Sound)) => return sound,
+            Some(Ok(Condition::Damaged(_))) => Sighting::Damaged(denial),
+            // A new file is made again once. If that does not help, the job keeps its other
+            // generations for a `resume`.
+            None if job.generation == 0 => Sighting::Damaged(denial),
+            Some(Ok(Condition::Refused(_)) | Err(_)) | None => Sighting::Refused(denial),
         };
         match self.sight(&file.key, if_denied).await {
             Sighting::Found { bytes, etag }
@@ -170,7 +171,10 @@ impl FileChecks {
                 let (bytes, etag) = (found.meta.size, found.meta.e_tag.unwrap_or_default());
                 return Sighting::Found { bytes, etag };
             }
-            Err(error) if rebundle_s3::is_denied(&error) => return if_denied,
+            Err(error) if rebundle_s3::is_denied(&error) => {
+                let shows_others = self.store.head(&WITNESS.into()).await.is_ok();
+                return if shows_others { if_denied } else { Sighting::StoreError };
+            }
             Err(error) => error,
         };
         let hint = match ErrorKind::of(&error) {
@@ -222,7 +226,6 @@ pub fn has_etag(file: &DataFile, etag: &str) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use object_store::ObjectStoreExt;
     use object_store::limit::LimitStore;
     use object_store::memory::InMemory;
     use object_store::throttle::{ThrottleConfig, ThrottledStore};

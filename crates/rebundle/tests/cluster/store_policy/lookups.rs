@@ -4,7 +4,7 @@ use object_store::ObjectStoreExt;
 use object_store::multipart::MultipartStore;
 use object_store::path::Path;
 use rebundle_model::layout;
-use rebundle_testkit::{Condition, eventually, numbers};
+use rebundle_testkit::{Condition, Deployment, Proxy, eventually, numbers};
 use serde_json::Value;
 
 use super::cut_off::{keys, link, store};
@@ -33,6 +33,60 @@ fn a_new_file_that_stays_denied_but_listed_is_made_again() {
     cluster.ok("run f.sql --into t --id r");
     assert_eq!(cluster.json::<Value>("job r.1000.1")["state"], "committed");
     assert_eq!(cluster.numbers("t"), numbers(0..3, |n| n));
+}
+
+#[test]
+fn a_store_that_denies_all_new_files_leaves_a_run_that_can_be_resumed() {
+    let cluster = start();
+    let proxy = &link(&cluster, "catalog-1").proxy;
+    proxy.set(Condition::Refuses(("HEAD", "/r.1000."), ("404 Not Found", "NoSuchKey")));
+    cluster.ok("run f.sql --into t --id r --detach");
+    until_ended(&cluster, "r", &[proxy]);
+    cluster.run("wait r").exits(1).says("2 committed, 1 failed").says("/r.1000.1/");
+    proxy.set(Condition::Healthy);
+    cluster.ok("resume r");
+    cluster.ok("wait r");
+    assert_eq!(cluster.numbers("t"), numbers(0..3, |n| n));
+}
+
+/// Waits for as long as the store is asked again, up to a number of requests.
+fn until_ended(cluster: &Deployment, run: &str, proxies: &[&Proxy]) {
+    let denials = || proxies.iter().map(|it| it.spoiled()).sum::<u64>();
+    let has_ended = || !cluster.json::<Value>(&format!("status {run}"))["ended_at"].is_null();
+    while !has_ended() {
+        let before = denials();
+        assert!(before < 1000, "`{run}` goes on asking");
+        eventually("it asks or ends", || {
+            (denials() > before || has_ended()).then_some(()).ok_or(run)
+        });
+    }
+}
+
+#[test]
+fn an_old_file_that_stays_denied_is_replaced_by_a_rerun_and_fails_a_rollback_for_now() {
+    let cluster = start();
+    cluster.write("g.sql", "select block_number, n * 2 as n from numbers");
+    for line in
+        ["f.sql --into kept --id a-old", "f.sql --into t --id b-old", "g.sql --into t --id bad"]
+    {
+        cluster.ok(&format!("run {line}"));
+    }
+    let proxies = ["catalog-1", "worker-1"].map(|node| &link(&cluster, node).proxy);
+    let denies = Condition::Refuses(("", "-old.1000.0/"), ("404 Not Found", "NoSuchKey"));
+    proxies.iter().for_each(|it| it.set(denies));
+    cluster.ok("run f.sql --into kept --id rerun --detach");
+    cluster.ok("rollback bad --id undo --detach");
+    ["rerun", "undo"].iter().for_each(|run| until_ended(&cluster, run, &proxies));
+    cluster.ok("wait rerun");
+    cluster.ok("verify kept");
+    cluster.run("wait undo").exits(1).says("/b-old.1000.0/");
+
+    proxies.iter().for_each(|it| it.set(Condition::Healthy));
+    cluster.ok("resume undo");
+    cluster.ok("wait undo");
+    for table in ["kept", "t"] {
+        assert_eq!(cluster.numbers(table), numbers(0..3, |n| n));
+    }
 }
 
 #[test]
