@@ -30,8 +30,12 @@ impl CheckedRepair {
         runs: &[(RunStatus, Vec<Record>)],
     ) -> Result<Self, Problem> {
         let (mut replay, mut last) = (Vec::new(), None);
-        for (planned, (status, records)) in steps.into_iter().zip_eq(runs) {
-            let spec = spec(&planned.run, records)?.of_step(planned.step);
+        for (mut planned, (status, records)) in steps.into_iter().zip_eq(runs) {
+            let spec = spec(&planned.run, records)?;
+            if let Some(replayed) = spec.replay.get(planned.step) {
+                planned.columns.clone_from(&replayed.columns);
+            }
+            let spec = spec.of_step(planned.step);
             if spec.staging.is_some() {
                 let function = staged(&planned, spec, runs.len())?;
                 return Ok(Self { request, digest: status.digest.clone(), bundles, function });

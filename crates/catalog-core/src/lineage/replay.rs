@@ -29,11 +29,11 @@ pub(crate) fn steps(
         for then in &recipe.inputs {
             sources.push((then.id, readable(records, history.table, then, &bundles)?));
         }
-        let columns = records.require(&keys::run(&writer.run))?.opened.columns;
         let whole = recipe.whole.iter().map(|then| whole::readable(records, then));
         let whole = whole.flatten_ok().try_collect()?;
         let is_of_refresh = remake.is_some() || recipe.asked.is_some_and(|it| it.is_claim);
         let (run, step) = remake.map_or((writer.run.clone(), 0), |(run, step, _)| (run, step));
+        let columns = records.require(&keys::run(&run))?.opened.columns;
         let last_hole = Holes::of_run(records, &run)?.missing.ranges().last().copied();
         let until =
             last_hole.filter(|it| is_of_refresh && it.end % BUNDLE_BLOCKS == 0).map(|it| it.start);

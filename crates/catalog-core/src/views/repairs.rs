@@ -6,7 +6,7 @@ use rebundle_model::api::repair::Repair;
 use rebundle_model::digest::RowDigest;
 use rebundle_model::replay::{PlannedStep, ReplayPlan, exact_bundles};
 use rebundle_model::schema::Column;
-use rebundle_model::{BundleSet, JobId, Problem, RunSeq, list_ranges};
+use rebundle_model::{BundleSet, JobId, Problem, RunId, RunSeq, list_ranges};
 
 use crate::commands::repair;
 use crate::commands::repair::{NO_DIGEST, Rows};
@@ -15,7 +15,7 @@ use crate::lineage::replay;
 use crate::state::marks::MarkMap;
 use crate::state::records::Content;
 use crate::state::store::Typed;
-use crate::state::{keys, marks, summaries};
+use crate::state::{keys, load, marks, summaries};
 use crate::{Records, Result};
 
 /// Refused if none of its bundles could be repaired.
@@ -35,7 +35,7 @@ pub fn plan(records: &dyn Records, request: &Repair) -> Result<ReplayPlan> {
         match repair::rows(records, id, bundle)? {
             Rows::Retained(digests, _) if digests.is_empty() => undigested.push(bundle),
             Rows::Retained(..) => {
-                let steps = steps(records, &history, seq, &bundles)?;
+                let steps = steps(records, &history, (id, seq), &bundles)?;
                 return Ok(ReplayPlan { table: table.id, bundles: bundles.clone(), steps });
             }
             Rows::NeverMade | Rows::Expired => {}
@@ -58,17 +58,21 @@ pub fn plan(records: &dyn Records, request: &Repair) -> Result<ReplayPlan> {
 fn steps(
     records: &dyn Records,
     history: &History,
-    run: RunSeq,
+    (id, run): (&RunId, RunSeq),
     bundles: &BundleSet,
 ) -> Result<Vec<PlannedStep>> {
     let of = |makers: MarkMap| replay::steps(records, history, &history.bases_of(makers));
-    let (mut makers, places) = (marks::marked(bundles, run), history.places());
+    let mut makers = marks::marked(bundles, run);
     let unsure = bundles.difference(&exact_bundles(history.table, &of(makers.clone())?));
-    let jobs = records.find_many(unsure.iter().map(|it| keys::jobs(&history.get(run).run, it)))?;
+    let jobs = records.find_many(unsure.iter().map(|it| keys::jobs(id, it)))?;
     let mut kept =
         Vec::from_iter(jobs.into_iter().filter_map(|it| it?.generations.pop()?.kept_from));
-    let mark =
-        |job: &JobId| (job.bundle.blocks().start..job.bundle.blocks().end, places[&job.run].0);
+    // A table's history lacks the runs of refreshes, so each run's own record gives its number.
+    let stagers = load::runs(records, kept.iter().map(|job| &job.run))?;
+    let mark = |job: &JobId| {
+        let blocks = job.bundle.blocks();
+        (blocks.start..blocks.end, stagers[&job.run].0.opened.seq.0)
+    };
     let exact = exact_bundles(history.table, &of(kept.iter().map(mark).collect())?);
     kept.retain(|job| exact.contains(job.bundle));
     makers.extend(kept.iter().map(mark));

@@ -400,3 +400,36 @@ fn known_issue_a_copy_is_repaired_after_its_original_has_expired() {
     let said = cluster.run(&printed(&cluster, "t")).stderr;
     assert!(!said.contains("no longer retained"), "known issue: the repair has no source left");
 }
+
+/// Imports the bundle that follows the first of `numbers`, and refreshes all that is made from it.
+fn grow(cluster: &Cluster) {
+    cluster.import_numbers("numbers", 0..2);
+    cluster.ok("refresh numbers --downstream");
+}
+
+#[test]
+fn a_refreshed_bundle_is_repaired_from_a_new_export_of_its_expired_input() {
+    let cluster = with_numbers("--retention 0s", 1);
+    for table in ["held", "kept"] {
+        cluster.ok(&format!("run double.sql --into {table}"));
+    }
+    grow(&cluster);
+    cluster.ok("run double.sql --into kept");
+    cluster.ok("query 'select *, 1 as more from numbers order by 1' --out 0_to_1999.parquet");
+    cluster.ok("import numbers 0_to_1999.parquet --replace");
+    cluster.ok("gc");
+    for table in ["held", "kept"] {
+        lose_and_repair(&cluster, table);
+    }
+}
+
+#[test]
+fn a_repair_has_the_column_that_a_refresh_added() {
+    let cluster = with_numbers("", 2);
+    cluster.ok("run double.sql --into a");
+    run(&cluster, "copy", "select * from a", "t --evolve-schema");
+    run(&cluster, "wider", "select *, n + 1 as more from numbers", "a --evolve-schema");
+    cluster.ok("refresh t");
+    cluster.ok("query 'select more from t'");
+    lose_and_repair(&cluster, "t");
+}
