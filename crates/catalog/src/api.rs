@@ -257,6 +257,7 @@ async fn import(
     Json(mut import): Json<Import>,
 ) -> ApiResult<TableSummary> {
     caller.require_write(&name)?;
+    rebundle_model::size::check_covered(&import.listing.covered)?;
     let _turn = shared.imports.acquire(&caller.name(), 1).await?;
     let (Query(flags), Query(pages)) = options;
     let pages = Pages::new(&caller.name(), &name, &pages)?;

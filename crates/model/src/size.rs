@@ -1,10 +1,11 @@
-//! How much a value weighs in a record or a message, and the limits on columns that follow from it.
+//! How much a value weighs in a record or a message, and the limits that follow from it.
 
 use std::io;
 
 use serde::Serialize;
 
-use crate::Problem;
+use crate::api::runs::MAX_RUN_BUNDLES;
+use crate::{BundleSet, Problem};
 
 /// The names and types of one table's columns.
 pub const MAX_TABLE_COLUMN_BYTES: usize = 4 << 20;
@@ -39,4 +40,14 @@ pub fn check_columns(whose: &str, columns: &impl Serialize, limit: usize) -> Res
         limit >> 20
     ))
     .hint("use fewer columns, or shorter names"))
+}
+
+/// The catalog keeps a record for each bundle that an import covers, with rows or without.
+pub fn check_covered(bundles: &BundleSet) -> Result<(), Problem> {
+    let count = bundles.len();
+    if count <= MAX_RUN_BUNDLES {
+        return Ok(());
+    }
+    let message = format!("the import covers {count} bundles, and the limit is {MAX_RUN_BUNDLES}");
+    Err(Problem::invalid(message).hint("end `--blocks` where the export ends"))
 }

@@ -128,3 +128,14 @@ fn query_and_the_check_answer_deep_sql_or_name_the_limit() {
     );
     assert_eq!(cluster.ok(&count).stdout, "x\ntrue\n");
 }
+
+#[test]
+fn an_import_of_more_bundles_than_a_run_may_have_is_refused() {
+    let cluster = with_numbers("", 2);
+    for blocks in ["0:1000001000", "0:999999999999"] {
+        let import = cluster.run(&format!("import wide numbers --blocks {blocks}"));
+        import.exits(2).says("the limit is 1000000");
+    }
+    cluster.ok("import wide numbers --blocks 0:2000");
+    assert_eq!(cluster.numbers("wide"), numbers(0..2, |n| n));
+}
