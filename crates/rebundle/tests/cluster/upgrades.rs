@@ -139,7 +139,7 @@ fn runs_of_each_format_roll_back() {
 
 #[test]
 fn an_analyst_of_each_format_keeps_their_token_rights_and_history() {
-    for (cluster, runs) in each_format().zip([11, 20, 20, 20, 31]) {
+    for (cluster, runs) in each_format().zip([11, 20, 20, 20, 31, 41]) {
         cluster.ok("faults --clear");
         // Another test's cluster may have taken the ports that the file names.
         let old = std::fs::read(cluster.path("ann.json")).unwrap();
@@ -358,4 +358,31 @@ fn a_backup_from_before_an_upgrade_halts_until_it_is_accepted() {
         up.until_it_says("Ready in");
         assert_eq!(cluster.numbers("retained"), times(3));
     }
+}
+
+#[test]
+fn a_refresh_that_format_6_left_unresolved_after_a_reorg_ends_and_the_next_loses_no_row() {
+    let cluster = left_in_format(6);
+    let chain = |end, fork, value: fn(i64, i64) -> i64| {
+        let row = |block| (block, value(block, if block < 2500 { 1 } else { fork }));
+        Vec::from_iter((0..end).step_by(100).map(row))
+    };
+    let (weighed, patched) = (|block, n| n * (10 + block / 100 % 2 * 10), |_, n| n + 100);
+    let total = || cluster.ok("query --csv 'select * from total order by n'").stdout;
+    assert_eq!(cluster.numbers("weighed"), chain(3000, 1, weighed));
+    assert_eq!(cluster.numbers("patched"), chain(3000, 1, patched));
+    assert_eq!(cluster.numbers("bounded"), chain(3000, 1, patched));
+    assert_eq!(total(), "n,blocks\n10,15\n20,15\n");
+
+    cluster.ok("faults --clear");
+    cluster.ok("refresh total patched");
+    assert_eq!(cluster.numbers("weighed"), chain(4000, 2, weighed));
+    assert_eq!(cluster.numbers("patched"), chain(4000, 2, patched));
+    assert_eq!(total(), "n,blocks\n10,13\n20,19\n40,8\n");
+
+    // That release grew it past the blocks that its first function was run on.
+    cluster.run("refresh bounded").exits(1).says("--using");
+    assert!(cluster.numbers("bounded").starts_with(&chain(2500, 1, patched)));
+    cluster.ok("refresh bounded --using bounded-2");
+    assert_eq!(cluster.numbers("bounded"), chain(4000, 2, patched));
 }

@@ -1,12 +1,12 @@
 //! Joins, updates and copies that each earlier release made, with or without the files behind them.
 
 use itertools::iproduct;
-use rebundle_model::FORMAT_VERSION;
 
 use super::upgrades::staged;
 use super::*;
 
-const FORMATS: Range<u8> = 1..FORMAT_VERSION as u8;
+/// Those that did not count their imports.
+const FORMATS: Range<u8> = 1..6;
 
 /// With another second file.
 fn exported_again(rows: u64) -> Export {

@@ -96,7 +96,7 @@ for name, text in {
     "copy": "select block_number, n + 1 as n from original",
     "draft": "select block_number, n + 1 as n from joined",
     "rank": "select block_number, row_number() over (partition by block_number / 1000 "
-    "order by word) as n from labels",
+    "order by hex(word)) as n from labels",  # Format 5 has the bare `word`.
 }.items():
     Path(f"{name}.sql").write_text(f"{text}\n")
 Path("fivefold.py").write_text(
@@ -108,11 +108,45 @@ rebundle("run join.sql --into joined --id joined")
 rebundle("run draft.sql --into draft --id draft")
 rebundle("run double.sql --into repaired --id repaired-1")
 rebundle("run add.sql --into repaired --id repaired-2")
-rebundle("redo repaired-1 --into repaired --blocks 0:1000 --repair repaired-2 --id repair-1")
-rebundle("redo repaired-2 --into repaired --blocks 0:1000 --repair repair-1 --id repair-2")
+rebundle("redo repaired-2 --into repaired --blocks 0:1000 --repair --id repair")
 rebundle("run double.sql --into original --id original")
 rebundle("run copy.sql --into copy --id copy")
 rebundle("publish copy --as original")
+
+
+def export(name, first, end, fork):
+    """Has a row in every hundredth block. Its `n` is 1, or `fork` from block 2500 on."""
+    blocks = range(first, end, 100)
+    forks = [fork if block >= 2500 else 1 for block in blocks]
+    hashes = [hashlib.sha256(f"{it}".encode()).digest() for it in zip(blocks, forks, strict=True)]
+    kinds = [block // 100 % 2 for block in blocks]
+    rows = {"block_number": blocks, "block_hash": hashes, "kind": kinds, "n": forks}
+    Path(name).mkdir()
+    pq.write_table(pa.table(rows), f"{name}/{first}_to_{end - 1}.parquet")
+    return name
+
+
+# The folders of formats 1 to 5 lack these. They are refreshed after an append, but not after a reorg.
+Path("kinds.csv").write_text("kind,weight\n0,10\n1,20\n")
+rebundle("import kinds kinds.csv --lookup")
+rebundle(f"import chain {export('monday', 0, 2000, 1)}")
+for run, table, text in [
+    (
+        "weighed",
+        "weighed",
+        "select block_number, n * weight as n from chain join kinds using (kind)",
+    ),
+    ("total", "total", "select n, count(*) as blocks from weighed group by n"),
+    ("patched-1", "patched", "select block_number, n from chain"),
+    ("patched-2", "patched", "select block_number, n + 100 as n from patched"),
+    ("bounded-1", "bounded --blocks 0:2000", "select block_number, n from chain"),
+    ("bounded-2", "bounded", "select block_number, n + 100 as n from bounded"),
+]:
+    Path(f"{run}.sql").write_text(f"{text}\n")
+    rebundle(f"run {run}.sql --into {table} --id {run}")
+rebundle(f"import chain {export('tuesday', 2000, 3000, 1)} --append")
+rebundle("refresh chain --downstream")
+rebundle(f"import chain {export('wednesday', 2500, 4000, 2)} --from-block 2500")
 
 # These runs commit three bundles, and fail on the last while its files are damaged.
 last = [
@@ -154,6 +188,13 @@ for fault, run in [("--drop-reply", "unanswered"), ("--drop-request", "unheard")
     rebundle(f"faults {fault} 1")
     rebundle(f"run double.sql --into {run} --id {run} --detach")
     until(lambda run=run: unresolved(run))
+rebundle("refresh total --detach")
+until(
+    lambda: any(
+        run["table"] == "weighed" and run["counts"]["unresolved"] == 2
+        for run in json.loads(rebundle("runs --json"))
+    )
+)
 os.kill(worker, signal.SIGSTOP)
 rebundle("resume half")
 
