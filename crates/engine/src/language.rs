@@ -76,7 +76,7 @@ impl Languages {
         let ties =
             if *per_bundle || !check.stages.is_empty() { Ties::PerBundle } else { Ties::Bundles };
         let plan = async |text: &str| {
-            let sql = function.with_sql(text);
+            let sql = rebundle_model::plan::Function { text: text.into(), ..function.clone() };
             SqlFunction::plan(&sql, sources, whole, *submitted_at, ties, &self.operators).await
         };
         match function.language {
@@ -160,7 +160,7 @@ impl Languages {
         let RunPlan { function, sources, submitted_at, .. } = plan;
         let plan_sql = async |text: &str, ties| {
             let whole = &Whole::new(&plan.whole, &plan.block_column, stores, &self.scratch)?;
-            let sql = function.with_sql(text);
+            let sql = rebundle_model::plan::Function { text: text.into(), ..function.clone() };
             SqlFunction::plan(&sql, sources, whole, *submitted_at, ties, &self.operators).await
         };
         Ok(match function.language {

@@ -11,7 +11,7 @@ use itertools::Itertools;
 use rebundle_model::{BlockRange, Problem};
 
 use crate::batches::assemble;
-use crate::sql::SqlFunction;
+use crate::sql::{Order, SqlFunction};
 use crate::task::by_block::{block_numbers, sorted};
 use crate::{Batches, Call, Fault, Function};
 
@@ -21,8 +21,6 @@ pub struct Query {
     /// As Python gets the rows.
     pub schema: SchemaRef,
     pub block_column: String,
-    /// The rows of a block come in the order of their files, or in one that the query asks for.
-    has_order: bool,
 }
 
 impl Query {
@@ -35,7 +33,6 @@ impl Query {
         Ok(Self {
             schema: rebundle_python::plain_schema(&sql.output),
             block_column: block_column.to_owned(),
-            has_order: sql.keeps_order() || sql.orders_rows(),
             sql: Arc::new(sql),
         })
     }
@@ -67,7 +64,7 @@ impl Query {
 
     /// Orders all rows of some blocks, so that nothing shows how its input was cut.
     pub fn in_order(&self, batch: RecordBatch) -> Result<RecordBatch, Fault> {
-        if self.has_order {
+        if self.sql.order != Order::Unknown {
             return sorted(batch, &self.block_column);
         }
         let field = |array: &Arc<dyn Array>| SortField::new(array.data_type().clone());

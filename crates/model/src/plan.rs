@@ -24,8 +24,8 @@ impl Language {
     /// Rises, past every value so far, with each release in which the same function can give other rows.
     pub const fn meaning(self) -> u32 {
         match self {
-            Self::Sql => 4,
-            Self::Python => 1,
+            // A Python function's `SOURCE` is SQL.
+            Self::Sql | Self::Python => 5,
         }
     }
 }

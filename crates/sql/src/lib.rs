@@ -18,7 +18,7 @@ mod visit;
 mod walk;
 
 pub use errors::{duplicate, problem};
-pub use exact::{LISTING, canonical, canonical_keys, holds_all, try_calls};
+pub use exact::{LISTING, canonical, canonical_keys, holds_all, settle, try_calls};
 pub use params::bind_checks;
 pub use patch::Patch;
 pub use rebundle_abi::OutputKinds;

@@ -12,7 +12,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use rebundle_model::checks::CopiedHashes;
 use rebundle_model::flow::Flow;
-use rebundle_model::plan::{self, Splitting};
+use rebundle_model::plan::{self, Language, Splitting};
 use rebundle_model::table::TablePin;
 use rebundle_model::{Problem, TableName, UnixMillis};
 use rebundle_sql::{OutputKinds, Select, Table, any_node, duplicate, problem};
@@ -22,9 +22,10 @@ use super::cross_bundle::NeedsHash;
 use super::demands::tell_scans;
 use super::leaf::{Leaf, Routes};
 use super::operators::Operators;
+use super::order::{Order, in_order_of_files};
 use super::pipeline::Pipeline;
 use super::table::SourceTable;
-use super::whole::{PerBundle, Whole, Witness};
+use super::whole::{PerBundle, Whole, Witness, settle_shared};
 use super::{cross_bundle, extension, flow};
 use crate::{Batches, Call, Function, Route};
 
@@ -36,6 +37,8 @@ pub struct SqlFunction {
     pub output: SchemaRef,
     pub kinds: OutputKinds,
     pub splitting: Splitting,
+    /// Only a Python function's `SOURCE` is held to that of the files.
+    pub order: Order,
     /// The run's lock, or why its rows would differ from those of one query over whole tables.
     pub lock: Result<Option<String>, Problem>,
     /// What that lock stands for.
@@ -88,7 +91,7 @@ impl Executor {
         splitting: Splitting,
         routes: &mut Routes,
     ) -> datafusion::error::Result<Self> {
-        let plan = tell_scans(plan.clone())?;
+        let plan = tell_scans(settle_shared(plan.clone())?)?;
         let Some(pipelines) = Pipeline::branches(&plan)? else {
             let operators = Operators::compile(plan, session, splitting, routes).await?;
             return Ok(Self::Operators(Arc::new(operators)));
@@ -151,7 +154,8 @@ impl Planned {
 }
 
 impl SqlFunction {
-    /// Also computes what it needs of the tables that it reads `whole`.
+    /// Also computes what it needs of the tables that it reads `whole`. The text of a Python
+    /// `function` is its `SOURCE`.
     pub async fn plan(
         function: &plan::Function,
         sources: &[TablePin],
@@ -169,6 +173,7 @@ impl SqlFunction {
         if ties != Ties::PerBundle {
             whole.check(&plan)?;
         }
+        let order = Order::of(&plan);
         let unbound = whole.is_read_by(&plan).then(|| plan.clone());
         let witness = (unbound.is_some() && !Select::of(function)?.reads_clock())
             .then(Arc::<Witness>::default);
@@ -188,15 +193,21 @@ impl SqlFunction {
             .map_err(problem)?;
         let lock = needs.as_ref().map(|it| (!it.is_empty()).then(|| CHECKS_HASHES.to_owned()));
         let lock = lock.map_err(Problem::clone);
+        let executed = match (function.language, order) {
+            (Language::Python, Order::OfFiles) => {
+                in_order_of_files(plan.clone()).map_err(problem)?
+            }
+            _ => plan.clone(),
+        };
         let (executor, routes) = match whole.is_read_by(&plan) {
             true => {
-                let per_bundle = PerBundle::new(plan.clone(), sources.len(), whole, &session);
+                let per_bundle = PerBundle::new(executed, sources.len(), whole, &session);
                 let per_bundle = per_bundle.await.map_err(problem)?;
                 (Executor::PerBundle(Arc::new(per_bundle)), Route::each(&reads))
             }
             false => {
                 let mut routes = Routes::default();
-                let executor = Executor::compile(&plan, &session, splitting, &mut routes).await;
+                let executor = Executor::compile(&executed, &session, splitting, &mut routes).await;
                 (executor.map_err(problem)?, routes.with_each_source(sources.len()))
             }
         };
@@ -207,6 +218,7 @@ impl SqlFunction {
             output,
             kinds,
             splitting,
+            order,
             lock,
             needs: needs.unwrap_or_default(),
             hashes,
@@ -228,12 +240,6 @@ impl SqlFunction {
     /// For each source, the columns that it reads or tests, as they were planned.
     pub fn reads(&self) -> &[SchemaRef] {
         &self.reads
-    }
-
-    /// Whether its rows come in the order of those that they are made from.
-    pub fn keeps_order(&self) -> bool {
-        let mixes = |node: &LogicalPlan| matches!(node, LogicalPlan::Union(_));
-        self.splitting == Splitting::Rows && self.routes.len() == 1 && !any_node(&self.plan, mixes)
     }
 
     pub fn flow(&self) -> Option<Flow> {
@@ -283,7 +289,7 @@ impl Function for SqlFunction {
     }
 
     fn orders_rows(&self) -> bool {
-        any_node(&self.plan, |node| matches!(node, LogicalPlan::Sort(_)))
+        self.order == Order::Asked
     }
 
     fn call(self: Arc<Self>, call: Call) -> Batches {

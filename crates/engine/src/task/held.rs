@@ -12,7 +12,8 @@ use super::calls::{Calls, Parts};
 use super::spool::Spool;
 use crate::function::Batching;
 use crate::query::Query;
-use crate::{Fault, Function, Input};
+use crate::sql::Order;
+use crate::{Fault, Input};
 
 pub struct Held {
     pub rows: Spool,
@@ -60,7 +61,7 @@ impl Pass {
 
 /// A query's rows as `transform_bundle` reads them.
 pub fn for_bundle(rows: Input, query: &Query, bundle: BlockRange, spool: Spool) -> Input {
-    if query.sql.orders_rows() {
+    if query.sql.order == Order::Asked {
         return rows;
     }
     let query = query.clone();

@@ -1,5 +1,7 @@
 //! SQL that reads lookups, or tables with blocks, whole.
 
+mod models;
+
 use rebundle_model::api::nodes::Role;
 use rebundle_model::api::runs::DryRun;
 use rebundle_model::api::tables::TableDetail;

@@ -11,15 +11,17 @@ mod coercion;
 mod comparisons;
 mod correlated;
 mod decimals;
+mod dependencies;
 mod division;
 mod doubles;
+mod edges;
 mod exists;
 mod fields;
 mod filters;
 mod float_digits;
+mod float_sums;
 mod frames;
 mod grouping;
-mod implied_keys;
 mod integers;
 mod lenient;
 mod limits;
@@ -31,6 +33,7 @@ mod overflow;
 mod percentiles;
 mod products;
 mod ranges;
+mod repeats;
 mod rule;
 mod shorthands;
 mod subqueries;
@@ -71,6 +74,7 @@ use self::correlated::RefuseFalseJoins;
 use self::decimals::{DecimalLiterals, keep_long_numbers};
 use self::division::{WholeQuotients, widened_columns};
 use self::doubles::ExactDoubles;
+use self::edges::EdgeCases;
 use self::fields::quote_field_names;
 use self::filters::PushSafeFilters;
 use self::float_digits::FloatDigits;
@@ -88,6 +92,7 @@ use self::overflow::{CheckedOperators, WideSums};
 use self::percentiles::ExactPercentile;
 use self::products::DecimalProducts;
 use self::ranges::WideRanges;
+pub use self::repeats::settle;
 use self::subqueries::{
     drop_unused_sorts, name_lists, refuse_lossy_recursion, refuse_second_draws,
 };
@@ -103,10 +108,6 @@ use crate::patch::{Patch, Patches};
 use crate::visit::visit_expressions_mut;
 
 pub fn text(query: &mut ast::Statement, patches: &Patches) -> Result<(), Problem> {
-    // The next one reads positions inside the sets that this one makes.
-    if patches.has(Patch::ImpliedKeys) {
-        implied_keys::keys_as_sets(query);
-    }
     if patches.has(Patch::Shorthands) {
         shorthands::write_out(query)?;
     }
@@ -161,6 +162,12 @@ pub fn rules(context: &SessionContext, patches: &Patches) -> Result<SessionState
         place(&rules, "decorrelate_predicate_subquery") + 1,
         Arc::new(exists::KEEP_A_COLUMN),
     );
+    if patches.has(Patch::NoDependencies) {
+        for reader in dependencies::READERS {
+            let at = place(&rules, reader);
+            rules[at] = Arc::new(dependencies::WithoutDependencies(Arc::clone(&rules[at])));
+        }
+    }
     let mut physical = state.physical_optimizers().to_vec();
     if patches.has(Patch::UnorderedJoins) {
         let sides = physical.iter().position(|rule| rule.name() == JoinSelection::new().name());
@@ -186,6 +193,9 @@ pub fn rules(context: &SessionContext, patches: &Patches) -> Result<SessionState
     ]);
     analyzer.insert(coercion, Arc::new(ApplyFunctionRewrites::new(before)));
     let mut state = state.build();
+    if patches.has(Patch::NoDependencies) {
+        state.register_relation_planner(Arc::new(dependencies::PlainRelations))?;
+    }
     for planner in patches.keep::<Arc<dyn ExprPlanner>>([
         (Patch::AnyIntegers, Arc::new(AnyIntegers) as _),
         (Patch::WholeQuotients, Arc::new(WholeQuotients) as _),
@@ -231,6 +241,7 @@ fn after_coercion(patches: &Patches) -> Vec<Analyzer> {
             (Patch::DecimalProducts, Arc::new(DecimalProducts)),
             (Patch::WatchLimits, Arc::new(WatchLimits)),
             (Patch::SecondArguments, Arc::new(SecondArguments)),
+            (Patch::EdgeCases, Arc::new(EdgeCases)),
             (Patch::TryCasts, Arc::new(KeepTryCasts)),
         ]),
         rule(Patch::WideSums, Arc::new(WideSums)),
@@ -263,6 +274,7 @@ pub fn plan(plan: LogicalPlan, patches: &Patches) -> Result<LogicalPlan, Problem
         widened_columns(&plan, &[]).map_err(problem)?;
     }
     let rewrites = patches.keep::<fn(LogicalPlan) -> Result<LogicalPlan>>([
+        (Patch::Repeats, repeats::settle_repeats as _),
         (Patch::SubquerySorts, drop_unused_sorts as _),
         (Patch::Lookups, lookups::restate as _),
         (Patch::ListNames, name_lists as _),

@@ -4,6 +4,7 @@ mod allowed;
 mod borrowed;
 mod coercion;
 mod doubles;
+mod edges;
 mod generated;
 mod harness;
 mod limits;

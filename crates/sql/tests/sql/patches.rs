@@ -73,7 +73,17 @@ fn witness(patch: Patch) -> (&'static str, &'static str, &'static str) {
             "1|3 2|1 null|4",
             "error: Aggregate schema",
         ),
-        Patch::ImpliedKeys => (
+        Patch::EdgeCases => (
+            "SELECT range(DATE '2024-01-01', DATE '2024-01-09', INTERVAL '7 days')",
+            "[2024-01-01, 2024-01-08]",
+            "[2024-01-01]",
+        ),
+        Patch::Repeats => (
+            "WITH v AS (SELECT sum(x) AS s FROM (VALUES (1e16), (1.0), (1.0)) t(x)) SELECT a.s, b.s FROM v a, v b",
+            "1.0000000000000002e16|1.0000000000000002e16",
+            "1e16|1e16",
+        ),
+        Patch::NoDependencies => (
             "SELECT k, n FROM (SELECT tx AS k, count(*) AS n FROM txs GROUP BY tx) GROUP BY k, ROLLUP (n)",
             "0|3 0|null 1|1 1|null",
             "0|3 0|3 1|1 1|1",

@@ -77,11 +77,8 @@ fn is_plain_in(join: &Join) -> bool {
     let draws = |expr: &Expr| {
         expr.is_volatile() && !matches!(expr, Expr::ScalarFunction(it) if it.name() == REQUIRE_HASH)
     };
-    let may_vary = |node: &LogicalPlan| {
-        matches!(node, LogicalPlan::Limit(_) | LogicalPlan::Window(_))
-            || matches!(node, LogicalPlan::Sort(sort) if sort.fetch.is_some())
-            || node.expressions().iter().any(draws)
-    };
+    let may_vary =
+        |node: &LogicalPlan| super::minds_order(node) || node.expressions().iter().any(draws);
     (join.null_aware && join.filter.is_none())
         && matches!(join.join_type, JoinType::LeftAnti | JoinType::LeftMark)
         && matches!(&join.on[..], [(value, item)] if !(value.is_volatile() || item.is_volatile()))

@@ -17,6 +17,7 @@ use super::guards::with_own_guards;
 use super::windows::Ranks;
 use super::{column, position};
 use crate::sql::cross_bundle::{is_own_block, prove};
+use crate::sql::order::Order;
 use crate::sql::pipeline::{self, positional, substitute};
 use crate::sql::whole::{reads_a_bundle, with_inputs};
 
@@ -139,7 +140,9 @@ impl<'a> Cutter<'a> {
     /// Cuts a whole query, whose output has its `block` in this column, if in any.
     pub fn finish(&mut self, plan: &LogicalPlan, block: Option<usize>) -> Result<()> {
         let rows = match block {
-            Some(at) if is_ordered(plan) => self.in_bundles(plan, pipeline::column(at))?,
+            Some(at) if Order::of(plan) == Order::Asked => {
+                self.in_bundles(plan, pipeline::column(at))?
+            }
             // Readers are quicker on files that are in the order of their blocks.
             Some(at) => self.in_bundles(plan, pipeline::column(at))?.then(|it| {
                 let expr = vec![column(&it, at).sort(true, false)];
@@ -169,6 +172,9 @@ impl<'a> Cutter<'a> {
             LogicalPlan::Projection(it) => {
                 let values = positional(&it.expr, it.input.schema())?;
                 substitute(block, |at| values[at].clone())?
+            }
+            LogicalPlan::Unnest(it) => {
+                substitute(block, |at| pipeline::column(it.dependency_indices[at]))?
             }
             _ => block,
         };
@@ -266,17 +272,10 @@ fn first_rows(limit: &Limit, rows: Fragment) -> Result<Fragment> {
 
 fn under_row_wise(plan: &LogicalPlan) -> &LogicalPlan {
     match plan {
-        LogicalPlan::Projection(_) | LogicalPlan::Filter(_) | LogicalPlan::SubqueryAlias(_) => {
-            under_row_wise(plan.inputs()[0])
-        }
+        LogicalPlan::Projection(_)
+        | LogicalPlan::Filter(_)
+        | LogicalPlan::SubqueryAlias(_)
+        | LogicalPlan::Unnest(_) => under_row_wise(plan.inputs()[0]),
         _ => plan,
-    }
-}
-
-/// Whether the query asks for an order of its output.
-pub fn is_ordered(plan: &LogicalPlan) -> bool {
-    match under_row_wise(plan) {
-        LogicalPlan::Limit(it) => is_ordered(&it.input),
-        other => matches!(other, LogicalPlan::Sort(_)),
     }
 }

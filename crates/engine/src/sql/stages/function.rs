@@ -15,7 +15,6 @@ use rebundle_model::stages::{Cut, Stage};
 use rebundle_model::table::TablePin;
 use rebundle_sql::problem;
 
-use super::cutter::is_ordered;
 use super::exchange::sent_schema;
 use super::placing::Placing;
 use super::{StagePlan, cut};
@@ -23,6 +22,7 @@ use crate::sql::class::classify;
 use crate::sql::function::{Executor, Planned, columns_read, plan_text};
 use crate::sql::leaf::Routes;
 use crate::sql::lower::as_planned;
+use crate::sql::order::Order;
 use crate::sql::table::SourceTable;
 use crate::sql::whole::{PerBundle, Whole};
 use crate::{Batches, Call, Fault, Function, Route};
@@ -117,7 +117,7 @@ impl<'a> Staged<'a> {
                 .filter_map(|at| self.stages[*at].placing.clone())
                 .collect(),
             sent: placing.clone().map(|it| (it, Arc::new(sent))),
-            orders_rows: stage.cut == Cut::Blocks && is_ordered(&self.planned.plan),
+            orders_rows: stage.cut == Cut::Blocks && Order::of(&self.planned.plan) == Order::Asked,
             routes,
             executor,
         })

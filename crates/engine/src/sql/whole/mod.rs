@@ -41,12 +41,13 @@ use self::footprints::Candidates;
 pub use self::footprints::{reads_a_bundle, with_inputs};
 use self::joins::LookupJoin;
 use self::per_bundle::Bundle;
-pub use self::per_bundle::PerBundle;
+pub use self::per_bundle::{PerBundle, settle_shared};
 pub use self::probe::MATCHES;
 use self::reach::Reach;
 pub(super) use self::table::WholeTable;
 pub use self::witness::{Sought, Witness, fingerprint};
 use super::cross_bundle::{REQUIRE_HASH, is_block, prove};
+use super::order::ROW_PLACE;
 use super::table::SourceTable;
 use crate::Fault;
 use crate::task::Stores;
@@ -75,6 +76,8 @@ struct Sides {
     session: SessionState,
     scratch: PathBuf,
     witness: Option<Arc<Witness>>,
+    /// A bundle's rows are computed once for their reach and once for their join, and could differ.
+    steadies_bundles: bool,
 }
 
 enum Unbound {
@@ -231,6 +234,7 @@ impl Whole {
             session: session.clone(),
             scratch: self.scratch.clone(),
             witness: self.witness.clone(),
+            steadies_bundles: false,
         }
     }
 }
@@ -396,6 +400,11 @@ impl Sides {
     }
 }
 
+/// Whether it is a join that becomes a probe of its side.
+pub fn is_probed(node: &LogicalPlan) -> Result<bool, DataFusionError> {
+    Ok(LookupJoin::of(node)?.is_some())
+}
+
 fn too_many(rows: u64, most: u64) -> Unbound {
     Unbound::TooLarge(format!("each slot would read {rows} rows, and the limit is {most}"))
 }
@@ -413,7 +422,9 @@ fn rows_read_whole(plan: &LogicalPlan) -> u64 {
 
 fn draws(plan: &LogicalPlan) -> bool {
     let draws = |expr: &Expr| {
-        expr.is_volatile() && !matches!(expr, Expr::ScalarFunction(it) if it.name() == REQUIRE_HASH)
+        expr.is_volatile()
+            && !matches!(expr.clone().unalias(), Expr::ScalarFunction(it)
+                if [REQUIRE_HASH, ROW_PLACE].contains(&it.name()))
     };
     any_node(plan, |node| node.expressions().iter().any(draws))
 }

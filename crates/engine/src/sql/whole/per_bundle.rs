@@ -13,7 +13,6 @@ use rebundle_model::plan::Splitting;
 use rebundle_sql::any_node;
 use tokio::sync::Mutex;
 
-use super::footprints::reads_a_bundle;
 use super::joins::LookupJoin;
 use super::reach::Reach;
 use super::spans::Grains;
@@ -51,6 +50,10 @@ impl PerBundle {
     ) -> datafusion::error::Result<Self> {
         let mut sides = whole.sides(session);
         let witness = sides.witness.take();
+        sides.steadies_bundles = any_node(&plan, |node| {
+            let join = LookupJoin::of(node).ok().flatten();
+            join.is_some_and(|it| any_node(&it.probe, minds_order))
+        });
         for table in WholeTable::all_in(&plan).iter().filter(|it| it.reach.is_none()) {
             witness.iter().for_each(|it| it.fix(&Vec::from_iter(table.files())));
         }
@@ -116,7 +119,7 @@ impl Sides {
     }
 
     pub(super) async fn run(&self, plan: LogicalPlan, call: &Call) -> Result<Batches, Fault> {
-        let (own, frugal) = (call.inputs.len(), call.frugal || needs_steadying(&plan));
+        let (own, frugal) = (call.inputs.len(), call.frugal || self.needs_steadying(&plan));
         let (operators, routes, scans) = self.compile(plan, own).await?;
         let routed =
             routes.finish().into_iter().map(|route| scans[route.source - own].input(route));
@@ -134,7 +137,7 @@ impl Sides {
         own: usize,
     ) -> datafusion::error::Result<(Operators, Routes, Vec<WholeTable>)> {
         let mut session = self.session.clone();
-        if needs_steadying(&plan) {
+        if self.needs_steadying(&plan) {
             session.config_mut().set_extension(Arc::new(Steady));
             plan = plan
                 .transform_up_with_subqueries(|it| Steady::limit(it).map(Transformed::yes))?
@@ -162,9 +165,26 @@ impl Sides {
         let operators = Operators::compile(plan, &session, Splitting::Never, &mut routes).await?;
         Ok((operators, routes, scans))
     }
+
+    /// Whether rows that must be the same each time that they are computed could differ.
+    fn needs_steadying(&self, plan: &LogicalPlan) -> bool {
+        any_node(plan, |node| minds_order(node) && (self.steadies_bundles || is_shared(node)))
+    }
 }
 
-/// Whether rows that must be the same for every bundle could differ between slots.
-fn needs_steadying(plan: &LogicalPlan) -> bool {
-    any_node(plan, |node| minds_order(node) && !reads_a_bundle(node))
+/// For a plan that reads no table whole: gives every call the same rows of constants and broadcasts.
+pub fn settle_shared(plan: LogicalPlan) -> datafusion::error::Result<LogicalPlan> {
+    plan.transform_up_with_subqueries(|node| match minds_order(&node) && is_shared(&node) {
+        true => rebundle_sql::settle(node).map(Transformed::yes),
+        false => Ok(Transformed::no(node)),
+    })
+    .data()
+}
+
+/// Whether every bundle or task computes all of its rows for itself.
+fn is_shared(plan: &LogicalPlan) -> bool {
+    !any_node(plan, |node| {
+        matches!(node, LogicalPlan::TableScan(scan)
+            if SourceTable::of(scan).is_some_and(|it| !it.is_broadcast))
+    })
 }

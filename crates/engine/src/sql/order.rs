@@ -1,0 +1,104 @@
+//! The order of a plan's output, derived from its root through the nodes that are known to keep one.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use arrow::array::UInt64Array;
+use arrow::datatypes::DataType;
+use datafusion::common::JoinType::{self, *};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::error::Result;
+use datafusion::logical_expr::{
+    ColumnarValue, Expr, LogicalPlan, Projection, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl,
+    Signature, Sort, Volatility, ident,
+};
+use itertools::Itertools;
+
+use super::whole::{is_probed, reads_a_bundle, with_inputs};
+
+/// The function that numbers rows as they pass, and its column.
+pub const ROW_PLACE: &str = "\0place";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Order {
+    /// That of an `ORDER BY`.
+    Asked,
+    /// Each row stems from one row of one source, so it can have that row's place in the files.
+    OfFiles,
+    Unknown,
+}
+
+impl Order {
+    pub fn of(plan: &LogicalPlan) -> Self {
+        use LogicalPlan::*;
+        let only = |order, input| if Self::of(input) == order { order } else { Self::Unknown };
+        match plan {
+            Sort(_) => Self::Asked,
+            TableScan(_) if reads_a_bundle(plan) => Self::OfFiles,
+            Filter(_) | Projection(_) | SubqueryAlias(_) | Unnest(_) => Self::of(plan.inputs()[0]),
+            Limit(it) => only(Self::Asked, &it.input),
+            _ => own_side(plan).map_or(Self::Unknown, |at| only(Self::OfFiles, plan.inputs()[at])),
+        }
+    }
+}
+
+/// For a join that looks up constants or whole tables for a bundle's rows, the side with those rows.
+fn own_side(node: &LogicalPlan) -> Option<usize> {
+    let kind: JoinType = match node {
+        LogicalPlan::Join(join) => join.join_type,
+        LogicalPlan::AsOfJoin(_) => Left,
+        _ => return None,
+    };
+    match (node.inputs().into_iter().positions(reads_a_bundle).exactly_one().ok()?, kind) {
+        (0, Inner | Left | LeftSemi | LeftAnti | LeftMark) => Some(0),
+        (1, Inner | Right | RightSemi | RightAnti | RightMark) => Some(1),
+        _ => None,
+    }
+}
+
+/// Makes a plan whose order is [`Order::OfFiles`] give its rows in that order. A probe keeps it
+/// anyway. Any other join has its rows numbered before it, and sorted after.
+pub fn in_order_of_files(plan: LogicalPlan) -> Result<LogicalPlan> {
+    plan.transform_up(|node| {
+        let Some(own) = own_side(&node) else { return Ok(Transformed::no(node)) };
+        if is_probed(&node)? {
+            return Ok(Transformed::no(node));
+        }
+        let (output, mut sides) =
+            (node.schema().clone(), node.inputs().into_iter().cloned().collect_vec());
+        let place = ScalarUDF::from(Place(Signature::nullary(Volatility::Volatile)));
+        let columns = sides[own].schema().iter().map(Expr::from);
+        let columns = columns.chain([place.call(Vec::new()).alias(ROW_PLACE)]).collect();
+        sides[own] =
+            LogicalPlan::Projection(Projection::try_new(columns, sides[own].clone().into())?);
+        let input = Arc::new(with_inputs(node, sides)?.recompute_schema()?);
+        let sort = Sort { expr: vec![ident(ROW_PLACE).sort(true, false)], input, fetch: None };
+        let sorted = Arc::new(rebundle_sql::settle(LogicalPlan::Sort(sort))?);
+        Ok(Transformed::yes(LogicalPlan::Projection(Projection::new_from_schema(sorted, output))))
+    })
+    .data()
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Place(Signature);
+
+impl ScalarUDFImpl for Place {
+    fn name(&self) -> &str {
+        ROW_PLACE
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.0
+    }
+
+    fn return_type(&self, _: &[DataType]) -> Result<DataType> {
+        Ok(DataType::UInt64)
+    }
+
+    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        static NEXT: AtomicU64 = AtomicU64::new(0);
+        let rows = call.number_rows as u64;
+        let first = NEXT.fetch_add(rows, Relaxed);
+        Ok(ColumnarValue::Array(Arc::new(UInt64Array::from_iter_values(first..first + rows))))
+    }
+}

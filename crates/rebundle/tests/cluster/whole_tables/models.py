@@ -1,0 +1,26 @@
+"""Makes tables with DuckDB, and compares rows with its answers."""
+
+import sys
+from collections import Counter
+from pathlib import Path
+
+import duckdb
+
+
+def make(*pairs: str) -> None:
+    for name, sql in zip(pairs[::2], pairs[1::2], strict=True):
+        duckdb.sql(sql).write_parquet(f"{name}.parquet")
+
+
+def compare(sql: str, *outputs: str) -> None:
+    for path in Path().glob("*.parquet"):
+        duckdb.read_parquet(str(path)).create_view(path.stem)
+    wanted = Counter(map(repr, duckdb.sql(sql).fetchall()))
+    assert wanted, "DuckDB gives no rows"
+    for output in outputs:
+        files = [duckdb.read_parquet(str(it)) for it in Path(output).rglob("*.parquet")]
+        got = Counter(repr(row) for file in files for row in file.fetchall())
+        assert got == wanted, f"{output} lacks {list(wanted - got)[:3]}, adds {list(got - wanted)[:3]}"
+
+
+(make if sys.argv[1] == "make" else compare)(*sys.argv[2:])

@@ -1,0 +1,198 @@
+//! Shapes of ordinary models, judged by DuckDB, since `query` shares the planner of a run.
+
+use std::cell::Cell;
+
+use rebundle_testkit::{Cluster, python, python_script};
+
+const SWAPS: &str = "select i // 4 as block_number, i % 4 as log_index, i // 1500 as day, \
+    i * 7 % 5 as token, i * 7919 % 100003 / 100 as usd, i % 11 as sender from range(12000) t(i)";
+const TOKENS: &str = "select * from (values (0, 'E', 9), (1, 'D', 5), (2, 'C', 5), (3, 'B', 5)) \
+    t(token, symbol, score)";
+
+struct Models {
+    cluster: Cluster,
+    runs: Cell<u32>,
+}
+
+impl Models {
+    fn new() -> Self {
+        let cluster = Cluster::start(&format!("--python {}", python()));
+        let models = Self { cluster, runs: Cell::new(0) };
+        models.add("swaps", SWAPS, "--blocks 0:3000");
+        models.add("tokens", TOKENS, "--lookup");
+        models
+    }
+
+    fn script(&self, arguments: &[&str]) {
+        let mut script = python_script(include_str!("models.py"));
+        let output = script.args(arguments).current_dir(self.cluster.path("")).output().unwrap();
+        assert!(
+            output.status.success(),
+            "{arguments:?}: {}",
+            String::from_utf8_lossy(&output.stderr)
+        );
+    }
+
+    fn add(&self, name: &str, sql: &str, options: &str) {
+        self.script(&["make", name, sql]);
+        self.cluster.ok(&format!("import {name} {name}.parquet {options}"));
+    }
+
+    /// Gives the folder with its rows.
+    fn run(&self, file: &str, text: &str) -> String {
+        let table = format!("run{}", self.runs.replace(self.runs.get() + 1));
+        self.cluster.write(file, text);
+        self.cluster.ok(&format!("run {file} --into {table}"));
+        self.cluster.ok(&format!("export {table} {table}"));
+        table
+    }
+
+    /// A run and `query` of `sql` both give DuckDB's rows for `judge`.
+    fn give(&self, sql: &str, judge: &str) {
+        std::fs::create_dir_all(self.cluster.path("query")).unwrap();
+        self.cluster.ok(&format!("query \"{sql}\" --out query/rows.parquet"));
+        self.script(&["compare", judge, &self.run("f.sql", sql), "query"]);
+    }
+
+    fn agree(&self, queries: &str) {
+        queries.split(';').for_each(|sql| self.give(sql, sql));
+    }
+
+    /// Python gets the rows of `source` by their blocks, and then in this `order`.
+    fn feed_python(&self, source: &str, order: &str) {
+        let code = format!(
+            "import pyarrow as pa\nSOURCE = {source:?}\ndef transform_bundle(rows):\n    \
+             rows = rows.read_all()\n    \
+             return rows.append_column('place', pa.array(range(len(rows)), pa.int64()))"
+        );
+        let place = format!(
+            "row_number() over (partition by block_number // 1000 order by block_number, {order})"
+        );
+        let judge = format!("select *, {place} - 1 from ({source})");
+        self.script(&["compare", &judge, &self.run("f.py", &code)]);
+    }
+}
+
+#[test]
+fn a_joined_groups_key_is_not_unique_among_later_groups() {
+    let listed = "swaps s join (select distinct token from tokens) k on k.token = s.token";
+    let daily = format!("(select k.token, day, count(*) + day as n from {listed} group by 1, 2) d");
+    Models::new().agree(&format!(
+        "select token, max(n) as n from {daily} group by 1;
+         select distinct token from {daily};
+         select * from {daily} order by token, day desc limit 1;
+         select symbol, count(*) as days from tokens join {daily} using (token) group by 1;
+         select k.token, day, count(*) over (order by k.token) as n from {listed} group by 1, 2"
+    ));
+}
+
+#[test]
+fn a_total_of_doubles_equals_itself_wherever_it_is_read() {
+    let models = Models::new();
+    for (total, tokens) in [("sum", 5), ("sum", 4), ("avg", 3), ("stddev", 5)] {
+        let sql = format!(
+            "with v as (select block_number / 100 * 100 as block_number, {total}(usd) as usd from swaps \
+             where token < {tokens} group by 1) select block_number from v where usd in (select usd from v)"
+        );
+        models.give(&sql, "select * from range(0, 3000, 100)");
+    }
+    for other in ["median(usd)", "count(distinct block_number)"] {
+        let sql = format!(
+            "with d as (select token, day, sum(usd) as usd, {other} as other from swaps group by 1, 2) \
+             select token, other > 0 as has from d \
+             join (select token, max(usd) as usd from d group by 1) best using (token, usd)"
+        );
+        models.give(&sql, "select *, true from range(5)");
+    }
+    for frame in ["", "order by block_number, log_index", "order by block_number rows 9 preceding"]
+    {
+        let sql = format!(
+            "with v as (select block_number, sum(usd) over (partition by token {frame}) as usd from swaps) \
+             select block_number from v where usd in (select usd from v)"
+        );
+        models.give(&sql, "select block_number from swaps");
+    }
+}
+
+#[test]
+fn ties_fall_one_way_wherever_a_with_is_read() {
+    let models = Models::new();
+    for leaders in [
+        "select symbol, token from tokens order by score desc limit 2",
+        "select symbol, token from tokens limit 2",
+        "select symbol, token from tokens qualify row_number() over (order by score desc) <= 2",
+        "select distinct on (score) symbol, token from tokens",
+        "select any_value(symbol) as symbol, max_by(token, score) as token from tokens group by score",
+    ] {
+        let sql = format!(
+            "with l as ({leaders}) select block_number, symbol <> '' as named from swaps join l using (token) \
+             union all select block_number, true from swaps where token not in (select token from l)"
+        );
+        models.give(&sql, "select block_number, true from swaps");
+    }
+}
+
+#[test]
+fn python_gets_rows_in_the_order_of_the_files_after_any_lookup() {
+    let models = Models::new();
+    let names = "(values (1, 'weth'), (3, 'usdc')) n(token, name)";
+    for rest in [
+        format!("from swaps left join {names} using (token)"),
+        format!(", unnest([1, 1]) as one from {names} right join swaps s on s.token = n.token"),
+        format!(
+            ", symbol from swaps left join {names} using (token) left join tokens using (token)"
+        ),
+        "from swaps where (token, sender) not in (select token, score from tokens)".into(),
+    ] {
+        models.feed_python(&format!("select block_number, sender, log_index {rest}"), "log_index");
+    }
+}
+
+#[test]
+fn a_subquerys_order_is_not_that_of_a_source() {
+    let source = "select block_number, usd from (select * from swaps where sender > 3 union all \
+        select * from swaps where sender <= 3) \
+        where token in (select token from tokens order by symbol limit 2)";
+    Models::new().feed_python(source, "usd");
+}
+
+#[test]
+fn rows_that_were_picked_among_ties_find_their_prices_among_ten_million() {
+    let models = Models::new();
+    let prices = "select i % 10000 as token, timestamp '2024-01-01' + to_minutes(i // 10000) as minute, \
+        i % 10000 * 10 as price from range(10100000) t(i)";
+    models.add("prices", prices, "--lookup");
+    let minute = "timestamp '2024-01-01' + interval '1 minute' * (block_number % 7)";
+    let sql = format!(
+        "with l as (select block_number, {minute} as minute, \
+         max_by(9000 - block_number * 2 - log_index * 500, day) as token from swaps group by 1) \
+         select block_number, price = token * 10 as is_own from l join prices using (token, minute) \
+         cross join (select * from (values (1), (2)) f(fee) order by fee limit 1)"
+    );
+    models.give(&sql, "select *, true from range(3000)");
+    let source = format!(
+        "select block_number, price, log_index from swaps s \
+         left join prices p on p.token = s.token and p.minute = {minute}"
+    );
+    models.feed_python(&source, "log_index");
+}
+
+#[test]
+fn a_limit_that_every_bundle_computes_keeps_the_same_rows_in_each() {
+    let models = Models::new();
+    // The second bundle's rows are so wide that it takes other operators.
+    let calls = "select i // 8 as block_number, i % 4 as token, \
+        repeat(md5(i::text), 1 + i // 8000 * 250) as input from range(16000) t(i)";
+    models.add("calls", calls, "--blocks 0:2000");
+    for tokens in [
+        "tokens where token > 0 and token <= (select max(block_number) from calls)",
+        "(values (3, 5), (2, 5), (1, 5), (0, 5)) k(token, score)",
+    ] {
+        let sql = format!(
+            "with l as (select token, sum(score) from {tokens} group by 1 order by 2 desc limit 2) \
+             select count(*) as n, max(length(input)) as longest from calls join l using (token) \
+             group by token"
+        );
+        models.give(&sql, "select 4000, 8032 from range(2)");
+    }
+}

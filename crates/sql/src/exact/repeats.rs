@@ -1,0 +1,234 @@
+//! Gives a `WITH` the same rows wherever it is read.
+//!
+//! DataFusion computes it anew for each use, with only the columns that this use needs. A run may
+//! even compute one use by the bundle, and another over the whole table. So before the copies part,
+//! each choice among ties is made to follow from the rows' values, and doubles are [added
+//! exactly](super::float_sums).
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use arrow::row::{RowConverter, SortField};
+use datafusion::common::DFSchema;
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNodeRecursion};
+use datafusion::error::Result;
+use datafusion::functions_aggregate::first_last::first_value_udaf;
+use datafusion::logical_expr::expr::{AggregateFunction, NullTreatment, WindowFunction};
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::logical_expr::{
+    Distinct, Expr, LogicalPlan, Sort, SortExpr, SubqueryAlias, Window, WindowFrame,
+    WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition,
+};
+use itertools::Itertools;
+
+use super::{LISTING, float_sums};
+use crate::any_node;
+
+/// The aggregates that give the value of one of their rows, by its place.
+const PICKING: [&str; 4] = ["any_value", "first_value", "last_value", "nth_value"];
+
+/// Takes a plan that has not been analysed.
+pub fn settle_repeats(plan: LogicalPlan) -> Result<LogicalPlan> {
+    // Two uses may differ already, in the names of columns that were added to their subqueries.
+    let identity = |it: &SubqueryAlias| (it.alias.clone(), it.schema.field_names());
+    let (mut seen, mut repeated) = (HashSet::new(), HashSet::new());
+    plan.apply_with_subqueries(|node| {
+        if let LogicalPlan::SubqueryAlias(it) = node
+            && !seen.insert(identity(it))
+        {
+            repeated.insert(identity(it));
+        }
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    if repeated.is_empty() {
+        return Ok(plan);
+    }
+    let used = used_names(&plan);
+    plan.transform_down_with_subqueries(|node| {
+        if !matches!(&node, LogicalPlan::SubqueryAlias(it) if repeated.contains(&identity(it))) {
+            return Ok(Transformed::no(node));
+        }
+        let each = |node| settle_by(node, &|name| used.contains(name)).map(Transformed::yes);
+        let node = node.transform_up_with_subqueries(each).data()?;
+        Ok(Transformed::new(node, true, TreeNodeRecursion::Jump))
+    })
+    .data()
+}
+
+/// At least the names of the columns that matter to `plan`. No other needs to be read to break a tie.
+fn used_names(plan: &LogicalPlan) -> HashSet<String> {
+    let mut used = plan.schema().columns();
+    any_node(plan, |node| {
+        use LogicalPlan::{Projection, RecursiveQuery, Subquery, Union};
+        if let LogicalPlan::Distinct(Distinct::All(_))
+        | RecursiveQuery(_)
+        | Subquery(_)
+        | Union(_) = node
+        {
+            used.extend(node.inputs().iter().flat_map(|it| it.schema().columns()));
+        }
+        let is_passed_on = |it: &&Expr| matches!((node, it), (Projection(_), Expr::Column(_)));
+        for expr in node.expressions().iter().filter(|it| !is_passed_on(it)) {
+            used.extend(expr.column_refs().into_iter().cloned());
+        }
+        if let Subquery(it) = node {
+            used.extend(it.outer_ref_columns.iter().filter_map(|it| match it {
+                Expr::OuterReferenceColumn(_, column) => Some(column.clone()),
+                _ => None,
+            }));
+        }
+        false
+    });
+    used.into_iter().map(|it| it.name).collect()
+}
+
+/// Makes the rows of one node depend on which rows its input has, and not on their order.
+pub fn settle(node: LogicalPlan) -> Result<LogicalPlan> {
+    settle_by(node, &|_| true)
+}
+
+fn settle_by(mut node: LogicalPlan, is_used: &dyn Fn(&str) -> bool) -> Result<LogicalPlan> {
+    let [input] = node.inputs()[..] else { return Ok(node) };
+    let (schema, is_in_order) = (Arc::clone(input.schema()), has_one_order(input));
+    let columns = schema.iter().filter(|(_, it)| {
+        is_used(it.name())
+            && RowConverter::supports_fields(&[SortField::new(it.data_type().clone())])
+    });
+    let mut ties = Ties { columns: columns.map(Expr::from).collect(), is_in_order };
+    match &mut node {
+        LogicalPlan::Sort(sort) => ties.break_in(&mut sort.expr),
+        LogicalPlan::Limit(limit) => {
+            // Only the limit may end a recursion, and no join can be made of a sort in `EXISTS`.
+            let stays = |it: &LogicalPlan| {
+                matches!(it, LogicalPlan::RecursiveQuery(_)) || it.contains_outer_reference()
+            };
+            let (mut expr, input) = (Vec::new(), Arc::clone(&limit.input));
+            ties.break_in(&mut expr);
+            if !expr.is_empty() && !has(&input, &stays) {
+                limit.input = Arc::new(LogicalPlan::Sort(Sort { expr, input, fetch: None }));
+            }
+        }
+        LogicalPlan::Distinct(Distinct::On(on)) if on.sort_expr.is_some() || !is_in_order => {
+            let keys = on.on_expr.iter().map(|it| it.clone().sort(true, false));
+            ties.break_in(on.sort_expr.get_or_insert_with(|| keys.collect()));
+        }
+        LogicalPlan::Aggregate(aggregate) => {
+            // One order for all, so that calls which tie alike still pick one row.
+            let picking = aggregate.aggr_expr.iter().filter(|it| {
+                matches!(Expr::clone(it).unalias(), Expr::AggregateFunction(call) if picks(&call))
+            });
+            let picked: HashSet<_> = picking.flat_map(Expr::column_refs).collect();
+            ties.columns.retain(|it| it.try_as_col().is_some_and(|it| picked.contains(it)));
+            aggregate.aggr_expr.iter_mut().for_each(|it| ties.settle_call(it, &schema));
+        }
+        LogicalPlan::Window(window) => {
+            window.window_expr.iter_mut().for_each(|it| ties.settle_call(it, &schema));
+            // The calls of one node must have one order.
+            let order = |call: &Expr| match call.clone().unalias() {
+                Expr::WindowFunction(call) => call.params.order_by,
+                _ => Vec::new(),
+            };
+            let mut nodes = window.window_expr.chunk_by(|a, b| order(a) == order(b));
+            return nodes.try_fold(LogicalPlan::clone(&window.input), |input, calls| {
+                Window::try_new(calls.to_vec(), Arc::new(input)).map(LogicalPlan::Window)
+            });
+        }
+        _ => {}
+    }
+    Ok(node)
+}
+
+/// Looks in no subquery.
+fn has(plan: &LogicalPlan, test: &dyn Fn(&LogicalPlan) -> bool) -> bool {
+    test(plan) || plan.inputs().into_iter().any(|it| has(it, test))
+}
+
+/// Whether its rows are sorted, or are written out in the query.
+fn has_one_order(plan: &LogicalPlan) -> bool {
+    use LogicalPlan::*;
+    match plan {
+        Sort(_) | Values(_) | EmptyRelation(_) => true,
+        Filter(_) | Limit(_) | Projection(_) | SubqueryAlias(_) | Unnest(_) | Window(_) => {
+            has_one_order(plan.inputs()[0])
+        }
+        _ => false,
+    }
+}
+
+fn picks(call: &AggregateFunction) -> bool {
+    PICKING.iter().chain(&LISTING).contains(&call.func.name())
+}
+
+/// How one node breaks its ties.
+struct Ties {
+    columns: Vec<Expr>,
+    /// Then whatever names no order takes that of its input.
+    is_in_order: bool,
+}
+
+impl Ties {
+    fn break_in(&self, order: &mut Vec<SortExpr>) {
+        if order.is_empty() && self.is_in_order {
+            return;
+        }
+        for column in &self.columns {
+            if !order.iter().any(|key| key.expr == *column) {
+                order.push(column.clone().sort(true, false));
+            }
+        }
+    }
+
+    fn settle_call(&self, named: &mut Expr, input: &DFSchema) {
+        let name = NamePreserver::new_for_projection().save(named);
+        let mut call = std::mem::take(named).unalias();
+        match &mut call {
+            Expr::AggregateFunction(call) if picks(call) => self.settle_pick(call),
+            Expr::AggregateFunction(AggregateFunction { func, params }) if !params.distinct => {
+                float_sums::make_exact(func, &mut params.args, input);
+            }
+            Expr::WindowFunction(call) => self.settle_window(call, input),
+            _ => {}
+        }
+        *named = name.restore(call);
+    }
+
+    fn settle_pick(&self, AggregateFunction { func, params }: &mut AggregateFunction) {
+        if func.name() == "any_value" {
+            (*func, params.null_treatment) = (first_value_udaf(), Some(NullTreatment::IgnoreNulls));
+        }
+        if !params.distinct {
+            self.break_in(&mut params.order_by);
+        } else if params.order_by.is_empty() {
+            params.order_by.push(params.args[0].clone().sort(true, false));
+        }
+    }
+
+    fn settle_window(&self, WindowFunction { fun, params }: &mut WindowFunction, input: &DFSchema) {
+        let WindowFrame { units, start_bound: start, end_bound: end, .. } = &params.window_frame;
+        let is_whole = start.is_unbounded() && end.is_unbounded();
+        // More keys would tell peers apart, so they may be added only where peers do not count.
+        let counts_rows = match fun.name() {
+            "cume_dist" | "dense_rank" | "percent_rank" | "rank" => false,
+            "lag" | "lead" | "ntile" | "row_number" => {
+                params.window_frame = WindowFrame::new(Some(true));
+                true
+            }
+            name if is_whole => PICKING.iter().chain(&LISTING).contains(&name),
+            _ if *units == WindowFrameUnits::Rows => true,
+            "first_value" => {
+                start.is_unbounded()
+                    && *end == WindowFrameBound::CurrentRow
+                    && params.null_treatment != Some(NullTreatment::IgnoreNulls)
+            }
+            _ => false,
+        };
+        if counts_rows {
+            self.break_in(&mut params.order_by);
+        }
+        if let WindowFunctionDefinition::AggregateUDF(function) = fun
+            && !params.distinct
+        {
+            float_sums::make_exact(function, &mut params.args, input);
+        }
+    }
+}

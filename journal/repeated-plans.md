@@ -1,0 +1,15 @@
+# Plans that are computed twice
+
+**Problem.** Each use of a `WITH` is computed anew. If it picks among ties or adds doubles, the uses can differ.
+
+| Option | For | Against |
+|---|---|---|
+| Compute it once, as a stage | Covers every function | A `SOURCE` has no stages, and a tie by hash needs an exchange there |
+| Refuse it | Simple | Such SQL is ordinary |
+| Make its rows follow from its input's values | The same in `query`, bundles, sides and stages | Each function needs a rule |
+
+**Choice.** The last, in `crates/sql/src/exact/repeats.rs`. The others were not built, and nothing was timed.
+Ties are broken only by columns that the query uses, so that no more are read.
+
+**Without a rule:** `corr`, `covar_*`, `regr_*`, approximate percentiles and `DISTINCT` totals of doubles; a window's
+`last_value`, `nth_value` or list among the peers of a `RANGE` or `GROUPS` frame; and an as-of join's choice among rows of one time.
