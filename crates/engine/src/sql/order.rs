@@ -9,8 +9,8 @@ use datafusion::common::JoinType::{self, *};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::error::Result;
 use datafusion::logical_expr::{
-    ColumnarValue, Expr, LogicalPlan, Projection, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl,
-    Signature, Sort, Volatility, ident,
+    ColumnarValue, Expr, Limit, LogicalPlan, Projection, ScalarFunctionArgs, ScalarUDF,
+    ScalarUDFImpl, Signature, Sort, Volatility, ident,
 };
 use itertools::Itertools;
 
@@ -75,6 +75,20 @@ pub fn in_order_of_files(plan: LogicalPlan) -> Result<LogicalPlan> {
         let sort = Sort { expr: vec![ident(ROW_PLACE).sort(true, false)], input, fetch: None };
         let sorted = Arc::new(rebundle_sql::settle(LogicalPlan::Sort(sort))?);
         Ok(Transformed::yes(LogicalPlan::Projection(Projection::new_from_schema(sorted, output))))
+    })
+    .data()
+}
+
+/// DataFusion does not know that an `unnest` keeps order, and drops a sort below one. It leaves a
+/// sort below a limit, even one that takes all rows.
+pub fn keep_unnested_sorts(plan: LogicalPlan) -> Result<LogicalPlan> {
+    plan.transform_up(|mut node| match &mut node {
+        LogicalPlan::Unnest(it) if Order::of(&it.input) == Order::Asked => {
+            let input = Arc::clone(&it.input);
+            it.input = Arc::new(LogicalPlan::Limit(Limit { skip: None, fetch: None, input }));
+            Ok(Transformed::yes(node))
+        }
+        _ => Ok(Transformed::no(node)),
     })
     .data()
 }

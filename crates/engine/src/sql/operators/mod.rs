@@ -44,6 +44,7 @@ pub use self::wide_rows::WideRows;
 use crate::Call;
 use crate::batches::slices;
 use crate::sql::leaf::{CallInputs, Leaf, Routes};
+use crate::sql::order::keep_unnested_sorts;
 
 /// The digest and the writer then read a batch from the processor's cache.
 const OUTPUT_ROWS: usize = 8192;
@@ -193,6 +194,6 @@ fn with_rules(
 
 /// `SessionState::create_physical_plan` would optimise the logical plan a second time.
 async fn physical(plan: &LogicalPlan, session: &SessionState) -> Result<Arc<dyn ExecutionPlan>> {
-    let plan = in_steps(plan.clone(), session)?;
+    let plan = keep_unnested_sorts(in_steps(plan.clone(), session)?)?;
     session.query_planner().create_physical_plan(&plan, session).await
 }

@@ -182,10 +182,11 @@ fn a_limit_that_every_bundle_computes_keeps_the_same_rows_in_each() {
     let models = Models::new();
     // The second bundle's rows are so wide that it takes other operators.
     let calls = "select i // 8 as block_number, i % 4 as token, \
-        repeat(md5(i::text), 1 + i // 8000 * 250) as input from range(16000) t(i)";
+        encode(repeat(md5(i::text), 1 + i // 8000 * 250)) as input from range(16000) t(i)";
     models.add("calls", calls, "--blocks 0:2000");
     for tokens in [
-        "tokens where token > 0 and token <= (select max(block_number) from calls)",
+        "(select 3 - token as token, 5 as score from tokens) \
+         where token <= (select max(block_number) from calls)",
         "(values (3, 5), (2, 5), (1, 5), (0, 5)) k(token, score)",
     ] {
         let sql = format!(
