@@ -8,7 +8,7 @@ use rebundle_model::inspection::{Difference, Sides};
 use rebundle_model::job::{DataFile, MISSES_NEEDED, MISSING_FOR, Manifest};
 use rebundle_model::{JobId, TableId, Tick, layout};
 
-use crate::guards::erasure::{self, Comparison};
+use crate::guards::erasure::Comparison;
 
 /// A suspect that nobody has looked at for this long is forgotten.
 const FORGET_AFTER: Duration = Duration::from_secs(3600);
@@ -127,10 +127,7 @@ impl Suspects {
     ) -> Verdict {
         match sightings.next() {
             Some(Sighting::Compared(Difference::Found { fewer_rows, column })) => {
-                let found = comparison.shortfall(&fewer_rows, column);
-                found.map_or(Verdict::Sound, |it| {
-                    Verdict::Short(erasure::reason(&it, &comparison.target))
-                })
+                comparison.reason(&fewer_rows, column).map_or(Verdict::Sound, Verdict::Short)
             }
             Some(Sighting::Compared(Difference::Unreadable(key))) => {
                 if !self.has_missed(now, &key, Miss::Uncompared, MISSING_FOR) {

@@ -1,20 +1,23 @@
 //! Half-rewritten blocks: those that a run or an undo set out to replace, and did not.
 
+pub mod moved;
+
 use std::collections::BTreeMap;
 
 use itertools::Itertools;
 use rebundle_model::api::runs::Redo;
 use rebundle_model::table::TableVersion;
-use rebundle_model::{BundleSet, Problem, RunSeq, TableId, TableName, list_ranges};
+use rebundle_model::{BundleSet, Problem, RunSeq, TableName, list_ranges};
 
+use self::moved::can_move_rows;
+pub(crate) use self::moved::refuse_to_leave_behind;
 use crate::lineage::ancestry::Runs;
-use crate::lineage::applied::{self, Applied};
+use crate::lineage::applied::Applied;
 use crate::lineage::history::{Bases, History};
 use crate::lineage::reach;
 use crate::state::ancestry::unite;
-use crate::state::marks::Marks;
 use crate::state::records::{Table, TableKind};
-use crate::state::writers::{Recipe, hashes, is_one_build};
+use crate::state::writers::{hashes, is_one_build};
 use crate::state::{load, summaries};
 use crate::{Records, Result};
 
@@ -22,21 +25,42 @@ pub(crate) struct Leftover {
     pub bundles: BundleSet,
     /// The run whose rows should be there or, if it is undone, should not.
     pub run: RunSeq,
-    /// They are that run's, but its function has made others from other input, as this says.
-    why_behind: Option<&'static str>,
+    cause: Cause,
+}
+
+enum Cause {
+    Unreplaced,
+    /// Rows can move, and a refresh has made others of that run's bundles from other input.
+    NotRefreshed,
+    /// Rows can move, and another run has read later input.
+    EarlierInput,
+    /// Rows can move, and the table lacks these of that run's bundles.
+    Lacking {
+        bundles: BundleSet,
+        can_resume: bool,
+    },
 }
 
 impl Leftover {
     fn new(run: RunSeq, bundles: BundleSet) -> Self {
-        Self { bundles, run, why_behind: None }
+        Self { bundles, run, cause: Cause::Unreplaced }
     }
 
     pub fn reason(&self, history: &History) -> String {
         let run = &history.get(self.run).run;
-        match history.undoer(self.run) {
-            Some(by) => format!("run `{}` has not undone the rows of `{run}` there", by.run),
-            None if let Some(reason) = self.why_behind => reason.into(),
-            None => format!("run `{run}` has not replaced the older rows there"),
+        if let Some(by) = history.undoer(self.run) {
+            return format!("run `{}` has not undone the rows of `{run}` there", by.run);
+        }
+        match &self.cause {
+            Cause::Unreplaced => format!("run `{run}` has not replaced the older rows there"),
+            Cause::NotRefreshed => "a refresh has not replaced the older rows there".into(),
+            Cause::EarlierInput => "the source had changed when some of its blocks were made, and \
+                                    rows can move between them"
+                .into(),
+            Cause::Lacking { bundles, .. } => format!(
+                "its rows may have moved to blocks {}, which it lacks",
+                list_ranges(bundles.ranges())
+            ),
         }
     }
 
@@ -47,9 +71,11 @@ impl Leftover {
 
     pub fn refusal(&self, history: &History, name: &TableName) -> Problem {
         let (blocks, run) = (list_ranges(self.bundles.ranges()), &history.get(self.run).run);
+        let can_resume =
+            matches!(self.cause, Cause::Unreplaced | Cause::Lacking { can_resume: true, .. });
         let hint = match history.undoer(self.run) {
             Some(_) => format!("roll `{run}` back again, or run a function over those `--blocks`"),
-            None if self.why_behind.is_some() => {
+            None if !can_resume => {
                 format!("finish it with `rebundle refresh {name}`")
             }
             None => format!(
@@ -108,81 +134,9 @@ pub(crate) fn leftovers(
         };
         found.push(Leftover::new(writer.seq, bases.bundles(&bundles, is_mixed)));
     }
-    if bases.by_run().keys().any(|it| can_move_rows(history.recipe(*it))) {
-        found.extend(behind(applied::of(records, history, bases)?));
-    }
+    found.extend(moved::leftovers(records, history, bases, version)?);
     found.retain(|it| !it.bundles.is_empty());
     Ok(found)
-}
-
-/// Where a function that can move rows has read other input than in its last remake, or earlier
-/// input than in another run.
-fn behind(mut applied: Vec<Applied>) -> Vec<Leftover> {
-    applied.retain(|it| can_move_rows(&it.recipe));
-    let read = |it: &Applied| read_whole(&it.recipe);
-    let function = |it: &Applied| {
-        (it.recipe.digest.clone(), it.recipe.whole.iter().map(|it| it.id).collect_vec())
-    };
-    let remade = applied.iter().filter(|it| it.remake.is_some());
-    let last: BTreeMap<_, _> = remade.map(|it| (it.run, read(it))).collect();
-    let versions = |it: &&Applied| it.recipe.whole.iter().map(|it| it.version).collect_vec();
-    let in_order = applied.iter().sorted_by_cached_key(versions);
-    let latest: BTreeMap<_, _> = in_order.map(|it| (function(it), (it.run, read(it)))).collect();
-    let leftover = |it: &Applied| {
-        let (run, its) = &latest[&function(it)];
-        let reason = if last.get(&it.run).is_some_and(|last| *last != read(it)) {
-            "a refresh has not replaced the older rows there"
-        } else if *run != it.run && *its != read(it) {
-            "the source had changed when its other blocks were made, and rows can move between them"
-        } else {
-            return None;
-        };
-        Some(Leftover { why_behind: Some(reason), ..Leftover::new(it.run, it.bundles.clone()) })
-    };
-    applied.iter().filter_map(leftover).collect()
-}
-
-/// Refuses a run of `bundles` that would at once leave the table's others [`behind`].
-pub(crate) fn refuse_to_leave_behind(
-    records: &dyn Records,
-    table: &Table,
-    recipe: &Recipe,
-    bundles: &BundleSet,
-) -> Result<()> {
-    if !can_move_rows(recipe) {
-        return Ok(());
-    }
-    let history = History::load(records, table.id)?;
-    let others = summaries::every_bundle().difference(bundles);
-    let bases = history.bases_at(records, table, table.version, &others)?;
-    let mut left = applied::of(records, &history, &bases)?;
-    left.retain(|it| {
-        // Bundles beyond a retraction are left without anybody having chosen that.
-        (it.recipe.digest == recipe.digest || it.bundles.intersects(&recipe.gone))
-            && read_whole(&it.recipe) != read_whole(recipe)
-    });
-    let left = BundleSet::covering(left.iter().flat_map(|it| it.bundles.ranges()).copied());
-    if left.is_empty() {
-        return Ok(());
-    }
-    let (name, blocks) = (&table.name, list_ranges(left.ranges()));
-    Err(Problem::conflict(format!(
-        "the function's rows can move between bundles, and its input has changed since it made blocks \
-         {blocks} of `{name}`, so a run of other blocks alone could double or lose rows"
-    ))
-    .hint(match left.intersects(&recipe.gone) {
-        true => format!("first `rebundle refresh {name}`, which removes the retracted blocks"),
-        false => format!("leave out `--blocks`, or `rebundle refresh {name}`"),
-    }))
-}
-
-fn read_whole(recipe: &Recipe) -> Vec<(TableId, Marks)> {
-    recipe.whole.iter().map(|it| (it.id, it.marks.clone())).collect()
-}
-
-/// As a group or a window does: one bundle's input decides whether another gets a row.
-fn can_move_rows(recipe: &Recipe) -> bool {
-    recipe.inputs.iter().any(|own| recipe.whole.iter().any(|it| it.id == own.id))
 }
 
 /// Names the next redo, if a repair in the history has taken rows back to before an update.

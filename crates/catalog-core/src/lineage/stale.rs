@@ -232,6 +232,11 @@ pub(crate) fn outdated(
             Some(now) => note(reason("has changed"), &sources.changed(&dependence, &now)?),
         }
     }
+    // Or the table could stay half rewritten after every refresh.
+    for leftover in half_rewritten::moved::to_remake(records, history, applied)? {
+        let left = causes.values().fold(leftover.bundles.clone(), |left, it| left.difference(it));
+        unite(&mut causes, leftover.reason(history), &left);
+    }
     Ok(causes)
 }
 

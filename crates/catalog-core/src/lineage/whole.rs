@@ -2,6 +2,8 @@
 //!
 //! They give a run no blocks, so the rules on gaps pass them over, and erasure has a rule of its own.
 
+pub mod unwritten;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
@@ -18,12 +20,13 @@ use crate::state::store::Typed;
 use crate::state::{keys, listings, summaries};
 use crate::{Records, Result};
 
-/// The bundles whose marks stand for all rows of that version.
+/// The bundles whose marks stand for all rows of that version. Refused if a run has left any unwritten.
 pub(crate) fn bundles(records: &dyn Records, pin: &TablePin) -> Result<BundleSet> {
+    let table = coverage::retained(records, pin.id, pin.version)?;
+    unwritten::refuse(records, &table, pin)?;
     if pin.is_lookup() {
         return Ok([BundleId(0)].into_iter().collect());
     }
-    let table = coverage::retained(records, pin.id, pin.version)?;
     Ok(coverage::at(records, &table, pin.version, &summaries::every_bundle())?.blocks.bundles())
 }
 

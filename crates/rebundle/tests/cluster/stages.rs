@@ -1,5 +1,7 @@
 //! Runs with stages, and tables with no block column, on a real cluster.
 
+mod unfinished;
+
 use std::collections::BTreeSet;
 
 use itertools::Itertools;

@@ -18,9 +18,17 @@ const JOBS_PER_TRIAL: usize = 200;
 impl Run {
     /// For a job that is about to be held back.
     pub(super) fn needs_trial(&self, bundle: BundleId) -> bool {
-        self.header.awaits_trial
-            && matches!(&self.spec.purpose, Purpose::Function(it) if it.watched.contains(bundle))
-            && !self.is_unchanged(bundle)
+        self.header.awaits_trial && self.is_watched(bundle) && !self.is_unchanged(bundle)
+    }
+
+    fn is_watched(&self, bundle: BundleId) -> bool {
+        matches!(&self.spec.purpose, Purpose::Function(it) if it.watched.contains(bundle))
+    }
+
+    fn has_failed_where_watched(&self) -> bool {
+        self.jobs.iter().any(|(bundle, job)| {
+            self.is_watched(*bundle) && job.verdict().is_some_and(|it| it.failure().is_some())
+        })
     }
 
     /// With the bundles that it asks about.
@@ -42,7 +50,10 @@ impl Scheduler {
     pub(super) fn ask_for_trial(&mut self, id: &RunId) {
         let run = self.runs.get_mut(id).expect("only an unfinished run is tried");
         let (untried, has_all) = (run.held_back.untried.len(), run.has_held_back_all_it_has_left());
-        if has_all && untried == 0 {
+        if has_all && untried == 0 && run.has_failed_where_watched() {
+            // A resumed run is tried again.
+            self.stop(id, Stop::FailsEverywhere);
+        } else if has_all && untried == 0 {
             run.header.awaits_trial = false;
             self.out.write(run.header.save());
             self.catalog.control.forget_release(id);
@@ -66,10 +77,13 @@ impl Scheduler {
             tried.iter().for_each(|bundle| _ = run.held_back.untried.remove(bundle));
             return self.ask_for_release(id);
         }
+        let mandate = run.function().and_then(|it| it.mandate.as_ref());
+        let option = match mandate.is_some_and(|it| it.ask().is_none()) {
+            true => "",
+            false => "; `--skip-gaps` would write its other bundles",
+        };
         for (bundle, reason) in refused {
-            let cause = format!(
-                "{reason}. The run has changed nothing; `--skip-gaps` would write its other bundles"
-            );
+            let cause = format!("{reason}. The run has changed nothing{option}");
             self.give_up(id, bundle, Failure { cause, detail: None });
         }
         self.stop(id, Stop::LosesRows);

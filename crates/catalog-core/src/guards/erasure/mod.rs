@@ -7,6 +7,7 @@ mod input;
 mod lookups;
 mod names;
 mod output;
+mod overhang;
 mod rivals;
 mod rule;
 mod signs;
@@ -55,14 +56,17 @@ pub struct Findings {
 /// For a run into `target`.
 pub fn of_submit(
     records: &dyn Records,
-    ShortfallQuestion { reads: Reads { sources, bundles }, whole, flow }: &ShortfallQuestion,
+    question: &ShortfallQuestion,
     target: &Table,
 ) -> Result<Findings> {
+    let ShortfallQuestion { reads: Reads { sources, bundles }, whole, flow } = question;
     let mut new = provenance::of_run(records, sources, target.id, bundles)?;
     new.roles = provenance::roles(records, sources, flow, &target.block_column, bundles)?;
     add_spanned(records, whole, &mut new.spanned)?;
     let is_update = sources.iter().any(|(id, _)| *id == target.id);
-    examine(records, (target, bundles), &new, is_update, None)
+    let mut found = examine(records, (target, bundles), &new, is_update, None)?;
+    found.watched = found.watched.union(&overhang::watched(records, question, target)?);
+    Ok(found)
 }
 
 /// For a table that would take the place of the `old` one.
@@ -106,16 +110,15 @@ fn of_whole_tables(
         held = summaries::current(records, target)?;
     }
     held.retain(|it| it.rows > 0);
+    let mut spanned = whole::Spanned::default();
     for maker in summaries::by_maker(&held).into_keys() {
         let old = Provenance::of_run(records, maker)?;
         if !may_shrink {
             lookups::refuse_smaller_namesake(&target.name, &old, new)?;
         }
-        if let Some(found) = whole::shortfall(records, &old.spanned, &new.spanned)? {
-            return Ok(Some(found));
-        }
+        spanned.add(&old.spanned, &new.spanned);
     }
-    Ok(None)
+    spanned.shortfall(records, &new.spanned)
 }
 
 pub fn publish_refusal(new: &TableName, old: &TableName, shortfall: &Shortfall) -> Problem {
@@ -177,6 +180,7 @@ fn examine(
                             &old[&bundle],
                             new,
                             watches,
+                            None,
                         ));
                     }
                     (Finding::Safe, _) => {}

@@ -10,6 +10,7 @@ use rebundle_model::job::DataFile;
 use rebundle_model::schema::Column;
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::overhang::Overhang;
 use super::rivals::Stake;
 use crate::state::records::{Content, Table, TableKind};
 
@@ -41,11 +42,13 @@ impl Watch {
 /// It has to be made before the new files may replace the held ones.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Comparison {
-    pub(crate) target: TableName,
+    target: TableName,
     pub sides: Box<Sides>,
     of_rows: Vec<Shortfall>,
     /// One for each of [`Sides::columns`].
     of_columns: Vec<Shortfall>,
+    /// With the blocks that may lose no rows for it.
+    overhang: Option<(Overhang, BlockSet)>,
     /// The held rows were made by the same function from the same files. If they are lost, the new ones
     /// are what they had been.
     pub(crate) is_replay: bool,
@@ -68,6 +71,7 @@ impl Comparison {
         held: &Content,
         new: Rows,
         watches: Vec<Watch>,
+        overhang: Option<(Overhang, BlockSet)>,
     ) -> Option<Self> {
         let is_same = held.digest().zip(new.0.digest()).is_some_and(|(a, b)| a.has_same_rows(b));
         let named = |all: &[Column], name: &str| all.iter().find(|it| it.name == name).cloned();
@@ -90,7 +94,9 @@ impl Comparison {
             }
         }
         let is_watched = |file: &&DataFile| {
-            !columns.is_empty() || of_rows.iter().any(|it| it.blocks.overlaps(file.blocks))
+            !columns.is_empty()
+                || overhang.is_some()
+                || of_rows.iter().any(|it| it.blocks.overlaps(file.blocks))
         };
         let side = |(content, columns, block_column): Rows| Side {
             files: content.files.iter().filter(is_watched).cloned().collect(),
@@ -103,18 +109,29 @@ impl Comparison {
         let keys = [&held, &new].map(|it| it.files.iter().map(|it| &it.key).collect_vec());
         let key = format!("{:x}", xxh3_128(format!("{keys:?}{columns:?}").as_bytes()));
         let (target, sides) = (target.name.clone(), Sides { key, held, new, columns }.into());
-        Some(Self { target, sides, of_rows, of_columns, is_replay: false })
+        Some(Self { target, sides, of_rows, of_columns, overhang, is_replay: false })
     }
 
     /// Why the bundle stays as it is, if the held file with this `key` cannot be read.
     pub(crate) fn unreadable(&self, key: &str) -> String {
         let watched = self.of_rows.iter().chain(&self.of_columns).next();
-        let (target, import) = (&self.target, &watched.expect("something is compared").import);
+        let target = &self.target;
+        let Some(Shortfall { import, .. }) = watched else {
+            return format!("{key} cannot be read; repair it as `rebundle verify {target}` says");
+        };
         format!(
             "source `{import}` may have a gap, and {key}, whose rows would show it, cannot be read; \
              repair it as `rebundle verify {target}` says. If that has failed, vouch for the \
              source with `rebundle import --blocks`, and repeat this run"
         )
+    }
+
+    /// Why the bundle stays as it is, if it does.
+    pub(crate) fn reason(&self, fewer_rows: &BlockSet, column: Option<usize>) -> Option<String> {
+        let moved = self.overhang.as_ref().and_then(|(it, blocks)| {
+            Some(it.reason(&self.target, &blocks.intersection(fewer_rows).hull()?.into()))
+        });
+        moved.or_else(|| Some(super::reason(&self.shortfall(fewer_rows, column)?, &self.target)))
     }
 
     /// From what was [found](rebundle_model::inspection::Difference::Found).

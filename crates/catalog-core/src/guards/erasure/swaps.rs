@@ -5,8 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::slice::from_ref;
 
-use rebundle_model::{JobId, RunId, list_ranges};
+use rebundle_model::{BlockSet, JobId, RunId, list_ranges};
 
+use super::overhang::Overhang;
 use super::rule::{Finding, Replacement};
 use super::{Behind, Comparison, census_keys, judge, reason};
 use crate::lineage::retracted;
@@ -30,7 +31,11 @@ pub(crate) enum Objection {
 
 /// Decodes each run's records once for all the commits of a request.
 #[derive(Default)]
-pub(crate) struct Swaps(RefCell<BTreeMap<RunId, Rc<Behind>>>);
+pub(crate) struct Swaps {
+    behind: RefCell<BTreeMap<RunId, Rc<Behind>>>,
+    /// By the makers of the held rows and of the new ones.
+    overhangs: RefCell<BTreeMap<[RunId; 2], Option<Overhang>>>,
+}
 
 impl Swaps {
     /// Reads in one round trip the censuses that these jobs of function runs will be judged by.
@@ -88,24 +93,48 @@ impl Swaps {
                 return Ok(Some(Objection::Uncounted));
             }
         }
-        Ok(match finding {
+        let watches = match finding {
             Finding::Short(it) if !sabotaged.by(Sabotage::NoInputRule) => {
-                Some(Objection::Refused(reason(&it, &target.name)))
+                return Ok(Some(Objection::Refused(reason(&it, &target.name))));
             }
-            Finding::DependsOnOutput(watches) if !sabotaged.by(Sabotage::NoOutputRule) => {
-                let is_replay = is_replay(records, run, held, &replacement)?;
-                let new = (new, &run.opened.columns[..], &*target.block_column);
-                Comparison::of(target, held, new, watches).map(|mut it| {
-                    it.is_replay = is_replay;
-                    Objection::Uncompared(it)
-                })
-            }
-            Finding::Safe | Finding::Short(_) | Finding::DependsOnOutput(_) => None,
-        })
+            Finding::DependsOnOutput(watches) if !sabotaged.by(Sabotage::NoOutputRule) => watches,
+            Finding::Safe | Finding::Short(_) | Finding::DependsOnOutput(_) => Vec::new(),
+        };
+        let mut overhang = None;
+        if !behind.provenance.spanned.is_empty()
+            && let Some(found) = self.overhang(records, (run, target), [held, new])?
+        {
+            let blocks = BlockSet::from(job.bundle.blocks());
+            let retracted = retracted::behind(records, &old.provenance, &blocks.bundles())?;
+            overhang = Some((found, blocks.difference(&retracted)));
+        }
+        if watches.is_empty() && overhang.is_none() {
+            return Ok(None);
+        }
+        let is_replay = overhang.is_none() && is_replay(records, run, held, &replacement)?;
+        let new = (new, &run.opened.columns[..], &*target.block_column);
+        Ok(Comparison::of(target, held, new, watches, overhang).map(|mut it| {
+            it.is_replay = is_replay;
+            Objection::Uncompared(it)
+        }))
+    }
+
+    fn overhang(
+        &self,
+        records: &dyn Records,
+        (run, target): (&Run, &Table),
+        rows: [&Content; 2],
+    ) -> Result<Option<Overhang>> {
+        let (mut known, makers) =
+            (self.overhangs.borrow_mut(), rows.map(|it| it.made_by().run.clone()));
+        if !known.contains_key(&makers) {
+            known.insert(makers.clone(), Overhang::of(records, target, run, &makers[0])?);
+        }
+        Ok(known[&makers].clone())
     }
 
     fn behind(&self, records: &dyn Records, job: &JobId) -> Result<Rc<Behind>> {
-        let mut known = self.0.borrow_mut();
+        let mut known = self.behind.borrow_mut();
         if !known.contains_key(&job.run) {
             known.insert(job.run.clone(), Rc::new(Behind::load(records, &job.run)?));
         }

@@ -1,20 +1,23 @@
 //! The rule for imports behind a table that is read whole. Each row rests on all of their bundles, so
 //! one that is short in any refuses the whole run. One that succeeds none may take nothing from the output.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::iter::zip;
 
 use itertools::Itertools;
 use rebundle_model::census::{Census, Shortfall, Sign};
 use rebundle_model::{BlockSet, BundleId, BundleSet, TableId, TableName};
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::BUNDLES_PER_READ;
 use super::output::Watch;
 use super::rivals::Stake;
 use crate::state::censuses::{Stamps, Trust};
-use crate::state::keys;
+use crate::state::long_reads::long_read;
 use crate::state::provenance::{Dataset, Imports, Provenance};
 use crate::state::retractions::Retractions;
 use crate::state::store::Typed;
+use crate::state::{keys, summaries};
 use crate::{Records, Result};
 
 type Import<'a> = (TableId, &'a TableName, Option<Dataset>, &'a Stamps);
@@ -57,32 +60,78 @@ fn is_vouched(stamps: &Stamps) -> bool {
         })
 }
 
-/// The first of the `old` imports that has had more rows than it, or any successor, has among the `new` ones.
-pub(super) fn shortfall(
-    records: &dyn Records,
-    old: &Imports,
-    new: &Imports,
-) -> Result<Option<Shortfall>> {
-    for (id, name, dataset, was) in old.iter() {
-        let stays = has(new, id);
-        let heirs = new.iter().filter(|it| if stays { it.0 == id } else { !has(old, it.0) });
-        let (heirs, mut open) = (heirs.collect_vec(), was.bundles());
-        let Some(&(_, first, ..)) = heirs.first() else { continue };
-        for (.., is) in &heirs {
-            let same = if stays { was.shared_with(is) } else { BundleSet::default() };
-            open = open.difference(&same).difference(&is.with_trust(Trust::Vouched));
+/// What the makers of a table's bundles have read whole. Those of the same imports are merged, so that
+/// each census comes once, however many runs have read it.
+#[derive(Debug, Default)]
+pub(super) struct Spanned(BTreeMap<BTreeSet<(TableId, bool)>, Imports>);
+
+impl Spanned {
+    pub fn add(&mut self, old: &Imports, new: &Imports) {
+        let imports = old.iter().map(|it| (it.0, has_other_columns(new, it))).collect();
+        self.0.entry(imports).or_default().extend(old, &summaries::every_bundle());
+    }
+
+    /// The first that has had more rows than it, or any successor, has among the `new` imports.
+    pub fn shortfall(self, records: &dyn Records, new: &Imports) -> Result<Option<Shortfall>> {
+        let (mut size, mut retractions) = (0, Vec::new());
+        for old in self.0.values() {
+            for import in old.iter() {
+                let (heirs, open) = succession(old, new, import);
+                size += open.len() * (heirs.len() as u64 + 1);
+                if !open.is_empty() {
+                    retractions.push(Retractions::load(records, import.0)?);
+                }
+            }
         }
+        if size == 0 {
+            return Ok(None);
+        }
+        let subject = ("spanned", xxh3_128(format!("{self:?}{new:?}{retractions:?}").as_bytes()));
+        let new = new.clone();
+        long_read(records, size, subject, move |records| {
+            self.0.values().find_map(|old| shortfall(records, old, &new).transpose()).transpose()
+        })
+    }
+}
+
+/// Those of the `new` imports that succeed one of the `old`, and the bundles in which only censuses can clear them.
+fn succession<'a>(
+    old: &Imports,
+    new: &'a Imports,
+    (id, .., was): Import,
+) -> (Vec<Import<'a>>, BundleSet) {
+    let stays = has(new, id);
+    let heirs = new.iter().filter(|it| if stays { it.0 == id } else { !has(old, it.0) });
+    let heirs = heirs.collect_vec();
+    let mut open = if heirs.is_empty() { BundleSet::default() } else { was.bundles() };
+    for (.., is) in &heirs {
+        let same = if stays { was.shared_with(is) } else { BundleSet::default() };
+        open = open.difference(&same).difference(&is.with_trust(Trust::Vouched));
+    }
+    (heirs, open)
+}
+
+/// Whether it is among the `new` imports, and has other columns there.
+fn has_other_columns(new: &Imports, (id, _, dataset, _): Import) -> bool {
+    has(new, id) && new.iter().filter(|it| it.0 == id).all(|it| it.2 != dataset)
+}
+
+fn shortfall(records: &dyn Records, old: &Imports, new: &Imports) -> Result<Option<Shortfall>> {
+    for import @ (id, name, _, was) in old.iter() {
+        let (stays, has_grown) = (has(new, id), has_other_columns(new, import));
+        let (heirs, open) = succession(old, new, import);
+        let Some(&(_, first, ..)) = heirs.first() else { continue };
         let retractions = Retractions::load(records, id)?;
         for bundles in open.iter().collect_vec().chunks(BUNDLES_PER_READ) {
+            let with_rows = zip(bundles, censuses(records, id, was, bundles)?)
+                .filter(|(_, had)| had.rows.unpack().iter().any(|rows| *rows > 0));
+            let (bundles, olds): (Vec<BundleId>, Vec<_>) = with_rows.unzip();
             let now: Vec<_> =
-                heirs.iter().map(|it| censuses(records, it.0, it.3, bundles)).try_collect()?;
-            for (at, (bundle, mut had)) in
-                zip(bundles, censuses(records, id, was, bundles)?).enumerate()
-            {
+                heirs.iter().map(|it| censuses(records, it.0, it.3, &bundles)).try_collect()?;
+            for (at, (bundle, mut had)) in zip(&bundles, olds).enumerate() {
                 if let Some(blocks) = retractions.since(*bundle, Some(&had)) {
                     had.retract(*bundle, blocks.start);
                 }
-                let has_grown = stays && heirs.iter().all(|it| it.2 != dataset);
                 let is_as_wide = |it: &Census| has_grown || !has_lost_a_column(*bundle, it, &had);
                 if !now
                     .iter()

@@ -169,3 +169,19 @@ fn an_update_does_not_look_its_own_values_up_by_the_keys_of_a_short_export() {
                   left join t own on own.block_number = t.block_number and own.n = s.n";
     spares(&cluster, update, "t", 1, "column `n`");
 }
+
+#[test]
+fn a_run_commits_nothing_while_a_bundle_that_is_to_be_compared_has_failed() {
+    let cluster = decoded();
+    import(&cluster, "holed", &without(HOLE), "");
+    let sql = |n, join| {
+        format!(
+            "select block_number, {n} as n from logs l {join} holed using (block_number, log_index)"
+        )
+    };
+    runs(&cluster, &sql("l.n", "left join"), "joined");
+    let before = cluster.numbers("joined");
+    cluster.write("f.sql", sql("1 / (block_number - 1700)", "join"));
+    cluster.run("run f.sql --into joined").exits(1);
+    assert!(cluster.numbers("joined") == before);
+}

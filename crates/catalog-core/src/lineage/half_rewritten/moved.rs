@@ -1,0 +1,128 @@
+//! Where rows can move between bundles, a table is whole only if it has every bundle of each such run
+//! that it holds, all from the same input.
+
+use std::collections::BTreeMap;
+
+use itertools::{Itertools, iproduct};
+use rebundle_model::table::TableVersion;
+use rebundle_model::{BundleSet, Problem, list_ranges};
+
+use super::{Cause, Leftover};
+use crate::lineage::applied::{self, Applied};
+use crate::lineage::history::{Bases, History};
+use crate::lineage::whole::unwritten;
+use crate::state::records::Table;
+use crate::state::store::Typed;
+use crate::state::writers::Recipe;
+use crate::state::{keys, summaries};
+use crate::{Records, Result};
+
+/// Among `bases`, which the table had at `version`. Each marks them all, since a row of any bundle may
+/// be missing or doubled.
+pub(super) fn leftovers(
+    records: &dyn Records,
+    history: &History,
+    bases: &Bases,
+    version: TableVersion,
+) -> Result<Vec<Leftover>> {
+    let all = summaries::every_bundle();
+    let moving = bases.bundles(&all, |its| its.iter().any(|it| can_move_rows(history.recipe(*it))));
+    if moving.is_empty() {
+        return Ok(Vec::new());
+    }
+    let table = records.require(&keys::table(history.table))?;
+    let applied =
+        applied::of(records, history, &history.bases_at(records, &table, version, &all)?)?;
+    let found = to_remake(records, history, &applied)?.into_iter();
+    Ok(found.map(|it| Leftover { bundles: moving.clone(), ..it }).collect())
+}
+
+/// The bundles that keep a table from being whole until they are made again. `applied` are all of its.
+pub(crate) fn to_remake(
+    records: &dyn Records,
+    history: &History,
+    applied: &[Applied],
+) -> Result<Vec<Leftover>> {
+    let has = bundles_of(applied);
+    let moving = applied.iter().filter(|it| can_move_rows(&it.recipe)).collect_vec();
+    let remade = moving.iter().filter(|it| it.remake.is_some());
+    let last: BTreeMap<_, _> = remade.map(|it| (it.run, &it.recipe)).collect();
+    let versions = |it: &Recipe| it.whole.iter().map(|it| (it.id, it.version)).collect_vec();
+    let recipes = moving.iter().map(|it| &it.recipe);
+    let recipes = recipes.unique_by(|it| (&it.digest, versions(it))).collect_vec();
+    let runs = unwritten::runs(records, history, moving.iter().copied())?;
+    let leftovers = runs.into_iter().filter_map(|(it, run, progress)| {
+        let lacking = run.bundles.difference(&has);
+        let cause = if last.get(&it.run).is_some_and(|last| !has_same_input(last, &it.recipe)) {
+            Cause::NotRefreshed
+        } else if recipes.iter().any(|other| is_behind(&it.recipe, other)) {
+            Cause::EarlierInput
+        } else if !lacking.is_empty() {
+            let can_resume =
+                it.remake.is_none() && !progress.closed && progress.settled < run.bundles.len();
+            Cause::Lacking { bundles: lacking, can_resume }
+        } else {
+            return None;
+        };
+        Some(Leftover { bundles: it.bundles.clone(), run: it.run, cause })
+    });
+    Ok(leftovers.collect())
+}
+
+/// Refuses a run of `bundles` that would at once leave the table's others behind.
+pub(crate) fn refuse_to_leave_behind(
+    records: &dyn Records,
+    table: &Table,
+    recipe: &Recipe,
+    bundles: &BundleSet,
+) -> Result<()> {
+    if !can_move_rows(recipe) {
+        return Ok(());
+    }
+    let history = History::load(records, table.id)?;
+    let others = summaries::every_bundle().difference(bundles);
+    let bases = history.bases_at(records, table, table.version, &others)?;
+    let mut left = applied::of(records, &history, &bases)?;
+    left.retain(|it| {
+        // Bundles beyond a retraction are left without anybody having chosen that.
+        (it.recipe.digest == recipe.digest || it.bundles.intersects(&recipe.gone))
+            && !has_same_input(&it.recipe, recipe)
+            || can_move_rows(&it.recipe) && is_behind(&it.recipe, recipe)
+    });
+    let left = bundles_of(&left);
+    if left.is_empty() {
+        return Ok(());
+    }
+    let (name, blocks) = (&table.name, list_ranges(left.ranges()));
+    Err(Problem::conflict(format!(
+        "the function's rows can move between bundles, and its input has changed since blocks \
+         {blocks} of `{name}` were made, so a run of other blocks alone could double or lose rows"
+    ))
+    .hint(match left.intersects(&recipe.gone) {
+        true => format!("first `rebundle refresh {name}`, which removes the retracted blocks"),
+        false => format!("leave out `--blocks`, or first `rebundle refresh {name}`"),
+    }))
+}
+
+/// As a group or a window does: one bundle's input decides whether another gets a row.
+pub(crate) fn can_move_rows(recipe: &Recipe) -> bool {
+    recipe.inputs.iter().any(|own| recipe.whole.iter().any(|it| it.id == own.id))
+}
+
+/// Whether it has read earlier rows of some table than the `other`. An update's rows come from those
+/// beneath it, so it is compared only with its own function.
+fn is_behind(recipe: &Recipe, other: &Recipe) -> bool {
+    (recipe.digest == other.digest || !recipe.is_update && !other.is_update)
+        && iproduct!(&recipe.whole, &other.whole).any(|(own, its)| {
+            own.id == its.id && own.version < its.version && own.marks != its.marks
+        })
+}
+
+fn has_same_input(recipe: &Recipe, other: &Recipe) -> bool {
+    let [own, its] = [recipe, other].map(|it| it.whole.iter().map(|it| (it.id, &it.marks)));
+    own.eq(its)
+}
+
+fn bundles_of(applied: &[Applied]) -> BundleSet {
+    BundleSet::covering(applied.iter().flat_map(|it| it.bundles.ranges()).copied())
+}
