@@ -126,6 +126,23 @@ impl Oracle {
         })
     }
 
+    /// The runs behind some rows that can move them between bundles.
+    fn movers<'a>(&'a self, content: &'a JobId) -> impl Iterator<Item = &'a Run> {
+        self.behind(content).map(|it| &self.runs[&it.run]).filter(|run| {
+            matches!(&run.open.kind, OpenKind::Function { sources, whole, .. }
+                if sources.iter().any(|own| whole.iter().any(|it| it.id == own.id)))
+        })
+    }
+
+    /// Whether a table has rows of such a run, and lacks one of its bundles.
+    fn lacks_moved_rows(&self, table: TableId) -> bool {
+        let all = self.swaps.range((table, BundleId(0))..=(table, BundleId(u64::MAX)));
+        let held = all.filter_map(|(_, swaps)| swaps.last()?.content.as_ref()).collect_vec();
+        let has = BTreeSet::from_iter(held.iter().map(|it| it.bundle));
+        let mut movers = held.iter().flat_map(|it| self.movers(it));
+        movers.any(|run| run.open.bundles.iter().any(|it| !has.contains(&it)))
+    }
+
     /// Holds what `table` would now say against the oracle's own account.
     pub(super) fn check_marks(&mut self, table: TableId, all: &Records) -> Verdict {
         let Table { name, kind: TableKind::Target(_), retired: None, .. } = &self.tables[&table]
@@ -133,12 +150,17 @@ impl Oracle {
             return Ok(());
         };
         let mut marks = read::detail(all, name).expect("it has that name").stale;
+        let marked = marks.iter().map(|it| it.blocks).collect_vec();
+        let lacks_moved_rows = self.lacks_moved_rows(table);
         marks.retain(|it| !it.reason.starts_with("the source"));
         for (&(_, bundle), swaps) in
             self.swaps.range((table, BundleId(0))..=(table, BundleId(u64::MAX)))
         {
             let Some(content) = swaps.last().and_then(|it| it.content.as_ref()) else { continue };
-            if marks.iter().any(|it| it.blocks.overlaps(bundle.blocks())) {
+            if lacks_moved_rows && self.movers(content).next().is_some() {
+                let is_marked = marked.iter().any(|it| it.overlaps(bundle.blocks()));
+                ensure!(is_marked, Promise::Marks, "rows may have left bundle {bundle} unmarked");
+            } else if marks.iter().any(|it| it.blocks.overlaps(bundle.blocks())) {
                 let is_fresh = self.is_fresh(table, bundle, content);
                 ensure!(!is_fresh, Promise::Marks, "{content} has not cleared {marks:?}");
             } else {
