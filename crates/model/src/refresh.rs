@@ -195,7 +195,7 @@ pub struct Pass {
     pub target: TablePin,
     pub bundles: BundleSet,
     pub skip_gaps: bool,
-    /// Those of its unfinished runs, which bind it as well as the table's.
+    /// The table's, and those of its unfinished runs.
     pub checks: Checks,
     /// Oldest first.
     pub steps: Vec<PassStep>,

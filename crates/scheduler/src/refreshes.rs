@@ -15,7 +15,7 @@ use rebundle_model::api::refresh::{RefreshStatus, Refreshed};
 use rebundle_model::refresh::{Pass, PlanQuestion};
 use rebundle_model::state::Change;
 use rebundle_model::{Problem, ProblemKind, RunId, TableName, UserName};
-use rebundle_node::{State, Turns, now};
+use rebundle_node::{State, now};
 use rebundle_scheduler_core::Command;
 use rebundle_scheduler_core::refresh::{self, Refresh, Steps};
 use tokio::sync::{Mutex, watch};
@@ -42,7 +42,6 @@ pub struct Refreshes {
     runs: Runs,
     submitter: Arc<Submitter>,
     unfinished: parking_lot::Mutex<BTreeMap<RunId, Arc<Machine>>>,
-    turns: Turns<RunId>,
 }
 
 struct Machine {
@@ -59,8 +58,8 @@ impl Refreshes {
         submitter: Arc<Submitter>,
     ) -> anyhow::Result<Arc<Self>> {
         let records = state.scan(refresh::UNFINISHED).await?;
-        let (unfinished, turns) = Default::default();
-        let all = Arc::new(Self { core, state, runs, submitter, unfinished, turns });
+        let unfinished = Default::default();
+        let all = Arc::new(Self { core, state, runs, submitter, unfinished });
         for record in &records {
             all.drive(Refresh::decode(record)?);
         }
@@ -78,13 +77,18 @@ impl Refreshes {
         user: UserName,
         mut question: PlanQuestion,
     ) -> Result<RefreshStatus, Problem> {
-        let _turn = self.turns.take(&id).await;
+        let submitter = self.submitter.clone();
+        let _turn = submitter.turns().take(&id).await;
         let taken = || {
-            Problem::conflict(format!("`{id}` exists, as a run or with other arguments"))
-                .hint("choose another `--id`, or leave it out")
+            Problem::conflict(format!(
+                "`{id}` exists, as a run, as another user's or with other arguments"
+            ))
+            .hint("choose another `--id`, or leave it out")
         };
         if let Some(known) = self.find(&id).await? {
-            let is_same = known.question().request == question.request;
+            let is_same = known.question().request == question.request
+                && known.question().writable == question.writable
+                && known.status().user == user;
             return is_same.then(|| known.status().clone()).ok_or_else(taken);
         } else if unless_unknown(self.runs.status(&id).await)?.is_some() {
             return Err(taken());

@@ -24,7 +24,7 @@ use crate::state::store::Typed;
 use crate::state::summaries::Extent;
 use crate::state::txn::Txn;
 use crate::state::writers::{Act, Recipe};
-use crate::state::{keys, summaries};
+use crate::state::{keys, load, summaries};
 use crate::{Records, Result};
 
 impl Terms {
@@ -155,6 +155,20 @@ pub(crate) fn undone(records: &dyn Records, table: &Table, history: &History) ->
     Ok(bases.bundles(&remade, |basis| basis.iter().any(|it| history.undoer(*it).is_some())))
 }
 
+/// For an undo that is about to be resumed. Until it has settled a job, refreshes go on without it.
+pub(crate) fn refuse_if_outgrown(records: &dyn Records, id: &RunId, undo: &Run) -> Result<()> {
+    let Some(table) = load::whole_table(records, undo.opened.table)? else { return Ok(()) };
+    let history = History::load(records, table.id)?;
+    let due = undone(records, &table, &history.seen_by(undo.opened.seq))?;
+    if due.difference(&undone(records, &table, &history)?).difference(&undo.bundles).is_empty() {
+        return Ok(());
+    }
+    Err(Problem::conflict(format!(
+        "since `{id}` was accepted, a refresh has made more of the rows that it is to undo"
+    ))
+    .hint(format!("`rebundle close {id}`, and submit it again under a new ID")))
+}
+
 /// The remakes whose rows a run reads of its own `target`.
 pub(crate) fn read_by(
     records: &dyn Records,
@@ -257,7 +271,11 @@ impl Setbacks {
                 Act::Rollback(_) | Act::Restore(_) => return Ok(None),
             },
         };
-        if behind(recipe, remake, &BundleSet::from_iter([job.bundle])).is_empty() {
+        let read_since =
+            remake.steps.iter().filter(|_| remade.by > seq).flat_map(|it| it.1.tables());
+        let is_replaced = iproduct!(read_since, recipe.tables())
+            .any(|(its, own)| its.name == own.name && its.id != own.id);
+        if !is_replaced && behind(recipe, remake, &BundleSet::from_iter([job.bundle])).is_empty() {
             return Ok(None);
         }
         let reason = "a refresh has made these rows from later input than this run pinned; \

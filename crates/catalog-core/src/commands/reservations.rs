@@ -11,6 +11,7 @@ use rebundle_model::api::reservations::Withdrawal;
 use rebundle_model::catalog_link::{Open, OpenKind, Undoing};
 use rebundle_model::{Problem, ProblemKind, RunId, RunSeq, TableId, TableName, UserName};
 
+use crate::commands::remake;
 use crate::guards::overwrites;
 use crate::state::keys::Key;
 use crate::state::records::{Reservation, Reserved, Table, UnorderedRun};
@@ -126,6 +127,12 @@ pub fn fence_undos(txn: &mut Txn, run: &RunId) -> Result<()> {
     {
         return Err(Problem::conflict(format!("the catalog has closed run `{run}`"))
             .hint("what it committed stays; submit it again, under a new ID"));
+    }
+    if let Some((undo, progress)) = load::runs(txn, [run].into_iter())?.remove(run)
+        && undo.rolls_back.is_some()
+        && progress.settled == 0
+    {
+        remake::refuse_if_outgrown(txn, run, &undo)?;
     }
     note_last_seq(txn, keys::resume_seq(run))
 }

@@ -26,6 +26,8 @@ struct Made {
     holes: Holes,
     /// Equal bytes may be other numbers.
     kinds: Vec<Option<ColumnKind>>,
+    /// In their order, by which a union matches them.
+    names: Vec<String>,
     read: BundleSet,
     digests: BTreeMap<BundleId, Vec<RowDigest>>,
 }
@@ -47,6 +49,7 @@ impl Digests {
             Some(
                 pairs.any(|(a, b)| a.is_identical(*b))
                     && a.kinds == b.kinds
+                    && (both[0].0 == both[1].0 || a.names == b.names)
                     && a.holes.within(&blocks) == b.holes.within(&blocks),
             )
         };
@@ -80,8 +83,9 @@ impl Made {
     fn by(records: &dyn Records, run: RunId) -> Result<Self> {
         let columns = load::run(records, &run)?.opened.columns;
         let kinds = columns.iter().sorted_by_key(|it| &it.name).flat_map(kinds).collect();
+        let names = columns.into_iter().map(|it| it.name).collect();
         let (read, digests) = Default::default();
-        Ok(Self { holes: Holes::of_run(records, &run)?, run, kinds, read, digests })
+        Ok(Self { holes: Holes::of_run(records, &run)?, run, kinds, names, read, digests })
     }
 }
 

@@ -186,7 +186,7 @@ pub async fn check(
         .map(|it| rebundle_sql::Select::of(&check.function.with_sql(it)))
         .transpose()?;
     Ok(Checked {
-        reads_clock: select.is_some_and(|it| it.reads_clock()),
+        reads_clock: select.is_some_and(|it| it.calls_clock()),
         preview: found.preview.iter().map(in_order).collect(),
         columns,
         splitting,

@@ -96,7 +96,9 @@ pub async fn instead<T>(
 ) -> Result<Option<RefreshStatus>, Error> {
     let is_unknown =
         |it: &Error| matches!(it, Error::Refused(it) if it.kind == ProblemKind::NotFound);
-    if !answer.as_ref().is_err_and(is_unknown) {
+    // A refused submit has left a reservation, whose withdrawal meets the refresh.
+    let is_taken = matches!(answer, Err(Error::Refused(it)) if it.kind == ProblemKind::Conflict);
+    if !is_taken && !answer.as_ref().is_err_and(is_unknown) {
         return Ok(None);
     }
     match client.refresh_status(id, 0).await {

@@ -1,6 +1,8 @@
 //! `stale` and `refresh`, through the commands. The oracle has the ordering rules' many cases.
 
 mod claims;
+mod order;
+mod replays;
 mod sources;
 mod sparing;
 

@@ -8,6 +8,7 @@
 //! submitted. So a takeover neither loses a run nor starts one twice.
 
 mod pass;
+mod rebinding;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -70,6 +71,8 @@ enum PassEnd {
     Pass(Problem),
     /// Its functions are not to be tried on that input again.
     Subject(Problem),
+    /// Its plan was outdated, which blocks nothing.
+    GaveWay,
 }
 
 impl Refresh {
@@ -224,12 +227,15 @@ impl Refresh {
             let read = Vec::from_iter(read.map(|it| (it.id, it.version)));
             let recipe = Vec::from_iter(pass.steps.iter().map(|it| &it.run));
             let subject = hash(&(recipe, read, premise.turn));
-            let detail = hash(&(own, &subject, &pass.bundles, premise.rows));
+            let gave_way = |it: &&Begun| it.subject == subject && it.end == Some(PassEnd::GaveWay);
+            let tries = self.runs.iter().filter(gave_way).count();
+            let detail = hash(&(own, &subject, &pass.bundles, premise.rows, tries));
             let run: RunId =
                 format!("{:.100}-{detail}", own.as_str()).parse().expect("it is short");
             let earlier = self.runs.iter().find_map(|it| match it.end.as_ref()? {
                 PassEnd::Pass(problem) => (it.run == run).then_some(problem),
                 PassEnd::Subject(problem) => (it.subject == subject).then_some(problem),
+                PassEnd::GaveWay => None,
             });
             if let Some(problem) = earlier {
                 stuck.get_or_insert(problem.clone());
@@ -335,7 +341,8 @@ impl PassEnd {
             problem.hint(format!("`rebundle status {run}` says more; the next refresh tries again"))
         };
         match status.errors.first() {
-            _ if status.state == RunState::Done || status.counts.superseded > 0 => {
+            _ if status.counts.superseded > 0 => Self::GaveWay,
+            _ if status.state == RunState::Done => {
                 Self::Pass(problem("has left its bundles stale".into()))
             }
             Some(first) => {

@@ -3,9 +3,11 @@
 //! Its first step is checked and guarded like any submit, so a recipe without updates runs as it did
 //! for its author: split, and sharing scans. Updates follow as a [replay](rebundle_model::replay).
 
+use std::collections::BTreeMap;
+
 use itertools::Itertools;
 use rebundle_model::api::runs::{BlockBounds, FunctionRun, RunStatus};
-use rebundle_model::plan::Splitting;
+use rebundle_model::plan::{Language, Splitting};
 use rebundle_model::refresh::{Mandate, Pass, PassStep};
 use rebundle_model::replay::{PlannedStep, Readable, ReadableVersion, ReplayStep};
 use rebundle_model::schema::{Column, Columns};
@@ -18,10 +20,14 @@ use crate::{Described, repair};
 
 #[derive(Clone, Debug)]
 pub struct PreparedPass {
-    pass: Pass,
+    pub(super) pass: Pass,
     /// Of its first step.
     pub request: FunctionRun,
-    updates: Vec<ReplayStep>,
+    /// Of each step.
+    per_bundle: Vec<bool>,
+    pub(super) updates: Vec<ReplayStep>,
+    /// For each step that has been checked again, the columns that it now makes.
+    pub(super) rebound: BTreeMap<usize, Vec<Column>>,
 }
 
 impl PreparedPass {
@@ -34,18 +40,21 @@ impl PreparedPass {
     ) -> Result<Self, Problem> {
         let specs = runs.iter().map(|(status, records)| repair::spec(&status.run, records));
         let specs: Vec<_> = specs.try_collect()?;
-        if let (Some(_), [first, update, ..]) = (&specs[0].staging, &pass.steps[..]) {
-            let (first, update) = (&first.run, &update.run);
-            return Err(Problem::conflict(format!(
-"run `{first}` groups or orders rows across bundles, so the update `{update}` cannot be \
-                 replayed with it"
-))
-.hint("run one function that does the work of both"));
-        }
+        refuse_stages(&pass, &specs[0])?;
         let updates = pass.steps.iter().zip_eq(&specs).skip(1);
         let updates =
             updates.map(|(planned, spec)| step(&pass, planned, spec, at)).try_collect()?;
         let bounds = |it: &BlockRange| BlockBounds { start: Some(it.start), end: Some(it.end) };
+        let mut checks = pass.checks.clone();
+        // They bind the last step. Of the first they ask only that each key's hash lies in one bundle.
+        if pass.steps.len() > 1 {
+            let is_made = |name: &String| specs[0].columns.iter().any(|it| it.name == *name);
+            checks.check.clear();
+            checks.unique.retain(|key| !key.contains(&pass.target.block_column));
+            for key in checks.unique.iter_mut().filter(|key| is_made(&key[0])) {
+                key.retain(is_made);
+            }
+        }
         let request = FunctionRun {
             into: pass.target.name.clone(),
             blocks: pass
@@ -60,11 +69,21 @@ impl PreparedPass {
             allow_other_chain: false,
             evolve_schema: specs[0].evolve_schema,
             null_if_missing: lacking(&pass.target, &specs[0].columns).map(|it| it.name).collect(),
-            unique: pass.checks.unique.clone(),
-            check: pass.checks.check.clone(),
+            unique: checks.unique,
+            check: checks.check,
             ..stored::function(&runs[0].0, &runs[0].1).ok().flatten().expect("it was just read")
         };
-        Ok(Self { pass, request, updates })
+        let per_bundle = specs.iter().map(|it| it.per_bundle).collect();
+        Ok(Self { pass, request, per_bundle, updates, rebound: BTreeMap::new() })
+    }
+
+    pub fn is_per_bundle(&self, step: usize) -> bool {
+        self.per_bundle[step]
+    }
+
+    /// Whether only hashes keep the rows of some update's SQL within their bundles.
+    pub fn has_keyed_update(&self) -> bool {
+        self.updates.iter().any(|it| it.function.language == Language::Sql && it.lock.is_some())
     }
 
     pub fn has_updates(&self) -> bool {
@@ -87,6 +106,8 @@ impl PreparedPass {
         if described.target.as_ref().is_none_or(|it| it.id != target.id) {
             return Err(Problem::outdated(&target.name));
         }
+        // The request has those that bind its step.
+        *described.checks = Default::default();
         for source in &mut described.sources {
             let (run, name) = (&steps[0].run, &source.name);
             let planned = steps[0].tables.iter().find(|it| it.name == *name).ok_or_else(|| {
@@ -115,7 +136,9 @@ impl PreparedPass {
 
     /// Makes the run of its checked [`Self::request`] the run of the whole pass.
     pub(crate) fn apply_to(self, spec: &mut FunctionSpec, at: UnixMillis) -> Result<(), Problem> {
-        let Self { pass, updates, .. } = self;
+        let Self { pass, updates, mut rebound, .. } = self;
+        // A source may have grown too large to do without.
+        refuse_stages(&pass, spec)?;
         let mut remaking = pass.remaking.clone();
         (spec.redo, spec.other_digests) = Default::default();
         let functions = [&spec.function].into_iter().chain(updates.iter().map(|it| &it.function));
@@ -124,7 +147,9 @@ impl PreparedPass {
         }
         spec.mandate = Some(Mandate::Refresh(remaking));
         if let Some(last) = updates.last() {
-            let first = step(&pass, &pass.steps[0], spec, at)?;
+            let mut first = step(&pass, &pass.steps[0], spec, at)?;
+            first.columns = rebound.remove(&0).unwrap_or(first.columns);
+            spec.checks = pass.checks.clone();
             spec.left_null = lacking(&pass.target, &last.columns).collect();
             spec.columns.clone_from(&last.columns);
             // Each of those columns was added by a run of the recipe.
@@ -133,6 +158,16 @@ impl PreparedPass {
         }
         Ok(())
     }
+}
+
+fn refuse_stages(pass: &Pass, first: &FunctionSpec) -> Result<(), Problem> {
+    let (Some(_), [first, update, ..]) = (&first.staging, &pass.steps[..]) else { return Ok(()) };
+    let (first, update) = (&first.run, &update.run);
+    Err(Problem::conflict(format!(
+        "run `{first}` groups or orders rows across bundles, so the update `{update}` cannot be \
+         replayed with it"
+    ))
+    .hint("run one function that does the work of both"))
 }
 
 /// The target's columns that are not among these.

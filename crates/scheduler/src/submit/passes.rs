@@ -1,12 +1,19 @@
 //! The runs of a refresh pass the checks and guards of any other.
 
+use std::collections::BTreeMap;
+
+use rebundle_model::hash_keys::{KeyedFunction, SharedHashes};
+use rebundle_model::plan::Language;
 use rebundle_model::refresh::{Amendment, Pass, PlanQuestion, RefreshPlan};
-use rebundle_model::{Problem, RunId};
+use rebundle_model::slot_link::{Check, Checked};
+use rebundle_model::table::{TablePin, WholeInput};
+use rebundle_model::{BundleSet, Problem, RunId, UserName, list_ranges};
+use rebundle_node::Turns;
 use rebundle_node::link::{AMENDMENTS_PATH, REFRESHES_PATH};
 use rebundle_scheduler_core::refresh::{PreparedPass, Refresh};
 use rebundle_scheduler_core::{Submission, Submitted};
 
-use super::Submitter;
+use super::{Examined, Submitter};
 
 impl Submitter {
     pub async fn plan_refresh(&self, question: &PlanQuestion) -> Result<RefreshPlan, Problem> {
@@ -15,6 +22,104 @@ impl Submitter {
 
     pub async fn amend(&self, amendment: &Amendment) -> Result<(), Problem> {
         self.targets.ask(AMENDMENTS_PATH, amendment).await
+    }
+
+    /// Runs and refreshes take their IDs in turn.
+    pub fn turns(&self) -> &Turns<RunId> {
+        &self.turns
+    }
+
+    /// Checks each SQL update again whose input has other columns than at its submit, or that is keyed
+    /// by a hash.
+    async fn check_updates(
+        &self,
+        user: &UserName,
+        pass: &mut PreparedPass,
+        first: &Examined,
+    ) -> Result<(), Problem> {
+        if pass.request.function.language == Language::Sql {
+            pass.rebind(0, &first.checked)?;
+        }
+        let mut copied = origins(&first.checked, &first.described.sources, None, &Origins::new());
+        for place in pass.updates() {
+            let (step, has_changed) = pass.show_present(place);
+            if step.function.language != Language::Sql || !(has_changed || pass.has_keyed_update())
+            {
+                copied.clear();
+                continue;
+            }
+            let mut whole = Vec::new();
+            for pin in step.whole {
+                whole.push(WholeInput { files: self.listings.of(&pin).await?.files.clone(), pin });
+            }
+            let mut target = pass.target_columns().to_vec();
+            rebundle_catalog_core::columns::keep_shared_numbers(&mut target, &[]);
+            let check = Check {
+                function: step.function,
+                sources: step.sources.iter().map(|it| it.pin.clone()).collect(),
+                whole,
+                stages: Vec::new(),
+                target: Some(target),
+                block_column: step.block_column,
+                submitted_at: step.submitted_at,
+                per_bundle: pass.is_per_bundle(place),
+                checks: Default::default(),
+                samples: Vec::new(),
+                earlier_lock: None,
+                preview_rows: 0,
+                sample_time: self.checker.sample_time,
+            };
+            let of_update = |problem: Problem| Problem {
+                message: format!(
+                    "the update `{}` cannot be replayed: {}",
+                    step.run, problem.message
+                ),
+                ..problem
+            };
+            let checked = self.checker.check(user, &check).await.map_err(of_update)?;
+            let own = step.sources.iter().position(|it| it.is_own);
+            if let Some(function) = check.hashes(&checked) {
+                let bundles = &first.chosen.bundles;
+                self.check_keys(user, &function, (own, &copied), bundles)
+                    .await
+                    .map_err(of_update)?;
+            }
+            copied = origins(&checked, &check.sources, own, &copied);
+            pass.rebind(place, &checked)?;
+        }
+        Ok(())
+    }
+
+    /// The rows of an update's `own` source are yet to be made, so its hashes are judged where they come from.
+    async fn check_keys(
+        &self,
+        user: &UserName,
+        function: &KeyedFunction,
+        (own, copied): (Option<usize>, &Origins),
+        bundles: &BundleSet,
+    ) -> Result<(), Problem> {
+        let refusal = |why: String| {
+            Problem::conflict(format!("it is keyed by a hash, and {why}"))
+                .hint("roll it back, and run it with the block column in its key")
+        };
+        let mut columns = Vec::new();
+        for (at, names) in self.checker.hash_use(user, function).await?.columns.iter().enumerate() {
+            for name in names {
+                let unknown = || refusal(format!("no SQL shows where `{name}` comes from"));
+                columns.extend(
+                    origin((at, name), &function.sources, own, copied).ok_or_else(unknown)?,
+                );
+            }
+        }
+        let repeats =
+            self.targets.shared_hashes(&SharedHashes { user: user.clone(), columns }).await?;
+        if !repeats.bundles.intersects(bundles) {
+            return Ok(());
+        }
+        Err(refusal(format!(
+            "the bundles of blocks {} share one",
+            list_ranges(repeats.bundles.ranges())
+        )))
     }
 
     pub async fn check_pass(
@@ -27,9 +132,40 @@ impl Submitter {
         let applicant = user.clone();
         self.core.query(move |core, _| core.admits(&applicant)).await??;
         let runs = self.runs.specs(pass.steps.iter().map(|it| it.run.clone()).collect()).await?;
-        let pass = PreparedPass::new(pass, &runs, request.allow_shrink, *at)?;
+        let mut pass = PreparedPass::new(pass, &runs, request.allow_shrink, *at)?;
         let examined = self.examine(user, &pass.request, Some(&pass), *at, 0).await?;
+        if pass.has_updates() {
+            self.check_updates(user, &mut pass, &examined).await?;
+        }
         let work = Submitted::Pass(examined.into_run(pass.request.clone()), Box::new(pass));
         Ok(Submission { run: run.clone(), seq: None, user: user.clone(), submitted_at: *at, work })
+    }
+}
+
+/// For each of a step's columns that is a copy of hashes, the columns of stored tables that it copies.
+type Origins = BTreeMap<String, Vec<(TablePin, String)>>;
+
+fn origins(
+    checked: &Checked,
+    sources: &[TablePin],
+    own: Option<usize>,
+    before: &Origins,
+) -> Origins {
+    let traced = checked.hashes.iter().filter_map(|(name, read)| {
+        let each = read.iter().map(|(at, column)| origin((*at, column), sources, own, before));
+        Some((name.clone(), each.collect::<Option<Vec<_>>>()?.concat()))
+    });
+    traced.collect()
+}
+
+fn origin(
+    (at, column): (usize, &String),
+    sources: &[TablePin],
+    own: Option<usize>,
+    before: &Origins,
+) -> Option<Vec<(TablePin, String)>> {
+    match own == Some(at) {
+        true => before.get(column).cloned(),
+        false => Some(vec![(sources[at].clone(), column.clone())]),
     }
 }

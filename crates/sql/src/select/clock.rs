@@ -2,6 +2,7 @@
 
 use std::ops::ControlFlow::Continue;
 
+use datafusion::functions_aggregate::all_default_aggregate_functions;
 use datafusion::sql::sqlparser::ast::{
     Expr, SelectItem, SetExpr, SetOperator, SetQuantifier, Statement, Visit,
 };
@@ -16,6 +17,11 @@ impl Select {
     pub fn reads_clock(&self) -> bool {
         let Statement::Query(query) = &self.query else { unreachable!("only queries are parsed") };
         count(&self.query, is_clock) > self.stamps(&query.body)
+    }
+
+    /// Whether it calls them at all. That decides for a query whose output is another function's input.
+    pub fn calls_clock(&self) -> bool {
+        count(&self.query, is_clock) > 0
     }
 
     /// The calls in outputs that depend on no row, and that nothing refers to.
@@ -60,10 +66,20 @@ fn is_clock(expr: &Expr) -> bool {
 
 fn reads_rows(expr: &Expr) -> bool {
     use Expr::*;
-    matches!(
-        expr,
-        Identifier(_) | CompoundIdentifier(_) | Subquery(_) | Exists { .. } | InSubquery { .. }
-    )
+    match expr {
+        Function(call) => {
+            let name = call.name.0.last().and_then(|it| it.as_ident());
+            let name = name.map(|it| it.value.to_ascii_lowercase()).unwrap_or_default();
+            let mut aggregates = all_default_aggregate_functions().into_iter();
+            call.over.is_some()
+                || name == "unnest"
+                || aggregates.any(|it| it.name() == name || it.aliases().contains(&name))
+        }
+        Identifier(_) | CompoundIdentifier(_) | Subquery(_) | Exists { .. } | InSubquery { .. } => {
+            true
+        }
+        _ => false,
+    }
 }
 
 #[cfg(test)]
@@ -80,6 +96,9 @@ mod tests {
             (true, "select current_date - day as age from t"),
             (true, "select now() as n from t where at > n"),
             (true, "with c as (select current_timestamp as n) select * from t join c on at < n"),
+            (true, "select a, unnest(generate_series(0, to_unixtime(now()))) as tick from t"),
+            (true, "select a, COUNT(*) / to_unixtime(now()) as rate from t group by a"),
+            (true, "select row_number() over () < to_unixtime(now()) as is_due from t"),
             (true, "select day from t except select today()"),
         ] {
             assert_eq!(Select::parse(sql).unwrap().reads_clock(), reads_it, "{sql}");

@@ -116,7 +116,8 @@ impl Planner<'_> {
         };
         let (target, skip_gaps) = (self.node.table.pin(), self.node.skips_gaps(recipe));
         let steps = recipe.iter().rev().map(step).try_collect()?;
-        let checks = checks::pending(self.records, &self.node.history, recipe)?;
+        let pending = checks::pending(self.records, &self.node.history, recipe)?;
+        let checks = checks::kept(self.records, &self.node.table)?.and(&pending);
         Ok(Work::Pass(Box::new(Pass { target, bundles, skip_gaps, checks, steps, remaking })))
     }
 

@@ -34,3 +34,18 @@ fn the_daily_job_reports_a_table_whose_source_is_lost() {
     cluster.ok("publish b --as a");
     cluster.run(DAILY).exits(1).says("since it was published over its own source");
 }
+
+#[test]
+fn a_publish_that_only_reorders_columns_reaches_a_union() {
+    let cluster = with_numbers("", 1);
+    cluster.write("wrong.sql", "select block_number, n * 2 as m, n from numbers");
+    cluster.write("right.sql", "select block_number, n, n * 2 as m from numbers");
+    cluster.write("both.sql", "select * from a where n < 5 union all select * from b where n >= 5");
+    cluster.ok("run right.sql --into a");
+    cluster.ok("run wrong.sql --into b");
+    cluster.ok("run both.sql --into t");
+    cluster.ok("run right.sql --into next");
+    cluster.ok("publish next --as b");
+    cluster.ok(DAILY);
+    assert_eq!(cluster.numbers("t"), numbers(0..1, |n| n));
+}

@@ -1,0 +1,52 @@
+//! Refreshes among users' other commands.
+
+use rebundle_testkit::numbers;
+
+use super::{DAILY, three_levels};
+
+#[test]
+fn another_users_request_does_not_attach_to_a_refresh() {
+    let cluster = three_levels("", 1);
+    cluster.ok("user add ada --write b");
+    cluster.ok(&format!("{DAILY} --id daily --cluster ada.json"));
+    cluster.run(&format!("{DAILY} --id daily")).exits(2).says("another user's");
+}
+
+#[test]
+fn a_resumed_run_does_not_go_back_to_a_source_that_was_published_over() {
+    let cluster = three_levels("", 1);
+    cluster.with_workers_paused(|| {
+        cluster.ok("run b.sql --into b --id stopped --detach");
+        cluster.ok("cancel stopped");
+        cluster.run("wait stopped").exits(1);
+    });
+    cluster.ok("run triple.sql --into next");
+    cluster.ok("publish next --as a");
+    cluster.ok(DAILY);
+    cluster.ok("resume stopped");
+    cluster.run("wait stopped").exits(1).says("from later input");
+    assert_eq!(cluster.numbers("b"), numbers(0..1, |n| n * 3 + 1));
+}
+
+#[test]
+fn an_undo_is_not_resumed_once_a_refresh_has_made_more_of_its_rows() {
+    let shell = rebundle_testkit::Shell::default().env("REBUNDLE_SCHEDULER__MAX_ACTIVE", "1");
+    let cluster = rebundle_testkit::Cluster::start_in(shell, "");
+    cluster.import_numbers("numbers", [0]);
+    cluster.write("f.sql", "select block_number, n * $by as n from numbers");
+    cluster.ok("run f.sql --into t --param by=2");
+    cluster.ok("run f.sql --into t --param by=3 --id bad");
+    cluster.with_workers_paused(|| {
+        cluster.ok("run f.sql --into other --param by=1 --id other --detach");
+        cluster.ok("rollback bad --id undo --detach");
+        cluster.ok("cancel undo");
+    });
+    cluster.ok("wait other");
+    cluster.import_numbers("numbers", [1]);
+    cluster.ok("refresh t");
+    cluster.run("resume undo").exits(2).says("`rebundle close undo`");
+    for command in ["close undo", "rollback bad", "refresh t"] {
+        cluster.ok(command);
+    }
+    assert_eq!(cluster.numbers("t"), numbers(0..2, |n| n * 2));
+}

@@ -1,0 +1,122 @@
+//! Shows each update of a pass the columns that it would find today, where a repair wants those of its submit.
+
+use itertools::Itertools;
+use rebundle_model::Problem;
+use rebundle_model::plan::{Language, Splitting};
+use rebundle_model::replay::ReplayStep;
+use rebundle_model::schema::{Column, ColumnType, Columns};
+use rebundle_model::slot_link::Checked;
+use rebundle_model::table::TablePin;
+
+use super::PreparedPass;
+
+impl PreparedPass {
+    /// The places of its updates among its steps.
+    pub fn updates(&self) -> std::ops::Range<usize> {
+        1..self.pass.steps.len()
+    }
+
+    pub fn target_columns(&self) -> &[Column] {
+        let Columns::Target(columns) = &self.pass.target.columns else {
+            panic!("an import has no recipe")
+        };
+        columns
+    }
+
+    /// Gives an update the present columns of its sources, and those of the step before. Returns it,
+    /// and whether any differ from those of its submit.
+    pub fn show_present(&mut self, place: usize) -> (ReplayStep, bool) {
+        let mut step = self.updates[place - 1].clone();
+        let present = |read: &TablePin| {
+            let planned = self.pass.steps[place].tables.iter().find(|it| it.name == read.name);
+            narrowed(planned.unwrap_or(read).clone(), read)
+        };
+        let mut has_changed = false;
+        for source in &mut step.sources {
+            let now = match source.is_own {
+                true => self.own(place, &source.pin),
+                false => present(&source.pin),
+            };
+            has_changed |= now.columns != source.pin.columns;
+            source.readable.versions.iter_mut().for_each(|it| it.pin.clone_from(&now));
+            source.pin = now;
+        }
+        for pin in &mut step.whole {
+            let now = present(pin);
+            has_changed |= now.columns != pin.columns;
+            *pin = now;
+        }
+        self.updates[place - 1].clone_from(&step);
+        (step, has_changed)
+    }
+
+    /// An update's own table, with what the step before makes otherwise than its run did.
+    fn own(&self, place: usize, read: &TablePin) -> TablePin {
+        let mut pin = TablePin { version: self.pass.target.version, ..read.clone() };
+        let Columns::Target(columns) = &mut pin.columns else { panic!("an import was updated") };
+        let is_sql = self.updates[place - 1].function.language == Language::Sql;
+        let made = self.rebound.get(&(place - 1)).into_iter().flatten();
+        for new in made.filter(|it| !self.pass.steps[place - 1].columns.contains(it)) {
+            match columns.iter_mut().find(|it| it.name == new.name) {
+                Some(column) => column.clone_from(new),
+                None => columns.extend(is_sql.then(|| new.clone())),
+            }
+        }
+        pin
+    }
+
+    /// Takes what a step's SQL has been found to make today.
+    pub fn rebind(&mut self, place: usize, checked: &Checked) -> Result<(), Problem> {
+        let (planned, table) = (&self.pass.steps[place], &self.pass.target.name);
+        let numbered = |own: &Column| {
+            let mut known = self.target_columns().iter().chain(&planned.columns);
+            let mut known = known.find(|it| it.name == own.name).cloned().ok_or_else(|| {
+                Problem::conflict(format!(
+                    "run `{}` would now add the column `{}` to `{table}`, which its updates never saw",
+                    planned.run, own.name
+                ))
+                .hint("run its function again with `--evolve-schema`, and then each later update")
+            })?;
+            take_kinds(&mut known, own);
+            Ok::<_, Problem>(known)
+        };
+        let mut columns: Vec<_> = checked.columns.iter().map(numbered).try_collect()?;
+        columns.sort_by_key(|it| it.id);
+        if let Some(update) = place.checked_sub(1).map(|it| &mut self.updates[it]) {
+            (update.columns, update.lock) = (columns.clone(), checked.lock.clone());
+            update.splitting =
+                checked.lock.as_ref().map_or(checked.splitting, |_| Splitting::Never);
+        }
+        self.rebound.insert(place, columns);
+        Ok(())
+    }
+}
+
+/// Without the columns that it has gained since it was `read`, so that a `*` stands for no more.
+fn narrowed(mut pin: TablePin, read: &TablePin) -> TablePin {
+    let names = match &read.columns {
+        Columns::Imported(columns) => columns.iter().map(|it| &it.name).collect_vec(),
+        Columns::Target(columns) => columns.iter().map(|it| &it.name).collect_vec(),
+    };
+    match &mut pin.columns {
+        Columns::Imported(columns) => columns.retain(|it| names.contains(&&it.name)),
+        Columns::Target(columns) => columns.retain(|it| names.contains(&&it.name)),
+    }
+    pin
+}
+
+fn take_kinds(column: &mut Column, from: &Column) {
+    use ColumnType::{List, Map, Struct};
+    column.kind = from.kind;
+    match (&mut column.ty, &from.ty) {
+        (List(item), List(its)) => take_kinds(item, its),
+        (Map { key, value }, Map { key: its_key, value: its_value }) => {
+            take_kinds(key, its_key);
+            take_kinds(value, its_value);
+        }
+        (Struct(fields), Struct(its)) => {
+            fields.iter_mut().zip(its).for_each(|(field, its)| take_kinds(field, its));
+        }
+        _ => {}
+    }
+}
