@@ -20,7 +20,9 @@ def compare(sql: str, *outputs: str) -> None:
     for output in outputs:
         files = [duckdb.read_parquet(str(it)) for it in Path(output).rglob("*.parquet")]
         got = Counter(repr(row) for file in files for row in file.fetchall())
-        assert got == wanted, f"{output} lacks {list(wanted - got)[:3]}, adds {list(got - wanted)[:3]}"
+        assert got == wanted, (
+            f"{output} lacks {list(wanted - got)[:3]}, adds {list(got - wanted)[:3]}"
+        )
 
 
 (make if sys.argv[1] == "make" else compare)(*sys.argv[2:])
