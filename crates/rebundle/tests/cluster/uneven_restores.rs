@@ -31,6 +31,24 @@ fn a_run_whose_commits_are_lost_is_done_for_no_client() {
 }
 
 #[test]
+fn a_refresh_whose_commits_are_lost_is_not_done() {
+    let cluster = forgetful();
+    cluster.ok("run first.sql --into t");
+    cluster.import_numbers("numbers", 0..4);
+    let daily = "refresh t --id daily";
+    go_back(&cluster, "/catalog/", || {
+        cluster.node("worker-1").start();
+        cluster.ok(daily);
+    });
+
+    cluster.run("wait daily").exits(1).says("lacks commits");
+    cluster.run(daily).exits(1).says("lacks commits").says("the next refresh");
+    cluster.node("worker-1").start();
+    cluster.ok("refresh t");
+    assert_eq!(cluster.numbers("t"), rebundle_testkit::numbers(0..4, |n| n));
+}
+
+#[test]
 fn an_unfinished_run_whose_commits_are_lost_is_not_attached_to() {
     let cluster = forgetful();
     cluster.node("worker-1").kill();

@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use axum::http::HeaderMap;
 use futures::future::join_all;
-use rebundle_model::api::runs::RunStatus;
-use rebundle_model::api::undo::{Fate, FatesQuery, Undone};
+use rebundle_model::api::refresh::{RefreshStatus, TableState};
+use rebundle_model::api::runs::{RunState, RunStatus};
+use rebundle_model::api::undo::{Fate, FatesQuery, MAX_FATES, Undone};
 use rebundle_model::{Problem, RunId};
 use rebundle_node::http::{ApiResult, Json, Path, Query};
 use utoipa_axum::router::OpenApiRouter;
@@ -40,6 +41,30 @@ async fn fates_of_runs(
     Query(query): Query<FatesQuery>,
 ) -> ApiResult<BTreeMap<RunId, Fate>> {
     Ok(Json(fates(&app, &query.ids()?, &headers).await?))
+}
+
+/// A refresh that was done has failed, if the catalog has since lost commits of its runs.
+pub async fn unless_lost(
+    app: &App,
+    mut refresh: RefreshStatus,
+    caller: &HeaderMap,
+) -> Result<RefreshStatus, Problem> {
+    if refresh.state != RunState::Done {
+        return Ok(refresh);
+    }
+    let tables = &mut refresh.progress.tables;
+    let runs = Vec::from_iter(tables.iter().flat_map(|it| it.runs.clone()));
+    for runs in runs.chunks(MAX_FATES) {
+        for (run, fate) in fates(app, runs, caller).await? {
+            let Some(lost) = fate.undone.filter(|it| it.lost) else { continue };
+            for table in tables.iter_mut().filter(|it| it.runs.contains(&run)) {
+                table.state = TableState::Waiting;
+            }
+            (refresh.state, refresh.error) =
+                (RunState::Failed, Some(Problem::conflict(lost.reason)));
+        }
+    }
+    Ok(refresh)
 }
 
 async fn fates(

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::http::HeaderMap;
 use rebundle_model::api::refresh::{RefreshRequest, RefreshStatus, Refreshed, WaitQuery};
 use rebundle_model::refresh::PlanQuestion;
 use rebundle_model::{Problem, RunId};
@@ -11,6 +12,7 @@ use rebundle_node::{Caller, now};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use super::fates::unless_lost;
 use super::runs::{LONGEST_WAIT, require_owner};
 use super::{App, Shared};
 use crate::driver::stopping;
@@ -35,11 +37,13 @@ pub fn routes() -> OpenApiRouter<Arc<App>> {
 async fn refresh(
     app: Shared,
     caller: Caller,
+    headers: HeaderMap,
     Path(run): Path<RunId>,
     Json(request): Json<RefreshRequest>,
 ) -> ApiResult<RefreshStatus> {
     let begin = app.refreshes.clone().begin(run, caller.name(), question(caller, request)?);
-    Ok(Json(tokio::spawn(begin).await.map_err(stopping)??))
+    let status = tokio::spawn(begin).await.map_err(stopping)??;
+    Ok(Json(unless_lost(&app, status, &headers).await?))
 }
 
 /// Show what a refresh might compute, changing nothing
@@ -68,10 +72,12 @@ async fn list_refreshes(app: Shared) -> ApiResult<Vec<RefreshStatus>> {
     responses((status = OK, body = RefreshStatus), (status = "default", body = Problem)))]
 async fn refresh_status(
     app: Shared,
+    headers: HeaderMap,
     Path(run): Path<RunId>,
     Query(WaitQuery { wait_ms }): Query<WaitQuery>,
 ) -> ApiResult<RefreshStatus> {
-    Ok(Json(app.refreshes.status(&run, Duration::from_millis(wait_ms).min(LONGEST_WAIT)).await?))
+    let status = app.refreshes.status(&run, Duration::from_millis(wait_ms).min(LONGEST_WAIT));
+    Ok(Json(unless_lost(&app, status.await?, &headers).await?))
 }
 
 /// Stop a refresh
