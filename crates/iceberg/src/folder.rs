@@ -71,6 +71,14 @@ pub struct Newest {
     pub is_published: bool,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Integrity {
+    Whole,
+    /// Every file can be read, but some have no checksum.
+    Unknown,
+    Damaged,
+}
+
 #[derive(Clone)]
 pub struct Folder {
     store: Arc<dyn ObjectStore>,
@@ -159,11 +167,13 @@ impl Folder {
         Ok(list.and_then(|bytes| manifests::parse_list(&bytes).ok()))
     }
 
-    /// Whether every list and manifest of `document` is there, and can be read.
-    pub async fn is_whole(&self, document: &Document) -> Result<bool> {
+    /// Reads every list and manifest of `document`.
+    pub async fn integrity(&self, document: &Document) -> Result<Integrity> {
         let mut read = BTreeSet::new();
         for snapshot in &document.snapshots {
-            let Some(mut manifests) = self.manifests(snapshot).await? else { return Ok(false) };
+            let Some(mut manifests) = self.manifests(snapshot).await? else {
+                return Ok(Integrity::Damaged);
+            };
             manifests.retain(|it| read.insert(it.manifest_path.clone()));
             let is_sound = |listed: ManifestFile| async move {
                 let bytes = self.avro(&listed.manifest_path).await?;
@@ -174,10 +184,12 @@ impl Folder {
             let verdicts =
                 stream::iter(manifests).map(is_sound).buffer_unordered(LISTS_READ_AT_ONCE);
             if verdicts.try_collect::<Vec<_>>().await?.contains(&false) {
-                return Ok(false);
+                return Ok(Integrity::Damaged);
             }
         }
-        Ok(true)
+        let mut all = document.snapshots.iter().map(|it| &it.manifest_list).chain(&read);
+        let is_checked = all.all(|url| checksum_in(name_in(url)).is_some());
+        Ok(if is_checked { Integrity::Whole } else { Integrity::Unknown })
     }
 
     /// Deletes what only those generations need that were replaced more than `grace` ago, and are
@@ -277,10 +289,10 @@ impl Folder {
         Err(failed(format!("the store keeps refusing to replace {HINT}")))
     }
 
-    /// None if it is missing or fails its checksum. Releases before 0.3.0 gave it none.
+    /// None if it is missing or fails its checksum.
     async fn avro(&self, url: &str) -> Result<Option<Bytes>> {
         let name = name_in(url);
-        let sum = name.trim_end_matches(".avro").split_once('_').map(|(_, sum)| sum);
+        let sum = checksum_in(name);
         Ok(self.get(name).await?.filter(|bytes| sum.is_none_or(|sum| checksum(bytes) == sum)))
     }
 
@@ -305,6 +317,11 @@ impl Folder {
     fn url(&self, name: &str) -> String {
         format!("{}{}", self.bucket_url, self.path(name))
     }
+}
+
+/// Releases before 0.3.0 gave a file none.
+fn checksum_in(name: &str) -> Option<&str> {
+    name.trim_end_matches(".avro").split_once('_').map(|(_, sum)| sum)
 }
 
 fn name_in(url: &str) -> &str {

@@ -13,7 +13,7 @@ use rebundle_model::api::tables::IcebergLocation;
 use rebundle_model::{Problem, TableId, layout};
 use tokio::sync::{Notify, Semaphore};
 
-use crate::folder::{Folder, Generation, Newest, Stored};
+use crate::folder::{Folder, Generation, Integrity, Newest, Stored};
 use crate::history::{History, Need};
 use crate::{Moment, Source, failed};
 
@@ -149,6 +149,7 @@ impl Warehouse {
     }
 
     /// Reads all of a target's metadata. If some is lost or damaged, writes it anew and says so.
+    /// What has no checksum is written anew too.
     pub async fn mend(&self, table: TableId) -> Result<bool> {
         let Some(history) = history_of(&self.moment().await?, table).await? else {
             return Ok(false);
@@ -156,16 +157,18 @@ impl Warehouse {
         let (folder, turn) = (self.folder(table), self.turn(table).await);
         let Newest { generation, stored, is_published } = folder.newest().await?;
         drop(turn);
-        if let Some(Stored { document, .. }) = stored.filter(|_| is_published)
-            && folder.is_whole(&document).await?
-        {
+        let integrity = match stored.filter(|_| is_published) {
+            Some(Stored { document, .. }) => folder.integrity(&document).await?,
+            None => Integrity::Damaged,
+        };
+        if integrity == Integrity::Whole {
             return Ok(false);
         }
         // A table has none until its first run finishes, or someone reads it.
         let was_due = generation > Generation::default() || !history.is_told_by(None, Need::Due);
         self.write(history, Need::EveryCommit, Reuse::Nothing).await?;
         self.changed();
-        Ok(was_due)
+        Ok(was_due && integrity == Integrity::Damaged)
     }
 
     /// Whether our store has the `metadata.json` at `url`, or a later one of its table. A copy of the

@@ -386,3 +386,16 @@ fn a_refresh_that_format_6_left_unresolved_after_a_reorg_ends_and_the_next_loses
     cluster.ok("refresh bounded --using bounded-2");
     assert_eq!(cluster.numbers("bounded"), chain(4000, 2, patched));
 }
+
+#[test]
+fn verify_writes_iceberg_metadata_anew_once_if_it_has_no_checksums() {
+    let cluster = left_in_format(2);
+    let location =
+        || cluster.json::<Value>("table retained")["iceberg"]["metadata_location"].take();
+    let old = location();
+    cluster.ok("verify retained");
+    let new = location();
+    assert_ne!(new, old);
+    cluster.ok("verify retained");
+    assert_eq!(location(), new);
+}
