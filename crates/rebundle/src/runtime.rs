@@ -27,7 +27,8 @@ pub fn run_query<T: Send>(query: impl AsyncFnOnce() -> T + Send) -> io::Result<T
         let main = roomy.spawn_scoped(scope, || runtime.block_on(query()))?;
         Ok(main.join().unwrap_or_else(|panic| resume_unwind(panic)))
     });
-    runtime.shutdown_background();
+    // A shutdown would detach threads as they end, which in glibc can read a stack that is gone.
+    std::mem::forget(runtime);
     outcome
 }
 
@@ -39,4 +40,15 @@ pub fn for_control_plane() -> io::Result<Runtime> {
     mimalloc::option_set(mi_option_purge_delay, PURGE_DELAY_MS);
     let cores = thread::available_parallelism().map_or(1, NonZero::get);
     Builder::new_multi_thread().worker_threads(cores.min(MAX_THREADS)).enable_all().build()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_query_leaves_its_runtime_running() {
+        let runtime = run_query(async || tokio::runtime::Handle::current()).unwrap();
+        assert_eq!(runtime.block_on(runtime.spawn_blocking(|| 1)).unwrap(), 1);
+    }
 }
