@@ -161,7 +161,10 @@ impl Sample {
         let (source, unread) = (source.clone(), Arc::clone(&self.unread));
         let note = move |error: Error| {
             *unread.lock() = Some(match &error {
-                Error::Changed { key, .. } if collectable.contains(key) => Problem::outdated(&name),
+                Error::Changed { key, .. } if collectable.contains(key) => {
+                    let message = format!("cannot read a sample of `{name}`: {error}");
+                    Problem::new(rebundle_model::ProblemKind::Outdated, message)
+                }
                 Error::Store { .. } => {
                     Problem::unavailable(format!("cannot read a sample of `{name}`: {error}"))
                 }

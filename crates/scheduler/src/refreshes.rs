@@ -31,6 +31,7 @@ const ROUND: Duration = Duration::from_secs(1);
 const GATHER: Duration = Duration::from_millis(20);
 /// Enough for the tables of one level to arrive together, and share their scans.
 const SUBMITS_AT_ONCE: usize = 64;
+const MAX_MISSES: u32 = 5;
 const MAX_UNFINISHED_PER_USER: usize = 100;
 /// Holds the ID of each refresh that has ended, the latest end first.
 const HISTORY: Range<&str> = "refresh-history/".."refresh-history0";
@@ -47,6 +48,24 @@ pub struct Refreshes {
 struct Machine {
     durable: watch::Sender<Refresh>,
     changing: Mutex<()>,
+    /// How often each run's check has found its input gone.
+    misses: parking_lot::Mutex<BTreeMap<RunId, u32>>,
+}
+
+impl Machine {
+    /// A run's ID stands for the versions that it reads. If plan after plan asks for the same ones,
+    /// they were not collected, and what is missing of them is lost.
+    fn judge_refusal(&self, run: &RunId, problem: Problem) -> Problem {
+        if problem.kind != ProblemKind::Outdated {
+            return problem;
+        }
+        let misses = *self.misses.lock().entry(run.clone()).and_modify(|it| *it += 1).or_insert(1);
+        if misses < MAX_MISSES {
+            problem
+        } else {
+            Problem { kind: ProblemKind::Conflict, ..problem }
+        }
+    }
 }
 
 impl Refreshes {
@@ -156,7 +175,11 @@ impl Refreshes {
 
     fn drive(self: &Arc<Self>, refresh: Refresh) {
         let (all, id) = (self.clone(), refresh.status().run.clone());
-        let machine = Machine { durable: watch::Sender::new(refresh), changing: Mutex::new(()) };
+        let machine = Machine {
+            durable: watch::Sender::new(refresh),
+            changing: Mutex::new(()),
+            misses: Default::default(),
+        };
         let machine = Arc::new(machine);
         self.unfinished.lock().insert(id.clone(), machine.clone());
         tokio::spawn(async move {
@@ -261,7 +284,7 @@ impl Refreshes {
                 () = stopped => return None,
             };
             let submit = async { self.core.call_on_run(Command::Submit(Box::new(checked?))).await };
-            let problem = submit.await.err()?;
+            let problem = machine.judge_refusal(&run, submit.await.err()?);
             tracing::info!(%run, problem = problem.message, "did not accept a refresh's run");
             Some((run, problem))
         });

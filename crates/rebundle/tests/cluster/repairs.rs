@@ -433,3 +433,21 @@ fn a_repair_has_the_column_that_a_refresh_added() {
     cluster.ok("query 'select more from t'");
     lose_and_repair(&cluster, "t");
 }
+
+#[test]
+fn a_refresh_ends_and_names_the_file_if_a_table_that_it_reads_whole_has_lost_one() {
+    let cluster = Cluster::start("");
+    cluster.import_numbers("numbers", [0]);
+    cluster.write("first.sql", "select block_number, n from numbers");
+    cluster.ok("run first.sql --into first --blocks 0:1000");
+    let text = "select a.block_number, b.n from numbers a join first b on a.n % 10 = b.n";
+    cluster.write("joined.sql", text);
+    cluster.ok("run joined.sql --into joined");
+    cluster.write("first.sql", "select block_number, 9 - n as n from numbers");
+    cluster.ok("run first.sql --into first --blocks 0:1000");
+    lose(&cluster, "first", 0);
+    cluster.run("refresh joined").exits(1).says(&keys(&cluster, "first", 0)[0]);
+    cluster.ok(&printed(&cluster, "first"));
+    cluster.ok("refresh joined");
+    assert_eq!(cluster.numbers("joined"), rebundle_testkit::numbers([0], |n| n));
+}
