@@ -22,6 +22,7 @@ use rebundle_model::inspection_link::Asker;
 use rebundle_model::schema::Columns;
 use rebundle_model::table::TablePin;
 use rebundle_model::{Coverage, JobId, Problem, RunId, TableName};
+use rebundle_node::http::confirmation::once_marked;
 use rebundle_node::http::receipts::{Receipts, answer_once};
 use rebundle_node::http::{EncodedResult, Json, Path, Query, Revision, body_limit};
 use rebundle_node::users::Bearer;
@@ -111,6 +112,7 @@ pub fn routes(shared: Shared, collector: Arc<Collector>) -> Router {
         .route("/api/v1/gc", post(gc).with_state(collector))
         .merge(rebundle_node::users::routes(&shared.node).with_state(()))
         .route_layer(from_fn_with_state(Receipts::new(shared.state.clone()), answer_once))
+        .route_layer(from_fn_with_state(shared.state.clone(), once_marked))
         .with_state(shared)
 }
 

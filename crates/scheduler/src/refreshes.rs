@@ -12,6 +12,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use rebundle_model::api::refresh::{RefreshStatus, Refreshed};
+use rebundle_model::api::runs::RunState;
 use rebundle_model::refresh::{Pass, PlanQuestion};
 use rebundle_model::state::Change;
 use rebundle_model::{Problem, ProblemKind, RunId, TableName, UserName};
@@ -204,6 +205,8 @@ impl Refreshes {
             let key = ended_at.map(|at| format!("{}{:020}/{run}", HISTORY.start, u64::MAX - at.0));
             changes.extend(key.map(|key| Change::put(key, run)));
             self.state.commit(changes).await?;
+            let is_done = next.status().state == RunState::Done;
+            while is_done && self.state.require_marked().await.is_err() {}
             machine.durable.send_replace(next);
         }
         Ok(answer)

@@ -7,8 +7,9 @@
 //! one state, only one can ever acknowledge a change.
 //!
 //! A data bucket that is full or down must not stop `drop`, `gc` or `status`. Changes then go on
-//! unmarked, and the last is marked as soon as it can be. Meanwhile each is counted in the node's
-//! [`Notes`]. At other times those follow within a second, in case both buckets go back together.
+//! unmarked, and the last is marked as soon as it can be. Until then no other request is confirmed,
+//! and each change is counted in the node's [`Notes`]. At other times those follow within a second,
+//! in case both buckets go back together.
 //!
 //! A process that starts knocks, and the active one answers with a change. So a copy of a state that
 //! is in use lacks one by the time that its lease has run out, and the original goes on. The active
@@ -29,7 +30,7 @@ use rebundle_s3::{Creation, create_marked};
 use rebundle_settings::{Halt, Settings};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, watch};
 use tokio::time::{sleep, timeout};
 use uuid::Uuid;
 
@@ -265,7 +266,7 @@ pub(crate) struct Marks {
 struct Tally {
     /// The groups that are durable in the state.
     counted: AtomicU64,
-    made: AtomicU64,
+    made: watch::Sender<u64>,
     noted: Mutex<Option<u64>>,
     /// While set, no change waits for its mark.
     is_refused: AtomicBool,
@@ -286,9 +287,20 @@ impl Marks {
         if term.is_over() {
             std::future::pending().await
         }
-        if self.tally.made.load(Ordering::Relaxed) < number {
+        if self.made() < number {
             self.note().await;
         }
+    }
+
+    /// Whether every group so far is marked, or soon is.
+    pub async fn cover_all(&self) -> bool {
+        let counted = self.tally.counted.load(Ordering::Relaxed);
+        let mut made = self.tally.made.subscribe();
+        timeout(2 * WATCH_EVERY, made.wait_for(|made| *made >= counted)).await.is_ok()
+    }
+
+    fn made(&self) -> u64 {
+        *self.tally.made.borrow()
     }
 
     async fn note(&self) {
@@ -308,7 +320,8 @@ impl Marks {
         let was_refused = self.tally.is_refused.swap(outcome.is_err(), Ordering::Relaxed);
         match outcome {
             Ok(true) => {
-                let before = self.tally.made.fetch_max(number, Ordering::Relaxed);
+                let before = self.made();
+                self.tally.made.send_modify(|made| *made = number.max(*made));
                 if number / MARKS_KEPT > before / MARKS_KEPT {
                     tokio::spawn(self.clone().delete_before(number - 1));
                 }
@@ -324,7 +337,7 @@ impl Marks {
     /// False if there is a fence.
     async fn try_mark(&self, number: u64) -> object_store::Result<bool> {
         let (path, writer) = (self.path(number), self.term.to_string().into());
-        let has_skipped = self.tally.made.load(Ordering::Relaxed) + 1 < number;
+        let has_skipped = self.made() + 1 < number;
         // A fence may be at any number that was skipped. The first look keeps a fenced term from
         // marking, and the second finds a fence whose writer has not seen this mark.
         let is_clear = async || Ok::<_, Error>(!has_skipped || !self.has_fence().await?);
@@ -370,7 +383,7 @@ impl Marks {
                 async move { marks.note().await }
             });
             let counted = self.tally.counted.load(Ordering::Relaxed);
-            if self.tally.made.load(Ordering::Relaxed) < std::mem::replace(&mut due, counted) {
+            if self.made() < std::mem::replace(&mut due, counted) {
                 self.mark(counted, &term).await;
             }
             if self.store.head(&self.path(self.next())).await.is_ok_and(|found| found.size > 0) {

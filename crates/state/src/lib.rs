@@ -192,6 +192,17 @@ impl State {
         self.progress.knocks.subscribe()
     }
 
+    /// Fails while a restore of an older state could undo a change so far, and no node notice.
+    pub async fn require_marked(&self) -> Result<(), rebundle_model::Problem> {
+        match self.progress.marks.get() {
+            Some(marks) if !marks.cover_all().await => Err(rebundle_model::Problem::unavailable(
+                "the data bucket takes no writes, so the outcome cannot be confirmed yet",
+            )
+            .hint("if it is full, `drop` and `gc` make room; then look before you ask again")),
+            _ => Ok(()),
+        }
+    }
+
     pub fn inherited(&self) -> StateVersion {
         self.inherited
     }

@@ -47,6 +47,9 @@ pub struct User {
     pub direct: bool,
     /// They can read with the store's shared key, which outlasts their token.
     pub shared_key: bool,
+    /// Their token has ended, but the data bucket could not record that yet.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub unrecorded: bool,
 }
 
 /// The answer to the scheduler's `POST /api/v1/sessions`: what a browser sends in place of a token.

@@ -3,6 +3,7 @@
 mod answers;
 pub(crate) mod body;
 mod catalogs;
+pub mod confirmation;
 mod extract;
 pub(crate) mod listener;
 pub(crate) mod options;

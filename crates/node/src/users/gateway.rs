@@ -219,7 +219,7 @@ impl AnalystKeys {
         data: &StoreAccess,
         state: &StoreAccess,
     ) -> anyhow::Result<Self> {
-        Ok(Self(Arc::new(Directory::connect(cluster, data, state)?)))
+        Ok(Self(Arc::new(Directory::connect(cluster, data, state, Default::default())?)))
     }
 
     async fn holder(&self, access_key: &str) -> S3Result<(UserName, KeyPair)> {

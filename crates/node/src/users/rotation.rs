@@ -4,7 +4,9 @@
 //! has stolen one cannot make another.
 
 use rebundle_model::Problem;
+use rebundle_model::api::nodes::Role;
 use rebundle_model::connection::Secret;
+use rebundle_state::notes::Notes;
 
 use super::{Caller, Directory};
 use crate::Settings;
@@ -47,9 +49,16 @@ pub async fn revoke_old(settings: &Settings, holder: Holder) -> anyhow::Result<u
     }
 }
 
-/// False after a restore of a backup that is older than `token`.
+/// False while the data bucket lacks a revocation, which a restore of the state could then undo.
+pub async fn are_revocations_recorded(settings: &Settings) -> anyhow::Result<bool> {
+    Ok(connect(settings, Notes::default())?.has_recorded_revocations().await?)
+}
+
+/// False after a restore of a backup that is older than `token`, or than its revocation. The settings
+/// are a catalog's.
 pub async fn is_known(settings: &Settings, token: &Secret) -> anyhow::Result<bool> {
-    Ok(connect(settings)?.account(token.expose()).await?.is_some())
+    let notes = Notes::open(settings, Role::Catalog);
+    Ok(connect(settings, notes)?.account(token.expose()).await?.is_some())
 }
 
 async fn directory(settings: &Settings) -> anyhow::Result<Directory> {
@@ -57,7 +66,7 @@ async fn directory(settings: &Settings) -> anyhow::Result<Directory> {
     let bucket = Bucket::new(&store, settings.state_access());
     bucket.belongs_to(settings.cluster).await?;
     let is_upgraded = bucket.has_reached_format(REGISTER_SINCE).await?;
-    let directory = connect(settings)?;
+    let directory = connect(settings, Notes::default())?;
     let hint = "give `--config` a catalog's or a scheduler's settings, which name the state store";
     directory.analysts().await.map_err(|_| {
         Problem::invalid("cannot read the cluster's tokens with these settings").hint(hint)
@@ -71,6 +80,6 @@ async fn directory(settings: &Settings) -> anyhow::Result<Directory> {
     Ok(directory)
 }
 
-fn connect(settings: &Settings) -> anyhow::Result<Directory> {
-    Ok(Directory::connect(settings.cluster, &settings.store, settings.state_access())?)
+fn connect(settings: &Settings, notes: Notes) -> anyhow::Result<Directory> {
+    Ok(Directory::connect(settings.cluster, &settings.store, settings.state_access(), notes)?)
 }

@@ -113,7 +113,8 @@ async fn revoke(
     let user = node.directory().revoke(&name, seen).await?;
     tracing::info!(user = %name, "revoked an analyst");
     let shared_key = user.shared_key && !has_shared_key_ended(&node).await;
-    Ok(Json(User { shared_key, ..user }))
+    let unrecorded = !node.directory().has_recorded_revocations().await?;
+    Ok(Json(User { shared_key, unrecorded, ..user }))
 }
 
 /// Only the store's refusal shows that.

@@ -23,7 +23,7 @@ pub(super) const CHANGES: &str = "anchor/tokens";
 /// Has the tokens that formats 1 and 2 handed on.
 pub(super) const CENSUS: &str = "anchor/census";
 const NOTE: &str = "tokens.json";
-const PATIENCE: Duration = Duration::from_secs(5);
+pub(super) const PATIENCE: Duration = Duration::from_secs(5);
 
 pub(super) struct Traces {
     data: Arc<dyn ObjectStore>,

@@ -279,8 +279,7 @@ async fn a_revocation_that_only_a_standby_remembers_holds_once_it_has_started() 
 
 /// `up` asks this, to learn which of its tokens it must replace.
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_a_token_that_only_the_notes_revoke_is_not_known() {
+async fn a_token_that_only_the_notes_revoke_is_not_known() {
     let fixture = Fixture::new().await;
     let backup = back_up(&fixture.store.access()).await;
     let settings = with_notes(&fixture, fixture.settings(Role::Catalog));
@@ -293,7 +292,7 @@ async fn known_issue_a_token_that_only_the_notes_revoke_is_not_known() {
     let is_known = rotation::is_known(&settings, token).await.unwrap();
     let node = Node::start(Role::Catalog, settings).await.unwrap();
     assert_eq!(call(&node, token, Method::GET, "/metrics").await.status(), 401);
-    assert!(!is_known, "known issue: only nodes read the notes");
+    assert!(!is_known);
 }
 
 #[tokio::test]

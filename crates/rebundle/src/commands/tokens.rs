@@ -59,7 +59,8 @@ pub async fn run(global: &Global, command: Command) -> anyhow::Result<()> {
             let revoked = rotation::revoke_old(&settings, *holder).await?;
             global.show(&json!({ "revoked": revoked }), |_| {
                 format!("Revoked {}", counted(revoked as u64, "token"))
-            })
+            })?;
+            super::users::require_recorded(rotation::are_revocations_recorded(&settings).await?)
         }
     }
 }

@@ -67,7 +67,7 @@ pub async fn run(global: &Global, command: Command) -> anyhow::Result<()> {
             let user = client.revoke_user(&name).await.map_err(unknown)?;
             global.show(&user, |_| format!("Revoked {name}"))?;
             if !user.shared_key {
-                return Ok(());
+                return require_recorded(!user.unrecorded);
             }
             let message = format!("{name} can still read every table with the store's shared key");
             let hint = "replace `read_only_store`, in the store and in the catalogs' settings. Under \
@@ -75,6 +75,14 @@ pub async fn run(global: &Global, command: Command) -> anyhow::Result<()> {
             Err(Exit::new(Code::Failed, message, hint).into())
         }
     }
+}
+
+pub fn require_recorded(is_recorded: bool) -> anyhow::Result<()> {
+    let message =
+        "the data bucket takes no writes, so a restore of the state could undo this revocation";
+    let hint =
+        "the nodes record it once the bucket is back; after a restore before that, revoke again";
+    if is_recorded { Ok(()) } else { Err(Exit::new(Code::Failed, message, hint).into()) }
 }
 
 fn claim(path: &Path) -> Result<File, Problem> {

@@ -170,7 +170,8 @@ impl LocalCluster {
         cluster: &mut Cluster,
         catalogs: &[String],
     ) -> anyhow::Result<()> {
-        let settings = cluster.settings(Role::Catalog, &[], &[]);
+        let config = Some(self.folder.path("nodes", "catalog-1.toml")?);
+        let settings = rebundle_node::settings::NodeArgs { config, ..Default::default() }.load()?;
         for holder in [Holder::Operator, Holder::Scheduler, Holder::Worker] {
             let token = cluster.token_mut(holder);
             // If the tokens cannot be read, the nodes halt and say why.

@@ -171,3 +171,33 @@ fn a_store_that_keeps_losing_replies_to_puts_only_delays_a_run() {
     let lossy = Condition::LosesPutReplies(3);
     only_delays_a_run(|cluster| cluster.spoil(lossy, |link| link.to == "store"));
 }
+
+#[test]
+fn while_the_data_bucket_is_full_only_what_frees_it_is_confirmed() {
+    let layout = Layout { private_state: true, ..one_of_each() };
+    let cluster = Deployment::set_up(Shell::default(), layout, |_| {});
+    let config = &cluster.node("catalog-1").config;
+    let mut settings = Settings::read(config).unwrap();
+    let address = settings.store.endpoint["http://".len()..].parse().unwrap();
+    let to_data = cluster.block_on(rebundle_testkit::Proxy::start(address));
+    settings.store.endpoint = to_data.url();
+    settings.save(config).unwrap();
+    NODES.iter().for_each(|name| cluster.node(name).start());
+    cluster.until_whole();
+    cluster.import_numbers("numbers", [0]);
+    cluster.write("f.sql", "select block_number, n * $by as n from numbers");
+    for (table, by) in [("t", 1), ("fixed", 2), ("spare", 3)] {
+        cluster.ok(&format!("run f.sql --into {table} --param by={by}"));
+    }
+    let token = |verb| cluster.run(&format!("token {verb} worker --config {}", config.display()));
+    token("new").exits(0);
+
+    to_data.set(Condition::Full);
+    cluster.run("publish fixed --as t").exits(4).says("cannot be confirmed");
+    cluster.ok("drop spare");
+    cluster.ok("gc");
+    token("revoke-old").exits(1).says("could undo this revocation");
+    to_data.set(Condition::Healthy);
+    cluster.ok("faults --clear");
+    assert_eq!(cluster.numbers("t"), numbers([0], |n| n * 2));
+}

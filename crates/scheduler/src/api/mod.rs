@@ -24,6 +24,7 @@ use rebundle_model::Problem;
 use rebundle_model::api::users::WebSession;
 use rebundle_model::connection::Secret;
 use rebundle_node::http::Catalogs;
+use rebundle_node::http::confirmation::once_marked;
 use rebundle_node::http::receipts::{Receipts, answer_once};
 use rebundle_node::{ApiError, Caller, now};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
@@ -102,6 +103,7 @@ pub fn router(app: Arc<App>, health: Health) -> Router {
     description.merge(health::routes().into_openapi());
     let mut router = own
         .route_layer(from_fn_with_state(Receipts::new(app.state.clone()), answer_once))
+        .route_layer(from_fn_with_state(app.state.clone(), once_marked))
         .route_layer(from_fn_with_state(app.clone(), only_while_active))
         .route("/api/v1/openapi.json", get(Json(description)));
     for collection in CATALOG_COLLECTIONS {

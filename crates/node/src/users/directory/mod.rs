@@ -78,7 +78,7 @@ impl Account {
     fn user(&self) -> Option<User> {
         let Caller::Analyst { name, writable } = self.caller.clone() else { return None };
         let (direct, shared_key) = (!self.reads_through_catalog, !self.has_own_keys());
-        Some(User { name, writable, created: self.created, direct, shared_key })
+        Some(User { name, writable, created: self.created, direct, shared_key, unrecorded: false })
     }
 }
 
@@ -183,14 +183,14 @@ impl Directory {
         }
     }
 
-    /// For a process that keeps no notes.
     pub fn connect(
         cluster: Uuid,
         data: &StoreAccess,
         state: &StoreAccess,
+        notes: Notes,
     ) -> Result<Self, Problem> {
         let (store, data) = (rebundle_s3::connect(state)?, rebundle_s3::connect(data)?);
-        Ok(Self::new(Arc::new(store), Arc::new(data), Notes::default(), cluster))
+        Ok(Self::new(Arc::new(store), Arc::new(data), notes, cluster))
     }
 
     fn register(&self) -> Register<'_> {
@@ -282,6 +282,12 @@ impl Directory {
             Ok(())
         };
         self.traces.exchange(seen.revocations()).await && self.update(tick_off).await.is_ok()
+    }
+
+    /// Whether the data bucket has every revocation, so that no restore of the state revives a token.
+    pub async fn has_recorded_revocations(&self) -> Result<bool, Problem> {
+        let recording = self.traces.exchange(self.read().await?.stored.revocations());
+        Ok(timeout(super::traces::PATIENCE, recording).await.unwrap_or(false))
     }
 
     /// The mark of the present revision, or None if the store has lost a change. It outwaits any outage.
