@@ -173,9 +173,20 @@ pub enum Amendment {
 pub struct Choice {
     /// It comes between this run and the next.
     pub after: RunSeq,
+    /// When its refresh was accepted.
+    pub at: UnixMillis,
     /// Users' runs, newest first.
     pub recipe: Vec<RunSeq>,
     pub bundles: BundleSet,
+    /// Those of them that a run claims, but that had a newer run's rows.
+    pub overrules: BundleSet,
+}
+
+impl Choice {
+    /// Higher is later.
+    pub fn place(&self) -> (RunSeq, UnixMillis) {
+        (self.after, self.at)
+    }
 }
 
 /// Bundles that a table is no longer to have.

@@ -22,15 +22,11 @@ pub fn kept(records: &dyn Records, table: &Table) -> Result<Checks> {
     Ok(all.fold(Checks::default(), Checks::and))
 }
 
-/// Those of a recipe's runs that are not done. They bind only what is made under those runs' names.
-pub(crate) fn pending(
-    records: &dyn Records,
-    history: &History,
-    recipe: &[RunSeq],
-) -> Result<Checks> {
+/// Those of these runs that are not done. They bind only what is made under those runs' names.
+pub(crate) fn pending(records: &dyn Records, history: &History, runs: &[RunSeq]) -> Result<Checks> {
     let (done, others) = askers(records, history)?;
     let since = last_drop(&done);
-    let own = others.iter().rev().filter(|(run, _)| recipe.contains(run) && Some(*run) >= since);
+    let own = others.iter().rev().filter(|(run, _)| runs.contains(run) && Some(*run) >= since);
     Ok(own.map(|(_, asked)| &*asked.checks).fold(Checks::default(), Checks::and))
 }
 

@@ -26,7 +26,10 @@ pub(crate) fn source(records: &dyn Records, redo: &Redo, name: &TableName) -> Re
 
 /// The table that a run's function would now read, where it read that one `then`.
 pub(crate) fn in_place_of(records: &dyn Records, run: &RunId, then: &Input) -> Result<Table> {
-    match (succession::living(records, then.id)?, load::find_table(records, &then.name)?) {
+    match (
+        succession::living(records, then.id, &then.name)?,
+        load::find_table(records, &then.name)?,
+    ) {
         (Some(read), Some(now)) if read.id != now.id => Err(Problem::conflict(format!(
             "the `{}` that run `{run}` read is `{}` now, and another table has its name",
             then.name, read.name

@@ -21,7 +21,7 @@ pub(crate) fn of(
     redo: Option<&Redo>,
 ) -> Result<Option<Ask>> {
     let Some(mut ask) = mandate.and_then(Mandate::ask).cloned() else { return Ok(None) };
-    let origin = redo.filter(|it| it.spare_newer).map(|it| load::run(records, &it.run));
+    let origin = redo.filter(|it| it.same_blocks).map(|it| load::run(records, &it.run));
     if let Some(origin) = origin.transpose()?.filter(|it| it.bundles == ask.blocks) {
         let writer = records.require(&keys::writer(origin.opened.table, origin.opened.seq))?;
         match writer.recipe().and_then(|it| it.asked.as_ref()) {

@@ -6,7 +6,7 @@
 //! A function reaches only blocks that its run asked for, or that its sources did not have yet. A stopped
 //! run takes no other's blocks unless it wrote them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use itertools::Itertools;
@@ -27,6 +27,10 @@ pub(crate) struct Recipes {
     /// Each is a basis: updates, newest first, and then the run that they build on.
     pub bundles: BTreeMap<Vec<RunSeq>, BundleSet>,
     pub unknown: Vec<Unknown>,
+    /// Each choice of `--using`, with the bundles whose recipe it decides.
+    pub chosen: Vec<(Choice, BundleSet)>,
+    /// The runs with bundles that neither they nor later ones have written.
+    pub unfinished: BTreeSet<RunSeq>,
 }
 
 impl Recipes {
@@ -63,17 +67,19 @@ pub(crate) fn onwards(start: u64) -> BundleSet {
 pub(crate) fn of(records: &dyn Records, history: &History) -> Result<Recipes> {
     let runs = standing(records, history)?;
     let choices = records.all(keys::choices(history.table))?;
-    let mut choices = choices.iter().sorted_by_key(|it| it.after).peekable();
+    let mut choices = choices.iter().sorted_by_key(|it| it.place()).peekable();
     let unrecorded = runs.iter().filter(|it| it.recipe.asked.is_none()).map(|it| it.span().end);
-    let (recipes, doubts, wrote, end) = Default::default();
+    let (recipes, doubts, chosen, updates, wrote, end, reached) = Default::default();
     let unrecorded_end = unrecorded.max().unwrap_or(0);
-    let mut claims = Claims { history, recipes, doubts, wrote, end, unrecorded_end };
+    let mut claims =
+        Claims { history, recipes, doubts, chosen, updates, wrote, end, reached, unrecorded_end };
     for run in &runs {
         choices.peeking_take_while(|it| it.after < run.writer.seq).for_each(|it| claims.choose(it));
         claims.take(run);
     }
     choices.for_each(|it| claims.choose(it));
-    Ok(claims.into_recipes())
+    let unfinished = runs.iter().filter(|it| !it.is_finished()).map(|it| it.writer.seq);
+    Ok(claims.into_recipes(unfinished.collect()))
 }
 
 /// Oldest first.
@@ -113,18 +119,23 @@ struct Claims<'a> {
     recipes: RangeMap<u64, Vec<RunSeq>>,
     /// Each with its rival.
     doubts: RangeMap<u64, RunSeq>,
+    chosen: RangeMap<u64, &'a Choice>,
+    /// Each with the bundles that it has written or claimed, whatever is chosen beneath it.
+    updates: Vec<(RunSeq, BundleSet)>,
     wrote: BundleSet,
     /// Where the runs have left the table's end. A refresh may have carried it as far as the sources go.
     end: u64,
+    /// Likewise, but without the patches amid blocks that only a refresh can have made.
+    reached: u64,
     /// That of the runs whose `--blocks` were not recorded.
     unrecorded_end: u64,
 }
 
-impl Claims<'_> {
+impl<'a> Claims<'a> {
     fn take(&mut self, run: &Standing) {
         let (Standing { recipe, wrote, .. }, last) = (run, run.span().end);
         if recipe.gone.ranges().first().is_some_and(|it| it.start == last && it.end >= self.end) {
-            self.end = self.end.min(last);
+            (self.end, self.reached) = (self.end.min(last), self.reached.min(last));
         }
         let asked = match &recipe.asked {
             Some(asked) => asked.blocks.clone(),
@@ -147,6 +158,9 @@ impl Claims<'_> {
         }
         // An update has built on whatever its bundles had.
         ranges(wrote).for_each(|it| self.doubts.remove(it));
+        if self.wrote.is_empty() || recipe.asked.is_none() || self.touches_the_end(run) {
+            self.reached = self.reached.max(last);
+        }
         (self.wrote, self.end) = (self.wrote.union(wrote), self.end.max(last));
     }
 
@@ -167,10 +181,14 @@ impl Claims<'_> {
         let (Standing { recipe, wrote, .. }, Range { start, end }) = (run, run.span());
         let beyond = onwards(self.end.max(start));
         // A redo of a run that stands says nothing new about other blocks, unless it goes further.
-        let is_repeat =
-            recipe.redo_of.is_some_and(|it| self.history.undoer(it).is_none()) && end < self.end;
-        if !is_repeat && self.reaches_the_end(run, asked) {
-            if run.is_finished() && !recipe.is_update && end >= self.end {
+        let is_its_own = |it: &Vec<RunSeq>| self.history.have_one_origin(it[0], run.writer.seq);
+        let is_repeat = recipe.redo_of.is_some_and(|it| self.history.undoer(it).is_none())
+            && (end < self.end
+                || (end == self.end && self.recipes.get(&(end - 1)).is_some_and(is_its_own)));
+        let reaches_the_end = !is_repeat && self.reaches_the_end(run, asked);
+        let has_the_end = reaches_the_end && run.is_finished() && end >= self.end;
+        if reaches_the_end {
+            if has_the_end && !recipe.is_update {
                 self.doubts.remove(end..u64::MAX);
             }
             self.contest(run, &beyond.difference(wrote));
@@ -184,28 +202,65 @@ impl Claims<'_> {
             self.doubts.extend(ranges(&first_to_ask).map(|it| (it, run.writer.seq)));
         }
         self.give(run, &first_to_ask.union(wrote));
+        if has_the_end {
+            self.compare_with_the_end(run);
+        }
+    }
+
+    /// Later blocks are in doubt unless they have the whole recipe that a run has left at the end.
+    fn compare_with_the_end(&mut self, run: &Standing) {
+        let (seq, end) = (run.writer.seq, run.span().end);
+        let Some(last) = self.recipes.get(&(end - 1)).filter(|it| it[0] == seq) else { return };
+        let alike =
+            |(a, b): (&RunSeq, &RunSeq)| is_alike(self.history.recipe(*a), self.history.recipe(*b));
+        for (part, claimed) in self.recipes.overlapping(end..u64::MAX) {
+            let part = overlap(part, &(end..u64::MAX));
+            if claimed.len() == last.len() && claimed.iter().zip(last).all(alike) {
+                let own = self.doubts.overlapping(&part).filter(|it| last.contains(it.1));
+                for blocks in own.map(|it| overlap(it.0, &part)).collect_vec() {
+                    self.doubts.remove(blocks);
+                }
+            } else {
+                self.doubts.insert(part, seq);
+            }
+        }
+    }
+
+    fn touches_the_end(&self, run: &Standing) -> bool {
+        run.span().start <= self.reached || run.recipe.is_at_tip
     }
 
     fn reaches_the_end(&self, run: &Standing, asked: &BundleSet) -> bool {
-        let (Standing { recipe, .. }, Range { start, end }) = (run, run.span());
+        let (recipe, end) = (run.recipe, run.span().end);
         let may_be_held_up = || asked.ranges()[0].start == 0 && end + BUNDLE_BLOCKS >= self.end;
         match recipe.edges {
             _ if recipe.asked.is_none() => end >= self.end,
-            _ if end >= self.end && (start <= self.end || recipe.is_at_tip) => true,
+            _ if end >= self.end && self.touches_the_end(run) => true,
             Some(edges) => edges.is_held_up,
             None => may_be_held_up(),
         }
     }
 
     fn give(&mut self, Standing { writer, recipe, .. }: &Standing, bundles: &BundleSet) {
+        if recipe.is_update {
+            self.updates.push((writer.seq, bundles.intersection(&self.taken())));
+            return self.put_on_top(writer.seq, bundles);
+        }
+        self.updates.retain_mut(|(_, its)| {
+            *its = its.difference(bundles);
+            !its.is_empty()
+        });
         for blocks in ranges(bundles) {
-            if recipe.is_update {
-                let on_top = |(part, beneath)| (part, [&[writer.seq][..], beneath].concat());
-                self.recipes.extend(self.within(&blocks).map(on_top).collect_vec());
-            } else {
-                self.doubts.remove(blocks.clone());
-                self.recipes.insert(blocks, vec![writer.seq]);
-            }
+            self.doubts.remove(blocks.clone());
+            self.chosen.remove(blocks.clone());
+            self.recipes.insert(blocks, vec![writer.seq]);
+        }
+    }
+
+    fn put_on_top(&mut self, update: RunSeq, bundles: &BundleSet) {
+        for blocks in ranges(bundles) {
+            let on_top = |(part, beneath)| (part, [&[update][..], beneath].concat());
+            self.recipes.extend(self.within(&blocks).map(on_top).collect_vec());
         }
     }
 
@@ -217,23 +272,23 @@ impl Claims<'_> {
         }
     }
 
-    /// A choice settles only what has no recipe without it, and goes with the runs that it names.
-    fn choose(&mut self, Choice { recipe, bundles, .. }: &Choice) {
+    /// A choice settles only what runs leave open, and goes with the run that it names.
+    fn choose(&mut self, choice: &'a Choice) {
+        let Choice { recipe, bundles, overrules, .. } = choice;
         let stands = |run: &&RunSeq| self.history.undoer(**run).is_none();
         let chosen = recipe.iter().filter(stands).copied().collect_vec();
-        if chosen.last() != recipe.last() {
+        if (chosen.first(), chosen.last()) != (recipe.first(), recipe.last()) {
             return;
         }
-        let settled = self.taken().difference(&covered(&self.doubts));
-        for blocks in ranges(&bundles.difference(&settled)) {
-            let with_updates = |(part, claimed): (_, &[RunSeq])| {
-                let updates = claimed[..claimed.len() - 1].iter().filter(|it| **it > chosen[0]);
-                (part, updates.chain(&chosen).copied().collect())
-            };
-            let parts = self.within(&blocks).map(with_updates).collect_vec();
+        let open = covered(&self.doubts).union(&covered(&self.chosen)).union(overrules);
+        let bundles = bundles.difference(&self.taken().difference(&open));
+        for blocks in ranges(&bundles) {
             self.doubts.remove(blocks.clone());
+            self.chosen.insert(blocks.clone(), choice);
             self.recipes.insert(blocks, chosen.clone());
-            self.recipes.extend(parts);
+        }
+        for (update, its) in self.updates.clone().into_iter().filter(|it| it.0 > chosen[0]) {
+            self.put_on_top(update, &its.intersection(&bundles));
         }
     }
 
@@ -252,7 +307,7 @@ impl Claims<'_> {
         self.recipes.overlapping(blocks.clone()).map(|(part, it)| (overlap(part, blocks), &it[..]))
     }
 
-    fn into_recipes(mut self) -> Recipes {
+    fn into_recipes(mut self, unfinished: BTreeSet<RunSeq>) -> Recipes {
         let mut doubted = Vec::new();
         for (blocks, rival) in std::mem::take(&mut self.doubts) {
             doubted.extend(self.within(&blocks).map(|(part, it)| (part, (it.to_vec(), rival))));
@@ -260,7 +315,10 @@ impl Claims<'_> {
         }
         let unknown = |((claimed, rival), bundles)| Unknown { bundles, claimed, rival };
         let unknown = grouped(doubted).into_iter().map(unknown).collect();
-        Recipes { bundles: grouped(self.recipes), unknown }
+        let chosen = self.chosen.into_iter().map(|(Range { start, end }, choice)| {
+            (choice.clone(), BundleSet::covering([BlockRange { start, end }]))
+        });
+        Recipes { bundles: grouped(self.recipes), unknown, chosen: chosen.collect(), unfinished }
     }
 }
 

@@ -111,7 +111,7 @@ impl Input {
         if let Some(table) = load::find_table(records, &self.name)? {
             return Ok(Some(table));
         }
-        succession::living(records, self.id)
+        succession::living(records, self.id, &self.name)
     }
 }
 

@@ -6,7 +6,7 @@ use rebundle_model::{TableId, TableName};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::state::records::Table;
+use crate::state::records::{EditKind, LoggedEdit, Table};
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
 use crate::state::{keys, load};
@@ -40,8 +40,13 @@ pub(crate) fn keep(txn: &mut Txn, table: &Table) -> Result<()> {
     Ok(())
 }
 
-/// The table itself under its present name, or else the last of its successors.
-pub(crate) fn living(records: &dyn Records, mut id: TableId) -> Result<Option<Table>> {
+/// A table that was `read` under a name: itself under its present one, or else the last of its successors.
+pub(crate) fn living(
+    records: &dyn Records,
+    read: TableId,
+    read_as: &TableName,
+) -> Result<Option<Table>> {
+    let mut id = read;
     loop {
         let successor = match load::table_with_id(records, id)? {
             Some(table) if table.retired.is_none() => return Ok(Some(table)),
@@ -50,8 +55,29 @@ pub(crate) fn living(records: &dyn Records, mut id: TableId) -> Result<Option<Ta
         };
         match successor {
             Some(Successor::Table(next)) => id = next,
+            Some(Successor::Name(name)) if made_way(records, read, read_as, &name)? => {
+                return Ok(None);
+            }
             Some(Successor::Name(name)) => return load::find_table(records, &name),
             None => return Ok(None),
         }
     }
+}
+
+/// Whether a table was moved `aside`, and another then published under its `former` name. Its readers
+/// have nothing to do with later tables of the name that it was dropped under.
+fn made_way(
+    records: &dyn Records,
+    table: TableId,
+    former: &TableName,
+    aside: &TableName,
+) -> Result<bool> {
+    let is_publish = |it: &LoggedEdit| matches!(it.kind, EditKind::Published { .. });
+    let moved = records
+        .all(keys::edits(aside))?
+        .into_iter()
+        .filter(is_publish)
+        .rfind(|it| it.table == table);
+    let next = records.all(keys::edits(former))?.into_iter().rfind(is_publish);
+    Ok(moved.zip(next).is_some_and(|(moved, next)| moved.revision < next.revision))
 }

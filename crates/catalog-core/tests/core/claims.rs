@@ -1,8 +1,79 @@
-//! The claims of runs whose `--blocks` were not recorded, as the harness's are not.
+//! The claims of runs from earlier formats. The harness's own record no `--blocks`.
 
-use rebundle_catalog_core::refresh;
+use std::ops::Range;
 
-use crate::harness::Harness;
+use rebundle_catalog_core::{Command, read, refresh};
+use rebundle_model::api::refresh::RefreshRequest;
+use rebundle_model::catalog_link::OpenKind;
+use rebundle_model::refresh::{Ask, Mandate, PlanQuestion, Work};
+use rebundle_model::{BlockRange, BundleSet, Problem};
+
+use crate::harness::{Harness, columns, committed, id};
+
+impl Harness {
+    fn make_t(&mut self, run: &str, from: &str, bundles: Range<u64>, on: Mandate) {
+        let mut open = self.submit(run, "t", bundles.clone(), columns(), &[from]);
+        let OpenKind::Function { mandate, .. } = &mut open.kind else { unreachable!() };
+        *mandate = Some(Box::new(on));
+        self.try_open(&open).unwrap();
+        bundles.for_each(|bundle| assert_eq!(self.land(run, bundle), committed(7)));
+        self.close(run);
+    }
+
+    fn work_on_t(&self, using: Option<&str>) -> Result<Vec<Work>, Problem> {
+        let request =
+            RefreshRequest { tables: vec![id("t")], using: using.map(id), ..Default::default() };
+        let question = PlanQuestion { request, ..Default::default() };
+        refresh::plan(&self.state, &question)?.tables.remove(0).work
+    }
+}
+
+fn until(end: u64) -> Mandate {
+    Mandate::User(Ask {
+        blocks: BundleSet::covering([BlockRange { start: 0, end }]),
+        ..Ask::default()
+    })
+}
+
+#[test]
+fn rows_that_format_6_gave_a_fix_go_back_to_the_bug_only_by_choice() {
+    for using in ["fix", "bug"] {
+        let mut catalog = Harness::new();
+        catalog.import("logs", &[0, 1, 2]).unwrap();
+        catalog.make_t("bug", "logs", 0..1, until(u64::MAX));
+        let Work::Pass(pass) = catalog.work_on_t(None).unwrap().remove(0) else { panic!() };
+        catalog.make_t("fix", "logs", 0..2, until(2000));
+        let mut remaking = pass.remaking;
+        let table = serde_json::to_value(catalog.table("t")).unwrap();
+        remaking.premise.turn = table["kind"]["target"]["turn"].as_u64().unwrap();
+        remaking.premise.version = catalog.table("t").version;
+        remaking.steps[0].meaning = rebundle_model::plan::Language::Sql.meaning();
+        remaking.steps[0].run = read::run(&catalog.state, &id("fix")).unwrap().opened.seq;
+        catalog.make_t("remake", "logs", 2..3, Mandate::Refresh(remaking));
+        catalog.make_t("update", "t", 0..3, until(u64::MAX));
+        for (_, record) in catalog.state.records.iter_mut().filter(|it| it.0.starts_with("writer/"))
+        {
+            let mut writer: serde_json::Value = serde_json::from_slice(record).unwrap();
+            writer["act"]["function"]["edges"].take();
+            *record = writer.to_string().into();
+        }
+        catalog.restart();
+
+        let problem = catalog.work_on_t(None).unwrap_err();
+        assert!(problem.message.contains("blocks 2000:3000 of `t` is unknown"), "{problem}");
+        assert!(problem.hint.unwrap().contains("--using update`, or `--using bug`"));
+        let Work::Amendment(choice) = catalog.work_on_t(Some(using)).unwrap().remove(0) else {
+            panic!()
+        };
+        catalog.command(Command::Amend(choice)).unwrap();
+        match &catalog.work_on_t(None).unwrap()[..] {
+            [Work::Pass(pass)] if using == "bug" => {
+                assert!(pass.steps.iter().map(|it| it.run.as_str()).eq(["bug", "update"]));
+            }
+            work => assert_eq!((using, work), ("fix", &[][..])),
+        }
+    }
+}
 
 #[test]
 fn an_old_run_that_went_beyond_all_others_may_have_reached_the_end() {

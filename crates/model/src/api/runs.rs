@@ -120,11 +120,14 @@ pub struct Redo {
     /// Refuse to replace the rows of a newer run.
     #[serde(default)]
     pub spare_newer: bool,
+    /// Where `blocks` are that run's bundles, ask for all that it asked for, future blocks too.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub same_blocks: bool,
 }
 
 impl Redo {
     pub fn of(run: RunId) -> Self {
-        Self { run, same_table: false, spare_newer: false }
+        Self { run, same_table: false, spare_newer: false, same_blocks: false }
     }
 
     /// For a table that has `columns`, of which the run `made` some.

@@ -230,8 +230,8 @@ pub async fn run(global: &Global, args: RunArgs) -> anyhow::Result<()> {
 
 pub async fn redo(global: &Global, args: RedoArgs) -> anyhow::Result<()> {
     let client = global.client()?;
-    let (same_table, spare_newer) =
-        (args.into.is_none(), args.spare_newer || args.blocks.is_empty());
+    let (same_table, same_blocks) = (args.into.is_none(), args.blocks.is_empty());
+    let spare_newer = args.spare_newer || same_blocks;
     let into = match args.into {
         Some(table) => table,
         None => client.target(&args.run).await?,
@@ -247,8 +247,8 @@ pub async fn redo(global: &Global, args: RedoArgs) -> anyhow::Result<()> {
     }
     let run = FunctionRun {
         into,
-        redo: Some(Redo { run: args.run, same_table, spare_newer }),
-        blocks: if args.blocks.is_empty() { earlier.blocks } else { args.blocks },
+        redo: Some(Redo { run: args.run, same_table, spare_newer, same_blocks }),
+        blocks: if same_blocks { earlier.blocks } else { args.blocks },
         skip_gaps: args.skip_gaps,
         per_bundle: args.per_bundle || earlier.per_bundle,
         evolve_schema: args.evolve_schema,

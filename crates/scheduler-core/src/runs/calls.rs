@@ -253,7 +253,12 @@ impl Scheduler {
 }
 
 fn fingerprint(submit: &Submit) -> String {
-    const_hex::encode(Sha256::digest(serde_json::to_vec(submit).expect("a submit came as JSON")))
+    let mut submit = submit.clone();
+    // A redo from before format 7 did not say so, and the same command must still attach to it.
+    if let Submit::Function(request) = &mut submit {
+        request.redo.iter_mut().for_each(|it| it.same_blocks = false);
+    }
+    const_hex::encode(Sha256::digest(serde_json::to_vec(&submit).expect("a submit came as JSON")))
 }
 
 fn taken(run: &RunId) -> Problem {

@@ -321,21 +321,28 @@ pub(crate) struct RedoRecord {
     same_table: bool,
     #[serde(default)]
     spare_newer: bool,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    same_blocks: bool,
     /// Set if it was sent as one step of a repair, which is never to replace a newer run's rows.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     repair: Option<RunId>,
 }
 
 impl From<Redo> for RedoRecord {
-    fn from(Redo { run, same_table, spare_newer }: Redo) -> Self {
-        Self { run, same_table, spare_newer, repair: None }
+    fn from(Redo { run, same_table, spare_newer, same_blocks }: Redo) -> Self {
+        Self { run, same_table, spare_newer, same_blocks, repair: None }
     }
 }
 
 impl From<RedoRecord> for Redo {
-    fn from(RedoRecord { run, same_table, spare_newer, repair }: RedoRecord) -> Self {
+    fn from(RedoRecord { run, same_table, spare_newer, same_blocks, repair }: RedoRecord) -> Self {
         let is_step = repair.is_some();
-        Self { run, same_table: same_table || is_step, spare_newer: spare_newer || is_step }
+        Self {
+            run,
+            same_table: same_table || is_step,
+            spare_newer: spare_newer || is_step,
+            same_blocks,
+        }
     }
 }
 

@@ -27,6 +27,8 @@ pub(super) struct Node {
     /// Of the rows that it has.
     pub bases: Bases,
     pub recipes: Recipes,
+    /// The bundles whose function is unknown only for the rows that they have.
+    pub disputed: BundleSet,
     /// The recipe that `--using` names, if it is this table's.
     pub using: Option<Vec<RunSeq>>,
     /// What would now be read in the place of each input, by its name and ID.
@@ -114,7 +116,7 @@ fn made_from(records: &dyn Records, history: &History) -> Result<BTreeSet<TableI
     while let Some(history) = pending.pop() {
         let inputs = history.standing().flat_map(|(_, it)| it.tables());
         for Input { name, id, .. } in inputs.unique_by(|it| (&it.name, it.id)) {
-            let now = [load::find_table(records, name)?, succession::living(records, *id)?];
+            let now = [load::find_table(records, name)?, succession::living(records, *id, name)?];
             present.extend(now.iter().flatten().map(|it| it.id));
             if read.insert(*id) {
                 pending.push(History::load(records, *id)?);
@@ -148,6 +150,14 @@ impl Node {
         let mut recipes = recipes::of(records, &history)?;
         let bases = history.bases(&summaries::current(records, &table)?);
         recipes.unknown.extend(unclaimed(&history, &recipes, &bases));
+        let outranked = outranked(&history, &recipes, &bases);
+        let disputed =
+            BundleSet::covering(outranked.iter().flat_map(|it| it.bundles.ranges()).copied());
+        recipes.bundles.retain(|_, its| {
+            *its = its.difference(&disputed);
+            !its.is_empty()
+        });
+        recipes.unknown.extend(outranked);
         let using = using.filter(|it| it.0 == table.id);
         let using =
             using.map(|(_, run)| recipe_of(records, &history, &recipes, run)).transpose()?;
@@ -175,7 +185,7 @@ impl Node {
                 }
             }
         }
-        Ok(Self { table, history, bases, recipes, using, sources, obstacle })
+        Ok(Self { table, history, bases, recipes, disputed, using, sources, obstacle })
     }
 
     /// None for an update's own table, and where there is an obstacle.
@@ -220,6 +230,29 @@ fn unclaimed(history: &History, recipes: &Recipes, bases: &Bases) -> Vec<Unknown
             // The table may have been meant to go on growing.
             let bundles = if place + 1 == held.len() { onwards(blocks.start) } else { own };
             found.push(Unknown { bundles: bundles.difference(&taken), rival: claimed[0], claimed });
+        }
+    }
+    found
+}
+
+/// Rows of standing runs, where an older run has the claim. To follow that could undo a fix.
+fn outranked(history: &History, recipes: &Recipes, bases: &Bases) -> Vec<Unknown> {
+    let chosen = BundleSet::covering(recipes.chosen.iter().flat_map(|it| it.1.ranges()).copied());
+    let mut found = Vec::new();
+    for (claimed, bundles) in &recipes.bundles {
+        for range in bundles.difference(&chosen).ranges() {
+            for (blocks, basis) in bases.within(range.start..range.end) {
+                let rival = history.age(basis[basis.len() - 1]);
+                // Only the claims of formats without edges gave a run blocks that are another's.
+                if rival > claimed[claimed.len() - 1]
+                    && history.recipe(rival).edges.is_none()
+                    && basis.iter().all(|it| history.undoer(*it).is_none())
+                {
+                    let blocks = BlockRange { start: blocks.start, end: blocks.end };
+                    let bundles = BundleSet::covering([blocks]);
+                    found.push(Unknown { bundles, claimed: claimed.clone(), rival });
+                }
+            }
         }
     }
     found

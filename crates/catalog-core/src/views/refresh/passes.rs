@@ -6,7 +6,7 @@ use rebundle_model::refresh::{
     Amendment, Choice, Pass, PassStep, PlanQuestion, Premise, Remaking, RemakingStep, Removal, Work,
 };
 use rebundle_model::table::TablePin;
-use rebundle_model::{BundleSet, Problem, ProblemKind, RunSeq, list_ranges};
+use rebundle_model::{BundleSet, Problem, ProblemKind, RunSeq, UnixMillis, list_ranges};
 
 use super::Imports;
 use super::assess::Assessment;
@@ -38,11 +38,7 @@ pub(super) fn of(
     if let Some(obstacle) = &node.obstacle {
         return Err(obstacle.clone());
     }
-    // A run that was sent after the refresh is no part of what its user decided on.
-    let settled = recipes.unknown.iter().filter(|it| it.rival <= after);
-    let settled = BundleSet::covering(settled.flat_map(|it| it.bundles.ranges()).copied());
-    let choice = node.using.clone().filter(|_| !settled.is_empty());
-    let choice = choice.map(|recipe| Choice { after, recipe, bundles: settled });
+    let choice = choice(node, after, question.at);
     let due = stale.difference(surplus);
     let unknown = recipes.unknown.iter().find(|it| it.bundles.intersects(&due));
     if let (Some(unknown), None) = (unknown, &choice) {
@@ -82,9 +78,29 @@ pub(super) fn of(
     Ok(passes)
 }
 
+/// What `--using` has yet to decide: unknown blocks, and those that an earlier choice has not made.
+fn choice(node: &Node, after: RunSeq, at: UnixMillis) -> Option<Choice> {
+    let (Node { recipes, bases, .. }, recipe) = (node, node.using.clone()?);
+    // A run that was sent after the refresh is no part of what its user decided on.
+    let unknown =
+        recipes.unknown.iter().filter(|it| it.rival <= after).map(|it| it.bundles.clone());
+    let earlier =
+        recipes.chosen.iter().filter(|(it, _)| it.place() < (after, at) && it.recipe != recipe);
+    let unmade = earlier.map(|(_, its)| its.difference(&bases.bundles(its, |_| true)));
+    let bundles = unknown.chain(unmade).fold(BundleSet::default(), |all, it| all.union(&it));
+    let overrules = bundles.intersection(&node.disputed);
+    (!bundles.is_empty()).then_some(Choice { after, at, recipe, bundles, overrules })
+}
+
 fn unknown_function(node: &Node, unknown: &Unknown, due: &BundleSet) -> Problem {
     let id = |run| &node.history.get(run).run;
-    let (claimed, rival) = (id(unknown.claimed[0]), id(unknown.rival));
+    // An update stands for the recipe of its last bundles, which may have another function beneath.
+    let base = unknown.claimed.last();
+    let has_that_base = |run: &&RunSeq| {
+        Some(*run) == base || node.recipes.last_with(**run).is_some_and(|it| it.last() == base)
+    };
+    let claimed = unknown.claimed.iter().find(has_that_base).expect("no recipe is empty");
+    let (claimed, rival) = (id(*claimed), id(unknown.rival));
     let with_updates = node.recipes.last_with(unknown.rival).map_or(rival, |it| id(it[0]));
     let (name, blocks) = (&node.table.name, unknown.bundles.intersection(due));
     let command = format!("`rebundle refresh {name} --using {with_updates}`");
@@ -116,7 +132,9 @@ impl Planner<'_> {
         };
         let (target, skip_gaps) = (self.node.table.pin(), self.node.skips_gaps(recipe));
         let steps = recipe.iter().rev().map(step).try_collect()?;
-        let pending = checks::pending(self.records, &self.node.history, recipe)?;
+        let unfinished = recipe.iter().filter(|it| self.node.recipes.unfinished.contains(it));
+        let pending =
+            checks::pending(self.records, &self.node.history, &unfinished.copied().collect_vec())?;
         let checks = checks::kept(self.records, &self.node.table)?.and(&pending);
         Ok(Work::Pass(Box::new(Pass { target, bundles, skip_gaps, checks, steps, remaking })))
     }

@@ -144,3 +144,76 @@ fn a_function_of_format_1_goes_on_seeing_one_bundle() {
     let totals = [(0, 45), (1000, 145), (2000, 245), (3000, 345), (4000, 4_499_500)];
     assert_eq!(cluster.numbers("totals"), totals);
 }
+
+#[test]
+fn the_checks_of_a_failed_run_end_once_later_runs_have_finished_it() {
+    let cluster = with_numbers("", 2);
+    cluster.run("run double.sql --into t --check 'n < 20'").exits(1);
+    cluster.ok("run double.sql --into t --blocks 1k:");
+    cluster.import_numbers("numbers", [2]);
+    cluster.ok(DAILY);
+    assert_eq!(cluster.numbers("t"), numbers(0..3, |n| n * 2));
+}
+
+#[test]
+fn a_later_choice_takes_the_blocks_that_an_earlier_one_has_not_made() {
+    let cluster = with_numbers("", 2);
+    cluster.write("ten.sql", "select block_number, n * 10 as n from t");
+    cluster.ok("run double.sql --into t --id first");
+    cluster.ok("run ten.sql --into t --blocks 1k: --id ten");
+    for (bundle, run) in [(2, "first"), (3, "ten"), (4, "first")] {
+        cluster.import_numbers("numbers", [bundle]);
+        cluster.ok(&format!("refresh t --using {run}"));
+    }
+    assert_eq!(cluster.numbers("t"), numbers(0..5, |n| n * if n / 10 % 2 == 0 { 2 } else { 20 }));
+}
+
+#[test]
+fn a_redo_keeps_to_the_blocks_that_it_names() {
+    let cluster = grown();
+    cluster.ok("redo first --into copy --blocks 0:2k --spare-newer");
+    cluster.ok(DAILY);
+    assert_eq!(cluster.numbers("copy"), numbers(0..2, |n| n * 2));
+}
+
+#[test]
+fn patches_amid_refreshed_blocks_leave_the_end_alone() {
+    let cluster = grown();
+    cluster.import_numbers("numbers", 4..6);
+    cluster.ok(DAILY);
+    cluster.ok("run triple.sql --into t --blocks 3k:4k --id patch");
+    cluster.ok("redo patch");
+    cluster.ok("run triple.sql --into t --blocks 4k:5k");
+    cluster.ok(DAILY);
+    let rows = numbers(0..6, |n| n * if (30..50).contains(&n) { 3 } else { 2 });
+    assert_eq!(cluster.numbers("t"), rows);
+}
+
+#[test]
+fn a_redo_of_the_last_bundle_leaves_a_choice_as_it_is() {
+    let cluster = grown();
+    cluster.ok("run triple.sql --into t --blocks 3k: --id tail");
+    cluster.ok("refresh t --using first");
+    cluster.ok("redo tail");
+    cluster.import_numbers("numbers", [4]);
+    cluster.ok(DAILY);
+    assert_eq!(cluster.numbers("t"), numbers(0..5, |n| n * if n / 10 == 3 { 3 } else { 2 }));
+}
+
+#[test]
+fn a_rerun_at_the_end_is_a_rival_until_it_has_the_same_updates() {
+    let cluster = with_numbers("", 2);
+    for table in ["t", "u"] {
+        let sql = format!("select block_number, n * 10 as n from {table}");
+        cluster.write("ten.sql", &sql);
+        cluster.ok(&format!("run double.sql --into {table}"));
+        cluster.ok(&format!("run ten.sql --into {table}"));
+        cluster.ok(&format!("run double.sql --into {table} --blocks 1k: --id {table}-again"));
+    }
+    cluster.ok("run ten.sql --into u --blocks 1k:");
+    cluster.import_numbers("numbers", [2]);
+    cluster.run(DAILY).exits(1).says("--using t-again");
+    cluster.ok("refresh t --using t-again");
+    assert_eq!(cluster.numbers("t"), numbers(0..3, |n| n * if n < 10 { 20 } else { 2 }));
+    assert_eq!(cluster.numbers("u"), numbers(0..3, |n| n * 20));
+}

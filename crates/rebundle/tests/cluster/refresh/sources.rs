@@ -49,3 +49,17 @@ fn a_publish_that_only_reorders_columns_reaches_a_union() {
     cluster.ok(DAILY);
     assert_eq!(cluster.numbers("t"), numbers(0..1, |n| n));
 }
+
+#[test]
+fn the_name_under_which_a_replaced_source_was_dropped_is_free_for_any_table() {
+    let cluster = three_levels("", 1);
+    cluster.ok("run triple.sql --into next");
+    for command in ["publish a --as old", "publish next --as a", "drop old"] {
+        cluster.ok(command);
+    }
+    cluster.ok("run double.sql --into old");
+    cluster.ok(DAILY);
+    cluster.ok("drop a");
+    cluster.run(DAILY).exits(1).says("there is no table `a`");
+    assert_eq!(cluster.numbers("b"), numbers(0..1, |n| n * 3 + 1));
+}

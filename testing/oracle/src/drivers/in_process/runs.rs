@@ -58,8 +58,9 @@ impl Cluster {
         let earlier = stored::function(&self.status(&run)?, &spec).unwrap();
         let earlier = earlier.ok_or_else(|| Problem::invalid("an undo has no function"))?;
         let into = redo::target(&self.records, &run)?;
+        let same_blocks = options.bundles.is_none();
         let redo =
-            Redo { same_table: true, spare_newer: options.bundles.is_none(), ..Redo::of(run) };
+            Redo { same_table: true, spare_newer: same_blocks, same_blocks, ..Redo::of(run) };
         let request = FunctionRun { into, redo: Some(redo), rewrite: true, ..earlier };
         self.check(with_options(request, options), None).map(Submitted::Function)
     }
