@@ -83,7 +83,7 @@ fn sorts_by_the_wrong_output_are_found_without_their_patch() {
 
 #[test]
 fn lost_subtotals_are_found_without_their_patch() {
-    is_found_only_without("implied_keys", "--seed 1085 --only 45");
+    is_found_only_without("no_dependencies", "--seed 1085 --only 45");
 }
 
 #[test]
