@@ -2,9 +2,9 @@
 //! files spell differently, whose values would go missing under each of its names.
 
 use std::collections::BTreeMap;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
-use arrow::datatypes::{DataType, FieldRef, Fields, Schema, SchemaRef};
+use arrow::datatypes::{DataType, Field, FieldRef, Fields, Schema, SchemaRef};
 use itertools::Itertools;
 use rebundle_model::Problem;
 use rebundle_model::api::tables::Import;
@@ -133,11 +133,51 @@ pub fn merge(
 pub(crate) fn hold(declared: &Schema, file: &Schema) -> bool {
     file.fields().iter().all(|field| {
         let Ok(known) = declared.field_with_name(field.name()) else { return false };
+        let field =
+            &Field::new(field.name(), as_declared(field.data_type(), known.data_type()), true);
         let [known_alone, alone] = [known, field].map(|field| Schema::new([field.clone().into()]));
         let unified = |other| rebundle_columnar::unify([("", &known_alone), ("", other)]);
         reads_as(field.data_type(), known.data_type())
             || unified(&alone).is_ok_and(|wider| Ok(wider) == unified(&known_alone))
     })
+}
+
+/// The type of a file's values in a table that has promoted them, or has given its times a zone. It is
+/// the `stored` type wherever the `declared` one would not hold them.
+pub(crate) fn as_declared(stored: &DataType, declared: &DataType) -> DataType {
+    use DataType::*;
+    let inner = |ours: &FieldRef, theirs: &FieldRef| {
+        let ty = as_declared(ours.data_type(), theirs.data_type());
+        Arc::new(Field::clone(ours).with_data_type(ty))
+    };
+    match (stored, declared) {
+        (Timestamp(unit, _), Timestamp(least, zone)) => Timestamp(*unit.max(least), zone.clone()),
+        (List(ours) | LargeList(ours), List(theirs)) => List(inner(ours, theirs)),
+        (Struct(ours), Struct(theirs)) => Struct(fields_as_declared(ours, theirs)),
+        (Map(ours, _), Map(theirs, _))
+            if let (Struct(ours), Struct(theirs)) = (ours.data_type(), theirs.data_type()) =>
+        {
+            let parts: Fields = ours.iter().zip(theirs).map(|(a, b)| inner(a, b)).collect();
+            Map(Arc::new(Field::new_struct("entries", parts, false)), false)
+        }
+        _ => {
+            let [ours, theirs] =
+                [stored, declared].map(|it| Schema::new(vec![Field::new("", it.clone(), true)]));
+            let unified = |other| rebundle_columnar::unify([("", &theirs), ("", other)]);
+            let is_held = *stored != UInt64 && unified(&ours) == unified(&theirs);
+            if is_held { declared } else { stored }.clone()
+        }
+    }
+}
+
+/// In the `declared` order, and with those that the file lacks.
+pub(crate) fn fields_as_declared(stored: &Fields, declared: &Fields) -> Fields {
+    let own = |theirs: &FieldRef| {
+        let ours = stored.find(theirs.name()).map_or(&DataType::Null, |(_, it)| it.data_type());
+        Arc::new(Field::new(theirs.name(), as_declared(ours, theirs.data_type()), true))
+    };
+    let others = stored.iter().filter(|it| declared.find(it.name()).is_none());
+    declared.iter().map(own).chain(others.cloned()).collect()
 }
 
 /// Whether a column may mean something else than its type says: text for bytes, bytes for a decimal.

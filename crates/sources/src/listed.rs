@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{DataType, SchemaRef};
 use itertools::Itertools;
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
@@ -30,7 +30,20 @@ pub fn with_previous(mut import: Import, previous: &Import) -> Result<Import, Pr
         let message = format!("the source's block column is `{}`", previous.block_column);
         return Err(Problem::invalid(message).hint("appended files must have the same"));
     }
-    import.columns = columns::merge(&previous.columns, &import.columns)?;
+    let mut earlier = previous.columns.clone();
+    if import.is_lookup() {
+        // A column may have been text for want of values. `check_listing` then reads the old footers again.
+        let declared = columns::schema(&import.columns)?;
+        for column in earlier.iter_mut().filter(|it| it.ty == DataType::Utf8View.to_string()) {
+            if let Ok(ty) = declared.field_with_name(&column.name).map(|it| it.data_type())
+                && !ty.is_null()
+                && !ty.is_binary()
+            {
+                column.ty = ty.to_string();
+            }
+        }
+    }
+    import.columns = columns::merge(&earlier, &import.columns)?;
     let coverage = previous.listing.coverage().union(&import.listing.coverage());
     let vouching = Some(claimed(&import.listing));
     // A file takes the place of the one with its key, or of a damaged upload of the same content.

@@ -7,8 +7,8 @@
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, FixedSizeBinaryArray, ListArray, StringViewArray};
-use arrow::compute::cast;
-use arrow::datatypes::{DataType, Decimal256Type, Field, Schema};
+use arrow::compute::{CastOptions, cast, cast_with_options};
+use arrow::datatypes::{DataType, Decimal256Type, Field, FieldRef, Schema};
 use parquet::basic::{ConvertedType, Type};
 use parquet::file::metadata::ColumnChunkMetaData;
 use rebundle_model::schema::Columns;
@@ -174,7 +174,18 @@ pub(crate) fn cast_stored(array: &ArrayRef, to: &DataType) -> Result<ArrayRef, L
         )?));
     }
     if *to != DataType::Utf8View || scan_type(array.data_type()) != DataType::BinaryView {
-        return cast_exact(array, to);
+        let zoned = with_zones(array.data_type(), to);
+        return match zoned == *array.data_type() {
+            true => cast_exact(array, to),
+            false => cast_exact(
+                &cast_with_options(
+                    array,
+                    &zoned,
+                    &CastOptions { safe: false, ..CastOptions::default() },
+                )?,
+                to,
+            ),
+        };
     }
     let is_padded = matches!(array.data_type(), DataType::FixedSizeBinary(_));
     let bytes = cast(array, &DataType::BinaryView)?;
@@ -183,6 +194,26 @@ pub(crate) fn cast_stored(array: &ArrayRef, to: &DataType) -> Result<ArrayRef, L
     match texts.collect::<Result<StringViewArray, _>>() {
         Ok(texts) => Ok(Arc::new(texts)),
         Err(_) => Err(Loss::Type { from: "binary".into(), to: "text".into() }),
+    }
+}
+
+/// An INT96 does not say that it is in UTC. Its Iceberg or Delta table does.
+fn with_zones(stored: &DataType, declared: &DataType) -> DataType {
+    use DataType::*;
+    let inner = |ours: &FieldRef, theirs: &FieldRef| {
+        let ty = with_zones(ours.data_type(), theirs.data_type());
+        Arc::new(Field::clone(ours).with_data_type(ty))
+    };
+    match (stored, declared) {
+        (Timestamp(unit, None), Timestamp(_, zone)) => Timestamp(*unit, zone.clone()),
+        (List(ours), List(theirs)) => List(inner(ours, theirs)),
+        (LargeList(ours), List(theirs)) => LargeList(inner(ours, theirs)),
+        (Map(ours, is_sorted), Map(theirs, _)) => Map(inner(ours, theirs), *is_sorted),
+        (Struct(ours), Struct(theirs)) => {
+            let field = |it| inner(it, theirs.find(it.name()).map_or(it, |(_, same)| same));
+            Struct(ours.iter().map(field).collect())
+        }
+        _ => stored.clone(),
     }
 }
 

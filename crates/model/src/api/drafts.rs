@@ -6,6 +6,7 @@ use utoipa::ToSchema;
 
 use super::tables::{Import, ImportFlags};
 use crate::BlockRange;
+use crate::schema::Column;
 use crate::table::Projection;
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -40,6 +41,10 @@ pub struct DraftOptions {
     pub little_endian: Vec<String>,
     /// Binary columns to take as they are stored.
     pub raw_bytes: Vec<String>,
+    /// The columns of the Iceberg or Delta table that the files are a snapshot of. The source takes
+    /// their order and types.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub schema: Vec<Column>,
     pub flags: ImportFlags,
 }
 

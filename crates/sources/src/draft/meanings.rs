@@ -3,16 +3,18 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, FieldRef, Fields, Schema};
+use arrow::datatypes::{DataType, Field, FieldRef, Fields, Schema};
 use itertools::Itertools;
-use rebundle_columnar::{Content, LITTLE_ENDIAN, WORD};
-use rebundle_model::Problem;
+use rebundle_columnar::{Content, Footer, LITTLE_ENDIAN, WORD};
 use rebundle_model::api::drafts::DraftOptions;
 use rebundle_model::api::tables::Import;
-use rebundle_model::schema::SourceColumn;
+use rebundle_model::schema::{Columns, SourceColumn};
+use rebundle_model::table::NO_BLOCK_COLUMN;
 use rebundle_model::table::{Projection, SourceFile};
+use rebundle_model::{Problem, ProblemKind};
 
-use crate::columns::{find, merge};
+use crate::columns::{self, as_declared, fields_as_declared, find, merge};
+use crate::stores::{Buckets, inputs, read_problem};
 use crate::{File, likeness, with_bytes};
 
 /// The columns of the `new` files and the `kept` ones. Each means what the options say, or else
@@ -88,10 +90,22 @@ pub async fn columns(
         }
         Some(_) | None => field.clone(),
     };
-    let schema =
-        |file: &&File| Schema::new(file.contents().map(|it| retype(it.0)).collect::<Fields>());
+    let declared = rebundle_columnar::scan_schema(&Columns::Target(options.schema.clone()))?;
+    let promote = |field: FieldRef| match declared.field_with_name(field.name()) {
+        Ok(it) => {
+            Field::new(it.name(), as_declared(field.data_type(), it.data_type()), true).into()
+        }
+        Err(_) => field,
+    };
+    let schema = |file: &&File| {
+        Schema::new(file.contents().map(|it| promote(retype(it.0))).collect::<Fields>())
+    };
     let schemas = new.iter().map(schema).collect_vec();
     let mut added = rebundle_columnar::unify(new.iter().map(|file| &*file.name).zip(&schemas))?;
+    if !options.schema.is_empty() {
+        let fields = fields_as_declared(columns::schema(&added)?.fields(), declared.fields());
+        added = rebundle_columnar::unify([("the table", &Schema::new(fields))])?;
+    }
     for column in &mut added {
         match marks.get(&column.name) {
             Some(Some(mark)) => column.ty = (*mark).into(),
@@ -99,7 +113,45 @@ pub async fn columns(
             None => {}
         }
     }
-    merge(earlier, &added)
+    let mut merged = merge(earlier, &added)?;
+    let block_column = options.block_column.as_ref().or(previous.map(|it| &it.block_column));
+    if block_column.is_some_and(|it| it == NO_BLOCK_COLUMN) {
+        // No run could return a column without a type.
+        let untyped = merged.iter_mut().filter(|it| it.ty == DataType::Null.to_string());
+        untyped.for_each(|it| it.ty = DataType::Utf8View.to_string());
+    }
+    Ok(merged)
+}
+
+/// Takes the type from each column of a lookup that is text only because no file has given it one.
+pub async fn forget_unshown_types(
+    access: &dyn Buckets,
+    lookup: &mut Import,
+) -> Result<(), Problem> {
+    let files = inputs(access, lookup.listing.files.clone())?;
+    let may_be =
+        |it: &&mut SourceColumn| files.is_empty() || it.ty == DataType::Utf8View.to_string();
+    let mut unshown = lookup.columns.iter_mut().filter(may_be).collect_vec();
+    for rebundle_columnar::Input { store, file } in &files {
+        if unshown.is_empty() {
+            break;
+        }
+        let footer = Footer::read(store, &file.key, file.bytes, &file.etag).await;
+        let footer = footer.and_then(|it| it.project(&file.key, file.origin.projection.as_deref()));
+        let schema = match footer.map_err(read_problem) {
+            Ok(footer) => footer.schema().clone(),
+            Err(problem) if problem.kind == ProblemKind::Unavailable => return Err(problem),
+            // A file that is lost may have had values, and must not stop the import that replaces it.
+            Err(_) => return Ok(()),
+        };
+        let is_typed =
+            |name: &str| schema.field_with_name(name).is_ok_and(|it| !it.data_type().is_null());
+        unshown.retain(|it| !is_typed(&it.name));
+    }
+    unshown
+        .into_iter()
+        .for_each(|it| *it = SourceColumn::new(&it.name, DataType::Null.to_string()));
+    Ok(())
 }
 
 /// The `previous` columns, under the names that the `new` files of their snapshot now give them.

@@ -207,3 +207,15 @@ fn known_issue_a_row_of_nothing_but_words_is_taken_for_a_header() {
     cluster.write("a.csv", "USDC,stable\nWETH,wrapped\n");
     cluster.run("import a a.csv --lookup").exits(2);
 }
+
+#[test]
+fn a_column_without_values_takes_the_type_of_its_first_ones() {
+    let cluster = crate::with_numbers("", 1);
+    cluster.write("k.csv", "id,places\n1,\n");
+    cluster.ok("import k k.csv --lookup");
+    cluster.write("f.sql", "select block_number, k.* from numbers join k on n = id");
+    cluster.ok("run f.sql --into t");
+    cluster.write("k.csv", "id,places\n2,9\n3,18\n");
+    cluster.ok("import k k.csv --append");
+    assert_eq!(cluster.ok("query --csv 'select max(places) m from k'").stdout, "m\n18\n");
+}

@@ -341,5 +341,32 @@ def delta_with_a_far_time():
     return root, pa.table({})
 
 
+def iceberg_promoted():
+    from pyiceberg.types import DoubleType, LongType
+
+    types = {"block_number": pa.int64(), "n": pa.int32(), "fee": pa.struct({"price": pa.float32()})}
+    data = pa.table([[0], [2**30], [{"price": 2.0**24 - 1}]], schema=pa.schema(types))
+    table = catalog().create_table("raw.promoted", data.schema)
+    table.append(data)
+    with table.update_schema() as schema:
+        schema.update_column("n", LongType()).update_column("fee.price", DoubleType())
+        schema.move_first("n").add_column("later", LongType())
+    return scanned(table)
+
+
+def delta_with_int96():
+    """Spark stores a time so, without its zone."""
+    from deltalake import write_deltalake
+
+    times = [dt.datetime(2026, 1, 1, 12, tzinfo=dt.UTC)] * 2
+    data = pa.table({"block_number": [0, 1], "pool": ["a", "b"], "n": [0, 1], "at": times})
+    write_deltalake(root, data, partition_by=["pool"])
+    add = logged(0, "add")
+    path = Path(root, add["path"])
+    pq.write_table(pq.ParquetFile(path).read(), path, flavor="spark", store_schema=False)
+    commit(1, {"add": add | {"size": path.stat().st_size}})
+    return root, data
+
+
 location, table = globals()[scene]()
 print(json.dumps([location, sorted(table.to_pylist(), key=lambda it: it.get("n"))], default=str))

@@ -217,3 +217,19 @@ fn a_renamed_column_stays_little_endian() {
     let sql = "select to_uint256(amount) = 5 a from t";
     assert_eq!(cluster.ok(&format!("query --csv '{sql}'")).stdout, "a\ntrue\n");
 }
+
+#[test]
+fn a_snapshot_has_its_tables_order_and_types_and_not_its_files() {
+    let cluster = start();
+    let answer = |sql: &str| cluster.ok(&format!("query --csv '{sql}'")).stdout;
+    cluster.ok(&format!("import i {}", write(&cluster, "iceberg_promoted", "lake").0));
+    assert_eq!(answer("select * from i").lines().next(), Some("n,block_number,fee,later"));
+    let wide = "select n + n a, cast(fee.price * fee.price as bigint) b, later + 1 c from i";
+    assert_eq!(answer(wide), "a,b,c\n2147483648,281474943156225,\n");
+
+    cluster.ok(&format!("import d {}", write(&cluster, "delta_with_int96", "delta").0));
+    assert_eq!(
+        answer("select * from d order by n"),
+        "block_number,pool,n,at\n0,a,0,2026-01-01T12:00:00Z\n1,b,1,2026-01-01T12:00:00Z\n"
+    );
+}

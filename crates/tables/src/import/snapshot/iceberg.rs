@@ -16,7 +16,7 @@ use iceberg::spec::{
 use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use rebundle_model::Problem;
-use rebundle_model::schema::ColumnType;
+use rebundle_model::schema::{Column, ColumnType};
 use rebundle_model::table::Constant;
 use roaring::RoaringTreemap;
 use serde_json::Value;
@@ -56,8 +56,9 @@ pub async fn read(stores: &mut Stores<'_>, document: &Object) -> anyhow::Result<
         return Err(unsupported(format!("a default for the nested field `{}`", field.name)).into());
     }
     let columns = schema.as_struct().fields().iter().map(|it| column(it, &names)).collect();
+    let typed = schema.as_struct().fields().iter().map(typed).collect();
     let Some(snapshot) = metadata.current_snapshot() else {
-        return Ok(Snapshot { columns, files: Vec::new() });
+        return Ok(Snapshot { schema: typed, columns, files: Vec::new() });
     };
     if snapshot.encryption_key_id().is_some() {
         return Err(unsupported("encryption").into());
@@ -105,7 +106,11 @@ pub async fn read(stores: &mut Stores<'_>, document: &Object) -> anyhow::Result<
             }
         }
     }
-    Ok(Snapshot { columns, files: data.into_values().map(|(file, _)| file).collect() })
+    Ok(Snapshot {
+        schema: typed,
+        columns,
+        files: data.into_values().map(|(file, _)| file).collect(),
+    })
 }
 
 /// The library inflates a compressed document only when it reads one itself.
@@ -130,6 +135,37 @@ fn column(field: &NestedFieldRef, names: &HashMap<i32, Vec<String>>) -> TableCol
     };
     let stored_as = names.get(&field.id).cloned().unwrap_or_default();
     TableColumn { name: field.name.clone(), id: Some(field.id), stored_as, fields }
+}
+
+fn typed(field: &NestedFieldRef) -> Column {
+    Column::new(&field.name, column_type(&field.field_type))
+}
+
+fn column_type(ty: &Type) -> ColumnType {
+    use PrimitiveType as P;
+    let inner = |field| Box::new(typed(field));
+    match ty {
+        Type::Struct(it) => ColumnType::Struct(it.fields().iter().map(typed).collect()),
+        Type::List(it) => ColumnType::List(inner(&it.element_field)),
+        Type::Map(it) => {
+            ColumnType::Map { key: inner(&it.key_field), value: inner(&it.value_field) }
+        }
+        Type::Primitive(P::Boolean) => ColumnType::Boolean,
+        Type::Primitive(P::Int) => ColumnType::Int,
+        Type::Primitive(P::Long) => ColumnType::Long,
+        Type::Primitive(P::Float) => ColumnType::Float,
+        Type::Primitive(P::Double) => ColumnType::Double,
+        Type::Primitive(P::Decimal { precision, scale }) => {
+            ColumnType::Decimal { precision: *precision as u8, scale: *scale as u8 }
+        }
+        Type::Primitive(P::Date) => ColumnType::Date,
+        Type::Primitive(P::Time) => ColumnType::Time,
+        // A file's finer unit is kept.
+        Type::Primitive(P::Timestamp | P::TimestampNs) => ColumnType::Timestamp,
+        Type::Primitive(P::Timestamptz | P::TimestamptzNs) => ColumnType::Timestamptz,
+        Type::Primitive(P::String) => ColumnType::String,
+        _ => ColumnType::Binary,
+    }
 }
 
 fn entry(
@@ -195,16 +231,12 @@ fn is_avro_name(name: &str) -> bool {
 }
 
 fn constant(name: &str, of: &Type, value: Option<&Literal>) -> Option<Constant> {
-    let ty = match of.as_primitive_type()? {
-        PrimitiveType::Boolean => ColumnType::Boolean,
-        PrimitiveType::Int => ColumnType::Int,
-        PrimitiveType::Long => ColumnType::Long,
-        PrimitiveType::Date => ColumnType::Date,
-        PrimitiveType::Timestamp => ColumnType::Timestamp,
-        PrimitiveType::Timestamptz => ColumnType::Timestamptz,
-        PrimitiveType::String => ColumnType::String,
-        _ => return None,
-    };
+    use PrimitiveType as P;
+    let is_read = matches!(
+        of.as_primitive_type()?,
+        P::Boolean | P::Int | P::Long | P::Date | P::Timestamp | P::Timestamptz | P::String
+    );
+    let ty = is_read.then(|| column_type(of))?;
     let value = value.map(|it| it.clone().try_into_json(of)).transpose().ok()?;
     let value = value.map(|json| match json {
         Value::String(text) => text,

@@ -15,6 +15,7 @@ use arrow::buffer::BooleanBuffer;
 use parquet::arrow::parquet_to_arrow_schema;
 use rebundle_columnar::Footer;
 use rebundle_model::Problem;
+use rebundle_model::schema::Column;
 use rebundle_sources::draft::Found;
 use roaring::RoaringTreemap;
 use tempfile::TempDir;
@@ -28,6 +29,8 @@ use crate::steps::{Progress, for_each_file};
 use crate::stores::{Buckets, read_problem};
 
 struct Snapshot {
+    schema: Vec<Column>,
+    /// Those that files may have.
     columns: Vec<TableColumn>,
     files: Vec<LiveFile>,
 }
@@ -40,12 +43,12 @@ struct LiveFile {
     deleted: RoaringTreemap,
 }
 
-/// None if the location is no such table. With the files comes the folder of those that are copies.
+/// None if the location is no such table. With the files come the table's columns, and the folder of those that are copies.
 pub async fn find(
     access: &dyn Buckets,
     options: &ImportOptions,
     progress: &dyn Progress,
-) -> anyhow::Result<Option<(Vec<Found>, TempDir)>> {
+) -> anyhow::Result<Option<(Vec<Found>, Vec<Column>, TempDir)>> {
     let ImportOptions { location, only, draft } = options;
     let mut stores = Stores::new(access);
     // The search for plain files explains what is wrong with a location.
@@ -65,7 +68,7 @@ pub async fn find(
         let hint = "leave that out, and pass `--replace` if the table has lost rows";
         return Err(problem.hint(hint).into());
     }
-    let Snapshot { columns, files } = match log {
+    let Snapshot { schema, columns, files } = match log {
         Some(log) => delta::read(&mut stores, &root, log).await?,
         None => iceberg::read(&mut stores, &root).await?,
     };
@@ -80,7 +83,7 @@ pub async fn find(
         return Err(Problem::invalid(format!("the table at {location} has no rows")).into());
     }
     found.sort_by(|a, b| a.name.cmp(&b.name));
-    Ok(Some((found, scratch)))
+    Ok(Some((found, schema, scratch)))
 }
 
 impl LiveFile {

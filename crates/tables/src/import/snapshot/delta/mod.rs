@@ -97,6 +97,7 @@ pub(super) async fn read(
     };
     Ok(Snapshot {
         columns: table.columns()?,
+        schema: table.schema,
         files: concurrently(files, || (), with_deletes).await?,
     })
 }

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use rebundle_model::Problem;
-use rebundle_model::schema::ColumnType;
+use rebundle_model::schema::{Column, ColumnType};
 use rebundle_model::table::Constant;
 use serde::Deserialize;
 
@@ -58,6 +58,7 @@ enum Mapping {
 }
 
 pub struct Table {
+    pub schema: Vec<Column>,
     stored: Vec<Field>,
     /// The log has their values. Any in a file do not count.
     partitions: Vec<Field>,
@@ -75,10 +76,11 @@ impl Table {
         };
         let schema = serde_json::from_str::<Struct>(&metadata.schema_string);
         let fields = schema.map_err(|it| unreadable(root, format!("its schema: {it}")))?.fields;
+        let schema = typed(&fields);
         let (partitions, stored) = fields.into_iter().partition(|field| {
             metadata.partition_columns.iter().any(|it| it.eq_ignore_ascii_case(&field.name))
         });
-        Ok(Self { stored, partitions, mapping })
+        Ok(Self { schema, stored, partitions, mapping })
     }
 
     pub fn columns(&self) -> Result<Vec<TableColumn>, Problem> {
@@ -128,6 +130,25 @@ impl Table {
             }
         }
     }
+}
+
+/// Leaves out a field of the type `void`, which no file has.
+fn typed(fields: &[Field]) -> Vec<Column> {
+    fields.iter().filter_map(|it| column_with(&it.name, &it.ty)).collect()
+}
+
+fn column_with(name: &str, ty: &Type) -> Option<Column> {
+    let inner = |name, ty| column_with(name, ty).map(Box::new);
+    let ty = match ty {
+        Type::Primitive(it) if it == "binary" => ColumnType::Binary,
+        Type::Primitive(_) => partition_type(ty)?,
+        Type::Struct(it) => ColumnType::Struct(typed(&it.fields)),
+        Type::Array { element_type } => ColumnType::List(inner("element", element_type)?),
+        Type::Map { key_type, value_type } => {
+            ColumnType::Map { key: inner("key", key_type)?, value: inner("value", value_type)? }
+        }
+    };
+    Some(Column::new(name, ty))
 }
 
 fn partition_type(ty: &Type) -> Option<ColumnType> {
