@@ -1,6 +1,6 @@
 //! Reads Solidity's declarations, or a list of signatures, and writes out the types that they declare.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::abi_file::Item;
 use crate::signature::{Kind, tidy};
@@ -157,6 +157,8 @@ const MAX_DEPTH: usize = 32;
 /// What each declared name stands for, by its contract. The file's own have an empty one.
 struct Types<'a> {
     declared: BTreeMap<(&'a str, &'a str), String>,
+    /// What each contract inherits directly.
+    bases: BTreeMap<&'a str, Vec<&'a str>>,
     bytes_left: usize,
 }
 
@@ -175,10 +177,25 @@ impl<'a> Types<'a> {
             };
             Some(((introduced(container).map_or("", |it| it.1), name), meaning))
         });
-        Self { declared: declared.collect(), bytes_left: MAX_WRITTEN_BYTES }
+        let heads = declarations.iter().filter_map(|it| introduced(&it.text));
+        let bases = heads.filter(|it| CONTAINERS.contains(&it.0)).map(|it| (it.1, bases(it.2)));
+        Self { declared: declared.collect(), bases: bases.collect(), bytes_left: MAX_WRITTEN_BYTES }
     }
 
-    /// An inherited or imported name is left as it is, for the signature's parser to refuse.
+    /// Where `contract` or one that it inherits declares `name`, and as what.
+    fn find(&self, contract: &str, name: &str) -> Option<(String, String)> {
+        let (mut pending, mut seen) = (vec![contract], BTreeSet::new());
+        while let Some(home) = pending.pop() {
+            if let Some(meaning) = self.declared.get(&(home, name)) {
+                return Some((home.to_owned(), meaning.clone()));
+            }
+            pending
+                .extend(self.bases.get(home).into_iter().flatten().filter(|it| seen.insert(**it)));
+        }
+        None
+    }
+
+    /// An imported name is left as it is, for the signature's parser to refuse.
     fn write_out(&mut self, text: &str, contract: &str, depth: usize) -> Option<String> {
         self.bytes_left = self.bytes_left.checked_sub(text.len()).filter(|_| depth < MAX_DEPTH)?;
         let mut pieces = text.split_inclusive(['(', ',']);
@@ -187,10 +204,7 @@ impl<'a> Types<'a> {
             let (name, rest) = piece.split_at(piece.find(|c| !is_name(c) && c != '.').unwrap_or(0));
             let places =
                 name.split_once('.').map_or(vec![(contract, name), ("", name)], |it| vec![it]);
-            let find = |place: &(&str, &str)| {
-                Some((place.0.to_owned(), self.declared.get(place)?.clone()))
-            };
-            match places.iter().find_map(find) {
+            match places.iter().find_map(|(home, name)| self.find(home, name)) {
                 Some((home, tuple)) if tuple.starts_with('(') => {
                     written += &self.write_out(&tuple, &home, depth + 1)?;
                 }
@@ -202,6 +216,16 @@ impl<'a> Types<'a> {
         }
         Some(written)
     }
+}
+
+/// The names in ` is A, B(1, C)`, without the arguments.
+fn bases(rest: &str) -> Vec<&str> {
+    let mut depth = 0;
+    let words = rest.split(|c| {
+        depth += i32::from(c == '(') - i32::from(c == ')');
+        depth > 0 || !is_name(c) && c != '.'
+    });
+    words.filter(|it| !matches!(*it, "" | "is")).collect()
 }
 
 /// A declaration's keyword, its name, and the rest.

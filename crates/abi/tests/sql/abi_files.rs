@@ -212,3 +212,18 @@ fn an_explorers_complaint_is_passed_on() {
     let problem = rebundle_abi::register(&session(), &abis).unwrap_err();
     assert!(problem.message.contains("not verified"), "{problem}");
 }
+
+#[tokio::test]
+async fn an_inherited_type_shadows_one_that_is_outside_any_contract() {
+    let session = with_file(
+        "contract Pool {}
+        interface Other { enum Pool { A } }
+        interface IBase { struct Pool { uint32 id; uint32 fee; } }
+        abstract contract Base is IBase {}
+        contract Factory is Owned(1, Other(0)), Base { event Made(Pool a, Base.Pool b); }
+        contract Circle is Circle { event Seen(Pool a); }",
+    );
+    let same = "SELECT event_topic('token.Made') = event_topic('Made((uint32,uint32),(uint32,uint32))') \
+        AND event_topic('token.Seen') = event_topic('Seen(address)')";
+    assert_eq!(rows(&session, same).await, ["true"]);
+}

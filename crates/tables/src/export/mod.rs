@@ -1,5 +1,6 @@
 //! Copies one version of a table into a folder: all of it, or nothing.
 
+mod rewrite;
 mod staging;
 mod widen;
 
@@ -20,9 +21,9 @@ use rebundle_sources::checksums;
 use serde::Serialize;
 
 use self::staging::Staging;
-use self::widen::{project, widen};
+use self::widen::widen;
 use crate::steps::{Progress, for_each_file};
-use crate::stores::{Content, footer, inputs};
+use crate::stores::{Content, inputs};
 
 /// How many versions to try, when each is replaced and collected while it is being copied.
 const VERSIONS_TO_TRY: usize = 5;
@@ -93,6 +94,10 @@ async fn copy_version(
     }
     .iter()
     .flat_map(|partition| partition.files.clone());
+    let (schema, is_rewritten) = match &version.pin.columns {
+        Columns::Target(columns) => (Some(target_schema(columns)), false),
+        Columns::Imported(columns) => (None, rewrite::is_needed(&inputs, columns).await?),
+    };
     let with_rows: BlockSet = inputs.iter().map(|input| input.file.blocks).collect();
     let files = inputs.into_iter().map(|input| (input, records.next())).enumerate().collect();
 
@@ -101,10 +106,6 @@ async fn copy_version(
         TableContent::Target(_) => client.coverage(&version.pin.name).await?,
     };
     let empty = coverage.known.difference(&with_rows.widened());
-    let schema = match &version.pin.columns {
-        Columns::Target(columns) => Some(target_schema(columns)),
-        Columns::Imported(_) => None,
-    };
     let names = for_each_file("copying", files, progress, |(place, (input, record))| {
         let blocks = match stands_for(input.file.blocks, &coverage, &empty) {
             _ if version.pin.is_lookup() => String::new(),
@@ -113,18 +114,15 @@ async fn copy_version(
         };
         let name = format!("{blocks}part{place:06}.parquet");
         let (files, schema) = (staging.files(), schema.clone());
+        let columns = is_rewritten.then(|| version.pin.columns.clone());
         async move {
-            let projected = match &input.file.origin.projection {
-                Some(it) if !it.is_empty() => Some(footer(&input).await?),
-                Some(_) | None => None,
-            };
             let file = files.make(&name, |path| File::create(path))?;
-            copy(input, record, file.with_context(|| format!("cannot create {name}"))?).await?;
-            let reshape = move |path: &Path| match (&schema, &projected) {
-                (Some(schema), _) => widen(path, schema),
-                (None, Some(footer)) => project(path, footer),
-                (None, None) => Ok(()),
-            };
+            let file = file.with_context(|| format!("cannot create {name}"))?;
+            match columns {
+                Some(columns) => rewrite::as_read(input, &columns, file).await?,
+                None => copy(input, record, file).await?,
+            }
+            let reshape = move |path: &Path| schema.map_or(Ok(()), |it| widen(path, &it));
             let widened = move || files.make(&name, reshape)?.map(|()| name);
             tokio::task::spawn_blocking(widened).await?
         }

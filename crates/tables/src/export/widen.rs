@@ -8,13 +8,9 @@ use std::path::Path;
 use arrow::array::{RecordBatch, new_null_array};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::SchemaRef;
-use arrow::error::ArrowError;
 use datafusion::parquet::arrow::ArrowWriter;
-use datafusion::parquet::arrow::arrow_reader::{
-    ArrowReaderMetadata, ParquetRecordBatchReaderBuilder,
-};
+use datafusion::parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use datafusion::parquet::arrow::arrow_writer::ArrowWriterOptions;
-use rebundle_columnar::Footer;
 
 use crate::query::parquet_properties;
 
@@ -25,30 +21,6 @@ pub fn widen(path: &Path, schema: &SchemaRef) -> anyhow::Result<()> {
         return Ok(());
     }
     let exact = CastOptions { safe: false, ..CastOptions::default() };
-    rewrite(path, reader, schema, |batch| {
-        let columns =
-            schema.fields().iter().map(|field| match batch.column_by_name(field.name()) {
-                Some(column) => cast_with_options(column, field.data_type(), &exact),
-                None => Ok(new_null_array(field.data_type(), batch.num_rows())),
-            });
-        RecordBatch::try_new(schema.clone(), columns.collect::<Result<_, _>>()?)
-    })
-}
-
-/// For a file of an Iceberg or Delta snapshot.
-pub fn project(path: &Path, footer: &Footer) -> anyhow::Result<()> {
-    let renamed =
-        ArrowReaderMetadata::try_new(footer.metadata().clone().into(), Default::default())?;
-    let reader = ParquetRecordBatchReaderBuilder::new_with_metadata(File::open(path)?, renamed);
-    rewrite(path, reader, footer.schema(), |batch| footer.complete(batch))
-}
-
-fn rewrite(
-    path: &Path,
-    reader: ParquetRecordBatchReaderBuilder<File>,
-    schema: &SchemaRef,
-    change: impl Fn(&RecordBatch) -> Result<RecordBatch, ArrowError>,
-) -> anyhow::Result<()> {
     let wider = path.with_extension("wider");
     // As in the files that runs write, so that readers give all of them the same types.
     let options = ArrowWriterOptions::new()
@@ -57,7 +29,13 @@ fn rewrite(
     let mut writer =
         ArrowWriter::try_new_with_options(File::create(&wider)?, schema.clone(), options)?;
     for batch in reader.build()? {
-        writer.write(&change(&batch?)?)?;
+        let batch = batch?;
+        let columns =
+            schema.fields().iter().map(|field| match batch.column_by_name(field.name()) {
+                Some(column) => cast_with_options(column, field.data_type(), &exact),
+                None => Ok(new_null_array(field.data_type(), batch.num_rows())),
+            });
+        writer.write(&RecordBatch::try_new(schema.clone(), columns.collect::<Result<_, _>>()?)?)?;
     }
     writer.close()?;
     Ok(fs::rename(wider, path)?)

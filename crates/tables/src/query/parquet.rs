@@ -1,6 +1,7 @@
 //! A query's answer as one Parquet file: all of it, or nothing.
 
 use std::fs::Permissions;
+use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::Arc;
@@ -8,7 +9,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use arrow::array::RecordBatch;
 use arrow::compute::{CastOptions, cast_with_options};
-use arrow::datatypes::{DataType, Field, FieldRef, Schema, TimeUnit};
+use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef, TimeUnit};
 use datafusion::parquet::arrow::ArrowWriter;
 use datafusion::parquet::basic::{Compression, ZstdLevel};
 use datafusion::parquet::file::properties::WriterProperties;
@@ -27,6 +28,35 @@ pub fn parquet_properties() -> WriterProperties {
         .build()
 }
 
+/// Writes rows with types that other programs read.
+pub struct PortableWriter<W: Write> {
+    writer: ArrowWriter<W>,
+    schema: SchemaRef,
+}
+
+impl<W: Write + Send> PortableWriter<W> {
+    pub fn new(out: W, schema: &Schema) -> anyhow::Result<Self> {
+        // Without their tables' field IDs, which two joined tables would repeat.
+        let fields = (unique_names(schema.fields()).into_iter().zip(schema.fields()))
+            .map(|(name, field)| Field::new(name, portable(field.data_type()), true));
+        let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
+        let writer = ArrowWriter::try_new(out, schema.clone(), Some(parquet_properties()))?;
+        Ok(Self { writer, schema })
+    }
+
+    pub fn write(&mut self, batch: &RecordBatch) -> anyhow::Result<()> {
+        let exactly = CastOptions { safe: false, ..CastOptions::default() };
+        let columns = (batch.columns().iter().zip(self.schema.fields()))
+            .map(|(column, field)| cast_with_options(column, field.data_type(), &exactly));
+        let batch = RecordBatch::try_new(self.schema.clone(), columns.collect::<Result<_, _>>()?)?;
+        Ok(self.writer.write(&batch)?)
+    }
+
+    pub fn close(self) -> anyhow::Result<()> {
+        Ok(self.writer.close().map(drop)?)
+    }
+}
+
 impl Answer {
     /// Returns the number of rows. A column with the name of an earlier one gets a number after it.
     pub async fn write_parquet(mut self, path: &Path) -> anyhow::Result<u64> {
@@ -40,21 +70,11 @@ impl Answer {
                 Problem::invalid(format!("cannot write {shown}: {}", error.kind()))
                     .hint("name a file in a local folder that you can write")
             })?;
-        // Without their tables' field IDs, which two joined tables would repeat.
-        let fields = self.0.schema().fields().clone();
-        let fields = (unique_names(&fields).into_iter().zip(&fields))
-            .map(|(name, field)| Field::new(name, portable(field.data_type()), true));
-        let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
         let failed = || format!("cannot write {shown}");
-        let mut writer =
-            ArrowWriter::try_new(&mut file, schema.clone(), Some(parquet_properties()))
-                .with_context(failed)?;
-        let (mut rows, exactly) = (0, CastOptions { safe: false, ..CastOptions::default() });
+        let mut writer = PortableWriter::new(&mut file, &self.0.schema()).with_context(failed)?;
+        let mut rows = 0;
         while let Some(batch) = self.next().await? {
             rows += batch.num_rows() as u64;
-            let columns = (batch.columns().iter().zip(schema.fields()))
-                .map(|(column, field)| cast_with_options(column, field.data_type(), &exactly));
-            let batch = RecordBatch::try_new(schema.clone(), columns.collect::<Result<_, _>>()?)?;
             writer.write(&batch).with_context(failed)?;
         }
         writer.close().with_context(failed)?;

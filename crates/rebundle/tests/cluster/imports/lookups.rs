@@ -219,3 +219,18 @@ fn a_column_without_values_takes_the_type_of_its_first_ones() {
     cluster.ok("import k k.csv --append");
     assert_eq!(cluster.ok("query --csv 'select max(places) m from k'").stdout, "m\n18\n");
 }
+
+#[test]
+fn every_exported_file_of_a_source_has_the_same_columns() {
+    let cluster = crate::with_numbers("", 1);
+    cluster.write("a.csv", "token,price\nDAI,1.00\n");
+    cluster.write("b.csv", "token,price,id\nSHIB,0.000012,2\n");
+    cluster.ok("import p a.csv --lookup");
+    cluster.ok("import p b.csv --append");
+    cluster.ok("export p out");
+    cluster.ok("import part out/part000000.parquet --lookup");
+    cluster.ok("import rest out/part000001.parquet --lookup");
+    let rows =
+        ["part", "rest"].map(|it| cluster.ok(&format!("query --csv 'select * from {it}'")).stdout);
+    assert_eq!(rows, ["token,price,id\nDAI,1.000000,\n", "token,price,id\nSHIB,0.000012,2\n"]);
+}
