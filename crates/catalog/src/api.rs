@@ -314,7 +314,8 @@ async fn publish(
     let credit = listings::credit(&shared, &caller.name(), &table).await?;
     crate::publish::refuse_if_damaged(&shared, Asker::User(caller.name()), &table, &name).await?;
     if !allow_shrink {
-        erasure::refuse_to_publish(&shared, Asker::User(caller.name()), &table, &name).await?;
+        let asker = Asker::User(caller.name());
+        erasure::refuse_to_publish(&shared, asker, &table, &name, allow_other_chain).await?;
     }
     drop(credit);
     crate::publish::checks::refuse_to_publish(&shared, caller.name(), &table, &name).await?;

@@ -35,6 +35,7 @@ pub async fn refuse_to_publish(
     asker: Asker,
     table: &TableName,
     name: &TableName,
+    allow_other_chain: bool,
 ) -> Result<()> {
     let is_target = |it: &Table| matches!(it.kind, TableKind::Target(_));
     let tables = publish::both_tables(shared, table, name).await?;
@@ -43,7 +44,8 @@ pub async fn refuse_to_publish(
     };
     let names = [table.clone(), name.clone()];
     let find = move |it: &dyn Records| {
-        erasure::of_publish(it, &read::table(it, &names[0])?, &read::table(it, &names[1])?)
+        let (new, old) = (read::table(it, &names[0])?, read::table(it, &names[1])?);
+        erasure::of_publish(it, &new, &old, allow_other_chain)
     };
     let Findings { shortfalls, comparisons, .. } = once_counted(shared, find).await?;
     let refuse = |found: Option<&Shortfall>| {

@@ -145,6 +145,9 @@ pub enum OpenKind {
         columns: Vec<Column>,
         /// None if it is not known.
         flow: Option<Box<Flow>>,
+        /// A hash of what it does, whichever tables it reads. None if other rows than theirs have a say.
+        #[serde(default)]
+        form: Option<String>,
         /// The target's other columns.
         left_null: Vec<String>,
         block_column: String,

@@ -20,6 +20,10 @@ pub struct Flow {
     /// The pairs of sources whose rows come together in a join, a window or a limit. A source may meet itself.
     #[serde(default)]
     pub meetings: Box<[(usize, usize)]>,
+    /// The sources for whose missing row it would lack one: its bases, and both sides of an inner or a semi
+    /// join. None if that is not known.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub required: Option<Box<[usize]>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -121,7 +125,8 @@ impl Flow {
     /// For stages, which take rows out of their bundles. Only how they combine their sources still holds.
     #[must_use]
     pub fn across_bundles(self, columns: &[Column], sources: usize) -> Self {
-        let mut flow = Self { meetings: self.meetings, ..Self::unknown(columns, sources) };
+        let (meetings, required) = (self.meetings, self.required);
+        let mut flow = Self { meetings, required, ..Self::unknown(columns, sources) };
         for (name, column) in &mut flow.columns {
             column.aggregation =
                 self.columns.get(name).map_or(Aggregation::Choice, |it| it.aggregation);
@@ -138,6 +143,7 @@ impl Flow {
             rows: all(),
             repeats: BTreeSet::new(),
             bases: BTreeSet::new(),
+            required: None,
             meetings: (0..sources).flat_map(|b| (0..=b).map(move |a| (a, b))).collect(),
             columns: columns.iter().map(|it| (it.name.clone(), column())).collect(),
         }

@@ -164,8 +164,17 @@ pub struct Survival {
     pub heirs: Vec<Column>,
     /// It must have no others.
     pub is_exact: bool,
-    /// Other values will do, if each block has just as many of them, and as many nulls.
-    pub may_change: bool,
+    pub leeway: Leeway,
+}
+
+/// When other values will do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Leeway {
+    None,
+    /// Each block has just as many of them, and as many nulls.
+    AsMany,
+    /// No block has both fewer of them and more nulls.
+    AnyButNulls,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

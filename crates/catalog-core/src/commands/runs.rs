@@ -118,6 +118,7 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
             whole: whole_pins,
             columns,
             flow,
+            form,
             left_null,
             block_column,
             evolve_schema,
@@ -235,6 +236,7 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
                 Some(flow) => whole::roles(txn, whole_pins, flow, &request.bundles)?,
                 None => provenance::roles(txn, &read, &flow, block_column, &request.bundles)?,
             };
+            behind.roles = behind.roles.signed(form.as_deref());
             let (digest, bundles) = (&request.digest, &request.bundles);
             let run =
                 givers::Planned { sources: &read, target: &table, flow: &flow, digest, bundles };

@@ -65,6 +65,7 @@ fn trace(
     let of_unknown = |sources: &[Read<Roles>]| {
         let flow = Flow::unknown(&run.opened.columns, sources.len());
         Roles::of(&flow, block_column.as_deref().unwrap_or_default(), sources, &run.bundles)
+            .signed(None)
     };
     for &source in &run.sources {
         let mut roles = Roles::default();

@@ -9,6 +9,7 @@ use rebundle_model::flow::{Aggregation, ColumnFlow, Flow, Origin, Part};
 use rebundle_model::{BundleId, BundleSet, TableId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
+use xxhash_rust::xxh3::xxh3_64;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Role {
@@ -20,6 +21,12 @@ pub struct Role {
     pub rows: Option<Share>,
     /// The block column is not among them.
     pub columns: BTreeMap<String, Share>,
+    /// On some path, a row that it lacks is missing from the table or its totals. None if that is not known.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub is_required: Option<bool>,
+    /// A hash of all the functions between the table and its imports, whatever those are named.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub route: Option<u64>,
 }
 
 /// An import's part in the rows, or in one column.
@@ -67,8 +74,17 @@ impl Role {
         self.rows.is_some_and(|it| it.paths > 0)
     }
 
+    /// Whether a row that it lacks now costs the table another import's, and did not in the role that it `had`.
+    pub fn begins_to_choose(&self, had: Option<&Self>) -> bool {
+        self.is_required == Some(true)
+            && self.rows.is_some_and(|it| it.is_joined)
+            && !had.is_some_and(|it| it.is_required.unwrap_or(it.shapes_rows()))
+    }
+
     /// As if the `other` import were this one.
     pub fn absorb(&mut self, other: &Self) {
+        self.require(other.is_required);
+        self.route = other.route.filter(|_| self.paths == 0 || self.route == other.route);
         self.paths = self.paths.saturating_add(other.paths);
         self.steps = self.steps.max(other.steps);
         other.rows.into_iter().for_each(|it| self.rows.get_or_insert_default().add(it));
@@ -76,6 +92,13 @@ impl Role {
             .columns
             .iter()
             .for_each(|(name, it)| self.columns.entry(name.clone()).or_default().add(*it));
+    }
+
+    /// For a path that is about to be added.
+    fn require(&mut self, on_path: Option<bool>) {
+        if self.paths == 0 || self.is_required == Some(false) || on_path == Some(true) {
+            self.is_required = on_path;
+        }
     }
 
     fn share_in(&self, part: &Part) -> Option<Share> {
@@ -93,6 +116,11 @@ impl Role {
 /// Those of one bundle.
 pub type Cast = BTreeMap<TableId, Role>;
 
+/// The [route](Role::route) that all its roles have.
+pub fn route(cast: &Cast) -> Option<u64> {
+    cast.values().map(|it| it.route).all_equal_value().ok()?
+}
+
 /// No bundle comes twice.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Roles(Vec<(BundleSet, Cast)>);
@@ -105,7 +133,7 @@ pub enum Read<T> {
 }
 
 impl Roles {
-    /// Of a run over these `bundles`.
+    /// Of a run over these `bundles`. They must be [signed](Self::signed) before they are stored.
     pub fn of(
         flow: &Flow,
         block_column: &str,
@@ -133,6 +161,16 @@ impl Roles {
             all.add(bundles, &through(flow, block_column, &read));
         }
         all
+    }
+
+    /// Adds to each route the `form` of the run's own function.
+    #[must_use]
+    pub fn signed(mut self, form: Option<&str>) -> Self {
+        for role in self.0.iter_mut().flat_map(|(_, cast)| cast.values_mut()) {
+            role.route =
+                role.route.zip(form).map(|it| xxh3_64(format!("{}{}", it.0, it.1).as_bytes()));
+        }
+        self
     }
 
     pub fn at(&self, bundle: BundleId) -> Option<&Cast> {
@@ -172,18 +210,31 @@ impl Roles {
 fn through(flow: &Flow, block_column: &str, sources: &[Read<&Cast>]) -> Cast {
     let mut all = Cast::new();
     let mut meets = Vec::new();
+    let routes = sources.iter().map(|source| match source {
+        Read::Import(_) => Some([0; 8]),
+        Read::Target(cast) => route(cast).map(u64::to_le_bytes),
+    });
+    let route = routes.collect::<Option<Vec<_>>>().map(|it| xxh3_64(it.as_flattened()));
     for (at, source) in sources.iter().enumerate() {
         let paths = match source {
-            Read::Import(id) => vec![(*id, 1, 0)],
-            Read::Target(cast) => cast.iter().map(|(id, it)| (*id, it.paths, it.steps)).collect(),
+            Read::Import(id) => vec![(*id, 1, 0, Some(true))],
+            Read::Target(cast) => {
+                cast.iter().map(|(id, it)| (*id, it.paths, it.steps, it.is_required)).collect()
+            }
         };
         let mut meetings = flow.meetings.iter().filter(|it| it.0 != it.1 || paths.len() > 1);
         meets.push(
             meetings.any(|it| it.0 == at || it.1 == at)
                 && !(paths.len() == 1 && is_addend(flow, at)),
         );
-        for (id, paths, steps) in paths {
+        for (id, paths, steps, was_required) in paths {
             let role = all.entry(id).or_default();
+            role.route = route;
+            role.require(match &flow.required {
+                Some(all) if all.contains(&at) => was_required,
+                Some(_) => Some(false),
+                None => was_required.filter(|it| !it),
+            });
             role.paths = role.paths.saturating_add(paths);
             role.steps = role.steps.max(steps + 1);
         }

@@ -17,7 +17,7 @@ use rebundle_model::catalog_link::{
     RequestId,
 };
 use rebundle_model::census::{BlockCounts, RowCounts};
-use rebundle_model::inspection::{Difference, Sides};
+use rebundle_model::inspection::{Difference, Leeway, Sides};
 use rebundle_model::job::{DataFile, Manifest, Outcome};
 use rebundle_model::plan::Language;
 use rebundle_model::schema::{Column, ColumnType, SourceColumn};
@@ -198,7 +198,9 @@ impl Harness {
         let (fewer_rows, has_more) = (new.fewer_than(&held), held != new);
         let has_all = fewer_rows.is_empty()
             && sides.new.files.iter().all(|it| self.with_held_values.contains(&it.key));
-        let column = sides.columns.iter().position(|it| !has_all || it.is_exact && has_more);
+        let column = sides.columns.iter().position(|it| {
+            it.leeway != Leeway::AnyButNulls && (!has_all || it.is_exact && has_more)
+        });
         Difference::Found { fewer_rows, column }
     }
 
@@ -302,6 +304,7 @@ impl Harness {
                 clearance: None,
                 kept_until: None,
                 flow: None,
+                form: None,
                 sources: sources.iter().map(|source| self.table(source).pin()).collect(),
                 whole: Vec::new(),
                 columns: output,

@@ -146,6 +146,7 @@ impl Cluster {
                 clearance: None,
                 kept_until: None,
                 flow: None,
+                form: None,
                 sources: Vec::new(),
                 whole: Vec::new(),
                 columns: vec![Column::new("block_number", ColumnType::Long)],

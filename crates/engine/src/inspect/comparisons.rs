@@ -13,7 +13,7 @@ use rebundle_columnar::{Input, Scan, ScanOptions, scan_schema};
 use rebundle_model::Problem;
 use rebundle_model::census::RowCounts;
 use rebundle_model::connection::StoreAccess;
-use rebundle_model::inspection::{CompareRows, Difference, Side, Sides, Survival};
+use rebundle_model::inspection::{CompareRows, Difference, Leeway, Side, Sides, Survival};
 use rebundle_model::schema::{Column, Columns, SourceColumn};
 use rebundle_sources::counting;
 use rebundle_sources::stores::{Buckets, read_problem, unless_unreadable};
@@ -121,17 +121,25 @@ impl Reader {
             }
         }
         let (mut olds, mut news) = (Vec::new(), Vec::new());
-        'columns: for (at, Survival { held, heirs, is_exact, may_change }) in
+        'columns: for (at, Survival { held, heirs, is_exact, leeway }) in
             sides.columns.iter().enumerate()
         {
             let need = if *is_exact { Need::OnlyValues } else { Need::Values };
             for heir in heirs {
+                if *leeway == Leeway::AnyButNulls {
+                    if self.clears_values(sides, [held, heir]).await? {
+                        continue;
+                    }
+                    continue 'columns;
+                }
                 if self.keeps(sides, [&[held], &[heir]], need).await? {
                     olds.push(held);
                     news.push(heir);
                     continue 'columns;
                 }
-                if *may_change && self.keeps(sides, [&[held], &[heir]], Need::AsMany).await? {
+                if *leeway == Leeway::AsMany
+                    && self.keeps(sides, [&[held], &[heir]], Need::AsMany).await?
+                {
                     continue 'columns;
                 }
             }
@@ -177,6 +185,27 @@ impl Reader {
             }
         }
         Ok(true)
+    }
+
+    /// Whether nulls have taken the place of values in some block.
+    async fn clears_values(
+        &self,
+        sides: &Sides,
+        [held, new]: [&Column; 2],
+    ) -> Result<bool, Failure> {
+        // A bundle has two entries for each block at most, so one pass holds them.
+        let pass = Pass { number: 0, passes: 1, rows_at_once: 4096, need: Need::AsMany };
+        let mut gains = BTreeMap::<u64, [i64; 2]>::new();
+        for (side, column, sign) in [(&sides.held, &[held], -1), (&sides.new, &[new], 1)] {
+            let read = |input| tally(input, side.block_column.as_ref(), column, pass);
+            let add = |Tally(its)| {
+                for (key, rows) in its {
+                    gains.entry(key >> 1).or_default()[key as usize & 1] += sign * rows;
+                }
+            };
+            self.each_file(side, read, add).await?;
+        }
+        Ok(gains.values().any(|[nulls, values]| *nulls > 0 && *values < 0))
     }
 
     async fn each_file<T, F: Future<Output = Result<T, Problem>>>(
@@ -228,9 +257,12 @@ async fn tally(
             .map_err(invalid)?;
         for (at, block) in blocks.as_primitive::<Int64Type>().values().iter().enumerate() {
             let is_full = values.iter().all(|it| it.is_valid(at));
-            let row =
-                if need == Need::AsMany { is_full.into() } else { xxh3_64(rows.row(at).data()) };
-            let hash = xxh3_64([block.to_le_bytes(), row.to_le_bytes()].as_flattened());
+            let hash = if need == Need::AsMany {
+                (*block as u64) << 1 | u64::from(is_full)
+            } else {
+                let row = xxh3_64(rows.row(at).data());
+                xxh3_64([block.to_le_bytes(), row.to_le_bytes()].as_flattened())
+            };
             if (is_full || matches!(need, Need::Rows | Need::AsMany)) && hash % passes == number {
                 tally.0.push((hash, 1));
             }

@@ -68,6 +68,7 @@ pub fn of(plan: &LogicalPlan) -> Option<Flow> {
     Some(Flow {
         bases: bases::of(plan),
         meetings: bases::meetings(plan),
+        required: Some(bases::required(plan).into_iter().collect()),
         rows,
         repeats,
         columns: columns.collect(),

@@ -3,6 +3,7 @@
 mod admission;
 mod calls;
 mod end;
+mod form;
 mod logs;
 mod recheck;
 mod review;

@@ -32,7 +32,7 @@ use crate::state::keys::{self, Key};
 use crate::state::provenance::{Holes, Provenance, Reading};
 use crate::state::records::{Content, Table};
 use crate::state::retractions::Retractions;
-use crate::state::roles::Cast;
+use crate::state::roles::{self, Cast};
 use crate::state::store::Typed;
 use crate::state::summaries;
 use crate::{Records, Result};
@@ -70,10 +70,18 @@ pub fn of_submit(
 }
 
 /// For a table that would take the place of the `old` one.
-pub fn of_publish(records: &dyn Records, new: &Table, old: &Table) -> Result<Findings> {
+pub fn of_publish(
+    records: &dyn Records,
+    new: &Table,
+    old: &Table,
+    allow_other_chain: bool,
+) -> Result<Findings> {
     let all = summaries::every_bundle();
     let mut behind = provenance::of_run(records, &[(new.id, new.version)], old.id, &all)?;
     behind.roles = provenance::roles_in(records, new, new.version, &all)?;
+    if allow_other_chain {
+        behind.roles = behind.roles.signed(None);
+    }
     let made = BundleSet::covering(summaries::current(records, new)?.iter().map(|it| it.blocks));
     let mut found = examine(records, (old, &made), &behind, false, Some(new))?;
     found.shortfalls.extend(of_whole_tables(records, old, &all, &behind, false)?);
@@ -235,7 +243,9 @@ fn judge(
         };
         match (&mut finding, replacement.whole.clone()) {
             (Finding::DependsOnOutput(watches), whole) => watches.extend(whole),
-            (Finding::Safe, Some(whole)) => finding = Finding::DependsOnOutput(vec![whole]),
+            (Finding::Safe, whole) if !whole.is_empty() => {
+                finding = Finding::DependsOnOutput(whole)
+            }
             (Finding::Safe | Finding::Short(_), _) => {}
         }
         Ok((replacement.bundle, finding))
@@ -304,6 +314,8 @@ impl Behind {
     ) -> Replacement<'a> {
         static NOBODY: Cast = Cast::new();
         let old = &self.provenance;
+        let casts = [old, new].map(|it| it.roles.at(bundle).unwrap_or(&NOBODY));
+        let [was, is] = casts.map(roles::route);
         let mut it = Replacement {
             bundle,
             before: old.at(bundle),
@@ -314,10 +326,12 @@ impl Behind {
             latest: new.latest.at(bundle),
             is_update,
             has_same_root: new.root(bundle) == Some(old.root(bundle).unwrap_or(changed_by)),
-            casts: [old, new].map(|it| it.roles.at(bundle).unwrap_or(&NOBODY)),
+            is_same_work: was.is_some() && was == is && whole::is_as_large(old, new),
+            casts,
             rivalries: Vec::new(),
-            whole: whole::watch(old, new, bundle),
+            whole: Vec::new(),
         };
+        it.whole = whole::watches(old, new, &it);
         it.rivalries = it.rivalries_of(it.casts[1]);
         let mut moved = new.kept.at(bundle);
         moved.retain(|kept| {

@@ -5,7 +5,7 @@ use itertools::Itertools;
 use rebundle_model::BlockSet;
 use rebundle_model::TableName;
 use rebundle_model::census::{Shortfall, Sign};
-use rebundle_model::inspection::{Side, Sides, Survival};
+use rebundle_model::inspection::{Leeway, Side, Sides, Survival};
 use rebundle_model::job::DataFile;
 use rebundle_model::schema::Column;
 use xxhash_rust::xxh3::xxh3_128;
@@ -20,20 +20,47 @@ use crate::state::records::{Content, Table, TableKind};
 pub struct Watch {
     pub stake: Stake,
     pub shortfall: Shortfall,
+    ground: Ground,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ground {
+    /// Its import has an old one's counts, which is enough if the held rows cannot be read.
+    Move,
+    /// Its import chooses rows, so fewer of those are the plainer sign.
+    Choice,
+    Other,
 }
 
 impl Watch {
+    pub fn new(stake: Stake, shortfall: Shortfall) -> Self {
+        Self { stake, shortfall, ground: Ground::Other }
+    }
+
+    /// For these `blocks` of an `import`, where the `former` one gave what is at `stake`.
+    pub fn over(former: &TableName, stake: Stake, import: &TableName, blocks: BlockSet) -> Self {
+        let sign = match &stake {
+            Stake::Rows | Stake::Everything(_) => Sign::LessOutput,
+            Stake::Values { column, .. } => {
+                Sign::OtherValues { former: former.clone(), column: column.clone() }
+            }
+        };
+        Self::new(stake, Shortfall { import: import.clone(), sign, blocks })
+    }
+
+    #[must_use]
+    pub fn on(self, ground: Ground) -> Self {
+        Self { ground, ..self }
+    }
+
     /// Itself, and one for each column of the `target` if everything is at stake.
     fn spelt_out(self, target: &Table) -> Vec<Self> {
         let Stake::Everything(former) = &self.stake else { return vec![self] };
         let names = columns_of(target).iter().map(|it| &it.name);
         let each = names.filter(|it| **it != target.block_column).map(|name| {
             let (column, heirs) = (name.clone(), vec![name.clone()]);
-            let sign = Sign::OtherValues { former: former.clone(), column: name.clone() };
-            Self {
-                stake: Stake::Values { column, heirs, is_exact: false, may_change: false },
-                shortfall: Shortfall { sign, ..self.shortfall.clone() },
-            }
+            let stake = Stake::Values { column, heirs, is_exact: false, leeway: Leeway::None };
+            Self::over(former, stake, &self.shortfall.import, self.shortfall.blocks.clone())
         });
         each.chain([self.clone()]).collect()
     }
@@ -46,11 +73,11 @@ pub struct Comparison {
     pub sides: Box<Sides>,
     of_rows: Vec<Shortfall>,
     /// One for each of [`Sides::columns`].
-    of_columns: Vec<Shortfall>,
+    of_columns: Vec<(Shortfall, Ground)>,
     /// With the blocks that may lose no rows for it.
     overhang: Option<(Overhang, BlockSet)>,
-    /// The held rows were made by the same function from the same files. If they are lost, the new ones
-    /// are what they had been.
+    /// The held rows were made by the same function from the same files, or from an export with the same
+    /// counts. If they are lost, the new ones may take their place.
     pub(crate) is_replay: bool,
 }
 
@@ -76,8 +103,11 @@ impl Comparison {
         let is_same = held.digest().zip(new.0.digest()).is_some_and(|(a, b)| a.has_same_rows(b));
         let named = |all: &[Column], name: &str| all.iter().find(|it| it.name == name).cloned();
         let (mut of_rows, mut of_columns, mut columns) = (Vec::new(), Vec::new(), Vec::new());
-        for Watch { stake, shortfall } in watches.into_iter().flat_map(|it| it.spelt_out(target)) {
-            let Stake::Values { column, heirs, is_exact, may_change } = stake else {
+        let is_replay = overhang.is_none() && watches.iter().all(|it| it.ground == Ground::Move);
+        for Watch { stake, shortfall, ground } in
+            watches.into_iter().flat_map(|it| it.spelt_out(target))
+        {
+            let Stake::Values { column, heirs, is_exact, leeway } = stake else {
                 of_rows.push(shortfall);
                 continue;
             };
@@ -86,11 +116,11 @@ impl Comparison {
                 held,
                 heirs,
                 is_exact,
-                may_change,
+                leeway,
             });
             if let Some(survival) = survival.filter(|it| !columns.contains(it)) {
                 columns.push(survival);
-                of_columns.push(shortfall);
+                of_columns.push((shortfall, ground));
             }
         }
         let is_watched = |file: &&DataFile| {
@@ -109,12 +139,12 @@ impl Comparison {
         let keys = [&held, &new].map(|it| it.files.iter().map(|it| &it.key).collect_vec());
         let key = format!("{:x}", xxh3_128(format!("{keys:?}{columns:?}").as_bytes()));
         let (target, sides) = (target.name.clone(), Sides { key, held, new, columns }.into());
-        Some(Self { target, sides, of_rows, of_columns, overhang, is_replay: false })
+        Some(Self { target, sides, of_rows, of_columns, overhang, is_replay })
     }
 
     /// Why the bundle stays as it is, if the held file with this `key` cannot be read.
     pub(crate) fn unreadable(&self, key: &str) -> String {
-        let watched = self.of_rows.iter().chain(&self.of_columns).next();
+        let watched = self.of_rows.iter().chain(self.of_columns.iter().map(|it| &it.0)).next();
         let target = &self.target;
         let Some(Shortfall { import, .. }) = watched else {
             return format!("{key} cannot be read; repair it as `rebundle verify {target}` says");
@@ -140,6 +170,10 @@ impl Comparison {
             let blocks = it.blocks.intersection(fewer_rows).hull()?.into();
             Some(Shortfall { blocks, ..it.clone() })
         });
-        column.map(|at| self.of_columns[at].clone()).or(of_rows)
+        match column.map(|at| self.of_columns[at].clone()) {
+            Some((it, Ground::Choice)) => of_rows.or(Some(it)),
+            Some((it, Ground::Move | Ground::Other)) => Some(it),
+            None => of_rows,
+        }
     }
 }

@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
 use itertools::{Itertools, iproduct};
+use rebundle_model::inspection::Leeway;
 use rebundle_model::{TableId, TableName};
 
 use crate::state::roles::{Cast, Role, Share};
@@ -30,7 +31,7 @@ pub enum Stake {
         column: String,
         heirs: Vec<String>,
         is_exact: bool,
-        may_change: bool,
+        leeway: Leeway,
     },
     /// The rows and all values, which this import may have given.
     Everything(TableName),
@@ -48,24 +49,76 @@ pub struct Casts<'a> {
 impl Casts<'_> {
     pub fn rivalries(&self) -> Vec<Rivalry> {
         let Self { before, now, .. } = *self;
-        if before == now || before.keys().chain(now.keys()).all_equal() {
+        let paths = |(id, it): (&TableId, &Role)| (*id, it.paths, it.steps);
+        if before.iter().map(paths).eq(now.iter().map(paths))
+            || before.keys().chain(now.keys()).all_equal()
+        {
             return Vec::new();
         }
-        let [had, has] = [before, now]
-            .map(|it| BTreeSet::from_iter(it.values().flat_map(|it| it.columns.keys())));
         let mut found = Place::of(self, None).rivalries(&[]);
-        // A column that is no longer written does not count, unless it may have been renamed.
-        for &column in &had {
-            let heirs = match has.contains(column) {
-                true => vec![column.clone()],
-                false => has.difference(&had).map(|it| it.to_string()).collect(),
-            };
+        for (column, heirs) in heirs([before, now]) {
             for heir in &heirs {
                 found.extend(Place::of(self, Some([column, heir])).rivalries(&heirs));
             }
         }
         found
     }
+}
+
+/// Each old column, with those that may have its values now. One that is no longer written does not count,
+/// unless it may have been renamed.
+fn heirs(casts: [&Cast; 2]) -> Vec<(&String, Vec<String>)> {
+    let [had, has] =
+        casts.map(|it| BTreeSet::from_iter(it.values().flat_map(|it| it.columns.keys())));
+    let each = had.iter().map(|&column| match has.contains(column) {
+        true => (column, vec![column.clone()]),
+        false => (column, has.difference(&had).map(|it| it.to_string()).collect()),
+    });
+    each.filter(|it| !it.1.is_empty()).collect()
+}
+
+/// Where the `old` import has given way to one with its counts. If nothing else has changed, the table must
+/// come out as it was. Otherwise only nulls show that it is no copy.
+pub fn stakes_of_move(casts: [&Cast; 2], old: TableId, is_all_that_changed: bool) -> Vec<Stake> {
+    let leeway = if is_all_that_changed { Leeway::None } else { Leeway::AnyButNulls };
+    let has_fed = |column| casts[0].get(&old).is_some_and(|it| it.columns.contains_key(column));
+    let columns = heirs(casts).into_iter().filter(|it| is_all_that_changed || has_fed(it.0));
+    let columns = columns.map(|(column, heirs)| Stake::Values {
+        column: column.clone(),
+        heirs,
+        is_exact: false,
+        leeway,
+    });
+    columns.chain(is_all_that_changed.then_some(Stake::Rows)).collect()
+}
+
+/// Where this `import` has begun to choose among others' rows, since further rows or a total can hide
+/// those that it drops. Each column comes with an import that fed it.
+pub fn stakes_of_choice(
+    casts @ [before, now]: [&Cast; 2],
+    import: TableId,
+) -> Vec<(TableId, Stake)> {
+    let had = before.get(&import);
+    let Some(role) = now.get(&import).filter(|it| it.begins_to_choose(had)) else {
+        return Vec::new();
+    };
+    let is_product =
+        |it| had.is_none() && role.columns.get::<String>(it).is_some_and(|it| it.is_strict);
+    let columns = heirs(casts);
+    let each = columns.iter().filter_map(|(column, heirs)| {
+        // One that is gone has its rivalries.
+        let mut others = before.iter().filter(|(id, _)| **id != import && now.contains_key(id));
+        let (old, _) = others.find(|(_, was)| was.columns.contains_key(*column))?;
+        let heirs = Vec::from_iter(
+            heirs.iter().filter(|it| it == column || now[old].columns.contains_key(*it)),
+        );
+        let leeway =
+            if heirs.iter().copied().any(is_product) { Leeway::AsMany } else { Leeway::None };
+        let (column, heirs) = (column.to_string(), heirs.into_iter().cloned().collect_vec());
+        (!heirs.is_empty())
+            .then_some((*old, Stake::Values { column, heirs, is_exact: false, leeway }))
+    });
+    each.collect()
 }
 
 /// The rows, or one column.
@@ -109,7 +162,7 @@ impl<'a> Place<'a> {
                 column: column.clone(),
                 heirs: heirs.into(),
                 is_exact,
-                may_change: new.shows_what_it_lacks() && old.keeps_its_place(),
+                leeway: new.leeway_over(old),
             });
             let is_ousted = old.had.is_some()
                 && old.has.is_none()
@@ -225,6 +278,14 @@ impl Change<'_> {
     /// A new import whose missing rows would leave nulls or fewer rows, and never other values.
     fn shows_what_it_lacks(&self) -> bool {
         (self.was.paths, self.is.paths) == (0, 1) && self.has.is_some_and(|it| it.is_strict)
+    }
+
+    fn leeway_over(&self, old: &Self) -> Leeway {
+        if self.shows_what_it_lacks() && old.keeps_its_place() {
+            Leeway::AsMany
+        } else {
+            Leeway::None
+        }
     }
 
     fn keeps_its_place(&self) -> bool {

@@ -6,7 +6,9 @@
 //! 1. **Input.** Such an import may have no fewer rows than it had, and may not be both new and
 //!    unsure. A new one with an old one's counts [stands for it](super::succession).
 //! 2. **Output.** Where it is unsure, the target may not get fewer rows. Where it
-//!    [may take another's place](super::rivals), the target may lose neither rows nor values.
+//!    [may take another's place](super::rivals), the target may lose neither rows nor values. Nor may
+//!    it lose values where one begins to choose rows. One that stands for another must give the same
+//!    values through the same functions, and through edited ones no nulls in their place.
 
 use std::collections::BTreeSet;
 use std::iter::zip;
@@ -42,12 +44,14 @@ pub struct Replacement<'a> {
     pub is_update: bool,
     /// The new rows follow from the very rows that the held ones do, and from no others.
     pub has_same_root: bool,
+    /// The same functions make both, and read as much whole.
+    pub is_same_work: bool,
     /// The old one, and the new one.
     pub casts: [&'a Cast; 2],
     /// As if no import stood for another.
     pub rivalries: Vec<Rivalry>,
     /// For the imports behind what is [read whole](super::whole).
-    pub whole: Option<Watch>,
+    pub whole: Vec<Watch>,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -151,9 +155,16 @@ impl Replacement<'_> {
         // From the same rows only the functions differ, and no hole is the cause if there are fewer.
         let shaping = cases.iter().filter(|it| shapes_rows(it) && !self.has_same_root);
         let is_added = self.adds_a_path(&cast);
-        let watches = shaping.map(|it| it.watch_of_holes(is_added));
+        let watches = shaping.clone().map(|it| it.watch_of_holes(is_added));
         let watches = watches.chain(cases.iter().flat_map(Case::watches_of_rivals));
         let watches = watches.chain(cases.iter().flat_map(Case::watches_of_columns));
+        let watches = watches.chain(shaping.flat_map(|it| it.watches_of_choice(self)));
+        let only_moves = self.is_same_work
+            && cases
+                .iter()
+                .all(|it| it.input.reading.is_among(&self.before) || it.has_anothers_counts());
+        let watches =
+            watches.chain(cases.iter().flat_map(|it| it.watches_of_move(self, only_moves)));
         let watches = watches.filter(|it| !it.shortfall.blocks.is_empty());
         let watches = watches.sorted_by_key(|it| was_read(&it.shortfall)).collect_vec();
         if watches.is_empty() { Finding::Safe } else { Finding::DependsOnOutput(watches) }

@@ -4,8 +4,9 @@ use rebundle_model::census::{Shortfall, Sign};
 use rebundle_model::{BlockSet, BundleId};
 
 use super::input::{BLOCKS, Block, Input};
-use super::output::Watch;
-use super::rivals::{Rivalry, Stake};
+use super::output::{Ground, Watch};
+use super::rivals::{Rivalry, Stake, stakes_of_choice, stakes_of_move};
+use super::rule::Replacement;
 
 pub struct Case<'a> {
     pub bundle: BundleId,
@@ -67,7 +68,7 @@ impl Case<'_> {
             true => self.set(self.unvouched().filter(|at| is_doubted(*at))),
             false => self.open_where(is_doubted),
         };
-        Watch { stake: Stake::Rows, shortfall: self.shortfall(Sign::LessOutput, blocks) }
+        Watch::new(Stake::Rows, self.shortfall(Sign::LessOutput, blocks))
     }
 
     /// The target may lose nothing in which it may take another's place.
@@ -78,18 +79,52 @@ impl Case<'_> {
                 doubted = self.open_where(|at| was.blocks[at].may_have_rows());
             }
             rivalries.iter().map(move |Rivalry { stake, .. }| {
-                let shortfall = match stake {
-                    Stake::Rows | Stake::Everything(_) => {
-                        self.shortfall(Sign::LessOutput, self.set(self.unvouched()))
-                    }
-                    Stake::Values { column, .. } => {
-                        let (former, column) = (was.reading.name.clone(), column.clone());
-                        self.shortfall(Sign::OtherValues { former, column }, span(&doubted))
-                    }
+                let blocks = match stake {
+                    Stake::Rows | Stake::Everything(_) => self.set(self.unvouched()),
+                    Stake::Values { .. } => span(&doubted),
                 };
-                Watch { stake: stake.clone(), shortfall }
+                Watch::over(&was.reading.name, stake.clone(), &self.input.reading.name, blocks)
             })
         })
+    }
+
+    /// For one that stands for another and may take its place, since equal counts do not make it a copy.
+    pub fn watches_of_move(
+        &self,
+        replacement: &Replacement,
+        is_all_that_changed: bool,
+    ) -> Vec<Watch> {
+        let own = self.input.reading;
+        let is_rival =
+            |old| replacement.rivalries.iter().any(|it| (it.old, it.new) == (old, own.import));
+        let Some(was) = self.formers.iter().map(|it| it.reading).find(|it| is_rival(it.import))
+        else {
+            return Vec::new();
+        };
+        let blocks = span(&self.open_where(|at| self.at(at).may_have_rows()));
+        let stakes = stakes_of_move(replacement.casts, was.import, is_all_that_changed);
+        let watch =
+            |stake| Watch::over(&was.name, stake, &own.name, blocks.clone()).on(Ground::Move);
+        stakes.into_iter().map(watch).collect()
+    }
+
+    /// For one that is new or unsure, and begins to choose among others' rows.
+    pub fn watches_of_choice(&self, replacement: &Replacement) -> Vec<Watch> {
+        let own = self.input.reading;
+        let blocks = span(&self.open_where(|at| self.is_new || self.at(at).is_unsure));
+        let watch = |(old, stake)| {
+            let was = replacement.before.iter().find(|it| it.import == old)?;
+            Some(Watch::over(&was.name, stake, &own.name, blocks.clone()).on(Ground::Choice))
+        };
+        stakes_of_choice(replacement.casts, own.import).into_iter().filter_map(watch).collect()
+    }
+
+    /// Whether it stands for another import, and has just that one's counts.
+    pub fn has_anothers_counts(&self) -> bool {
+        let is_equal = |was: &&Input| {
+            was.reading.import != self.input.reading.import && self.input.distance(was).1 == 0
+        };
+        !self.formers.is_empty() && self.formers.iter().all(is_equal)
     }
 
     /// Equal counts say nothing of the values in files that have lost a column.
@@ -101,10 +136,8 @@ impl Case<'_> {
         self.formers.iter().copied().chain(self.ousted()).filter(may_differ).map(|was| {
             let was_full = |at: usize| was.blocks[at].may_have_rows() && !was.blocks[at].is_narrow;
             let blocks = self.set((0..BLOCKS).filter(|at| self.at(*at).is_narrow && was_full(*at)));
-            Watch {
-                stake: Stake::Everything(was.reading.name.clone()),
-                shortfall: self.shortfall(Sign::LessOutput, span(&blocks)),
-            }
+            let stake = Stake::Everything(was.reading.name.clone());
+            Watch::new(stake, self.shortfall(Sign::LessOutput, span(&blocks)))
         })
     }
 

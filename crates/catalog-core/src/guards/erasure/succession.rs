@@ -1,5 +1,5 @@
 //! Which of a bundle's old imports each new one stands for. One with an old one's counts is no shorter
-//! than that was, so it is judged as if it were that import.
+//! than that was, so its counts are judged as if it were that import. Only the output shows its values.
 
 use std::collections::BTreeMap;
 use std::iter::zip;

@@ -114,7 +114,7 @@ impl Swaps {
         let is_replay = overhang.is_none() && is_replay(records, run, held, &replacement)?;
         let new = (new, &run.opened.columns[..], &*target.block_column);
         Ok(Comparison::of(target, held, new, watches, overhang).map(|mut it| {
-            it.is_replay = is_replay;
+            it.is_replay |= is_replay;
             Objection::Uncompared(it)
         }))
     }

@@ -10,8 +10,9 @@ use rebundle_model::{BlockSet, BundleId, BundleSet, TableId, TableName};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::BUNDLES_PER_READ;
-use super::output::Watch;
-use super::rivals::Stake;
+use super::output::{Ground, Watch};
+use super::rivals::{Stake, stakes_of_choice, stakes_of_move};
+use super::rule::Replacement;
 use crate::state::censuses::{Stamps, Trust};
 use crate::state::long_reads::long_read;
 use crate::state::provenance::{Dataset, Imports, Provenance};
@@ -22,9 +23,49 @@ use crate::{Records, Result};
 
 type Import<'a> = (TableId, &'a TableName, Option<Dataset>, &'a Stamps);
 
-/// For a `bundle` with this `old` provenance, if the `new` one reads an import more or fewer whole. No role
-/// says what that feeds, so all is at stake.
-pub(super) fn watch(old: &Provenance, new: &Provenance, bundle: BundleId) -> Option<Watch> {
+/// For a `replacement` of rows with the `old` provenance by ones with the `new`.
+pub(super) fn watches(old: &Provenance, new: &Provenance, replacement: &Replacement) -> Vec<Watch> {
+    let Replacement { bundle, casts, .. } = *replacement;
+    let mut all = Vec::from_iter(watch_of_number(old, new, bundle));
+    let only_moves = replacement.is_same_work && replacement.has_same_input();
+    for (was, is) in
+        zip(only_behind(old, new), only_behind(new, old)).filter(|it| !is_vouched(it.1.3))
+    {
+        let stakes = stakes_of_move(casts, was.0, only_moves).into_iter();
+        all.extend(
+            stakes
+                .map(|it| Watch::over(was.1, it, is.1, blocks(old, is.3, bundle)).on(Ground::Move)),
+        );
+    }
+    for (id, name, _, stamps) in new.spanned.iter().filter(|it| has(&old.spanned, it.0)) {
+        for (former, stake) in stakes_of_choice(casts, id) {
+            let unsure = stamps.with_trust(Trust::Unsure);
+            let was = old.spanned.iter().find(|it| it.0 == former && !unsure.is_empty());
+            all.extend(was.map(|was| Watch::over(was.1, stake, name, (&unsure).into())));
+        }
+    }
+    all
+}
+
+/// Whether both have read as many rows and the same bundles whole, and each import that stays in one state.
+pub(super) fn is_as_large(old: &Provenance, new: &Provenance) -> bool {
+    let rows = |it: &Provenance| it.sizes.values().map(|it| it.rows).sorted();
+    let was_read = |is: Import| {
+        old.spanned.iter().any(|was| match has(&old.spanned, is.0) {
+            true => (was.0, was.3) == (is.0, is.3),
+            false => was.3.bundles() == is.3.bundles(),
+        })
+    };
+    rows(old).eq(rows(new)) && new.spanned.iter().all(was_read)
+}
+
+/// The one bundle of a table without blocks stands for all of them.
+fn blocks(old: &Provenance, stamps: &Stamps, bundle: BundleId) -> BlockSet {
+    old.imports().next().map_or_else(|| (&stamps.bundles()).into(), |_| bundle.blocks().into())
+}
+
+/// If the `new` one reads an import more or fewer whole. No role says what that feeds, so all is at stake.
+fn watch_of_number(old: &Provenance, new: &Provenance, bundle: BundleId) -> Option<Watch> {
     let (dropped, mut added) = (only_behind(old, new), only_behind(new, old));
     let successors = added.iter().filter(|it| !has(&new.read, it.0)).count();
     added.retain(|it| !new.roles.only_adds(it.0));
@@ -36,11 +77,8 @@ pub(super) fn watch(old: &Provenance, new: &Provenance, bundle: BundleId) -> Opt
         return None;
     };
     let (_, import, _, stamps) = suspects.into_iter().find(|it| !is_vouched(it.3))?;
-    // The one bundle of a table without blocks stands for all of them.
-    let blocks =
-        old.imports().next().map_or((&stamps.bundles()).into(), |_| bundle.blocks().into());
-    let shortfall = Shortfall { import: import.clone(), sign: Sign::LessOutput, blocks };
-    Some(Watch { stake: Stake::Everything(former.1.clone()), shortfall })
+    let stake = Stake::Everything(former.1.clone());
+    Some(Watch::over(former.1, stake, import, blocks(old, stamps, bundle)))
 }
 
 /// What `one` has read whole, and the `other` in no way.

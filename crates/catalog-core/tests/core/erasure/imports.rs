@@ -100,9 +100,10 @@ fn an_import_may_grow_be_mended_or_be_exported_again_for_longer() {
         catalog.load("logs", next);
         catalog.accepts(FILTER, &["logs"], "t");
     }
+    assert_eq!(catalog.comparisons, 0);
     catalog.load("longer", export(9).with(1700..2000, 3));
     catalog.accepts(TOTAL, &["longer"], "t");
-    assert_eq!(catalog.comparisons, 0);
+    assert_eq!(catalog.comparisons, 2, "each bundle is looked at for nulls");
 }
 
 #[test]

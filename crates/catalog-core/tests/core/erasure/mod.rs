@@ -268,7 +268,8 @@ impl Harness {
 
     /// The blocks that stand in the way of a publish.
     fn unpublishable(&self, new: &str, old: &str) -> String {
-        let found = erasure::of_publish(&self.state, &self.table(new), &self.table(old)).unwrap();
+        let found =
+            erasure::of_publish(&self.state, &self.table(new), &self.table(old), false).unwrap();
         let compared = found.comparisons.iter().filter_map(|it| {
             let Difference::Found { fewer_rows, column } = self.compare(&it.sides) else {
                 panic!()

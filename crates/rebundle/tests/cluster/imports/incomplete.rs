@@ -4,6 +4,7 @@
 mod across_bundles;
 mod arms;
 mod columns;
+mod equal_counts;
 mod values;
 mod vouching;
 

@@ -10,7 +10,7 @@ use object_store::memory::InMemory;
 use object_store::{ObjectStore, ObjectStoreExt};
 use rebundle_catalog_core::{Lookup, Sighting};
 use rebundle_model::census::RowCounts;
-use rebundle_model::inspection::{Difference, Side, Sides, Survival};
+use rebundle_model::inspection::{Difference, Leeway, Side, Sides, Survival};
 use rebundle_model::job::DataFile;
 use rebundle_model::table::SourceFile;
 use rebundle_model::{BlockRange, BundleId, Problem};
@@ -100,10 +100,15 @@ impl Bucket {
             held == new || !is_exact && held.iter().all(|(it, times)| new.get(it) >= Some(times))
         };
         let is_kept = |it: &Survival| keeps(&[&it.held.name], it.is_exact);
-        let names =
-            sides.columns.iter().filter(|it| is_kept(it)).map(|it| &*it.held.name).collect_vec();
-        let column =
-            sides.columns.iter().position(|it| !(is_kept(it) || it.may_change && held == new));
+        let kept =
+            sides.columns.iter().filter(|it| it.leeway != Leeway::AnyButNulls && is_kept(it));
+        let names = kept.map(|it| &*it.held.name).collect_vec();
+        let column = sides.columns.iter().position(|it| match it.leeway {
+            Leeway::None => !is_kept(it),
+            Leeway::AsMany => !is_kept(it) && held != new,
+            // These rows have none.
+            Leeway::AnyButNulls => false,
+        });
         let column = column.or((names.len() > 1 && !keeps(&names, false)).then_some(0));
         Difference::Found { fewer_rows: new.fewer_than(&held), column }
     }

@@ -1,0 +1,82 @@
+//! Counts that stay the same, of an import or of the output, hide no loss of values.
+
+use super::*;
+
+#[test]
+fn an_export_with_equal_counts_takes_over_only_if_it_has_the_same_values() {
+    let cluster = decoded();
+    write_logs(&cluster, "zeros/data", &whole(), &[INDEX, ("n", |_, _| 0)]);
+    cluster.ok("import zeros zeros");
+    import(&cluster, "again", &whole(), "");
+    spares(&cluster, &format!("{COPY} zeros"), "t", 1, "column `n` would get other values");
+    runs(&cluster, &format!("{COPY} zeros"), "next");
+    cluster.run("publish next --as t").exits(2).says("column `n`");
+    runs(&cluster, "select sum(n) as n from logs", "all_of_it");
+    cluster.write("f.sql", "select sum(n) as n from zeros");
+    cluster.run("run f.sql --into all_of_it").exits(1).says("column `n`");
+    runs(&cluster, "select sum(n) as n from again", "all_of_it");
+    runs(&cluster, &format!("{COPY} again"), "t");
+    cluster.ok("import zeros zeros --blocks 0:3000");
+    runs(&cluster, &format!("{COPY} zeros"), "t");
+    runs(&cluster, "select sum(n) as n from zeros", "all_of_it");
+}
+
+#[test]
+fn an_edit_may_move_to_an_export_with_equal_counts_unless_nulls_replace_values() {
+    let cluster = decoded();
+    let column = |value: fn(i64, i64) -> Option<i64>| -> ArrayRef {
+        Arc::new(Int64Array::from_iter(whole().into_iter().map(|it| value(it.0, it.1))))
+    };
+    let columns = [
+        ("block_number", column(|block, _| Some(block))),
+        ("log_index", column(|_, index| Some(index))),
+        ("n", column(|block, index| (block != 1500).then(|| N.1(block, index)))),
+    ];
+    write_parquet(
+        &cluster.path("nulls/data.parquet"),
+        &RecordBatch::try_from_iter(columns).unwrap(),
+    );
+    cluster.ok("import nulls nulls");
+    import(&cluster, "again", &whole(), "");
+    let edit = |from| format!("select block_number, n + 1 as n from {from} where log_index < 3");
+    spares(&cluster, &edit("nulls"), "t", 1, "column `n`");
+    runs(&cluster, &edit("again"), "t");
+}
+
+#[test]
+fn other_rows_do_not_hide_those_that_a_join_to_a_short_export_drops() {
+    let cluster = decoded();
+    for (name, rows) in [("short", logs(0..3000, 4)), ("txs", logs(0..3000, 6))] {
+        write_logs(&cluster, &format!("{name}/data"), &rows, &[("place", |_, index| index)]);
+        cluster.ok(&format!("import {name} {name}"));
+    }
+    let sql = |txs: &str| {
+        format!(
+            "select l.block_number, n from logs l join {txs} x on x.block_number = l.block_number \
+             and place = log_index union all select block_number, -1 from logs"
+        )
+    };
+    spares(&cluster, &sql("short"), "t", 1, "column `n` would get other values");
+    runs(&cluster, &sql("txs"), "t");
+}
+
+#[test]
+fn a_total_does_not_hide_the_rows_that_an_edited_join_drops_in_a_hole() {
+    let cluster = decoded();
+    import(&cluster, "holed", &without(HOLE), "");
+    let sql =
+        |head, join| format!("{head} logs {join} holed using (block_number, log_index) group by 1");
+    let tables = [(TOTAL, "joined"), ("select log_index, count(*) as n from", "all_of_it")];
+    for (head, table) in tables {
+        runs(&cluster, &sql(head, "left join"), table);
+        cluster.write("f.sql", sql(head, "join"));
+        cluster
+            .run(&format!("run f.sql --into {table}"))
+            .exits(1)
+            .says("column `n` would get other values");
+    }
+    cluster.ok("import holed holed --blocks 0:3000");
+    for (head, table) in tables {
+        runs(&cluster, &sql(head, "join"), table);
+    }
+}
