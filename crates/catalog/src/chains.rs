@@ -59,16 +59,15 @@ pub async fn refuse_discontinuity(
         };
         stored::read(&shared.state, check).await?;
     }
-    if !rebundle_sources::chains::are_linked_by(&import.columns) {
-        return Ok(());
-    }
+    let Some(of) = rebundle_sources::chains::link_in(&import.columns) else { return Ok(()) };
     let check = |question| {
         let asked = shared.inspector.ask_with(keys.clone(), asker.clone(), question);
         let (stamps, new) = (stamps.clone(), new.clone());
         async move {
             let parents = asked.await?;
-            let check =
-                move |it: &dyn Records| refuse_broken_links(it, (id, &stamps), &parents, &new);
+            let check = move |it: &dyn Records| {
+                refuse_broken_links(it, (id, &stamps), (&parents, of), &new)
+            };
             stored::read(&shared.state, check).await
         }
     };

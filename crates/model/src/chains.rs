@@ -128,6 +128,15 @@ impl BundleChains {
 
 pub type ChainsByBundle = BTreeMap<BundleId, BundleChains>;
 
+/// Whose parent a column has the hash of, as far as the names of an import's columns show.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ParentOf {
+    Block,
+    /// It is beside the columns of a call or an uncle.
+    Row,
+    Unknown,
+}
+
 /// What a submit asks of the catalog.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ChainQuestion {

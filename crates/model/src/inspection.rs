@@ -50,6 +50,8 @@ pub enum Inspection {
     DigestRows(DigestRows),
     #[from]
     CompareRows(CompareRows),
+    #[from(CompareCopies)]
+    CompareCopies(Box<CompareCopies>),
     #[from(CountImport)]
     CountImport(Box<CountImport>),
     #[from]
@@ -96,6 +98,28 @@ pub struct CountImport {
 
 impl Question for CountImport {
     type Facts = LateCount;
+}
+
+/// Compares the rows that a source's files have `before` a block with those of their copies.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CompareCopies {
+    pub originals: Vec<SourceFile>,
+    pub copies: Vec<SourceFile>,
+    pub columns: Vec<SourceColumn>,
+    pub block_column: String,
+    pub before: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Copied {
+    /// The blocks of the originals that can no longer be read.
+    pub unread: BlockSet,
+    /// The first other block whose rows differ.
+    pub first_change: Option<u64>,
+}
+
+impl Question for CompareCopies {
+    type Facts = Copied;
 }
 
 /// Reads imported files that have no checksums.

@@ -11,14 +11,16 @@ use arrow::datatypes::DataType;
 use arrow::error::ArrowError;
 use itertools::Itertools;
 use rebundle_columnar::Input;
-use rebundle_model::chains::{BlockHashes, ChainName, ChainsByBundle, Fingerprint};
+use rebundle_model::chains::{BlockHashes, ChainName, ChainsByBundle, Fingerprint, ParentOf};
 use rebundle_model::connection::StoreAccess;
 use rebundle_model::inspection::ReadChains;
 use rebundle_model::schema::SourceColumn;
 use rebundle_model::{BUNDLE_BLOCKS, BlockSet, BundleId, BundleSet, Problem};
 
 use crate::block_hashes::fingerprints;
-use crate::columns::{CHAIN, block_hash, chain_in, first_of, parent_hash};
+use crate::columns::{
+    CHAIN, TRACE, are_blocks, block_hash, chain_in, first_of, parent_hash, plain,
+};
 use crate::steps::scanning;
 use crate::stores::{inputs, unless_unreadable};
 use crate::{blocks, columns};
@@ -31,9 +33,16 @@ pub fn are_shown_by(columns: &[SourceColumn]) -> bool {
     name_and_hash(columns, false).iter().any(Option::is_some)
 }
 
-/// Whether files with these columns may give both a block's hash and its parent's.
-pub fn are_linked_by(columns: &[SourceColumn]) -> bool {
-    [false, true].iter().all(|it| name_and_hash(columns, *it)[1].is_some())
+/// None unless files with these columns may give both a block's hash and its parent's.
+pub fn link_in(columns: &[SourceColumn]) -> Option<ParentOf> {
+    let [[_, own], [_, parent]] = [false, true].map(|it| name_and_hash(columns, it));
+    Some(if plain(&own.and(parent)?.name).contains("block") {
+        ParentOf::Block
+    } else if are_blocks(columns) && first_of(columns, &TRACE).is_none() {
+        ParentOf::Unknown
+    } else {
+        ParentOf::Row
+    })
 }
 
 fn name_and_hash(columns: &[SourceColumn], of_parent: bool) -> [Option<SourceColumn>; 2] {

@@ -12,6 +12,7 @@ mod copies;
 mod coverage;
 pub mod digits;
 pub mod draft;
+pub mod earlier_rows;
 mod listed;
 pub mod lookups;
 mod losses;

@@ -92,7 +92,7 @@ pub fn import(
     let mut offers = txn.all(keys::offers_for(&name))?;
     let retracted = import.retraction.as_ref().map(|it| it.blocks).filter(|it| it.start < it.end);
     let last = match old.as_ref().filter(|_| retracted.is_some()) {
-        Some(old) => Retractions::load(txn, old.id)?.of_version(old.version),
+        Some(old) => Retractions::load(txn, old.id)?.of_version(old.version).map(|it| it.blocks),
         None => None,
     };
     // No table can have read those blocks since the same retraction took them.

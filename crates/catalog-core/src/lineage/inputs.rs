@@ -19,7 +19,7 @@ use crate::lineage::{ancestry, half_rewritten, ingredients};
 use crate::state::ancestry::Ancestry;
 use crate::state::marks::{Input, MarkMap, Marks};
 use crate::state::records::{Table, TableKind};
-use crate::state::retractions::Retractions;
+use crate::state::retractions::{Retraction, Retractions};
 use crate::state::store::Typed;
 use crate::state::summaries::Extent;
 use crate::state::txn::Txn;
@@ -94,11 +94,14 @@ pub(crate) fn mark_import(txn: &mut Txn, old: &Table, new: &Table) -> Result<()>
         let mut changed =
             BundleSet::covering(before.symmetric_difference(&after).map(|file| file.0));
         follows_chain = before.is_subset(&after);
-        // Before a retraction, other files have the same rows.
-        if let Some(blocks) = Retractions::load(txn, new.id)?.of_version(new.version) {
+        // Before a retraction, other files have been found to have the same rows.
+        if let Some(Retraction { blocks, uncompared, .. }) =
+            Retractions::load(txn, new.id)?.of_version(new.version)
+        {
             follows_chain = true;
-            changed =
-                changed.intersection(&onwards(blocks.start)).union(&BundleSet::covering([blocks]));
+            changed = changed
+                .intersection(&onwards(blocks.start).union(uncompared))
+                .union(&BundleSet::covering([*blocks]));
         }
         changed.ranges().iter().for_each(|it| kept.remove(it.start..it.end));
         marks.extend(kept);

@@ -35,6 +35,9 @@ pub struct Retraction {
     /// What its bundles had before it, if that was recorded.
     #[serde(default)]
     pub former: Stamps,
+    /// Earlier rows of these are in new files, and could not be compared with the old ones.
+    #[serde(default, skip_serializing_if = "BundleSet::is_empty")]
+    pub uncompared: BundleSet,
 }
 
 impl Retraction {
@@ -110,6 +113,7 @@ impl Retraction {
                 vacated: vacated.collect(),
                 alone: None,
                 former: Stamps::default(),
+                uncompared: BundleSet::default(),
             },
             changed.intersection(&BlockRange { start: 0, end: from }.into()).bundles(),
         ))
@@ -180,9 +184,9 @@ impl Retractions {
         BundleSet::covering(self.standing().map(|it| it.blocks))
     }
 
-    /// The blocks of the one that made this version.
-    pub(crate) fn of_version(&self, version: TableVersion) -> Option<BlockRange> {
-        self.0.last().filter(|it| it.version == Some(version)).map(|it| it.retraction.blocks)
+    /// The one that made this version.
+    pub(crate) fn of_version(&self, version: TableVersion) -> Option<&Retraction> {
+        self.0.last().filter(|it| it.version == Some(version)).map(|it| &it.retraction)
     }
 
     fn reaching(&self, bundle: BundleId) -> impl Iterator<Item = &Made> {

@@ -10,7 +10,7 @@ use rebundle_catalog_core::records::Table;
 use rebundle_catalog_core::{Records, Result, Retraction, block_hashes, censuses};
 use rebundle_model::api::tables::{Import, ImportFlags};
 use rebundle_model::chains::ChainName;
-use rebundle_model::inspection::CountImport;
+use rebundle_model::inspection::{CompareCopies, Copied, CountImport};
 use rebundle_model::inspection_link::Asker;
 use rebundle_model::table::{FileMark, Listing, SourceFile};
 use rebundle_model::{BlockRange, BlockSet, BundleSet, Problem, TableId, TableName, list_ranges};
@@ -71,6 +71,15 @@ pub async fn apply(
     }
     let alone = alone(previous.listing.files.iter().filter(|it| reaches(it, from)));
     let alone = Some(alone.filter_map(SourceFile::mark).collect());
+    let earlier = |it: &&SourceFile| it.rows > 0 && it.blocks.start < from;
+    let originals = previous.listing.files.iter().filter(earlier).filter(|it| reaches(it, from));
+    let copies = CompareCopies {
+        originals: originals.cloned().collect(),
+        copies: import.listing.files.iter().filter(earlier).cloned().collect(),
+        columns: previous.columns.clone(),
+        block_column: previous.block_column.clone(),
+        before: from,
+    };
     let mut listings = [&mut previous.listing, &mut import.listing].map(std::mem::take);
     let apply = move |records: &dyn Records| {
         Ok((
@@ -93,7 +102,21 @@ pub async fn apply(
         censuses::refuse_other_rows(it, &source, &changed, &rows, from)?;
         Ok(Stamps::load(it, id, source.version)?.within(&bundles))
     });
-    Ok(Retraction { alone, former: former.await?, ..retraction })
+    let (former, uncompared) = (former.await?, compare(shared, caller, copies).await?);
+    Ok(Retraction { alone, former, uncompared, ..retraction })
+}
+
+/// Refuses copies with other rows, and gives the bundles in which that cannot be known.
+async fn compare(shared: &Shared, caller: &Caller, question: CompareCopies) -> Result<BundleSet> {
+    let keys = super::keys_of(caller, shared.node.settings())?;
+    let Copied { unread, first_change } =
+        shared.inspector.ask_with(keys, Asker::User(caller.name()), question).await?;
+    first_change.map_or(Ok(unread.bundles()), |block| {
+        Err(Problem::conflict(format!(
+            "the files have other rows of block {block} than the source"
+        ))
+        .hint(format!("if that block has changed too, pass `--from-block {block}`")))
+    })
 }
 
 /// The blocks of the `previous` files from that block on that the `import` lacks, if it has no new one.

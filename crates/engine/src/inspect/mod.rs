@@ -74,6 +74,9 @@ pub(crate) async fn inspect_with(
         Inspection::CheckImport(it) => answer(*it, |it| import::check(&store, it)).await,
         Inspection::PrecheckFiles(it) => answer(it, |it| import::precheck(&store, it)).await,
         Inspection::CountImport(it) => answer(*it, |it| counts::import(&store, it)).await,
+        Inspection::CompareCopies(it) => {
+            answer(*it, |it| rebundle_sources::earlier_rows::compare(&store, it)).await
+        }
         Inspection::CompareRows(it) => {
             answer(it, |it| comparisons::of_bundles(&store, room.budget().operators(), it)).await
         }

@@ -3,10 +3,8 @@
 //! What is left is an append, of files that have only later rows, to a source that has only earlier ones.
 
 use std::collections::{HashMap, HashSet};
-use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 
-use arrow::row::{RowConverter, SortField};
 use itertools::{Either, Itertools};
 use rebundle_columnar::Input;
 use rebundle_model::api::tables::Import;
@@ -14,6 +12,7 @@ use rebundle_model::schema::SourceColumn;
 use rebundle_model::table::{FileMark, SourceFile};
 use rebundle_model::{BlockRange, BlockSet, Problem};
 use rebundle_sources::draft::{Found, inspect};
+use rebundle_sources::earlier_rows::row_hashes;
 use rebundle_sources::names::{self, reaches};
 use rebundle_sources::{File, Survey, blocks};
 use tempfile::TempDir;
@@ -175,17 +174,13 @@ async fn refuse_new_rows(
         .intersection(&earlier.into());
     let own = source.listing.files.iter().filter(|it| spans.overlaps(it.blocks)).cloned();
     let new = files.iter().map(|it| (it.input.clone(), true));
-    let hasher = RandomState::new();
     // By block and hash, how many more the new files have.
     let mut surplus = HashMap::<(i64, u64), u64>::new();
     for (input, is_new) in new.chain(inputs(access, own)?.into_iter().map(|it| (it, false))) {
         let count = |batch: &arrow::array::RecordBatch, blocks: &[i64]| {
-            let types = batch.columns().iter().map(|it| SortField::new(it.data_type().clone()));
-            let rows = RowConverter::new(types.collect())
-                .and_then(|it| it.convert_columns(batch.columns()));
-            let rows = rows.map_err(|error| Problem::invalid(error.to_string()))?;
+            let rows = row_hashes(batch)?;
             for (row, &block) in rows.iter().zip(blocks).filter(|it| (*it.1 as u64) < earlier.end) {
-                let key = (block, hasher.hash_one(row));
+                let key = (block, *row);
                 if is_new {
                     *surplus.entry(key).or_default() += 1;
                 } else if let Some(more) = surplus.get_mut(&key) {

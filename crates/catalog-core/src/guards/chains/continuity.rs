@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::{Itertools, izip};
-use rebundle_model::chains::{ChainName, ChainsByBundle};
+use rebundle_model::chains::{ChainName, ChainsByBundle, ParentOf};
 use rebundle_model::{BlockSet, Problem, TableId, list_ranges};
 
 use super::input::Input;
@@ -54,11 +54,12 @@ impl Check<'_> {
 /// Refuses the version of an `import` with these `stamps` if one of its `new` blocks, or a block next to
 /// one, is not the parent that the block after it names. `parents` has those names.
 ///
-/// A `parent_hash` may be a call's or an uncle's. It is the block's if it is so in any block.
+/// A `parent_hash` may be a call's, an uncle's or an event's argument. It is the block's if it is so in
+/// any block. So it is taken to be if the only link is where the new blocks meet the old ones.
 pub fn refuse_broken_links(
     records: &dyn Records,
     (import, stamps): (TableId, &Stamps),
-    parents: &ChainsByBundle,
+    (parents, of): (&ChainsByBundle, ParentOf),
     new: &BlockSet,
 ) -> Result<()> {
     let stamped =
@@ -79,7 +80,17 @@ pub fn refuse_broken_links(
             }
         }
     }
-    let first = broken.iter().filter(|it| linked.contains(it.0)).map(|it| it.1[0]).min();
+    broken.retain(|chain, blocks| {
+        linked.contains(chain)
+            || match of {
+                ParentOf::Block => true,
+                ParentOf::Row => false,
+                ParentOf::Unknown => {
+                    matches!(blocks[..], [it] if new.contains(it) != new.contains(it + 1))
+                }
+            }
+    });
+    let first = broken.values().map(|it| it[0]).min();
     let Some(block) = first else { return Ok(()) };
     Err(Problem::conflict(format!(
         "block {} does not follow block {block}: its `parent_hash` is not that block's hash, so they \

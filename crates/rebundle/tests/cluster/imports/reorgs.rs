@@ -193,3 +193,17 @@ fn known_issue_an_append_that_names_no_chain_is_of_the_sources() {
 fn with_parent_hash_that_append_is_refused() {
     assert_does_not_follow([&[HASH, PARENT], &[REORGED, NEW_PARENT]]);
 }
+
+#[test]
+fn a_sparse_append_does_not_continue_an_orphaned_block() {
+    let cluster = Cluster::start("--workers 1 --slots 1");
+    for name in ["parent_hash", "parent_block_hash"] {
+        write_logs(&cluster, "old/x__0_to_999", &[(7, 0), (999, 0)], &[HASH, (name, PARENT.1)]);
+        cluster.ok(&format!("import {name} old"));
+        for (columns, code) in [([REORGED, (name, NEW_PARENT.1)], 2), ([HASH, (name, PARENT.1)], 0)]
+        {
+            write_logs(&cluster, "new/x__1000_to_1999", &[(1000, 0), (1500, 0)], &columns);
+            cluster.run(&format!("import {name} new --append")).exits(code);
+        }
+    }
+}

@@ -1,5 +1,6 @@
 //! `import --from-block`, and the targets that follow it.
 
+mod earlier_rows;
 mod losses;
 mod older_tables;
 mod unions;

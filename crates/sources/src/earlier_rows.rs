@@ -1,0 +1,56 @@
+//! Shows that the rows before a retraction are the same in the files that take their originals' place.
+
+use std::collections::BTreeMap;
+use std::iter::zip;
+
+use arrow::array::RecordBatch;
+use arrow::row::{RowConverter, SortField};
+use rebundle_columnar::Input;
+use rebundle_model::connection::StoreAccess;
+use rebundle_model::inspection::{CompareCopies, Copied};
+use rebundle_model::{BlockRange, BlockSet, Problem};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::blocks;
+use crate::stores::{inputs, unless_unreadable};
+
+pub fn row_hashes(batch: &RecordBatch) -> Result<Vec<u64>, Problem> {
+    let types = batch.columns().iter().map(|it| SortField::new(it.data_type().clone()));
+    let rows = RowConverter::new(types.collect())
+        .and_then(|it| it.convert_columns(batch.columns()))
+        .map_err(|error| Problem::invalid(error.to_string()))?;
+    Ok(rows.iter().map(|it| xxh3_64(it.data())).collect())
+}
+
+pub async fn compare(access: &StoreAccess, question: CompareCopies) -> anyhow::Result<Copied> {
+    let (mut both, mut unread) = (BTreeMap::<u64, [u128; 2]>::new(), Vec::new());
+    for input in inputs(access, question.originals.clone())? {
+        match unless_unreadable(access, &input, || sums(&question, &input)).await? {
+            Some(sums) => sums.iter().for_each(|(at, it)| both.entry(*at).or_default()[0] += it),
+            None => unread.push(input.file.blocks),
+        }
+    }
+    for input in inputs(access, question.copies.clone())? {
+        let sums = sums(&question, &input).await?;
+        sums.iter().for_each(|(at, it)| both.entry(*at).or_default()[1] += it);
+    }
+    let unread = BlockSet::from(unread);
+    let changed = both.into_iter().find(|(block, [was, is])| was != is && !unread.contains(*block));
+    Ok(Copied { unread, first_change: changed.map(|it| it.0) })
+}
+
+/// Of the hashes of each block's rows.
+async fn sums(question: &CompareCopies, input: &Input) -> Result<BTreeMap<u64, u128>, Problem> {
+    let CompareCopies { columns, block_column, before, .. } = question;
+    let mut sums = BTreeMap::new();
+    let add = |batch: &RecordBatch, blocks: &[i64]| {
+        let rows = zip(blocks.iter().map(|it| *it as u64), row_hashes(batch)?);
+        for (block, hash) in rows.filter(|it| it.0 < *before) {
+            *sums.entry(block).or_default() += u128::from(hash);
+        }
+        Ok(())
+    };
+    let within = Some(BlockRange { start: 0, end: *before });
+    blocks::scan(input.clone(), columns.clone(), block_column, within, add).await?;
+    Ok(sums)
+}
