@@ -3,20 +3,24 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{Expr, Statement, UnaryOperator, Value};
+use datafusion::sql::sqlparser::ast::{
+    Distinct, Expr, GroupByExpr, OrderByExpr, Select, Statement, UnaryOperator, Value, VisitorMut,
+};
 use datafusion::sql::sqlparser::tokenizer::{Location, Token};
 use rebundle_model::Problem;
 use rebundle_model::plan::Function;
 
+use crate::borrowed::filled;
 use crate::errors::problem;
 use crate::select::as_shown;
-use crate::visit::visit_expressions_mut;
+use crate::visit::{change, visit_expressions_mut};
 
 /// Of all values, each counted as often as it is used.
 const MAX_BOUND_BYTES: usize = 16 << 20;
 
 pub fn bind(query: &mut Statement, params: &BTreeMap<String, String>) -> Result<(), Problem> {
     let (mut unused, mut bytes) = (params.keys().collect::<BTreeSet<_>>(), 0);
+    let _ = change(query, &mut NoPositions);
     let outcome = visit_expressions_mut(query, |expr| {
         let Some(name) = name_of(expr) else { return ControlFlow::Continue(()) };
         let Some(value) = params.get(name) else {
@@ -39,6 +43,40 @@ pub fn bind(query: &mut Statement, params: &BTreeMap<String, String>) -> Result<
         Err(Problem::invalid(format!("the SQL does not use the parameter `{name:.40}`"))
             .hint(format!("write `${name:.40}` in the place of a value, outside any quotes")))
     })
+}
+
+/// Puts a call around each parameter that is a whole key, where a bare number is a column's position.
+struct NoPositions;
+
+impl VisitorMut for NoPositions {
+    type Break = ();
+
+    fn pre_visit_order_by_expr(&mut self, key: &mut OrderByExpr) -> ControlFlow<()> {
+        enclose(&mut key.expr);
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
+        if let Some(Distinct::On(keys)) = &mut select.distinct {
+            keys.iter_mut().for_each(enclose);
+        }
+        if let GroupByExpr::Expressions(keys, _) = &mut select.group_by {
+            keys.iter_mut().for_each(enclose);
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+fn enclose(key: &mut Expr) {
+    match key {
+        Expr::Nested(key) | Expr::UnaryOp { expr: key, .. } => enclose(key),
+        Expr::Tuple(keys) => keys.iter_mut().for_each(enclose),
+        Expr::Rollup(sets) | Expr::Cube(sets) | Expr::GroupingSets(sets) => {
+            sets.iter_mut().flatten().for_each(enclose);
+        }
+        _ if name_of(key).is_some() => *key = filled("coalesce($1)", &[key]),
+        _ => {}
+    }
 }
 
 /// Writes the `function`'s parameters into `checks` as constants, since a table keeps its checks for runs that

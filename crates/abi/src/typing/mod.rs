@@ -224,7 +224,16 @@ fn resolve_keys(plan: &mut LogicalPlan, scope: &Scope) -> Result<()> {
             let condition = &mut *join.match_condition;
             let sides = [&mut condition.left, &mut condition.right];
             compare(&mut sides.map(|it| Operand::new(it, scope)), Test::Order)?;
-            &mut join.on
+            for (left, right) in &mut join.on {
+                compare(
+                    &mut [&mut *left, right].map(|it| Operand::new(it, scope)),
+                    Test::Equality,
+                )?;
+                if left.try_as_col().and(right.try_as_col()).is_none() {
+                    join.join_constraint = JoinConstraint::On;
+                }
+            }
+            return Ok(());
         }
         _ => return Ok(()),
     };
@@ -258,10 +267,8 @@ fn resolve_keys(plan: &mut LogicalPlan, scope: &Scope) -> Result<()> {
         }
     }
     // Those of `USING` must be columns.
-    match plan {
-        LogicalPlan::Join(join) if is_respelt => join.join_constraint = JoinConstraint::On,
-        LogicalPlan::AsOfJoin(join) if is_respelt => join.join_constraint = JoinConstraint::On,
-        _ => {}
+    if is_respelt && let LogicalPlan::Join(join) = plan {
+        join.join_constraint = JoinConstraint::On;
     }
     Ok(())
 }

@@ -200,6 +200,43 @@ fn totals_can_be_joined_and_limited() {
 }
 
 #[test]
+fn a_key_that_an_order_repeats_hides_no_later_one() {
+    assert_all_right(
+        "SELECT kind, first_value(id ORDER BY n, n, id DESC) f FROM logs GROUP BY 1;
+        SELECT DISTINCT ON (kind) kind, id FROM logs ORDER BY 1, kind, id DESC;
+        SELECT last_value(id ORDER BY n, n::BIGINT DESC, id) l FROM logs",
+    );
+}
+
+#[test]
+fn a_total_may_have_a_subquery_inside() {
+    assert_all_right(
+        "SELECT kind, count_if(id > (SELECT avg(id) FROM logs)) c FROM logs GROUP BY 1;
+        SELECT sum(id * (SELECT max(n) FROM txs)) s, count(DISTINCT id % (SELECT max(n) FROM txs)) d FROM logs;
+        SELECT first_value(id ORDER BY id % (SELECT max(n) FROM txs), id % (SELECT max(id) FROM txs), id) f FROM logs",
+    );
+}
+
+#[test]
+fn without_an_order_all_rows_have_the_first_rank() {
+    assert_all_right(
+        "SELECT block_number, rank() OVER (PARTITION BY kind) r FROM logs;
+        SELECT block_number, dense_rank() OVER () r FROM logs;
+        SELECT block_number, count(*) OVER (RANGE UNBOUNDED PRECEDING) c FROM logs",
+    );
+}
+
+#[test]
+fn a_null_block_in_any_bundle_counts_for_in() {
+    let blocks = "SELECT b.block_number FROM txs a LEFT JOIN txs b \
+        ON b.block_number = a.block_number AND b.block_number < 4000";
+    assert_all_right(&format!(
+        "SELECT count(*) c FROM logs WHERE block_number NOT IN ({blocks}) OR id < 9;
+        SELECT block_number IN ({blocks}) is_in, count(*) c FROM logs GROUP BY 1"
+    ));
+}
+
+#[test]
 fn windows_are_those_of_one_query() {
     let calls = [
         "sum(n) OVER w a, count(n) OVER w b, avg(n) OVER w c, min(id) OVER w d, max(kind) OVER w e, row_number() OVER w f",

@@ -40,7 +40,7 @@ impl Binder<'_> {
     }
 
     /// Whether an `ON` among these `tables` names one `before` them, as in `a, b JOIN c ON a.k = c.k`,
-    /// and the comma may as well bind first.
+    /// or an as-of join follows a lateral table, and the comma may as well bind first.
     fn reads_across_comma(&self, tables: &TableWithJoins, own: &Scope, before: &Scope) -> bool {
         use JoinOperator::*;
         let is_across = |expr: &Expr| {
@@ -49,12 +49,17 @@ impl Binder<'_> {
                 |it: &Scope| qualifier(it, &names).is_some() || !owners(it, &names[0]).is_empty();
             !names.is_empty() && has(before) && !self.scopes.iter().chain([own]).any(has)
         };
+        let is_lateral = matches!(
+            tables.relation,
+            TableFactor::UNNEST { .. } | TableFactor::Derived { lateral: true, .. }
+        );
         let mut joins = tables.joins.iter().map(|it| &it.join_operator);
-        joins
-            .clone()
-            .all(|it| matches!(it, Join(_) | Inner(_) | CrossJoin(_) | Left(_) | LeftOuter(_)))
-            && !before.is_empty()
-            && joins.any(|it| has_part(it, |_| false, is_across))
+        joins.clone().all(|it| {
+            matches!(it, Join(_) | Inner(_) | CrossJoin(_) | Left(_) | LeftOuter(_) | AsOf { .. })
+        }) && !before.is_empty()
+            && joins.any(|it| {
+                has_part(it, |_| false, is_across) || matches!(it, AsOf { .. }) && is_lateral
+            })
     }
 
     /// A lateral table also sees those `before`.

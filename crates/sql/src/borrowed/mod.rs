@@ -41,7 +41,7 @@ impl VisitorMut for Borrowed {
 }
 
 /// The expression `template`, with the first of `parts` for `$1`, and so on.
-fn filled(template: &str, parts: &[&Expr]) -> Expr {
+pub fn filled(template: &str, parts: &[&Expr]) -> Expr {
     let parser = Parser::new(&GenericDialect).try_with_sql(template);
     let mut whole = parser.and_then(|mut it| it.parse_expr()).expect("it is valid");
     let _ = visit_expressions_mut(&mut whole, |expr| {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use datafusion::common::tree_node::Transformed;
 use datafusion::error::Result;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
-use datafusion::logical_expr::{Expr, Filter, Join, LogicalPlan};
+use datafusion::logical_expr::{Expr, Filter, LogicalPlan};
 use datafusion::optimizer::push_down_filter::PushDownFilter;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 use rebundle_abi::can_overflow;
@@ -69,27 +69,25 @@ impl OptimizerRule for PushSafeFilters {
 /// What goes below a join in place of a condition that could fail on a row which the join leaves out.
 fn stand_in(condition: &Expr, node: &LogicalPlan) -> Result<Option<Expr>> {
     match node {
-        LogicalPlan::Join(join)
-            if is_of_one_side(condition, join) && lenient::can_fail(condition, &join.schema) =>
+        LogicalPlan::Join(_) | LogicalPlan::AsOfJoin(_)
+            if is_of_one_side(condition, node) && lenient::can_fail(condition, node.schema()) =>
         {
-            lenient::copy(condition, &join.schema)
+            lenient::copy(condition, node.schema())
         }
         _ => Ok(None),
     }
 }
 
-fn is_of_one_side(condition: &Expr, join: &Join) -> bool {
+fn is_of_one_side(condition: &Expr, join: &LogicalPlan) -> bool {
     let columns = condition.column_refs();
-    [&join.left, &join.right]
-        .iter()
-        .any(|side| columns.iter().all(|it| side.schema().has_column(it)))
+    join.inputs().iter().any(|side| columns.iter().all(|it| side.schema().has_column(it)))
 }
 
 fn stays_above(condition: &Expr, node: &LogicalPlan) -> bool {
     match node {
         LogicalPlan::Aggregate(_) => condition.is_volatile() || !condition.any_column_refs(),
-        LogicalPlan::Join(join) => {
-            condition.is_volatile() || can_overflow(condition) && is_of_one_side(condition, join)
+        LogicalPlan::Join(_) | LogicalPlan::AsOfJoin(_) => {
+            condition.is_volatile() || can_overflow(condition) && is_of_one_side(condition, node)
         }
         LogicalPlan::Unnest(_) => condition.is_volatile(),
         _ => false,

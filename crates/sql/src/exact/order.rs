@@ -163,6 +163,13 @@ pub fn canonical_keys(mut node: LogicalPlan) -> Result<Transformed<LogicalPlan>>
             join.filter =
                 join.filter.take().map(|it| it.transform_up(condition).data()).transpose()?;
         }
+        LogicalPlan::AsOfJoin(join) => {
+            let matched = (&mut join.match_condition.left, &mut join.match_condition.right);
+            for (left, right) in join.on.iter_mut().map(|(a, b)| (a, b)).chain([matched]) {
+                make_canonical([left], join.left.schema());
+                make_canonical([right], join.right.schema());
+            }
+        }
         _ => return Ok(Transformed::no(node)),
     }
     Ok(Transformed::yes(node))

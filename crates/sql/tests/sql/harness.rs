@@ -45,7 +45,10 @@ pub async fn answer(sql: &str) -> String {
 }
 
 pub async fn rows(sql: &str) -> Result<String, Problem> {
-    let select = Select::parse(sql)?;
+    rows_of(Select::parse(sql)?).await
+}
+
+pub async fn rows_of(select: Select) -> Result<String, Problem> {
     let mut tables = BTreeMap::new();
     for (name, values) in TABLES {
         let frame = SessionContext::new().sql(&format!("SELECT * FROM {values}")).await.unwrap();

@@ -1,6 +1,7 @@
 //! The dialect, on small tables in memory.
 
 mod allowed;
+mod as_of;
 mod borrowed;
 mod coercion;
 mod doubles;
@@ -9,6 +10,7 @@ mod generated;
 mod harness;
 mod limits;
 mod names;
+mod params;
 mod patches;
 mod percentiles;
 mod size;

@@ -124,13 +124,16 @@ fn follows(expr: &Expr, column: &Expr) -> bool {
 }
 
 /// Whether all of `plan` asks only if `mark`, the answer of an `IN`, is true. Null is then as false.
+/// A `plan` that outputs it may be part of a query that asks more.
 pub fn is_only_tested(mark: &Column, plan: &LogicalPlan) -> bool {
-    !any_node(plan, |node| {
-        let is_filter = matches!(node, LogicalPlan::Filter(_));
-        let is_passed_on =
-            |it: &Expr| matches!(node, LogicalPlan::Projection(_)) && it.try_as_col() == Some(mark);
-        node.expressions().iter().any(|it| !is_passed_on(it) && shows_null(it, mark, is_filter))
-    })
+    !plan.schema().has_column(mark)
+        && !any_node(plan, |node| {
+            let is_filter = matches!(node, LogicalPlan::Filter(_));
+            let is_passed_on = |it: &Expr| {
+                matches!(node, LogicalPlan::Projection(_)) && it.try_as_col() == Some(mark)
+            };
+            node.expressions().iter().any(|it| !is_passed_on(it) && shows_null(it, mark, is_filter))
+        })
 }
 
 /// Whether `expr` may tell a null `mark` from a false one. With `is_test`, only its truth counts.

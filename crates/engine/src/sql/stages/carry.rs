@@ -68,6 +68,8 @@ impl Rule {
         };
         let fold = match name {
             "cume_dist" | "ntile" | "percent_rank" => return None,
+            // All rows are peers, which no stretches may part.
+            "rank" | "dense_rank" if params.order_by.is_empty() => return None,
             "rank" | "row_number" => return Some(Self::Total(Fold::Rank, false)),
             "dense_rank" => return Some(Self::Total(Fold::Sum, false)),
             "lag" | "lead" => {

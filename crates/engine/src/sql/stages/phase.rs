@@ -7,15 +7,15 @@ use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, BooleanArray, StructArray};
-use arrow::datatypes::{DataType, Field, FieldRef, Fields};
+use arrow::datatypes::{DataType, Field, FieldRef, Fields, Schema};
 use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::error::Result;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
 use datafusion::logical_expr::{
-    Accumulator, AggregateUDF, AggregateUDFImpl, EmitTo, Expr, GroupsAccumulator, Signature,
-    Volatility,
+    Accumulator, AggregateUDF, AggregateUDFImpl, EmitTo, Expr, ExprSchemable, GroupsAccumulator,
+    Signature, Volatility, ident,
 };
 use datafusion::physical_expr::aggregate::{AggregateFunctionExpr, LoweredAggregateBuilder};
 use itertools::Itertools;
@@ -54,9 +54,10 @@ impl Phase {
         input: &DFSchema,
         session: &SessionState,
     ) -> Result<(Self, Expr)> {
+        let (plain, input) = over_columns(&call, input)?;
         let (params, call) = (call.params.clone(), Expr::AggregateFunction(call));
         let (props, planning) = (session.execution_props(), Default::default());
-        let lowered = LoweredAggregateBuilder::new(&call, input, input.inner(), props, &planning);
+        let lowered = LoweredAggregateBuilder::new(&plain, &input, input.inner(), props, &planning);
         let function = lowered.build()?.aggregate;
         let state = function.state_fields()?.into_iter().enumerate();
         let state = state.map(|(at, it)| Field::new(at.to_string(), it.data_type().clone(), true));
@@ -92,6 +93,20 @@ impl Phase {
             gives: self.gives,
         })
     }
+}
+
+/// What an accumulator needs of `call`: each key, and each argument but a constant, as a column of its
+/// own. DataFusion would drop a key that comes twice, and cannot lower a subquery by itself.
+fn over_columns(call: &AggregateFunction, input: &DFSchema) -> Result<(Expr, DFSchema)> {
+    let (mut call, mut fields) = (call.clone(), Vec::new());
+    call.params.filter = None;
+    let arguments = call.params.args.iter_mut().filter(|it| it.as_literal().is_none());
+    for expr in arguments.chain(call.params.order_by.iter_mut().map(|it| &mut it.expr)) {
+        let name = fields.len().to_string();
+        fields.push(Field::clone(&expr.to_field(input)?.1).with_name(&name));
+        *expr = ident(name);
+    }
+    Ok((Expr::AggregateFunction(call), Schema::new(fields).try_into()?))
 }
 
 impl AggregateUDFImpl for Phase {
