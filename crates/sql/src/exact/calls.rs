@@ -14,13 +14,16 @@ use datafusion::logical_expr::expr::{
     AggregateFunction, NullTreatment, WindowFunction, WindowFunctionParams,
 };
 use datafusion::logical_expr::expr_rewriter::FunctionRewrite;
+use datafusion::logical_expr::simplify::SimplifyContext;
 use datafusion::logical_expr::{
-    AggregateUDF as Aggregate, BinaryExpr, Expr, ExprSchemable, Operator, WindowFrameBound, cast,
-    lit,
+    AggregateUDF as Aggregate, BinaryExpr, ColumnarValue, Expr, ExprSchemable, Operator,
+    ScalarFunctionArgs, ScalarUDF, WindowFrameBound, cast, lit,
 };
+use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 
 use super::percentiles::ExactPercentile;
 use super::refuse;
+use super::wrapped::Around;
 
 /// Runs before type coercion.
 #[derive(Debug)]
@@ -44,7 +47,7 @@ impl FunctionRewrite for OddCalls {
                 op: RegexMatch | RegexIMatch | RegexNotMatch | RegexNotIMatch,
                 right: pattern,
                 ..
-            }) => keep_backslashes(pattern),
+            }) => keep_pattern(pattern),
             Expr::AggregateFunction(AggregateFunction { func, params })
                 if is_median_of_decimals(func, &params.args, schema) =>
             {
@@ -59,7 +62,16 @@ impl FunctionRewrite for OddCalls {
                 _ => return Ok(Transformed::no(expr)),
             },
             Expr::ScalarFunction(call) => match (call.func.name(), &mut call.args[..]) {
-                ("regexp_like", [_, pattern, ..]) => keep_backslashes(pattern),
+                ("regexp_like", [_, pattern, ..]) => keep_pattern(pattern),
+                // The scale of its result follows from a constant.
+                ("round", [x, places])
+                    if places.as_literal().is_none() && x.get_type(schema)?.is_decimal() =>
+                {
+                    match folded(places) {
+                        Some(constant) => *places = constant,
+                        None => call.func = SettledType.wrap(&call.func),
+                    }
+                }
                 // It divides two logarithms, which gives less than 3 for 1000.
                 ("log", [x]) => expr = log10(x.clone()),
                 ("log", [base, x]) if is(base, 10) => expr = log10(widened(x, schema)?),
@@ -83,9 +95,11 @@ fn take_halfway(function: &mut Arc<Aggregate>, arguments: &mut Vec<Expr>) {
     arguments.push(lit(0.5));
 }
 
-/// A pattern of plain characters becomes a `LIKE`, in which a backslash escapes. A group prevents that.
-fn keep_backslashes(pattern: &mut Expr) {
-    if let Some(text) = constant(pattern).filter(|text| text.contains(r"\\")) {
+/// A pattern of plain characters becomes a `LIKE`, in which a backslash escapes and flags are lost. A
+/// group prevents that.
+fn keep_pattern(pattern: &mut Expr) {
+    if let Some(text) = constant(pattern).filter(|text| text.contains(r"\\") || text.contains("(?"))
+    {
         *pattern = lit(format!("{text}()"));
     }
 }
@@ -95,7 +109,26 @@ fn widened(value: &Expr, schema: &DFSchema) -> Result<Expr> {
     Ok(if is_float { cast(value.clone(), DataType::Float64) } else { value.clone() })
 }
 
-fn is(expr: &Expr, number: u8) -> bool {
+/// The constant that `expr` comes to, if it reads no row.
+pub fn folded(expr: &Expr) -> Option<Expr> {
+    let simplifier = ExprSimplifier::new(SimplifyContext::builder().build());
+    let typed = simplifier.coerce(expr.clone(), &DFSchema::empty()).ok()?;
+    simplifier.simplify(typed).ok().filter(|it| it.as_literal().is_some())
+}
+
+/// Keeps the type that a call has while its arguments are not constants, as they may yet become.
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct SettledType;
+
+impl Around for SettledType {
+    const SEES_CONSTANTS: bool = false;
+
+    fn invoke(&self, function: &ScalarUDF, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        function.invoke_with_args(call)
+    }
+}
+
+pub fn is(expr: &Expr, number: u8) -> bool {
     let double = expr.as_literal().and_then(|it| it.cast_to(&DataType::Float64).ok());
     double == Some(f64::from(number).into())
 }

@@ -121,7 +121,7 @@ fn keeps_apart(from: &DataType, to: &DataType) -> bool {
     }
 }
 
-fn is_tied(plan: &LogicalPlan) -> bool {
+pub fn is_tied(plan: &LogicalPlan) -> bool {
     has(plan, &LogicalPlan::contains_outer_reference)
 }
 

@@ -12,7 +12,7 @@ use datafusion::config::ConfigOptions;
 use datafusion::error::Result;
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_optimizer::enforce_distribution::{
-    adjust_input_keys_ordering, ensure_distribution_with_stats, replace_interleave_with_union,
+    ensure_distribution_with_stats, replace_interleave_with_union,
 };
 use datafusion::physical_optimizer::enforce_sorting::sort_pushdown::{
     assign_initial_requirements, pushdown_sorts,
@@ -26,7 +26,8 @@ use datafusion::physical_plan::union::UnionExec;
 use super::unordered::Unordered;
 
 /// DataFusion's `EnsureRequirements`, without its step `replace_with_order_preserving_variants`,
-/// and without the step for endless inputs.
+/// and without the step for endless inputs. Nor does it reorder the keys of groups to suit a join, since
+/// that step puts them back by name, and takes `b.sender` for `a.sender`.
 #[derive(Debug)]
 pub struct EnsureWithoutMerges;
 
@@ -44,7 +45,6 @@ impl PhysicalOptimizerRule for EnsureWithoutMerges {
             false => Ok(Transformed::no(node)),
         };
         plan = plan.transform_up(hide_order).data()?;
-        plan = PlanContext::new_default(plan).transform_down(adjust_input_keys_ordering)?.data.plan;
         plan = PlanContext::new_default(plan).transform_up(distribute)?.data.plan;
         plan = PlanContext::new_default(plan).transform_up(ensure_sorting)?.data.plan;
         if config.optimizer.repartition_sorts {

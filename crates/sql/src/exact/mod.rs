@@ -16,6 +16,7 @@ mod division;
 mod doubles;
 mod edges;
 mod exists;
+mod extremes;
 mod fields;
 mod filters;
 mod float_digits;
@@ -23,11 +24,13 @@ mod float_sums;
 mod frames;
 mod grouping;
 mod integers;
+mod laterals;
 mod lenient;
 mod limits;
 mod lookups;
 mod merges;
 mod null_keys;
+mod odd_values;
 mod order;
 mod overflow;
 mod percentiles;
@@ -157,6 +160,8 @@ pub fn rules(context: &SessionContext, patches: &Patches) -> Result<SessionState
     }
     if patches.has(Patch::SameNames) {
         rules.insert(place(&rules, "decorrelate_predicate_subquery"), Arc::new(NAME_TIES));
+        let lateral = place(&rules, laterals::JOIN_LATERALS.name);
+        rules[lateral] = Arc::new(laterals::JOIN_LATERALS);
     }
     rules.insert(
         place(&rules, "decorrelate_predicate_subquery") + 1,

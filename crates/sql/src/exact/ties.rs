@@ -21,8 +21,9 @@ use super::rule::Rule;
 
 const TIE: &str = "__tie";
 
-/// Gives a tied column a name of its own, if anything else in its subquery has the same. It runs
-/// just before subqueries become joins, in each pass, since later rules take the names away.
+/// Gives a tied column a name of its own, if anything else in its subquery has the same, or if it lies
+/// below a join. It runs just before subqueries become joins, in each pass, since later rules take the
+/// names away.
 pub const NAME_TIES: Rule =
     Rule { name: "name_ties", order: ApplyOrder::TopDown, rewrite: in_subquery };
 
@@ -58,7 +59,7 @@ fn shared_names(plan: &LogicalPlan) -> Result<BTreeSet<String>> {
 
 /// DataFusion adds a tied column to each projection above its filter, but not to a join. So below
 /// one the copies are passed on here.
-fn name_ties(
+pub fn name_ties(
     plan: LogicalPlan,
     below_join: bool,
     shared: &BTreeSet<String>,
@@ -95,7 +96,9 @@ fn copy_tied(
 ) -> Result<Transformed<LogicalPlan>> {
     let mut copies = BTreeMap::new();
     let mut rename = |expr| match expr {
-        Expr::Column(column) if shared.contains(&column.name) => {
+        Expr::Column(column)
+            if keep_copies && !column.name.starts_with(TIE) || shared.contains(&column.name) =>
+        {
             let copy = copies.entry(column).or_insert_with(|| config.alias_generator().next(TIE));
             Ok(Transformed::yes(Expr::Column(Column::from_name(copy.clone()))))
         }

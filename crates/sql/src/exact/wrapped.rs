@@ -11,6 +11,9 @@ use datafusion::logical_expr::{
 };
 
 pub trait Around: Debug + Eq + Hash + Send + Sync + Sized + 'static {
+    /// Whether the values of constant arguments may decide the type.
+    const SEES_CONSTANTS: bool = true;
+
     fn invoke(&self, function: &ScalarUDF, call: ScalarFunctionArgs) -> Result<ColumnarValue>;
 
     fn wrap(self, function: &Arc<ScalarUDF>) -> Arc<ScalarUDF> {
@@ -46,7 +49,9 @@ impl<A: Around> ScalarUDFImpl for Wrapped<A> {
     }
 
     fn return_field_from_args(&self, arguments: ReturnFieldArgs) -> Result<FieldRef> {
-        self.function.return_field_from_args(arguments)
+        let seen = arguments.scalar_arguments.iter().map(|it| it.filter(|_| A::SEES_CONSTANTS));
+        let scalar_arguments = &seen.collect::<Vec<_>>();
+        self.function.return_field_from_args(ReturnFieldArgs { scalar_arguments, ..arguments })
     }
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {

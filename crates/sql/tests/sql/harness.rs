@@ -45,10 +45,11 @@ pub async fn answer(sql: &str) -> String {
 }
 
 pub async fn rows(sql: &str) -> Result<String, Problem> {
-    rows_of(Select::parse(sql)?).await
+    rows_of(Select::parse(sql)?, 1).await
 }
 
-pub async fn rows_of(select: Select) -> Result<String, Problem> {
+/// With several `partitions`, joins are planned as those of large tables are.
+pub async fn rows_of(select: Select, partitions: usize) -> Result<String, Problem> {
     let mut tables = BTreeMap::new();
     for (name, values) in TABLES {
         let frame = SessionContext::new().sql(&format!("SELECT * FROM {values}")).await.unwrap();
@@ -57,7 +58,13 @@ pub async fn rows_of(select: Select) -> Result<String, Problem> {
         let columns = Columns::Imported(Vec::new());
         tables.insert(name.parse().unwrap(), Table { rows: Arc::new(table), columns });
     }
-    let session = session(&select)?;
+    let mut session = session(&select)?;
+    if partitions > 1 {
+        let options = session.config_mut().options_mut();
+        options.execution.target_partitions = partitions;
+        options.optimizer.hash_join_single_partition_threshold = 0;
+        options.optimizer.hash_join_single_partition_threshold_rows = 0;
+    }
     let (plan, _) = select.plan(&session, &tables).await?;
     let batches = DataFrame::new(session, plan).collect().await.map_err(problem)?;
     Ok(batches.iter().flat_map(text_rows).sorted().join(" "))

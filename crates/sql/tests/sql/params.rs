@@ -21,7 +21,7 @@ async fn a_number_is_no_columns_position() {
             let params = [("n".into(), value.into())].into();
             let select =
                 Select::of(&Function { params, ..Function::new(Language::Sql, text) }).unwrap();
-            assert_eq!(rows_of(select).await.as_deref(), Ok(expected), "{text}");
+            assert_eq!(rows_of(select, 1).await.as_deref(), Ok(expected), "{text}");
         }
     }
 }

@@ -227,3 +227,61 @@ async fn known_issue_an_except_may_be_correlated() {
         format!("SELECT gas FROM blocks b WHERE EXISTS ({} EXCEPT {})", own("txs"), own("events"));
     assert_eq!(answer(&sql).await, "300", "known issue");
 }
+
+#[tokio::test]
+async fn the_on_of_a_lateral_join_reads_no_table_inside_it() {
+    let joined = |kind: &str, on: &str| {
+        format!(
+            "SELECT count(*), count(s.address) FROM blocks b JOIN events e USING (block_number) {kind} \
+             LATERAL (SELECT e.address FROM events e WHERE e.block_number = b.block_number) s {on}"
+        )
+    };
+    expect(&[
+        (&joined("JOIN", "ON e.address < s.address"), "3|3"),
+        (&joined("LEFT JOIN", "ON e.address < s.address"), "6|3"),
+        (&joined("JOIN", "USING (address)"), "7|7"),
+        (
+            "SELECT count(*) FROM blocks b CROSS JOIN events e JOIN LATERAL \
+             (SELECT 1 AS one FROM events e WHERE e.block_number = b.block_number) s ON e.block_number = 8",
+            "10",
+        ),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_total_that_is_not_tied_keeps_no_unmatched_row() {
+    let rows = "SELECT e.pool, z.n FROM (SELECT pool FROM events WHERE block_number = b.block_number) e, \
+        (SELECT count(*) AS n FROM txs) z";
+    expect(&[
+        (&format!("SELECT count(*), sum(n) FROM blocks b, LATERAL ({rows}) s"), "5|20"),
+        (
+            &format!(
+                "SELECT count(*), sum(n) FROM blocks b LEFT JOIN LATERAL ({rows}) s ON pool = 11"
+            ),
+            "3|4",
+        ),
+        (&format!("SELECT gas FROM blocks b WHERE EXISTS ({rows})"), "100 200"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn any_tie_may_lie_below_a_join() {
+    let tied = |tie: &str| {
+        format!(
+            "WITH b AS (SELECT gas, gas::TEXT AS word FROM blocks) SELECT gas FROM b o WHERE EXISTS \
+             (SELECT 1 FROM (SELECT * FROM b WHERE b.{tie} = o.{tie}) x JOIN txs ON tx * 100 = x.gas)"
+        )
+    };
+    expect(&[(&tied("word"), "100"), (&tied("gas"), "100")]).await;
+}
+
+#[tokio::test]
+async fn groups_by_two_namesakes_may_be_joined_in_either_order() {
+    let sql = "SELECT x, y, n FROM (SELECT a.sender AS x, b.sender AS y, count(*) AS n \
+        FROM txs a JOIN txs b USING (block_number) GROUP BY a.sender, b.sender) \
+        JOIN txs ON y = target AND x = sender";
+    let rows = crate::harness::rows_of(rebundle_sql::Select::parse(sql).unwrap(), 4).await;
+    assert_eq!(rows.unwrap(), "1|2|1 2|1|1 3|3|1");
+}
