@@ -87,7 +87,7 @@ pub async fn check(
     let source = (id, table.clone());
     let plan =
         move |it: &dyn Records| censuses::plan(it, table.as_ref(), &coverage, recount, census);
-    let (changed, stamps) = stored::read(&shared.state, plan).await?;
+    let (mut changed, stamps) = stored::read(&shared.state, plan).await?;
     let new = stamps.within(&changed.iter().map(|it| it.bundle).collect());
     let pending = (!changed.is_empty()).then_some(census);
     if pending.is_some() {
@@ -96,6 +96,13 @@ pub async fn check(
     let reader = (keys, Asker::User(caller.name()));
     chains::record_hashes(shared, reader.clone(), id, &import, &new, &in_new_files).await?;
     retraction::refuse_to_pass_over(shared, (id, name), (&import, &stamps), passed_over).await?;
+    if let Some(previous) = source.1.clone().filter(|_| retraction.is_none()) {
+        let covered = import.listing.coverage().blocks;
+        let find = move |it: &dyn Records| {
+            Ok((block_hashes::find_reorg(it, &previous, (&covered, &mut changed))?, changed))
+        };
+        (retraction, changed) = stored::read(&shared.state, find).await?;
+    }
     let (version, change) = ((&import, &stamps), (in_new_files, flags));
     chains::refuse_discontinuity(shared, reader, source, version, change).await?;
     shared.inbox.commands(censuses::batches(id, changed)).await?;

@@ -168,11 +168,12 @@ pub struct Census {
 }
 
 impl Census {
-    /// Takes away what it says of the blocks of its `bundle` from that one on.
-    pub fn retract(&mut self, bundle: BundleId, from: u64) {
-        let kept = (bundle.first_block()..from).zip(self.rows.unpack()).filter(|it| it.1 > 0);
+    /// Takes away what it says of these `blocks` of its `bundle`.
+    pub fn retract(&mut self, bundle: BundleId, blocks: &BlockSet) {
+        let kept = (bundle.first_block()..).zip(self.rows.unpack());
+        let kept = kept.filter(|it| it.1 > 0 && !blocks.contains(it.0));
         self.rows = RowCounts::of(kept.collect::<Vec<_>>()).0.remove(&bundle).unwrap_or_default();
-        self.vouching = self.vouching.within(&crate::BlockRange { start: 0, end: from }.into());
+        self.vouching = self.vouching.within(&BlockSet::from(bundle.blocks()).difference(blocks));
     }
 }
 

@@ -4,6 +4,7 @@
 //! are stored before the change that makes their censuses count.
 
 use std::collections::BTreeSet;
+use std::iter::zip;
 
 use itertools::Itertools;
 use rebundle_model::api::tables::Import;
@@ -12,11 +13,14 @@ use rebundle_model::inspection::ReadChains;
 use rebundle_model::table::SourceFile;
 use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BlockSet, BundleId, BundleSet, TableId};
 
+use crate::commands::censuses::NewCensus;
+use crate::guards::chains::Tally;
 use crate::lineage::recipes::onwards;
 use crate::state::censuses::{CensusId, Stamps};
 use crate::state::chains::{ChainIndex, ChainSpan};
 use crate::state::keys;
 use crate::state::records::Table;
+use crate::state::retractions::Retraction;
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
 use crate::{Command, Records, Result};
@@ -142,4 +146,60 @@ pub fn chains_from(
             .filter(move |(_, it)| it.blocks.overlaps(blocks))
     });
     Ok(each.map(|(chain, _)| chain).filter(ChainName::names_one).collect())
+}
+
+/// The reorg that the hashes of these `changed` bundles show, against the `previous` version. Their
+/// censuses then count it. Versions that agree on no block are of two chains.
+///
+/// It takes only blocks that the new version has `covered`: tables keep others until the user says so.
+pub fn find_reorg(
+    records: &dyn Records,
+    previous: &Table,
+    (covered, changed): (&BlockSet, &mut [NewCensus]),
+) -> Result<Option<Retraction>> {
+    let (id, former) = (previous.id, Stamps::load(records, previous.id, previous.version)?);
+    let (mut stretches, mut tally) = (Vec::new(), Tally::default());
+    let both =
+        changed.iter().filter_map(|it| Some((it.bundle, former.at(it.bundle)?.census, it.id)));
+    for page in both.collect_vec().chunks(BUNDLES_PER_CHANGE) {
+        let keys =
+            page.iter().flat_map(|it| [it.1, it.2].map(|of| keys::block_hashes(id, of, it.0)));
+        for (&(bundle, ..), (was, now)) in zip(page, records.find_many(keys)?.into_iter().tuples())
+        {
+            let Some((was, now)) = was.zip(now) else { continue };
+            stretches.extend(orphaned(bundle, &was, &now));
+            for (own, its) in was.0.into_iter().filter_map(|it| Some((it.1, now.0.get(&it.0)?))) {
+                tally.add(&Tally::of(bundle, [own, its.clone()]));
+            }
+        }
+    }
+    let rehashed = BlockSet::from(stretches).intersection(covered);
+    let Some(BlockRange { start, .. }) = rehashed.hull() else { return Ok(None) };
+    let untouched = covered.bundles().difference(&changed.iter().map(|it| it.bundle).collect());
+    if !tally.shows_one_chain() && !has_hashes(records, id, &former.within(&untouched))? {
+        return Ok(None);
+    }
+    let reached = changed.iter_mut().filter(|it| rehashed.overlaps(it.bundle.blocks()));
+    reached.for_each(|it| it.census.retractions += 1);
+    let blocks = BlockRange { start, end: BlockSet::from(&former.bundles()).end() };
+    let former = former.within(&rehashed.bundles());
+    Ok(Some(Retraction { rehashed: Some(rehashed), former, ..Retraction::of(blocks) }))
+}
+
+/// Each stretch ends before the next block that has kept its hash.
+fn orphaned(bundle: BundleId, was: &BundleChains, now: &BundleChains) -> Vec<BlockRange> {
+    let (orphans, first) = (was.orphaned_by(now), bundle.first_block());
+    let hashed = was.0.values().flat_map(|it| it.unpack().into_iter().positions(|it| it != 0));
+    let hashed = hashed.sorted().collect_vec();
+    let stretch = |it: &[usize]| {
+        Some(BlockRange { start: first + *it.first()? as u64, end: first + *it.last()? as u64 + 1 })
+    };
+    hashed.split(|it| orphans.binary_search(it).is_err()).filter_map(stretch).collect()
+}
+
+fn has_hashes(records: &dyn Records, import: TableId, stamps: &Stamps) -> Result<bool> {
+    let all =
+        stamps.iter().flat_map(|(blocks, it)| blocks.bundles().map(move |at| (it.census, at)));
+    let found = all.map(|(census, at)| records.find(&keys::block_hashes(import, census, at)));
+    found.process_results(|mut all| all.any(|it| it.is_some()))
 }

@@ -94,7 +94,7 @@ pub fn plan(
             if let Some((old, blocks)) =
                 old.as_mut().zip(retracted).filter(|_| cut.contains(bundle))
             {
-                old.retract(bundle, blocks.start);
+                old.retract(bundle, &blocks.into());
             }
             let kept = old.iter().filter(|_| !is_afresh).map(|it| &it.rows);
             let rows: BlockCounts = kept.chain(&added).sum();

@@ -90,7 +90,8 @@ pub fn import(
     let is_current = revisions::claim(txn, &[keys::name_revision(&name)], seen)?;
     let old = load::find_table(txn, &name)?;
     let mut offers = txn.all(keys::offers_for(&name))?;
-    let retracted = import.retraction.as_ref().map(|it| it.blocks).filter(|it| it.start < it.end);
+    let declared = import.retraction.as_ref().filter(|it| it.is_declared());
+    let retracted = declared.map(|it| it.blocks).filter(|it| it.start < it.end);
     let last = match old.as_ref().filter(|_| retracted.is_some()) {
         Some(old) => Retractions::load(txn, old.id)?.of_version(old.version).map(|it| it.blocks),
         None => None,
@@ -135,7 +136,7 @@ pub fn import(
             // Its targets keep those bundles, until a later retraction takes them.
             let lost =
                 txn.require(&keys::imported_bundles(old.id, old.version))?.difference(&covered);
-            if let Some(last) = lost.ranges().last().filter(|_| import.retraction.is_none()) {
+            if let Some(last) = lost.ranges().last().filter(|_| declared.is_none()) {
                 let end = txn.find(&keys::former_end(old.id))?.unwrap_or(0).max(last.end);
                 txn.put(keys::former_end(old.id), &end);
             }

@@ -114,7 +114,7 @@ pub(crate) fn mark_import(txn: &mut Txn, old: &Table, new: &Table) -> Result<()>
 
 /// For a source whose current version has just the files of `earlier`.
 pub(crate) fn mark_as(txn: &mut Txn, table: &Table, earlier: TableVersion) -> Result<()> {
-    Retractions::undo_after(txn, table.id, earlier)?;
+    Retractions::undo_after(txn, table, earlier)?;
     ingredients::note_restore(txn, table, earlier)?;
     let marks = import_marks(txn, table.id, earlier)?;
     Marks::of(&marks).store(txn, table)

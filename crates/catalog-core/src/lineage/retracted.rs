@@ -121,7 +121,7 @@ fn census(
 /// The rows of each block that have not been retracted since a `census`.
 fn left(retractions: &Retractions, bundle: BundleId, mut census: Census) -> Vec<u64> {
     if let Some(blocks) = retractions.since(bundle, Some(&census)) {
-        census.retract(bundle, blocks.start);
+        census.retract(bundle, &blocks);
     }
     census.rows.unpack()
 }
@@ -164,7 +164,7 @@ pub(crate) fn since<'a>(
         // A retraction reaches as far as any stray block did.
         for bundle in stamps.within(&retractions.bundles().intersection(bundles)).bundles().iter() {
             let census = census(records, (import, stamps), bundle)?;
-            found.extend(retractions.since(bundle, census.as_ref()));
+            found.extend(retractions.since(bundle, census.as_ref()).unwrap_or_default().ranges());
         }
     }
     Ok(found.into())

@@ -1,4 +1,4 @@
-//! The blocks that `import --from-block` has taken from a source.
+//! The blocks that reorgs have taken from a source.
 //!
 //! A census counts the retractions that had reached its bundle when it was taken. So whatever was made
 //! from it, through any tables, knows which have come since.
@@ -15,6 +15,7 @@ use utoipa::ToSchema;
 
 use crate::state::censuses::Stamps;
 use crate::state::keys;
+use crate::state::records::Table;
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
 use crate::{Records, Result};
@@ -23,6 +24,9 @@ use crate::{Records, Result};
 pub struct Retraction {
     /// Up to the end of the last bundle that the source had, or had lost in another way. It may be empty.
     pub blocks: BlockRange,
+    /// It took only these of them. Their hashes changed in a version that declared no reorg.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rehashed: Option<BlockSet>,
     /// Those that it took rows from, or added only some of.
     pub files: Vec<FileMark>,
     /// For each that it took rows from, the blocks in which other rows would show that those were orphans.
@@ -41,8 +45,22 @@ pub struct Retraction {
 }
 
 impl Retraction {
+    pub(crate) fn of(blocks: BlockRange) -> Self {
+        let (rehashed, files, vacated, alone, former, uncompared) = Default::default();
+        Self { blocks, rehashed, files, vacated, alone, former, uncompared }
+    }
+
+    pub(crate) fn taken(&self) -> BlockSet {
+        self.rehashed.clone().unwrap_or_else(|| self.blocks.into())
+    }
+
+    /// By `--from-block`.
+    pub(crate) fn is_declared(&self) -> bool {
+        self.rehashed.is_none()
+    }
+
     pub fn stands_from(records: &dyn Records, source: TableId, block: u64) -> Result<bool> {
-        Ok(Retractions::load(records, source)?.standing().any(|it| it.blocks.start == block))
+        Ok(Retractions::load(records, source)?.declared().any(|it| it.blocks.start == block))
     }
 
     /// The blocks of those of the `passed` files that are not shown to be orphans by a version which has
@@ -107,14 +125,7 @@ impl Retraction {
             _ => BlockRange { start: new_end.unwrap_or(from).min(blocks.end), ..*blocks },
         });
         Ok((
-            Self {
-                blocks,
-                files,
-                vacated: vacated.collect(),
-                alone: None,
-                former: Stamps::default(),
-                uncompared: BundleSet::default(),
-            },
+            Self { files, vacated: vacated.collect(), ..Self::of(blocks) },
             changed.intersection(&BlockRange { start: 0, end: from }.into()).bundles(),
         ))
     }
@@ -152,6 +163,9 @@ struct Made {
     retraction: Retraction,
     /// The one that it made, until a restore undoes that.
     version: Option<TableVersion>,
+    /// For a restore, the place of the one that it undid. It takes only what was read after that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    undoes: Option<usize>,
 }
 
 impl Retractions {
@@ -160,16 +174,29 @@ impl Retractions {
     }
 
     pub(crate) fn push(&mut self, retraction: Retraction, version: TableVersion) {
-        self.0.push(Made { retraction, version: Some(version) });
+        self.0.push(Made { retraction, version: Some(version), undoes: None });
     }
 
-    /// For a source that has been given the files of that version again.
-    pub(crate) fn undo_after(txn: &mut Txn, import: TableId, version: TableVersion) -> Result<()> {
-        if let Some(mut all) = txn.find(&keys::retractions(import))? {
-            all.0.iter_mut().for_each(|made| _ = made.version.take_if(|it| *it > version));
-            txn.put(keys::retractions(import), &all);
+    /// For a source that has been given the files of an `earlier` version again. The forks that it has
+    /// taken since are retracted in their turn, for good.
+    pub(crate) fn undo_after(txn: &mut Txn, import: &Table, earlier: TableVersion) -> Result<()> {
+        let Some(mut all) = txn.find(&keys::retractions(import.id))? else { return Ok(()) };
+        let mut undos = Vec::new();
+        for (at, made) in all.0.iter_mut().enumerate().filter(|it| it.1.undoes.is_none()) {
+            if made.version.take_if(|it| *it > earlier).is_some() {
+                let rehashed = made.retraction.rehashed.clone();
+                let retraction = Retraction { rehashed, ..Retraction::of(made.retraction.blocks) };
+                undos.push(Made { retraction, version: Some(import.version), undoes: Some(at) });
+            }
         }
+        all.0.extend(undos);
+        txn.put(keys::retractions(import.id), &all);
         Ok(())
+    }
+
+    fn declared(&self) -> impl Iterator<Item = &Retraction> {
+        let standing = self.0.iter().filter(|it| it.version.is_some() && it.undoes.is_none());
+        standing.map(|it| &it.retraction).filter(|it| it.is_declared())
     }
 
     fn standing(&self) -> impl DoubleEndedIterator<Item = &Retraction> {
@@ -181,16 +208,34 @@ impl Retractions {
     }
 
     pub(crate) fn bundles(&self) -> BundleSet {
-        BundleSet::covering(self.standing().map(|it| it.blocks))
+        BundleSet::covering(self.standing().flat_map(|it| it.taken().ranges().to_vec()))
     }
 
-    /// The one that made this version.
+    /// The one that this version declared.
     pub(crate) fn of_version(&self, version: TableVersion) -> Option<&Retraction> {
-        self.0.last().filter(|it| it.version == Some(version)).map(|it| &it.retraction)
+        self.0
+            .last()
+            .filter(|it| it.version == Some(version) && it.undoes.is_none())
+            .map(|it| &it.retraction)
+            .filter(|it| it.is_declared())
     }
 
-    fn reaching(&self, bundle: BundleId) -> impl Iterator<Item = &Made> {
-        self.0.iter().filter(move |it| BundleSet::covering([it.retraction.blocks]).contains(bundle))
+    /// Each with its place.
+    fn reaching(&self, bundle: BundleId) -> impl Iterator<Item = (usize, &Made)> {
+        self.0.iter().enumerate().filter(move |(_, it)| match &it.retraction.rehashed {
+            Some(blocks) => blocks.overlaps(bundle.blocks()),
+            None => BundleSet::covering([it.retraction.blocks]).contains(bundle),
+        })
+    }
+
+    /// Those that have taken blocks of a bundle since it had this census.
+    fn after(&self, bundle: BundleId, census: Option<&Census>) -> Vec<(usize, &Retraction)> {
+        let mut all = self.reaching(bundle);
+        let counted = census.map_or(0, |it| it.retractions);
+        let seen = all.by_ref().take(counted).map(|it| it.0).collect_vec();
+        all.filter(|(_, it)| it.version.is_some() && it.undoes.is_none_or(|it| seen.contains(&it)))
+            .map(|(at, it)| (at, &it.retraction))
+            .collect()
     }
 
     pub(crate) fn count_in(&self, bundle: BundleId) -> usize {
@@ -198,7 +243,7 @@ impl Retractions {
     }
 
     /// Of the bundles with these `stamps`, those that were read before a retraction took blocks of
-    /// theirs, though another was read after it and lies beyond its first block.
+    /// theirs, though another was read after it and has blocks of the new fork.
     pub(crate) fn left_behind(
         &self,
         records: &dyn Records,
@@ -206,34 +251,31 @@ impl Retractions {
         stamps: &Stamps,
     ) -> Result<BundleSet> {
         let (mut orphaned, mut found) = (BundleSet::default(), BundleSet::default());
-        let (mut counts, held) = (BTreeMap::<BundleId, usize>::new(), stamps.bundles());
-        for Made { retraction: Retraction { blocks, .. }, version } in &self.0 {
-            let reached = BundleSet::covering([*blocks]).intersection(&held);
-            let read = reached.iter().filter_map(|it| Some((it, stamps.at(it)?))).collect_vec();
-            let keys = read.iter().map(|(bundle, it)| keys::census(import, it.census, *bundle));
-            let censuses = zip(&read, records.find_many(keys)?);
-            reached.iter().for_each(|it| *counts.entry(it).or_default() += 1);
-            let before: BundleSet = censuses
-                .filter(|(it, census)| {
-                    census.as_ref().map_or(0, |it| it.retractions) < counts[&it.0]
-                })
-                .map(|(it, _)| it.0)
-                .collect();
-            let beyond = BundleSet::covering([BlockRange { end: u64::MAX, ..*blocks }]);
-            if version.is_some() {
-                orphaned = orphaned.union(&before);
-                if held.difference(&orphaned).intersects(&beyond) {
-                    found = found.union(&before);
-                }
+        let (mut missed, held) = (BTreeMap::<usize, Vec<BundleId>>::new(), stamps.bundles());
+        let reached = self.bundles().intersection(&held);
+        let read = reached.iter().filter_map(|it| Some((it, stamps.at(it)?))).collect_vec();
+        let keys = read.iter().map(|(bundle, it)| keys::census(import, it.census, *bundle));
+        for (&(bundle, _), census) in zip(&read, records.find_many(keys)?) {
+            for (at, _) in self.after(bundle, census.as_ref()) {
+                missed.entry(at).or_default().push(bundle);
+            }
+        }
+        for (at, before) in missed {
+            let (it, before) = (&self.0[at].retraction, BundleSet::from_iter(before));
+            let beyond = BlockRange { start: it.blocks.end, end: u64::MAX };
+            orphaned = orphaned.union(&before);
+            if held.difference(&orphaned).intersects(&it.taken().union(&beyond.into()).bundles()) {
+                found = found.union(&before);
             }
         }
         Ok(found)
     }
 
     /// The blocks of a bundle that have been retracted since it had this census.
-    pub(crate) fn since(&self, bundle: BundleId, census: Option<&Census>) -> Option<BlockRange> {
-        let later = self.reaching(bundle).skip(census.map_or(0, |it| it.retractions));
-        let first = later.filter(|it| it.version.is_some()).map(|it| it.retraction.blocks.start);
-        Some(BlockRange { start: first.min()?.max(bundle.first_block()), ..bundle.blocks() })
+    pub(crate) fn since(&self, bundle: BundleId, census: Option<&Census>) -> Option<BlockSet> {
+        let later = self.after(bundle, census).into_iter();
+        later
+            .map(|it| it.1.taken().intersection(&bundle.blocks().into()))
+            .reduce(|a, b| a.union(&b))
     }
 }

@@ -30,7 +30,7 @@ pub struct Tally {
 }
 
 impl Tally {
-    fn of(bundle: BundleId, [a, b]: [BlockHashes; 2]) -> Self {
+    pub fn of(bundle: BundleId, [a, b]: [BlockHashes; 2]) -> Self {
         let (mut tally, mut span) = (Self::default(), None);
         for (block, a, b) in izip!(bundle.first_block().., a.unpack(), b.unpack()) {
             if a != 0 && b != 0 {
@@ -46,7 +46,7 @@ impl Tally {
         Self { differing: Vec::from_iter(span), ..tally }
     }
 
-    fn add(&mut self, other: &Self) {
+    pub fn add(&mut self, other: &Self) {
         self.compared += other.compared;
         self.equal += other.equal;
         self.differing.extend(&other.differing);

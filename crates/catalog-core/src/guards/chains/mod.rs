@@ -29,7 +29,7 @@ use rebundle_model::table::TableVersion;
 use rebundle_model::{BlockSet, BundleSet, Problem, RunId, TableId, TableName};
 
 pub use self::compare::Memo;
-use self::compare::Tally;
+pub(crate) use self::compare::Tally;
 pub use self::continuity::refuse_broken_links;
 use self::input::Input;
 use self::overwrites::Update;
@@ -305,10 +305,19 @@ impl<'a> Check<'a> {
         let have_one_name = a.chain == b.chain && a.chain.is_given();
         Ok(match tally.differing.is_empty() {
             _ if tally.shows_one_chain() => Kinship::OneChain,
+            false if self.are_parted_by_reorgs(pair, &tally)? => Kinship::OneChain,
             false => Kinship::TwoChains("block hashes"),
             true if have_one_name => Kinship::OneChain,
             true => Kinship::Unknown,
         })
+    }
+
+    /// Whether they are versions of one import, and differ only where the blocks of one were retracted.
+    fn are_parted_by_reorgs(&self, pair @ [a, b]: [&Input; 2], tally: &Tally) -> Result<bool> {
+        let (blocks, read) =
+            (BlockSet::from(tally.differing.clone()), pair.map(|it| (it.import, &it.stamps)));
+        let since = || lineage::retracted::since(self.records, read.into_iter(), &blocks.bundles());
+        Ok(a.is(b) && blocks.difference(&since()?).is_empty())
     }
 
     /// The `old` inputs in the bundles that have been retracted whole from an import that is still read. No

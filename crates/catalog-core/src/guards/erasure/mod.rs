@@ -275,7 +275,7 @@ fn leave_out_retracted(
             };
             let own = it.before.iter().zip(&mut by_arm).filter(|it| !is_apart(it.0)).map(|it| it.1);
             for census in before.iter_mut().chain(own).flatten() {
-                census.retract(it.bundle, blocks.start);
+                census.retract(it.bundle, &blocks);
             }
         }
     }

@@ -168,7 +168,7 @@ fn shortfall(records: &dyn Records, old: &Imports, new: &Imports) -> Result<Opti
                 heirs.iter().map(|it| censuses(records, it.0, it.3, &bundles)).try_collect()?;
             for (at, (bundle, mut had)) in zip(&bundles, olds).enumerate() {
                 if let Some(blocks) = retractions.since(*bundle, Some(&had)) {
-                    had.retract(*bundle, blocks.start);
+                    had.retract(*bundle, &blocks);
                 }
                 let is_as_wide = |it: &Census| has_grown || !has_lost_a_column(*bundle, it, &had);
                 if !now

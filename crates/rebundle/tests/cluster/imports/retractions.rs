@@ -3,6 +3,7 @@
 mod earlier_rows;
 mod losses;
 mod older_tables;
+mod undeclared;
 mod unions;
 
 use std::ops::Range;
