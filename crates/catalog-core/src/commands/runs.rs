@@ -13,7 +13,7 @@ use rebundle_model::{Problem, RunId, RunSeq, TableId, TableName, size};
 
 use crate::commands::undo::Plan;
 use crate::commands::{
-    collect, diff, evolution, recheck, remake, repair, reservations, unchanged, undo,
+    collect, diff, evolution, recheck, remake, removal, repair, reservations, unchanged, undo,
 };
 use crate::guards::erasure;
 use crate::guards::redo::Newcomer;
@@ -418,6 +418,12 @@ pub fn finish(
         revisions::raise(txn, keys::name_revision(&table.name))?;
     }
     let version = table.version;
+    if progress.settled == run.bundles.len()
+        && progress.first_swap.is_some()
+        && run.repairs.is_none()
+    {
+        removal::remove_left_behind(txn, run, table)?;
+    }
     if progress.settled > 0 && run.repairs.is_none() {
         evolution::settle(txn, table, run)?;
     }

@@ -115,6 +115,27 @@ fn a_run_over_all_that_a_retraction_has_left_claims_the_blocks_to_come() {
 }
 
 #[test]
+fn a_run_without_an_end_removes_a_retracted_bundle_and_no_older_one_refills_it() {
+    let cluster = with_a_fix();
+    cluster.with_workers_paused(|| {
+        cluster.ok("run a.sql --into a --id older --detach");
+        cluster.ok("cancel older");
+    });
+    cluster.ok("import logs none --from-block 2900");
+    cluster.ok("run fix.sql --into a --blocks 0:3000");
+    assert_eq!(blocks(&cluster, "a"), "0:2900, 3000:3200");
+    cluster.ok("run fix.sql --into a");
+    cluster.run("resume older");
+    cluster.run("wait older");
+    assert_eq!(blocks(&cluster, "a"), "0:2900");
+    assert_eq!(cluster.numbers("a"), rows(0..2900, 1, 2));
+    for command in ["close older", "restore logs", DAILY] {
+        cluster.ok(command);
+    }
+    assert_eq!(cluster.numbers("b"), rows(0..3200, 1, 2));
+}
+
+#[test]
 fn a_resumed_run_does_not_bring_back_a_bundle_that_a_refresh_has_removed() {
     let cluster = with_a_fix();
     cluster.with_workers_paused(|| {

@@ -252,7 +252,7 @@ fn a_total_does_not_count_two_forks_of_one_table() {
     let copy = "select block_number, n from logs";
     let cluster = retracted_under(copy);
     runs(&cluster, "select sum(n) as n from t", "of_one_fork");
-    runs(&cluster, copy, "t");
+    runs(&cluster, copy, "t --blocks :2k");
     refuses_two_forks_until_a_refresh(&cluster);
 }
 
