@@ -122,11 +122,14 @@ pub struct SourceColumn {
     /// What all of its values show it to be. The import finds that out.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub kind: Option<ColumnKind>,
+    /// What its Iceberg or Delta table knows it by, under any name. Only if an option gave it a meaning.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub identity: Option<String>,
 }
 
 impl SourceColumn {
     pub fn new(name: impl Into<String>, ty: impl Into<String>) -> Self {
-        Self { name: name.into(), ty: ty.into(), raw_bytes: false, kind: None }
+        Self { name: name.into(), ty: ty.into(), raw_bytes: false, kind: None, identity: None }
     }
 
     /// Whether a file gives the same values as either. Their kinds depend on other files too.

@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
+use std::sync::LazyLock;
 use std::time::SystemTime;
 
 use pep440_rs::{Version, VersionSpecifiers};
 use rebundle_model::Problem;
+use regex::Regex;
 use serde::Deserialize;
 use tokio::process::Command;
 
@@ -86,15 +88,18 @@ impl Interpreter {
         Ok(versions)
     }
 
-    /// The packages with a module that an `import` statement of `function` names.
+    /// The packages with a module that an `import` statement of `function` names, or a call that does the same.
     pub fn imported_by(&self, function: &str) -> Versions {
-        let mut named = Vec::new();
-        for statement in function.split(['\n', ';', ':']) {
-            if let Some(("import" | "from", rest)) = statement.trim().split_once(' ') {
-                let modules = rest.split(" import").next().unwrap_or_default().split(',');
-                named.extend(modules.filter_map(|it| it.trim().split(['.', ' ', '#']).next()));
-            }
-        }
+        static IMPORT: LazyLock<Regex> = LazyLock::new(|| {
+            let statement = r"(?m)(?:^|[;:])\s*(?:import[ \t]+([^\n;#]+)|from[ \t]+(\w+))";
+            let call = r#"(?:import_module|__import__)\s*\(\s*(?:name\s*=\s*)?\w?["'](\w+)"#;
+            Regex::new(&format!("{statement}|{call}")).expect("it is valid")
+        });
+        let function = function.replace("\r\n", "\n").replace("\\\n", " ");
+        let lists = IMPORT.captures_iter(&function).flat_map(|it| it.extract::<1>().1);
+        let modules = lists.flat_map(|it| it.split(','));
+        let named: Vec<_> =
+            modules.filter_map(|it| it.trim().split(['.', ' ', '\t']).next()).collect();
         let has = |package: &String, module: &str| match self.modules.get(package) {
             Some(modules) => modules.iter().any(|it| it == module),
             None => module.to_lowercase().replace('_', "-") == *package,

@@ -11,8 +11,9 @@ import importlib
 import inspect
 import re
 import sys
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from importlib.machinery import ModuleSpec, PathFinder
+from itertools import compress, islice
 from math import isnan
 from types import ModuleType, SimpleNamespace
 from typing import Any
@@ -68,6 +69,7 @@ def check_conversions() -> None:
     # Tables, batches and chunked arrays are made of columns through the second.
     for module in (pa, pa.lib):
         wrap(module, ["array"], of_column)
+    wrap(pa, ["scalar"], of_scalar)
 
 
 class CheckingFinder:
@@ -233,18 +235,61 @@ def adapt_pandas(compat: Any) -> None:
 
 def of_column(convert: Conversion, obj: Any, type: Any = None, *args: Any, **options: Any) -> Any:
     """In place of `pa.array`, whose parameters these are."""
+    given = dict(zip(("mask", "size"), args, strict=False)) | options
+    kind = pa.lib.ensure_type(type, allow_none=True)
+    if isinstance(obj, Iterator):
+        obj = list(islice(obj, given.get("size")))
     caller = sys._getframe(2).f_globals.get("__name__", "")
-    # A whole frame has been checked. And pandas tries conversions to learn which of them work.
-    if caller != "pyarrow.pandas_compat" and not caller.startswith("pandas."):
-        kind = pa.lib.ensure_type(type, allow_none=True)
-        if isinstance(obj, list | tuple):
-            if kind is not None:
-                check_cast(UNNAMED, obj, kind)
-            elif isinstance(next((it for it in obj if it is not None), None), TIMES):
-                check_alike(UNNAMED, obj)
-        elif hasattr(getattr(obj, "dtype", None), "kind") and getattr(obj, "ndim", 0) == 1:
-            check_column(getattr(obj, "name", None) or UNNAMED, obj, kind)
+    if caller.startswith("pandas."):
+        # It tries conversions to learn which of them work, so only what would pass unseen is refused.
+        if kind is not None and pa.types.is_integer(kind) and holds_objects(obj):
+            check_numbers(UNNAMED, [it for it in obj if isinstance(it, decimal.Decimal)], kind)
+    elif caller != "pyarrow.pandas_compat":  # A whole frame has been checked.
+        check_values(obj, kind, given.get("mask"))
     return convert(obj, type, *args, **options)
+
+
+def of_scalar(convert: Conversion, value: Any, type: Any = None, **options: Any) -> Any:
+    caller = sys._getframe(2).f_globals.get("__name__", "")
+    if type is not None and not caller.startswith("pandas."):
+        check_cast(UNNAMED, [value], pa.lib.ensure_type(type))
+    return convert(value, type, **options)
+
+
+def holds_objects(obj: Any) -> bool:
+    """Whether pyarrow takes its values one by one."""
+    if hasattr(obj, "__arrow_array__") or hasattr(obj, "__arrow_c_array__"):
+        return False
+    is_plain = isinstance(obj, Collection) and not isinstance(obj, pa.ChunkedArray)
+    return is_plain and getattr(getattr(obj, "dtype", None), "kind", "O") == "O"
+
+
+def check_values(obj: Any, kind: pa.DataType | None, mask: Any) -> None:
+    shown = None if mask is None else pc.invert(pa.array(mask, pa.bool_()))
+    if hasattr(getattr(obj, "dtype", None), "kind"):
+        if getattr(obj, "ndim", 0) == 1:
+            column = obj if shown is None else obj[shown.to_numpy(zero_copy_only=False)]
+            check_column(getattr(obj, "name", None) or UNNAMED, column, kind)
+    elif holds_objects(obj) and (kind is not None or has_times(obj)):
+        values = list(obj if shown is None else compress(obj, shown.to_pylist()))
+        if kind is None:
+            check_alike(UNNAMED, values)
+        else:
+            check_cast(UNNAMED, values, kind)
+
+
+def has_times(values: Iterable[Any]) -> bool | None:
+    """Goes by the first value at each level, as pyarrow does. None if there is none."""
+    for value in values:
+        if isinstance(value, dict):
+            rows = [it for it in values if isinstance(it, dict)]
+            return any(has_times([it.get(key) for it in rows]) for key in set().union(*rows))
+        if isinstance(value, list | tuple):
+            if (found := has_times(value)) is not None:
+                return found
+        elif value is not None:
+            return isinstance(value, TIMES)
+    return None
 
 
 def check_column(name: str, column: Any, kind: pa.DataType | None = None) -> None:
@@ -252,7 +297,10 @@ def check_column(name: str, column: Any, kind: pa.DataType | None = None) -> Non
     column = getattr(column.dtype, "categories", column)
     # pyarrow ends each value at its first zero byte, and numpy has dropped those at its end.
     if column.dtype.kind == "S" and kind != pa.binary(column.dtype.itemsize):
-        raise unstorable(name, "numpy's padded bytes", "keep them as objects: no `.astype(bytes)`")
+        is_text = kind in (pa.string(), pa.large_string())
+        if not is_text or b"\0" in column.__array__().tobytes():
+            hint = "keep them as objects: no `.astype(bytes)`"
+            raise unstorable(name, "numpy's padded bytes", hint)
     if column.dtype == "object" and kind is None:
         check_alike(name, column.tolist())
     elif column.dtype == "object":
@@ -289,6 +337,7 @@ def check_cast(name: str, values: Sequence[Any], kind: pa.DataType) -> None:
         check_cast(name, [pair for some in pairs for pair in some], entry)
     elif pa.types.is_struct(kind):
         rows = [it for it in values if isinstance(it, dict | tuple)]
+        rows += [dict(it) for it in values if isinstance(it, list)]
         for place, field in enumerate(kind):
             parts = [it.get(field.name) if isinstance(it, dict) else it[place] for it in rows]
             check_cast(f"{name}.{field.name}", parts, field.type)

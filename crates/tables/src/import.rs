@@ -72,9 +72,13 @@ pub async fn import(
     let is_lookup = block_column.is_some_and(|it| it == NO_BLOCK_COLUMN);
     let snapshot = snapshot::find(cluster.buckets(), options, progress).await?;
     let is_snapshot = snapshot.is_some();
-    let (mut found, schema, _copies) = match snapshot {
-        Some((found, schema, copies)) => (found, schema, Some(copies)),
-        None => (find::find(cluster.buckets(), table, options, is_lookup).await?, Vec::new(), None),
+    let (mut found, mut options, _copies) = match snapshot {
+        Some((found, options, copies)) => (found, options, Some(copies)),
+        None => (
+            find::find(cluster.buckets(), table, options, is_lookup).await?,
+            options.draft.clone(),
+            None,
+        ),
     };
     let converted = (is_lookup && !is_snapshot).then(tempfile::tempdir).transpose()?;
     if let Some(folder) = &converted {
@@ -84,7 +88,6 @@ pub async fn import(
         let earlier = previous.as_ref().map_or(&[][..], |it| &it.columns);
         csv::convert(&mut found, earlier, folder.path()).await?;
     }
-    let mut options = DraftOptions { schema, ..options.draft.clone() };
     // A snapshot records which files and columns its table has, so nothing is guessed from names.
     options.flags.allow_missing_shards |= is_snapshot;
     options.flags.allow_missing_columns |= is_snapshot;

@@ -1,6 +1,8 @@
 //! `POST /api/v1/tables/{table}/draft` takes a [`DraftRequest`], and answers with a [`Draft`]. A worker
 //! reads the files, and nothing changes.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -45,6 +47,9 @@ pub struct DraftOptions {
     /// their order and types.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub schema: Vec<Column>,
+    /// What that table knows each column by, whatever it is renamed to.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub identities: BTreeMap<String, String>,
     pub flags: ImportFlags,
 }
 

@@ -163,8 +163,14 @@ pub async fn import(global: &Global, args: ImportArgs) -> anyhow::Result<()> {
         vouch: true,
     };
     let block_column = block_column.or(args.lookup.then(|| NO_BLOCK_COLUMN.into()));
-    let draft =
-        DraftOptions { block_column, blocks, little_endian, raw_bytes, schema: Vec::new(), flags };
+    let draft = DraftOptions {
+        block_column,
+        blocks,
+        little_endian,
+        raw_bytes,
+        flags,
+        ..Default::default()
+    };
     let options = ImportOptions { location, only, draft };
     let client = global.client()?.with_live_store().await?;
     let imported =

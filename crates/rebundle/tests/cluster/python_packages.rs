@@ -158,7 +158,17 @@ shutil.rmtree(site / 'tiny_lib-1.dist-info', ignore_errors=True)
     install("1");
     let python = folder.path().join("bin/python");
     let cluster = crate::with_numbers(&format!("--python {}", python.display()), 2);
-    run(&cluster, "t", &format!("import tiny\n{SAME}"), "").exits(0);
+    let forms = [
+        "import tiny",
+        "import os, importlib, tiny",
+        "import os, \\\n  tiny",
+        "import importlib\nimportlib.import_module(\n'tiny')",
+    ];
+    for (n, form) in forms.iter().enumerate() {
+        run(&cluster, &format!("t{n}"), &format!("{form}\n{SAME}"), "").exits(0);
+    }
     install("2");
-    cluster.run("redo t --blocks 0:1000").exits(2).says("lacks tiny-lib 1");
+    for n in 0..forms.len() {
+        cluster.run(&format!("redo t{n} --blocks 0:1000")).exits(2).says("lacks tiny-lib 1");
+    }
 }

@@ -156,12 +156,26 @@ fn a_conversion_with_a_schema_or_by_column_changes_no_value() {
         (r#"duckdb.sql("SELECT TIME '23:00' AS x").pl().to_arrow()"#, "[datetime.time(23, 0)]"),
         ("frame([2.0**53 - 1, None], pa.int64())", "[9007199254740991, None]"),
         ("frame(objects(2**60 + 1, 2.0, np.nan), pa.int64())", "[1152921504606846977, 2, None]"),
+        ("dict(x=pa.array((x / 2 for x in [3]), pa.int64()))", "fractions as int64"),
+        ("dict(x=pa.array({1: 1.5}.values(), pa.int64()))", "fractions as int64"),
+        ("dict(x=pa.array(pl.Series([2.0**60]), pa.int64()))", "2^53 or more"),
+        ("dict(x=pa.repeat(pa.scalar(1.5, pa.int64()), 1))", "fractions as int64"),
+        ("columns(pd.Series([Decimal('1.5')], dtype='int64[pyarrow]'))", "fractions as int64"),
+        ("columns([[noon.date(), noon]])", "(date, datetime)"),
+        ("columns([{'at': pd.Timestamp(1)}])", "nanoseconds"),
+        ("columns([[('a', 1.5)]], pa.struct({'a': pa.int64()}))", "fractions as int64"),
+        ("dict(x=pa.array(iter(int, 1), pa.int64(), size=2))", "[0, 0]"),
+        ("columns(pd.Series([1], dtype='int64[pyarrow]') * 1.5)", "[1.5]"),
+        ("dict(x=pa.array(np.array([np.inf]), pa.int64(), mask=np.array([True])))", "[None]"),
+        ("columns(np.array([b'abc', b'a']), pa.string())", "padded bytes"),
+        ("columns(np.array([b'abc']), pa.string())", "['abc']"),
         ("frame([2.0**60], pa.float64())", "[1.152921504606847e+18]"),
         (r"columns(np.array([b'a\0b']), pa.binary(3))", r"[b'a\x00b']"),
     ];
     let calls: Vec<_> = cases.iter().map(|(call, _)| format!("lambda: {call}")).collect();
     let code = format!(
         "import datetime as dt, duckdb, numpy as np, pandas as pd, polars as pl, pyarrow as pa
+from decimal import Decimal
 noon = dt.datetime(2024, 1, 1, 12)
 objects = lambda *values: pd.Series(values, dtype=object)
 frame = lambda x, kind: pa.Table.from_pandas(pd.DataFrame(dict(x=x)), pa.schema(dict(x=kind)))

@@ -25,7 +25,7 @@ pub async fn columns(
     options: &DraftOptions,
 ) -> Result<Vec<SourceColumn>, Problem> {
     let DraftOptions { little_endian, raw_bytes, flags, .. } = options;
-    let before = &previous.map(|previous| renamed(previous, new)).unwrap_or_default()[..];
+    let before = &previous.map(|previous| renamed(previous, new, options)).unwrap_or_default()[..];
     let earlier = if flags.append { before } else { &[] };
     let mut found = BTreeMap::<&String, (Content, &DataType)>::new();
     for (field, content) in new.iter().flat_map(|file| file.contents()) {
@@ -54,6 +54,8 @@ pub async fn columns(
         let was = |ty: &str| find(before, name).is_some_and(|column| column.ty == ty);
         let was_raw = find(before, name).is_some_and(|column| column.raw_bytes);
         let is_decimal = matches!(ty, DataType::Decimal256(_, 0));
+        let identity = find(before, name).and_then(|it| it.identity.as_ref());
+        let goes_on = goes_on || identity.is_some() && identity == options.identities.get(name);
         let is_still_backward = was(LITTLE_ENDIAN)
             && !raw_bytes.contains(name)
             && (ty.is_binary() || ty.is_null())
@@ -120,6 +122,9 @@ pub async fn columns(
         let untyped = merged.iter_mut().filter(|it| it.ty == DataType::Null.to_string());
         untyped.for_each(|it| it.ty = DataType::Utf8View.to_string());
     }
+    for column in merged.iter_mut().filter(|it| marks.contains_key(&it.name)) {
+        column.identity = options.identities.get(&column.name).cloned();
+    }
     Ok(merged)
 }
 
@@ -155,7 +160,7 @@ pub async fn forget_unshown_types(
 }
 
 /// The `previous` columns, under the names that the `new` files of their snapshot now give them.
-fn renamed(previous: &Import, new: &[&File]) -> Vec<SourceColumn> {
+fn renamed(previous: &Import, new: &[&File], options: &DraftOptions) -> Vec<SourceColumn> {
     fn projected(file: &SourceFile) -> Option<((u64, u32), &Projection)> {
         Some(((file.bytes, file.footer_crc?), file.origin.projection.as_deref()?))
     }
@@ -170,7 +175,9 @@ fn renamed(previous: &Import, new: &[&File]) -> Vec<SourceColumn> {
         }
     }
     let column = |it: &SourceColumn| {
-        let name = names.get(&it.name).copied().unwrap_or(Some(&it.name))?;
+        let same = options.identities.iter().find(|(_, id)| it.identity.as_ref() == Some(id));
+        let by_files = names.get(&it.name).copied().unwrap_or(Some(&it.name));
+        let name = same.map(|(name, _)| name).or(by_files)?;
         Some(SourceColumn { name: name.clone(), ..it.clone() })
     };
     previous.columns.iter().filter_map(column).collect()

@@ -40,6 +40,9 @@ pub async fn find(
     if with_csv {
         let all = at_location(access, location, &wanted.widened()).await?;
         found.extend(more_csv(&found, all).await?);
+        if options.only.is_none() {
+            refuse_namesakes(&found)?;
+        }
     }
     let only_retracts = options.draft.flags.from_block.is_some()
         && options.only.is_none()
@@ -89,6 +92,26 @@ async fn at_location(
             Err(problem.hint("give a local path, or `s3://bucket/prefix`").into())
         }
     }
+}
+
+/// `a.csv.1` beside `a.csv` is as often an earlier copy as a further part.
+fn refuse_namesakes(found: &[Found]) -> Result<(), Problem> {
+    const ENDINGS: [&str; 2] = [".csv", ".tsv"];
+    let names: HashSet<_> = found.iter().map(|it| &*it.name).collect();
+    for Found { name, .. } in found.iter().filter(|it| !is_named_parquet(&it.name)) {
+        let lower = name.to_ascii_lowercase();
+        let end = ENDINGS.iter().filter_map(|it| Some(lower.rfind(it)? + it.len())).max();
+        if let Some(first) =
+            end.map(|end| &name[..end]).filter(|it| it != name && names.contains(it))
+        {
+            let message = format!("{name} may be a copy of {first}, or hold more rows");
+            let ending = &first[first.len() - ENDINGS[0].len()..];
+            let hint =
+                format!("leave it out with `--only '*{ending}'`, or take both with `--only '*'`");
+            return Err(Problem::invalid(message).hint(hint));
+        }
+    }
+    Ok(())
 }
 
 /// Those of `all` that were not `found` by their names, but have the header of a CSV file that was.

@@ -82,13 +82,12 @@ async fn judge(
     is_appended_to: bool,
 ) -> Result<(), Problem> {
     let Ok(log) = Path::parse(format!("{folder}/{}", format.log())) else { return Ok(()) };
-    let is_entry = |entry: &ObjectMeta| {
-        format != Format::Iceberg || entry.location.as_ref().contains(".metadata.json")
-    };
     let mut entries = store.list(Some(&log)).boxed();
     loop {
         let entry = match entries.try_next().await.map_err(store_problem) {
-            Ok(Some(entry)) if is_entry(&entry) => entry,
+            Ok(Some(entry)) if format != Format::Iceberg || is_icebergs(store, &entry).await? => {
+                entry
+            }
             Ok(Some(_)) => continue,
             // Keys that may read a prefix need not be able to list what lies above it.
             Err(problem) if problem.kind != rebundle_model::ProblemKind::Invalid => {
@@ -110,6 +109,26 @@ async fn judge(
             return Err(Problem::invalid(format!("{table}, and it has replaced or deleted rows"))
                 .hint(format.way_in()));
         }
+    }
+}
+
+/// Solidity's compiler, among others, also names its files so.
+async fn is_icebergs(store: &dyn ObjectStore, entry: &ObjectMeta) -> Result<bool, Problem> {
+    if !entry.location.as_ref().contains(".metadata.json") {
+        return Ok(false);
+    }
+    let usual = regex::Regex::new(r"/metadata/(v\d+\.|\d{5,}-)[^/]*$").expect("it is valid");
+    if usual.is_match(entry.location.as_ref()) {
+        return Ok(true);
+    }
+    let bytes = async { store.get(&entry.location).await?.bytes().await };
+    match bytes.await.map_err(store_problem) {
+        // One that is no JSON may be compressed.
+        Ok(bytes) => Ok(serde_json::from_slice::<serde_json::Value>(&bytes)
+            .ok()
+            .is_none_or(|it| it.get("format-version").is_some())),
+        Err(problem) if problem.kind == rebundle_model::ProblemKind::Unavailable => Err(problem),
+        Err(_) => Ok(true),
     }
 }
 

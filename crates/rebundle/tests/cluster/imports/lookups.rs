@@ -135,11 +135,13 @@ fn no_file_with_a_lookups_rows_is_passed_over_for_its_name() {
         cluster.write(&format!("k/{name}"), format!("name,n\n{name},{n}\n"));
     }
     cluster.write("k/README", "Prices, by month\n");
-    cluster.ok("import k k --lookup");
+    cluster.run("import k k --lookup").exits(2).says("a.csv.1 may be a copy").says("--only '*'");
+    assert!(cluster.ok("import one k --lookup --only '*.csv'").stdout.contains(": 1 row"));
+    cluster.ok("import k k --lookup --only '*'");
     let names = cluster.ok("query --csv 'select name from k order by n'").stdout;
     assert_eq!(names.lines().skip(1).collect::<Vec<_>>(), shards);
     cluster.write("k/d.csv.gz", b"\x1f\x8b\x08\0");
-    cluster.run("import k k").exits(2).says("d.csv.gz").says("uncompressed");
+    cluster.run("import k k --only '*'").exits(2).says("d.csv.gz").says("uncompressed");
 }
 
 #[test]
@@ -233,4 +235,17 @@ fn every_exported_file_of_a_source_has_the_same_columns() {
     let rows =
         ["part", "rest"].map(|it| cluster.ok(&format!("query --csv 'select * from {it}'")).stdout);
     assert_eq!(rows, ["token,price,id\nDAI,1.000000,\n", "token,price,id\nSHIB,0.000012,2\n"]);
+}
+
+#[test]
+fn no_number_of_a_csv_loses_digits() {
+    let cluster = Cluster::start("");
+    cluster.write(
+        "k.csv",
+        format!("a,b,c\n1e18,NaN,1e18\n5,1234567890123456789,{}\n", "1".repeat(78)),
+    );
+    cluster.ok("import k k.csv --lookup");
+    assert_eq!(types(&cluster, "k"), ["Float64", "Utf8View", "Utf8View"]);
+    cluster.write("k.csv", "a,b,c\n123456789012345678901,,\n");
+    cluster.run("import k k.csv --append").exits(2).says("cannot hold `123456789012345678901`");
 }

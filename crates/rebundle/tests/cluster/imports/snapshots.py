@@ -322,6 +322,13 @@ def iceberg_words_renamed():
     return table.metadata_location, pa.table({})
 
 
+def iceberg_words_compacted():
+    table = catalog().load_table("raw.words")
+    table.update_schema().rename_column("amount", "paid").commit()
+    table.overwrite(table.scan().to_arrow())
+    return table.metadata_location, pa.table({})
+
+
 def delta_with_a_far_time():
     from deltalake import write_deltalake
     from pyroaring import BitMap64

@@ -216,6 +216,9 @@ fn a_renamed_column_stays_little_endian() {
     cluster.ok(&format!("import t {}", write(&cluster, "iceberg_words_renamed", "lake").0));
     let sql = "select to_uint256(amount) = 5 a from t";
     assert_eq!(cluster.ok(&format!("query --csv '{sql}'")).stdout, "a\ntrue\n");
+    cluster.ok(&format!("import t {}", write(&cluster, "iceberg_words_compacted", "lake").0));
+    let sql = "select to_uint256(paid) = 5 a from t";
+    assert_eq!(cluster.ok(&format!("query --csv '{sql}'")).stdout, "a\ntrue\n");
 }
 
 #[test]
@@ -232,4 +235,13 @@ fn a_snapshot_has_its_tables_order_and_types_and_not_its_files() {
         answer("select * from d order by n"),
         "block_number,pool,n,at\n0,a,0,2026-01-01T12:00:00Z\n1,b,1,2026-01-01T12:00:00Z\n"
     );
+}
+
+#[test]
+fn a_contracts_metadata_makes_no_iceberg_table() {
+    let cluster = crate::with_numbers("", 1);
+    std::fs::create_dir_all(cluster.path("project/metadata")).unwrap();
+    cluster.write("project/metadata/Token.metadata.json", r#"{"language": "Solidity"}"#);
+    cluster.ok("export numbers project/out");
+    cluster.ok("import t project/out");
 }

@@ -20,6 +20,7 @@ pub struct Numbers {
     /// One has an exponent or is not finite, which is how programs write their doubles.
     has_double: bool,
     has_finite: bool,
+    are_finite: bool,
 }
 
 impl Numbers {
@@ -32,6 +33,7 @@ impl Numbers {
                 fit_doubles: true,
                 has_double: true,
                 has_finite: false,
+                are_finite: false,
             });
         };
         let plain = number.plain();
@@ -43,6 +45,7 @@ impl Numbers {
             fit_doubles: number.fits_a_double(),
             has_double: number.exponent.is_some(),
             has_finite: true,
+            are_finite: true,
         })
     }
 
@@ -54,10 +57,11 @@ impl Numbers {
             fit_doubles: self.fit_doubles && other.fit_doubles,
             has_double: self.has_double || other.has_double,
             has_finite: self.has_finite || other.has_finite,
+            are_finite: self.are_finite && other.are_finite,
         }
     }
 
-    /// If no type holds them all, it is a decimal, to which one of them then fails to convert.
+    /// Text, if no other type holds them all.
     pub fn data_type(self) -> DataType {
         let is_too_wide = self.whole_digits + self.scale > MAX_WIDE_DIGITS;
         // Functions read 256-bit integers from their digits.
@@ -68,6 +72,8 @@ impl Numbers {
             DataType::Utf8
         } else if self.fit_doubles && (self.has_double || is_too_wide) {
             DataType::Float64
+        } else if is_too_wide || !self.are_finite {
+            DataType::Utf8
         } else {
             self.decimal()
         }
@@ -127,7 +133,7 @@ impl<'a> Number<'a> {
         format!("{sign}{:0>1}{point}{fraction}", whole.trim_start_matches('0')).into()
     }
 
-    fn fits_a_double(&self) -> bool {
+    pub fn fits_a_double(&self) -> bool {
         if self.exponent.is_none() && self.whole.len() + self.fraction.len() <= DOUBLE_DIGITS {
             return true;
         }

@@ -153,13 +153,15 @@ pub fn convert(texts: &StringArray, ty: &DataType) -> Option<ArrayRef> {
         _ if ty.is_floating() => {
             let floats = cast_with_options(texts, ty, &exactly).ok()?;
             let doubles = cast(&floats, &DataType::Float64).ok()?;
-            let is_in_range = |(text, value): (&str, f64)| {
+            let is_held = |(text, value): (&str, f64)| {
                 let mut digits = text.chars().take_while(|it| !matches!(it, 'e' | 'E'));
                 value.is_finite() != is_not_finite(text)
+                    && (*ty != DataType::Float64
+                        || Number::parse(text).is_none_or(|it| it.fits_a_double()))
                     && (value != 0.0 || !digits.any(|it| matches!(it, '1'..='9')))
             };
             let values = doubles.as_primitive::<Float64Type>().iter().flatten();
-            texts.iter().flatten().zip(values).all(is_in_range).then_some(floats)?
+            texts.iter().flatten().zip(values).all(is_held).then_some(floats)?
         }
         // The type of an earlier import from Parquet.
         DataType::Boolean => cast_with_options(texts, ty, &exactly).ok()?,

@@ -56,9 +56,10 @@ pub async fn read(stores: &mut Stores<'_>, document: &Object) -> anyhow::Result<
         return Err(unsupported(format!("a default for the nested field `{}`", field.name)).into());
     }
     let columns = schema.as_struct().fields().iter().map(|it| column(it, &names)).collect();
+    let uuid = Some(metadata.uuid().to_string());
     let typed = schema.as_struct().fields().iter().map(typed).collect();
     let Some(snapshot) = metadata.current_snapshot() else {
-        return Ok(Snapshot { schema: typed, columns, files: Vec::new() });
+        return Ok(Snapshot { uuid, schema: typed, columns, files: Vec::new() });
     };
     if snapshot.encryption_key_id().is_some() {
         return Err(unsupported("encryption").into());
@@ -107,6 +108,7 @@ pub async fn read(stores: &mut Stores<'_>, document: &Object) -> anyhow::Result<
         }
     }
     Ok(Snapshot {
+        uuid,
         schema: typed,
         columns,
         files: data.into_values().map(|(file, _)| file).collect(),

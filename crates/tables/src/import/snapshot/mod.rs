@@ -15,6 +15,7 @@ use arrow::buffer::BooleanBuffer;
 use parquet::arrow::parquet_to_arrow_schema;
 use rebundle_columnar::Footer;
 use rebundle_model::Problem;
+use rebundle_model::api::drafts::DraftOptions;
 use rebundle_model::schema::Column;
 use rebundle_sources::draft::Found;
 use roaring::RoaringTreemap;
@@ -29,6 +30,8 @@ use crate::steps::{Progress, for_each_file};
 use crate::stores::{Buckets, read_problem};
 
 struct Snapshot {
+    /// Of the table, whose field IDs mean nothing in another.
+    uuid: Option<String>,
     schema: Vec<Column>,
     /// Those that files may have.
     columns: Vec<TableColumn>,
@@ -43,12 +46,13 @@ struct LiveFile {
     deleted: RoaringTreemap,
 }
 
-/// None if the location is no such table. With the files come the table's columns, and the folder of those that are copies.
+/// None if the location is no such table. With the files come options that have the table's columns,
+/// and the folder of those that are copies.
 pub async fn find(
     access: &dyn Buckets,
     options: &ImportOptions,
     progress: &dyn Progress,
-) -> anyhow::Result<Option<(Vec<Found>, Vec<Column>, TempDir)>> {
+) -> anyhow::Result<Option<(Vec<Found>, DraftOptions, TempDir)>> {
     let ImportOptions { location, only, draft } = options;
     let mut stores = Stores::new(access);
     // The search for plain files explains what is wrong with a location.
@@ -68,10 +72,15 @@ pub async fn find(
         let hint = "leave that out, and pass `--replace` if the table has lost rows";
         return Err(problem.hint(hint).into());
     }
-    let Snapshot { schema, columns, files } = match log {
+    let Snapshot { uuid, schema, columns, files } = match log {
         Some(log) => delta::read(&mut stores, &root, log).await?,
         None => iceberg::read(&mut stores, &root).await?,
     };
+    let identity = |it: &TableColumn| {
+        let own = it.id.map(|it| it.to_string()).or_else(|| it.stored_as.first().cloned())?;
+        Some((it.name.clone(), format!("{}/{own}", uuid.as_ref()?)))
+    };
+    let identities = columns.iter().filter_map(identity).collect();
     let (columns, scratch) = (Arc::new(columns), tempfile::tempdir()?);
     let open = |file: LiveFile| {
         let (columns, scratch) = (columns.clone(), scratch.path().to_owned());
@@ -83,7 +92,7 @@ pub async fn find(
         return Err(Problem::invalid(format!("the table at {location} has no rows")).into());
     }
     found.sort_by(|a, b| a.name.cmp(&b.name));
-    Ok(Some((found, schema, scratch)))
+    Ok(Some((found, DraftOptions { schema, identities, ..draft.clone() }, scratch)))
 }
 
 impl LiveFile {

@@ -98,6 +98,7 @@ pub(super) async fn read(
     Ok(Snapshot {
         columns: table.columns()?,
         schema: table.schema,
+        uuid: table.id,
         files: concurrently(files, || (), with_deletes).await?,
     })
 }

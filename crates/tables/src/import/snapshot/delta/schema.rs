@@ -15,6 +15,7 @@ use super::{Object, unreadable, unsupported};
 pub struct Metadata {
     schema_string: String,
     partition_columns: Vec<String>,
+    id: Option<String>,
     #[serde(default)]
     configuration: HashMap<String, Option<String>>,
 }
@@ -58,6 +59,7 @@ enum Mapping {
 }
 
 pub struct Table {
+    pub id: Option<String>,
     pub schema: Vec<Column>,
     stored: Vec<Field>,
     /// The log has their values. Any in a file do not count.
@@ -80,7 +82,7 @@ impl Table {
         let (partitions, stored) = fields.into_iter().partition(|field| {
             metadata.partition_columns.iter().any(|it| it.eq_ignore_ascii_case(&field.name))
         });
-        Ok(Self { schema, stored, partitions, mapping })
+        Ok(Self { id: metadata.id.clone(), schema, stored, partitions, mapping })
     }
 
     pub fn columns(&self) -> Result<Vec<TableColumn>, Problem> {
