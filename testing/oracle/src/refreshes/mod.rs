@@ -19,7 +19,7 @@ use rebundle_model::refresh::Amendment;
 use rebundle_model::{BundleId, list_ranges};
 use rebundle_scheduler_core::refresh::Refresh;
 
-use self::model::{Imports, Model};
+use self::model::{Ground, Imports, Model};
 pub use self::users::FIRST_SEED_WITH_REORGS;
 use self::users::{IMPORTS, Move, Refreshing, TARGETS};
 use crate::drivers::{Driver, End, InProcess, Tables};
@@ -38,6 +38,9 @@ pub struct Played {
     pub scenes: BTreeMap<&'static str, u64>,
 }
 
+/// Rows, and the runs of a recipe that gave them.
+type Making = (Rc<[Row]>, Vec<String>);
+
 struct Game<'a> {
     product: InProcess<'a>,
     model: Model,
@@ -46,6 +49,8 @@ struct Game<'a> {
     chain_end: u32,
     /// The runs of the recipe that a bundle's rows were last made with, by its table's identity.
     owners: BTreeMap<(usize, usize), Vec<String>>,
+    /// Likewise, all the rows that each has had.
+    makings: BTreeMap<(usize, usize), Vec<Making>>,
     played: &'a mut Played,
 }
 
@@ -71,10 +76,18 @@ fn play_moves(seed: u64, sabotaged: Sabotaged, moves: &[Move]) -> Played {
     let chain = Chain::new(seed, [Density { max_step: 30, max_rows: 2, is_keyed: true }; 2]);
     let mut played = Played { commands: String::new(), violation: None, scenes: BTreeMap::new() };
     let verdict = catch_unwind(AssertUnwindSafe(|| {
-        let (product, (model, tables, imports, owners)) =
+        let (product, (model, tables, imports, owners, makings)) =
             (InProcess::start(sabotaged, &chain), Default::default());
-        let mut game =
-            Game { product, model, tables, imports, chain_end: 0, owners, played: &mut played };
+        let mut game = Game {
+            product,
+            model,
+            tables,
+            imports,
+            chain_end: 0,
+            owners,
+            makings,
+            played: &mut played,
+        };
         for next in moves {
             match next {
                 Move::Command(step) => game.command(step),
@@ -104,10 +117,7 @@ impl Game<'_> {
             "a sound import was refused"
         );
         let before = self.tables.clone();
-        let held = |name: &Name| {
-            (*name, (0..BUNDLES).filter(|it| !self.rows(*name, *it).is_empty()).collect())
-        };
-        self.model.held = before.keys().map(held).collect();
+        self.note_held();
         self.model.take(step, &outcome);
         self.tables = self.product.read();
         if let (Step::Import(import), End::Done) = (step, outcome.end) {
@@ -128,9 +138,19 @@ impl Game<'_> {
                 || outcome.committed.contains(&bundle)
             {
                 self.owners.remove(&(self.model.names[&name], bundle));
+                if matches!(step, Step::Run { .. } | Step::Redo { .. }) {
+                    self.note_making(name, bundle);
+                }
             }
         }
         self.check_stale();
+    }
+
+    fn note_held(&mut self) {
+        let held = |name: &Name| {
+            (*name, (0..BUNDLES).filter(|it| !self.rows(*name, *it).is_empty()).collect())
+        };
+        self.model.held = self.tables.keys().map(held).collect();
     }
 
     fn check_undo(&mut self, committed: &model::Bundles) {
@@ -145,8 +165,26 @@ impl Game<'_> {
         }
     }
 
-    fn check_stale(&self) {
-        for &name in self.model.names.keys() {
+    fn note_making(&mut self, name: Name, bundle: usize) {
+        let making = (self.rows(name, bundle), self.model.runs_of_recipe(name, bundle));
+        let all = self.makings.entry((self.model.names[&name], bundle)).or_default();
+        if !making.0.is_empty() && !making.1.is_empty() && !all.contains(&making) {
+            all.push(making);
+        }
+    }
+
+    /// Whether a bundle has rows without a recipe, though nobody has undone a run behind them.
+    fn has_lost_its_claim(&self, name: Name, bundle: usize) -> bool {
+        let mut makings =
+            self.makings.get(&(self.model.names[&name], bundle)).into_iter().flatten();
+        self.model.runs_of_recipe(name, bundle).is_empty()
+            && makings.any(|(rows, runs)| {
+                *rows == self.rows(name, bundle) && runs.iter().all(|it| self.model.stands(it))
+            })
+    }
+
+    fn check_stale(&mut self) {
+        for name in self.model.names.keys().copied().collect_vec() {
             let stale = self.product.stale(name);
             for bundle in (0..BUNDLES).filter(|it| !stale.contains(it)) {
                 let is_right = self.is_right(&self.imports, name, bundle);
@@ -155,6 +193,7 @@ impl Game<'_> {
                     "bundle {bundle} of {name} lacks the rows of {:?}, and is not stale",
                     self.model.runs_of_recipe(name, bundle)
                 );
+                self.note_making(name, bundle);
             }
         }
     }
@@ -169,6 +208,7 @@ impl Game<'_> {
         };
         let using = how.using.iter().map(|it| format!(" --using {it}")).join("");
         writeln!(self.played.commands, "refresh {}{using}", named.iter().join(" ")).unwrap();
+        self.note_held();
         let Ok(first) = self.product.begin_refresh(request.clone()) else {
             return how.meanwhile.iter().for_each(|step| self.command(step));
         };
@@ -219,8 +259,10 @@ impl Game<'_> {
             if let Amendment::Choice { name, choice, .. } = amendment {
                 let is_chosen = |it: &usize| choice.bundles.contains(BundleId(*it as u64));
                 let using = refresh.question().request.using.as_ref().unwrap();
-                let bundles = (0..BUNDLES).filter(is_chosen).collect();
-                self.model.choose(name.name().parse().unwrap(), using.as_str(), bundles);
+                let (name, bundles) =
+                    (name.name().parse().unwrap(), (0..BUNDLES).filter(is_chosen).collect());
+                self.check_choice(name, &bundles);
+                self.model.choose(name, using.as_str(), bundles);
                 self.count(true, "a choice of --using");
             }
         }
@@ -244,6 +286,7 @@ impl Game<'_> {
                     is_removed && bundle >= self.imports[&Name::Logs].len(),
                     "a retracted bundle removed",
                 );
+                self.note_making(name, bundle);
                 self.owners.insert(key, if is_removed { Vec::new() } else { recipe });
             } else if self.owners.get(&key) != Some(&recipe) {
                 self.owners.remove(&key);
@@ -261,9 +304,39 @@ impl Game<'_> {
         let status = refresh.status();
         if matches!(status.state, RunState::Done | RunState::Failed) {
             self.check_end(&status.progress.tables, began_with, status.error.is_some());
+            let using = refresh.question().request.using.iter().filter(|_| status.error.is_none());
+            using.for_each(|it| self.check_using(it.as_str(), &status.progress.tables));
         }
         self.count(status.state == RunState::Cancelled, "cancelled");
         !status.state.has_ended()
+    }
+
+    fn check_choice(&mut self, name: Name, bundles: &model::Bundles) {
+        for &bundle in bundles {
+            let ground = self.model.ground(name, bundle);
+            let is_free = match ground {
+                Ground::Run => false,
+                Ground::Choice => self.rows(name, bundle).is_empty(),
+                Ground::Open => true,
+            };
+            assert!(is_free, "--using has taken bundle {bundle} of {name}, which was settled");
+            self.count(ground == Ground::Choice, "a choice taken over");
+        }
+    }
+
+    /// It must have got all that was unknown, and all that an earlier choice had yet to make.
+    fn check_using(&self, using: &str, tables: &[TableRefresh]) {
+        let Some(name) = self.model.table_of(using) else { return };
+        if !tables.iter().any(|it| it.table.name() == name.to_string() && it.blocked_by.is_none()) {
+            return;
+        }
+        for bundle in 0..BUNDLES {
+            let is_anothers = self.model.ground(name, bundle) == Ground::Choice
+                && !self.model.held[&name].contains(&bundle)
+                && !self.model.runs_of_recipe(name, bundle).iter().any(|it| it == using);
+            let is_ignored = is_anothers || self.model.has_rival(name, bundle).1;
+            assert!(!is_ignored, "--using {using} was ignored for bundle {bundle} of {name}");
+        }
     }
 
     fn check_end(&mut self, tables: &[TableRefresh], began_with: &Imports, is_cut_short: bool) {
@@ -297,13 +370,12 @@ impl Game<'_> {
                     && self.model.rows(&self.imports, table, bundle).is_none()
             };
             let has_rival = self.model.has_rival(table, 0).0;
-            let is_unclaimed = |bundle| {
-                self.model.runs_of_recipe(table, bundle).is_empty()
-                    && !self.rows(table, bundle).is_empty()
-            };
             let causes = [
                 ("is blocked", true),
-                ("is unknown", has_rival || (0..BUNDLES).any(is_unclaimed)),
+                (
+                    "is unknown",
+                    has_rival || (0..BUNDLES).any(|it| self.has_lost_its_claim(table, it)),
+                ),
                 ("has yet to write", has_rival && self.model.has_stopped_run()),
                 ("half rewritten", self.model.has_stopped_run()),
                 ("has a gap", has_rival || (0..BUNDLES).any(lacks_input)),

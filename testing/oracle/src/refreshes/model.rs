@@ -52,6 +52,16 @@ struct Recipe {
     /// The name by which it may read its own table.
     into: Name,
     asked: Bundles,
+    redo_of: Option<String>,
+}
+
+/// What decides a bundle's recipe.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Ground {
+    Run,
+    Choice,
+    /// Its function may be unknown.
+    Open,
 }
 
 impl Recipe {
@@ -68,7 +78,8 @@ impl Model {
             Step::Run { id, function, into, options } => {
                 let table = *self.names.entry(*into).or_insert(self.runs.len());
                 let asked = asked(options).unwrap_or((0..BUNDLES).collect());
-                let recipe = Recipe { function: function.clone(), into: *into, asked };
+                let recipe =
+                    Recipe { function: function.clone(), into: *into, asked, redo_of: None };
                 self.add(id, table, Work::Function(recipe), outcome);
             }
             Step::Redo { id, of, options } => {
@@ -76,7 +87,8 @@ impl Model {
                     panic!("an undo was redone")
                 };
                 let asked = asked(options).unwrap_or(recipe.asked);
-                self.add(id, table, Work::Function(Recipe { asked, ..recipe }), outcome);
+                let redo_of = recipe.redo_of.or(Some(of.to_string()));
+                self.add(id, table, Work::Function(Recipe { asked, redo_of, ..recipe }), outcome);
             }
             Step::Import(Import { mode: Mode::Retract, export, .. }) => {
                 self.retracted
@@ -197,33 +209,58 @@ impl Model {
 
     /// Oldest first.
     fn recipe(&self, name: Name, bundle: usize) -> Vec<(&Run, &Recipe)> {
+        self.decide(name, bundle).0
+    }
+
+    pub fn ground(&self, name: Name, bundle: usize) -> Ground {
+        self.decide(name, bundle).1
+    }
+
+    fn decide(&self, name: Name, bundle: usize) -> (Vec<(&Run, &Recipe)>, Ground) {
         let (standing, mut found) = (self.standing(name), Vec::<(&Run, &Recipe)>::new());
         let find = |id: &String| standing.iter().find(|it| it.0.id == *id);
-        let mut may_be_unknown = true;
+        let (mut ground, mut updates) = (Ground::Open, Vec::<(&Run, &Recipe)>::new());
         for command in self.runs.iter().filter(|it| self.names.get(&name) == Some(&it.table)) {
-            if let Work::Choice(runs) = &command.work {
-                if may_be_unknown && command.bundles.contains(&bundle) && find(&runs[0]).is_some() {
-                    let chosen = runs.iter().filter_map(find).map(|it| (it.0, it.1)).collect_vec();
-                    let place = |run: &Run| standing.iter().position(|it| it.0.id == run.id);
-                    found.retain(|it| {
-                        it.1.is_update() && place(it.0) > place(chosen[chosen.len() - 1].0)
-                    });
-                    (found, may_be_unknown) = ([chosen, found].concat(), false);
-                }
+            if let Some(runs) = self.chosen_by(command, bundle).filter(|_| ground != Ground::Run) {
+                let named = self.place(&runs[runs.len() - 1]);
+                let later = updates.iter().filter(|it| self.place(&it.0.id) > named).copied();
+                found = runs.iter().filter_map(find).map(|it| (it.0, it.1)).chain(later).collect();
+                ground = Ground::Choice;
             } else if let Some(&(run, recipe, ref claim)) = find(&command.id) {
-                let is_sure = run.wrote.contains(&bundle)
-                    || claim.as_ref().is_some_and(|it| it.contains(&bundle));
+                let has_written = run.wrote.contains(&bundle);
+                let is_sure = has_written || claim.as_ref().is_some_and(|it| it.contains(&bundle));
                 if is_sure || (found.is_empty() && recipe.asked.contains(&bundle)) {
-                    found.retain(|_| recipe.is_update());
-                    found.extend((found.is_empty() != recipe.is_update()).then_some((run, recipe)));
+                    if !recipe.is_update() {
+                        (found, updates) = (vec![(run, recipe)], Vec::new());
+                    } else if !found.is_empty() {
+                        found.push((run, recipe));
+                        updates.push((run, recipe));
+                    }
                 }
-                may_be_unknown = match is_sure {
-                    true => may_be_unknown && recipe.is_update() && !run.wrote.contains(&bundle),
-                    false => may_be_unknown || claim.is_none(),
-                };
+                if (is_sure && !recipe.is_update()) || (has_written && ground == Ground::Open) {
+                    ground = Ground::Run;
+                } else if !is_sure && claim.is_none() {
+                    ground = Ground::Open;
+                }
             }
         }
-        found
+        (found, ground)
+    }
+
+    /// The runs that a command chooses for a bundle. A choice ends with the run that it names, or the first beneath that.
+    fn chosen_by<'a>(&self, command: &'a Run, bundle: usize) -> Option<&'a [String]> {
+        let Work::Choice(runs) = &command.work else { return None };
+        let stands = self.stands(&runs[0]) && self.stands(&runs[runs.len() - 1]);
+        (stands && command.bundles.contains(&bundle)).then_some(runs)
+    }
+
+    fn place(&self, id: &str) -> usize {
+        self.runs.iter().position(|it| it.id == id).unwrap()
+    }
+
+    pub fn table_of(&self, id: &str) -> Option<Name> {
+        let run = self.runs.iter().find(|it| it.id == id)?;
+        self.names.iter().find(|it| *it.1 == run.table).map(|it| *it.0)
     }
 
     pub fn runs_of_recipe(&self, name: Name, bundle: usize) -> Vec<String> {
@@ -262,12 +299,13 @@ impl Model {
                 && !claimed.is_empty()
                 && claimed.iter().all(|(_, it)| it.function != recipe.function)
         };
-        let is_chosen =
-            |it: &Run| matches!(it.work, Work::Choice(_)) && it.bundles.contains(&bundle);
-        let is_chosen =
-            self.runs.iter().any(|it| self.names.get(&name) == Some(&it.table) && is_chosen(it));
+        let is_answered = |(run, recipe, _): &&(&Run, &Recipe, _)| {
+            let asked_by = recipe.redo_of.as_ref().filter(|it| self.stands(it)).unwrap_or(&run.id);
+            let mut later = self.runs[self.place(asked_by)..].iter();
+            later.any(|it| it.table == run.table && self.chosen_by(it, bundle).is_some())
+        };
         let rivals = runs.iter().filter(|it| it.2.is_none()).collect_vec();
-        (!rivals.is_empty(), !is_chosen && rivals.iter().any(is_sure))
+        (!rivals.is_empty(), rivals.iter().any(|it| is_sure(it) && !is_answered(it)))
     }
 
     /// Whether any run has left some of its bundles as they were.

@@ -88,6 +88,18 @@ pub fn moves(seed: u64) -> Vec<Move> {
         let resume = Step::Resume(RunNo(users.runs.len() - 1));
         moves.extend([Move::Refresh(users.refresh()), Move::Command(resume)]);
     }
+    // Nor does it often have a user change her mind about `--using`.
+    if seed % 5 == 2 {
+        let last = users.end.div_ceil(BUNDLE_BLOCKS) as usize;
+        for bundles in [None, Some(last - 1..last)] {
+            let options = RunOptions { bundles, ..RunOptions::default() };
+            moves.push(Move::Command(users.run(Name::S, false, options)));
+        }
+        for back in [1, 2] {
+            let using = Some(RunNo(users.runs.len() - back));
+            moves.push(Move::Refresh(Refreshing { using, ..Refreshing::default() }));
+        }
+    }
     moves
 }
 
