@@ -4,9 +4,12 @@
 //! for its author: split, and sharing scans. Updates follow as a [replay](rebundle_model::replay).
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use itertools::Itertools;
 use rebundle_model::api::runs::{BlockBounds, FunctionRun, RunStatus};
+use rebundle_model::checks::Checks;
+use rebundle_model::flow::Flow;
 use rebundle_model::plan::{Language, Splitting};
 use rebundle_model::refresh::{Mandate, Pass, PassStep};
 use rebundle_model::replay::{PlannedStep, Readable, ReadableVersion, ReplayStep};
@@ -26,6 +29,8 @@ pub struct PreparedPass {
     /// Of each step.
     per_bundle: Vec<bool>,
     pub(super) updates: Vec<ReplayStep>,
+    /// Of each update, if its arms were recorded.
+    pub(super) flows: Vec<Option<Flow>>,
     /// For each step that has been checked again, the columns that it now makes.
     pub(super) rebound: BTreeMap<usize, Vec<Column>>,
 }
@@ -42,19 +47,11 @@ impl PreparedPass {
         let specs: Vec<_> = specs.try_collect()?;
         refuse_stages(&pass, &specs[0])?;
         let updates = pass.steps.iter().zip_eq(&specs).skip(1);
-        let updates =
+        let updates: Vec<_> =
             updates.map(|(planned, spec)| step(&pass, planned, spec, at)).try_collect()?;
         let bounds = |it: &BlockRange| BlockBounds { start: Some(it.start), end: Some(it.end) };
-        let mut checks = pass.checks.clone();
-        // They bind the last step. Of the first they ask only that each key's hash lies in one bundle.
-        if pass.steps.len() > 1 {
-            let is_made = |name: &String| specs[0].columns.iter().any(|it| it.name == *name);
-            checks.check.clear();
-            checks.unique.retain(|key| !key.contains(&pass.target.block_column));
-            for key in checks.unique.iter_mut().filter(|key| is_made(&key[0])) {
-                key.retain(is_made);
-            }
-        }
+        // They bind the last step.
+        let checks = if pass.steps.len() > 1 { Checks::default() } else { pass.checks.clone() };
         let request = FunctionRun {
             into: pass.target.name.clone(),
             blocks: pass
@@ -74,7 +71,13 @@ impl PreparedPass {
             ..stored::function(&runs[0].0, &runs[0].1).ok().flatten().expect("it was just read")
         };
         let per_bundle = specs.iter().map(|it| it.per_bundle).collect();
-        Ok(Self { pass, request, per_bundle, updates, rebound: BTreeMap::new() })
+        let flows = specs[1..].iter().zip_eq(&updates).map(|(spec, update)| {
+            let is_known =
+                |it: &Flow| !it.bases.is_empty() && spec.sources.len() == update.sources.len();
+            spec.flow.clone().filter(is_known)
+        });
+        let flows = flows.collect();
+        Ok(Self { pass, request, per_bundle, updates, flows, rebound: BTreeMap::new() })
     }
 
     pub fn is_per_bundle(&self, step: usize) -> bool {
@@ -84,6 +87,10 @@ impl PreparedPass {
     /// Whether only hashes keep the rows of some update's SQL within their bundles.
     pub fn has_keyed_update(&self) -> bool {
         self.updates.iter().any(|it| it.function.language == Language::Sql && it.lock.is_some())
+    }
+
+    pub fn checks(&self) -> &Checks {
+        &self.pass.checks
     }
 
     pub fn has_updates(&self) -> bool {
@@ -155,6 +162,8 @@ impl PreparedPass {
             // Each of those columns was added by a run of the recipe.
             (spec.splitting, spec.evolve_schema) = (Splitting::Never, true);
             spec.replay = [first].into_iter().chain(updates).collect();
+            let timeouts = spec.replay.iter().map(|it| it.task_timeout);
+            spec.task_timeout = timeouts.fold(Duration::ZERO, Duration::saturating_add);
         }
         Ok(())
     }

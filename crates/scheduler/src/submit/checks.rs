@@ -1,8 +1,9 @@
 //! Refuses a unique key that could be repeated in two bundles, where no job would see it.
 
-use rebundle_model::checks::uncheckable;
+use rebundle_model::checks::{Checks, CopiedHashes, uncheckable};
 use rebundle_model::hash_keys::SharedHashes;
 use rebundle_model::slot_link::{Check, Checked};
+use rebundle_model::table::TablePin;
 use rebundle_model::{BundleId, Problem, UserName};
 
 use super::Targets;
@@ -12,6 +13,17 @@ pub async fn refuse_uncheckable_keys(
     user: &UserName,
     Check { checks, sources, block_column, .. }: &Check,
     Checked { hashes, .. }: &Checked,
+) -> Result<(), Problem> {
+    refuse_repeated_hashes(targets, user, (checks, block_column), hashes, sources).await
+}
+
+/// For a function whose output copies these `hashes` from its `sources`.
+pub async fn refuse_repeated_hashes(
+    targets: &Targets,
+    user: &UserName,
+    (checks, block_column): (&Checks, &str),
+    hashes: &CopiedHashes,
+    sources: &[TablePin],
 ) -> Result<(), Problem> {
     let checks = checks.clone().led_by(hashes, block_column)?;
     for key in Vec::from_iter(checks.hash_keys(block_column)) {

@@ -411,8 +411,10 @@ impl Submitter {
         // A check without stages would say only that the function reaches across bundles.
         let cause = |own: Problem| uncut.filter(|it| it.kind == own.kind).unwrap_or(own);
         let mut checked = self.checker.check(user, &check).await.map_err(cause)?;
-        if pass.is_some_and(PreparedPass::has_updates) {
-            (checked.flow, checked.extends) = Default::default();
+        if let Some(pass) = pass.filter(|it| it.has_updates()) {
+            let first = Flow::or_unknown(checked.flow.as_ref(), &checked.columns, own_sources);
+            checked.flow = Some(pass.flow((&first, own_sources), &checked.columns, pins));
+            checked.extends.clear();
         }
         let flow = Flow::or_unknown(checked.flow.as_ref(), &checked.columns, pins.len());
         let target = target.filter(|_| !is_whole_table);

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use rebundle_model::checks::CopiedHashes;
 use rebundle_model::hash_keys::{KeyedFunction, SharedHashes};
 use rebundle_model::plan::Language;
 use rebundle_model::refresh::{Amendment, Pass, PlanQuestion, RefreshPlan};
@@ -13,7 +14,7 @@ use rebundle_node::link::{AMENDMENTS_PATH, REFRESHES_PATH};
 use rebundle_scheduler_core::refresh::{PreparedPass, Refresh};
 use rebundle_scheduler_core::{Submission, Submitted};
 
-use super::{Examined, Submitter};
+use super::{Examined, Submitter, checks};
 
 impl Submitter {
     pub async fn plan_refresh(&self, question: &PlanQuestion) -> Result<RefreshPlan, Problem> {
@@ -29,8 +30,8 @@ impl Submitter {
         &self.turns
     }
 
-    /// Checks each SQL update again whose input has other columns than at its submit, or that is keyed
-    /// by a hash.
+    /// Checks each SQL update again whose input has other columns than at its submit, and all where a
+    /// hash is a key.
     async fn check_updates(
         &self,
         user: &UserName,
@@ -41,10 +42,11 @@ impl Submitter {
             pass.rebind(0, &first.checked)?;
         }
         let mut copied = origins(&first.checked, &first.described.sources, None, &Origins::new());
+        let has_hash_key = pass.checks().hash_keys(&first.block_column).next().is_some();
+        let follows_hashes = has_hash_key || pass.has_keyed_update();
         for place in pass.updates() {
             let (step, has_changed) = pass.show_present(place);
-            if step.function.language != Language::Sql || !(has_changed || pass.has_keyed_update())
-            {
+            if step.function.language != Language::Sql || !(has_changed || follows_hashes) {
                 copied.clear();
                 continue;
             }
@@ -87,7 +89,14 @@ impl Submitter {
             copied = origins(&checked, &check.sources, own, &copied);
             pass.rebind(place, &checked)?;
         }
-        Ok(())
+        let (mut hashes, mut sources) = (CopiedHashes::new(), Vec::new());
+        for (name, origins) in copied {
+            let places = (sources.len()..).zip(origins.iter().map(|it| it.1.clone()));
+            hashes.insert(name, places.collect());
+            sources.extend(origins.into_iter().map(|it| it.0));
+        }
+        let keys = (pass.checks(), &first.block_column[..]);
+        checks::refuse_repeated_hashes(&self.targets, user, keys, &hashes, &sources).await
     }
 
     /// The rows of an update's `own` source are yet to be made, so its hashes are judged where they come from.

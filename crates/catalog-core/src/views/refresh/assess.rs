@@ -36,6 +36,8 @@ pub(super) struct Assessment {
     pub has_stale_input: bool,
     /// Those of the stale bundles that it is no longer to have.
     pub surplus: BundleSet,
+    /// Those of them with a gap that no run of their recipe skips.
+    pub gaps: BundleSet,
     /// The blocks that it will have once it is fresh.
     blocks: BlockSet,
     /// Those beyond them that only some of its inputs have.
@@ -107,6 +109,7 @@ impl<'a> Assessor<'a> {
         found: &mut Assessment,
     ) -> Result<()> {
         let (made, mut bundled) = (has.bundles().intersection(bundles), Vec::new());
+        let mut skipped = BlockSet::default();
         for step in recipe.iter().map(|it| node.history.recipe(*it)) {
             for (inputs, is_whole) in [(&step.inputs, false), (&step.whole, true)] {
                 for source in inputs.iter().filter_map(|it| node.source(it)) {
@@ -114,6 +117,10 @@ impl<'a> Assessor<'a> {
                     let version =
                         self.imports.get(&source.id).map_or(source.version, |it| it.version);
                     bundled.extend((!is_whole).then_some(((source.id, version), blocks)));
+                    if !is_whole && step.asked.as_ref().is_some_and(|it| it.skip_gaps) {
+                        skipped =
+                            skipped.union(&BlockSet::from_iter(blocks.hull()).difference(blocks));
+                    }
                     if !stale.is_empty() {
                         let reached =
                             if is_whole { made.clone() } else { made.intersection(stale) };
@@ -139,9 +146,9 @@ impl<'a> Assessor<'a> {
         found.note("it is due, and not made", &lacking.difference(&made));
         let noted = found.causes.values().fold(lacking, |left, it| left.difference(it));
         found.note("its sources have more of its blocks", &noted);
-        if !node.skips_gaps(recipe) {
-            found.note("it is due, but a source has a gap", &gaps.difference(has).bundles());
-        }
+        let gaps = gaps.difference(has).bundles().difference(&skipped.bundles());
+        found.note("it is due, but a source has a gap", &gaps);
+        found.gaps = found.gaps.union(&gaps);
         found.note("it was made from blocks that were retracted", &gone.bundles());
         found.blocks = found.blocks.difference(&gone).union(&sound);
         found.later = found.later.union(&later);

@@ -25,6 +25,7 @@ struct Planner<'a> {
     records: &'a dyn Records,
     imports: &'a Imports,
     node: &'a Node,
+    gaps: &'a BundleSet,
 }
 
 pub(super) fn of(
@@ -32,9 +33,9 @@ pub(super) fn of(
     (question, after): (&PlanQuestion, RunSeq),
     imports: &Imports,
     node: &Node,
-    Assessment { stale, has_stale_input, surplus, .. }: &Assessment,
+    Assessment { stale, has_stale_input, surplus, gaps, .. }: &Assessment,
 ) -> Result<Vec<Work>> {
-    let (Node { table, recipes, .. }, planner) = (node, Planner { records, imports, node });
+    let (Node { table, recipes, .. }, planner) = (node, Planner { records, imports, node, gaps });
     if let Some(obstacle) = &node.obstacle {
         return Err(obstacle.clone());
     }
@@ -130,7 +131,8 @@ impl Planner<'_> {
             let columns = load::run(self.records, &run)?.opened.columns;
             Ok(PassStep { run, tables: self.tables(seq).collect(), columns })
         };
-        let (target, skip_gaps) = (self.node.table.pin(), self.node.skips_gaps(recipe));
+        let target = self.node.table.pin();
+        let skip_gaps = self.node.skips_gaps(recipe) && !bundles.intersects(self.gaps);
         let steps = recipe.iter().rev().map(step).try_collect()?;
         let unfinished = recipe.iter().filter(|it| self.node.recipes.unfinished.contains(it));
         let pending =

@@ -1,5 +1,6 @@
 //! A replayed update is held to what a submit of it would find today.
 
+use rebundle_model::api::refresh::Refreshed;
 use rebundle_testkit::numbers;
 
 use super::DAILY;
@@ -54,4 +55,86 @@ fn an_update_that_is_keyed_by_a_hash_is_replayed_until_two_bundles_share_one() {
     add(2000, 2, "--append");
     cluster.run("refresh t").exits(1).says("it is keyed by a hash");
     assert_eq!(cluster.numbers("t"), [(0, 1), (1000, 1)]);
+}
+
+#[test]
+fn a_replayed_join_shortens_with_either_of_its_sources() {
+    let cluster = with_numbers("", 1);
+    for (t, join, retracted) in
+        [("a", "left join", "fees"), ("b", "join", "fees"), ("c", "left join", "logs")]
+    {
+        let (logs, fees) = (format!("{t}_logs"), format!("{t}_fees"));
+        let import = |bundle| [&logs, &fees].map(|it| cluster.import_numbers(it, [bundle]));
+        import(0);
+        cluster.write("f.sql", format!("select block_number, n from {logs}"));
+        cluster.write(
+            "u.sql",
+            format!("select t.block_number, f.n from {t} t {join} {fees} f using (block_number)"),
+        );
+        cluster.ok(&format!("run f.sql --into {t}"));
+        cluster.ok(&format!("run u.sql --into {t}"));
+        import(1);
+        cluster.ok(&format!("refresh {t}"));
+        cluster.ok(&format!(
+            "query 'select * from {logs} where block_number = 1000' --out {t}.parquet"
+        ));
+        cluster.ok(&format!(
+            "import {t}_{retracted} {t}.parquet --from-block 1000 --blocks 1000:1001"
+        ));
+        cluster.ok(&format!("refresh {t}"));
+        let table: serde_json::Value = cluster.json(&format!("table {t}"));
+        assert_eq!(table["blocks"][0]["end"], 1001, "{join}, {retracted}");
+    }
+}
+
+#[test]
+fn an_update_skips_no_gap_in_a_source_that_it_does_not_read() {
+    let cluster = with_numbers("", 1);
+    cluster.write("u.sql", "select block_number, n + 1 as n from t");
+    cluster.ok("run double.sql --into t");
+    cluster.ok("run u.sql --into t --skip-gaps");
+    cluster.import_numbers("numbers", [2]);
+    cluster.run(DAILY).exits(1).says("1000:2000");
+}
+
+#[test]
+fn a_replay_has_the_time_of_all_its_steps() {
+    let cluster = with_numbers("", 1);
+    cluster.write("u.sql", "select block_number, n + 1 as n from t");
+    cluster.ok("run double.sql --into t --task-timeout 1m");
+    cluster.ok("run u.sql --into t --task-timeout 1h");
+    cluster.import_numbers("numbers", [1]);
+    let Refreshed { tables, .. } = cluster.json(DAILY);
+    let replay = cluster.block_on(cluster.client().function(&tables[0].runs[0])).unwrap();
+    assert_eq!(replay.task_timeout.unwrap().as_secs(), 61 * 60);
+}
+
+#[test]
+fn a_unique_hash_is_judged_in_every_source_that_an_update_takes_it_from() {
+    let cluster = with_numbers("", 1);
+    let add = |table: &str, block: u64, hash: u64| {
+        let sql = format!("select {block} as block_number, sha256({hash}::text) as tx_hash");
+        cluster.ok(&format!("query '{sql}' --out {table}{block}.parquet"));
+        let (end, mode) = (block + 1000, if block > 0 { "--append" } else { "" });
+        cluster.ok(&format!("import {table} {table}{block}.parquet --blocks {block}:{end} {mode}"));
+    };
+    add("a", 0, 1);
+    add("x", 0, 2);
+    for (t, first, update) in [
+        ("both", "select * from a", "select * from \"both\" union all select * from x"),
+        ("wide", "select block_number from a", "select * from wide join x using (block_number)"),
+    ] {
+        cluster.write("f.sql", first);
+        cluster.write("u.sql", update);
+        cluster.ok(&format!("run f.sql --into {t}"));
+        cluster.ok(&format!("run u.sql --into {t} --evolve-schema --unique tx_hash"));
+    }
+    add("a", 1000, 3);
+    add("x", 1000, 4);
+    cluster.ok("refresh both wide");
+    add("a", 2000, 5);
+    add("x", 2000, 4);
+    for t in ["both", "wide"] {
+        cluster.run(&format!("refresh {t}")).exits(1).says("a hash both in blocks");
+    }
 }

@@ -5,7 +5,6 @@ use rebundle_catalog_core::arms::{self, Shortening};
 use rebundle_catalog_core::{self as catalog, coverage, erasure, read, redo};
 use rebundle_model::api::runs::{BlockBounds, FunctionRun, Redo, RunState, RunStatus};
 use rebundle_model::census::{Reads, ShortfallQuestion};
-use rebundle_model::flow::Flow;
 use rebundle_model::plan::Splitting;
 use rebundle_model::schema::{Column, ColumnType};
 use rebundle_model::slot_link::Checked;
@@ -79,9 +78,12 @@ impl Cluster {
         let columns = [DEFAULT_BLOCK_COLUMN, "k", "v"].map(|it| Column::new(it, ColumnType::Long));
         pass.iter().try_for_each(|it| it.pin(&mut described))?;
         described.whole.extend(described.sources.pop_if(|_| shape == Shape::Ahead));
+        let own_sources = described.sources.len();
         pass.iter().for_each(|it| it.add_sources_of_updates(&mut described));
-        let flow = Some(&flow).filter(|_| !pass.is_some_and(PreparedPass::has_updates));
-        let flow = Flow::or_unknown(flow, &columns, described.sources.len());
+        let flow = match pass.filter(|it| it.has_updates()) {
+            Some(pass) => pass.flow((&flow, own_sources), &columns, &described.sources),
+            None => flow,
+        };
 
         let (records, pins) = (&self.records, &described.sources);
         let listings = pins.iter().map(|it| read::listing(records, it.id, it.version, DATA_BUCKET));

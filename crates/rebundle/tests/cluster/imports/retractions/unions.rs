@@ -135,8 +135,7 @@ fn a_refresh_replays_an_update_that_added_a_second_chain() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_refresh_replays_the_update_of_a_union_of_two_chains_tables() {
+fn a_refresh_replays_the_update_of_a_union_of_two_chains_tables() {
     let cluster = Cluster::start("");
     for (name, chain) in [("logs", 0), ("other", 5)] {
         write(&cluster, &format!("{name}/x__0_to_1499.parquet"), &rows(0..1500, 1, chain), true);
@@ -157,7 +156,7 @@ fn known_issue_a_refresh_replays_the_update_of_a_union_of_two_chains_tables() {
     let said = cluster.run(ALL).stderr;
     make(&cluster, "t", both);
     has_both_arms(&cluster, "t", "0:1600");
-    assert!(!said.contains("whose rows it returns"), "known issue");
+    assert!(!said.contains("whose rows it returns"), "{said}");
 }
 
 #[test]
