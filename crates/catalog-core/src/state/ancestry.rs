@@ -31,7 +31,8 @@ struct Ancestor {
     names: BTreeSet<TableName>,
     #[schema(value_type = Vec<(BlockRange, Vec<u64>)>)]
     readings: Vec<(BlockRange, Reading)>,
-    /// For other tables of the ancestry, where some path to this one does not lead through them.
+    /// For other tables of the ancestry, where some path to this one does not lead through them. Under
+    /// its own ID, where paths to others led past it while it had no name, and were forgotten.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     #[schema(value_type = BTreeMap<String, BundleSet>)]
     beside: Beside,
@@ -137,7 +138,16 @@ impl Ancestry {
         let kept = records.find_many(all.0.iter().map(|it| keys::table(it.id)))?;
         let kept = kept.iter().flatten().filter(|it| it.retired.is_none());
         let kept: Beside = kept.map(|it| (it.id, all.made_from(it.id))).collect();
+        // A restore can give the name back, so where there were any is not forgotten.
+        let mut passed = Beside::new();
         for (part, bundles) in parts {
+            let read =
+                BundleSet::covering(part.0.iter().flat_map(|it| &it.readings).map(|it| it.0));
+            let read = read.intersection(bundles);
+            for other in all.0.iter().filter(|it| !kept.contains_key(&it.id)) {
+                let without = read.difference(&part.made_from(other.id));
+                unite(&mut passed, other.id, &without.intersection(&other.bundles()));
+            }
             for (&other, its) in &kept {
                 let without = its.intersection(bundles).difference(&part.made_from(other));
                 for ancestor in all.0.iter_mut().filter(|_| !without.is_empty()) {
@@ -146,7 +156,11 @@ impl Ancestry {
                 }
             }
         }
-        all.0.iter_mut().for_each(|it| it.beside.retain(|other, _| kept.contains_key(other)));
+        for ancestor in &mut all.0 {
+            let forgotten = ancestor.beside.extract_if(.., |other, _| !kept.contains_key(other));
+            forgotten.for_each(|(other, its)| unite(&mut passed, other, &its));
+        }
+        all.0.iter_mut().for_each(|it| it.beside.extend(passed.remove_entry(&it.id)));
         Ok(all)
     }
 
@@ -184,8 +198,9 @@ impl Ancestry {
 
     /// The bundles that were made from `between`, and from `table` by no path that leads past it.
     pub(crate) fn by_way_of(&self, between: TableId, table: TableId) -> BundleSet {
-        let beside = self.find(table).and_then(|it| it.beside.get(&between));
-        self.made_from(between).difference(beside.unwrap_or(&BundleSet::default()))
+        let past =
+            [table, between].into_iter().filter_map(|it| self.find(it)?.beside.get(&between));
+        past.fold(self.made_from(between), |left, it| left.difference(it))
     }
 
     /// The runs of a table whose rows were read, and where.

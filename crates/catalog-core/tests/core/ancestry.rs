@@ -6,7 +6,7 @@ use rebundle_model::digest::RowDigest;
 use rebundle_model::job::Manifest;
 use rebundle_model::layout::Digest;
 
-use crate::harness::{Harness, RETENTION, columns, committed, id};
+use crate::harness::{DATA_BUCKET, Harness, RETENTION, columns, committed, id};
 use crate::lineage::NONE;
 use crate::marks::decoded;
 
@@ -272,4 +272,23 @@ fn a_table_that_had_the_name_is_between_only_for_what_it_got_from_the_present_on
             catalog.publish("next", "swaps").unwrap();
         }
     }
+}
+
+#[test]
+fn a_path_past_a_table_counts_though_that_had_no_name_when_it_was_taken() {
+    let mut catalog = staged();
+    publish_a_fix(&mut catalog);
+    catalog.derive("list", "swaps", "listed", 0..3);
+    catalog.edit(Edit::Drop(id("swaps"))).unwrap();
+    catalog.join(["join", "join"], &["stage", "listed"], "joined");
+    catalog.derive("stale", "joined", "next", 0..3);
+    catalog.derive("sound", "listed", "sound", 0..3);
+    catalog
+        .edit(Edit::Restore { name: id("swaps"), other: None, data_bucket: DATA_BUCKET.into() })
+        .unwrap();
+    catalog.derive("further", "next", "last", 0..3);
+    for copy in ["next", "last"] {
+        catalog.refuses_to_publish(copy, "an earlier `swaps` in blocks 0:3000");
+    }
+    catalog.publish("sound", "swaps").unwrap();
 }

@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use std::iter::zip;
 
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::common::{DFSchema, JoinType};
+use datafusion::common::{DFSchema, JoinType, ScalarValue};
 use datafusion::logical_expr::{Expr, Join, LogicalPlan};
 use itertools::{Itertools, izip};
 use rebundle_model::flow::{Aggregation, ColumnFlow, Flow, Origin, Part};
@@ -40,6 +40,8 @@ struct Values {
     /// The sources' columns of which it has every value.
     keeps: Origins,
     aggregation: Aggregation,
+    /// Its only one.
+    constant: Option<ScalarValue>,
 }
 
 /// Takes an optimised plan.
@@ -57,7 +59,7 @@ pub fn of(plan: &LogicalPlan) -> Option<Flow> {
     }
     let columns = izip!(plan.schema().fields(), columns, strict::of(plan));
     let columns =
-        columns.map(|(field, Values { from, keyed_by, keeps, aggregation }, strict_in)| {
+        columns.map(|(field, Values { from, keyed_by, keeps, aggregation, .. }, strict_in)| {
             let namesake = Part::Column(field.name().clone());
             let keeps_all =
                 keeps.iter().filter(|it| it.part == namesake).map(|it| it.source).collect();
@@ -219,12 +221,17 @@ impl Traced {
     fn union(self, other: Self) -> Self {
         let [own, its] =
             [&self, &other].map(|it| BTreeSet::from_iter(it.rows.iter().map(|it| it.source)));
-        let in_arm = |it: &Values| match it.from.is_empty() && own != its {
-            true => Aggregation::Label,
-            false => it.aggregation,
+        let in_arm = |it: &Values, other: &Values| {
+            let is_shared = it.constant.is_some() && it.constant == other.constant;
+            if it.from.is_empty() && own != its && !is_shared {
+                Aggregation::Label
+            } else {
+                it.aggregation
+            }
         };
         let columns = zip(self.columns, other.columns).map(|(a, b)| Values {
-            aggregation: in_arm(&a).max(in_arm(&b)),
+            aggregation: in_arm(&a, &b).max(in_arm(&b, &a)),
+            constant: a.constant.clone().filter(|_| a.constant == b.constant),
             keeps: &a.kept_beside(&b) | &b.kept_beside(&a),
             from: &a.from | &b.from,
             keyed_by: &a.keyed_by | &b.keyed_by,
@@ -262,7 +269,16 @@ impl Traced {
         // A third source could take away what the first has given.
         let is_plain = from.iter().map(|it| it.source).dedup().count() <= 2;
         let keeps = self.kept(expr, schema, is_plain, None);
-        Values { from, keyed_by, keeps, aggregation: combined(&operands) }
+        let constant = self.constant(expr, schema);
+        Values { from, keyed_by, keeps, aggregation: combined(&operands), constant }
+    }
+
+    fn constant(&self, expr: &Expr, schema: &DFSchema) -> Option<ScalarValue> {
+        match expr {
+            Expr::Alias(it) => self.constant(&it.expr, schema),
+            Expr::Literal(it, _) => Some(it.clone()),
+            _ => self.columns[column(expr, schema)?].constant.clone(),
+        }
     }
 
     fn total(&self, expr: &Expr, schema: &DFSchema) -> Values {

@@ -1,7 +1,7 @@
 //! An update overwrites a column only from a chain that has given values to that column.
 //!
 //! So a union takes upserts from each of its chains, and a join may compute its own columns again, but
-//! the chain that it joined replaces no rows.
+//! the chain that it joined replaces no rows. Nor does one chain overwrite another's rows at the same positions.
 
 use std::collections::BTreeSet;
 
@@ -66,7 +66,7 @@ impl Check<'_> {
         let load = |it: &Source| Givers::load(self.records, (it.table.id, it.version), bundles);
         let had = load(own)?;
         let read: Vec<_> = update.read.iter().map(|it| load(it.1)).try_collect()?;
-        let mut judged = Vec::new();
+        let (arms, mut judged) = (had.of(&Part::Rows), Vec::new());
         for column in columns.into_iter().map(|it| it.name).filter(|it| *it != block_column) {
             let groups = had.of(&Part::Column(column.clone()));
             for (&(at, source), givers) in update.read.iter().zip(&read) {
@@ -77,7 +77,10 @@ impl Check<'_> {
                         .collect(),
                     None => vec![givers.of(&Part::Any)],
                 };
-                let case = (at, groups.clone(), new);
+                let is_blind = update.flow.is_some_and(|(flow, own)| {
+                    matches_by_position(flow, [own, at], &column, &block_column)
+                });
+                let case = (at, groups.clone(), new, is_blind);
                 if judged.contains(&case) {
                     continue;
                 }
@@ -88,8 +91,42 @@ impl Check<'_> {
                              `{column}`"
                         )));
                     }
+                    if is_blind
+                        && let Some(cause) = self.neighbour(own, &arms, &new, update, bundles)?
+                    {
+                        return Ok(Some(format!(
+                            "{cause}, and the update matches rows only by their positions, which both \
+                             chains have. Add `chain_id` or a hash to its key"
+                        )));
+                    }
                 }
                 judged.push(case);
+            }
+        }
+        Ok(None)
+    }
+
+    /// Whether the `groups` that gave a table its rows are of the `new` input's chain, and of another.
+    fn neighbour(
+        &self,
+        own: &Source,
+        groups: &Groups,
+        new: &Input,
+        update: &Update,
+        bundles: &BundleSet,
+    ) -> Result<Option<String>> {
+        if self.stranger(own, groups, new, update, bundles)?.is_some() {
+            return Ok(None);
+        }
+        for group in groups {
+            let members = members(&own.inputs, group);
+            let had = members.iter().collect_vec();
+            for old in &members {
+                let cause =
+                    self.newcomer(old, &had, &[new], &at_stake(old, &update.intact, bundles))?;
+                if cause.is_some() {
+                    return Ok(cause);
+                }
             }
         }
         Ok(None)
@@ -134,6 +171,31 @@ fn successors<'a>(flow: &'a Flow, table: usize, column: &str) -> impl Iterator<I
         None => flow.columns.values().filter(|it| it.from.contains(&origin)).collect(),
     };
     heirs.into_iter().flat_map(|it| &it.from)
+}
+
+/// Whether the `other` source may take values of a `column` from the `own` table's rows, which nothing
+/// picks but their blocks and indexes.
+fn matches_by_position(
+    flow: &Flow,
+    [own, other]: [usize; 2],
+    column: &str,
+    block_column: &str,
+) -> bool {
+    let Some(output) = flow.columns.get(column) else { return false };
+    let itself = Part::Column(column.into());
+    let beside = output.from.iter().filter(|it| it.part != itself);
+    let keys = flow.rows.iter().chain(&output.keyed_by).chain(beside).filter(|it| it.source == own);
+    let is_position = |it: &Origin| match &it.part {
+        Part::Rows | Part::Repeats => true,
+        Part::Column(name) => {
+            name == block_column
+                || ["index", "idx"].iter().any(|it| name.to_lowercase().ends_with(it))
+        }
+        Part::Any => false,
+    };
+    flow.meetings.contains(&(own.min(other), own.max(other)))
+        && !output.keeps_all.contains(&own)
+        && keys.into_iter().all(is_position)
 }
 
 pub(super) fn members(

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray};
+use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray, TimestampSecondArray};
 use rebundle_model::api::tables::TableSummary;
 use rebundle_testkit::{Cluster, write_parquet};
 
@@ -363,4 +363,21 @@ fn rows_of_one_file_may_share_a_key_that_names_none() {
     let unnumbered: [Column; 3] = [("log_index", |_, _| 0), ("topic0", N.1), ("data", N.1)];
     write_logs(&cluster, "unnumbered/a", &logs(0..1000, 6), &unnumbered);
     imported(&cluster, "unnumbered", "");
+}
+
+#[test]
+fn a_time_of_any_name_hides_no_copy_unless_it_tells_a_blocks_rows_apart() {
+    let cluster = Cluster::start("--workers 1");
+    for (folder, each, part) in [("twice", 1, 0), ("twice", 1, 1), ("due", 2, 0), ("due", 2, 1)] {
+        let rows = || (0..2000).flat_map(|block| (0..each).map(move |day| (block, day * 2 + part)));
+        let columns: [(_, ArrayRef); 3] = [
+            ("block_number", Arc::new(Int64Array::from_iter_values(rows().map(|it| it.0)))),
+            ("n", Arc::new(Int64Array::from_iter_values(rows().map(|it| it.0 + 7)))),
+            ("dw_time", Arc::new(TimestampSecondArray::from_iter_values(rows().map(|it| it.1)))),
+        ];
+        let file = cluster.path(format!("{folder}/data_{part}.parquet"));
+        write_parquet(&file, &RecordBatch::try_from_iter(columns).unwrap());
+    }
+    refused(&cluster, "twice", "two copies");
+    cluster.ok("import due due");
 }

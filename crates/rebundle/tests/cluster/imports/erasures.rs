@@ -183,7 +183,10 @@ fn an_export_keeps_bundles_that_have_no_rows() {
     cluster.ok("export rare copy");
     cluster.ok("import copy copy");
     let detail: rebundle_model::api::tables::TableDetail = cluster.json("table copy");
-    assert_eq!(list_ranges(detail.blocks.union(&detail.unsure).ranges()), "0:6000");
+    assert_eq!(list_ranges(detail.covered.ranges()), "0:6000");
+    // A part's name vouches only for its rows, since another part may be missing.
+    assert_eq!(list_ranges(detail.blocks.ranges()), "0:3006");
+    assert_eq!(list_ranges(detail.unsure.ranges()), "0:1005, 1006:3005, 3006:6000");
 }
 
 #[test]

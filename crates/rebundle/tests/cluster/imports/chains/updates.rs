@@ -2,7 +2,10 @@
 
 use rebundle_testkit::{Cluster, python};
 
-use super::{needs_the_option, runs, two_chains, union, upsert, with_two_chains};
+use super::{
+    BYTES, MAIN, OTHER, import, needs_the_option, rows, runs, two_chains, union, upsert,
+    with_two_chains,
+};
 
 /// Ethereum's rows of `left`, with Base's `n` as their `time`.
 fn bridge(left: &str, kind: &str) -> String {
@@ -104,4 +107,29 @@ fn a_python_function_of_two_chains_is_known_to_have_rows_of_neither() {
     let keyed = upsert("base").replace("where p.", "where p.chain_id = t.chain_id and p.");
     runs(&cluster, &keyed, "t");
     assert_has_ethereum(&cluster);
+}
+
+#[test]
+fn an_update_of_a_union_of_two_chains_needs_a_key_that_tells_them_apart() {
+    let cluster = Cluster::start("");
+    import(&cluster, "ethereum", MAIN, BYTES);
+    import(&cluster, "base", OTHER, BYTES);
+    cluster.write("f.sql", "select * from ethereum union all select * from base");
+    cluster.ok("run f.sql --into t");
+    let before = cluster.numbers("t");
+    let upsert = |key| {
+        format!("select * from base union all select t.* from t left anti join base using ({key})")
+    };
+    let overwrite = "select block_number, t.block_hash, coalesce(b.n, t.n) as n \
+                     from t left join base b using (block_number)";
+    for sql in [&upsert("block_number"), overwrite] {
+        cluster.write("f.sql", sql);
+        cluster.run("run f.sql --into t").exits(2).says("only by their positions");
+    }
+    cluster.write("f.sql", upsert("block_number, block_hash"));
+    cluster.ok("run f.sql --into t");
+    assert!(cluster.numbers("t") == before);
+    cluster.write("f.sql", upsert("block_number"));
+    cluster.ok("run f.sql --into t --allow-other-chain");
+    assert_eq!(cluster.numbers("t"), rows(0..3000, OTHER));
 }

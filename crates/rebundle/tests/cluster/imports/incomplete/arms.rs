@@ -83,3 +83,14 @@ fn a_new_arm_is_added_to_sums_of_totals() {
 fn a_new_arm_is_added_to_any_total_of_rows() {
     gains_an_arm(ROWS, &grouped("avg(n)"), true);
 }
+
+#[test]
+fn a_constant_that_all_arms_share_is_no_label() {
+    let cluster = decoded();
+    import(&cluster, "rare", &logs(0..3000, 1), "");
+    let total = |rows: &str| format!("select block_number, sum(w) as n from ({rows}) group by 1");
+    let arm = |from| format!("select block_number, 1 as w from {from}");
+    runs(&cluster, &total(&arm("logs")), "weighed");
+    runs(&cluster, &total(&format!("{} union all {}", arm("logs"), arm("rare"))), "weighed");
+    assert!(cluster.numbers("weighed") == Vec::from_iter((0..3000).map(|block| (block, 6))));
+}
