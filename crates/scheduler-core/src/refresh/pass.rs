@@ -26,8 +26,8 @@ pub struct PreparedPass {
     pub(super) pass: Pass,
     /// Of its first step.
     pub request: FunctionRun,
-    /// Of each step.
-    per_bundle: Vec<bool>,
+    /// Of each step's own run.
+    pub(super) specs: Vec<FunctionSpec>,
     pub(super) updates: Vec<ReplayStep>,
     /// Of each update, if its arms were recorded.
     pub(super) flows: Vec<Option<Flow>>,
@@ -70,18 +70,17 @@ impl PreparedPass {
             check: checks.check,
             ..stored::function(&runs[0].0, &runs[0].1).ok().flatten().expect("it was just read")
         };
-        let per_bundle = specs.iter().map(|it| it.per_bundle).collect();
         let flows = specs[1..].iter().zip_eq(&updates).map(|(spec, update)| {
             let is_known =
                 |it: &Flow| !it.bases.is_empty() && spec.sources.len() == update.sources.len();
             spec.flow.clone().filter(is_known)
         });
         let flows = flows.collect();
-        Ok(Self { pass, request, per_bundle, updates, flows, rebound: BTreeMap::new() })
+        Ok(Self { pass, request, specs, updates, flows, rebound: BTreeMap::new() })
     }
 
     pub fn is_per_bundle(&self, step: usize) -> bool {
-        self.per_bundle[step]
+        self.specs[step].per_bundle
     }
 
     /// Whether only hashes keep the rows of some update's SQL within their bundles.

@@ -1,14 +1,16 @@
 //! Shows each update of a pass the columns that it would find today, where a repair wants those of its submit.
 
 use itertools::Itertools;
-use rebundle_model::Problem;
+use rebundle_model::flow::{Flow, Origin, Part};
 use rebundle_model::plan::{Language, Splitting};
 use rebundle_model::replay::ReplayStep;
 use rebundle_model::schema::{Column, ColumnType, Columns};
 use rebundle_model::slot_link::Checked;
 use rebundle_model::table::TablePin;
+use rebundle_model::{Problem, RunId};
 
 use super::PreparedPass;
+use crate::Described;
 
 impl PreparedPass {
     /// The places of its updates among its steps.
@@ -21,6 +23,43 @@ impl PreparedPass {
             panic!("an import has no recipe")
         };
         columns
+    }
+
+    /// A step's run, and those of the target's columns that it made.
+    pub fn owed(&self, place: usize) -> (&RunId, Vec<Column>) {
+        let is_made =
+            |column: &&Column| self.specs[place].columns.iter().any(|it| it.name == column.name);
+        (
+            &self.pass.steps[place].run,
+            self.target_columns().iter().filter(is_made).cloned().collect(),
+        )
+    }
+
+    /// Refuses a pass with this `flow` if a name in its first step has come to mean a new column, as
+    /// the key of a `NATURAL JOIN` or a bare name in a subquery can. Fresh bundles have the old meaning.
+    pub fn refuse_new_meaning(
+        &self,
+        flow: &Flow,
+        Described { sources, whole, .. }: &Described,
+    ) -> Result<(), Problem> {
+        let spec = &self.specs[0];
+        let made = spec.columns.iter().filter_map(|it| flow.columns.get(&it.name));
+        let read = made.flat_map(|it| it.from.iter().chain(&it.keyed_by));
+        for Origin { source, part } in read.chain(&flow.rows).chain(&flow.repeats) {
+            let (Part::Column(column), table) = (part, &sources[*source].name) else { continue };
+            let has_it = |pin: &TablePin| names(pin).contains(&column);
+            let is_new = spec.sources.iter().any(|it| it.name == *table && !has_it(it));
+            let met = flow.meetings.iter().flat_map(|&(a, b)| [(a, b), (b, a)]);
+            let met = met.filter(|(own, other)| own == source && other != source);
+            if is_new && met.map(|it| &sources[it.1]).chain(whole).any(has_it) {
+                let run = &self.pass.steps[0].run;
+                return Err(Problem::conflict(format!(
+                    "`{table}` has gained the column `{column}`, which gives the SQL of run `{run}` another meaning"
+                ))
+                .hint(format!("say in the SQL whose `{column}` it is to read, and run it over all blocks")));
+            }
+        }
+        Ok(())
     }
 
     /// Gives an update the present columns of its sources, and those of the step before. Returns it,
@@ -94,15 +133,19 @@ impl PreparedPass {
 
 /// Without the columns that it has gained since it was `read`, so that a `*` stands for no more.
 fn narrowed(mut pin: TablePin, read: &TablePin) -> TablePin {
-    let names = match &read.columns {
-        Columns::Imported(columns) => columns.iter().map(|it| &it.name).collect_vec(),
-        Columns::Target(columns) => columns.iter().map(|it| &it.name).collect_vec(),
-    };
+    let names = names(read);
     match &mut pin.columns {
         Columns::Imported(columns) => columns.retain(|it| names.contains(&&it.name)),
         Columns::Target(columns) => columns.retain(|it| names.contains(&&it.name)),
     }
     pin
+}
+
+fn names(pin: &TablePin) -> Vec<&String> {
+    match &pin.columns {
+        Columns::Imported(columns) => columns.iter().map(|it| &it.name).collect(),
+        Columns::Target(columns) => columns.iter().map(|it| &it.name).collect(),
+    }
 }
 
 fn take_kinds(column: &mut Column, from: &Column) {

@@ -2,13 +2,15 @@
 
 use std::collections::BTreeMap;
 
+use itertools::Itertools;
+use rebundle_catalog_core::columns;
 use rebundle_model::checks::CopiedHashes;
-use rebundle_model::hash_keys::{KeyedFunction, SharedHashes};
-use rebundle_model::plan::Language;
+use rebundle_model::hash_keys::{HashQuestion, KeyedFunction, SharedHashes};
+use rebundle_model::plan::{Function, Language};
 use rebundle_model::refresh::{Amendment, Pass, PlanQuestion, RefreshPlan};
 use rebundle_model::slot_link::{Check, Checked};
 use rebundle_model::table::{TablePin, WholeInput};
-use rebundle_model::{BundleSet, Problem, RunId, UserName, list_ranges};
+use rebundle_model::{Problem, ProblemKind, RunId, UnixMillis, UserName, list_ranges};
 use rebundle_node::Turns;
 use rebundle_node::link::{AMENDMENTS_PATH, REFRESHES_PATH};
 use rebundle_scheduler_core::refresh::{PreparedPass, Refresh};
@@ -39,23 +41,24 @@ impl Submitter {
         first: &Examined,
     ) -> Result<(), Problem> {
         if pass.request.function.language == Language::Sql {
-            pass.rebind(0, &first.checked)?;
+            rebind(pass, 0, &first.checked)?;
         }
         let mut copied = origins(&first.checked, &first.described.sources, None, &Origins::new());
+        // Likewise, with the first step's output in the place of its sources.
+        let output = first.described.target.as_ref().expect("a pass has a target");
+        let itself = |name: &String| (name.clone(), vec![(output.clone(), name.clone())]);
+        let mut passed_on: Origins = copied.keys().map(itself).collect();
         let has_hash_key = pass.checks().hash_keys(&first.block_column).next().is_some();
         let follows_hashes = has_hash_key || pass.has_keyed_update();
         for place in pass.updates() {
             let (step, has_changed) = pass.show_present(place);
             if step.function.language != Language::Sql || !(has_changed || follows_hashes) {
-                copied.clear();
+                (copied, passed_on) = Default::default();
                 continue;
             }
-            let mut whole = Vec::new();
-            for pin in step.whole {
-                whole.push(WholeInput { files: self.listings.of(&pin).await?.files.clone(), pin });
-            }
+            let whole = self.with_files(step.whole).await?;
             let mut target = pass.target_columns().to_vec();
-            rebundle_catalog_core::columns::keep_shared_numbers(&mut target, &[]);
+            columns::keep_shared_numbers(&mut target, &[]);
             let check = Check {
                 function: step.function,
                 sources: step.sources.iter().map(|it| it.pin.clone()).collect(),
@@ -81,13 +84,19 @@ impl Submitter {
             let checked = self.checker.check(user, &check).await.map_err(of_update)?;
             let own = step.sources.iter().position(|it| it.is_own);
             if let Some(function) = check.hashes(&checked) {
-                let bundles = &first.chosen.bundles;
-                self.check_keys(user, &function, (own, &copied), bundles)
-                    .await
-                    .map_err(of_update)?;
+                self.check_keys(
+                    user,
+                    &function,
+                    own,
+                    [&copied, &passed_on],
+                    (&pass.request.function, first),
+                )
+                .await
+                .map_err(of_update)?;
             }
             copied = origins(&checked, &check.sources, own, &copied);
-            pass.rebind(place, &checked)?;
+            passed_on = origins(&checked, &check.sources, own, &passed_on);
+            rebind(pass, place, &checked)?;
         }
         let (mut hashes, mut sources) = (CopiedHashes::new(), Vec::new());
         for (name, origins) in copied {
@@ -104,17 +113,21 @@ impl Submitter {
         &self,
         user: &UserName,
         function: &KeyedFunction,
-        (own, copied): (Option<usize>, &Origins),
-        bundles: &BundleSet,
+        own: Option<usize>,
+        [copied, passed_on]: [&Origins; 2],
+        (beneath, first): (&Function, &Examined),
     ) -> Result<(), Problem> {
         let refusal = |why: String| {
             Problem::conflict(format!("it is keyed by a hash, and {why}"))
                 .hint("roll it back, and run it with the block column in its key")
         };
-        let mut columns = Vec::new();
+        let (mut columns, mut nearest) = (Vec::new(), Vec::new());
         for (at, names) in self.checker.hash_use(user, function).await?.columns.iter().enumerate() {
             for name in names {
                 let unknown = || refusal(format!("no SQL shows where `{name}` comes from"));
+                nearest.extend(
+                    origin((at, name), &function.sources, own, passed_on).ok_or_else(unknown)?,
+                );
                 columns.extend(
                     origin((at, name), &function.sources, own, copied).ok_or_else(unknown)?,
                 );
@@ -122,13 +135,61 @@ impl Submitter {
         }
         let repeats =
             self.targets.shared_hashes(&SharedHashes { user: user.clone(), columns }).await?;
-        if !repeats.bundles.intersects(bundles) {
+        if !repeats.bundles.intersects(&first.chosen.bundles) {
+            return Ok(());
+        }
+        // The first step may leave out the rows that share one.
+        if let Ok((table, column)) =
+            nearest.iter().map(|(pin, name)| (pin.id, name)).all_equal_value()
+            && first.described.target.as_ref().is_some_and(|it| it.id == table)
+            && self.keeps_apart(user, (beneath, first), column, function.submitted_at).await?
+        {
             return Ok(());
         }
         Err(refusal(format!(
             "the bundles of blocks {} share one",
             list_ranges(repeats.bundles.ranges())
         )))
+    }
+
+    /// Whether no two bundles of a first step's output share a hash in this `column`.
+    async fn keeps_apart(
+        &self,
+        user: &UserName,
+        (function, first): (&Function, &Examined),
+        column: &str,
+        submitted_at: UnixMillis,
+    ) -> Result<bool, Problem> {
+        let quoted = |name: &str| format!("\"{}\"", name.replace('"', "\"\""));
+        let (block, hash) = (quoted(&first.block_column), quoted(column));
+        let query = unterminated(&function.text);
+        let sql = format!(
+            "SELECT {block}, count(*) OVER (PARTITION BY {hash}) AS {hash} FROM ({query}\n) AS made"
+        );
+        let function = KeyedFunction {
+            function: function.with_sql(&sql),
+            sources: first.described.sources.clone(),
+            whole: self.with_files(first.described.whole.clone()).await?,
+            block_column: first.block_column.clone(),
+            submitted_at,
+        };
+        let answer = async {
+            let uses = self.checker.hash_use(user, &function).await?;
+            let question = HashQuestion { user: user.clone(), function: function.into(), uses };
+            self.targets.check_hashes(&question).await
+        };
+        match answer.await {
+            Err(Problem { kind: ProblemKind::Invalid | ProblemKind::Conflict, .. }) => Ok(false),
+            answer => answer.map(|_| true),
+        }
+    }
+
+    async fn with_files(&self, pins: Vec<TablePin>) -> Result<Vec<WholeInput>, Problem> {
+        let mut whole = Vec::new();
+        for pin in pins {
+            whole.push(WholeInput { files: self.listings.of(&pin).await?.files.clone(), pin });
+        }
+        Ok(whole)
     }
 
     pub async fn check_pass(
@@ -149,6 +210,26 @@ impl Submitter {
         let work = Submitted::Pass(examined.into_run(pass.request.clone()), Box::new(pass));
         Ok(Submission { run: run.clone(), seq: None, user: user.clone(), submitted_at: *at, work })
     }
+}
+
+/// One statement, without its semicolon. Only slots parse SQL, and a wrong cut leaves none that they accept.
+fn unterminated(sql: &str) -> &str {
+    let is_blank = |line: &str| line.trim().is_empty() || line.trim().starts_with("--");
+    let end = sql.match_indices(';').find(|(at, _)| sql[at + 1..].lines().all(is_blank));
+    end.map_or(sql, |(at, _)| &sql[..at])
+}
+
+/// The catalog sees only the last step's columns, so each step is held here to those that its run made.
+fn rebind(pass: &mut PreparedPass, place: usize, checked: &Checked) -> Result<(), Problem> {
+    let (run, owed) = pass.owed(place);
+    if let Err(problem) = columns::added(&pass.request.into, &owed, &checked.columns, true) {
+        return Err(Problem::conflict(format!(
+            "run `{run}` cannot be replayed: {}",
+            problem.message
+        ))
+        .hint("give its sources their columns back, or run the function and its updates again"));
+    }
+    pass.rebind(place, checked)
 }
 
 /// For each of a step's columns that is a copy of hashes, the columns of stored tables that it copies.

@@ -138,3 +138,78 @@ fn a_unique_hash_is_judged_in_every_source_that_an_update_takes_it_from() {
         cluster.run(&format!("refresh {t}")).exits(1).says("a hash both in blocks");
     }
 }
+
+#[test]
+fn an_update_reads_no_nulls_where_the_function_beneath_has_lost_a_column() {
+    let cluster = with_numbers("", 1);
+    cluster.write("wide.sql", "select block_number, n, n + 1 as w from numbers");
+    cluster.write("copy.sql", "select * from m");
+    cluster.write("u.sql", "select * replace (n + w as n) from t");
+    for command in
+        ["wide.sql --into m", "copy.sql --into t", "u.sql --into t", "double.sql --into next"]
+    {
+        cluster.ok(&format!("run {command}"));
+    }
+    cluster.ok("publish next --as m");
+    cluster.run(DAILY).exits(1).says("w: long (missing from the output)");
+    assert_eq!(cluster.numbers("t"), numbers(0..1, |n| n * 2 + 1));
+}
+
+#[test]
+fn a_hash_that_the_first_function_leaves_out_holds_up_no_update() {
+    let cluster = with_numbers("", 1);
+    let add = |block: u64, hash: u64, options: &str| {
+        let sql = format!(
+            "select {block} as block_number, sha256(n::text) as tx_hash, n from (values (0), ({hash})) v(n)"
+        );
+        cluster.ok(&format!("query '{sql}' --out l{block}.parquet"));
+        cluster.ok(&format!(
+            "import logs l{block}.parquet --blocks {block}:{} {options}",
+            block + 1000
+        ));
+    };
+    add(0, 1, "");
+    cluster
+        .write("f.sql", "select * from logs where n > $least; -- The others are the system's.\n");
+    let sql = "select block_number, tx_hash, sum(n) over (partition by tx_hash) as n from t";
+    cluster.write("u.sql", sql);
+    cluster.ok("run f.sql --into t --param least=0");
+    cluster.ok("run u.sql --into t");
+    add(1000, 2, "--append");
+    cluster.ok("refresh t");
+    add(2000, 2, "--append");
+    cluster.run("refresh t").exits(1).says("it is keyed by a hash");
+    assert_eq!(cluster.numbers("t"), [(0, 1), (1000, 2)]);
+}
+
+#[test]
+fn a_new_column_that_gives_a_function_another_meaning_blocks_its_table() {
+    let cluster = with_numbers("", 1);
+    let add = |table: &str, block: u64, columns: &str| {
+        cluster.ok(&format!(
+            "query 'select {block} as block_number, {columns}' --out {table}{block}.parquet"
+        ));
+        let (end, mode) = (block + 1000, if block > 0 { "--append" } else { "" });
+        cluster.ok(&format!("import {table} {table}{block}.parquet --blocks {block}:{end} {mode}"));
+    };
+    add("logs", 0, "1 as v");
+    add("txs", 0, "1 as n");
+    let exists = "exists (select 1 from logs l where l.block_number = t.block_number and n = 1)";
+    for (table, sql) in [
+        ("joined", "select block_number, n from logs natural join txs".into()),
+        ("chosen", format!("select block_number, n from txs t where {exists}")),
+        ("sound", "select block_number, t.n from logs join txs t using (block_number)".into()),
+    ] {
+        cluster.write(&format!("{table}.sql"), sql);
+        cluster.ok(&format!("run {table}.sql --into {table}"));
+    }
+    add("logs", 1000, "1 as v, 1 as n");
+    add("txs", 1000, "1 as n");
+    cluster.ok("refresh sound");
+    for table in ["joined", "chosen"] {
+        cluster.run(&format!("refresh {table}")).exits(1).says("`logs` has gained the column `n`");
+        cluster.ok(&format!("run {table}.sql --into {table}"));
+        cluster.ok(&format!("refresh {table}"));
+        assert_eq!(cluster.numbers(table), [(1000, 1)]);
+    }
+}
