@@ -171,15 +171,16 @@ impl Warehouse {
         Ok(was_due && integrity == Integrity::Damaged)
     }
 
-    /// Whether our store has the `metadata.json` at `url`, or a later one of its table. A copy of the
-    /// cluster has the same bucket's name, but not what the original has written since.
+    /// Whether our store has the `metadata.json` at `url`, or a later one of its table, or we have purged that
+    /// table. A copy of the cluster has the same bucket's name, but not what the original has written since.
     pub(crate) async fn has_written(&self, url: &str) -> Result<bool> {
         let key = url.strip_prefix(&format!("s3://{}/", self.0.bucket));
         let generation = url.rsplit('/').next().and_then(Generation::of_document);
         let Some(((table, _), generation)) = key.and_then(layout::place).zip(generation) else {
             return Ok(false);
         };
-        Ok(generation <= self.folder(table).last_generation().await?)
+        Ok(generation <= self.folder(table).last_generation().await?
+            || self.moment().await?.read(move |it| read::is_purged(it, table)).await?)
     }
 
     async fn turn(&self, table: TableId) -> tokio::sync::MutexGuard<'_, ()> {

@@ -74,3 +74,8 @@ pub fn runs<'r>(
 pub fn run_and_progress(records: &dyn Records, id: &RunId) -> Result<(Run, Progress)> {
     runs(records, [id].into_iter())?.remove(id).ok_or_else(|| Problem::unknown_run(id))
 }
+
+/// Whether the table was dropped or replaced, and its retention time is over.
+pub fn is_purged(records: &dyn Records, table: TableId) -> Result<bool> {
+    Ok(records.find(&keys::purged(table))?.is_some())
+}

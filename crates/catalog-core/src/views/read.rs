@@ -29,7 +29,7 @@ use crate::state::{keys, listings, load, summaries};
 use crate::{Records, Result};
 
 pub use crate::state::load::{
-    every_table, faults, find_table, revision, run, table, table_with_id, tables,
+    every_table, faults, find_table, is_purged, revision, run, table, table_with_id, tables,
 };
 
 pub const EVERY_BUNDLE: Range<BundleId> = BundleId(0)..BundleId(u64::MAX);

@@ -112,6 +112,8 @@ def spoil(fault, name):
             tables[name] = "gone"
         case "newer":
             tables[name] = tables[name].rpartition("/")[0] + NEWER
+        case "collected":
+            tables[name] = first_locations[name].rpartition("/")[0] + NEWER
         case "hidden":
             hidden.add(name)
     return []

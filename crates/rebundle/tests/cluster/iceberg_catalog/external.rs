@@ -75,6 +75,10 @@ fn follows_runs_names_outages_and_takeovers(kind: &str, section: &str) {
     cluster.ok("drop shared.taken");
     cluster.ok("gc");
     if kind == "rest" {
+        // As after a time without the mirror, in which the table was collected.
+        ask("fault/collected/t");
+        cluster.ok("gc");
+        assert!(ask("rows/t").is_empty());
         shows("u", run("shared.u", 1));
         let newest = run("shared.u", 2);
         shows("u", newest.clone());
