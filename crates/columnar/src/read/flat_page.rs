@@ -130,7 +130,8 @@ impl FlatPage {
 
     fn stock_reader(&self, queue: &PageQueue) -> Result<Box<dyn ArrayReader>> {
         let (pages, column) = (queue.as_chunks(), self.column.clone());
-        let (ty, rows) = (Some(self.ty.clone()), self.batch_rows);
+        // Each array that it gives keeps room for this many rows.
+        let (ty, rows) = (Some(self.ty.clone()), self.batch_rows.min(self.stored.values()));
         macro_rules! numbers {
             ($ty:ty) => {
                 Box::new(PrimitiveArrayReader::<$ty>::new(pages, column, ty, rows, None)?)

@@ -325,3 +325,17 @@ fn statistics_give_block_bounds_only_where_they_prove_them() {
         assert_eq!(bounds(Arc::new(Int64Array::from(blocks)), EnabledStatistics::Chunk), None);
     }
 }
+
+#[tokio::test]
+async fn a_short_page_of_deltas_takes_no_room_for_a_full_batch() {
+    let numbers: ArrayRef = Arc::new(Int64Array::from(vec![1, 2, 3, 4]));
+    let batch = RecordBatch::try_from_iter([("block", numbers)]).unwrap();
+    let deltas = (WriterProperties::builder().set_dictionary_enabled(false))
+        .set_encoding(Encoding::DELTA_BINARY_PACKED);
+    let file = stock_file(&batch, deltas.build());
+    let input = import(Arc::new(Watched::default()), "0", file).await.0;
+    let mut scan = Scan::start(vec![input], ScanOptions::new(batch.schema()));
+    let read = scan.next().await.unwrap().unwrap().batch;
+    assert_eq!(read.columns(), batch.columns());
+    assert!(read.get_array_memory_size() < 1000, "{}", read.get_array_memory_size());
+}
