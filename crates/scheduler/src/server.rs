@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::anyhow;
 use rebundle_model::api::nodes::Role;
 use rebundle_node::http::{Catalogs, Probes};
-use rebundle_node::{Halt, Node, NodeArgs, Settings, State, logs, now};
+use rebundle_node::{Halt, Mirror, Node, NodeArgs, Settings, State, logs, now};
 use rebundle_scheduler_core::{Config, Scheduler, stored};
 use rebundle_slot::Launcher;
 
@@ -41,7 +41,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let probes = Arc::new(Probes::new(node.settings())?);
     // The page is served here too, so that a reload after a takeover finds the active scheduler.
     let health = Health::new(probes.clone(), None);
-    node.stand_by(api::standby_router(health, sessions.clone()).merge(web::routes()));
+    let mirror = Mirror::of_sign_outs(&node);
+    node.stand_by(api::standby_router(health, sessions.clone(), mirror).merge(web::routes()));
 
     let state = node.take_over().await?;
     let scheduler = recover(node.settings(), &state).await.map_err(|error| state.explain(error))?;

@@ -42,7 +42,7 @@ use crate::{FairSemaphore, Node};
 
 /// Answers that are on their way, and one analyst's share. Each buffers under 1 MiB.
 const READS_AT_ONCE: (u32, u32) = (1024, 256);
-const KEPT_SOURCES: NonZeroUsize = NonZeroUsize::new(64).unwrap();
+const KEPT_SIGNERS: NonZeroUsize = NonZeroUsize::new(64).unwrap();
 /// For a turn, and then for the store to begin its answer.
 const PATIENCE: Duration = Duration::from_secs(30);
 /// It is used at once. The rest allows for the store's clock, and is how long it outlasts a revocation.
@@ -55,8 +55,9 @@ pub(crate) struct Gateway {
     store: StoreAccess,
     /// The data bucket, with the same keys.
     bucket: AmazonS3,
-    /// Other buckets that have been read lately.
-    sources: Mutex<LruCache<String, AmazonS3>>,
+    /// By bucket and access key, for those that have been used lately.
+    signers: Mutex<LruCache<(String, String), AmazonS3>>,
+    store_knows_analysts: bool,
     /// By bucket. The data bucket's serves any that is not listed.
     http: HashMap<String, reqwest::Client>,
     reads: FairSemaphore,
@@ -89,7 +90,8 @@ impl Gateway {
             signatures: signatures.build(),
             http: buckets.map(client_for).collect::<Result<_, Problem>>()?,
             bucket: rebundle_s3::connect(&store)?,
-            sources: Mutex::new(LruCache::new(KEPT_SOURCES)),
+            signers: Mutex::new(LruCache::new(KEPT_SIGNERS)),
+            store_knows_analysts: node.settings().store_knows_analysts,
             store,
             reads: FairSemaphore::new("the store", READS_AT_ONCE.0, READS_AT_ONCE.1),
         })
@@ -117,14 +119,14 @@ impl Gateway {
         }
         let signed = Request::from_parts(head.clone(), s3s::Body::empty());
         let verdict = self.signatures.call(signed).await.map_err(|_| s3_error!(InternalError))?;
-        let Some(analyst) = verdict.extensions().get::<UserName>() else {
+        let Some((analyst, keys)) = verdict.extensions().get::<(UserName, KeyPair)>() else {
             return Ok(verdict.map(Body::new));
         };
         let (bucket, rest) = bucket_and_rest(&head);
         let place = Place::of(&self.store, bucket);
         let place = place.map_err(|problem| s3_error!(InvalidBucketName, "{problem}"))?;
         place.url(rest).map_err(|problem| s3_error!(InvalidURI, "{problem}"))?;
-        if let Some(url) = self.signed_url(&place, &head).await {
+        if let Some(url) = self.signed_url(&place, &head, keys).await {
             let headers = [(LOCATION, &*url), (CACHE_CONTROL, "no-store")];
             return Ok((StatusCode::NO_CONTENT, headers).into_response());
         }
@@ -147,7 +149,7 @@ impl Gateway {
 
     /// For the GET of an object, if its sender accepts one. Whatever prevents that, passing the
     /// request on will report.
-    async fn signed_url(&self, place: &Place, head: &Parts) -> Option<String> {
+    async fn signed_url(&self, place: &Place, head: &Parts, own: &KeyPair) -> Option<String> {
         let (bucket, rest) = bucket_and_rest(head);
         let is_wanted = head.method == Method::GET && head.headers.contains_key(ACCEPTS_SIGNED_URL);
         if !is_wanted || head.uri.query().is_some() || rest.len() < 2 {
@@ -156,12 +158,12 @@ impl Gateway {
         if place.anonymous {
             return Some(place.request(&Method::GET, rest).await.ok()?.0.into());
         }
-        let signer = if bucket == self.store.bucket {
-            self.bucket.clone()
-        } else {
-            let connect = || rebundle_s3::connect_bucket(&self.store, bucket);
-            self.sources.lock().try_get_or_insert(bucket.to_owned(), connect).ok()?.clone()
-        };
+        // An address that is signed with her own keys ends with them.
+        let is_hers = self.store_knows_analysts && !self.store.source_buckets.contains_key(bucket);
+        let access = if is_hers { &own.to(&self.store) } else { &self.store };
+        let key = (bucket.to_owned(), access.access_key.clone());
+        let connect = || rebundle_s3::connect_bucket(access, bucket);
+        let signer = self.signers.lock().try_get_or_insert(key, connect).ok()?.clone();
         let path = Path::from_url_path(rest).ok()?;
         Some(signer.signed_url(Method::GET, &path, SIGNED_URL_LIFE).await.ok()?.into())
     }
@@ -249,7 +251,7 @@ impl S3Route for AnalystKeys {
     async fn call(&self, request: S3Request<s3s::Body>) -> S3Result<S3Response<s3s::Body>> {
         let signer = request.credentials.ok_or_else(unknown_keys)?;
         let mut verdict = S3Response::new(s3s::Body::empty());
-        verdict.extensions.insert(self.holder(&signer.access_key).await?.0);
+        verdict.extensions.insert(self.holder(&signer.access_key).await?);
         Ok(verdict)
     }
 }

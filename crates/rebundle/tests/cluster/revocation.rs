@@ -360,3 +360,34 @@ fn a_sign_out_that_only_a_standby_remembers_holds_once_it_has_started() {
     });
     assert_eq!(ask(second, &other, Method::GET, "runs"), 200);
 }
+
+#[test]
+fn a_standby_refuses_a_link_that_was_signed_out() {
+    let cluster = Cluster::start("--schedulers 2");
+    let [ended, other] = [(); 2].map(|()| cluster.ok("web").stdout);
+    let [active, standby] = [true, false]
+        .map(|active| cluster.node(Role::Scheduler, |it| it.active == active).url.unwrap());
+    assert_eq!(cluster.block_on(with_session(&active, &ended, Method::DELETE, "sessions")), 200);
+    let health = |link| cluster.block_on(with_session(&standby, link, Method::GET, "health"));
+    eventually("it refuses", || (health(&ended) == 401).then_some(()).ok_or("it answers"));
+    assert_eq!(health(&other), 200);
+}
+
+#[test]
+fn an_address_that_a_local_cluster_has_signed_ends_with_its_analyst() {
+    let cluster = with_analysts("");
+    let (hers, file) = (read_json(&cluster, "ann.json").store, file_of(&cluster, "first.0.0"));
+    let http = rebundle_client::http_client(&hers.endpoint, None).unwrap();
+    let answer = cluster.block_on(async {
+        let place = rebundle_s3::Place::of(&hers, &hers.bucket).unwrap();
+        let (url, signed) = place.request(&Method::GET, &format!("/{file}")).await.unwrap();
+        http.get(url).headers(signed).header(rebundle_s3::ACCEPTS_SIGNED_URL, "1").send().await
+    });
+    let address = answer.unwrap().headers()["location"].to_str().unwrap().to_owned();
+    let status = || cluster.block_on(async { http.get(&address).send().await }).unwrap().status();
+    assert_eq!(status(), 200);
+    cluster.ok("user revoke ann");
+    eventually("it ends", || (status() == 403).then_some(()).ok_or("it works"));
+    let refusal = cluster.block_on(async { http.get(&address).send().await?.text().await });
+    assert!(refusal.unwrap().contains("revoked"));
+}

@@ -26,7 +26,7 @@ use rebundle_model::connection::Secret;
 use rebundle_node::http::Catalogs;
 use rebundle_node::http::confirmation::once_marked;
 use rebundle_node::http::receipts::{Receipts, answer_once};
-use rebundle_node::{ApiError, Caller, now};
+use rebundle_node::{ApiError, Caller, Mirror, now};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{Modify, OpenApi};
 use utoipa_axum::router::OpenApiRouter;
@@ -115,16 +115,20 @@ pub fn router(app: Arc<App>, health: Health) -> Router {
     for_users(
         router.with_state(app).merge(health::routes().with_state(health)),
         sessions,
-        sign_outs,
+        (sign_outs, None),
     )
 }
 
 /// The part that every scheduler serves.
-pub fn standby_router(health: Health, sessions: Sessions) -> Router {
-    for_users(health::routes().with_state(health).into(), sessions, SignOuts::default())
+pub fn standby_router(health: Health, sessions: Sessions, sign_outs: Mirror) -> Router {
+    let sign_outs = (SignOuts::default(), Some(Arc::new(sign_outs)));
+    for_users(health::routes().with_state(health).into(), sessions, sign_outs)
 }
 
-fn for_users(router: Router, sessions: Sessions, sign_outs: SignOuts) -> Router {
+/// A standby learns them from the mirror.
+type KnownSignOuts = (SignOuts, Option<Arc<Mirror>>);
+
+fn for_users(router: Router, sessions: Sessions, sign_outs: KnownSignOuts) -> Router {
     router
         .route_layer(from_fn_with_state(sign_outs, only_users))
         .route_layer(from_fn_with_state(sessions, sessions::resolve))
@@ -168,16 +172,19 @@ async fn end_session(
 }
 
 async fn only_users(
-    State(sign_outs): State<SignOuts>,
+    State((sign_outs, mirror)): State<KnownSignOuts>,
     caller: Caller,
     request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
     caller.require_user()?;
-    if let Some(SessionEnd(end)) = request.extensions().get()
-        && sign_outs.cover(&caller.name(), *end)
-    {
-        return Err(sessions::has_ended().into());
+    if let Some(&SessionEnd(end)) = request.extensions().get() {
+        if let Some(mirror) = mirror {
+            sign_outs.learn_from(&mirror).await;
+        }
+        if sign_outs.cover(&caller.name(), end) {
+            return Err(sessions::has_ended().into());
+        }
     }
     Ok(next.run(request).await)
 }

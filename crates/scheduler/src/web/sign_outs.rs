@@ -6,17 +6,19 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use rebundle_model::state::Change;
 use rebundle_model::{UnixMillis, UserName};
 use rebundle_node::{Ended, Mirror, Node, State, now};
+use tokio::time::timeout;
 
+const STANDBY_PATIENCE: Duration = Duration::from_millis(500);
 const PREFIX: &str = "signed-out/";
 /// With this many, the oldest also stands for all of that user's sessions that are older still.
 const KEPT_PER_USER: usize = 256;
 
-/// A standby has none. It shows only which nodes answer.
 #[derive(Clone, Default)]
 pub struct SignOuts(Arc<Mutex<BTreeMap<UserName, BTreeSet<UnixMillis>>>>);
 
@@ -52,10 +54,7 @@ impl KeptSignOuts {
     }
 
     async fn add_mirrored(&self) -> Result<Vec<Change>, Ended> {
-        let names = self.mirror.read().await.map_err(Ended::Halted)?;
-        let mirrored = names.iter().filter_map(|name| parse(name));
-        let lost = mirrored.filter(|(user, end)| *end > now().wall && !self.all.cover(user, *end));
-        Ok(lost.flat_map(|(user, end)| self.all.add(&user, end)).collect())
+        Ok(self.all.add_named(&self.mirror.read().await.map_err(Ended::Halted)?))
     }
 
     pub async fn add(&self, user: &UserName, end: UnixMillis) -> Result<(), Ended> {
@@ -75,6 +74,20 @@ fn parse(name: &str) -> Option<(UserName, UnixMillis)> {
 }
 
 impl SignOuts {
+    /// For a standby. While the store is down it goes by what it has learnt, since the page must
+    /// then show which nodes answer.
+    pub async fn learn_from(&self, mirror: &Mirror) {
+        if let Ok(Ok(names)) = timeout(STANDBY_PATIENCE, mirror.read()).await {
+            let _it_has_no_state = self.add_named(&names);
+        }
+    }
+
+    fn add_named(&self, names: &BTreeSet<String>) -> Vec<Change> {
+        let named = names.iter().filter_map(|name| parse(name));
+        let new = named.filter(|(user, end)| *end > now().wall && !self.cover(user, *end));
+        new.flat_map(|(user, end)| self.add(&user, end)).collect()
+    }
+
     /// Of those sessions that would still work.
     fn names(&self, now: UnixMillis) -> BTreeSet<String> {
         let all = self.0.lock();
