@@ -25,19 +25,19 @@ fn make_patch(cluster: &Cluster, factor: i64) {
     run(cluster, &format!("patch-{factor}"), &sql, "patch");
 }
 
-fn keys(cluster: &Cluster, table: &str, bundle: u64) -> Vec<String> {
+pub fn keys(cluster: &Cluster, table: &str, bundle: u64) -> Vec<String> {
     let listed = cluster.block_on(cluster.client().table_files(&table.parse().unwrap())).unwrap();
     let files = listed.content.source_files("").into_iter();
     files.filter(|file| file.blocks.start / 1000 == bundle).map(|file| file.key).collect()
 }
 
-fn lose(cluster: &Cluster, table: &str, bundle: u64) {
+pub fn lose(cluster: &Cluster, table: &str, bundle: u64) {
     let store = rebundle_s3::connect(&cluster.connection().store).unwrap();
     cluster.block_on(store.delete(&keys(cluster, table, bundle).remove(0).into())).unwrap();
 }
 
 /// The only command that `verify` prints.
-fn printed(cluster: &Cluster, table: &str) -> String {
+pub fn printed(cluster: &Cluster, table: &str) -> String {
     let said = cluster.run(&format!("verify {table}")).exits(1).stderr;
     let commands =
         Vec::from_iter(said.lines().filter_map(|it| it.trim().strip_prefix("rebundle ")));
