@@ -24,7 +24,9 @@ async fn main() -> Result<()> {
     let store = Server::start(Config::generate(dir.path())).await?;
     let new = NewCluster { store: store.access(), state_store: None, read_only_store: None };
     let cluster = init::create(new).await?;
-    let start = || Node::start(Role::Scheduler, cluster.settings(Role::Scheduler, &[], &[]));
+    let mut settings = cluster.settings(Role::Scheduler, &[], &[]);
+    settings.allow_shared_state = true;
+    let start = || Node::start(Role::Scheduler, settings.clone());
     let (first, second) = (start().await?, start().await?);
     let state = first.take_over().await?;
     let standby = tokio::spawn({
