@@ -203,6 +203,8 @@ pub struct PythonFacts {
     pub query: Option<String>,
     /// That query is right only while certain hashes lie in one bundle.
     pub ties_by_hash: bool,
+    /// The versions of its packages, as text.
+    pub packages: Option<String>,
     /// How its author could make it faster.
     pub advice: Option<String>,
 }

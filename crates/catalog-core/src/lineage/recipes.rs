@@ -18,7 +18,7 @@ use crate::lineage::history::History;
 use crate::lineage::reach;
 use crate::state::marks::overlap;
 use crate::state::store::Typed;
-use crate::state::writers::{Recipe, Writer, is_one_function};
+use crate::state::writers::{Recipe, Writer, hashes, is_one_build, is_one_function};
 use crate::state::{keys, load};
 use crate::{Records, Result};
 
@@ -340,6 +340,16 @@ fn grouped<T: Ord>(parts: impl IntoIterator<Item = (Range<u64>, T)>) -> BTreeMap
 
 /// A Python function's text does not name its sources.
 fn is_alike(a: &Recipe, b: &Recipe) -> bool {
-    is_one_function(&a.digest, &b.digest)
+    is_one_program(&a.digest, &b.digest)
         && a.tables().map(|it| &it.name).eq(b.tables().map(|it| &it.name))
+}
+
+/// Whether two digests have one function, with the same packages and `SOURCE`. Where those lack their
+/// own, third hash, only one build shows it.
+fn is_one_program(digest: &str, other: &str) -> bool {
+    match [digest, other].map(|it| Vec::from_iter(hashes(it))).each_ref().map(Vec::as_slice) {
+        [[_, _, own], [_, _, its]] => own == its,
+        [[_], _] | [_, [_]] => is_one_function(digest, other),
+        _ => is_one_build(digest, other),
+    }
 }

@@ -185,6 +185,10 @@ pub async fn check(
         .as_ref()
         .map(|it| rebundle_sql::Select::of(&check.function.with_sql(it)))
         .transpose()?;
+    let pins = lock.packages.iter().flat_map(|it| it.pins()).map(String::from);
+    let prepared =
+        lock.prepared.iter().flatten().map(|(name, version)| format!("{name}=={version}"));
+    let packages = Some(Vec::from_iter(pins.chain(prepared)).join(" "));
     Ok(Checked {
         reads_clock: select.is_some_and(|it| it.calls_clock()),
         preview: found.preview.iter().map(in_order).collect(),
@@ -195,7 +199,12 @@ pub async fn check(
         extends: Vec::new(),
         flow: None,
         hashes: Default::default(),
-        python: Box::new(PythonFacts { query: lock.query, ties_by_hash, advice: found.advice }),
+        python: Box::new(PythonFacts {
+            query: lock.query,
+            ties_by_hash,
+            packages,
+            advice: found.advice,
+        }),
         read_share: share.ok().and_then(Result::ok).unwrap_or(1.0),
     })
 }

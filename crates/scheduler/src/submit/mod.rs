@@ -30,7 +30,7 @@ use rebundle_model::flow::Flow;
 use rebundle_model::hash_keys::HashQuestion;
 use rebundle_model::plan::{Function, Language, Splitting};
 use rebundle_model::schema::{Column, Columns};
-use rebundle_model::slot_link::{Check, Checked, FootprintQuestion, QueryQuestion};
+use rebundle_model::slot_link::{Check, Checked, FootprintQuestion, PythonFacts, QueryQuestion};
 use rebundle_model::table::{Listing, TablePin};
 use rebundle_model::{
     BundleSet, DEFAULT_BLOCK_COLUMN, Problem, ProblemKind, RunId, RunSeq, TableId, UnixMillis,
@@ -534,8 +534,11 @@ fn target_columns(target: &TablePin) -> Result<Vec<Column>, Problem> {
 /// A function's lock changes with its sources and the release, so it also has a hash without that.
 fn digest(request: &FunctionRun, checked: &Checked) -> String {
     let alone = hash(request, None);
+    let PythonFacts { packages, query, .. } = &*checked.python;
+    let pinned = packages.as_ref().map(|it| format!("{it}\n{}", query.as_deref().unwrap_or("")));
+    let pinned = pinned.map_or(String::new(), |it| format!("+{}", hash(request, Some(&it))));
     match checked.lock.as_deref() {
-        Some(lock) => format!("{}+{alone}", hash(request, Some(lock))),
+        Some(lock) => format!("{}+{alone}{pinned}", hash(request, Some(lock))),
         None => alone,
     }
 }

@@ -217,3 +217,21 @@ fn a_rerun_at_the_end_is_a_rival_until_it_has_the_same_updates() {
     assert_eq!(cluster.numbers("t"), numbers(0..3, |n| n * if n < 10 { 20 } else { 2 }));
     assert_eq!(cluster.numbers("u"), numbers(0..3, |n| n * 20));
 }
+
+#[test]
+fn a_python_file_that_has_pinned_something_else_is_another_function() {
+    let cluster = with_numbers(&format!("--python {}", rebundle_testkit::python()), 2);
+    for (table, value) in [("same", "1"), ("other", "time.time_ns()")] {
+        let source = format!("f'select block_number, {{{value}}} as n from numbers'");
+        let function = "def transform_bundle(rows): return rows.read_all()";
+        cluster.write("f.py", format!("import time\nSOURCE = {source}\n{function}"));
+        cluster.ok(&format!("run f.py --into {table}"));
+        cluster.ok(&format!("run f.py --into {table} --blocks 1k: --id {table}"));
+    }
+    cluster.import_numbers("numbers", [2]);
+    cluster.ok("refresh same");
+    cluster.run("refresh other").exits(1).says("--using other");
+    cluster.ok("refresh other --using other");
+    let rows = cluster.numbers("other");
+    assert!(rows[0].1 != rows[10].1 && rows[10].1 == rows[20].1, "{rows:?}");
+}
