@@ -31,6 +31,9 @@ const within = (request, ranges) => request.blocks.length > 0 && over(ranges);
 const redo = (run, { remains, request }, ranges = remains.left) =>
   onRun("redo", run, "--spare-newer", within(request, ranges), evolving(remains), allowed(request));
 
+// A table grows only into blocks that a run has asked for.
+const asAsked = (ranges, { onward }) => ranges.map((it) => (it.end === onward?.start ? { ...it, end: onward.end ?? "" } : it));
+
 function mended({ remains, request }, ranges) {
   if (!remains.has_its_sources) {
     return p("A table that it read has since been renamed, replaced or dropped, so choose its sources with care.");
@@ -46,10 +49,11 @@ function mended({ remains, request }, ranges) {
     request.per_bundle && "--per-bundle",
     evolving(remains),
     allowed(request),
+    remains.drops_checks && "--drop-checks",
     request.unique?.map((key) => option("unique", key.join(","))),
     request.check?.map((condition) => option("check", condition)),
     option("task-timeout", request.task_timeout.replaceAll(" ", "")),
-    within(request, ranges),
+    within(request, asAsked(ranges, remains)),
   ];
   return command(["rebundle run FILE", options].flat(Infinity).filter(Boolean).join(" "));
 }
@@ -90,7 +94,11 @@ function steps(run, known) {
   if (run.added != null) return p("It was a diff, so it has changed nothing. Run it again to compare every bundle.");
   if (!known) return p("The catalog does not answer, so it is not known what other runs have done since, nor what is safe to do.");
   const { remains } = known;
-  if (!remains) return p(run.is_gone ? "Nothing: its table has been dropped or replaced." : "A refresh started it, and the next refresh finishes its work.");
+  if (!remains && run.is_gone) return p("Nothing: its table has been dropped or replaced.");
+  if (!remains) {
+    const mend = run.state === "failed" && p(`If the function is at fault, every refresh fails until you run a fixed one into ${run.table}.`);
+    return [mend, p("A refresh started it, and the next refresh finishes its work.")];
+  }
   if (remains.is_undone) {
     const isToMend = run.state === "failed" && !run.restores && !remains.is_repair && remains.own.length > 0;
     return isToMend ? [p("To run a fixed function in its place:"), mended(known, remains.own)] : p("Nothing: it has been undone.");

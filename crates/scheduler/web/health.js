@@ -1,6 +1,6 @@
 // Which nodes answer. It is asked apart from the views, whose requests hang when a node is frozen.
 
-import { getHealth } from "./api.js";
+import { getHealth, hasSession } from "./api.js";
 import { counted } from "./format.js";
 
 const REFRESH_MILLIS = 2000;
@@ -13,7 +13,8 @@ export let isUnanswered = false;
 
 export async function watchHealth(onChange) {
   const before = JSON.stringify([health, isUnanswered]);
-  if (!document.hidden || !health) {
+  if (!hasSession()) health = undefined;
+  if (hasSession() && (!document.hidden || !health)) {
     try {
       [health, isUnanswered] = [await getHealth(), false];
     } catch (problem) {

@@ -38,8 +38,9 @@ export const tableLinks = (names) => names.map((name, place) => [place > 0 && ",
 
 export const explained = ({ message, hint }) => prose(hint ? `${message} (${hint})` : message);
 
-export function freshness({ stale, blocked_by }) {
+export function freshness({ stale, half_rewritten, blocked_by }) {
   if (blocked_by) return badge("blocked");
+  if (half_rewritten > 0) return badge("stale", "half rewritten");
   return stale > 0 ? badge("stale", counted(stale, "stale bundle")) : badge("fresh");
 }
 
@@ -62,11 +63,12 @@ export function family(all, name) {
   return h("div", { id: "family" }, section("sources", "Made from", (of) => all.get(of)?.sources ?? []), section("readers", "Read by", readers));
 }
 
-function remedy({ table: name, stale, blocked_by }, refreshes) {
+function remedy({ table: name, stale, is_writable, blocked_by }, refreshes) {
   if (blocked_by) return h("p", { className: "panel failed" }, h("strong", {}, "A refresh would stop here: "), explained(blocked_by));
   if (stale === 0) return null;
   const { run } = refreshes.find((refresh) => !hasEnded(refresh) && refresh.tables.some(({ table }) => table === name)) ?? {};
-  return run ? h("p", {}, "The refresh ", link(run, "refreshes", run), " is under way.") : command(`rebundle refresh ${name}`);
+  if (run) return h("p", {}, "The refresh ", link(run, "refreshes", run), " is under way.");
+  return is_writable ? command(`rebundle refresh ${name}`) : h("p", {}, "Somebody who may write it can refresh it.");
 }
 
 // `due` goes through any number of tables. The table's own list adds what a run left half rewritten.

@@ -27,6 +27,7 @@ function stall({ state, stopping, restores, counts, held_back }) {
 
 export function stateOf(run) {
   if (run.undone?.unfinished_undo) return badge("unresolved", run.undo && hasStopped(run.undo) ? "partly undone" : "rolling back");
+  if (run.failed_check && run.state === "done") return badge("failed", "would fail a check");
   return badge(stall(run) ? "stalled" : run.undone ? "undone" : run.state);
 }
 
@@ -77,11 +78,13 @@ export function onSilentWorkers({ run }) {
   return jobs.size > 0 && badge("stalled", `${number(jobs.size)} on a silent worker`);
 }
 
+export const stageOf = ({ stage }) => stage && badge("running", `stage ${stage.number} of ${stage.stages}: ${stage.done} of ${counted(stage.tasks, "task")} done`);
+
 export function attention(run) {
-  const { counts, held_back, rows_refused, stage } = run;
+  const { counts, held_back, rows_refused } = run;
   const notes = [
     onSilentWorkers(run),
-    stage && badge("running", `stage ${stage.number} of ${stage.stages}: ${stage.done} of ${counted(stage.tasks, "task")} done`),
+    stageOf(run),
     counts.unresolved > 0 && badge("unresolved", `${number(counts.unresolved)} unresolved`),
     counts.failed > 0 && badge("failed", `${number(counts.failed)} failed`),
     held_back > 0 && badge("pending", `${number(held_back)} held back`),

@@ -3,7 +3,7 @@
 import { aside, cancelRefresh, get } from "./api.js";
 import { controls } from "./controls.js";
 import { badge, facts, faint, h, link, table } from "./dom.js";
-import { number, time } from "./format.js";
+import { blocks, number, time } from "./format.js";
 import { explained, tableLinks } from "./lineage.js";
 import { attention, bar, elapsed, hasEnded, rate, settled, waiting } from "./progress.js";
 
@@ -36,6 +36,8 @@ export async function refreshView(id, viewer) {
     State: ({ state }) => badge(state, hasEnded(refresh) && ["waiting", "running"].includes(state) ? "not finished" : state),
     "Bundles made": ({ bundles }) => number(bundles),
     Unchanged: ({ unchanged }) => number(unchanged),
+    Spared: ({ spared }) => number(spared),
+    "Not in all sources yet": ({ later }) => later.map(blocks).join(", "),
     Runs: ({ runs }) => runs.map(runLine),
   };
   const panel = (subject, problem) => problem && h("p", { className: "panel failed" }, h("strong", {}, `${subject}: `), explained(problem));

@@ -7,7 +7,7 @@ import { badge, facts, faint, h, link, plain, prose, table } from "./dom.js";
 import { addFates } from "./fates.js";
 import { blocks, bundleOf, counted, duration, number, size, time } from "./format.js";
 import { bundleMap } from "./map.js";
-import { STATES, attention, bar, elapsed, hasEnded, hasStopped, isUnstoppable, left, onSilentWorkers, rate, rowChange, settled, stateOf, waiting } from "./progress.js";
+import { STATES, attention, bar, elapsed, hasEnded, hasStopped, isUnstoppable, left, onSilentWorkers, rate, rowChange, settled, stageOf, stateOf, waiting } from "./progress.js";
 
 const LINKS_SHOWN = 20;
 // The list is fetched every second, so it must not grow with the cluster's history.
@@ -80,7 +80,7 @@ function control(run, known, viewer) {
   const isMended = known?.remains?.left.length === 0 && !run.restores;
   if (run.undone || isMended) return null;
   if (run.resumable || run.stopping) return button("Resume", () => order(run, "resume"));
-  const question = `Cancel ${run.run}? What it has committed stays, and it can be resumed.`;
+  const question = `Cancel ${run.run}? ${run.added == null ? "What it has committed stays." : "A diff cannot be resumed."}`;
   return !hasEnded(run) && button("Cancel", () => order(run, "cancel"), question);
 }
 
@@ -123,7 +123,7 @@ export async function runView(id, block, viewer) {
   return h(
     "div",
     { id: `page-${id}` },
-    h("div", { className: "title" }, h("h1", {}, id), stateOf(run), onSilentWorkers(run), faint(waiting(run)), control(run, known, viewer)),
+    h("div", { className: "title" }, h("h1", {}, id), stateOf(run), stageOf(run), onSilentWorkers(run), faint(waiting(run)), control(run, known, viewer)),
     facts({
       Owner: run.user,
       Table: tableOf(run),
@@ -144,6 +144,8 @@ export async function runView(id, block, viewer) {
     }),
     run.undone && undonePanel(run),
     !isKnown && unknown("whether this run still stands"),
+    run.failed_check &&
+      section("failed-check", `It would fail in ${counted(run.bundles_failing_checks, "bundle")}`, h("section", { className: "panel failed" }, failure(run.failed_check))),
     run.errors.length > 0 && section("errors", "Errors", run.errors.map(errorPanel)),
     hasStopped(run) && advice(run, known),
     section("bundles", "Bundles", [

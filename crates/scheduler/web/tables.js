@@ -30,7 +30,7 @@ export async function tableView(name) {
   const lineage = all?.get(detail.name);
   const by = (deed, run) => run && h("div", {}, faint(`${deed} by `), link(run, "runs", run));
   const writers = {
-    Blocks: (written) => blocks(written.blocks),
+    Blocks: (written) => (detail.block_column ? blocks(written.blocks) : "all rows"),
     Bundles: (written) => number(bundlesIn(written.blocks)),
     Run: ({ run }) => link(run, "runs", run),
     Owner: ({ user }) => user,

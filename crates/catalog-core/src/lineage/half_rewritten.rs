@@ -194,11 +194,19 @@ pub(crate) fn older_meanings(history: &History, applied: &[Applied]) -> Runs {
     runs
 }
 
+/// Those that the table has now.
+pub(crate) fn present(
+    records: &dyn Records,
+    table: &Table,
+    history: &History,
+) -> Result<Vec<Leftover>> {
+    leftovers(records, history, &history.bases(&summaries::current(records, table)?), table.version)
+}
+
 /// A table whose rows come partly from a function that was meant to be replaced is no fit successor.
 pub(crate) fn refuse_to_publish(records: &dyn Records, table: &Table) -> Result<()> {
     let history = History::load(records, table.id)?;
-    let held = summaries::current(records, table)?;
-    let found = leftovers(records, &history, &history.bases(&held), table.version)?;
+    let found = present(records, table, &history)?;
     found.first().map_or(Ok(()), |it| {
         Err(it.refusal(&history, &table.name).hint(
             "run a function over those `--blocks`, or pass `--allow-shrink` to publish it as it is",

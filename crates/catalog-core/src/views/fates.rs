@@ -3,12 +3,14 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
+use rebundle_model::api::runs::BlockBounds;
 use rebundle_model::api::undo::{Fate, Remains, Undone};
 use rebundle_model::{BundleSet, RunId, RunSeq};
 
 use crate::guards::columns;
 use crate::lineage::history::History;
 use crate::lineage::reach;
+use crate::lineage::recipes::onwards;
 use crate::state::load;
 use crate::state::records::{Table, TableKind};
 use crate::{Records, Result};
@@ -75,6 +77,8 @@ pub fn remains(records: &dyn Records, id: &RunId) -> Result<Option<Remains>> {
             is_repair: true,
             adds_columns: false,
             has_its_sources: true,
+            onward: None,
+            drops_checks: false,
             left: run.bundles.difference(&reach::of(records, id, &run, &progress)?),
             own: run.bundles,
             table: table.name,
@@ -102,6 +106,13 @@ pub fn remains(records: &dyn Records, id: &RunId) -> Result<Option<Remains>> {
         let bases = history.bases_at(records, &table, table.version, &left)?;
         left = left.difference(&history.twinned(seq, &bases, &left));
     }
+    let asked = recipe.and_then(|it| it.asked.as_ref());
+    let onward = asked.zip(run.bundles.ranges().last()).and_then(|(asked, last)| {
+        let free = asked.blocks.difference(&taken);
+        let end = free.ranges().iter().find(|it| (it.start..it.end).contains(&last.end))?.end;
+        let is_open = onwards(last.end).ranges().last().is_some_and(|it| it.end == end);
+        Some(BlockBounds { start: Some(last.end), end: (!is_open).then_some(end) })
+    });
     let lacks = |name| columns::named(target.columns(), name).is_none();
     Ok(Some(Remains {
         is_undone: history.undoer(seq).is_some(),
@@ -109,6 +120,8 @@ pub fn remains(records: &dyn Records, id: &RunId) -> Result<Option<Remains>> {
         is_repair: recipe.is_some_and(|it| it.is_repair),
         adds_columns: run.opened.columns.iter().any(|it| lacks(&it.name)),
         has_its_sources,
+        onward,
+        drops_checks: asked.is_some_and(|it| it.drops_checks),
         left,
         own,
         table: table.name,

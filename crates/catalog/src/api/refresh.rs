@@ -27,7 +27,9 @@ pub async fn stale(
 #[utoipa::path(get, path = "/api/v1/lineage",
     responses((status = OK, body = [Lineage]), (status = "default", body = Problem)))]
 pub async fn lineage(State(shared): State<Shared>, caller: Caller) -> ApiResult<Vec<Lineage>> {
-    answer(&shared, &caller, |records| refresh::lineage(records, now().wall)).await
+    let mut all = answer(&shared, &caller, |records| refresh::lineage(records, now().wall)).await?;
+    all.0.iter_mut().for_each(|it| it.is_writable = caller.may_write(&it.table));
+    Ok(all)
 }
 
 pub async fn plan(

@@ -16,6 +16,10 @@ pub struct Lineage {
     pub sources: Vec<TableName>,
     /// The bundles that a refresh may have to make.
     pub stale: u64,
+    /// The bundles that a run or an undo set out to replace, and has not.
+    pub half_rewritten: u64,
+    /// Whether the caller may write it, and so refresh it.
+    pub is_writable: bool,
     /// Why a refresh could not, as far as the records show.
     pub blocked_by: Option<Problem>,
 }

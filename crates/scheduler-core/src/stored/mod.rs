@@ -215,7 +215,12 @@ pub fn function(status: &RunStatus, records: &[Record]) -> Result<Option<Functio
     Ok(Some(FunctionRun {
         function: spec.function,
         into: status.table.clone(),
-        from: spec.sources.into_iter().map(|source| source.name).collect(),
+        from: spec
+            .sources
+            .into_iter()
+            .filter(|_| !spec.has_query)
+            .map(|source| source.name)
+            .collect(),
         blocks: ranges.map(|r| BlockBounds { start: Some(r.start), end: Some(r.end) }).collect(),
         skip_gaps: false,
         allow_shrink: allowed.shrink,

@@ -16,11 +16,12 @@ use rebundle_model::api::refresh::{RefreshRequest, StaleRange};
 use rebundle_model::api::undo::Stale;
 use rebundle_model::refresh::{PlanQuestion, RefreshPlan, TablePlan};
 use rebundle_model::table::TablePin;
-use rebundle_model::{BlockRange, RunSeq, TableId, TableName, UnixMillis};
+use rebundle_model::{BlockRange, BundleSet, RunSeq, TableId, TableName, UnixMillis};
 
 use self::assess::Assessor;
 use self::graph::Graph;
-use crate::lineage::stale;
+use crate::lineage::history::History;
+use crate::lineage::{half_rewritten, stale};
 use crate::state::store::Typed;
 use crate::state::{keys, load};
 use crate::{Records, Result};
@@ -94,11 +95,12 @@ pub fn lineage(records: &dyn Records, at: UnixMillis) -> Result<Vec<Lineage>> {
     });
     let sources = sources.collect_vec();
     let plans = plan_over(records, graph, &question)?.tables.into_iter().zip_eq(sources);
-    let lineage = |(TablePlan { name: table, stale, work, .. }, sources)| Lineage {
-        table,
-        sources,
-        stale,
-        blocked_by: work.err(),
+    let lineage = |(TablePlan { name: table, stale, work, .. }, sources)| {
+        let stored = load::table(records, &table)?;
+        let left = half_rewritten::present(records, &stored, &History::load(records, stored.id)?)?;
+        let left = BundleSet::covering(left.iter().flat_map(|it| it.bundles.ranges()).copied());
+        let (half_rewritten, blocked_by) = (left.len(), work.err());
+        Ok(Lineage { table, sources, stale, half_rewritten, is_writable: true, blocked_by })
     };
-    Ok(plans.map(lineage).collect())
+    plans.map(lineage).collect()
 }

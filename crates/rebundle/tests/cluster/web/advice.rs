@@ -63,7 +63,7 @@ fn a_browser_has_a_failed_update_rolled_back_before_it_is_mended() {
     let browser = showing(&cluster, "r");
     assert_eq!(advised(&browser), ["rollback r"]);
     cluster.ok("rollback r");
-    cluster.ok(&until_it_advises(&browser, "--blocks 0:3000")[0].replace("FILE", "fix.sql"));
+    cluster.ok(&until_it_advises(&browser, "--blocks 0:")[0].replace("FILE", "fix.sql"));
     assert_eq!(cluster.numbers("t"), numbers(0..3, |n| n * 2000));
     browser.until_it_shows("Nothing: it has been undone");
 }
@@ -118,4 +118,33 @@ fn a_browser_advises_no_write_after_a_failed_diff() {
     browser.until_it_shows("It was a diff, so it has changed nothing");
     browser.until_it_shows("would add 10 rows, and remove 10");
     assert!(browser.evaluate("document.querySelector('#advice pre')").is_null());
+}
+
+#[test]
+fn a_browser_mends_a_first_run_with_its_query_and_without_an_end() {
+    let cluster = with_numbers(&format!("--python {}", python()), 2);
+    let function = |n| {
+        format!(
+            "SOURCE = 'select block_number, {n} as n from numbers'\ndef transform(rows): return rows"
+        )
+    };
+    cluster.write("bug.py", function("-1 + n * 0"));
+    cluster.write("fix.py", function("n"));
+    cluster.run("run bug.py --into t --id r --check 'n >= 0' --drop-checks").exits(1);
+    let command = advised(&showing(&cluster, "r")).remove(0);
+    assert!(command.contains("--drop-checks"), "{command}");
+    cluster.ok(&command.replace("FILE", "fix.py"));
+    cluster.import_numbers("numbers", 0..3);
+    cluster.ok("refresh t");
+    assert_eq!(cluster.numbers("t"), numbers(0..3, |n| n));
+}
+
+#[test]
+fn a_browser_shows_the_check_that_a_diff_would_fail() {
+    let cluster = with_numbers("", 2);
+    cluster.ok("run double.sql --into t");
+    cluster.ok("run triple.sql --into t --id r --diff --check 'n < 0'");
+    let browser = showing(&cluster, "r");
+    browser.until_it_shows("would fail a check");
+    browser.until_it_shows("n < 0");
 }

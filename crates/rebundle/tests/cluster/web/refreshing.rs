@@ -75,10 +75,22 @@ fn a_browser_cancels_a_refresh_and_says_what_blocks_a_table() {
     until_it_has(&browser, "#blocked", "its source u is blocked");
     browser.click("#step-u td:last-child a");
     browser.until_it_shows("the next refresh finishes its work");
+    browser.until_it_shows("run a fixed one into u");
 
     cluster.ok("drop t");
     browser.click("a[href='#/tables']");
     until_it_has(&browser, "#table-u", "blocked");
     browser.click("a[href='#/tables/u']");
     until_it_has(&browser, "#stale", "A refresh would stop here");
+}
+
+#[test]
+fn a_browser_calls_no_half_rewritten_table_fresh() {
+    let cluster = with_numbers("", 3);
+    cluster.ok("run double.sql --into t");
+    cluster.write("bug.sql", "select block_number, n + 0 / (n - 15) as n from numbers");
+    cluster.run("run bug.sql --into t").exits(1);
+    let browser = signed_in(&cluster);
+    browser.click("a[href='#/tables']");
+    until_it_has(&browser, "#table-t", "half rewritten");
 }
