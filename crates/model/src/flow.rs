@@ -24,6 +24,9 @@ pub struct Flow {
     /// join. None if that is not known.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub required: Option<Box<[usize]>>,
+    /// It is known that further input takes none of its rows away, though it may change their totals.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub only_grows: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -122,11 +125,18 @@ impl Flow {
         self.meetings.iter().copied().filter(|it| it.0 != it.1 && is_blend(it)).collect()
     }
 
+    /// Whether each row stays in its block however the input grows, as that of a running sum does.
+    pub fn keeps_blocks(&self, block_column: &str) -> bool {
+        let block = self.columns.get(block_column);
+        self.only_grows && block.is_some_and(|it| it.aggregation == Aggregation::None)
+    }
+
     /// For stages, which take rows out of their bundles. Only how they combine their sources still holds.
     #[must_use]
     pub fn across_bundles(self, columns: &[Column], sources: usize) -> Self {
         let (meetings, required) = (self.meetings, self.required);
         let mut flow = Self { meetings, required, ..Self::unknown(columns, sources) };
+        flow.only_grows = self.only_grows;
         for (name, column) in &mut flow.columns {
             column.aggregation =
                 self.columns.get(name).map_or(Aggregation::Choice, |it| it.aggregation);
@@ -144,6 +154,7 @@ impl Flow {
             repeats: BTreeSet::new(),
             bases: BTreeSet::new(),
             required: None,
+            only_grows: false,
             meetings: (0..sources).flat_map(|b| (0..=b).map(move |a| (a, b))).collect(),
             columns: columns.iter().map(|it| (it.name.clone(), column())).collect(),
         }

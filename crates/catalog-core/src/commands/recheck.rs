@@ -64,5 +64,10 @@ pub fn take_meaning(txn: &mut Txn, id: &RunId, meaning: u32) -> Result<()> {
         recipe.meaning = recipe.meaning.max(meaning);
         txn.put(key, &writer);
     }
+    let key = keys::remake(run.opened.table, run.opened.seq);
+    if let Some(mut remake) = txn.find(&key)? {
+        remake.steps.iter_mut().for_each(|(_, it)| it.meaning = it.meaning.max(meaning));
+        txn.put(key, &remake);
+    }
     Ok(())
 }

@@ -177,6 +177,7 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
                 asked: asks::of(txn, mandate.as_deref(), redo)?,
                 edges: Some(edges),
                 is_at_tip,
+                keeps_blocks: flow.as_ref().is_some_and(|it| it.keeps_blocks(block_column)),
                 gone: gone.transpose()?.unwrap_or_default(),
                 builds_on: remake::read_by(txn, sources, existing.as_ref(), &request.bundles)?,
             };

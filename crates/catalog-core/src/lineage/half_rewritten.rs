@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 
 use itertools::Itertools;
 use rebundle_model::api::runs::Redo;
+use rebundle_model::plan::Language;
 use rebundle_model::table::TableVersion;
 use rebundle_model::{BundleSet, Problem, RunSeq, TableName, list_ranges};
 
@@ -174,17 +175,20 @@ pub(crate) fn refuse_while_half_repaired(
     Ok(())
 }
 
-/// The runs whose function has also been run in this table under a later meaning. They hold up
-/// nothing, or no new blocks could be added to such a table.
-pub(crate) fn older_meanings(history: &History, applied: &[Applied]) -> Runs {
+/// The runs whose function has also been run in this table under a later meaning, or is `due` to be.
+/// They hold up nothing, or no new blocks could be added to such a table.
+pub(crate) fn older_meanings(history: &History, applied: &[Applied], due: &[RunSeq]) -> Runs {
     // A redo has its origin's function, though they may share no hash.
     let known_by = |run: RunSeq| {
         let both = [run, history.first_origin(run)].into_iter();
         both.flat_map(|it| hashes(&history.recipe(it).digest))
     };
-    let in_order = applied.iter().sorted_by_key(|it| it.recipe.meaning);
-    let latest: BTreeMap<_, _> =
-        in_order.flat_map(|it| known_by(it.run).map(|hash| (hash, it.recipe.meaning))).collect();
+    let present = Language::Sql.meaning().min(Language::Python.meaning());
+    let meanings = applied.iter().map(|it| (it.run, it.recipe.meaning));
+    let in_order = meanings.chain(due.iter().map(|it| (*it, present))).sorted_by_key(|it| it.1);
+    let latest: BTreeMap<_, _> = in_order
+        .flat_map(|(run, meaning)| known_by(run).map(move |hash| (hash, meaning)))
+        .collect();
     let mut runs = Runs::new();
     for Applied { run, recipe, bundles, .. } in applied {
         if known_by(*run).any(|hash| latest[hash] > recipe.meaning) {

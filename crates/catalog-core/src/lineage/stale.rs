@@ -171,6 +171,15 @@ pub(crate) fn stale(
 
 const OTHER_MEANING: &str = "the same function may give other rows in this one";
 
+/// The bundles that will keep an older meaning of their function, once the `due` runs' have been replayed.
+pub(crate) fn other_meanings(history: &History, applied: &[Applied], due: &[RunSeq]) -> Causes {
+    let cause = |run| {
+        format!("an earlier release accepted run `{}`, and {OTHER_MEANING}", history.get(run).run)
+    };
+    let older = half_rewritten::older_meanings(history, applied, due);
+    older.into_iter().map(|(run, bundles)| (cause(run), bundles)).collect()
+}
+
 /// The bundles in which the `applied` functions might now give other rows.
 pub(crate) fn outdated(
     sources: &mut Sources,
@@ -178,12 +187,8 @@ pub(crate) fn outdated(
     history: &History,
     applied: &[Applied],
 ) -> Result<Causes> {
-    let (records, mut causes) = (sources.records, Causes::new());
+    let (records, mut causes) = (sources.records, other_meanings(history, applied, &[]));
     let mut note = |reason, bundles: &BundleSet| unite(&mut causes, reason, bundles);
-    for (run, bundles) in half_rewritten::older_meanings(history, applied) {
-        let run = &history.get(run).run;
-        note(format!("an earlier release accepted run `{run}`, and {OTHER_MEANING}"), &bundles);
-    }
     let inherited = records.all(keys::all_inherited(table.id))?;
     let mut pending = direct(history, applied);
     let mut own = pending.len();
@@ -238,6 +243,19 @@ pub(crate) fn outdated(
         unite(&mut causes, leftover.reason(history), &left);
     }
     Ok(causes)
+}
+
+/// Whether a table with other rows has taken the place of one that was read whole for these `bundles`.
+pub(crate) fn is_replaced(
+    records: &dyn Records,
+    input: &Input,
+    bundles: &BundleSet,
+) -> Result<bool> {
+    let Some(now) = input.table_now(records)?.filter(|it| it.id != input.id) else {
+        return Ok(false);
+    };
+    let dependence = Dependence { bundles: bundles.clone(), input: input.clone(), is_whole: true };
+    Ok(!Sources::new(records).changed(&dependence, &now)?.is_empty())
 }
 
 /// In block order.

@@ -59,6 +59,9 @@ pub struct Recipe {
     /// Its last bundle was the last that one of its sources had.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_at_tip: bool,
+    /// Its plan has shown that further input takes no row out of its block.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub keeps_blocks: bool,
     /// None if they were not recorded.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub edges: Option<Edges>,

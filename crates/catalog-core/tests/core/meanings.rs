@@ -1,7 +1,10 @@
 //! A table does not mix two meanings of one function unnoticed.
 
-use rebundle_model::catalog_link::{Call, CallAnswer, Open};
+use rebundle_catalog_core::refresh;
+use rebundle_model::api::refresh::RefreshRequest;
+use rebundle_model::catalog_link::{Call, CallAnswer, Open, OpenKind};
 use rebundle_model::plan::Language;
+use rebundle_model::refresh::{Mandate, PlanQuestion, Work};
 
 use crate::harness::{Harness, columns, committed, id};
 use crate::lineage::NONE;
@@ -99,4 +102,34 @@ fn sql_that_has_a_lock_now_marks_the_blocks_with_its_old_meaning() {
         .unwrap();
     assert_eq!(catalog.land("part", 0), committed(7));
     assert_eq!(catalog.stale("swaps"), [mark("1000:3000", "bug")]);
+}
+
+#[test]
+fn a_refresh_that_goes_on_under_a_new_meaning_marks_the_blocks_that_keep_the_old_one() {
+    let mut catalog = upgraded(decoded(), 5);
+    catalog.import_again(|it| it.listing.files[2].etag = "new".into());
+    let request = RefreshRequest { tables: vec![id("swaps")], ..Default::default() };
+    let plan =
+        refresh::plan(&catalog.state, &PlanQuestion { request, ..Default::default() }).unwrap();
+    let Ok([Work::Pass(pass)]) = plan.tables[0].work.as_deref() else { panic!("{plan:?}") };
+    let mut open = catalog.submit("pass", "swaps", 2..3, columns(), &["logs"]);
+    let OpenKind::Function { mandate, .. } = &mut open.kind else { unreachable!() };
+    *mandate = Some(Mandate::Refresh(pass.remaking.clone()).into());
+    catalog.try_open(&open).unwrap();
+    catalog.call(Call::TakeMeaning { run: id("pass"), meaning: Language::Sql.meaning() }).unwrap();
+    assert_eq!(catalog.land("pass", 2), committed(7));
+    assert_eq!(catalog.stale("swaps"), [mark("0:2000", "bug")]);
+}
+
+#[test]
+fn stale_lists_the_blocks_that_a_refresh_would_leave_with_an_old_meaning() {
+    for (mut catalog, start) in [(decoded(), 2000), (upgraded(decoded(), 5), 0)] {
+        let first = |it: &Harness| {
+            let stale = refresh::stale(&it.state, &id("swaps"), Default::default()).unwrap();
+            stale.iter().map(|it| it.start).min()
+        };
+        assert_eq!(first(&catalog), None);
+        catalog.import_again(|it| it.listing.files[2].etag = "new".into());
+        assert_eq!(first(&catalog), Some(start));
+    }
 }

@@ -4,6 +4,7 @@
 //! which rows it counts and how often, and so is a value that an outer join may leave null.
 
 mod bases;
+mod growth;
 mod kept;
 mod strict;
 
@@ -70,6 +71,7 @@ pub fn of(plan: &LogicalPlan) -> Option<Flow> {
     Some(Flow {
         bases: bases::of(plan),
         meetings: bases::meetings(plan),
+        only_grows: chosen_by == Aggregation::None && !growth::can_displace_rows(plan),
         required: Some(bases::required(plan).into_iter().collect()),
         rows,
         repeats,

@@ -150,7 +150,9 @@ impl Oracle {
             return Ok(());
         };
         let mut marks = read::detail(all, name).expect("it has that name").stale;
-        let marked = marks.iter().map(|it| it.blocks).collect_vec();
+        // A mark that names a source only says that the rows are stale, and stops no reader.
+        let half_rewritten = marks.iter().filter(|it| !it.reason.starts_with("the source `"));
+        let marked = half_rewritten.map(|it| it.blocks).collect_vec();
         let lacks_moved_rows = self.lacks_moved_rows(table);
         marks.retain(|it| !it.reason.starts_with("the source"));
         for (&(_, bundle), swaps) in

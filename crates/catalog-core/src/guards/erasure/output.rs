@@ -74,8 +74,8 @@ pub struct Comparison {
     of_rows: Vec<Shortfall>,
     /// One for each of [`Sides::columns`].
     of_columns: Vec<(Shortfall, Ground)>,
-    /// With the blocks that may lose no rows for it.
-    overhang: Option<(Overhang, BlockSet)>,
+    /// No block may lose rows then. Even a retracted one's total may count blocks that still stand.
+    overhang: Option<Overhang>,
     /// The held rows were made by the same function from the same files, or from an export with the same
     /// counts. If they are lost, the new ones may take their place.
     pub(crate) is_replay: bool,
@@ -98,7 +98,7 @@ impl Comparison {
         held: &Content,
         new: Rows,
         watches: Vec<Watch>,
-        overhang: Option<(Overhang, BlockSet)>,
+        overhang: Option<Overhang>,
     ) -> Option<Self> {
         let is_same = held.digest().zip(new.0.digest()).is_some_and(|(a, b)| a.has_same_rows(b));
         let named = |all: &[Column], name: &str| all.iter().find(|it| it.name == name).cloned();
@@ -158,9 +158,8 @@ impl Comparison {
 
     /// Why the bundle stays as it is, if it does.
     pub(crate) fn reason(&self, fewer_rows: &BlockSet, column: Option<usize>) -> Option<String> {
-        let moved = self.overhang.as_ref().and_then(|(it, blocks)| {
-            Some(it.reason(&self.target, &blocks.intersection(fewer_rows).hull()?.into()))
-        });
+        let moved = self.overhang.as_ref().zip(fewer_rows.hull());
+        let moved = moved.map(|(it, blocks)| it.reason(&self.target, &blocks.into()));
         moved.or_else(|| Some(super::reason(&self.shortfall(fewer_rows, column)?, &self.target)))
     }
 

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::slice::from_ref;
 
-use rebundle_model::{BlockSet, JobId, RunId, list_ranges};
+use rebundle_model::{JobId, RunId, list_ranges};
 
 use super::overhang::Overhang;
 use super::rule::{Finding, Replacement};
@@ -100,14 +100,10 @@ impl Swaps {
             Finding::DependsOnOutput(watches) if !sabotaged.by(Sabotage::NoOutputRule) => watches,
             Finding::Safe | Finding::Short(_) | Finding::DependsOnOutput(_) => Vec::new(),
         };
-        let mut overhang = None;
-        if !behind.provenance.spanned.is_empty()
-            && let Some(found) = self.overhang(records, (run, target), [held, new])?
-        {
-            let blocks = BlockSet::from(job.bundle.blocks());
-            let retracted = retracted::behind(records, &old.provenance, &blocks.bundles())?;
-            overhang = Some((found, blocks.difference(&retracted)));
-        }
+        let overhang = match behind.provenance.spanned.is_empty() {
+            true => None,
+            false => self.overhang(records, (run, target), [held, new])?,
+        };
         if watches.is_empty() && overhang.is_none() {
             return Ok(None);
         }

@@ -10,6 +10,7 @@ use rebundle_model::{BundleSet, Problem, list_ranges};
 use super::{Cause, Leftover};
 use crate::lineage::applied::{self, Applied};
 use crate::lineage::history::{Bases, History};
+use crate::lineage::stale;
 use crate::lineage::whole::unwritten;
 use crate::state::records::Table;
 use crate::state::store::Typed;
@@ -82,14 +83,26 @@ pub(crate) fn refuse_to_leave_behind(
     let history = History::load(records, table.id)?;
     let others = summaries::every_bundle().difference(bundles);
     let bases = history.bases_at(records, table, table.version, &others)?;
-    let mut left = applied::of(records, &history, &bases)?;
-    left.retain(|it| {
+    let mut left = BundleSet::default();
+    for it in applied::of(records, &history, &bases)? {
+        if has_another_clock(&it, recipe) {
+            return Err(Problem::conflict(format!(
+                "the function's rows can move between bundles as `now()` changes, so a run that leaves \
+                 out blocks {} of `{}` could double or lose rows",
+                list_ranges(it.bundles.ranges()),
+                table.name
+            ))
+            .hint("leave out `--blocks`"));
+        }
         // Bundles beyond a retraction are left without anybody having chosen that.
-        (it.recipe.digest == recipe.digest || it.bundles.intersects(&recipe.gone))
+        if (it.recipe.digest == recipe.digest || it.bundles.intersects(&recipe.gone))
             && !has_same_input(&it.recipe, recipe)
-            || can_move_rows(&it.recipe) && is_behind(&it.recipe, recipe)
-    });
-    let left = bundles_of(&left);
+            || can_move_rows(&it.recipe)
+                && (is_behind(&it.recipe, recipe) || has_read_a_predecessor(records, &it, recipe)?)
+        {
+            left = left.union(&it.bundles);
+        }
+    }
     if left.is_empty() {
         return Ok(());
     }
@@ -109,13 +122,35 @@ pub(crate) fn can_move_rows(recipe: &Recipe) -> bool {
     recipe.inputs.iter().any(|own| recipe.whole.iter().any(|it| it.id == own.id))
 }
 
-/// Whether it has read earlier rows of some table than the `other`. An update's rows come from those
-/// beneath it, so it is compared only with its own function.
+/// An update's rows come from those beneath it, so it is compared only with its own function.
+fn are_comparable(recipe: &Recipe, other: &Recipe) -> bool {
+    recipe.digest == other.digest || !recipe.is_update && !other.is_update
+}
+
+/// Whether a table that a `new` run reads has been published or imported over one that the `old` read.
+fn has_read_a_predecessor(records: &dyn Records, old: &Applied, new: &Recipe) -> Result<bool> {
+    for (own, its) in iproduct!(&old.recipe.whole, &new.whole) {
+        if own.name == its.name && stale::is_replaced(records, own, &old.bundles)? {
+            return Ok(are_comparable(&old.recipe, new));
+        }
+    }
+    Ok(false)
+}
+
+/// Whether it has read earlier rows of some table than the `other`.
 fn is_behind(recipe: &Recipe, other: &Recipe) -> bool {
-    (recipe.digest == other.digest || !recipe.is_update && !other.is_update)
+    are_comparable(recipe, other)
         && iproduct!(&recipe.whole, &other.whole).any(|(own, its)| {
             own.id == its.id && own.version < its.version && own.marks != its.marks
         })
+}
+
+/// Whether a `new` run would choose its rows by another `now()` than the `old` one did.
+fn has_another_clock(old: &Applied, new: &Recipe) -> bool {
+    let clock =
+        |it: &Recipe| it.asked.as_ref()?.clock.filter(|_| can_move_rows(it) && !it.keeps_blocks);
+    let then = clock(&old.recipe).map(|own| old.remake.as_ref().map_or(own, |it| it.2));
+    then.zip(clock(new)).is_some_and(|(then, now)| then != now)
 }
 
 fn has_same_input(recipe: &Recipe, other: &Recipe) -> bool {

@@ -1,13 +1,16 @@
 //! What a run has left unwritten is not empty, so no table that lacks it is read whole.
 
+use std::collections::BTreeMap;
+
 use itertools::Itertools;
 use rebundle_model::table::{TablePin, TableVersion};
-use rebundle_model::{BundleSet, Problem, RunId, list_ranges};
+use rebundle_model::{BundleSet, Problem, RunId, TableId, TableName, list_ranges};
 
 use crate::lineage::applied::{self, Applied};
 use crate::lineage::history::History;
 use crate::lineage::{coverage, reach};
 use crate::state::records::{Progress, Run, Table, TableKind};
+use crate::state::summaries::Extent;
 use crate::state::writers::Recipe;
 use crate::state::{load, summaries};
 use crate::{Records, Result};
@@ -63,8 +66,46 @@ fn refusal(
             .hint(format!("first finish the run that makes `{name}`, or start a new one"))
         }));
     }
+    let gap = gaps(records, table, history, &held, &mut BTreeMap::new())?.into_iter().next();
+    Ok(gap.map(|Gap { bundles, table, run, is_refresh }| {
+        let blocks = list_ranges(bundles.ranges());
+        let (of, then) = match table == *name {
+            true => Default::default(),
+            false => (format!(" of `{table}`"), format!(", and then `rebundle refresh {name}`")),
+        };
+        Problem::conflict(format!(
+            "the function reads `{name}` whole, and that has a gap: run `{run}` has not written \
+             blocks {blocks}{of}"
+        ))
+        .hint(match is_refresh {
+            true => format!("finish it with `rebundle refresh {name}`"),
+            false => {
+                format!("finish it with `rebundle resume {run}`, or a new run of `{table}`{then}")
+            }
+        })
+    }))
+}
+
+/// The `bundles` that a `run` has left unwritten in its `table`.
+#[derive(Clone)]
+struct Gap {
+    bundles: BundleSet,
+    table: TableName,
+    run: RunId,
+    is_refresh: bool,
+}
+
+/// What a table that has the `held` bundles lacks for its own runs' sake, and then for its sources'.
+fn gaps(
+    records: &dyn Records,
+    table: &Table,
+    history: &History,
+    held: &[Extent],
+    seen: &mut BTreeMap<TableId, Vec<Gap>>,
+) -> Result<Vec<Gap>> {
+    seen.insert(table.id, Vec::new());
     let has = BundleSet::covering(held.iter().map(|it| it.blocks));
-    let applied = applied::of(records, history, &history.bases(&held))?;
+    let (applied, mut found) = (applied::of(records, history, &history.bases(held))?, Vec::new());
     for (it, run, progress) in runs(records, history, applied.iter())? {
         let id = applier(history, it);
         let mut lacking = still_due(records, &it.recipe, run.bundles.difference(&has))?;
@@ -75,20 +116,30 @@ fn refusal(
             let removed = absent.intersection(&reach::of(records, id, &run, &progress)?);
             lacking = lacking.difference(&removed);
         }
-        if lacking.is_empty() {
-            continue;
-        }
-        let refusal = Problem::conflict(format!(
-            "the function reads `{name}` whole, and that has a gap: run `{id}` has not written \
-             blocks {}",
-            list_ranges(lacking.ranges())
-        ));
-        return Ok(Some(refusal.hint(match it.remake {
-            Some(_) => format!("finish it with `rebundle refresh {name}`"),
-            None => format!("finish it with `rebundle resume {id}`, or a new run of `{name}`"),
-        })));
+        let (table, is_refresh) = (table.name.clone(), it.remake.is_some());
+        found.push(Gap { bundles: lacking, table, run: id.clone(), is_refresh });
     }
-    Ok(None)
+    for Applied { recipe, .. } in &applied {
+        let asked =
+            recipe.asked.as_ref().map_or_else(summaries::every_bundle, |it| it.blocks.clone());
+        let wanted = asked.difference(&has);
+        for input in recipe.inputs.iter().filter(|_| !wanted.is_empty()) {
+            let source = input.table_now(records)?;
+            let Some(source) = source.filter(|it| matches!(it.kind, TableKind::Target(_))) else {
+                continue;
+            };
+            if !seen.contains_key(&source.id) {
+                let history = History::load(records, source.id)?;
+                gaps(records, &source, &history, &summaries::current(records, &source)?, seen)?;
+            }
+            let inherited =
+                |it: &Gap| Gap { bundles: it.bundles.intersection(&wanted), ..it.clone() };
+            found.extend(seen[&source.id].iter().map(inherited));
+        }
+    }
+    found.retain(|it| !it.bundles.is_empty());
+    seen.insert(table.id, found.clone());
+    Ok(found)
 }
 
 /// Those of `bundles` that all of its sources still have.

@@ -95,6 +95,14 @@ impl<'a> Assessor<'a> {
         found.surplus = has.bundles().difference(&found.blocks.bundles());
         found.stale =
             BundleSet::covering(found.causes.values().flat_map(BundleSet::ranges).copied());
+        let to_make = found.stale.difference(&found.surplus);
+        let due = recipes.bundles.iter().filter(|it| it.1.intersects(&to_make)).flat_map(|it| it.0);
+        for (cause, bundles) in
+            stale::other_meanings(history, &applied, &due.copied().collect_vec())
+        {
+            found.note(cause, &bundles.difference(&found.stale));
+            found.stale = found.stale.union(&bundles);
+        }
         let found = Rc::new(found);
         self.assessed.insert(table.id, found.clone());
         Ok(found)

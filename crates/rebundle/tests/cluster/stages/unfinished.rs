@@ -1,5 +1,10 @@
 //! No row is lost in a bundle that a table lacks.
 
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, Int64Array, RecordBatch};
+use rebundle_testkit::write_parquet;
+
 use super::*;
 
 const COUNT: &str = "select count(*) as n from t";
@@ -92,4 +97,148 @@ fn a_table_whose_run_failed_at_either_end_is_not_read_whole() {
         run(&cluster, COUNT, "--into total").exits(0);
         assert_eq!(sorted(&cluster, "select * from total"), ["20"]);
     }
+}
+
+#[test]
+fn a_rerun_moves_no_rows_beyond_its_tables_end() {
+    let cluster = with_numbers("", 3);
+    run(&cluster, LATEST, "--into t --id first").exits(0);
+    cluster.import_numbers("numbers", 0..4);
+    cluster.run("redo first").exits(1).says("moved to blocks 3000:4000");
+    run(&cluster, LATEST, "--into t --blocks :3k").exits(1).says("with a `WHERE`");
+    assert_eq!(cluster.numbers("t"), numbers(0..3, |n| n)[5..]);
+    let bounded = LATEST.replace("group by", "where block_number < 3000 group by");
+    run(&cluster, &bounded, "--into t --blocks :3k").exits(0);
+    assert_eq!(cluster.numbers("t"), numbers(0..3, |n| n)[5..]);
+    run(&cluster, LATEST, "--into t").exits(0);
+    assert_eq!(cluster.numbers("t"), numbers(0..4, |n| n)[15..]);
+}
+
+#[test]
+fn rows_may_move_to_a_bundle_that_another_pass_of_the_refresh_writes() {
+    let cluster = with_numbers("", 3);
+    let tables = ["a", "b", "c", "d", "e", "f"];
+    for (table, blocks) in tables.iter().cartesian_product([":2k", "2k:"]) {
+        run(&cluster, LATEST, &format!("--into {table} --blocks {blocks}")).exits(0);
+    }
+    cluster.import_numbers("numbers", 0..4);
+    for table in tables {
+        cluster.ok(&format!("refresh {table}"));
+        assert_eq!(cluster.numbers(table), numbers(0..4, |n| n)[15..]);
+    }
+}
+
+#[test]
+fn a_fix_that_drops_rows_reaches_a_running_sum_of_some_blocks() {
+    let cluster = with_numbers("", 3);
+    run(&cluster, "select * from numbers", "--into m").exits(0);
+    let running = "select block_number, max(n) over (order by n) as n from m";
+    run(&cluster, running, "--into begun --blocks 1k:").exits(0);
+    run(&cluster, running, "--into ended --blocks :3k").exits(0);
+    run(&cluster, running, "--into redone --id first").exits(0);
+    cluster.import_numbers("numbers", 0..4);
+    run(&cluster, "select * from numbers where n <> 10", "--into m").exits(0);
+    cluster.ok("refresh begun ended");
+    cluster.ok("redo first");
+    assert_eq!(cluster.numbers("begun"), numbers(1..4, |n| n)[1..]);
+    for table in ["ended", "redone"] {
+        assert_eq!(cluster.numbers(table), cluster.numbers("m")[..29]);
+    }
+}
+
+#[test]
+fn an_edited_function_cannot_double_rows_after_a_publish_over_its_source() {
+    let cluster = with_numbers("", 3);
+    let latest = LATEST.replace("numbers", "m");
+    run(&cluster, "select * from numbers", "--into m").exits(0);
+    run(&cluster, &latest, "--into t").exits(0);
+    cluster.import_numbers("numbers", 0..4);
+    run(&cluster, "select * from numbers", "--into next").exits(0);
+    cluster.ok("publish next --as m");
+    let edited = latest.replace("group by", "where n >= 0 group by");
+    run(&cluster, &edited, "--into t --blocks 3k:").exits(2).says("`rebundle refresh t`");
+    cluster.ok("refresh t");
+    run(&cluster, &edited, "--into t --blocks 3k:").exits(0);
+    assert_eq!(cluster.numbers("t"), numbers(0..4, |n| n)[15..]);
+}
+
+#[test]
+fn a_copy_does_not_hide_what_a_run_has_left_unwritten() {
+    let cluster = with_numbers("", 3);
+    run(&cluster, "select * from numbers", "--into m --id first --check 'n <> 9'").exits(1);
+    run(&cluster, "select * from m", "--into t").exits(0);
+    run(&cluster, COUNT, "--into total").exits(2).says("has not written blocks 0:1000 of `m`");
+    run(&cluster, "select * from m", "--into chosen --blocks 1k:").exits(0);
+    run(&cluster, "select count(*) as n from chosen", "--into part").exits(0);
+
+    run(&cluster, "select * from numbers", "--into m").exits(0);
+    cluster.ok("refresh t");
+    run(&cluster, COUNT, "--into total").exits(0);
+    assert_eq!(sorted(&cluster, "select * from total"), ["30"]);
+}
+
+#[test]
+fn a_reorg_moves_no_rows_beyond_a_lagging_source() {
+    let cluster = with_numbers("", 3);
+    cluster.import_numbers("late", 0..3);
+    let both = "(select * from numbers union all select * from late)";
+    run(&cluster, &LATEST.replace("numbers", both), "--into t").exits(0);
+    let row = [("block_number", 3005), ("n", 54)];
+    let row = row.map(|(name, it)| (name, Arc::new(Int64Array::from(vec![it])) as ArrayRef));
+    write_parquet(
+        &cluster.path("fork/2990_to_3009.parquet"),
+        &RecordBatch::try_from_iter(row).unwrap(),
+    );
+    cluster.ok("import numbers fork --from-block 2990");
+    cluster.run("refresh t").exits(1).says("moved to blocks 3000:4000");
+    assert_eq!(cluster.numbers("t"), numbers(0..3, |n| n)[5..]);
+
+    cluster.ok("import late fork --from-block 2990");
+    cluster.ok("refresh t");
+    assert_eq!(cluster.numbers("t"), [&numbers(0..3, |n| n)[5..29], &[(3005, 54)]].concat());
+}
+
+#[test]
+fn rows_that_a_window_chooses_can_move_too() {
+    let cluster = with_numbers("", 3);
+    let latest =
+        "select * from numbers qualify row_number() over (partition by n % 25 order by n desc) = 1";
+    run(&cluster, latest, "--into t --blocks :3k").exits(0);
+    cluster.import_numbers("numbers", 0..4);
+    cluster.run("refresh t").exits(1).says("moved to blocks 3000:4000");
+    assert_eq!(cluster.numbers("t"), numbers(0..3, |n| n)[5..]);
+}
+
+#[test]
+fn a_run_of_some_blocks_cannot_double_rows_that_move_with_the_clock() {
+    let cluster = with_numbers("", 3);
+    let timed = LATEST.replace("group by", "where n < to_unixtime(now()) group by");
+    run(&cluster, &timed, "--into t").exits(0);
+    run(&cluster, &timed, "--into t --blocks 2k:").exits(2).says("as `now()` changes");
+    run(&cluster, &timed, "--into t").exits(0);
+    assert_eq!(cluster.numbers("t"), numbers(0..3, |n| n)[5..]);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_an_edited_total_with_an_end_moves_rows_beyond_it() {
+    let cluster = with_numbers("", 3);
+    run(&cluster, LATEST, "--into t").exits(0);
+    cluster.import_numbers("numbers", 0..4);
+    let edited = LATEST.replace("group by", "where n >= 0 group by");
+    let _ = run(&cluster, &edited, "--into t --blocks :3k");
+    assert_eq!(cluster.numbers("t").len(), 25, "known issue");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_half_refreshed_copy_of_a_total_is_read_whole() {
+    let cluster = with_numbers("", 3);
+    let sums = "select max(block_number) as block_number, sum(sum(n)) over () as n from numbers group by n % 25";
+    run(&cluster, sums, "--into m").exits(0);
+    run(&cluster, "select * from m", "--into t --check 'n < 500 or block_number <> 1999'").exits(0);
+    cluster.import_numbers("numbers", 0..4);
+    cluster.run("refresh t").exits(1);
+    let is_read = run(&cluster, COUNT, "--into total").code == 0;
+    assert!(!is_read || sorted(&cluster, "select * from total") == ["25"], "known issue");
 }
