@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 
 use aes::Aes128Enc;
 use aes::cipher::BlockEncrypt;
-use arrow::array::{AsArray, RecordBatch};
+use arrow::array::{AsArray, RecordBatch, new_null_array};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Int64Type, SchemaRef};
 use rebundle_columnar::{conform_keeping_layouts, target_schema};
@@ -42,7 +42,8 @@ pub struct Digester {
 /// Tags each row with the highest block so far, and its place since that rose. The tags fix the
 /// order of the rows, and are the same however rising blocks are cut into calls.
 struct Order {
-    block_column: usize,
+    /// Without one, all rows count as of one block.
+    block_column: Option<usize>,
     keys: [u64; 2],
     cipher: Aes128Enc,
     highest: i64,
@@ -57,8 +58,7 @@ impl Digester {
         let seed = (schema.into_iter())
             .fold(Seed::new(key), |seed, (name, ty)| seed.derive(name).derive(&ty.to_string()));
         let order = ordered_by.map(|name| Order {
-            block_column: (columns.iter().position(|column| column.name == name))
-                .expect("a target has its block column"),
+            block_column: columns.iter().position(|column| column.name == name),
             keys: seed.derive("order").words(),
             cipher: seed.derive("sequence").cipher(),
             highest: i64::MIN,
@@ -119,7 +119,10 @@ fn sum_encrypted(cipher: &Aes128Enc, hashes: &[u128], blocks: &mut [aes::Block])
 
 impl Order {
     fn add(&mut self, batch: &RecordBatch, start: usize, to: &mut [u128]) -> Result<(), Problem> {
-        let blocks = batch.column(self.block_column).slice(start, to.len());
+        let blocks = match self.block_column {
+            Some(at) => batch.column(at).slice(start, to.len()),
+            None => new_null_array(&DataType::Int64, to.len()),
+        };
         let blocks = cast(&blocks, &DataType::Int64)
             .map_err(|error| Problem::invalid(format!("a block is no whole number: {error}")))?;
         for (hash, block) in to.iter_mut().zip(blocks.as_primitive::<Int64Type>()) {

@@ -101,13 +101,19 @@ fn is_decided(
             format!("`{name}` is a decimal of 256 bits in other files, but not in {file}"),
             "import the two kinds of file as separate sources".into(),
         ),
-        (_, Decimal256(..)) if content == Content::Ambiguous || is_binary => refuse(
+        (_, Decimal256(..)) if content == Content::Word || is_binary => refuse(
             format!(
                 "`{name}` in {file} is labelled a decimal, but may hold any integer of 256 bits"
             ),
             format!(
                 "pass `--raw-bytes {name}` to read it as a word, such as `uint256_to_text` takes"
             ),
+        ),
+        _ if content == Content::Word => refuse(
+            format!(
+                "part of `{name}` in {file} is labelled a decimal, but may hold any integer of 256 bits"
+            ),
+            "export such nested integers as text".into(),
         ),
         _ if *raw_bytes => Ok(true),
         _ if content == Content::Ambiguous => Ok(false),

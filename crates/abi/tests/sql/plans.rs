@@ -112,3 +112,11 @@ async fn an_unsigned_word_is_compared_with_a_constant_as_plain_bytes() {
     }
     assert!(bytes.iter().all(|line| !line.contains("sort_key")), "{bytes:#?}");
 }
+
+#[tokio::test]
+async fn a_decoded_field_may_be_rolled_up() {
+    let session = with_logs(&[transfer(1, 2, word(3)), transfer(4, 2, word(5))]);
+    let sender = format!("decode_event({TRANSFER}, {LOG})['from']");
+    let sql = format!("SELECT {sender}, count(*) FROM logs GROUP BY ROLLUP ({sender})");
+    assert_eq!(query(&session, &sql).await.num_rows(), 3);
+}

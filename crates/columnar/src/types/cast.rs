@@ -4,17 +4,17 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, Decimal128Array, Int64Array, ListArray, MapArray, RecordBatch,
-    StructArray, new_null_array,
+    Array, ArrayRef, AsArray, Decimal128Array, Decimal256Array, Int64Array, ListArray, MapArray,
+    RecordBatch, StructArray, new_null_array,
 };
 use arrow::buffer::OffsetBuffer;
 use arrow::compute::kernels::cast_utils::parse_decimal;
 use arrow::compute::kernels::cmp::distinct;
 use arrow::compute::{cast, is_null, nullif};
 use arrow::datatypes::{
-    DataType, Decimal128Type, Field, FieldRef, Fields, Float64Type, Int64Type, Schema, SchemaRef,
-    Time64MicrosecondType, TimeUnit, TimestampMicrosecondType, TimestampNanosecondType, UInt32Type,
-    UInt64Type,
+    DataType, Decimal128Type, Decimal256Type, Field, FieldRef, Fields, Float64Type, Int64Type,
+    Schema, SchemaRef, Time64MicrosecondType, TimeUnit, TimestampMicrosecondType,
+    TimestampNanosecondType, UInt32Type, UInt64Type,
 };
 use arrow::error::ArrowError;
 use arrow::row::{RowConverter, SortField};
@@ -285,7 +285,13 @@ fn whole_micros(array: &ArrayRef, to: &DataType) -> Option<ArrayRef> {
 }
 
 fn round_trip(array: &ArrayRef, to: &DataType) -> Result<ArrayRef, Loss> {
-    let there = cast(array, to)?;
+    // Arrow narrows what lies under a null too, and panics if that does not fit.
+    let there = match array.as_primitive_opt::<Decimal256Type>() {
+        Some(wide) if wide.null_count() > 0 => {
+            cast(&Decimal256Array::from_iter(wide).with_data_type(wide.data_type().clone()), to)?
+        }
+        _ => cast(array, to)?,
+    };
     let changed = distinct(array, &cast(&there, array.data_type())?)?;
     match changed.values().set_indices().next() {
         Some(row) => Err(lost(array, row, to)),

@@ -33,15 +33,17 @@ pub enum Content {
     ShortHex,
     HexText,
     Bytes,
-    /// Bytes or little-endian integers, at any depth. Or a decimal that may be a word.
+    /// Bytes or little-endian integers, at any depth.
     Ambiguous,
+    /// A decimal that may be a word, at any depth.
+    Word,
 }
 
 impl Content {
     /// From the footer if that tells, and otherwise from the values, until one does.
     pub async fn of(input: &Input, footer: &Footer, field: &Field) -> Result<Self, Error> {
         let ty = scan_type(field.data_type());
-        let is_decimal = matches!(ty, DataType::Decimal256(_, 0));
+        let is_decimal = has_wide_decimal(&ty);
         let is_binary = ty.is_binary() || ty == DataType::new_list(DataType::BinaryView, true);
         let (mut content, is_certain) = footer.content(field.name());
         if !is_decimal && (is_certain || !is_binary) {
@@ -65,6 +67,13 @@ impl Content {
         if let Some(list) = values.as_list_opt::<i32>() {
             return Self::of_values(&used_values(list.offsets(), list.values()).1, footer);
         }
+        if let Some(map) = values.as_map_opt() {
+            let parts = [map.keys(), map.values()].map(|it| used_values(map.offsets(), it).1);
+            return Self::of_decimals(&parts, footer);
+        }
+        if let Some(fields) = values.as_struct_opt() {
+            return Self::of_decimals(fields.columns(), footer);
+        }
         if let Some(decimals) = values.as_primitive_opt::<Decimal256Type>() {
             let may_be_unsigned =
                 ["substreams", "parquet-go"].iter().any(|it| footer.writer().contains(it));
@@ -72,11 +81,16 @@ impl Content {
                 || may_be_unsigned
                     && decimals.precision() == 76
                     && decimals.iter().flatten().any(|it| it.is_negative());
-            return if is_word { Self::Ambiguous } else { Self::Unknown };
+            return if is_word { Self::Word } else { Self::Unknown };
         }
         let (values, is_bare) =
             (values.as_binary_view().iter().flatten(), footer.is_by_clickhouse());
         values.map(|value| Self::of_value(value, is_bare)).max().unwrap_or(Self::Unknown)
+    }
+
+    fn of_decimals(parts: &[ArrayRef], footer: &Footer) -> Self {
+        let wide = parts.iter().filter(|it| has_wide_decimal(it.data_type()));
+        wide.map(|it| Self::of_values(it, footer)).max().unwrap_or(Self::Unknown)
     }
 
     fn of_value(value: &[u8], may_be_bare: bool) -> Self {
@@ -89,6 +103,15 @@ impl Content {
             },
             _ => Self::Bytes,
         }
+    }
+}
+
+/// Whether it has, at any depth, a decimal that may be a word.
+fn has_wide_decimal(ty: &DataType) -> bool {
+    match ty {
+        DataType::List(item) | DataType::Map(item, _) => has_wide_decimal(item.data_type()),
+        DataType::Struct(fields) => fields.iter().any(|it| has_wide_decimal(it.data_type())),
+        _ => matches!(ty, DataType::Decimal256(_, 0)),
     }
 }
 

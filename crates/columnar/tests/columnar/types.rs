@@ -43,6 +43,15 @@ fn a_double_is_stored_in_a_decimal_by_its_own_digits() {
 }
 
 #[test]
+fn what_lies_under_a_null_is_not_narrowed() {
+    let values = vec![arrow::datatypes::i256::MIN, 5.into()];
+    let wide = arrow::array::Decimal256Array::new(values.into(), Some(vec![false, true].into()));
+    let expected = Decimal128Array::from(vec![None, Some(5)]).with_data_type(Decimal128(38, 0));
+    let narrow = stored(wide.with_data_type(Decimal256(38, 0)), Decimal128(38, 0));
+    assert_eq!(narrow.unwrap().as_ref(), &expected);
+}
+
+#[test]
 fn a_value_that_would_change_is_named() {
     let nanoseconds = Timestamp(TimeUnit::Nanosecond, None);
     assert!(stored(TimestampNanosecondArray::from(vec![5000]), nanoseconds.clone()).is_ok());

@@ -22,7 +22,7 @@ use super::cross_bundle::NeedsHash;
 use super::demands::tell_scans;
 use super::leaf::{Leaf, Routes};
 use super::operators::Operators;
-use super::order::{Order, in_order_of_files};
+use super::order::{Order, in_order_of_input};
 use super::pipeline::Pipeline;
 use super::table::SourceTable;
 use super::whole::{PerBundle, Whole, Witness, settle_shared};
@@ -178,7 +178,7 @@ impl SqlFunction {
         let witness = (unbound.is_some() && !Select::of(function)?.reads_clock())
             .then(Arc::<Witness>::default);
         let whole = &whole.seen_by(witness.clone());
-        let plan = whole.bind(plan, &session).await?;
+        let plan = whole.bind(plan, &session, sources.is_empty()).await?;
 
         let reads = columns_read(&plan, &schemas);
         let needs =
@@ -194,8 +194,8 @@ impl SqlFunction {
         let lock = needs.as_ref().map(|it| (!it.is_empty()).then(|| CHECKS_HASHES.to_owned()));
         let lock = lock.map_err(Problem::clone);
         let executed = match (function.language, order) {
-            (Language::Python, Order::OfFiles) => {
-                in_order_of_files(plan.clone()).map_err(problem)?
+            (Language::Python, Order::OfFiles | Order::AskedBelow) => {
+                in_order_of_input(plan.clone()).map_err(problem)?
             }
             _ => plan.clone(),
         };

@@ -23,6 +23,8 @@ pub const ROW_PLACE: &str = "\0place";
 pub enum Order {
     /// That of an `ORDER BY`.
     Asked,
+    /// That of an `ORDER BY` beneath a lookup, which only [`in_order_of_input`] keeps.
+    AskedBelow,
     /// Each row stems from one row of one source, so it can have that row's place in the files.
     OfFiles,
     Unknown,
@@ -37,7 +39,10 @@ impl Order {
             TableScan(_) if reads_a_bundle(plan) => Self::OfFiles,
             Filter(_) | Projection(_) | SubqueryAlias(_) | Unnest(_) => Self::of(plan.inputs()[0]),
             Limit(it) => only(Self::Asked, &it.input),
-            _ => own_side(plan).map_or(Self::Unknown, |at| only(Self::OfFiles, plan.inputs()[at])),
+            _ => match own_side(plan).map(|at| Self::of(plan.inputs()[at])) {
+                Some(Self::Asked) => Self::AskedBelow,
+                order => order.unwrap_or(Self::Unknown),
+            },
         }
     }
 }
@@ -56,9 +61,9 @@ fn own_side(node: &LogicalPlan) -> Option<usize> {
     }
 }
 
-/// Makes a plan whose order is [`Order::OfFiles`] give its rows in that order. A probe keeps it
+/// Makes each lookup keep the order of the bundle's rows that it is given. A probe keeps it
 /// anyway. Any other join has its rows numbered before it, and sorted after.
-pub fn in_order_of_files(plan: LogicalPlan) -> Result<LogicalPlan> {
+pub fn in_order_of_input(plan: LogicalPlan) -> Result<LogicalPlan> {
     plan.transform_up(|node| {
         let Some(own) = own_side(&node) else { return Ok(Transformed::no(node)) };
         if is_probed(&node)? {
@@ -69,8 +74,10 @@ pub fn in_order_of_files(plan: LogicalPlan) -> Result<LogicalPlan> {
         let place = ScalarUDF::from(Place(Signature::nullary(Volatility::Volatile)));
         let columns = sides[own].schema().iter().map(Expr::from);
         let columns = columns.chain([place.call(Vec::new()).alias(ROW_PLACE)]).collect();
-        sides[own] =
-            LogicalPlan::Projection(Projection::try_new(columns, sides[own].clone().into())?);
+        sides[own] = LogicalPlan::Projection(Projection::try_new(
+            columns,
+            with_its_sort(sides[own].clone().into()),
+        )?);
         let input = Arc::new(with_inputs(node, sides)?.recompute_schema()?);
         let sort = Sort { expr: vec![ident(ROW_PLACE).sort(true, false)], input, fetch: None };
         let sorted = Arc::new(rebundle_sql::settle(LogicalPlan::Sort(sort))?);
@@ -79,18 +86,24 @@ pub fn in_order_of_files(plan: LogicalPlan) -> Result<LogicalPlan> {
     .data()
 }
 
-/// DataFusion does not know that an `unnest` keeps order, and drops a sort below one. It leaves a
-/// sort below a limit, even one that takes all rows.
+/// DataFusion does not know that an `unnest` keeps order, and drops a sort below one.
 pub fn keep_unnested_sorts(plan: LogicalPlan) -> Result<LogicalPlan> {
     plan.transform_up(|mut node| match &mut node {
-        LogicalPlan::Unnest(it) if Order::of(&it.input) == Order::Asked => {
-            let input = Arc::clone(&it.input);
-            it.input = Arc::new(LogicalPlan::Limit(Limit { skip: None, fetch: None, input }));
+        LogicalPlan::Unnest(it) => {
+            it.input = with_its_sort(Arc::clone(&it.input));
             Ok(Transformed::yes(node))
         }
         _ => Ok(Transformed::no(node)),
     })
     .data()
+}
+
+/// DataFusion leaves a sort below a limit, even one that takes all rows.
+fn with_its_sort(input: Arc<LogicalPlan>) -> Arc<LogicalPlan> {
+    match Order::of(&input) {
+        Order::Asked => Arc::new(LogicalPlan::Limit(Limit { skip: None, fetch: None, input })),
+        _ => input,
+    }
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]

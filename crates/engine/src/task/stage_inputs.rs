@@ -84,7 +84,8 @@ impl<'a> StageInputs<'a> {
         Ok(())
     }
 
-    /// None if the partials do not fit in the memory of a scan, or if each call has a fixed cost.
+    /// None if the partials do not fit in the memory of a scan, if each call has a fixed cost, or if
+    /// one call must sort them all.
     async fn pieces(&self, frugal: bool) -> Result<Option<Vec<Piece>>, Fault> {
         let (function, places, inputs) =
             (&self.stage.function, self.task.places, self.task.partials.len());
@@ -92,6 +93,7 @@ impl<'a> StageInputs<'a> {
         let room = self.runner.budget.scan().saturating_sub(files.len() * PINNED_BYTES);
         if frugal
             || function.is_single
+            || function.orders_rows()
             || function.binds_each_call()
             || (0..inputs).any(|at| self.is_broadcast(at))
             || files.iter().map(|it| share(it.bytes, it, places)).sum::<u64>() > room as u64

@@ -266,3 +266,12 @@ fn a_refresh_makes_totals_again_and_moves_the_latest_rows() {
     assert_eq!(cluster.numbers("latest"), numbers(0..4, |n| n)[15..]);
     assert!(["totals", "grand", "latest"].iter().all(|it| stale(&cluster, it).is_empty()));
 }
+
+#[test]
+fn a_total_that_cannot_be_planned_is_refused_for_that() {
+    let cluster = with_numbers("", 1);
+    cluster.import_numbers("late", 5..7);
+    run(&cluster, &TOTALS.replace("numbers", "late"), "--into t").exits(0);
+    run(&cluster, "select sum(nope) as total from late", "--into t").exits(2).says("`nope`");
+    run(&cluster, "select sum(nope) as total from t", "--into u").exits(2).says("`nope`");
+}

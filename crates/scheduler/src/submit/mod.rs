@@ -31,7 +31,7 @@ use rebundle_model::hash_keys::HashQuestion;
 use rebundle_model::plan::{Function, Language, Splitting};
 use rebundle_model::schema::{Column, Columns};
 use rebundle_model::slot_link::{Check, Checked, FootprintQuestion, PythonFacts, QueryQuestion};
-use rebundle_model::table::{Listing, TablePin};
+use rebundle_model::table::{Listing, NO_BLOCK_COLUMN, TablePin};
 use rebundle_model::{
     BundleSet, DEFAULT_BLOCK_COLUMN, Problem, ProblemKind, RunId, RunSeq, TableId, UnixMillis,
     UserName,
@@ -312,8 +312,12 @@ impl Submitter {
                 submitted_at,
             };
             let may_stage = question.may_stage;
+            let has_no_blocks =
+                named.as_deref() == Some(NO_BLOCK_COLUMN) || tables.iter().all(|it| it.is_lookup());
             match self.checker.footprints(user, question).await? {
                 Ok(found) => footprints = Some(found),
+                // Without its stages, it would be judged as if it wrote bundles.
+                Err(problem) if may_stage && has_no_blocks => Err(problem)?,
                 // It waits for the check's turn, after the refusals of the sources.
                 Err(problem) => uncut = may_stage.then_some(problem),
             }

@@ -70,7 +70,7 @@ pub async fn columns(
             retyped.extend((mark == Some(WORD)).then_some((name, DataType::BinaryView)));
         } else if let Some(text) = as_text(ty) {
             let is_text = match (content, find(earlier, name)) {
-                (Content::Bytes | Content::Ambiguous, _) => false,
+                (Content::Bytes | Content::Ambiguous | Content::Word, _) => false,
                 (_, Some(column)) if column.ty == text.to_string() => true,
                 (Content::Unknown, _) => {
                     let mut fields = new.iter().flat_map(|file| file.contents());

@@ -34,6 +34,7 @@ mod odd_values;
 mod order;
 mod overflow;
 mod percentiles;
+mod places;
 mod products;
 mod ranges;
 mod repeats;

@@ -10,17 +10,18 @@ use std::sync::Arc;
 
 use arrow::row::{RowConverter, SortField};
 use datafusion::common::DFSchema;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::error::Result;
 use datafusion::functions_aggregate::first_last::first_value_udaf;
 use datafusion::logical_expr::expr::{AggregateFunction, NullTreatment, WindowFunction};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{
-    Distinct, Expr, LogicalPlan, Sort, SortExpr, SubqueryAlias, Window, WindowFrame,
+    Distinct, Expr, LogicalPlan, Projection, Sort, SortExpr, SubqueryAlias, Window, WindowFrame,
     WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition,
 };
 use itertools::Itertools;
 
+use super::places::{has_one_order, places, with_places};
 use super::{LISTING, float_sums};
 use crate::any_node;
 
@@ -87,14 +88,28 @@ pub fn settle(node: LogicalPlan) -> Result<LogicalPlan> {
     settle_by(node, &|_| true)
 }
 
-fn settle_by(mut node: LogicalPlan, is_used: &dyn Fn(&str) -> bool) -> Result<LogicalPlan> {
+fn settle_by(node: LogicalPlan, is_used: &dyn Fn(&str) -> bool) -> Result<LogicalPlan> {
     let [input] = node.inputs()[..] else { return Ok(node) };
+    let by_values = break_ties(node.clone(), is_used)?;
+    if by_values == node || has_one_order(input) {
+        return Ok(by_values);
+    }
+    let Some(input) = with_places(input)? else { return Ok(by_values) };
+    let output = Arc::clone(node.schema());
+    let node = node.map_children(|_| Ok(Transformed::yes(input.clone())))?.data;
+    let settled = Arc::new(break_ties(node.recompute_schema()?, is_used)?);
+    Ok(LogicalPlan::Projection(Projection::new_from_schema(settled, output)))
+}
+
+fn break_ties(mut node: LogicalPlan, is_used: &dyn Fn(&str) -> bool) -> Result<LogicalPlan> {
+    let input = node.inputs()[0];
     let (schema, is_in_order) = (Arc::clone(input.schema()), has_one_order(input));
     let columns = schema.iter().filter(|(_, it)| {
         is_used(it.name())
             && RowConverter::supports_fields(&[SortField::new(it.data_type().clone())])
     });
-    let mut ties = Ties { columns: columns.map(Expr::from).collect(), is_in_order };
+    let mut ties =
+        Ties { places: places(input), columns: columns.map(Expr::from).collect(), is_in_order };
     match &mut node {
         LogicalPlan::Sort(sort) => ties.break_in(&mut sort.expr),
         LogicalPlan::Limit(limit) => {
@@ -143,24 +158,13 @@ fn has(plan: &LogicalPlan, test: &dyn Fn(&LogicalPlan) -> bool) -> bool {
     test(plan) || plan.inputs().into_iter().any(|it| has(it, test))
 }
 
-/// Whether its rows are sorted, or are written out in the query.
-fn has_one_order(plan: &LogicalPlan) -> bool {
-    use LogicalPlan::*;
-    match plan {
-        Sort(_) | Values(_) | EmptyRelation(_) => true,
-        Filter(_) | Limit(_) | Projection(_) | SubqueryAlias(_) | Unnest(_) | Window(_) => {
-            has_one_order(plan.inputs()[0])
-        }
-        _ => false,
-    }
-}
-
 fn picks(call: &AggregateFunction) -> bool {
     PICKING.iter().chain(&LISTING).contains(&call.func.name())
 }
 
 /// How one node breaks its ties.
 struct Ties {
+    places: Vec<Expr>,
     columns: Vec<Expr>,
     /// Then whatever names no order takes that of its input.
     is_in_order: bool,
@@ -171,7 +175,7 @@ impl Ties {
         if order.is_empty() && self.is_in_order {
             return;
         }
-        for column in &self.columns {
+        for column in self.places.iter().chain(&self.columns) {
             if !order.iter().any(|key| key.expr == *column) {
                 order.push(column.clone().sort(true, false));
             }

@@ -82,7 +82,8 @@ impl<'a> Staged<'a> {
     pub async fn load(&self, at: usize) -> Result<StageFunction, Problem> {
         let StagePlan { stage, plan, piecewise, is_single, placing } = &self.stages[at];
         let Planned { session, schemas, .. } = &self.planned;
-        let (bound, given) = (self.whole.bind(plan.clone(), session).await?, stage.inputs.len());
+        let (bound, given) =
+            (self.whole.bind(plan.clone(), session, *is_single).await?, stage.inputs.len());
         let beneath = (0..*piecewise).fold(&bound, |node, _| node.inputs()[0]);
         let splitting = match given > 0 || stage.tables.is_empty() || self.whole.is_read_by(&bound)
         {
@@ -117,7 +118,7 @@ impl<'a> Staged<'a> {
                 .filter_map(|at| self.stages[*at].placing.clone())
                 .collect(),
             sent: placing.clone().map(|it| (it, Arc::new(sent))),
-            orders_rows: stage.cut == Cut::Blocks && Order::of(&self.planned.plan) == Order::Asked,
+            orders_rows: placing.is_none() && Order::of(&self.planned.plan) == Order::Asked,
             routes,
             executor,
         })

@@ -32,9 +32,10 @@ pub use self::choice::footprints;
 use self::cutter::{Cutter, is_within_bundles};
 use self::exchange::StagePlan;
 pub use self::function::{StageFunction, Staged};
+use super::whole::reads_a_bundle;
 
 /// Takes an optimised plan. There are no stages unless it groups, orders or limits rows across bundles,
-/// or its target or all of its tables have no block column.
+/// or its target, its totals or all of its tables have no block column.
 pub fn cut(
     plan: &LogicalPlan,
     sources: &[TablePin],
@@ -51,7 +52,9 @@ pub fn cut(
     let mut cutter = Cutter::new(sources, session);
     let block = plan.schema().fields().iter().position(|it| it.name() == block_column);
     cutter.finish(plan, block).map_err(problem)?;
-    let has_no_blocks = block_column.is_empty() || sources.is_empty() && block.is_none();
+    let totals = any_node(plan, |it| matches!(it, LogicalPlan::Aggregate(_)) && reads_a_bundle(it));
+    let has_no_blocks =
+        block_column.is_empty() || (totals || sources.is_empty()) && block.is_none();
     if !cutter.regroups && !has_no_blocks {
         return Ok(Vec::new());
     }

@@ -187,6 +187,7 @@ impl Whole {
         &self,
         plan: LogicalPlan,
         session: &SessionState,
+        is_called_once: bool,
     ) -> Result<LogicalPlan, Problem> {
         let tables = WholeTable::all_in(&plan);
         if tables.is_empty() {
@@ -206,7 +207,7 @@ impl Whole {
                 "this kind of join or subquery reads {rows} rows again for each bundle, and the limit \
                  is {MAX_REREAD_ROWS}"
             );
-            if rows > MAX_REREAD_ROWS { Err(Unbound::TooLarge(excess)) } else { Ok(plan) }
+            if rows > MAX_REREAD_ROWS && !is_called_once { Err(Unbound::TooLarge(excess)) } else { Ok(plan) }
         });
         bound.map_err(|unbound| {
             let said = |cause: &dyn ToString| {

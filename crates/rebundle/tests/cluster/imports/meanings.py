@@ -43,6 +43,14 @@ write("clickhouse/a", {"x": backward}, writer=b"ClickHouse version 24")
 write("small/a", {"x": decimals(5)}, writer=b"substreams-sink-files")
 write("unlimited/b", {"x": decimals(2**256 - 1)}, first=1, writer=b"substreams-sink-files")
 write("large/a", {"x": decimals(2**255)})
+UNLIMITED = decimals(2**256 - 1)
+for name, nested in {
+    "list": pa.ListArray.from_arrays([0, 1], UNLIMITED),
+    "struct": pa.StructArray.from_arrays([UNLIMITED], ["amount"]),
+    "map": pa.MapArray.from_arrays([0, 1], pa.array(["a"]), UNLIMITED),
+    "small": pa.ListArray.from_arrays([0, 1], decimals(5)),
+}.items():
+    write(f"nested_{name}/a", {"x": nested}, writer=b"substreams-sink-files")
 write("signed/a", {"x": decimals(2**256 - 1)})
 
 write("unsigned/a", {"x": pa.array([2**63 + 5], pa.uint64())})
@@ -63,5 +71,6 @@ WIDE = "8".ljust(64, "0")
 write("wide/a", {"x": [WIDE, None]})
 write("amounts/a", {"x": ["12", "-3"]}, first=2)
 write("amounts/b", {"x": ["", "0"]}, first=4)
+write("quantities/a", {"x": ["12", "ff"]})
 write("wider/a", {"x": [WIDE]}, first=6)
 write("hex/a", {"x": [f"{5:064x}"]}, first=7)

@@ -71,6 +71,15 @@ fn a_word_that_is_labelled_a_decimal_is_not_read_as_one() {
 }
 
 #[test]
+fn a_nested_word_that_is_labelled_a_decimal_is_refused() {
+    let cluster = with_files();
+    cluster.ok("import small nested_small");
+    for rest in ["list", "struct", "map", "list --raw-bytes x"] {
+        cluster.run(&format!("import t nested_{rest}")).exits(2).says("labelled a decimal");
+    }
+}
+
+#[test]
 fn files_that_would_be_unreadable_or_null_beside_others_are_refused() {
     let cluster = with_files();
     cluster.ok("import t unsigned");
@@ -186,4 +195,15 @@ fn digits_are_decimal_while_their_whole_column_shows_it() {
     is_unclear("t");
     cluster.ok("restore t");
     is_read("t");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_short_digits_among_bare_hex_are_not_read_as_decimal() {
+    let cluster = with_files();
+    cluster.ok("import t quantities");
+    let read = cluster
+        .run("query --csv 'select cast(to_uint256(x) as bigint) from t where block_number = 0'")
+        .stdout;
+    assert!(read.lines().all(|it| it != "12"), "known issue: {read}");
 }

@@ -25,4 +25,12 @@ def compare(sql: str, *outputs: str) -> None:
         )
 
 
-(make if sys.argv[1] == "make" else compare)(*sys.argv[2:])
+def rises(output: str, key: str) -> None:
+    paths = list(Path(output).rglob("*.parquet"))
+    assert paths, f"{output} has no files"
+    for path in paths:
+        keys = duckdb.read_parquet(str(path)).project(key).fetchall()
+        assert keys == sorted(keys), f"{path} is not in the order of {key}"
+
+
+globals()[sys.argv[1]](*sys.argv[2:])

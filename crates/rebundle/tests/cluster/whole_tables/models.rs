@@ -197,3 +197,80 @@ fn a_limit_that_every_bundle_computes_keeps_the_same_rows_in_each() {
         models.give(&sql, "select 4000, 8032 from range(2)");
     }
 }
+
+#[test]
+fn a_filter_by_a_lookup_keeps_a_sources_order() {
+    let models = Models::new();
+    for test in [
+        "token in (select token from tokens)",
+        "token in (select * from (values (1), (3)) v(token))",
+        "(token, sender) not in (select token, score from tokens)",
+    ] {
+        let source = format!(
+            "with s as (select * from swaps order by block_number, log_index desc) \
+             select block_number, sender, log_index from s where {test}"
+        );
+        models.feed_python(&source, "log_index desc");
+    }
+}
+
+#[test]
+fn items_keep_their_order_in_a_with_that_is_read_twice() {
+    let models = Models::new();
+    for rest in [
+        "array_to_string(array_agg(lower(hop)), ' ') as path from items group by 1",
+        "hop, cast(row_number() over (partition by block_number) as bigint) as n from items",
+    ] {
+        models.agree(&format!(
+            "with items as (select block_number, unnest(['W', cast(token as text), 'D']) as hop \
+             from swaps where log_index = 0 and block_number % 100 = 0), p as (select block_number, {rest}) \
+             select * from p where block_number in (select block_number from p)"
+        ));
+    }
+}
+
+#[test]
+fn constants_keep_the_order_in_which_they_are_written() {
+    let models = Models::new();
+    let numbered = "select block_number, z, n from swaps, \
+        (select z, cast(row_number() over () as bigint) as n from";
+    models.agree(&format!(
+        "{numbered} generate_series(3, 1, -1) g(z));
+         select block_number, z from swaps, (select z from generate_series(9, 1, -1) g(z) limit 2)"
+    ));
+    let united = format!("{numbered} (select 7 as z union all select * from (values (9), (2))))");
+    models.script(&["compare", &united, &models.run("f.sql", &united)]);
+}
+
+#[test]
+fn a_total_whose_groups_stay_in_their_bundles_may_have_no_block() {
+    Models::new().agree(
+        "select block_number - block_number % 1000 as period, count(*) as n from swaps group by 1;
+         select block_number as height, count(*) as n from swaps group by 1",
+    );
+}
+
+#[test]
+fn a_total_may_read_a_lookup_of_over_ten_million_rows() {
+    let models = Models::new();
+    models.add("prices", "select i % 7 as token from range(10100000) t(i)", "--lookup");
+    models.agree("select token, count(*) as n from prices group by 1");
+}
+
+#[test]
+fn each_file_of_a_whole_table_has_the_order_of_the_latest_run() {
+    let models = Models::new();
+    let many = "select i // 600 as block_number, i as token, i * 7919 % 1000003 as sender from range(1200000) t(i)";
+    models.add("many", many, "--blocks 0:2000");
+    for (source, key) in [("swaps", "block_number % 777"), ("many", "token")] {
+        for (order, sign) in [("", "0"), ("order by n", "1"), ("order by n desc", "-1")] {
+            let sql = format!(
+                "select {key} as k, max(sender + {key}) as n from {source} group by 1 {order}"
+            );
+            models.cluster.write("f.sql", &sql);
+            models.cluster.ok(&format!("run f.sql --into by_{source}"));
+            models.cluster.ok(&format!("export by_{source} {source}{sign}"));
+            models.script(&["rises", &format!("{source}{sign}"), &format!("n * {sign}")]);
+        }
+    }
+}
