@@ -96,9 +96,7 @@ pub(crate) fn refuse_to_open(
     behind: &Provenance,
 ) -> Result<()> {
     let found = of_whole_tables(records, target, bundles, behind, !guarded)?;
-    found.map_or(Ok(()), |it| {
-        Err(Problem::invalid(it.message(&target.name)).hint(Shortfall::WAY_ON))
-    })
+    found.map_or(Ok(()), |it| Err(whole::refusal(&it, &target.name, behind)))
 }
 
 /// The first, if rows with this `new` provenance were to replace these `bundles` of the `target`.

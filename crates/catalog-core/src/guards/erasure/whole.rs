@@ -6,13 +6,14 @@ use std::iter::zip;
 
 use itertools::Itertools;
 use rebundle_model::census::{Census, Shortfall, Sign};
-use rebundle_model::{BlockSet, BundleId, BundleSet, TableId, TableName};
+use rebundle_model::{BlockSet, BundleId, BundleSet, Problem, TableId, TableName, list_ranges};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::BUNDLES_PER_READ;
 use super::output::{Ground, Watch};
 use super::rivals::{Stake, stakes_of_choice, stakes_of_move};
 use super::rule::Replacement;
+use crate::lineage::retracted;
 use crate::state::censuses::{Stamps, Trust};
 use crate::state::long_reads::long_read;
 use crate::state::provenance::{Dataset, Imports, Provenance};
@@ -28,8 +29,9 @@ pub(super) fn watches(old: &Provenance, new: &Provenance, replacement: &Replacem
     let Replacement { bundle, casts, .. } = *replacement;
     let mut all = Vec::from_iter(watch_of_number(old, new, bundle));
     let only_moves = replacement.is_same_work && replacement.has_same_input();
-    for (was, is) in
-        zip(only_behind(old, new), only_behind(new, old)).filter(|it| !is_vouched(it.1.3))
+    for (was, is) in zip(only_behind(old, new), only_behind(new, old))
+        .chain(partial_moves(old, new))
+        .filter(|it| !is_vouched(it.1.3))
     {
         let stakes = stakes_of_move(casts, was.0, only_moves).into_iter();
         all.extend(
@@ -66,7 +68,11 @@ fn blocks(old: &Provenance, stamps: &Stamps, bundle: BundleId) -> BlockSet {
 
 /// If the `new` one reads an import more or fewer whole. No role says what that feeds, so all is at stake.
 fn watch_of_number(old: &Provenance, new: &Provenance, bundle: BundleId) -> Option<Watch> {
-    let (dropped, mut added) = (only_behind(old, new), only_behind(new, old));
+    let (mut dropped, mut added) = (only_behind(old, new), only_behind(new, old));
+    for (was, is) in partial_moves(old, new) {
+        dropped.retain(|it| it.0 != was.0);
+        added.retain(|it| it.0 != is.0);
+    }
     let successors = added.iter().filter(|it| !has(&new.read, it.0)).count();
     added.retain(|it| !new.roles.only_adds(it.0));
     let (former, suspects) = if dropped.len() > successors {
@@ -79,6 +85,15 @@ fn watch_of_number(old: &Provenance, new: &Provenance, bundle: BundleId) -> Opti
     let (_, import, _, stamps) = suspects.into_iter().find(|it| !is_vouched(it.3))?;
     let stake = Stake::Everything(former.1.clone());
     Some(Watch::over(former.1, stake, import, blocks(old, stamps, bundle)))
+}
+
+/// Each import with one that [takes over](takes_over) from it, where both are or were read side by side.
+fn partial_moves<'a>(old: &'a Provenance, new: &'a Provenance) -> Vec<(Import<'a>, Import<'a>)> {
+    let both @ [old, new] = [&old.spanned, &new.spanned];
+    let pairs = old.iter().flat_map(|was| new.iter().map(move |is| (was, is)));
+    pairs
+        .filter(|&(was, is)| (has(new, was.0) || has(old, is.0)) && takes_over(both, was, is))
+        .collect()
 }
 
 /// What `one` has read whole, and the `other` in no way.
@@ -136,17 +151,61 @@ impl Spanned {
 fn succession<'a>(
     old: &Imports,
     new: &'a Imports,
-    (id, .., was): Import,
+    import @ (id, .., was): Import,
 ) -> (Vec<Import<'a>>, BundleSet) {
     let stays = has(new, id);
-    let heirs = new.iter().filter(|it| if stays { it.0 == id } else { !has(old, it.0) });
-    let heirs = heirs.collect_vec();
+    let is_heir = |it: &Import| if stays { it.0 == id } else { !has(old, it.0) };
+    let others = new.iter().filter(|it| !is_heir(it) && takes_over([old, new], import, *it));
+    let heirs = new.iter().filter(is_heir).chain(others).collect_vec();
     let mut open = if heirs.is_empty() { BundleSet::default() } else { was.bundles() };
-    for (.., is) in &heirs {
-        let same = if stays { was.shared_with(is) } else { BundleSet::default() };
+    for (heir, .., is) in &heirs {
+        let same = if *heir == id { was.shared_with(is) } else { BundleSet::default() };
         open = open.difference(&same).difference(&is.with_trust(Trust::Vouched));
     }
     (heirs, open)
+}
+
+/// Whether one that `is` read has gained a bundle that another export, which `was`, has lost. A table between
+/// moves bundle by bundle, since it is not made again where its input's rows are the same.
+fn takes_over([old, new]: [&Imports; 2], was: Import, is: Import) -> bool {
+    let without = |bundles: BundleSet, all: &Imports, id| {
+        all.iter()
+            .filter(|it| it.0 == id)
+            .fold(bundles, |left, it| left.difference(&it.3.bundles()))
+    };
+    was.0 != is.0
+        && was.2.is_some()
+        && was.2 == is.2
+        && without(was.3.bundles(), new, was.0).intersects(&without(is.3.bundles(), old, is.0))
+}
+
+/// Whether a table between has ended before this `bundle`, as one of its imports was retracted.
+fn went_with_a_retraction(
+    records: &dyn Records,
+    [old, new]: [&Imports; 2],
+    bundle: BundleId,
+) -> Result<bool> {
+    let (imports, its) = (old.iter().map(|it| (it.0, it.3)), BundleSet::from_iter([bundle]));
+    Ok(new.iter().all(|it| it.3.at(bundle).is_none())
+        && retracted::since(records, imports, &its)?.contains(bundle.first_block()))
+}
+
+/// The refusal of a run with this `new` provenance. It blames no import for a bundle that the tables between lack.
+pub(super) fn refusal(found: &Shortfall, target: &TableName, new: &Provenance) -> Problem {
+    let tables = new.sizes.values().filter(|it| !it.is_lookup).map(|it| &it.name);
+    let is_read = new.spanned.iter().any(|it| it.3.bundles().intersects(&found.blocks.bundles()));
+    match tables.exactly_one() {
+        Ok(between) if *between != found.import && !is_read => Problem::invalid(format!(
+            "`{between}` lacks blocks {}, so {}",
+            list_ranges(found.blocks.ranges()),
+            found.message(target)
+        ))
+        .hint(format!(
+            "if its sources have them, `rebundle refresh {between}` first. If not, {}",
+            Shortfall::WAY_ON
+        )),
+        Ok(_) | Err(_) => Problem::invalid(found.message(target)).hint(Shortfall::WAY_ON),
+    }
 }
 
 /// Whether it is among the `new` imports, and has other columns there.
@@ -171,9 +230,9 @@ fn shortfall(records: &dyn Records, old: &Imports, new: &Imports) -> Result<Opti
                     had.retract(*bundle, &blocks);
                 }
                 let is_as_wide = |it: &Census| has_grown || !has_lost_a_column(*bundle, it, &had);
-                if !now
-                    .iter()
-                    .any(|its| covers(*bundle, &its[at], &had, stays) && is_as_wide(&its[at]))
+                if !zip(&heirs, &now).any(|(heir, its)| {
+                    covers(*bundle, &its[at], &had, heir.0 == id) && is_as_wide(&its[at])
+                }) && !went_with_a_retraction(records, [old, new], *bundle)?
                 {
                     let is_by_count = stays && is_as_wide(&now[0][at]);
                     let sign =

@@ -3,6 +3,7 @@
 
 mod across_bundles;
 mod arms;
+mod between;
 mod columns;
 mod equal_counts;
 mod values;

@@ -1,0 +1,57 @@
+//! What becomes of a table between an import and a total is no gap in the import.
+
+use super::*;
+
+fn load(cluster: &Cluster, name: &str, blocks: Range<i64>, options: &str) {
+    let folder = format!("{name}_{}", blocks.end);
+    let file = format!("{folder}/x__{}_to_{}", blocks.start, blocks.end - 1);
+    write_logs(cluster, &file, &logs(blocks, 2), &[INDEX, N]);
+    cluster.ok(&format!("import {name} {folder} {options}"));
+}
+
+#[track_caller]
+fn assert_total(cluster: &Cluster, rows: u64) {
+    let found: serde_json::Value = cluster.json("query 'select n from total'");
+    assert_eq!(found, serde_json::json!([{ "n": rows }]));
+}
+
+#[test]
+fn a_total_follows_a_table_that_moves_to_another_export_bundle_by_bundle() {
+    let cluster = Cluster::start("--workers 1");
+    load(&cluster, "logs", 0..2400, "");
+    runs(&cluster, &format!("{COPY} logs"), "t");
+    runs(&cluster, &format!("{COPY} t"), "below");
+    runs(&cluster, "select count(*) as n from below", "total");
+    load(&cluster, "events", 0..2400, "");
+    runs(&cluster, &format!("{COPY} events"), "t");
+    load(&cluster, "events", 2400..3600, "--append");
+    cluster.ok("refresh events --downstream");
+    assert_total(&cluster, 7200);
+
+    load(&cluster, "events", 3600..3700, "--append");
+    cluster.ok("refresh t");
+    runs(&cluster, &format!("{COPY} t"), "below");
+    cluster.ok("refresh total");
+    assert_total(&cluster, 7400);
+}
+
+#[test]
+fn a_total_is_shortened_with_a_join_only_for_a_retraction() {
+    let cluster = Cluster::start("--workers 1");
+    let join = "select block_number, l.n from logs l join txs using (block_number, log_index)";
+    let total = "select count(*) as n from t";
+    load(&cluster, "logs", 0..2005, "");
+    load(&cluster, "txs", 0..2005, "");
+    runs(&cluster, join, "t --blocks 0:2000");
+    runs(&cluster, join, "t --id longer");
+    runs(&cluster, total, "total");
+    cluster.ok("rollback longer");
+    cluster.run("run f.sql --into total").exits(2).says("`t` lacks blocks 2000:3000");
+
+    runs(&cluster, join, "t");
+    runs(&cluster, total, "total");
+    std::fs::create_dir(cluster.path("empty")).unwrap();
+    cluster.ok("import logs empty --from-block 1998");
+    cluster.ok("refresh logs --downstream");
+    assert_total(&cluster, 3996);
+}
