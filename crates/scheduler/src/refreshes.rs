@@ -58,7 +58,7 @@ impl Machine {
     /// they were not collected, and what is missing of them is lost.
     fn judge_refusal(&self, run: &RunId, problem: Problem) -> Problem {
         if problem.kind != ProblemKind::Outdated {
-            return problem;
+            return name_the_command(problem);
         }
         let misses = *self.misses.lock().entry(run.clone()).and_modify(|it| *it += 1).or_insert(1);
         if misses < MAX_MISSES {
@@ -67,6 +67,18 @@ impl Machine {
             Problem { kind: ProblemKind::Conflict, ..problem }
         }
     }
+}
+
+/// A run's refusal may advise an option that a refresh does not have.
+fn name_the_command(mut problem: Problem) -> Problem {
+    let is_of_a_run = |hint: &str| {
+        let mut options = ["add `--", "pass `--"].into_iter().flat_map(|it| hint.split(it).skip(1));
+        options.any(|it| !["allow-shrink", "using"].iter().any(|own| it.starts_with(own)))
+    };
+    if let Some(hint) = problem.hint.as_mut().filter(|it| is_of_a_run(it)) {
+        *hint += ". That is an option of `rebundle run`, so run the table's function again with it";
+    }
+    problem
 }
 
 impl Refreshes {

@@ -124,3 +124,18 @@ fn a_spot_check_draws_among_the_scattered_bundles_of_a_stopped_run() {
 fn a_spot_check_draws_no_bundle_outside_its_run() {
     assert_eq!(draws(&Vec::from_iter(0..64), 60..5000), (60..64).collect());
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_released_run_is_judged_whole_though_an_older_one_commits_later() {
+    let mut catalog = Harness::new();
+    catalog.open("resumed", "t", 0..3);
+    catalog.open("fix", "t", 0..3);
+    assert_eq!(release(&mut catalog, "fix", &[(0, 1)]), (0, 1));
+    assert_eq!(commit(&mut catalog, "fix.0.0", 1), committed(1));
+    catalog.commit_each("resumed", &[1, 2], Some(100));
+    let answers =
+        [("fix.1000.0", 1), ("fix.2000.0", 100)].map(|(job, rows)| commit(&mut catalog, job, rows));
+    let has_failed = |it: &JobAnswer| matches!(it, JobAnswer::Recorded(Outcome::Conflicted { .. }));
+    assert!(!answers.iter().any(has_failed), "known issue");
+}

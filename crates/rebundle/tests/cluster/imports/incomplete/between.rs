@@ -55,3 +55,32 @@ fn a_total_is_shortened_with_a_join_only_for_a_retraction() {
     cluster.ok("refresh logs --downstream");
     assert_total(&cluster, 3996);
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_the_refresh_of_a_join_names_the_source_that_got_shorter() {
+    let cluster = Cluster::start("--workers 1");
+    load(&cluster, "blocks", 0..4100, "");
+    load(&cluster, "logs", 0..2700, "");
+    load(&cluster, "logs", 2700..4100, "--append");
+    runs(
+        &cluster,
+        "select block_number, l.n from logs l join blocks using (block_number, log_index)",
+        "t",
+    );
+    cluster.ok("restore logs");
+    let refresh = cluster.run("refresh t");
+    assert!(!refresh.stderr.contains("`blocks` has a gap"), "known issue");
+    refresh.exits(1).says("`logs` has a gap");
+}
+
+#[test]
+fn a_refresh_names_the_command_that_has_the_option_for_a_new_column() {
+    let cluster = decoded();
+    runs(&cluster, "select * from t", "below");
+    runs(&cluster, "select block_number, n + 1 as n, 7 as fee from logs", "t --evolve-schema");
+    cluster.run("refresh below").exits(1).says("`--evolve-schema`").says("`rebundle run`");
+    runs(&cluster, "select * from t", "below --evolve-schema");
+    cluster.ok("refresh below");
+    assert!(cluster.numbers("below") == cluster.numbers("t"));
+}
