@@ -24,7 +24,7 @@ use crate::diff::DiffRows;
 use crate::digest::{DigestKey, RowDigest};
 use crate::hash_keys::HashInspection;
 use crate::job::DataFile;
-use crate::schema::{Column, Digits, SourceColumn};
+use crate::schema::{Column, ColumnType, Digits, SourceColumn};
 use crate::table::SourceFile;
 use crate::{BlockSet, BundleSet, Problem};
 
@@ -199,6 +199,15 @@ pub enum Leeway {
     AsMany,
     /// No block has both fewer of them and more nulls.
     AnyButNulls,
+    /// The same for floats, whose sums depend on the order of their rows. Other types have none.
+    Rounding,
+}
+
+impl Survival {
+    pub fn minds_only_nulls(&self) -> bool {
+        let is_float = matches!(self.held.ty, ColumnType::Float | ColumnType::Double);
+        self.leeway == Leeway::AnyButNulls || self.leeway == Leeway::Rounding && is_float
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -126,7 +126,7 @@ impl Reader {
         {
             let need = if *is_exact { Need::OnlyValues } else { Need::Values };
             for heir in heirs {
-                if *leeway == Leeway::AnyButNulls {
+                if sides.columns[at].minds_only_nulls() {
                     if self.clears_values(sides, [held, heir]).await? {
                         continue;
                     }

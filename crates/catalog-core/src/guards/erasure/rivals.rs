@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
 use itertools::{Itertools, iproduct};
+use rebundle_model::flow::Aggregation;
 use rebundle_model::inspection::Leeway;
 use rebundle_model::{TableId, TableName};
 
@@ -77,17 +78,27 @@ fn heirs(casts: [&Cast; 2]) -> Vec<(&String, Vec<String>)> {
     each.filter(|it| !it.1.is_empty()).collect()
 }
 
+/// The old columns that are still written under their names.
+fn kept(casts: [&Cast; 2]) -> impl Iterator<Item = &String> {
+    heirs(casts).into_iter().filter(|(column, heirs)| heirs.contains(column)).map(|it| it.0)
+}
+
+fn values_of(column: &str, leeway: Leeway) -> Stake {
+    Stake::Values { column: column.into(), heirs: vec![column.into()], is_exact: false, leeway }
+}
+
 /// Where the `old` import has given way to one with its counts. If nothing else has changed, the table must
-/// come out as it was. Otherwise only nulls show that it is no copy.
+/// come out as it was, but for what the order of rows can change. Otherwise only nulls show that it is no copy.
 pub fn stakes_of_move(casts: [&Cast; 2], old: TableId, is_all_that_changed: bool) -> Vec<Stake> {
-    let leeway = if is_all_that_changed { Leeway::None } else { Leeway::AnyButNulls };
     let has_fed = |column| casts[0].get(&old).is_some_and(|it| it.columns.contains_key(column));
-    let columns = heirs(casts).into_iter().filter(|it| is_all_that_changed || has_fed(it.0));
-    let columns = columns.map(|(column, heirs)| Stake::Values {
-        column: column.clone(),
-        heirs,
-        is_exact: false,
-        leeway,
+    let columns = kept(casts).filter(|it| is_all_that_changed || has_fed(*it)).map(|column| {
+        let shares = casts[1].values().filter_map(|it| it.columns.get(column));
+        let leeway = match shares.map(|it| it.aggregation).max().filter(|_| is_all_that_changed) {
+            Some(Aggregation::None | Aggregation::Label) => Leeway::None,
+            Some(Aggregation::Sum) => Leeway::Rounding,
+            Some(Aggregation::Total | Aggregation::Choice) | None => Leeway::AnyButNulls,
+        };
+        values_of(column, leeway)
     });
     columns.chain(is_all_that_changed.then_some(Stake::Rows)).collect()
 }
@@ -102,21 +113,12 @@ pub fn stakes_of_choice(
     let Some(role) = now.get(&import).filter(|it| it.begins_to_choose(had)) else {
         return Vec::new();
     };
-    let is_product =
-        |it| had.is_none() && role.columns.get::<String>(it).is_some_and(|it| it.is_strict);
-    let columns = heirs(casts);
-    let each = columns.iter().filter_map(|(column, heirs)| {
+    let each = kept(casts).filter_map(|column| {
         // One that is gone has its rivalries.
         let mut others = before.iter().filter(|(id, _)| **id != import && now.contains_key(id));
-        let (old, _) = others.find(|(_, was)| was.columns.contains_key(*column))?;
-        let heirs = Vec::from_iter(
-            heirs.iter().filter(|it| it == column || now[old].columns.contains_key(*it)),
-        );
-        let leeway =
-            if heirs.iter().copied().any(is_product) { Leeway::AsMany } else { Leeway::None };
-        let (column, heirs) = (column.to_string(), heirs.into_iter().cloned().collect_vec());
-        (!heirs.is_empty())
-            .then_some((*old, Stake::Values { column, heirs, is_exact: false, leeway }))
+        let (old, _) = others.find(|(_, was)| was.columns.contains_key(column))?;
+        let is_product = had.is_none() && role.columns.get(column).is_some_and(|it| it.is_strict);
+        Some((*old, values_of(column, if is_product { Leeway::AsMany } else { Leeway::None })))
     });
     each.collect()
 }

@@ -6,7 +6,7 @@ use std::iter::zip;
 
 use itertools::Itertools;
 use rebundle_model::census::{Census, Shortfall, Sign};
-use rebundle_model::{BlockSet, BundleId, BundleSet, Problem, TableId, TableName, list_ranges};
+use rebundle_model::{BlockSet, BundleId, BundleSet, Problem, TableId, TableName};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::BUNDLES_PER_READ;
@@ -190,22 +190,18 @@ fn went_with_a_retraction(
         && retracted::since(records, imports, &its)?.contains(bundle.first_block()))
 }
 
-/// The refusal of a run with this `new` provenance. It blames no import for a bundle that the tables between lack.
+/// The refusal of a run with this `new` provenance. A table between may be what lacks the rows.
 pub(super) fn refusal(found: &Shortfall, target: &TableName, new: &Provenance) -> Problem {
     let tables = new.sizes.values().filter(|it| !it.is_lookup).map(|it| &it.name);
-    let is_read = new.spanned.iter().any(|it| it.3.bundles().intersects(&found.blocks.bundles()));
-    match tables.exactly_one() {
-        Ok(between) if *between != found.import && !is_read => Problem::invalid(format!(
-            "`{between}` lacks blocks {}, so {}",
-            list_ranges(found.blocks.ranges()),
-            found.message(target)
-        ))
-        .hint(format!(
-            "if its sources have them, `rebundle refresh {between}` first. If not, {}",
+    let hint = match tables.exactly_one() {
+        Ok(between) if *between != found.import => format!(
+            "it is read through `{between}`. If only that lacks the rows, `rebundle refresh {between}` \
+             first. Otherwise, {}",
             Shortfall::WAY_ON
-        )),
-        Ok(_) | Err(_) => Problem::invalid(found.message(target)).hint(Shortfall::WAY_ON),
-    }
+        ),
+        Ok(_) | Err(_) => Shortfall::WAY_ON.into(),
+    };
+    Problem::invalid(found.message(target)).hint(hint)
 }
 
 /// Whether it is among the `new` imports, and has other columns there.

@@ -104,7 +104,7 @@ impl Bucket {
             sides.columns.iter().filter(|it| it.leeway != Leeway::AnyButNulls && is_kept(it));
         let names = kept.map(|it| &*it.held.name).collect_vec();
         let column = sides.columns.iter().position(|it| match it.leeway {
-            Leeway::None => !is_kept(it),
+            Leeway::None | Leeway::Rounding => !is_kept(it),
             Leeway::AsMany => !is_kept(it) && held != new,
             // These rows have none.
             Leeway::AnyButNulls => false,

@@ -40,16 +40,19 @@ fn a_total_is_shortened_with_a_join_only_for_a_retraction() {
     let cluster = Cluster::start("--workers 1");
     let join = "select block_number, l.n from logs l join txs using (block_number, log_index)";
     let total = "select count(*) as n from t";
-    load(&cluster, "logs", 0..2005, "");
-    load(&cluster, "txs", 0..2005, "");
-    runs(&cluster, join, "t --blocks 0:2000");
+    load(&cluster, "logs", 0..2000, "");
+    load(&cluster, "txs", 0..2000, "");
+    runs(&cluster, join, "t");
+    load(&cluster, "logs", 2000..2005, "--append");
+    load(&cluster, "txs", 2000..2005, "--append");
     runs(&cluster, join, "t --id longer");
     runs(&cluster, total, "total");
     cluster.ok("rollback longer");
-    cluster.run("run f.sql --into total").exits(2).says("`t` lacks blocks 2000:3000");
-
-    runs(&cluster, join, "t");
+    cluster.run("run f.sql --into total").exits(2).says("`rebundle refresh t`");
+    cluster.ok("refresh t");
     runs(&cluster, total, "total");
+    assert_total(&cluster, 4010);
+
     std::fs::create_dir(cluster.path("empty")).unwrap();
     cluster.ok("import logs empty --from-block 1998");
     cluster.ok("refresh logs --downstream");

@@ -80,3 +80,29 @@ fn a_total_does_not_hide_the_rows_that_an_edited_join_drops_in_a_hole() {
         runs(&cluster, &sql(head, "join"), table);
     }
 }
+
+#[test]
+fn the_same_rows_in_another_order_may_take_over_whatever_that_order_decides() {
+    let cluster = decoded();
+    import(&cluster, "turned", &Vec::from_iter(whole().into_iter().rev()), "");
+    let sql = |from| {
+        format!(
+            "select block_number, sum(1e0 / (n + 1)) as total, stddev(n / 7e0) as spread, \
+             array_agg(n) as all_of_them from {from} group by 1"
+        )
+    };
+    runs(&cluster, &sql("logs"), "figures");
+    runs(&cluster, &sql("turned"), "figures");
+}
+
+#[test]
+fn a_version_that_adds_a_join_may_drop_one_column_and_add_another() {
+    let cluster = decoded();
+    import(&cluster, "blocks", &logs(0..3000, 1), "");
+    runs(
+        &cluster,
+        "select block_number, l.log_index from logs l join blocks using (block_number)",
+        "next",
+    );
+    cluster.ok("publish next --as t");
+}
