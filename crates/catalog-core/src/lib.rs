@@ -34,7 +34,7 @@ pub use machine::{Catalog, rehearse};
 pub use messages::{Action, CheckId, Event, Peer};
 pub use state::long_reads::{LongRead, LongReadResult, RECORDS_PER_TURN};
 pub use state::notes::{Note, Rare};
-pub use state::retractions::Retraction;
+pub use state::retractions::{PresentFiles, Retraction};
 #[cfg(feature = "sabotage")]
 pub use state::sabotage::Sabotage;
 pub use state::sabotage::Sabotaged;

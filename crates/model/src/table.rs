@@ -224,6 +224,7 @@ pub struct Listing {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub vouching: Option<Vouching>,
     /// Files that an append leaves out, since `from_block` has retracted rows of theirs or taken only some.
+    /// With `from_block`, the new files that had earlier rows, each followed by any copy of its later ones.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub passed_over: Vec<FileMark>,
     /// Sorted by first block, and otherwise as they were named or written. This order defines

@@ -63,6 +63,15 @@ pub fn needs_target(blocks: &[BlockBounds], sources: &[Covered]) -> bool {
     blocks.is_empty()
         || blocks.iter().any(|bounds| bounds.start.is_none() || bounds.end.is_none())
         || sources.iter().any(|(_, source)| !source.missing().is_empty())
+        || extent(sources).is_ok_and(|it| ending_with(blocks, it).is_some())
+}
+
+/// If these `blocks` pass the end of the sources' `extent`, those that begin before it, with an open end.
+fn ending_with(blocks: &[BlockBounds], extent: BlockRange) -> Option<Vec<BlockBounds>> {
+    blocks.last()?.end.filter(|end| *end > extent.end)?;
+    let mut left = blocks.iter().copied().filter(|it| it.widest().start < extent.end).collect_vec();
+    left.last_mut()?.end = None;
+    Some(left)
 }
 
 /// The bundles that [`choose`] needs to know the shortfalls of.
@@ -175,7 +184,11 @@ pub fn advise_refresh(
 fn reach(request: &FunctionRun, extent: BlockRange) -> Result<(BlockSet, BlockSet), Problem> {
     let all = [BlockBounds { start: None, end: None }];
     let (mut wanted, mut beyond) = (Vec::new(), Vec::new());
-    for &bounds in if request.blocks.is_empty() { &all[..] } else { &request.blocks } {
+    // A reorg may have shortened the sources of a run that is redone.
+    let redo = request.redo.as_ref().filter(|it| it.same_blocks);
+    let shortened = redo.and_then(|_| ending_with(&request.blocks, extent));
+    let blocks = shortened.as_ref().unwrap_or(&request.blocks);
+    for &bounds in if blocks.is_empty() { &all[..] } else { blocks } {
         let BlockBounds { start, end } = bounds;
         let (first, last) = (start.unwrap_or(extent.start), end.unwrap_or(extent.end));
         if first >= last {

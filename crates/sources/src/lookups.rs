@@ -45,17 +45,26 @@ pub(crate) async fn check(
         refuse_copies(version.columns, if flags.append { &new } else { &all }).await?;
     }
     let Some(previous) = previous else { return Ok(()) };
+    if flags.replace {
+        return Ok(());
+    }
+    let files = Turnover::between(previous, version).await?;
+    if let Some(gone) = files.gone.first().filter(|_| flags.append) {
+        let name = &gone.file.name;
+        let message = format!("{name} has been overwritten, so the lookup would lose its rows");
+        let hint = "give new rows a file of their own. Once the files hold all rows, import them \
+                    without `--append`";
+        return Err(Problem::conflict(message).hint(hint).into());
+    }
     let rows = rows(version.files);
     let before: u64 = previous.listing.files.iter().map(|it| it.rows).sum();
-    if rows < before && !flags.replace {
+    if rows < before {
         let message = format!("the files have {rows} rows, where the lookup has {before}");
         return Err(Problem::invalid(message)
             .hint("pass `--append` to add them to it, or `--replace` if it is meant to shrink")
             .into());
     }
-    if !flags.replace {
-        refuse_vanished_files(&Turnover::between(previous, version).await?).await?;
-    }
+    refuse_vanished_files(&files).await?;
     if flags.append && !flags.allow_duplicates {
         refuse_repeats(version.columns, &kept, &new).await?;
     }
@@ -73,13 +82,13 @@ fn rows<'a>(files: impl IntoIterator<Item = &'a File>) -> u64 {
     files.into_iter().map(|it| it.input.file.rows).sum()
 }
 
-/// Where other files stay, the rows of one whose name has gone must be in the new ones.
+/// Where other files or partitions stay, the rows of one whose name has gone must be in the new ones.
 async fn refuse_vanished_files(files: &Turnover<'_>) -> Result<(), Problem> {
     if files.is_counted() || files.staying().next().is_none() {
         return Ok(());
     }
     let (readable, mut lost): (Vec<_>, Vec<_>) =
-        files.vanished().partition(|it| it.schema.is_some());
+        files.left_out().partition(|it| it.schema.is_some());
     // Of those that cannot be read, only the same number of rows shows that they were compacted.
     if rows(files.gone.iter().map(|it| &it.file)) == rows(files.added.iter().copied()) {
         lost.clear();

@@ -78,8 +78,10 @@ pub(crate) async fn find(
             && staying.overlaps(BlockRange { start: start + 1, end: end - 1 })
     };
     let (mut sought, unread): (Vec<_>, Vec<_>) =
-        files.vanished().partition(|it| it.schema.is_some());
-    sought.retain(|it| !key.is_empty() || is_among_others(it));
+        files.left_out().filter(|it| is_among_others(it)).partition(|it| it.schema.is_some());
+    if !key.is_empty() {
+        sought = files.vanished().filter(|it| it.schema.is_some()).collect();
+    }
     let mut wanted = spans(sought.iter().copied()).difference(&losses.blocks);
     if !index.is_empty() {
         // An index that no two logs share is their whole key.
@@ -91,6 +93,7 @@ pub(crate) async fn find(
         // Fewer rows speak for themselves.
         places.extend((found.lost > found.went.saturating_sub(found.came)).then_some(block));
     };
+    let key = comparison.without_blanks(&wanted, key).await?;
     let columns = if key.is_empty() { &files.columns } else { &key };
     comparison.run(&wanted, (columns, !key.is_empty()), count).await?;
     losses.rows.merge(unfound);
@@ -100,7 +103,7 @@ pub(crate) async fn find(
     sought.retain(|it| places.overlaps(it.input.file.blocks));
     // Compacting shards keeps their number of rows, and exporting again keeps none of them. So if
     // one is gone from among the others, and there are more rows, those may hide its loss.
-    let may_be_hidden = |it: &&File| is_among_others(it) && regions.has_more(it.input.file.blocks);
+    let may_be_hidden = |it: &&File| regions.has_more(it.input.file.blocks);
     sought.extend(unread.into_iter().filter(may_be_hidden));
     losses.files = sought.iter().map(|it| it.name.clone()).collect();
     if unreadable.is_empty() {
@@ -139,6 +142,8 @@ struct Comparison<'a> {
 struct Found {
     went: u64,
     came: u64,
+    /// Those that went, and have a null in the key's first column.
+    blank: u64,
     /// Those that went, and whose key did not come as often.
     lost: u64,
     /// Two that went have one key, or one has no index.
@@ -146,6 +151,22 @@ struct Found {
 }
 
 impl Comparison<'_> {
+    /// A `key`'s index, and those of its other columns in which no row that went has a null, which a new
+    /// export may fill in.
+    async fn without_blanks(
+        &self,
+        wanted: &BlockSet,
+        mut key: Vec<SourceColumn>,
+    ) -> anyhow::Result<Vec<SourceColumn>> {
+        for column in key.split_off(key.len().min(1)) {
+            let (column, mut blank) = ([column], 0);
+            let count = |_, found: Found| blank += found.blank;
+            Comparison { came: &[], ..*self }.run(wanted, (&column, true), count).await?;
+            key.extend(column.into_iter().filter(|_| blank == 0));
+        }
+        Ok(key)
+    }
+
     /// Shows `visit` each of the `wanted` blocks that has rows, in order.
     async fn run(
         &self,
@@ -165,6 +186,7 @@ impl Comparison<'_> {
                     let unfound = u64::from((went.indexes & !came.indexes).count_ones());
                     found.went += went.rows;
                     found.came += came.rows;
+                    found.blank += went.rows - went.keyed;
                     found.lost += went.keyed.saturating_sub(came.keyed).max(unfound);
                     found.repeats |= went.rows > went.indexes.count_ones().into();
                 }

@@ -51,7 +51,7 @@ pub(crate) fn path(file: &SourceFile) -> &str {
 }
 
 /// The blocks of a listed file's rows and of its name.
-fn span(file: &SourceFile) -> BlockRange {
+pub fn span(file: &SourceFile) -> BlockRange {
     let named = parse(path(file)).map(|it| it.blocks).filter(|it| it.overlaps(file.blocks));
     let BlockRange { start, end } = named.unwrap_or(file.blocks);
     BlockRange { start: start.min(file.blocks.start), end: end.max(file.blocks.end) }

@@ -42,19 +42,25 @@ pub(crate) fn rows(
             let input = Input::count(records, imports.map(|it| (it.0, it.3)), &its)?;
             Result::Ok((input, held_in(&its)?))
         };
-        if same.is_empty() || !has_new_rows(records, [&old.spanned, &new.spanned])? {
+        if same.is_empty() || !has_new_rows(records, &old.spanned, stamps(&new.spanned))? {
             // Where only the chain has changed, whatever is lost went with it.
             found += lost_in(&same)?;
         } else {
             // One new row of what is read whole can take any other, as a null does from `NOT IN`.
+            let subtracted = stamps(&new.spanned).filter(|it| new.roles.may_subtract(it.0));
+            let may_be_taken = has_new_rows(records, &old.spanned, subtracted)?;
+            // Otherwise each retracted row may have been the only one behind one of the table's.
+            let share = |input: Input, rows: u64| {
+                input.share_of(rows).max(if may_be_taken { 0 } else { input.retracted.min(rows) })
+            };
             let (mut by_bundle, mut by_whole) = (0, 0);
             for bundle in own.intersection(&same).iter() {
                 let (input, rows) = of_bundle(bundle)?;
-                by_bundle += input.share_of(rows);
+                by_bundle += share(input, rows);
             }
             for import in stamps(&old.spanned).filter(|_| !is_local) {
                 let input = Input::count(records, once(import), &summaries::every_bundle())?;
-                by_whole += input.share_of(held_in(&same)?);
+                by_whole += share(input, held_in(&same)?);
             }
             found += lost_in(&same)?.min(by_bundle.max(by_whole));
         }
@@ -127,8 +133,12 @@ fn left(retractions: &Retractions, bundle: BundleId, mut census: Census) -> Vec<
 }
 
 /// Whether the `new` imports have more than retractions have left of the `old` ones.
-fn has_new_rows(records: &dyn Records, [old, new]: [&Imports; 2]) -> Result<bool> {
-    for now @ (import, its) in stamps(new) {
+fn has_new_rows<'a>(
+    records: &dyn Records,
+    old: &Imports,
+    new: impl Iterator<Item = (TableId, &'a Stamps)>,
+) -> Result<bool> {
+    for now @ (import, its) in new {
         let retractions = Retractions::load(records, import)?;
         for was in stamps(old).filter(|it| it.0 == import) {
             for bundle in its.bundles().difference(&its.shared_with(was.1)).iter() {

@@ -3,7 +3,9 @@
 //! A census counts the retractions that had reached its bundle when it was taken. So whatever was made
 //! from it, through any tables, knows which have come since.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod files;
+
+use std::collections::BTreeMap;
 use std::iter::zip;
 
 use itertools::Itertools;
@@ -13,6 +15,7 @@ use rebundle_model::{BlockRange, BlockSet, BundleId, BundleSet, Problem, TableId
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+pub use self::files::PresentFiles;
 use crate::state::censuses::Stamps;
 use crate::state::keys;
 use crate::state::records::Table;
@@ -27,8 +30,11 @@ pub struct Retraction {
     /// It took only these of them. Their hashes changed in a version that declared no reorg.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rehashed: Option<BlockSet>,
-    /// Those that it took rows from, or added only some of.
+    /// Those that it took rows from, and then its import's [`Listing::passed_over`].
     pub files: Vec<FileMark>,
+    /// Those that it added from its first block on. Releases before 0.7.0 did not record them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub brought: Option<Vec<FileMark>>,
     /// For each that it took rows from, the blocks in which other rows would show that those were orphans.
     /// They are empty if its own files have shown that.
     pub vacated: Vec<BlockRange>,
@@ -46,8 +52,8 @@ pub struct Retraction {
 
 impl Retraction {
     pub(crate) fn of(blocks: BlockRange) -> Self {
-        let (rehashed, files, vacated, alone, former, uncompared) = Default::default();
-        Self { blocks, rehashed, files, vacated, alone, former, uncompared }
+        let (rehashed, files, brought, vacated, alone, former, uncompared) = Default::default();
+        Self { blocks, rehashed, files, brought, vacated, alone, former, uncompared }
     }
 
     pub(crate) fn taken(&self) -> BlockSet {
@@ -57,41 +63,6 @@ impl Retraction {
     /// By `--from-block`.
     pub(crate) fn is_declared(&self) -> bool {
         self.rehashed.is_none()
-    }
-
-    pub fn stands_from(records: &dyn Records, source: TableId, block: u64) -> Result<bool> {
-        Ok(Retractions::load(records, source)?.declared().any(|it| it.blocks.start == block))
-    }
-
-    /// The blocks of those of the `passed` files that are not shown to be orphans by a version which has
-    /// files of the `present` blocks, and these `stamps`.
-    pub fn unreplaced(
-        (records, source): (&dyn Records, TableId),
-        passed: &[FileMark],
-        (present, stamps): (&BlockSet, &Stamps),
-    ) -> Result<BlockSet> {
-        let (all, mut found) = (Retractions::load(records, source)?, Vec::new());
-        let mut passed = BTreeSet::from_iter(passed);
-        for it in all.standing().rev() {
-            let own = it.files.iter().filter(|mark| passed.remove(mark)).collect::<BTreeSet<_>>();
-            if own.is_empty() {
-                continue;
-            }
-            let fork = first_fork((records, source), [&it.former, stamps])?;
-            let brought = &it.files[it.vacated.len()..];
-            for (mark, &vacated) in zip(&it.files, &it.vacated) {
-                let is_orphan = fork.is_some_and(|block| block < vacated.end);
-                if !own.contains(mark) || brought.contains(mark) || is_orphan {
-                    continue;
-                }
-                if it.alone.as_ref().map_or(it.vacated.len() == 1, |all| all.contains(mark)) {
-                    found.extend(Some(vacated).filter(|it| !present.overlaps(*it)));
-                } else {
-                    found.push(BlockRange { start: it.blocks.start, ..vacated });
-                }
-            }
-        }
-        Ok(found.into())
     }
 
     /// Ends the `previous` listing of a source at a block. The `new` one gives up its files before that, which
@@ -118,39 +89,19 @@ impl Retraction {
         let changed = gone.iter().chain(&copies).map(|it| it.blocks).collect::<BlockSet>();
         let files =
             gone.iter().filter_map(SourceFile::mark).chain(new.passed_over.drain(..)).collect();
-        let new_end = new.files.iter().map(|it| it.blocks.end).max();
+        let brought = Some(new.files.iter().filter_map(SourceFile::mark).collect());
+        let came = BlockSet::from_iter(new.files.iter().map(|it| it.blocks));
         let marked = gone.iter().filter(|it| it.mark().is_some());
-        let vacated = marked.map(|SourceFile { blocks, .. }| match new_end {
-            Some(end) if end > blocks.start => BlockRange { start: blocks.end, ..*blocks },
-            _ => BlockRange { start: new_end.unwrap_or(from).min(blocks.end), ..*blocks },
+        let vacated = marked.map(|SourceFile { blocks, .. }| {
+            let before = came.intersection(&BlockRange { start: 0, ..*blocks }.into());
+            let start = if came.overlaps(*blocks) { blocks.end } else { before.end().max(from) };
+            BlockRange { start: start.min(blocks.end), ..*blocks }
         });
         Ok((
-            Self { files, vacated: vacated.collect(), ..Self::of(blocks) },
+            Self { files, brought, vacated: vacated.collect(), ..Self::of(blocks) },
             changed.intersection(&BlockRange { start: 0, end: from }.into()).bundles(),
         ))
     }
-}
-
-/// The block from which every chain of the `old` stamps is on another fork in the `new` ones.
-fn first_fork(
-    (records, import): (&dyn Records, TableId),
-    [old, new]: [&Stamps; 2],
-) -> Result<Option<u64>> {
-    let mut forks = BTreeMap::<_, Option<u64>>::new();
-    for bundle in old.bundles().iter() {
-        let hashes = |stamps: &Stamps| match stamps.at(bundle) {
-            Some(it) => records.find(&keys::block_hashes(import, it.census, bundle)),
-            None => Ok(None),
-        };
-        let now = hashes(new)?.unwrap_or_default().0;
-        for (chain, was) in hashes(old)?.unwrap_or_default().0 {
-            let mut both = zip(was.unpack(), now.get(&chain).map_or([0; _], |it| it.unpack()));
-            let place = both.position(|(was, now)| was != 0 && now != 0 && was != now);
-            let first = forks.entry(chain).or_default();
-            *first = first.or(place.map(|it| bundle.first_block() + it as u64));
-        }
-    }
-    Ok(forks.into_values().reduce(|a, b| Some(a?.max(b?))).flatten())
 }
 
 /// Oldest first.

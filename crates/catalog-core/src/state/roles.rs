@@ -184,6 +184,13 @@ impl Roles {
             && own().flat_map(|it| it.share_in(&Part::Any)).all(|it| !it.is_joined)
     }
 
+    /// Whether this `import` may have a say in the rows without giving them, as under a `NOT IN`.
+    pub fn may_subtract(&self, import: TableId) -> bool {
+        let own = || self.0.iter().filter_map(|(_, cast)| cast.get(&import));
+        let only_chooses = |it: &Role| it.shapes_rows() && it.is_required != Some(true);
+        own().next().is_none() || own().any(only_chooses) && !self.only_adds(import)
+    }
+
     /// For `bundles` that are each made from all of these.
     #[must_use]
     pub fn pooled(&self, bundles: &BundleSet) -> Self {

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use rebundle_catalog_core::censuses::Stamps;
 use rebundle_catalog_core::records::Table;
-use rebundle_catalog_core::{Records, Result, Retraction, block_hashes, censuses};
+use rebundle_catalog_core::{PresentFiles, Records, Result, Retraction, block_hashes, censuses};
 use rebundle_model::api::tables::{Import, ImportFlags};
 use rebundle_model::chains::ChainName;
 use rebundle_model::inspection::{CompareCopies, Copied, CountImport};
@@ -17,7 +17,7 @@ use rebundle_model::{BlockRange, BlockSet, BundleSet, Problem, TableId, TableNam
 use rebundle_node::Caller;
 use rebundle_sources::chains::are_shown_by;
 use rebundle_sources::is_same_file;
-use rebundle_sources::names::{alone, reaches};
+use rebundle_sources::names::{alone, reaches, span};
 
 use crate::{Shared, stored};
 
@@ -43,10 +43,12 @@ pub async fn apply(
             .hint("check `--from-block`, or pass `--replace` too if that is meant"));
     }
     let (id, name) = (table.id, &table.name);
-    let lost = only_left_out(previous, import, from);
-    if let Some(BlockRange { start, .. }) = lost.hull().filter(|_| !flags.replace)
-        && stored::read(&shared.state, move |it| Retraction::stands_from(it, id, from)).await?
-    {
+    let earlier =
+        stored::read(&shared.state, move |it| Retraction::brought_from(it, id, from)).await?;
+    let lost = earlier.iter().fold(BlockSet::default(), |all, brought| {
+        all.union(&lost_by_a_repeat(previous, import, (from, brought.as_deref())))
+    });
+    if let Some(BlockRange { start, .. }) = lost.hull().filter(|_| !flags.replace) {
         let lost = list_ranges(lost.ranges());
         let option =
             if start > from { format!("--from-block {start}") } else { "--replace".into() };
@@ -119,13 +121,27 @@ async fn compare(shared: &Shared, caller: &Caller, question: CompareCopies) -> R
     })
 }
 
-/// The blocks of the `previous` files from that block on that the `import` lacks, if it has no new one.
-fn only_left_out(previous: &Import, import: &Import, from: u64) -> BlockSet {
+/// The blocks that the `import` would take from the `previous` files, if it repeats a reorg from that block,
+/// which `brought` these. It is no repeat if it has a file that neither knows.
+fn lost_by_a_repeat(
+    previous: &Import,
+    import: &Import,
+    (from, brought): (u64, Option<&[FileMark]>),
+) -> BlockSet {
     let [old, new] = [previous, import]
-        .map(|it| Vec::from_iter(it.listing.files.iter().filter(|it| it.blocks.start >= from)));
+        .map(|it| Vec::from_iter(it.listing.files.iter().filter(|it| it.blocks.end > from)));
     let has = |all: &[&SourceFile], file: &SourceFile| all.iter().any(|it| is_same_file(it, file));
-    let is_repeat = new.iter().all(|it| has(&old, it));
-    old.iter().filter(|it| is_repeat && !has(&new, it)).map(|it| it.blocks).collect()
+    let is_in =
+        |all: &[FileMark], file: &SourceFile| file.mark().is_some_and(|it| all.contains(&it));
+    let start = match brought {
+        _ if new.iter().all(|it| has(&old, it) || is_in(brought.unwrap_or_default(), it)) => from,
+        Some(_) => return BlockSet::default(),
+        // Nothing tells whether it is one, so it may take no more blocks than it has.
+        None => new.iter().map(|it| span(it).end).fold(from, u64::max),
+    };
+    let lost = old.iter().filter(|it| !has(&new, it) && !is_in(&import.listing.passed_over, it));
+    BlockSet::from_iter(lost.map(|it| it.blocks))
+        .intersection(&BlockRange { start, end: u64::MAX }.into())
 }
 
 /// Those that the files which reach past that block name.
@@ -167,17 +183,24 @@ pub async fn refuse_to_pass_over(
     shared: &Shared,
     (id, name): (TableId, &TableName),
     (import, stamps): (&Import, &Stamps),
-    mut passed: Vec<FileMark>,
+    passed: Vec<FileMark>,
 ) -> Result<()> {
     if passed.is_empty() {
         return Ok(());
     }
-    let (files, stamps) = (&import.listing.files, stamps.clone());
-    let listed = BTreeSet::from_iter(files.iter().filter_map(SourceFile::mark));
-    passed.retain(|it| !listed.contains(it));
-    let present = BlockSet::from_iter(files.iter().map(|it| it.blocks));
-    let find =
-        move |it: &dyn Records| Retraction::unreplaced((it, id), &passed, (&present, &stamps));
+    let files = &import.listing.files;
+    let alone = BTreeSet::from_iter(alone(files.iter()).map(|it| (&it.bucket, &it.key)));
+    let present = PresentFiles {
+        marks: files.iter().filter_map(SourceFile::mark).collect(),
+        blocks: files.iter().map(span).collect(),
+        shared: files
+            .iter()
+            .filter(|it| !alone.contains(&(&it.bucket, &it.key)))
+            .map(span)
+            .collect(),
+        stamps: stamps.clone(),
+    };
+    let find = move |it: &dyn Records| Retraction::unreplaced((it, id), &passed, &present);
     let lacking = stored::read(&shared.state, find).await?;
     lacking.hull().map_or(Ok(()), |BlockRange { start, .. }| {
         let blocks = list_ranges(lacking.ranges());

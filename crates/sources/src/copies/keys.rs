@@ -13,7 +13,7 @@ use crate::columns::{CHAIN, LOG_INDEX, TRACE, are_blocks, are_raw_logs, block_ha
 use crate::passes::Entries;
 
 /// Some extractors count logs within a transaction.
-const TRANSACTION: [&str; 5] =
+pub(super) const TRANSACTION: [&str; 5] =
     ["transactionindex", "txindex", "transactionhash", "txhash", "evttxhash"];
 /// What two extractions of one raw log agree on.
 const PAYLOAD: [&str; 7] = ["address", "topics", "topic0", "topic1", "topic2", "topic3", "data"];

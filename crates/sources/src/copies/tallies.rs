@@ -9,7 +9,8 @@ use arrow::row::{RowConverter, SortField};
 use itertools::Itertools;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::columns::{TRACE, is_whole, plain};
+use super::keys::TRANSACTION;
+use crate::columns::{CHAIN, LOG_INDEX, TRACE, is_whole, plain};
 use crate::passes::Tally;
 
 /// A bit for each index, so that 64 logs of a block take one entry.
@@ -106,8 +107,9 @@ pub fn hashes(batch: &RecordBatch, columns: &[String]) -> Result<Vec<u64>, Arrow
     Ok(rows.iter().map(|row| xxh3_64(row.as_ref())).collect())
 }
 
-/// Extractors write a hash in either case, and with or without its `0x`. A trace's address may be
-/// `0,1`, `0_1` or `[0, 1]`, and that of a transaction's own call empty or null.
+/// Extractors write a hash in either case, and with or without its `0x`. They may pad a key's numbers
+/// with zeros. A trace's address may be `0,1`, `0_1` or `[0, 1]`, and that of a transaction's own
+/// call empty or null.
 fn in_one_spelling(name: &str, column: &ArrayRef) -> Result<ArrayRef, ArrowError> {
     if TRACE.contains(&&*plain(name))
         && !column.data_type().is_binary()
@@ -125,7 +127,11 @@ fn in_one_spelling(name: &str, column: &ArrayRef) -> Result<ArrayRef, ArrowError
         return Ok(column.clone());
     }
     let texts = arrow::compute::cast(column, &DataType::Utf8View)?;
-    let plain = |text: &str| text.strip_prefix("0x").unwrap_or(text).to_ascii_lowercase();
+    let is_key = [&LOG_INDEX[..], &TRANSACTION, &CHAIN].concat().contains(&&*plain(name));
+    let plain = |text: &str| {
+        let digits = text.strip_prefix("0x").unwrap_or(text);
+        digits.trim_start_matches(|it| is_key && it == '0').to_ascii_lowercase()
+    };
     let texts = texts.as_string_view().iter().map(|text| text.map(plain));
     Ok(Arc::new(texts.collect::<LargeStringArray>()))
 }

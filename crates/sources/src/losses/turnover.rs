@@ -1,5 +1,7 @@
 //! Which files of a source have gone, stayed and come between two versions.
 
+use std::collections::HashSet;
+
 use arrow::datatypes::SchemaRef;
 use itertools::Itertools;
 use rebundle_model::ProblemKind;
@@ -29,6 +31,8 @@ pub(crate) struct Gone {
     pub file: File,
     /// An added file has its name, as a corrected copy would.
     pub is_rewritten: bool,
+    /// It is rewritten. Or every file has a new name, and one of them is in its partition.
+    pub has_successor: bool,
 }
 
 impl<'a> Turnover<'a> {
@@ -54,15 +58,28 @@ impl<'a> Turnover<'a> {
             left.map(|it| *it -= 1).is_some()
         };
         let rewritten = gone.iter().map(takes_a_name).collect_vec();
+        let are_all_renamed = kept.is_empty() && !rewritten.contains(&true);
+        let partition = |file| match name(file, is_one_folder) {
+            (None, None, _) => None,
+            (chain, folder, _) => Some((chain, folder)),
+        };
+        let partitions: HashSet<_> =
+            added.iter().filter_map(|it| partition(&it.input.file)).collect();
+        let fates = gone.iter().zip(rewritten).map(|(file, is_rewritten)| {
+            let stays =
+                are_all_renamed && partition(file).is_some_and(|it| partitions.contains(&it));
+            (is_rewritten, is_rewritten || stays)
+        });
+        let fates = fates.collect_vec();
         let has_same_blocks = previous.block_column == next.block_column;
-        let try_to_read = |(input, is_rewritten)| async move {
+        let try_to_read = |(input, (is_rewritten, has_successor))| async move {
             let schema = match footer(&input).await {
                 Err(problem) if problem.kind == ProblemKind::Unavailable => Err(problem)?,
                 read => read.ok().filter(|_| has_same_blocks).map(|it| it.schema().clone()),
             };
-            Ok(Gone { file: File { schema, ..File::kept(input) }, is_rewritten })
+            Ok(Gone { file: File { schema, ..File::kept(input) }, is_rewritten, has_successor })
         };
-        let gone = inputs(next.access, gone.clone())?.into_iter().zip(rewritten).collect();
+        let gone = inputs(next.access, gone.clone())?.into_iter().zip(fates).collect();
         let gone = concurrently(gone, || (), try_to_read).await?;
 
         let files = gone.iter().map(|it| &it.file).chain(added.iter().copied());
@@ -77,13 +94,18 @@ impl<'a> Turnover<'a> {
         Ok(Self { kept, added, gone, columns })
     }
 
-    /// The files whose bytes or names stay.
+    /// The files whose bytes stay, or that have a successor.
     pub fn staying(&self) -> impl Iterator<Item = &File> {
-        let rewritten = self.gone.iter().filter(|it| it.is_rewritten).map(|it| &it.file);
-        rewritten.chain(self.kept.iter().copied())
+        let succeeded = self.gone.iter().filter(|it| it.has_successor).map(|it| &it.file);
+        succeeded.chain(self.kept.iter().copied())
     }
 
-    /// Those of which neither stays.
+    /// All the others.
+    pub fn left_out(&self) -> impl Iterator<Item = &File> {
+        self.gone.iter().filter(|it| !it.has_successor).map(|it| &it.file)
+    }
+
+    /// Those of which neither the bytes nor the name stay.
     pub fn vanished(&self) -> impl Iterator<Item = &File> {
         self.gone.iter().filter(|it| !it.is_rewritten).map(|it| &it.file)
     }

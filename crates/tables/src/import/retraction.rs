@@ -29,7 +29,8 @@ pub struct Cut {
     pub found: Vec<Found>,
     /// The earlier rows of each of the source's files that reaches the block.
     pub copies: Vec<File>,
-    /// The new files that had earlier rows, and so are not listed as they are.
+    /// The new files that had earlier rows, and so are not listed as they are. Each is followed by the
+    /// copy of its later rows, if it has any.
     pub passed_over: Vec<FileMark>,
     folder: TempDir,
 }
@@ -96,10 +97,14 @@ impl Cut {
             if !spans.overlaps(earlier) {
                 cut.found.push(found);
                 continue;
-            } else if spans.overlaps(later) {
-                cut.found.push(cut.copy(&file, previous, later).await?);
             }
-            cut.passed_over.extend(file.input.file.mark().filter(|_| rows > 0));
+            let mark = |file: &File| file.input.file.mark().filter(|_| file.input.file.rows > 0);
+            cut.passed_over.extend(mark(&file));
+            if spans.overlaps(later) {
+                let copy = cut.copy(&file, previous, later).await?;
+                cut.passed_over.extend(mark(&inspect(copy.clone()).await?));
+                cut.found.push(copy);
+            }
             with_earlier_rows.extend((rows > 0 && blocks.start < from).then_some(file));
         }
 

@@ -89,3 +89,70 @@ fn the_files_of_a_large_lookup_may_not_share_their_last_and_first_rows() {
     write_query(&cluster, "prices/b", "select * from range(600000, 1200000) r(minute) order by 1");
     cluster.run("import prices prices --lookup").exits(2).says("(600000)");
 }
+
+#[test]
+fn an_append_to_a_lookup_takes_no_overwritten_file() {
+    let cluster = Cluster::start("");
+    let put = |file: &str, keys: &str| {
+        write_query(
+            &cluster,
+            file,
+            &format!("select k as block_number, k as n from range({keys}) r(k)"),
+        );
+        upload_folder(&cluster, "tokens");
+    };
+    put("tokens/all", "10");
+    put("tokens/new", "10, 20");
+    let import = "import tokens s3://rebundle/tokens --lookup";
+    cluster.ok(import);
+    put("tokens/new", "20, 35");
+    cluster
+        .run(&format!("{import} --append"))
+        .exits(2)
+        .says("tokens/new.parquet has been overwritten");
+    put("tokens/yesterday", "10, 20");
+    cluster.ok(import);
+    assert_eq!(cluster.numbers("tokens").len(), 35);
+}
+
+#[test]
+fn new_names_for_all_files_hide_no_lost_partition() {
+    let cluster = Cluster::start("");
+    for (name, options) in [("lookup", "--lookup"), ("keyless", "")] {
+        let import = |export: u8, tokens: &[&str]| {
+            for token in tokens {
+                let query = format!(
+                    "select b as block_number, '{token}' || b as id, {export} as n from range(2000) r(b)"
+                );
+                let file = format!("{name}{export}/token={token}/{}", "x".repeat(export.into()));
+                write_query(&cluster, &file, &query);
+            }
+            cluster.run(&format!("import {name} {name}{export} {options}"))
+        };
+        import(1, &["dai", "uni"]).exits(0);
+        import(2, &["dai", "usdc", "weth"]).exits(2).says("the shard token=uni/x");
+        import(3, &["dai", "uni", "weth"]).exits(0);
+    }
+}
+
+#[test]
+fn a_new_export_may_fill_in_or_pad_its_keys() {
+    let cluster = Cluster::start("");
+    let (short, padded) = ("'0x' || to_hex(i)", "'0x' || lpad(to_hex(i), 4, '0')");
+    let codes = [
+        ("chains", [("0", "null::bigint"), ("0", "1")]),
+        ("indexes", [(short, "1"), (padded, "1")]),
+    ]
+    .map(|(name, [old, new])| {
+        let import = |file: &str, (index, chain): (&str, &str), indexes: &str| {
+            let query = format!(
+                "select b as block_number, {index} as log_index, i as transaction_index, \
+                 {chain} as chain_id from range(1000) r(b), range({indexes}) s(i)"
+            );
+            write_query(&cluster, &format!("{name}_{file}/{file}"), &query);
+            cluster.run(&format!("import {name} {name}_{file}")).code
+        };
+        [import("old", old, "3"), import("other", new, "1, 4"), import("new", new, "3")]
+    });
+    assert_eq!(codes, [[0, 2, 0]; 2]);
+}

@@ -124,3 +124,148 @@ fn a_total_does_not_walk_up_to_a_retracted_stray_block() {
     cluster.ok("run t.sql --into t");
     assert_eq!(cluster.numbers("t"), [(3199, 3200)]);
 }
+
+/// Writes a row for every tenth of these blocks, under a name that gives none.
+fn day(cluster: &Cluster, file: &str, blocks: std::ops::Range<i64>, fork: i64) {
+    write(cluster, &format!("{file}.parquet"), &rows(blocks, 10, fork), true);
+}
+
+/// `logs` has taken `fork`, whose file begins at block 1,000, from block 1,100 up to 1,200.
+fn with_a_cut_fork() -> Cluster {
+    let cluster = Cluster::start("");
+    std::fs::create_dir(cluster.path("none")).unwrap();
+    day(&cluster, "logs/monday", 0..1000, 0);
+    day(&cluster, "logs/tuesday", 1000..1200, 0);
+    let chain = [rows(1000..1100, 10, 0), rows(1100..1200, 10, 1)].concat();
+    write(&cluster, "fork/tuesday.parquet", &chain, true);
+    cluster.ok("import logs logs");
+    cluster.ok("import logs fork --from-block 1100");
+    cluster
+}
+
+#[test]
+fn a_repeated_reorg_is_recognised_though_its_files_are_no_longer_listed() {
+    for since in ["import logs third --from-block 1180", "import logs logs"] {
+        let cluster = with_a_cut_fork();
+        day(&cluster, "third/third", 1180..1900, 2);
+        day(&cluster, "logs/wednesday", 1200..1900, 1);
+        std::fs::copy(cluster.path("fork/tuesday.parquet"), cluster.path("logs/tuesday.parquet"))
+            .unwrap();
+        cluster.ok(since);
+        cluster.run("import logs fork --from-block 1100").exits(2).says("has had this reorg");
+        assert_eq!(cluster.numbers("logs").len(), 190);
+        day(&cluster, "fourth/fourth", 1100..1150, 3);
+        cluster.ok("import logs fourth --from-block 1100");
+    }
+}
+
+#[test]
+fn later_files_of_a_reorg_do_not_show_an_earlier_one_to_be_an_orphan() {
+    let cluster = Cluster::start("");
+    day(&cluster, "logs/monday", 0..1000, 0);
+    day(&cluster, "logs/tuesday", 1000..1030, 0);
+    day(&cluster, "logs/wednesday", 1030..2000, 0);
+    cluster.ok("import logs logs");
+    cluster.ok("import logs logs/wednesday.parquet --from-block 1000");
+    cluster.run("import logs logs --append").exits(2).says("--from-block 1000");
+    cluster.ok("import logs logs --from-block 1000");
+    cluster.ok("import logs logs --append");
+    assert_eq!(cluster.numbers("logs"), rows(0..2000, 10, 0));
+}
+
+#[test]
+fn a_name_shows_that_a_sparse_fork_has_taken_an_orphans_place() {
+    let cluster = Cluster::start("");
+    day(&cluster, "logs/0_to_999", 0..1000, 0);
+    day(&cluster, "logs/1000_to_1099", 1005..1006, 0);
+    cluster.ok("import logs logs");
+    day(&cluster, "logs/1000_to_1199", 1150..1151, 1);
+    cluster.ok("import logs logs/1000_to_1199.parquet --from-block 1000");
+    cluster.run("import logs logs --append").exits(0).says("Left out logs/1000_to_1099");
+}
+
+#[test]
+fn an_append_does_not_pass_over_a_cut_file_whose_later_rows_were_retracted() {
+    let cluster = with_a_cut_fork();
+    cluster.ok("import logs fork --append");
+    cluster.ok("import logs none --from-block 1160");
+    day(&cluster, "fork/wednesday", 1200..2000, 1);
+    cluster.run("import logs fork --append").exits(2).says("--from-block 1160");
+    cluster.ok("import logs fork --from-block 1160");
+    cluster.ok("import logs fork --append");
+    assert_eq!(cluster.numbers("logs"), [rows(0..1100, 10, 0), rows(1100..2000, 10, 1)].concat());
+}
+
+#[test]
+fn a_small_total_may_lose_its_orphans_to_a_fork_that_has_rows() {
+    let cluster = with_a_fix();
+    let total = "select n as k, count(*) as n from a where n > 31500 and n % 10 = 0 group by 1";
+    cluster.write("t.sql", total);
+    cluster.ok("run t.sql --into t");
+    fork(&cluster, 3150);
+    cluster.ok(DAILY);
+    assert!(cluster.rows("t", &["k"]).is_empty());
+}
+
+#[test]
+fn a_redo_leaves_out_the_bundles_that_a_reorg_has_taken() {
+    let cluster = with_a_fix();
+    for command in
+        ["run a.sql --into a --id r", "import logs none --from-block 2900", DAILY, "redo r"]
+    {
+        cluster.ok(command);
+    }
+    write(&cluster, "later/logs__2900_to_4099.parquet", &rows(2900..4100, 1, 1), true);
+    cluster.ok("import logs later --append");
+    cluster.ok(DAILY);
+    assert_eq!(cluster.numbers("a"), [rows(0..2900, 1, 0), rows(2900..4100, 1, 1)].concat());
+}
+
+#[test]
+fn a_redo_leaves_no_old_rows_beyond_its_sources() {
+    let cluster = with_a_fix();
+    write(&cluster, "short/logs__0_to_2999.parquet", &rows(0..3000, 1, 0), true);
+    cluster.ok("run a.sql --into a --id r");
+    cluster.ok("import logs short --replace");
+    cluster.run("redo r").exits(2).says("3000:3200");
+    for command in ["restore logs", "import logs none --from-block 2900", "redo r"] {
+        cluster.ok(command);
+    }
+    assert_eq!(cluster.numbers("a").len(), 2900);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_repeated_reorg_is_recognised_in_other_bytes() {
+    let cluster = with_a_cut_fork();
+    day(&cluster, "later/wednesday", 1200..1900, 1);
+    cluster.ok("import logs later --append");
+    let mut again = rows(1100..1200, 10, 1);
+    again.reverse();
+    write(&cluster, "again/tuesday.parquet", &again, true);
+    let code = cluster.run("import logs again --from-block 1100").code;
+    assert_eq!((code, cluster.numbers("logs").len()), (2, 190), "known issue");
+}
+
+/// The exit code of a refresh after a reorg has replaced 50 rows.
+fn refresh_after_a_fork(function: &str) -> i32 {
+    let cluster = with_a_fix();
+    cluster.write("t.sql", function);
+    cluster.ok("run t.sql --into t");
+    fork(&cluster, 3150);
+    cluster.run("refresh t").code
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_total_may_lose_many_rows_for_each_orphan() {
+    let total = "select n, i, count(*) as c from logs, range(9) r(i) where n > 31500 and n % 10 = 0 group by all";
+    assert_eq!(refresh_after_a_fork(total), 0, "known issue");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_reorg_does_not_excuse_what_its_source_subtracts_from_a_small_table() {
+    let few = "select block_number, n from logs where n < 400 and n not in (select nullif(n % 10, 1) - 5 from logs)";
+    assert_eq!(refresh_after_a_fork(few), 1, "known issue");
+}
