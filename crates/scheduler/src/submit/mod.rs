@@ -355,14 +355,20 @@ impl Submitter {
             // Stages read every source whole.
             tables = (pins, if read.is_some() { &all } else { &described.whole });
         }
-        let mut chains = self.targets.check_chains(request, tables, wanted.clone(), None).await?;
+        let mut chains =
+            self.targets.check_chains(request, tables, wanted.clone(), (None, pass)).await?;
         Listing::extend_to(&mut listings, chains.kept_until);
         if pass.is_some() && stages.is_empty() {
             Listing::end_together(&mut listings);
         }
         if let Some(read) = &read {
-            self.check_all_of(request, (pins, &described.whole), &listings, [read, &wanted])
-                .await?;
+            self.check_all_of(
+                (request, pass),
+                (pins, &described.whole),
+                &listings,
+                [read, &wanted],
+            )
+            .await?;
         }
         let coverages = listings.iter().map(|listing| listing.coverage()).collect_vec();
         let sources = pins.iter().map(|pin| &pin.name).zip(&coverages).collect_vec();
@@ -430,7 +436,7 @@ impl Submitter {
         let chosen = choose(&shortfalls)?;
         if chains.depends_on_plan() {
             chains =
-                self.targets.check_chains(request, tables, wanted, Some((&checked, pass))).await?;
+                self.targets.check_chains(request, tables, wanted, (Some(&checked), pass)).await?;
         }
         if let Some(refusal) = chains.overwrite {
             return Err(refusal);
@@ -460,7 +466,7 @@ impl Submitter {
     /// Stages read all of their sources, so nothing that is a gap anywhere can be skipped.
     async fn check_all_of(
         &self,
-        request: &FunctionRun,
+        (request, pass): (&FunctionRun, Option<&PreparedPass>),
         (sources, whole): (&[TablePin], &[TablePin]),
         listings: &[Arc<Listing>],
         [read, written]: [&BundleSet; 2],
@@ -471,8 +477,10 @@ impl Submitter {
         if sources.len() + whole.len() < 2 {
             return Ok(());
         }
-        let chains =
-            self.targets.check_chains(request, (sources, whole), read.clone(), None).await?;
+        let chains = self
+            .targets
+            .check_chains(request, (sources, whole), read.clone(), (None, pass))
+            .await?;
         chains.forks.first().map_or(Ok(()), |fork| Err(fork.refusal().hint(fork.way_on())))
     }
 

@@ -79,9 +79,8 @@ impl Targets {
         request: &FunctionRun,
         (sources, whole): (&[TablePin], &[TablePin]),
         bundles: BundleSet,
-        planned: Option<(&Checked, Option<&PreparedPass>)>,
+        (checked, pass): (Option<&Checked>, Option<&PreparedPass>),
     ) -> Result<ChainCheck, Problem> {
-        let (checked, pass) = planned.unzip();
         let reads =
             Reads { sources: sources.iter().map(|it| (it.id, it.version)).collect(), bundles };
         let is_extended =
@@ -94,10 +93,11 @@ impl Targets {
             reads,
             whole: whole.iter().map(|it| (it.id, it.version)).collect(),
             allow_other_chain: request.allow_other_chain,
+            is_refresh: pass.is_some(),
             flow,
             digest,
             extends,
-            replayed: pass.flatten().map(PreparedPass::replayed).unwrap_or_default(),
+            replayed: pass.map(PreparedPass::replayed).unwrap_or_default(),
         };
         self.catalogs.check_chains(&request.into, &question, &self.token).await
     }
