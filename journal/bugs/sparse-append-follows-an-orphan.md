@@ -4,7 +4,10 @@ Found by an independent test of the documented limits. The new block named anoth
 
 **Cause.** A broken link counted only if another held, since a `parent_hash` may be a call's. Sparse logs have no other.
 
-**Fix.** A column with `block` in its name always counts. A plain `parent_hash` also does if the only link is where new
-files meet old ones, unless the table has the columns of traces or uncles.
+**Fix.** It also counts if it is the only link, and lies where new files meet old ones. A plain `parent_hash` beside the
+columns of traces or uncles does not.
+
+**Tried.** Trusting every column with `block` in its name. An independent review showed that this refuses events whose
+argument is another chain's `parentBlockHash`.
 
 **Test.** `a_sparse_append_does_not_continue_an_orphaned_block`.

@@ -131,7 +131,6 @@ pub type ChainsByBundle = BTreeMap<BundleId, BundleChains>;
 /// Whose parent a column has the hash of, as far as the names of an import's columns show.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ParentOf {
-    Block,
     /// It is beside the columns of a call or an uncle.
     Row,
     Unknown,

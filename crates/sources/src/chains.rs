@@ -36,9 +36,8 @@ pub fn are_shown_by(columns: &[SourceColumn]) -> bool {
 /// None unless files with these columns may give both a block's hash and its parent's.
 pub fn link_in(columns: &[SourceColumn]) -> Option<ParentOf> {
     let [[_, own], [_, parent]] = [false, true].map(|it| name_and_hash(columns, it));
-    Some(if plain(&own.and(parent)?.name).contains("block") {
-        ParentOf::Block
-    } else if are_blocks(columns) && first_of(columns, &TRACE).is_none() {
+    let names_a_block = plain(&own.and(parent)?.name).contains("block");
+    Some(if names_a_block || are_blocks(columns) && first_of(columns, &TRACE).is_none() {
         ParentOf::Unknown
     } else {
         ParentOf::Row

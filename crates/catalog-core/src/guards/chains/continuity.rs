@@ -83,7 +83,6 @@ pub fn refuse_broken_links(
     broken.retain(|chain, blocks| {
         linked.contains(chain)
             || match of {
-                ParentOf::Block => true,
                 ParentOf::Row => false,
                 ParentOf::Unknown => {
                     matches!(blocks[..], [it] if new.contains(it) != new.contains(it + 1))

@@ -89,10 +89,12 @@ fn an_append_of_earlier_blocks_or_of_a_block_again_is_on_the_sources_fork() {
 
 #[test]
 fn a_parent_hash_that_is_no_blocks_breaks_nothing() {
-    let call: Column = ("parent_hash", |block, _| 7_000_000 + block);
-    let cluster = copied("x__0_to_499", &[HASH, call]);
-    write(&cluster, "logs", 500..1000, &[HASH, call]);
-    cluster.ok("import logs logs --append");
+    for name in ["parent_hash", "parentBlockHash"] {
+        let call: Column = (name, |block, _| 7_000_000 + block);
+        let cluster = copied("x__0_to_499", &[HASH, call]);
+        write(&cluster, "logs", 500..1000, &[HASH, call]);
+        cluster.ok("import logs logs --append");
+    }
 }
 
 /// `n` tells the forks apart.
