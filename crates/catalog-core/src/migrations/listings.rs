@@ -23,15 +23,16 @@ struct HeldUploads {
 pub(super) fn share_pages(txn: &mut Txn, visit: &Visit) -> Result<Next> {
     let table: Table = visit.record(txn)?;
     let (id, version) = (table.id, TableVersion(table.oldest.0 + visit.part));
-    if !matches!(table.kind, TableKind::Imported(_)) {
-        return Ok(Next::Record);
-    }
+    let TableKind::Imported(columns) = &table.kind else { return Ok(Next::Record) };
+    let has_bytes = columns.iter().any(|it| it.ty.contains("Binary") && !it.raw_bytes);
     if table.retains(version) {
         let folder = format!("in/{id}/files/{:020}", version.0);
         let mut files = take_first::<Vec<SourceFile>>(txn, &folder, usize::MAX)?.concat();
         let is_of_format_1 = txn.find(&keys::imported_holes(id, version))?.is_none();
         for file in &mut files {
-            file.origin.is_unchecked |= is_of_format_1;
+            // Format 2 recorded no checksums, and not which of its files it had asked about.
+            file.origin.is_unchecked |=
+                is_of_format_1 || has_bytes && file.origin.chunk_crcs.is_empty();
             // Release 0.3.0 gave an upload that it found damaged a checksum that no copy of it has.
             if file.is_unchecked_upload() {
                 file.footer_crc = None;

@@ -241,3 +241,22 @@ fn what_format_1_imported_is_not_trusted() {
     assert_eq!(rebundle_model::list_ranges(listing.coverage().unsure().ranges()), "250:1000");
     assert!(listing.files.iter().all(|file| file.origin.is_unchecked));
 }
+
+#[test]
+fn nor_are_its_bytes_in_a_version_that_format_2_appended_to() {
+    let mut catalog = Harness::new();
+    import(&mut catalog, "logs", &[0, 1]);
+    catalog.unshare_listings("logs");
+    let mut table = catalog.table("logs");
+    let rebundle_catalog_core::records::TableKind::Imported(columns) = &mut table.kind else {
+        panic!()
+    };
+    columns.push(rebundle_model::schema::SourceColumn::new("value", "BinaryView"));
+    catalog
+        .state
+        .records
+        .insert(format!("table/{}", table.id), serde_json::to_vec(&table).unwrap());
+    catalog.migrate("listings");
+    let listing = read::listing(&catalog.state, table.id, table.version, DATA_BUCKET).unwrap();
+    assert!(listing.files.iter().all(|file| file.origin.is_unchecked));
+}

@@ -399,3 +399,23 @@ fn verify_writes_iceberg_metadata_anew_once_if_it_has_no_checksums() {
     cluster.ok("verify retained");
     assert_eq!(location(), new);
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_damaged_file_that_format_2_imported_in_place_gets_no_checksums() {
+    let cluster = crate::with_numbers("", 1);
+    let access = cluster.connection().store;
+    let store = rebundle_s3::connect(&access).unwrap();
+    cluster.ok("query --out a.parquet 'select block_number, n * 77 as n from numbers'");
+    let bytes = std::fs::read(cluster.path("a.parquet")).unwrap();
+    let put = cluster.block_on(store.put(&"raw/a".into(), bytes.clone().into())).unwrap();
+    rot_bytes(&cluster, &bytes, 40);
+    let file = serde_json::json!({
+        "bucket": access.bucket, "key": "raw/a", "bytes": bytes.len(), "rows": 10,
+        "etag": put.e_tag, "blocks": { "start": 0, "end": 1000 },
+    });
+    let files = [serde_json::from_value(file).unwrap()];
+    let input = rebundle_sources::stores::inputs(&access, files).unwrap().remove(0);
+    let recorded = cluster.block_on(rebundle_sources::checksums::make_up(&access, input));
+    assert_eq!(recorded.unwrap(), None, "known issue: the damage is recorded as sound");
+}
