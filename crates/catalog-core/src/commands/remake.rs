@@ -16,9 +16,10 @@ use rebundle_model::{BundleId, BundleSet, JobId, Problem, RunId, RunSeq, TableId
 
 use crate::lineage::history::History;
 use crate::lineage::retracted;
+use crate::lineage::stale::Sources;
 use crate::state::marks::Input;
 use crate::state::provenance::Provenance;
-use crate::state::records::{Held, Run, Table, TableKind};
+use crate::state::records::{Dependence, Held, Run, Table, TableKind};
 use crate::state::remakes::{LastRemakes, Remade, Remake, Terms};
 use crate::state::store::Typed;
 use crate::state::summaries::Extent;
@@ -228,11 +229,36 @@ fn behind(recipe: &Recipe, remake: &Remake, bundles: &BundleSet) -> BundleSet {
     found
 }
 
+/// A run, a remake, and where the run is [`outdated`] by it.
+type Pair = (Recipe, Remake, BundleSet);
+
+/// Where an input of a run has changed that a later remake did not read itself. The change may have
+/// reached that by way of other tables, or under another name.
+fn outdated(
+    records: &dyn Records,
+    run: &Run,
+    recipe: &Recipe,
+    remake: &Remake,
+) -> Result<BundleSet> {
+    let (mut sources, mut found) = (Sources::at(records, BTreeMap::new()), BundleSet::default());
+    let is_apart = |input: &&Input| {
+        let mut read = remake.steps.iter().flat_map(|it| it.1.tables());
+        input.id != run.opened.table && read.all(|it| it.id != input.id)
+    };
+    for (inputs, is_whole) in [(&recipe.inputs, false), (&recipe.whole, true)] {
+        for input in inputs.iter().filter(is_apart).cloned() {
+            let dependence = Dependence { bundles: run.bundles.clone(), input, is_whole };
+            found = found.union(&sources.changed_since(&dependence)?);
+        }
+    }
+    Ok(found)
+}
+
 /// Keeps users' runs from taking a refreshed bundle back to earlier input. It compares each pair of a
 /// run and a remake once for all the commits of a request.
 #[derive(Default)]
 pub(crate) struct Setbacks {
-    pairs: RefCell<BTreeMap<(RunSeq, RunSeq), (Recipe, Remake)>>,
+    pairs: RefCell<BTreeMap<(RunSeq, RunSeq), Pair>>,
     /// Where each run's input has been retracted since it was pinned.
     retracted: RefCell<BTreeMap<RunSeq, BundleSet>>,
 }
@@ -264,11 +290,14 @@ impl Setbacks {
         };
         let (table, seq, job) = (run.opened.table, run.opened.seq, content.made_by());
         let mut known = self.pairs.borrow_mut();
-        let (recipe, remake) = match known.entry((seq, remade.by)) {
+        let (recipe, remake, outdated) = match known.entry((seq, remade.by)) {
             Entry::Occupied(known) => known.into_mut(),
             Entry::Vacant(place) => match records.require(&keys::writer(table, seq))?.act {
                 Act::Function(recipe) => {
-                    place.insert((recipe, records.require(&keys::remake(table, remade.by))?))
+                    let remake = records.require(&keys::remake(table, remade.by))?;
+                    let outdated =
+                        (remade.by > seq).then(|| outdated(records, run, &recipe, &remake));
+                    place.insert((recipe, remake, outdated.transpose()?.unwrap_or_default()))
                 }
                 Act::Rollback(_) | Act::Restore(_) => return Ok(None),
             },
@@ -277,7 +306,10 @@ impl Setbacks {
             remake.steps.iter().filter(|_| remade.by > seq).flat_map(|it| it.1.tables());
         let is_replaced = iproduct!(read_since, recipe.tables())
             .any(|(its, own)| its.name == own.name && its.id != own.id);
-        if !is_replaced && behind(recipe, remake, &BundleSet::from_iter([job.bundle])).is_empty() {
+        if !is_replaced
+            && !outdated.contains(job.bundle)
+            && behind(recipe, remake, &BundleSet::from_iter([job.bundle])).is_empty()
+        {
             return Ok(None);
         }
         let reason = "a refresh has made these rows from later input than this run pinned; \

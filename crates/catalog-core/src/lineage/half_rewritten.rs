@@ -1,5 +1,6 @@
 //! Half-rewritten blocks: those that a run or an undo set out to replace, and did not.
 
+mod claimed;
 pub mod moved;
 
 use std::collections::BTreeMap;
@@ -135,6 +136,7 @@ pub(crate) fn leftovers(
         };
         found.push(Leftover::new(writer.seq, bases.bundles(&bundles, is_mixed)));
     }
+    found.extend(claimed::leftovers(records, history, bases)?);
     found.extend(moved::leftovers(records, history, bases, version)?);
     found.retain(|it| !it.bundles.is_empty());
     Ok(found)

@@ -339,7 +339,7 @@ fn grouped<T: Ord>(parts: impl IntoIterator<Item = (Range<u64>, T)>) -> BTreeMap
 }
 
 /// A Python function's text does not name its sources.
-fn is_alike(a: &Recipe, b: &Recipe) -> bool {
+pub(super) fn is_alike(a: &Recipe, b: &Recipe) -> bool {
     is_one_program(&a.digest, &b.digest)
         && a.tables().map(|it| &it.name).eq(b.tables().map(|it| &it.name))
 }

@@ -302,6 +302,12 @@ impl<'a> Sources<'a> {
         })
     }
 
+    /// A table that is gone, with nothing in its place, has not changed.
+    pub fn changed_since(&mut self, dependence: &Dependence) -> Result<BundleSet> {
+        let now = self.table(&dependence.input)?;
+        now.map_or(Ok(BundleSet::default()), |it| self.changed(dependence, &it))
+    }
+
     /// `now` is the table that `dependence` read, or has taken its place.
     fn changed(&mut self, dependence: &Dependence, now: &Table) -> Result<BundleSet> {
         let Dependence { bundles, input, is_whole } = dependence;

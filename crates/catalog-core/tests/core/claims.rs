@@ -1,12 +1,15 @@
 //! The claims of runs from earlier formats. The harness's own record no `--blocks`.
 
 use std::ops::Range;
+use std::time::Duration;
 
+use rebundle_catalog_core::migrations::SCHEDULERS;
 use rebundle_catalog_core::{Command, read, refresh};
 use rebundle_model::api::refresh::RefreshRequest;
 use rebundle_model::catalog_link::OpenKind;
 use rebundle_model::refresh::{Ask, Mandate, PlanQuestion, Work};
 use rebundle_model::{BlockRange, BundleSet, Problem};
+use serde_json::json;
 
 use crate::harness::{Harness, columns, committed, id};
 
@@ -84,4 +87,18 @@ fn an_old_run_that_went_beyond_all_others_may_have_reached_the_end() {
     let table = refresh::lineage(&catalog.state, Default::default()).unwrap().remove(0);
     let problem = table.blocked_by.unwrap();
     assert!(problem.message.contains("blocks 3000:4000 of `t` is unknown"), "{problem}");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_run_of_format_5_that_reads_the_clock_goes_stale() {
+    let mut catalog = Harness::new();
+    catalog.import("logs", &[0]).unwrap();
+    catalog.derive("old", "logs", "t", 0..1);
+    let function = json!({ "language": "sql", "text": "select * from logs where due_at <= now()" });
+    let spec = json!({ "purpose": { "function": { "function": function, "sources": [catalog.table("logs").pin()] } } });
+    catalog.state.records.insert(format!("{SCHEDULERS}run/old/spec"), spec.to_string().into());
+    catalog.as_in_format(5);
+    let tomorrow = rebundle_model::UnixMillis::default() + Duration::from_hours(24);
+    assert!(!refresh::stale(&catalog.state, &id("t"), tomorrow).unwrap().is_empty(), "known issue");
 }

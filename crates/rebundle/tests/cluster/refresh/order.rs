@@ -50,3 +50,43 @@ fn an_undo_is_not_resumed_once_a_refresh_has_made_more_of_its_rows() {
     }
     assert_eq!(cluster.numbers("t"), numbers(0..2, |n| n * 2));
 }
+
+#[test]
+fn a_resumed_run_does_not_undo_a_change_that_a_refresh_read_by_another_way() {
+    for changes in
+        [&["run triple.sql --into a"][..], &["run triple.sql --into next", "publish next --as a"]]
+    {
+        let cluster = three_levels("", 1);
+        cluster.with_workers_paused(|| {
+            cluster.ok("run b.sql --into c --id stopped --detach");
+            cluster.ok("cancel stopped");
+            cluster.run("wait stopped").exits(1);
+        });
+        for command in changes.iter().chain(&[DAILY, "resume stopped"]) {
+            cluster.ok(command);
+        }
+        cluster.run("wait stopped").exits(1).says("from later input");
+        assert_eq!(cluster.numbers("c"), numbers(0..1, |n| (n * 3 + 1) * 10));
+    }
+}
+
+#[test]
+fn days_that_were_refreshed_while_a_fix_was_undone_are_half_rewritten_once_it_is_back() {
+    for (back, using) in [
+        ("rollback undo", ""),
+        ("restore a --to fix", ""),
+        ("redo fix --id again", "--using again"),
+    ] {
+        let cluster = three_levels("", 1);
+        cluster.ok("run triple.sql --into a --id fix");
+        cluster.ok("rollback fix --id undo");
+        cluster.import_numbers("numbers", [1]);
+        cluster.ok("refresh a");
+        cluster.ok(back);
+        let read = cluster.run("run b.sql --into b").exits(2);
+        read.says("half rewritten in blocks 1000:2000").says("rebundle refresh a");
+        cluster.ok(&format!("refresh a {using}"));
+        cluster.ok("run b.sql --into b");
+        assert_eq!(cluster.numbers("b"), numbers(0..2, |n| n * 3 + 1));
+    }
+}

@@ -1,0 +1,51 @@
+//! Blocks that a run asked for, and that a refresh gave older functions while that run did not stand.
+
+use itertools::Itertools;
+use rebundle_model::{BundleSet, RunSeq};
+
+use super::{Cause, Leftover};
+use crate::lineage::history::{Bases, History};
+use crate::lineage::recipes::{self, Recipes, is_alike};
+use crate::{Records, Result};
+
+pub(super) fn leftovers(
+    records: &dyn Records,
+    history: &History,
+    bases: &Bases,
+) -> Result<Vec<Leftover>> {
+    let remade = bases.lowest_makers().filter(|it| history.find(it.1).is_none()).collect_vec();
+    let mut found = Vec::new();
+    for (writer, recipe) in history.standing().filter(|_| !remade.is_empty()) {
+        let Some(asked) = &recipe.asked else { continue };
+        let origin = history.first_origin(writer.seq);
+        let since = BundleSet::covering(remade.iter().filter(|it| it.1 > origin).map(|it| it.0));
+        let lacks_it = |basis: &[RunSeq]| {
+            let rivals = if recipe.is_update { basis } else { &basis[basis.len() - 1..] };
+            rivals
+                .iter()
+                .all(|it| history.age(*it) < origin && !is_alike(history.recipe(*it), recipe))
+        };
+        let bundles =
+            bases.bundles(&since.intersection(&asked.blocks).difference(&writer.bundles), lacks_it);
+        if !bundles.is_empty() {
+            found.push(Leftover { bundles, run: writer.seq, cause: Cause::NotRefreshed });
+        }
+    }
+    if !found.is_empty() {
+        let recipes = recipes::of(records, history)?;
+        for it in &mut found {
+            it.bundles = it.bundles.intersection(&meant_for(&recipes, it.run));
+        }
+    }
+    Ok(found)
+}
+
+/// A stopped run takes no other's blocks.
+fn meant_for(recipes: &Recipes, run: RunSeq) -> BundleSet {
+    let claimed = recipes.bundles.iter().filter(|it| it.0.contains(&run)).map(|it| it.1);
+    let doubted =
+        recipes.unknown.iter().filter(|it| it.rival == run && !recipes.unfinished.contains(&run));
+    BundleSet::covering(
+        claimed.chain(doubted.map(|it| &it.bundles)).flat_map(BundleSet::ranges).copied(),
+    )
+}
