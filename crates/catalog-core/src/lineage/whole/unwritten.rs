@@ -7,8 +7,10 @@ use rebundle_model::table::{TablePin, TableVersion};
 use rebundle_model::{BundleSet, Problem, RunId, TableId, TableName, list_ranges};
 
 use crate::lineage::applied::{self, Applied};
+use crate::lineage::half_rewritten::moved::can_move_rows;
 use crate::lineage::history::History;
 use crate::lineage::{coverage, reach};
+use crate::state::marks::Input;
 use crate::state::records::{Progress, Run, Table, TableKind};
 use crate::state::summaries::Extent;
 use crate::state::writers::Recipe;
@@ -66,7 +68,7 @@ fn refusal(
             .hint(format!("first finish the run that makes `{name}`, or start a new one"))
         }));
     }
-    let gap = gaps(records, table, history, &held, &mut BTreeMap::new())?.into_iter().next();
+    let gap = gaps(records, table, history, &held, &mut BTreeMap::new())?.found.into_iter().next();
     Ok(gap.map(|Gap { bundles, table, run, is_refresh }| {
         let blocks = list_ranges(bundles.ranges());
         let (of, then) = match table == *name {
@@ -95,35 +97,44 @@ struct Gap {
     is_refresh: bool,
 }
 
+#[derive(Clone, Default)]
+struct Gaps {
+    found: Vec<Gap>,
+    /// The table's rows can move between bundles, by its own function or a source's.
+    has_moving_rows: bool,
+}
+
 /// What a table that has the `held` bundles lacks for its own runs' sake, and then for its sources'.
 fn gaps(
     records: &dyn Records,
     table: &Table,
     history: &History,
     held: &[Extent],
-    seen: &mut BTreeMap<TableId, Vec<Gap>>,
-) -> Result<Vec<Gap>> {
-    seen.insert(table.id, Vec::new());
+    seen: &mut BTreeMap<TableId, Gaps>,
+) -> Result<Gaps> {
+    seen.insert(table.id, Gaps::default());
     let has = BundleSet::covering(held.iter().map(|it| it.blocks));
     let (applied, mut found) = (applied::of(records, history, &history.bases(held))?, Vec::new());
-    for (it, run, progress) in runs(records, history, applied.iter())? {
+    let runs = runs(records, history, applied.iter())?;
+    for (it, run, progress) in &runs {
         let id = applier(history, it);
         let mut lacking = still_due(records, &it.recipe, run.bundles.difference(&has))?;
         let absent = summaries::held(records, table.id, &lacking)?;
         let absent = absent.iter().filter(|it| it.by.made.is_none());
         let absent = BundleSet::covering(absent.map(|it| it.blocks));
         if !absent.is_empty() {
-            let removed = absent.intersection(&reach::of(records, id, &run, &progress)?);
+            let removed = absent.intersection(&reach::of(records, id, run, progress)?);
             lacking = lacking.difference(&removed);
         }
         let (table, is_refresh) = (table.name.clone(), it.remake.is_some());
         found.push(Gap { bundles: lacking, table, run: id.clone(), is_refresh });
     }
-    for Applied { recipe, .. } in &applied {
+    let mut has_moving_rows = false;
+    for (own @ Applied { recipe, .. }, run, _) in &runs {
+        has_moving_rows |= can_move_rows(recipe) && !recipe.keeps_blocks;
         let asked =
             recipe.asked.as_ref().map_or_else(summaries::every_bundle, |it| it.blocks.clone());
-        let wanted = asked.difference(&has);
-        for input in recipe.inputs.iter().filter(|_| !wanted.is_empty()) {
+        for input in &recipe.inputs {
             let source = input.table_now(records)?;
             let Some(source) = source.filter(|it| matches!(it.kind, TableKind::Target(_))) else {
                 continue;
@@ -132,14 +143,39 @@ fn gaps(
                 let history = History::load(records, source.id)?;
                 gaps(records, &source, &history, &summaries::current(records, &source)?, seen)?;
             }
+            has_moving_rows |= seen[&source.id].has_moving_rows;
+            if seen[&source.id].has_moving_rows
+                && let Some((id, ..)) = &own.remake
+            {
+                // Rows that it has written elsewhere may still be in these, or have moved to them.
+                let bundles = run.bundles.intersection(&made_before(&applied, input));
+                found.push(Gap {
+                    bundles,
+                    table: table.name.clone(),
+                    run: id.clone(),
+                    is_refresh: true,
+                });
+            }
+            let mut wanted = asked.difference(&has);
+            if (input.id, input.version) == (source.id, source.version) {
+                wanted = wanted.union(&own.bundles);
+            }
             let inherited =
                 |it: &Gap| Gap { bundles: it.bundles.intersection(&wanted), ..it.clone() };
-            found.extend(seen[&source.id].iter().map(inherited));
+            found.extend(seen[&source.id].found.iter().map(inherited));
         }
     }
     found.retain(|it| !it.bundles.is_empty());
-    seen.insert(table.id, found.clone());
-    Ok(found)
+    let gaps = Gaps { found, has_moving_rows };
+    seen.insert(table.id, gaps.clone());
+    Ok(gaps)
+}
+
+/// The bundles that were made from an earlier version of that `input`.
+fn made_before(applied: &[Applied], input: &Input) -> BundleSet {
+    let is_earlier = |it: &Input| it.id == input.id && it.version < input.version;
+    let earlier = applied.iter().filter(|it| it.recipe.inputs.iter().any(is_earlier));
+    earlier.fold(BundleSet::default(), |all, it| all.union(&it.bundles))
 }
 
 /// Those of `bundles` that all of its sources still have.

@@ -231,14 +231,18 @@ fn known_issue_an_edited_total_with_an_end_moves_rows_beyond_it() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_half_refreshed_copy_of_a_total_is_read_whole() {
+fn a_half_refreshed_copy_of_a_total_is_not_read_whole() {
     let cluster = with_numbers("", 3);
     let sums = "select max(block_number) as block_number, sum(sum(n)) over () as n from numbers group by n % 25";
     run(&cluster, sums, "--into m").exits(0);
     run(&cluster, "select * from m", "--into t --check 'n < 500 or block_number <> 1999'").exits(0);
     cluster.import_numbers("numbers", 0..4);
     cluster.run("refresh t").exits(1);
-    let is_read = run(&cluster, COUNT, "--into total").code == 0;
-    assert!(!is_read || sorted(&cluster, "select * from total") == ["25"], "known issue");
+    run(&cluster, COUNT, "--into total").exits(2).says("has not written blocks 1000:2000");
+    run(&cluster, "select * from t", "--into copy").exits(0);
+    run(&cluster, "select count(*) as n from copy", "--into total").exits(2).says("of `t`");
+
+    run(&cluster, "select * from m", "--into t --drop-checks").exits(0);
+    run(&cluster, COUNT, "--into total").exits(0);
+    assert_eq!(sorted(&cluster, "select * from total"), ["25"]);
 }
