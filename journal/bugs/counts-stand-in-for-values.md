@@ -8,10 +8,10 @@
 
 **Fix:** Each role records a hash of the functions on its way, without their tables' names, and whether a row that its import lacks costs the table one. The same functions must give the same values from an export with equal counts. Edited ones may put no nulls in their place. A new or unsure import that begins to choose rows must keep the others' values.
 
-**Tried first:** To compare all values whenever the import is another one. That refused every edit that comes with a move, and every total over a longer export: over 20 tests of ordinary work. An independent review then found that the first fix refused the same rows in another order, for sums of doubles and lists, and took a dropped column for a renamed one.
+**Tried first:** To compare all values whenever the import is another one. That refused every edit that comes with a move, and every total over a longer export: over 20 tests of ordinary work. An independent review then found that the first fix refused the same rows in another order, for sums of doubles and lists, and took a dropped column for a renamed one. It also blocked tables below changes that had passed one by one, and refused corrected values of the same logs. So a table whose own function and imports stay is not judged again, and where indexes stay, other columns may change but for nulls.
 
 **Tests:** `imports/incomplete/equal_counts.rs`. `an_import_may_grow_be_mended_or_be_exported_again_for_longer` required that a move compares nothing, which was the bug. It now requires one comparison a bundle.
 
 **Cost:** A move is held back and compared. Unless it is vouched for, it is refused if the table copies a column that differs between exports, such as `extracted_at`, or if its function has `random()`. So is an edit of a column together with a new inner join.
 
-**Left:** An edit that comes with the move hides any loss that leaves no null, as it does in two steps. So does a table whose functions were not recorded: one of 0.6.0, one with updates, or one that filters by the clock. Python's columns, and totals other than exact sums and counts, may depend on the order of rows, so only their nulls count. A renamed column is not compared.
+**Left:** An edit that comes with the move hides any loss that leaves no null, as it does in two steps. So does a table whose functions were not recorded: one of 0.6.0, one with updates, or one that filters by the clock. Python's columns, and totals other than exact sums and counts, may depend on the order of rows, so only their nulls count. A renamed column is not compared. Beside its index, a wrong value looks like a correction, as from `coalesce(v, 0)`. A table between that is filled anew has no rows to compare, so only counts guard those below it.

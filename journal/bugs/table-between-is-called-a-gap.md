@@ -10,4 +10,4 @@
 
 **Tests:** `imports/incomplete/between.rs`.
 
-**Left:** A table below still compares again what a table between has cleared.
+**Left:** A table below still compares again what a table between has cleared, but for moves and new joins.

@@ -113,6 +113,11 @@ impl Role {
     }
 }
 
+/// Whether this column says where in its block a row is.
+pub fn is_index(column: &str) -> bool {
+    ["index", "idx"].iter().any(|it| column.to_lowercase().ends_with(it))
+}
+
 /// Those of one bundle.
 pub type Cast = BTreeMap<TableId, Role>;
 

@@ -277,7 +277,8 @@ fn a_table_that_had_the_name_is_between_only_for_what_it_got_from_the_present_on
 #[test]
 fn a_path_past_a_table_counts_though_that_had_no_name_when_it_was_taken() {
     let mut catalog = staged();
-    publish_a_fix(&mut catalog);
+    catalog.derive("fix", "swaps", "fixed", 0..3);
+    catalog.publish("fixed", "swaps").unwrap();
     catalog.derive("list", "swaps", "listed", 0..3);
     catalog.edit(Edit::Drop(id("swaps"))).unwrap();
     catalog.join(["join", "join"], &["stage", "listed"], "joined");

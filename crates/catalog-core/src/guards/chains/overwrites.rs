@@ -14,6 +14,7 @@ use super::input::Input;
 use super::{Check, Kinship, Source, at_stake, inputs_of, occupants};
 use crate::Result;
 use crate::lineage::givers::{Givers, Groups};
+use crate::state::roles::is_index;
 
 /// What a function reads beside the table that it updates.
 pub(super) struct Update<'a> {
@@ -187,10 +188,7 @@ fn matches_by_position(
     let keys = flow.rows.iter().chain(&output.keyed_by).chain(beside).filter(|it| it.source == own);
     let is_position = |it: &Origin| match &it.part {
         Part::Rows | Part::Repeats => true,
-        Part::Column(name) => {
-            name == block_column
-                || ["index", "idx"].iter().any(|it| name.to_lowercase().ends_with(it))
-        }
+        Part::Column(name) => name == block_column || is_index(name),
         Part::Any => false,
     };
     flow.meetings.contains(&(own.min(other), own.max(other)))

@@ -20,7 +20,7 @@ use crate::state::records::{Content, Table, TableKind};
 pub struct Watch {
     pub stake: Stake,
     pub shortfall: Shortfall,
-    ground: Ground,
+    pub ground: Ground,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

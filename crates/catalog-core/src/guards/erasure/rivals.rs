@@ -12,7 +12,7 @@ use rebundle_model::flow::Aggregation;
 use rebundle_model::inspection::Leeway;
 use rebundle_model::{TableId, TableName};
 
-use crate::state::roles::{Cast, Role, Share};
+use crate::state::roles::{Cast, Role, Share, is_index};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Rivalry {
@@ -91,9 +91,12 @@ fn values_of(column: &str, leeway: Leeway) -> Stake {
 /// come out as it was, but for what the order of rows can change. Otherwise only nulls show that it is no copy.
 pub fn stakes_of_move(casts: [&Cast; 2], old: TableId, is_all_that_changed: bool) -> Vec<Stake> {
     let has_fed = |column| casts[0].get(&old).is_some_and(|it| it.columns.contains_key(column));
+    // Where indexes show that the rows are the same ones, other values are corrections.
+    let is_keyed = kept(casts).any(|it| is_index(it));
     let columns = kept(casts).filter(|it| is_all_that_changed || has_fed(*it)).map(|column| {
         let shares = casts[1].values().filter_map(|it| it.columns.get(column));
         let leeway = match shares.map(|it| it.aggregation).max().filter(|_| is_all_that_changed) {
+            Some(Aggregation::None) if is_keyed && !is_index(column) => Leeway::AnyButNulls,
             Some(Aggregation::None | Aggregation::Label) => Leeway::None,
             Some(Aggregation::Sum) => Leeway::Rounding,
             Some(Aggregation::Total | Aggregation::Choice) | None => Leeway::AnyButNulls,

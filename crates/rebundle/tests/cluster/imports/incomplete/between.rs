@@ -87,3 +87,22 @@ fn a_refresh_names_the_command_that_has_the_option_for_a_new_column() {
     cluster.ok("refresh below");
     assert!(cluster.numbers("below") == cluster.numbers("t"));
 }
+
+#[test]
+fn changes_that_a_table_has_passed_one_by_one_block_no_table_below() {
+    let cluster = decoded();
+    import(&cluster, "blocks", &logs(0..3000, 1), "");
+    import(&cluster, "again", &whole(), "");
+    runs(&cluster, &format!("{COPY} t"), "below");
+    for (from, fix) in [("logs", "l.n * 2"), ("again", "nullif(l.n % 2, 0)")] {
+        for n in ["l.n", fix] {
+            let sql = format!(
+                "select block_number, {n} as n from {from} l join blocks using (block_number)"
+            );
+            runs(&cluster, &sql, "t");
+        }
+        cluster.ok("refresh below");
+        let sum = |of| cluster.ok(&format!("query --csv 'select sum(n) as n from {of}'")).stdout;
+        assert_eq!(sum("below"), sum("t"));
+    }
+}

@@ -106,3 +106,19 @@ fn a_version_that_adds_a_join_may_drop_one_column_and_add_another() {
     );
     cluster.ok("publish next --as t");
 }
+
+#[test]
+fn an_export_with_equal_counts_may_correct_the_values_of_the_same_logs() {
+    let cluster = decoded();
+    let exports: [(_, [Column; 2]); 2] = [
+        ("others", [("log_index", |_, index| index + 1), N]),
+        ("corrected", [INDEX, ("n", |_, _| 7)]),
+    ];
+    for (name, columns) in exports {
+        write_logs(&cluster, &format!("{name}/data"), &whole(), &columns);
+        cluster.ok(&format!("import {name} {name}"));
+    }
+    runs(&cluster, "select * from logs", "keyed");
+    spares(&cluster, "select * from others", "keyed", 1, "column `log_index`");
+    runs(&cluster, "select * from corrected", "keyed");
+}
