@@ -63,3 +63,31 @@ fn the_name_under_which_a_replaced_source_was_dropped_is_free_for_any_table() {
     cluster.run(DAILY).exits(1).says("there is no table `a`");
     assert_eq!(cluster.numbers("b"), numbers(0..1, |n| n * 3 + 1));
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_publish_hands_on_no_key_that_a_refresh_cannot_check() {
+    let cluster = with_numbers("", 1);
+    let total = "n % 5 as holder, sum(n) as n from numbers group by n % 5";
+    cluster.write("plain.sql", format!("select {total}"));
+    cluster.write("dated.sql", format!("select max(block_number) as block_number, {total}"));
+    cluster.ok("run plain.sql --into t --unique holder");
+    cluster.ok("run dated.sql --into next");
+    cluster.run("publish next --as t");
+    cluster.import_numbers("numbers", [1]);
+    assert_eq!(cluster.run("refresh t").code, 0, "known issue");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_new_blocks_whose_sample_has_other_types_are_cast_to_the_tables() {
+    let cluster = with_numbers(&format!("--python {}", rebundle_testkit::python()), 1);
+    let file = "import pyarrow as pa
+def transform(batch):
+    blocks = batch['block_number'].to_pylist()
+    return pa.table({'block_number': blocks, 'x': [0.5 if it < 1000 else 0 for it in blocks]})";
+    cluster.write("f.py", file);
+    cluster.ok("run f.py --from numbers --into t");
+    cluster.import_numbers("numbers", [1]);
+    assert_eq!(cluster.run("refresh t").code, 0, "known issue");
+}
