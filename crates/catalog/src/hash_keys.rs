@@ -19,7 +19,7 @@ use rebundle_model::hash_keys::{
 use rebundle_model::inspection::Question;
 use rebundle_model::inspection_link::Asker;
 use rebundle_model::table::{SourceFile, TablePin};
-use rebundle_model::{Problem, ProblemKind, TableId, UserName, layout};
+use rebundle_model::{BundleId, BundleSet, Problem, ProblemKind, TableId, UserName, layout};
 use rebundle_node::http::Json;
 use rebundle_node::{ApiResult, Caller, Turns};
 
@@ -58,9 +58,10 @@ pub async fn of_columns(
 
 pub async fn shared(
     shared: &Shared,
-    SharedHashes { user, columns }: &SharedHashes,
+    SharedHashes { user, columns, replaced }: &SharedHashes,
 ) -> Result<Repeats> {
-    let desk = Desk::new(shared, user, columns.iter().map(|(pin, _)| pin));
+    let mut desk = Desk::new(shared, user, columns.iter().map(|(pin, _)| pin));
+    desk.replaced = replaced.as_ref();
     let pinned =
         columns.iter().map(|(pin, name)| (HashColumn { table: pin.id, name: name.clone() }, pin));
     let pinned = Vec::from_iter(BTreeMap::from_iter(pinned));
@@ -85,6 +86,8 @@ struct Desk<'a> {
     /// It is listed for as long as this lasts.
     check: Arc<(UserName, HashCheck)>,
     tables: Vec<TableId>,
+    /// What is found without these bundles is no fact of their table.
+    replaced: Option<&'a (TableId, BundleSet)>,
     has_asked: AtomicBool,
 }
 
@@ -107,7 +110,7 @@ impl<'a> Desk<'a> {
         let mut under_way = shared.hash_checks.under_way.lock();
         under_way.retain(|it| it.strong_count() > 0);
         under_way.push(Arc::downgrade(&check));
-        Self { shared, check, tables, has_asked: AtomicBool::new(false) }
+        Self { shared, check, tables, replaced: None, has_asked: AtomicBool::new(false) }
     }
 
     async fn repeats(&self, pinned: &[(HashColumn, &TablePin)]) -> Result<Repeats> {
@@ -122,7 +125,9 @@ impl<'a> Desk<'a> {
                 Ok(hash_keys::fact(records, &columns)?.filter(|fact| fact.versions == versions))
             })
         };
-        if let Some(fact) = recorded().await? {
+        if self.replaced.is_none()
+            && let Some(fact) = recorded().await?
+        {
             return Ok(fact.repeats);
         }
         // The columns are sorted, so no two checks can wait for each other.
@@ -130,10 +135,15 @@ impl<'a> Desk<'a> {
         for column in &columns {
             turns.push(self.shared.hash_checks.columns.take(column).await);
         }
-        if let Some(fact) = recorded().await? {
+        if self.replaced.is_none()
+            && let Some(fact) = recorded().await?
+        {
             return Ok(fact.repeats);
         }
         let repeats = rebundle_hashes::compare_columns(self, pinned).await?;
+        if self.replaced.is_some() {
+            return Ok(repeats);
+        }
         let fact = HashFact { versions, repeats: repeats.clone() };
         self.record(HashRecord::Fact(columns, fact)).await?;
         Ok(repeats)
@@ -163,7 +173,14 @@ impl rebundle_hashes::Desk for Desk<'_> {
             read::listing(records, id, version, &bucket)
         };
         match stored::read(&self.shared.state, listing).await {
-            Ok(listing) => Ok(listing.files),
+            Ok(mut listing) => {
+                if let Some((_, bundles)) = self.replaced.filter(|it| it.0 == id) {
+                    listing
+                        .files
+                        .retain(|it| !bundles.contains(BundleId::of_block(it.blocks.start)));
+                }
+                Ok(listing.files)
+            }
             Err(gone) if gone.kind == ProblemKind::Conflict => Err(Problem::outdated(&source.name)),
             Err(problem) => Err(problem),
         }

@@ -63,6 +63,8 @@ pub struct HashQuestion {
 pub struct SharedHashes {
     pub user: UserName,
     pub columns: Vec<(TablePin, String)>,
+    /// Bundles of a target among them that do not count, since a run is to replace them.
+    pub replaced: Option<(TableId, BundleSet)>,
 }
 
 /// A check that one of the caller's submits waits for.

@@ -238,3 +238,23 @@ fn a_takeover_lets_no_repeated_key_through() {
     cluster.run("wait r").exits(1);
     assert_eq!(cluster.numbers("t"), numbers((1..200).step_by(2), |n| n));
 }
+
+#[test]
+fn a_unique_hash_is_compared_with_the_bundles_that_a_run_leaves() {
+    let cluster = Cluster::start("");
+    for (name, tx) in [("a", "value"), ("b", "1999 - value"), ("c", "value + 5000")] {
+        let sql = format!(
+            "select value as block_number, sha256(({tx})::text) as tx_hash from range(2000)"
+        );
+        import(&cluster, name, &sql, "--blocks 0:2000");
+        cluster.write(&format!("{name}.sql"), format!("select * from {name}"));
+    }
+    cluster.ok("run a.sql --into t --unique tx_hash --blocks 0:1000");
+    cluster.run("run b.sql --into t --blocks 1000:2000").exits(2).says("--blocks 0:1000");
+    cluster.ok("run c.sql --into t --blocks 1000:2000");
+    cluster.ok("run b.sql --into t --blocks 1000:2000 --blocks 0:1000");
+    assert_eq!(
+        cluster.ok("query --csv 'select count(distinct tx_hash) n from t'").stdout,
+        "n\n2000\n"
+    );
+}

@@ -450,6 +450,18 @@ impl Submitter {
             }
         }
         checks::refuse_uncheckable_keys(&self.targets, user, &check, &checked).await?;
+        // A refresh may yet replace the bundles that one of its passes leaves.
+        if let Some(target) = target.filter(|_| pass.is_none()) {
+            let written = (target, &chosen.bundles);
+            checks::refuse_hashes_of_other_bundles(
+                &self.targets,
+                user,
+                &check,
+                &checked.hashes,
+                written,
+            )
+            .await?;
+        }
         Ok(Examined {
             clearance: chains.clearance,
             kept_until,

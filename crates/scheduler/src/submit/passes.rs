@@ -133,8 +133,10 @@ impl Submitter {
                 );
             }
         }
-        let repeats =
-            self.targets.shared_hashes(&SharedHashes { user: user.clone(), columns }).await?;
+        let repeats = self
+            .targets
+            .shared_hashes(&SharedHashes { user: user.clone(), columns, replaced: None })
+            .await?;
         if !repeats.bundles.intersects(&first.chosen.bundles) {
             return Ok(());
         }
