@@ -155,7 +155,7 @@ pub struct Origin {
     /// A manifest, or a count in its name, showed that all the files of its export were imported.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_counted: bool,
-    /// Imported under stored format 1, when nobody was asked what ClickHouse's columns hold.
+    /// Imported under stored format 1 or 2, so nobody is known to have said what ClickHouse's columns hold.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_unchecked: bool,
     /// Set for each file of an Iceberg or Delta snapshot, and for no other.

@@ -249,3 +249,14 @@ fn no_number_of_a_csv_loses_digits() {
     cluster.write("k.csv", "a,b,c\n123456789012345678901,,\n");
     cluster.run("import k k.csv --append").exits(2).says("cannot hold `123456789012345678901`");
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_an_appended_decimal_keeps_38_digits() {
+    let cluster = Cluster::start("");
+    for (price, option) in [("1.5", "--lookup"), ("1.25", "--append")] {
+        cluster.write("p.csv", format!("price\n{price}\n"));
+        cluster.ok(&format!("import p p.csv {option}"));
+    }
+    assert_eq!(types(&cluster, "p"), ["Decimal128(38, 2)"], "known issue: no target can store it");
+}
