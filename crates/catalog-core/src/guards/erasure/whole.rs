@@ -43,7 +43,9 @@ pub(super) fn watches(old: &Provenance, new: &Provenance, replacement: &Replacem
         for (former, stake) in stakes_of_choice(casts, id) {
             let unsure = stamps.with_trust(Trust::Unsure);
             let was = old.spanned.iter().find(|it| it.0 == former && !unsure.is_empty());
-            all.extend(was.map(|was| Watch::over(was.1, stake, name, (&unsure).into())));
+            all.extend(
+                was.map(|was| Watch::over(was.1, stake, name, (&unsure).into()).on(Ground::Choice)),
+            );
         }
     }
     all

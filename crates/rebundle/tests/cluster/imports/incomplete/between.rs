@@ -106,3 +106,22 @@ fn changes_that_a_table_has_passed_one_by_one_block_no_table_below() {
         assert_eq!(sum("below"), sum("t"));
     }
 }
+
+#[test]
+fn a_join_that_a_table_has_passed_blocks_no_total_after_the_next_append() {
+    let cluster = Cluster::start("--workers 1");
+    for name in ["logs", "txs"] {
+        import(&cluster, name, &without(HOLE), "");
+    }
+    let sql = |join| {
+        format!("select block_number, l.n from logs l {join} txs using (block_number, log_index)")
+    };
+    runs(&cluster, &sql("left join"), "t");
+    runs(&cluster, "select count(*) as n from t", "total");
+    runs(&cluster, &sql("join"), "t");
+    for name in ["logs", "txs"] {
+        load(&cluster, name, 3000..4000, "--append");
+    }
+    cluster.ok("refresh total");
+    assert_total(&cluster, 16_000);
+}
