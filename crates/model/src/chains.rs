@@ -186,6 +186,9 @@ pub struct Clearance {
     pub censuses: Box<[u64]>,
     /// The targets that it reads, and in place of whose rows it may return a new chain's.
     pub supplanted: Box<[TableId]>,
+    /// As the check found it. Each swap judges rows that have come since.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub target: Option<(TableId, TableVersion)>,
 }
 
 /// An import, and the table through which it is read. That may be the import itself.

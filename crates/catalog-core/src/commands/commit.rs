@@ -17,6 +17,7 @@ use self::ruling::Ruling;
 use crate::commands::evolution::Makers;
 use crate::commands::remake::Setbacks;
 use crate::commands::{remake, repair, runs, undo};
+use crate::guards::chains::Orphans;
 use crate::guards::erasure::Swaps;
 use crate::guards::staged::{Checked, ToCheck, Verdict};
 use crate::lineage::history::History;
@@ -42,6 +43,7 @@ pub struct CommitTxn<'t, 'a> {
     updates: BTreeMap<RunId, TableVersion>,
     makers: Makers,
     setbacks: Setbacks,
+    orphans: Orphans,
     erasure: Swaps,
     /// The swaps that their tables' summaries do not show yet.
     swapped: BTreeMap<TableId, BTreeMap<BundleId, Extent>>,
@@ -76,6 +78,7 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
             updates,
             makers,
             setbacks,
+            orphans: Orphans::default(),
             erasure,
             swapped,
         };

@@ -12,11 +12,11 @@ use rebundle_model::catalog_link::Open;
 use rebundle_model::job::Outcome;
 use rebundle_model::refresh::{Remaking, RemakingStep};
 use rebundle_model::table::TablePin;
-use rebundle_model::{BundleId, BundleSet, JobId, Problem, RunId, RunSeq, TableId};
+use rebundle_model::{BlockRange, BundleId, BundleSet, JobId, Problem, RunId, RunSeq, TableId};
 
 use crate::lineage::history::History;
-use crate::lineage::retracted;
 use crate::lineage::stale::Sources;
+use crate::lineage::{inputs, retracted};
 use crate::state::marks::Input;
 use crate::state::provenance::Provenance;
 use crate::state::records::{Dependence, Held, Run, Table, TableKind};
@@ -25,7 +25,7 @@ use crate::state::store::Typed;
 use crate::state::summaries::Extent;
 use crate::state::txn::Txn;
 use crate::state::writers::{Act, Recipe};
-use crate::state::{keys, load, summaries};
+use crate::state::{keys, load, marks, summaries};
 use crate::{Records, Result};
 
 impl Terms {
@@ -53,6 +53,26 @@ pub(crate) fn refuse_if_outdated(
         Some(TableKind::Target(it)) if it.turn == remaking.premise.turn => Ok(()),
         _ => Err(Problem::outdated(&request.target)),
     }
+}
+
+/// A later refresh may have found the table fresh without the rows that this one would bring.
+pub(crate) fn refuse_if_input_is_gone(records: &dyn Records, recipe: &Recipe) -> Result<()> {
+    let present = records.find_many(recipe.tables().map(|it| keys::table(it.id)))?;
+    let both = recipe.tables().zip(present.iter().flatten());
+    for (read, now) in both.filter(|(read, now)| read.version < now.version) {
+        let is_gone = match now.kind {
+            TableKind::Imported(_) => inputs::is_withdrawn(records, read.id, read.version)?,
+            TableKind::Target(_) => {
+                let had = read.marks.map();
+                let each = had.iter().map(|(it, _)| BlockRange { start: it.start, end: it.end });
+                marks::within(&inputs::marks(records, now)?, &BundleSet::covering(each)) != had
+            }
+        };
+        if is_gone {
+            return Err(Problem::outdated(&read.name));
+        }
+    }
+    Ok(())
 }
 
 /// `read` has the inputs of all its steps.

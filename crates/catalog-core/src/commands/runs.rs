@@ -192,7 +192,9 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
                         *evolve_schema,
                     )?);
                     // A remake only gives bundles the rows that users' runs have decided on.
-                    if request.remaking().is_none() {
+                    if request.remaking().is_some() {
+                        remake::refuse_if_input_is_gone(txn, &recipe)?;
+                    } else {
                         remake::refuse_if_overtaken(txn, &table, &recipe, &request.bundles)?;
                         Newcomer {
                             records: txn,
@@ -299,7 +301,15 @@ pub(crate) fn record(
     pins: &BTreeMap<TableId, TableVersion>,
     rolls_back: Option<(RunId, RunSeq)>,
 ) -> Run {
+    let cleared_in = match &request.kind {
+        OpenKind::Function { clearance: Some(cleared), .. } => {
+            let seen = cleared.target.filter(|it| it.0 == opened.table);
+            Some(seen.map(|it| it.1).unwrap_or_default())
+        }
+        _ => None,
+    };
     let run = Run {
+        cleared_in,
         submit: request.submit,
         opened: opened.clone(),
         user: request.user.clone(),

@@ -76,6 +76,7 @@ fn reads_alike(old: &Table, new: &Table) -> bool {
 pub(crate) fn mark_import(txn: &mut Txn, old: &Table, new: &Table) -> Result<()> {
     let covered = txn.require(&keys::imported_bundles(new.id, new.version))?;
     if covered.is_empty() {
+        txn.put(keys::last_withdrawal(new.id), &new.version.0);
         return Ok(());
     }
     let identify = |files: Vec<SourceFile>| -> BTreeSet<_> {
@@ -86,25 +87,29 @@ pub(crate) fn mark_import(txn: &mut Txn, old: &Table, new: &Table) -> Result<()>
     };
     let mut marks: MarkMap =
         covered.ranges().iter().map(|it| (it.start..it.end, new.version.0)).collect();
-    let mut follows_chain = false;
+    let (mut follows_chain, mut only_adds) = (false, false);
     if reads_alike(old, new) {
         let mut kept = marks::within(&import_marks(txn, old.id, old.version)?, &covered);
         let [before, after] =
             listings::unshared(txn, new.id, [old.version, new.version])?.map(identify);
         let mut changed =
             BundleSet::covering(before.symmetric_difference(&after).map(|file| file.0));
-        follows_chain = before.is_subset(&after);
+        only_adds = before.is_subset(&after);
+        follows_chain = only_adds;
         // Before a retraction, other files have been found to have the same rows.
         if let Some(Retraction { blocks, uncompared, .. }) =
             Retractions::load(txn, new.id)?.of_version(new.version)
         {
-            follows_chain = true;
+            (follows_chain, only_adds) = (true, false);
             changed = changed
                 .intersection(&onwards(blocks.start).union(uncompared))
                 .union(&BundleSet::covering([*blocks]));
         }
         changed.ranges().iter().for_each(|it| kept.remove(it.start..it.end));
         marks.extend(kept);
+    }
+    if !only_adds {
+        txn.put(keys::last_withdrawal(new.id), &new.version.0);
     }
     if !follows_chain {
         ingredients::note_replacement(txn, new.id, new.version);
@@ -115,9 +120,19 @@ pub(crate) fn mark_import(txn: &mut Txn, old: &Table, new: &Table) -> Result<()>
 /// For a source whose current version has just the files of `earlier`.
 pub(crate) fn mark_as(txn: &mut Txn, table: &Table, earlier: TableVersion) -> Result<()> {
     Retractions::undo_after(txn, table, earlier)?;
+    txn.put(keys::last_withdrawal(table.id), &table.version.0);
     ingredients::note_restore(txn, table, earlier)?;
     let marks = import_marks(txn, table.id, earlier)?;
     Marks::of(&marks).store(txn, table)
+}
+
+/// Whether an import may have lost rows that it had in this version.
+pub(crate) fn is_withdrawn(
+    records: &dyn Records,
+    import: TableId,
+    version: TableVersion,
+) -> Result<bool> {
+    Ok(records.find(&keys::last_withdrawal(import))?.is_some_and(|it| it > version.0))
 }
 
 /// What a run over `bundles` reads of a source. Refused where that is half rewritten.

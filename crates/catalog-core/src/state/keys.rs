@@ -244,6 +244,11 @@ pub fn retractions(import: TableId) -> Key<Retractions> {
     key(format!("retractions/{import}"))
 }
 
+/// The last version of an import that did more than add files.
+pub fn last_withdrawal(import: TableId) -> Key<u64> {
+    key(format!("in/{import}/last-withdrawal"))
+}
+
 /// The furthest end of a bundle that an import has lost without a retraction.
 pub fn former_end(import: TableId) -> Key<u64> {
     key(format!("in/{import}/former-end"))

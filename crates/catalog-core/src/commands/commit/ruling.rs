@@ -124,6 +124,11 @@ impl CommitTxn<'_, '_> {
                 {
                     return Ok(Ruling::Refuse(outcome));
                 }
+                if let Some(reason) =
+                    self.orphans.objection(self.txn, (&job.run, run), held.as_ref())?
+                {
+                    return Ok(Ruling::Refuse(Outcome::Conflicted { reason }));
+                }
                 let Some(new) = &content else {
                     return Ok(Ruling::Refuse(Outcome::Failed { reason: unchanged::GONE.into() }));
                 };

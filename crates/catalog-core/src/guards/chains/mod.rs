@@ -33,6 +33,7 @@ pub(crate) use self::compare::Tally;
 pub use self::continuity::refuse_broken_links;
 use self::input::Input;
 use self::overwrites::Update;
+pub(crate) use self::retracted::Orphans;
 use self::retracted::Way;
 use self::whole::Whole;
 use crate::lineage::givers::{Givers, Planned};
@@ -190,6 +191,7 @@ impl<'a> Check<'a> {
         let may_change_sides = target.is_some()
             && (are_of_several_imports(&inputs_of(&sources)) || are_of_several_imports(&spanned));
         clearance.supplanted = supplanted.into();
+        clearance.target = target.map(|it| (it.id, it.version));
         let clearance = (!allow_other_chain).then_some(clearance);
         Ok(ChainCheck { forks, clearance, overwrite, may_change_sides, ..ChainCheck::default() })
     }

@@ -2,14 +2,19 @@
 //!
 //! The censuses record each retraction, so this needs no block hashes.
 
-use rebundle_model::{BlockSet, BundleSet, Problem, list_ranges};
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::iter::zip;
+
+use rebundle_model::{BlockSet, BundleSet, Problem, RunId, TableId, list_ranges};
 
 use super::whole::at_risk;
 use super::{Check, Source, spanned};
 use crate::lineage::{ancestry, provenance, retracted};
 use crate::state::keys;
 use crate::state::provenance::{Imports, Provenance, Voids};
-use crate::state::records::{Table, TableKind};
+use crate::state::records::{Held, Run, Table, TableKind};
 use crate::state::store::Typed;
 use crate::state::summaries::every_bundle;
 use crate::{Records, Result};
@@ -59,13 +64,9 @@ impl Check<'_> {
         for (old, new) in pairs.iter().filter(|_| !stale.is_empty()) {
             let orphans = orphans(records, new)?;
             for (import, name, ..) in old.iter() {
-                let stamps = || old.iter().filter(|it| it.0 == import).map(|it| (import, it.3));
-                let mut back = orphans.of(&[import]);
-                back = back.difference(&retracted::since(records, stamps(), &back.bundles())?);
+                let mut back = returning(records, &orphans, old, import)?;
                 if may_lag {
-                    let read = stamps().map(|it| BlockSet::from(&it.1.bundles()));
-                    back =
-                        back.intersection(&read.fold(held.voids.of(&[import]), |a, b| a.union(&b)));
+                    back = back.intersection(&followed(old, &held.voids, import));
                 }
                 if !back.is_empty() {
                     let (source, target) = (&source.table.name, &target.name);
@@ -83,6 +84,77 @@ impl Check<'_> {
         }
         Ok(())
     }
+}
+
+/// Those behind each run of one request's commits: in what it reads by the bundle, and whole.
+#[derive(Default)]
+pub(crate) struct Orphans(RefCell<BTreeMap<RunId, [Voids; 2]>>);
+
+impl Orphans {
+    /// To replacing rows that have followed a retraction, by rows from before it.
+    pub fn objection(
+        &self,
+        records: &dyn Records,
+        (id, run): (&RunId, &Run),
+        held: Option<&Held>,
+    ) -> Result<Option<String>> {
+        let unjudged = held.filter(|it| run.cleared_in.is_some_and(|seen| it.version > seen));
+        let Some(job) = unjudged.and_then(|it| Some(it.content.as_ref()?.made_by())) else {
+            return Ok(None);
+        };
+        let behind = |run| -> Result<_> {
+            let Provenance { mut read, kept, spanned, voids, .. } =
+                Provenance::of_run(records, run)?;
+            read.extend(&kept, &every_bundle());
+            Ok(([read, spanned], voids))
+        };
+        let mut known = self.0.borrow_mut();
+        let [by_bundle, whole] = match known.entry(id.clone()) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(place) => {
+                let [read, spanned] = behind(id)?.0;
+                place.insert([orphans(records, &read)?, orphans(records, &spanned)?])
+            }
+        };
+        let own = [by_bundle.within(&job.bundle.blocks().into()), whole.clone()];
+        if own.iter().all(Voids::is_empty) {
+            return Ok(None);
+        }
+        let (old, voids) = behind(&job.run)?;
+        for (orphans, old) in zip(&own, &old) {
+            for (import, name, ..) in old.iter() {
+                let back = returning(records, orphans, old, import)?;
+                let back = back.intersection(&followed(old, &voids, import));
+                if !back.is_empty() {
+                    return Ok(Some(format!(
+                        "this run's input was made before blocks {} were retracted from `{name}`, \
+                         and would put orphaned rows back; close it, `refresh` its sources, and run \
+                         the function again",
+                        list_ranges(back.ranges())
+                    )));
+                }
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// The `orphans` of an import that are not behind the `old` rows too.
+fn returning(
+    records: &dyn Records,
+    orphans: &Voids,
+    old: &Imports,
+    import: TableId,
+) -> Result<BlockSet> {
+    let stamps = old.iter().filter(|it| it.0 == import).map(|it| (import, it.3));
+    let all = orphans.of(&[import]);
+    Ok(all.difference(&retracted::since(records, stamps, &all.bundles())?))
+}
+
+/// The blocks of an import that the `old` rows were made from, or from the lack of.
+fn followed(old: &Imports, voids: &Voids, import: TableId) -> BlockSet {
+    let read = old.iter().filter(|it| it.0 == import).map(|it| BlockSet::from(&it.3.bundles()));
+    read.fold(voids.of(&[import]), |all, it| all.union(&it))
 }
 
 /// In each bundle, from the first retracted block to the last in which these `imports` had rows.

@@ -31,6 +31,9 @@ pub struct Run {
     /// For a diff, whose own table never exists.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub diff: Option<Diffing>,
+    /// The version of its table whose forks were judged at its submit. None if it may replace any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cleared_in: Option<TableVersion>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

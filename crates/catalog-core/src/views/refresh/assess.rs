@@ -15,7 +15,7 @@ use crate::lineage::applied::{self, Applied};
 use crate::lineage::arms::Shortening;
 use crate::lineage::recipes::Unknown;
 use crate::lineage::stale::{Causes, Sources};
-use crate::lineage::{arms, coverage, stale};
+use crate::lineage::{arms, coverage, inputs, stale};
 use crate::state::ancestry::unite;
 use crate::{Records, Result};
 
@@ -50,7 +50,7 @@ impl<'a> Assessor<'a> {
         for Node { table, history, bases, .. } in &graph.nodes {
             held.insert(table.id, applied::of(records, history, bases)?);
         }
-        let imports = pin(graph, question, held.values().flatten());
+        let imports = pin(records, graph, question, held.values().flatten())?;
         let mut assessed = BTreeMap::new();
         for pin in imports.values() {
             let blocks = coverage::recorded(records, pin.id, pin.version)?.blocks;
@@ -212,22 +212,25 @@ impl Growth {
     }
 }
 
-/// The question's imports, unless one is gone or missing, or some rows were made from a later version.
-/// Then all are pinned again.
+/// The question's imports, unless one is gone, missing or has lost rows, or some rows were made from a
+/// later version. Then all are pinned again.
 fn pin<'a>(
+    records: &dyn Records,
     graph: &Graph,
     question: &PlanQuestion,
     applied: impl Iterator<Item = &'a Applied>,
-) -> Imports {
+) -> Result<Imports> {
     let mut pinned: Imports = question.imports.iter().map(|it| (it.id, it.clone())).collect();
     let present: BTreeMap<_, _> =
         graph.nodes.iter().flat_map(Node::imports).map(|it| (it.id, it)).collect();
     pinned.retain(|id, pin| present.get(id).is_some_and(|it| it.retains(pin.version)));
     let mut read = applied.flat_map(|it| it.recipe.tables());
+    let withdrawn = pinned.values().map(|it| inputs::is_withdrawn(records, it.id, it.version));
     if pinned.len() < present.len()
+        || withdrawn.process_results(|mut all| all.any(|it| it))?
         || read.any(|input| pinned.get(&input.id).is_some_and(|it| it.version < input.version))
     {
-        return present.into_iter().map(|(id, table)| (id, table.pin())).collect();
+        return Ok(present.into_iter().map(|(id, table)| (id, table.pin())).collect());
     }
-    pinned
+    Ok(pinned)
 }

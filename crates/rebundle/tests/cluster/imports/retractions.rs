@@ -3,6 +3,7 @@
 mod earlier_rows;
 mod losses;
 mod older_tables;
+mod races;
 mod undeclared;
 mod unions;
 
