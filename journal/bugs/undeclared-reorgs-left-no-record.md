@@ -9,4 +9,7 @@ both forks of a half-remade table. A fault load also had a table's own source re
 stretch. A `restore` retracts what was read of the fork that it undoes. Versions that differ only in retracted blocks are
 of one chain. Forks from before 0.7.0 are still known only from retained versions.
 
+**Tried.** Letting such a retraction lift the guards on replacing rows, as a declared one does. A hole in the new fork then
+erased rows, as `a_block_may_have_no_rows_once_the_hashes_before_it_show_another_fork` showed.
+
 **Tests.** `imports/retractions/undeclared.rs`.

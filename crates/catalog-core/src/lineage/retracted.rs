@@ -179,3 +179,19 @@ pub(crate) fn since<'a>(
     }
     Ok(found.into())
 }
+
+/// Those of `blocks` that no reorg has taken from an import since it had those stamps, declared or not.
+pub(crate) fn unforked(
+    records: &dyn Records,
+    read @ (import, stamps): (TableId, &Stamps),
+    blocks: &BlockSet,
+) -> Result<BlockSet> {
+    let (retractions, mut left) = (Retractions::load(records, import)?, blocks.clone());
+    let reached = retractions.bundles().intersection(&blocks.bundles());
+    for bundle in stamps.within(&reached).bundles().iter() {
+        for (_, it) in retractions.after(bundle, census(records, read, bundle)?.as_ref()) {
+            left = left.difference(&it.taken().intersection(&bundle.blocks().into()));
+        }
+    }
+    Ok(left)
+}

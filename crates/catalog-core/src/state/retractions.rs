@@ -180,7 +180,11 @@ impl Retractions {
     }
 
     /// Those that have taken blocks of a bundle since it had this census.
-    fn after(&self, bundle: BundleId, census: Option<&Census>) -> Vec<(usize, &Retraction)> {
+    pub(crate) fn after(
+        &self,
+        bundle: BundleId,
+        census: Option<&Census>,
+    ) -> Vec<(usize, &Retraction)> {
         let mut all = self.reaching(bundle);
         let counted = census.map_or(0, |it| it.retractions);
         let seen = all.by_ref().take(counted).map(|it| it.0).collect_vec();
@@ -222,9 +226,10 @@ impl Retractions {
         Ok(found)
     }
 
-    /// The blocks of a bundle that have been retracted since it had this census.
+    /// The blocks of a bundle that the user has retracted since it had this census. No guard keeps
+    /// their rows. Hashes alone excuse less, since a hole in the new fork stays one.
     pub(crate) fn since(&self, bundle: BundleId, census: Option<&Census>) -> Option<BlockSet> {
-        let later = self.after(bundle, census).into_iter();
+        let later = self.after(bundle, census).into_iter().filter(|it| it.1.is_declared());
         later
             .map(|it| it.1.taken().intersection(&bundle.blocks().into()))
             .reduce(|a, b| a.union(&b))

@@ -325,10 +325,11 @@ impl<'a> Check<'a> {
 
     /// Whether they are versions of one import, and differ only where the blocks of one were retracted.
     fn are_parted_by_reorgs(&self, pair @ [a, b]: [&Input; 2], tally: &Tally) -> Result<bool> {
-        let (blocks, read) =
-            (BlockSet::from(tally.differing.clone()), pair.map(|it| (it.import, &it.stamps)));
-        let since = || lineage::retracted::since(self.records, read.into_iter(), &blocks.bundles());
-        Ok(a.is(b) && blocks.difference(&since()?).is_empty())
+        let mut left = BlockSet::from(tally.differing.clone());
+        for it in pair.iter().filter(|_| a.is(b)) {
+            left = lineage::retracted::unforked(self.records, (it.import, &it.stamps), &left)?;
+        }
+        Ok(left.is_empty())
     }
 
     /// The `old` inputs in the bundles that have been retracted whole from an import that is still read. No

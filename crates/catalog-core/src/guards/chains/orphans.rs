@@ -3,7 +3,7 @@
 //! An import's present version says which fork it is on. Two imports have no order, so only the user
 //! may replace one's fork with the other's. A refresh follows the sources that its table has.
 
-use std::iter::{once, zip};
+use std::iter::zip;
 
 use itertools::Itertools;
 use rebundle_model::{BlockSet, BundleSet, Problem, list_ranges};
@@ -69,8 +69,7 @@ impl Check<'_> {
             (false, true) => BundleSet::default(),
             (false, false) => {
                 let (disputed, read) = (self.differing(pair, stake)?, (old.import, &old.stamps));
-                let lost = retracted::since(self.records, once(read), &disputed.bundles())?;
-                disputed.difference(&lost).bundles()
+                retracted::unforked(self.records, read, &disputed)?.bundles()
             }
         };
         if let Some(now) = &old_now {
