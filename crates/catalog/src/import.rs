@@ -9,6 +9,7 @@ mod retraction;
 use std::collections::HashMap;
 
 use rebundle_catalog_core::censuses::{self, CensusId};
+use rebundle_catalog_core::chains::testimony as testimony_of;
 use rebundle_catalog_core::records::Table;
 use rebundle_catalog_core::{
     Command, Edit, PagedImport, Records, Result, block_hashes, read, restore,
@@ -73,6 +74,8 @@ pub async fn check(
     let rehashed =
         hashed.map(|it| block_hashes::with_other_files([it, &import])).unwrap_or_default();
     let in_new_files = block_hashes::in_new_files(&import, previous.as_ref());
+    // The copies of rows before a retraction are among the previous files by now.
+    let replaced = previous.as_ref().map(|it| block_hashes::in_new_files(it, Some(&import)));
     let found = precheck(shared, caller, (&import, previous.as_ref()), flags).await?;
     let import = Abridged::new(import, previous.as_ref());
     let question = CheckImport { import, previous: previous.clone(), flags, found };
@@ -82,6 +85,7 @@ pub async fn check(
     let recount =
         Recount { rehashed, retracted: retraction.as_ref().map(|it| it.blocks), ..recount };
 
+    let renewed = recount.vouching.whole.union(&replaced.unwrap_or_default());
     let (new_table, coverage) = (TableId(Uuid::new_v4()), import.listing.coverage());
     let (id, census) = (table.as_ref().map_or(new_table, |it| it.id), CensusId(rand::random()));
     let source = (id, table.clone());
@@ -96,18 +100,22 @@ pub async fn check(
     let reader = (keys, Asker::User(caller.name()));
     chains::record_hashes(shared, reader.clone(), id, &import, &new, &in_new_files).await?;
     retraction::refuse_to_pass_over(shared, (id, name), (&import, &stamps), passed_over).await?;
-    if let Some(previous) = source.1.clone().filter(|_| retraction.is_none()) {
+    let mut testimony = Default::default();
+    if let Some(previous) = source.1.clone() {
         let covered = import.listing.coverage().blocks;
         let find = move |it: &dyn Records| {
-            Ok((block_hashes::find_reorg(it, &previous, (&covered, &mut changed))?, changed))
+            if retraction.is_none() {
+                retraction = block_hashes::find_reorg(it, &previous, (&covered, &mut changed))?;
+            }
+            Ok((testimony_of(it, &previous, retraction.as_ref(), renewed)?, retraction, changed))
         };
-        (retraction, changed) = stored::read(&shared.state, find).await?;
+        (testimony, retraction, changed) = stored::read(&shared.state, find).await?;
     }
     let (version, change) = ((&import, &stamps), (in_new_files, flags));
     chains::refuse_discontinuity(shared, reader, source, version, change).await?;
     shared.inbox.commands(censuses::batches(id, changed)).await?;
     let mut import = Box::new(tokio::task::block_in_place(|| PagedImport::new(import))?);
-    (import.pending, import.retraction) = (pending, retraction);
+    (import.pending, import.retraction, import.testimony) = (pending, retraction, testimony);
     Ok(Edit::Import {
         name: name.clone(),
         import,

@@ -146,6 +146,8 @@ pub struct ChainQuestion {
     pub is_refresh: bool,
     /// Until it is known, the function is taken to overwrite all that it can.
     pub flow: Option<Flow>,
+    /// Once its plan is known, the pairs of tables whose rows never meet in it.
+    pub apart: Option<Vec<[TableId; 2]>>,
     /// Of the function, once it has been checked.
     pub digest: Option<String>,
     /// The sources to which the function is proved only to add.
@@ -169,12 +171,16 @@ pub struct ChainCheck {
     pub overwrite: Option<Problem>,
     /// It writes into a table from several imports, and only its plan says whose rows it returns.
     pub may_change_sides: bool,
+    /// There are further forks if its plan has some sources' rows meet.
+    pub may_join_forks: bool,
 }
 
 impl ChainCheck {
     /// Whether the function's plan may give another answer.
     pub fn depends_on_plan(&self) -> bool {
-        self.may_change_sides || self.clearance.as_ref().is_some_and(|it| !it.supplanted.is_empty())
+        self.may_change_sides
+            || self.may_join_forks
+            || self.clearance.as_ref().is_some_and(|it| !it.supplanted.is_empty())
     }
 }
 
@@ -207,32 +213,65 @@ impl fmt::Display for InputName {
     }
 }
 
-/// Blocks to which two inputs of one chain give different hashes.
+/// Blocks in which two inputs are on different forks of one chain.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fork {
     pub inputs: [InputName; 2],
     /// In each bundle, from the first such block to the last.
     pub blocks: BlockSet,
-    /// They agree on no block, and only name their chain alike.
-    pub is_presumed: bool,
+    pub evidence: Evidence,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Evidence {
+    /// Their hashes differ there, and agree elsewhere.
+    Hashes,
+    /// They agree on no block, but name their chain alike.
+    Name,
+    /// They agree on no block, but share no more than a reorg can have changed.
+    FewHashes,
+    /// The first has taken a reorg, and the second has rows from before it.
+    Reorg,
 }
 
 impl Fork {
+    pub fn is_presumed(&self) -> bool {
+        self.evidence != Evidence::Hashes
+    }
+
     pub fn way_on(&self) -> String {
+        let InputName { import, table } = &self.inputs[1];
+        if let Some(blocks) = self.blocks.hull().filter(|_| self.evidence == Evidence::Reorg) {
+            let then = if import == table {
+                String::new()
+            } else {
+                format!(", and then `rebundle refresh {table}`")
+            };
+            return format!(
+                "unless `{import}` has taken that reorg, extract it again and import it with \
+                 `--from-block`{then}. If it was on the new fork all along, repeat its import with \
+                 `--blocks` that include {blocks}"
+            );
+        }
         let or = ". If they are of two chains, pass `--allow-other-chain`";
         format!(
             "extract those blocks again for the import that is behind, import it with `--from-block`, \
              and `refresh` any table between{}",
-            if self.is_presumed { or } else { "" }
+            if self.is_presumed() { or } else { "" }
         )
     }
 
     pub fn refusal(&self) -> Problem {
         let (inputs, blocks) =
             (self.inputs.iter().join(" and "), list_ranges(self.blocks.ranges()));
+        let cause = match self.evidence {
+            Evidence::Reorg => "only the first has taken a reorg of",
+            Evidence::Hashes | Evidence::Name | Evidence::FewHashes => {
+                "their block hashes differ in"
+            }
+        };
         Problem::invalid(format!(
-            "the input has a gap: {inputs} are on different forks, as their block hashes differ in \
-             blocks {blocks}"
+            "the input has a gap: {inputs} are on different forks, as {cause} blocks {blocks}"
         ))
         .hint(format!("pass `--skip-gaps` to leave those bundles alone, or {}", self.way_on()))
     }

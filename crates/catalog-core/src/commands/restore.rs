@@ -17,6 +17,7 @@ use crate::state::listings::Tree;
 use crate::state::records::{EditKind, LoggedEdit, Retired, Table, TableKind};
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
+use crate::state::witnesses::Testimony;
 use crate::state::{keys, load};
 use crate::{PagedImport, Records, Result};
 
@@ -170,6 +171,7 @@ pub(crate) fn restore(
                 uploads,
                 pending: None,
                 retraction: None,
+                testimony: Testimony::default(),
             };
             let stamps = &Stamps::load(txn, table.id, before)?;
             let table =

@@ -23,6 +23,7 @@ use crate::state::records::{Retired, Run, StepKind, Table, TableKind, Totals};
 use crate::state::retractions::{Retraction, Retractions};
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
+use crate::state::witnesses::Testimony;
 use crate::state::{keys, load, summaries};
 use crate::{Records, Result};
 
@@ -41,6 +42,7 @@ pub struct PagedImport {
     /// What it has stored its new censuses under, if it has any.
     pub pending: Option<CensusId>,
     pub retraction: Option<Retraction>,
+    pub testimony: Testimony,
 }
 
 impl PagedImport {
@@ -68,6 +70,7 @@ impl PagedImport {
             uploads,
             pending: None,
             retraction: None,
+            testimony: Testimony::default(),
         })
     }
 }
@@ -119,6 +122,9 @@ pub fn import(
             // Another import may be under way, and keeps its other offers.
             offers.retain(|offer| import.uploads.contains(&offer.digest));
             uploads::withdraw(txn, &offers)?;
+            if is_current {
+                import.testimony.clear(txn, old)?;
+            }
             return Ok(old.clone());
         }
         _ if !is_current => {
@@ -169,6 +175,7 @@ pub fn import(
         all.push(retraction, table.version);
         txn.put(keys::retractions(table.id), &all);
     }
+    import.testimony.record(txn, &table)?;
     late_counts::store_stamps(txn, &table, stamps)?;
     uploads::list(txn, &table, table.version, &import.files)?;
     // Any other import that is under way will be refused, since the source has moved on.

@@ -30,6 +30,7 @@ use crate::state::remakes::{LastRemakes, Remake};
 use crate::state::retractions::Retractions;
 use crate::state::succession::Successor;
 use crate::state::summaries::RangeSummary;
+use crate::state::witnesses::Witnessed;
 use crate::state::writers::{Application, Writer};
 
 pub struct Key<T>(String, PhantomData<T>);
@@ -247,6 +248,11 @@ pub fn retractions(import: TableId) -> Key<Retractions> {
 /// The last version of an import that did more than add files.
 pub fn last_withdrawal(import: TableId) -> Key<u64> {
     key(format!("in/{import}/last-withdrawal"))
+}
+
+/// Outside [`contents`], so that it is not purged.
+pub fn witnessed(import: TableId) -> Key<Witnessed> {
+    key(format!("witnessed/{import}"))
 }
 
 /// The furthest end of a bundle that an import has lost without a retraction.

@@ -22,4 +22,5 @@ pub mod summaries;
 pub mod txn;
 pub mod versioned;
 pub mod versions;
+pub mod witnesses;
 pub mod writers;

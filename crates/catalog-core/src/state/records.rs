@@ -26,6 +26,7 @@ use crate::state::remakes::{LastRemakes, Remake};
 use crate::state::retractions::Retractions;
 use crate::state::succession::Successor;
 use crate::state::summaries::RangeSummary;
+use crate::state::witnesses::Witnessed;
 use crate::state::writers::{Application, Writer};
 
 pub(crate) use bundles::files_of;
@@ -71,6 +72,7 @@ stored_records![
     Remake,
     Reserved,
     Retractions,
+    Witnessed,
     Run,
     RunId,
     RunSeq,

@@ -154,6 +154,11 @@ impl Retractions {
         self.0.iter().filter(|it| it.version.is_some()).map(|it| &it.retraction)
     }
 
+    /// Whether the one that this version made has not been undone.
+    pub(crate) fn stands(&self, version: TableVersion) -> bool {
+        self.0.iter().any(|it| it.version == Some(version))
+    }
+
     pub fn files(&self) -> Vec<FileMark> {
         self.standing().flat_map(|it| &it.files).copied().collect()
     }

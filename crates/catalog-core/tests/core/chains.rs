@@ -76,6 +76,7 @@ impl Harness {
         let sources = sources.iter().map(|it| self.table(it)).map(|it| (it.id, it.version));
         let reads = Reads { sources: sources.collect(), bundles: set(bundles) };
         ChainQuestion {
+            apart: None,
             is_refresh: false,
             whole: Vec::new(),
             reads,

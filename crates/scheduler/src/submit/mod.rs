@@ -374,17 +374,16 @@ impl Submitter {
         let sources = pins.iter().map(|pin| &pin.name).zip(&coverages).collect_vec();
         let kept_until = chains.kept_until;
         let held = rebundle_model::Coverage::without(&held, &chains.retracted);
-        let forks = std::mem::take(&mut chains.forks);
-        let choose = |shortfalls: &[_]| match is_whole_table {
+        let choose = |shortfalls: &[_], forks: &[_]| match is_whole_table {
             true => Ok(Chosen::whole_table()),
-            false => bundles::choose(request, &sources, &held, shortfalls, &forks).map_err(|it| {
+            false => bundles::choose(request, &sources, &held, shortfalls, forks).map_err(|it| {
                 if pass.is_some() {
                     bundles::advise_refresh(
                         it,
                         (pins, &coverages),
                         (&held, &wanted),
                         shortfalls,
-                        &forks,
+                        forks,
                     )
                 } else {
                     it
@@ -392,7 +391,7 @@ impl Submitter {
             }),
         };
         // Shortfalls may leave fewer, but they depend on the function's plan.
-        let chosen = choose(&[])?;
+        let chosen = choose(&[], &chains.forks)?;
         let read = read.as_ref().unwrap_or(&chosen.bundles);
         limits::check_leases(listings.iter().flat_map(|listing| &listing.files), read)?;
         let (mut whole, written) = (Vec::new(), chosen.bundles.intersection(&wanted));
@@ -433,10 +432,14 @@ impl Submitter {
         let target = target.filter(|_| !is_whole_table);
         let Forecast { shortfalls, watched } =
             self.targets.shortfalls(target, tables, wanted.clone(), flow).await?;
-        let chosen = choose(&shortfalls)?;
+        let mut chosen = choose(&shortfalls, &chains.forks)?;
         if chains.depends_on_plan() {
-            chains =
-                self.targets.check_chains(request, tables, wanted, (Some(&checked), pass)).await?;
+            let apart = target::apart(pins, checked.flow.as_ref());
+            chains = self
+                .targets
+                .check_chains(request, tables, wanted.clone(), (Some((&checked, apart)), pass))
+                .await?;
+            chosen = choose(&shortfalls, &chains.forks)?;
         }
         if let Some(refusal) = chains.overwrite {
             return Err(refusal);

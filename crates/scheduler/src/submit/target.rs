@@ -11,7 +11,7 @@ use rebundle_model::hash_keys::{HashQuestion, Repeats, SharedHashes};
 use rebundle_model::replay::ReplayPlan;
 use rebundle_model::slot_link::Checked;
 use rebundle_model::table::TablePin;
-use rebundle_model::{BundleSet, Coverage, Problem};
+use rebundle_model::{BundleSet, Coverage, Problem, TableId};
 use rebundle_node::Settings;
 use rebundle_node::http::Catalogs;
 use rebundle_node::link::{HASHES_PATH, SHARED_HASHES_PATH};
@@ -79,8 +79,9 @@ impl Targets {
         request: &FunctionRun,
         (sources, whole): (&[TablePin], &[TablePin]),
         bundles: BundleSet,
-        (checked, pass): (Option<&Checked>, Option<&PreparedPass>),
+        (planned, pass): (Option<(&Checked, Pairs)>, Option<&PreparedPass>),
     ) -> Result<ChainCheck, Problem> {
+        let (checked, apart) = planned.unzip();
         let reads =
             Reads { sources: sources.iter().map(|it| (it.id, it.version)).collect(), bundles };
         let is_extended =
@@ -95,10 +96,22 @@ impl Targets {
             allow_other_chain: request.allow_other_chain,
             is_refresh: pass.is_some(),
             flow,
+            apart,
             digest,
             extends,
             replayed: pass.map(PreparedPass::replayed).unwrap_or_default(),
         };
         self.catalogs.check_chains(&request.into, &question, &self.token).await
     }
+}
+
+type Pairs = Vec<[TableId; 2]>;
+
+/// The pairs of these `sources` whose rows are known never to meet.
+pub fn apart(sources: &[TablePin], flow: Option<&Flow>) -> Pairs {
+    let pairs = (0..sources.len()).flat_map(|b| (0..b).map(move |a| (a, b)));
+    let is_apart = |&(a, b): &(usize, usize)| {
+        flow.is_some_and(|it| !it.meetings.contains(&(a, b)) && !it.meetings.contains(&(b, a)))
+    };
+    pairs.filter(is_apart).map(|(a, b)| [sources[a].id, sources[b].id]).collect()
 }

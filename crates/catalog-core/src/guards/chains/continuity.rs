@@ -6,11 +6,10 @@ use itertools::{Itertools, izip};
 use rebundle_model::chains::{ChainName, ChainsByBundle, ParentOf};
 use rebundle_model::{BlockSet, Problem, TableId, list_ranges};
 
-use super::input::Input;
+use super::witnesses::named_in;
 use super::{Check, Kinship};
 use crate::state::censuses::Stamps;
 use crate::state::keys;
-use crate::state::provenance::Imports;
 use crate::state::records::Table;
 use crate::state::store::Typed;
 use crate::state::summaries::every_bundle;
@@ -20,12 +19,7 @@ impl Check<'_> {
     /// For the version with these `stamps`, which follows the `previous` one. A source that names one
     /// chain gains no second, unless their hashes show that they are one.
     pub fn refuse_second_chain(&self, previous: &Table, stamps: Stamps) -> Result<()> {
-        let named = |stamps| -> Result<Vec<Input>> {
-            let mut imports = Imports::default();
-            imports.add(previous.id, &previous.name, None, stamps);
-            let all = Input::all(self.records, &previous.name, &imports)?;
-            Ok(all.into_iter().filter(|it| it.chain.names_one()).collect())
-        };
+        let named = |stamps| named_in(self.records, previous, stamps);
         let had = named(Stamps::load(self.records, previous.id, previous.version)?)?;
         let [old] = &had[..] else { return Ok(()) };
         let all = named(stamps)?;

@@ -4,6 +4,7 @@
 //! share no block, so each is compared with the history of the import that it was made from.
 
 use itertools::Itertools;
+use rebundle_model::chains::Evidence;
 use rebundle_model::table::TableVersion;
 use rebundle_model::{BundleSet, Problem, TableId, list_ranges};
 
@@ -72,7 +73,10 @@ impl Check<'_> {
         for input in &inputs {
             for (past, other) in input.ancestors(self.records)?.iter().cartesian_product(&inputs) {
                 let fork = self.fork([past, other], &every_bundle())?;
-                if let Some(fork) = fork.filter(|it| !it.is_presumed || past.is(other)) {
+                if let Some(fork) = fork.filter(|it| {
+                    it.evidence == Evidence::Hashes
+                        || it.evidence == Evidence::Name && past.is(other)
+                }) {
                     found = found.union(&fork.blocks.bundles());
                 }
             }

@@ -10,6 +10,7 @@ mod blends;
 mod compare;
 mod continuity;
 mod input;
+mod joins;
 mod mixed;
 mod orphans;
 mod overwrites;
@@ -18,12 +19,13 @@ mod rows;
 mod spanned;
 mod succession;
 mod whole;
+mod witnesses;
 
 use std::collections::BTreeSet;
 
 use itertools::Itertools;
 use rebundle_model::census::Reads;
-use rebundle_model::chains::{ChainCheck, ChainQuestion, Clearance, Fork};
+use rebundle_model::chains::{ChainCheck, ChainQuestion, Clearance, Evidence, Fork};
 use rebundle_model::flow::Flow;
 use rebundle_model::table::TableVersion;
 use rebundle_model::{BlockSet, BundleSet, Problem, RunId, TableId, TableName};
@@ -36,6 +38,7 @@ use self::overwrites::Update;
 pub(crate) use self::retracted::Orphans;
 use self::retracted::Way;
 use self::whole::Whole;
+pub use self::witnesses::testimony;
 use crate::lineage::givers::{Givers, Planned};
 use crate::lineage::{self, coverage, provenance};
 use crate::state::provenance::{Blend, Imports, Provenance};
@@ -111,6 +114,7 @@ impl<'a> Check<'a> {
             digest,
             extends,
             replayed,
+            apart,
         } = question;
         self.is_refresh = *is_refresh;
         whole.iter().try_for_each(|it| self.refuse_mixed_forks(*it))?;
@@ -126,7 +130,10 @@ impl<'a> Check<'a> {
         let spanned =
             sources.iter().flat_map(|it| &it.spanned).chain(&whole.spanned).cloned().collect_vec();
         let mut forks = self.forks(&sources, bundles)?;
-        forks.retain(|it| !(it.is_presumed && *allow_other_chain));
+        forks.retain(|it| !(it.is_presumed() && *allow_other_chain));
+        let of_joins = self.forks_of_joins(question)?;
+        let may_join_forks = !of_joins.is_empty();
+        forks.extend(of_joins.into_iter().filter(|_| apart.is_some()));
         let refusal = |cause| {
             Problem::conflict(cause).hint(
                 "write each chain `--into` a table of its own, or pass `--allow-other-chain` if \
@@ -193,10 +200,27 @@ impl<'a> Check<'a> {
         clearance.supplanted = supplanted.into();
         clearance.target = target.map(|it| (it.id, it.version));
         let clearance = (!allow_other_chain).then_some(clearance);
-        Ok(ChainCheck { forks, clearance, overwrite, may_change_sides, ..ChainCheck::default() })
+        Ok(ChainCheck {
+            forks,
+            clearance,
+            overwrite,
+            may_change_sides,
+            may_join_forks,
+            ..ChainCheck::default()
+        })
     }
 
+    /// Those that are gaps to a union too.
     fn forks<'s>(
+        &self,
+        sources: impl IntoIterator<Item = &'s Source>,
+        bundles: &BundleSet,
+    ) -> Result<Vec<Fork>> {
+        let all = self.all_forks(sources, bundles)?.into_iter();
+        Ok(all.filter(|it| it.evidence != Evidence::FewHashes).collect())
+    }
+
+    fn all_forks<'s>(
         &self,
         sources: impl IntoIterator<Item = &'s Source>,
         bundles: &BundleSet,
@@ -281,7 +305,12 @@ impl<'a> Check<'a> {
             return Ok(None);
         }
         let is_proved = agree || self.kinship(pair, &apart)? == Kinship::OneChain;
-        let fork = Fork { inputs: pair.map(|it| it.name.clone()), blocks, is_presumed: !is_proved };
+        let evidence = match is_proved {
+            true => Evidence::Hashes,
+            false if pair.iter().all(|it| it.chain.is_given()) => Evidence::Name,
+            false => Evidence::FewHashes,
+        };
+        let fork = Fork { inputs: pair.map(|it| it.name.clone()), blocks, evidence };
         Ok((is_proved || self.look_reorged(pair)?).then_some(fork))
     }
 
@@ -291,8 +320,8 @@ impl<'a> Check<'a> {
             let span = BlockSet::from(tally.differing.clone()).hull();
             span.is_some_and(|it| it.end - it.start >= LONGEST_REORG)
         };
-        Ok(a.chain == b.chain
-            && pair.iter().all(|it| it.chain.is_given() && it.is_only_chain)
+        Ok((a.chain == b.chain || pair.iter().any(|it| !it.chain.is_given()))
+            && pair.iter().all(|it| it.is_only_chain)
             && !is_long(&self.memo.compare(self.records, pair, &every_bundle(), is_long)?))
     }
 

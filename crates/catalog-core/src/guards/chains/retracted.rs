@@ -158,7 +158,7 @@ fn followed(old: &Imports, voids: &Voids, import: TableId) -> BlockSet {
 }
 
 /// In each bundle, from the first retracted block to the last in which these `imports` had rows.
-fn orphans(records: &dyn Records, imports: &Imports) -> Result<Voids> {
+pub(super) fn orphans(records: &dyn Records, imports: &Imports) -> Result<Voids> {
     let mut found = Voids::default();
     for (import, .., stamps) in imports.iter() {
         let since = retracted::since(records, [(import, stamps)].into_iter(), &stamps.bundles())?;

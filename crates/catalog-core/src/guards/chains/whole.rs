@@ -43,7 +43,8 @@ impl Check<'_> {
             for other in sources.iter().chain(&whole[..at]).filter(|it| it.table.id != one.table.id)
             {
                 let mut forks = self.forks([one, other], &every_bundle())?.into_iter();
-                if let Some(fork) = forks.find(|it| !(it.is_presumed && question.allow_other_chain))
+                if let Some(fork) =
+                    forks.find(|it| !(it.is_presumed() && question.allow_other_chain))
                 {
                     let ([own, its], blocks) = (&fork.inputs, list_ranges(fork.blocks.ranges()));
                     return Err(Problem::invalid(format!(

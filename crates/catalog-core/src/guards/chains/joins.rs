@@ -1,0 +1,96 @@
+//! Sources whose rows meet are on one fork, also where hashes do not prove that they are not.
+//!
+//! A union's arms may lag behind each other, but a join drops or mismatches the rows of two forks.
+
+use itertools::{Itertools, iproduct};
+use rebundle_model::chains::{ChainQuestion, Evidence, Fork, InputName};
+use rebundle_model::table::TableVersion;
+use rebundle_model::{BlockSet, BundleSet, TableId};
+
+use super::retracted::orphans;
+use super::{Check, Source};
+use crate::Result;
+use crate::lineage::{provenance, retracted};
+use crate::state::provenance::Imports;
+use crate::state::retractions::Retractions;
+use crate::state::summaries::every_bundle;
+use crate::state::witnesses::Witnessed;
+
+impl Check<'_> {
+    /// The gaps between sources that may meet. Once the plan is known, one beside a table that is read
+    /// whole is a refusal.
+    pub(super) fn forks_of_joins(&mut self, question: &ChainQuestion) -> Result<Vec<Fork>> {
+        let ChainQuestion { reads, whole, apart, allow_other_chain, .. } = question;
+        let pins = reads.sources.iter().chain(whole).unique().filter(|_| !allow_other_chain);
+        let sources: Vec<_> = pins.map(|it| self.source(*it)).try_collect()?;
+        let mut all = Vec::new();
+        for pair @ [a, b] in sources.iter().array_combinations() {
+            let ids = pair.map(|it| it.table.id);
+            if apart.iter().flatten().any(|it| ids.iter().all(|id| it.contains(id))) {
+                continue;
+            }
+            let is_whole = whole.iter().any(|it| ids.contains(&it.0));
+            let bundles = if is_whole { &every_bundle() } else { &reads.bundles };
+            let mut found = self.all_forks(pair, bundles)?;
+            found.retain(|it| it.evidence == Evidence::FewHashes);
+            found.extend(self.unfollowed([a, b], bundles)?);
+            found.extend(self.unfollowed([b, a], bundles)?);
+            if let Some(fork) = found.first().filter(|_| is_whole && apart.is_some()) {
+                return Err(fork.refusal().hint(fork.way_on()));
+            }
+            all.extend(found);
+        }
+        Ok(all)
+    }
+
+    /// The reorgs that the `first` source's rows have followed, and the `second`'s have not.
+    fn unfollowed(&self, [first, second]: [&Source; 2], bundles: &BundleSet) -> Result<Vec<Fork>> {
+        let behind = |pin: (TableId, TableVersion)| {
+            provenance::of_run(self.records, &[pin], pin.0, bundles).map(|it| it.kept)
+        };
+        let ahead = behind((first.table.id, first.version))?;
+        let lagging = behind((second.table.id, second.version))?;
+        let find = |stale| self.lags([(first, &ahead), (second, &lagging)], stale);
+        match find([every_bundle(), every_bundle()])?[..] {
+            [] => Ok(Vec::new()),
+            _ => find([self.stale_in(first)?, self.stale_in(second)?]),
+        }
+    }
+
+    /// Bundles that are not `stale` have the rows of the present imports.
+    fn lags(
+        &self,
+        [(first, ahead), (second, lagging)]: [(&Source, &Imports); 2],
+        stale: [BundleSet; 2],
+    ) -> Result<Vec<Fork>> {
+        let (records, mut old, mut found) = (self.records, Imports::default(), Vec::new());
+        old.extend(lagging, &stale[1]);
+        let orphans = orphans(records, &old)?;
+        for ((own, name, _, read), (other, its_name, _, its)) in
+            iproduct!(ahead.iter(), lagging.iter().collect_vec())
+        {
+            let mut blocks = orphans.of(&[other]);
+            if own != other {
+                let Witnessed(mut reorgs) = Witnessed::load(records, other)?;
+                let retractions = Retractions::load(records, own)?;
+                reorgs.retain(|it| it.taken_by.0 == own && retractions.stands(it.taken_by.1));
+                let each = reorgs.into_iter().map(|it| match it.cleared_in {
+                    Some(_) => it.blocks.intersection(&blocks),
+                    None => it.blocks,
+                });
+                blocks = each.fold(BlockSet::default(), |all, it| all.union(&it));
+            }
+            blocks = blocks.intersection(&(&read.bundles().intersection(&its.bundles())).into());
+            let unsure = blocks.bundles().intersection(&stale[0]);
+            blocks =
+                blocks.difference(&retracted::since(records, [(own, read)].into_iter(), &unsure)?);
+            if !blocks.is_empty() {
+                let inputs = [(name, first), (its_name, second)].map(|(import, source)| {
+                    InputName { import: import.clone(), table: source.table.name.clone() }
+                });
+                found.push(Fork { inputs, blocks, evidence: Evidence::Reorg });
+            }
+        }
+        Ok(found)
+    }
+}

@@ -1,0 +1,113 @@
+//! A join meets no two forks, though no hashes prove that there are two.
+
+use rebundle_testkit::Cluster;
+
+use super::{DAILY, rows, write};
+use crate::imports::chains::runs;
+use crate::imports::write_query;
+
+fn export(cluster: &Cluster, folder: &str, (start, step): (i64, i64), fork: i64) {
+    let columns = format!("b as block_number, b * 10 + {fork} as n, 1 as chain_id");
+    let query = format!("select {columns} from range({start}, 2000, {step}) r(b)");
+    write_query(cluster, &format!("{folder}/x__{start}_to_1999"), &query);
+}
+
+fn join(other: &str) -> String {
+    format!("select block_number, n from logs join {other} using (block_number, n)")
+}
+
+/// `t` joins `logs` to `txs`. They name their chain, and have no hashes.
+fn with_a_join() -> Cluster {
+    let cluster = Cluster::start("");
+    export(&cluster, "old", (0, 1), 0);
+    export(&cluster, "fork", (1990, 1), 1);
+    for name in ["logs", "txs"] {
+        cluster.ok(&format!("import {name} old"));
+    }
+    runs(&cluster, &join("txs"), "t");
+    cluster
+}
+
+fn reorged() -> Vec<(i64, i64)> {
+    [rows(0..1990, 1, 0), rows(1990..2000, 1, 1)].concat()
+}
+
+#[test]
+fn a_join_waits_until_both_sources_have_taken_a_reorg() {
+    let cluster = with_a_join();
+    for source in ["txs", "logs"] {
+        runs(&cluster, &format!("select * from {source}"), &format!("old_{source}"));
+    }
+    cluster.ok("import logs fork --from-block 1990");
+    for _ in 0..2 {
+        cluster.run("refresh t").exits(1).says("`txs`").says("1990:2000").says("--from-block");
+        cluster.ok("import txs fork --from-block 1990");
+        cluster.ok("restore txs");
+    }
+    runs(&cluster, "select * from logs union all select * from txs", "united");
+    cluster.write("total.sql", format!("select count(*) as n from ({})", join("txs")));
+    cluster.run("run total.sql --into total").exits(2).says("different forks");
+    cluster.ok("import txs fork --from-block 1990");
+    cluster.ok("refresh t");
+    assert!(cluster.numbers("t") == reorged());
+    for between in ["old_txs", "old_logs"] {
+        cluster.write("f.sql", join(between));
+        cluster.run("run f.sql --into u").exits(2).says(&format!("rebundle refresh {between}"));
+        cluster.ok(&format!("refresh {between}"));
+        cluster.ok("run f.sql --into u");
+        assert!(cluster.numbers("u") == reorged());
+    }
+}
+
+#[test]
+fn a_source_that_was_on_the_new_fork_says_so_and_an_undone_reorg_blocks_nothing() {
+    let cluster = with_a_join();
+    for command in ["import logs fork --from-block 1990", "restore logs", "run f.sql --into t"] {
+        cluster.ok(command);
+    }
+    let later = "select block_number, n + (block_number >= 1990)::int as n, chain_id from logs";
+    write_query(&cluster, "later/x__0_to_1999", later);
+    cluster.ok("import later later");
+    cluster.ok("import logs fork --from-block 1990");
+    cluster.write("f.sql", join("later"));
+    cluster.run("run f.sql --into u").exits(2).says("`--blocks` that include 1990:2000");
+    cluster.ok("import later later --blocks 0:2000");
+    cluster.ok("run f.sql --into u");
+    assert!(cluster.numbers("u") == reorged());
+}
+
+#[test]
+fn a_shallow_reorg_blocks_no_join_to_sparse_pools_or_to_prices() {
+    let cluster = with_a_join();
+    export(&cluster, "pools", (0, 300), 0);
+    write(&cluster, "prices/x__0_to_1999.parquet", &rows(0..2000, 1, 0), false);
+    for name in ["pools", "prices"] {
+        cluster.ok(&format!("import {name} {name}"));
+        let sql =
+            format!("select block_number, logs.n from logs left join {name} using (block_number)");
+        runs(&cluster, &sql, &format!("with_{name}"));
+    }
+    for command in
+        ["import txs fork --from-block 1990", "import logs fork --from-block 1990", DAILY]
+    {
+        cluster.ok(command);
+    }
+    // The pools take the next one first, and lose no row by it.
+    export(&cluster, "next", (1995, 1), 2);
+    for name in ["pools", "logs", "txs"] {
+        cluster.ok(&format!("import {name} next --from-block 1995"));
+    }
+    cluster.ok(DAILY);
+}
+
+#[test]
+fn a_join_of_a_few_disputed_blocks_is_a_gap_though_no_chain_is_named() {
+    let cluster = Cluster::start("");
+    for (name, rows) in [("logs", rows(995..1000, 1, 1)), ("txs", rows(0..1000, 1, 0))] {
+        write(&cluster, &format!("{name}/x__0_to_999.parquet"), &rows, true);
+        cluster.ok(&format!("import {name} {name}"));
+    }
+    cluster.write("f.sql", join("txs"));
+    cluster.run("run f.sql --into t").exits(2).says("995:1000").says("--allow-other-chain");
+    cluster.ok("run f.sql --into t --allow-other-chain");
+}
