@@ -278,8 +278,8 @@ impl Marks {
         Change::put(count_key(self.term), &self.next())
     }
 
-    /// Never returns if the term has been fenced.
-    pub async fn make(&self, term: &Term) {
+    /// Whether it is marked. Never returns if the term has been fenced.
+    pub async fn make(&self, term: &Term) -> bool {
         let number = self.tally.counted.fetch_add(1, Ordering::Relaxed) + 1;
         if !self.tally.is_refused.load(Ordering::Relaxed) {
             self.mark(number, term).await;
@@ -287,9 +287,11 @@ impl Marks {
         if term.is_over() {
             std::future::pending().await
         }
-        if self.made() < number {
+        let is_marked = self.made() >= number;
+        if !is_marked {
             self.note().await;
         }
+        is_marked
     }
 
     /// Whether every group so far is marked, or soon is.

@@ -33,6 +33,7 @@ use std::sync::Arc;
 
 use rebundle_model::Epoch;
 use rebundle_model::state::{Change, Record, StateVersion, Ticket};
+use rebundle_model::{Problem, UnixMillis};
 use serde::{Deserialize, Serialize};
 use slatedb::Db;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -193,14 +194,22 @@ impl State {
     }
 
     /// Fails while a restore of an older state could undo a change so far, and no node notice.
-    pub async fn require_marked(&self) -> Result<(), rebundle_model::Problem> {
+    pub async fn require_marked(&self) -> Result<(), Problem> {
         match self.progress.marks.get() {
-            Some(marks) if !marks.cover_all().await => Err(rebundle_model::Problem::unavailable(
+            Some(marks) if !marks.cover_all().await => Err(Problem::unavailable(
                 "the data bucket takes no writes, so the outcome cannot be confirmed yet",
             )
             .hint("if it is full, `drop` and `gc` make room; then look before you ask again")),
             _ => Ok(()),
         }
+    }
+
+    /// As [`Self::require_marked`], for a change that was made `at` that time.
+    pub async fn require_marked_as_of(&self, at: UnixMillis) -> Result<(), Problem> {
+        if at <= *self.progress.marked_until.lock() {
+            return Ok(());
+        }
+        self.require_marked().await
     }
 
     pub fn inherited(&self) -> StateVersion {

@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use rebundle_model::UnixMillis;
 use rebundle_model::state::{Change, StateVersion, Ticket};
 use slatedb::config::{CloseOptions, FlushOptions, FlushType};
 use slatedb::{Db, WriteBatch};
@@ -35,6 +36,8 @@ pub(crate) struct Progress {
     pub write_seconds: Histogram,
     /// Once set, changes are marked in the data bucket before they count as durable.
     pub marks: OnceLock<Arc<Marks>>,
+    /// What was queued by this time is marked.
+    pub marked_until: parking_lot::Mutex<UnixMillis>,
     pub knocks: watch::Sender<()>,
 }
 
@@ -45,6 +48,7 @@ impl Progress {
             version: watch::Sender::new(version),
             write_seconds: Histogram::new(exponential_buckets(0.001, 2.0, 14)),
             marks: OnceLock::new(),
+            marked_until: rebundle_settings::host::now().wall.into(),
             knocks: watch::Sender::default(),
         }
     }
@@ -115,6 +119,7 @@ async fn write_groups(
             next = if bytes < GROUP_BYTES { queue.try_recv().ok() } else { None };
         }
 
+        let gathered = rebundle_settings::host::now().wall;
         group.put(VERSION_KEY, Stamp::of(version));
         let marks = progress.marks.get().filter(|_| bytes > 0);
         if let Some(Change { key, value: Some(count) }) = marks.map(|marks| marks.count()) {
@@ -125,8 +130,10 @@ async fn write_groups(
         written.await_durable().await?;
         unacknowledged.settle(db).await?;
         log.is_still_ours(db).await?;
-        if let Some(marks) = marks {
-            marks.make(term).await;
+        if let Some(marks) = marks
+            && marks.make(term).await
+        {
+            *progress.marked_until.lock() = gathered;
         }
 
         // The version goes first, so that no answer leaves with a version older than its write.

@@ -25,10 +25,10 @@ pub async fn once_marked(
 fn confirms_a_change(request: &Request) -> bool {
     let path = request.uri().path().trim_start_matches("/api/v1/");
     match (request.method().as_str(), Vec::from_iter(path.split('/')).as_slice()) {
-        // Clients call a run done only with this answer.
-        (_, ["undone", _]) => true,
         ("GET" | "HEAD", _)
-        | (_, ["dry-run" | "dry-refresh"] | ["tables", _, "draft" | "verify"]) => false,
+        | (_, ["dry-run" | "dry-refresh"] | ["tables", _, "draft" | "mend-metadata" | "verify"]) => {
+            false
+        }
         // These free a full bucket, or let go of a table that is to be dropped.
         (_, ["gc"] | ["runs" | "refreshes", _, "cancel" | "close"])
         | ("DELETE", ["tables" | "reservations", _]) => false,

@@ -196,6 +196,7 @@ fn while_the_data_bucket_is_full_only_what_frees_it_is_confirmed() {
     cluster.run("publish fixed --as t").exits(4).says("cannot be confirmed");
     cluster.ok("drop spare");
     cluster.ok("gc");
+    cluster.ok("verify t");
     token("revoke-old").exits(1).says("could undo this revocation");
     to_data.set(Condition::Healthy);
     cluster.ok("faults --clear");

@@ -28,6 +28,12 @@ async fn undone(
     headers: HeaderMap,
     Path(run): Path<RunId>,
 ) -> ApiResult<Option<Undone>> {
+    // Clients call a run done only with this answer.
+    if let Ok(RunStatus { state: RunState::Done, ended_at: Some(at), .. }) =
+        app.runs.status(&run).await
+    {
+        app.state.require_marked_as_of(at).await?;
+    }
     let fate = fates(&app, std::slice::from_ref(&run), &headers).await?.remove(&run);
     Ok(Json(fate.ok_or_else(|| Problem::unknown_run(&run))?.undone))
 }
