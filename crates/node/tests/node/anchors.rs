@@ -169,10 +169,10 @@ async fn a_state_halts_without_its_tokens_or_if_unasked_it_is_open_to_other_keys
     store.put(&"identity.json".into(), identity.to_string().into()).await.unwrap();
     assert!(halt(unasked.clone()).await.contains(shared));
 
-    // Consent that was once given has been withdrawn.
+    // Format 3 asked already, so its upgrade does not ask again.
     let identity = serde_json::json!({"format": 3, "cluster": fixture.cluster.id});
     store.put(&"identity.json".into(), identity.to_string().into()).await.unwrap();
-    assert!(halt(unasked).await.contains(shared));
+    soon(Node::start(Role::Catalog, unasked)).await.unwrap().stop();
 
     for (key, _) in back_up(&fixture.store.access()).await {
         if key.as_ref().contains("/tokens/") {
