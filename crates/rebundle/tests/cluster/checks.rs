@@ -258,3 +258,20 @@ fn a_unique_hash_is_compared_with_the_bundles_that_a_run_leaves() {
         "n\n2000\n"
     );
 }
+
+#[test]
+fn a_unique_hash_may_move_out_of_a_bundle_that_the_run_removes() {
+    let cluster = Cluster::start("");
+    let rows = |tx: &str, range: &str| {
+        format!("select value as block_number, sha256(({tx})::text) as tx_hash from range({range})")
+    };
+    import(&cluster, "a", &rows("value", "2002"), "--blocks 0:2002");
+    cluster.write("a.sql", "select * from a");
+    cluster.ok("run a.sql --into t --unique tx_hash");
+    cluster.ok(&format!("query '{}' --out new.parquet", rows("value + 2", "1998, 2000")));
+    cluster.ok("import a new.parquet --append --from-block 1998");
+    cluster.run("run a.sql --into t --blocks 0:2000").exits(2).says("in another bundle");
+    cluster.ok("run a.sql --into t");
+    let counts = cluster.ok("query --csv 'select count(*) n, count(distinct tx_hash) d from t'");
+    assert_eq!(counts.stdout, "n,d\n2000,2000\n");
+}

@@ -455,13 +455,21 @@ impl Submitter {
         checks::refuse_uncheckable_keys(&self.targets, user, &check, &checked).await?;
         // A refresh may yet replace the bundles that one of its passes leaves.
         if let Some(target) = target.filter(|_| pass.is_none()) {
-            let written = (target, &chosen.bundles);
+            let mut replaced = chosen.bundles.clone();
+            // Such a run removes the later bundles that have only retracted blocks.
+            if request.blocks.last().is_none_or(|it| it.end.is_none())
+                && request.redo.is_none()
+                && pins.iter().all(|it| it.id != target.id)
+            {
+                let removed = chains.retracted.bundles().difference(&held.blocks.bundles());
+                replaced = replaced.union(&removed);
+            }
             checks::refuse_hashes_of_other_bundles(
                 &self.targets,
                 user,
                 &check,
                 &checked.hashes,
-                written,
+                (target, &replaced),
             )
             .await?;
         }
@@ -543,7 +551,10 @@ where
             return problem;
         }
         Problem::new(ProblemKind::Overloaded, format!("{problem}, {MAX_CHECKS} times in a row"))
-            .hint("nothing was started; submit it again when that source is at rest")
+            .hint(
+                "nothing was started; submit it again when that source is at rest. If nothing is \
+             writing it, `rebundle verify TABLE` names any lost files",
+            )
     })
 }
 

@@ -44,6 +44,9 @@ pub fn places(plan: &LogicalPlan) -> Vec<Expr> {
 /// None if its rows have no such origin.
 pub fn with_places(plan: &LogicalPlan) -> Result<Option<LogicalPlan>> {
     use LogicalPlan::{Filter, SubqueryAlias, Unnest, Window};
+    if !places(plan).is_empty() {
+        return Ok(Some(plan.clone()));
+    }
     match plan {
         LogicalPlan::Projection(it) => with_places(&it.input)?
             .map(|input| project([it.expr.clone(), places(&input)].concat(), input)),

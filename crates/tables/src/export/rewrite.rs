@@ -2,6 +2,7 @@
 
 use std::fs::File;
 
+use arrow::datatypes::DataType;
 use itertools::Itertools;
 use rebundle_columnar::{Input, Scan, ScanOptions, little_endian_columns, scan_schema, unify};
 use rebundle_model::schema::{Columns, SourceColumn};
@@ -10,7 +11,8 @@ use crate::query::PortableWriter;
 use crate::steps::for_each_file;
 use crate::stores::{footer, read_problem};
 
-/// Whether the files' columns differ from each other, or from their Iceberg or Delta table's.
+/// Whether the files' columns differ from each other, or from their Iceberg or Delta table's, or
+/// lack a type that the source gives them.
 pub async fn is_needed(inputs: &[Input], columns: &[SourceColumn]) -> anyhow::Result<bool> {
     let projections =
         inputs.iter().filter_map(|it| it.file.origin.projection.as_ref()).collect_vec();
@@ -21,6 +23,11 @@ pub async fn is_needed(inputs: &[Input], columns: &[SourceColumn]) -> anyhow::Re
         anyhow::Ok(unify([(&*input.file.key, &**footer(&input).await?.schema())])?)
     });
     let own = own.await?;
+    let null = DataType::Null.to_string();
+    let is_typed = |name: &str| columns.iter().any(|it| it.name == name && it.ty != null);
+    if own.iter().flatten().any(|it| it.ty == null && is_typed(&it.name)) {
+        return Ok(true);
+    }
     let declared = (!projections.is_empty()).then_some(columns);
     Ok(!own.iter().map(Vec::as_slice).chain(declared).all_equal())
 }

@@ -223,6 +223,16 @@ fn a_column_without_values_takes_the_type_of_its_first_ones() {
 }
 
 #[test]
+fn a_column_without_values_is_exported_as_text() {
+    let cluster = Cluster::start("");
+    cluster.write("k.csv", "id,note\n1,\n");
+    cluster.ok("import k k.csv --lookup");
+    cluster.ok("export k out");
+    let exported = rebundle_testkit::read_parquet(&cluster.path("out"));
+    assert!(exported[0]["note"].data_type().is_string(), "{exported:?}");
+}
+
+#[test]
 fn every_exported_file_of_a_source_has_the_same_columns() {
     let cluster = crate::with_numbers("", 1);
     cluster.write("a.csv", "token,price\nDAI,1.00\n");

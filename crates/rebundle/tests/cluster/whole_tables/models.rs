@@ -230,6 +230,21 @@ fn items_keep_their_order_in_a_with_that_is_read_twice() {
 }
 
 #[test]
+fn two_steps_may_break_their_ties_by_the_same_places() {
+    let models = Models::new();
+    models.agree(
+        "with items as (select block_number, unnest(['W', cast(token as text), 'D']) as hop \
+         from swaps where log_index = 0 and block_number % 100 = 0), \
+         ranked as (select *, row_number() over (partition by block_number order by hop) as r from items), \
+         p as (select block_number, array_to_string(array_agg(hop order by r), ' ') as path from ranked group by 1) \
+         select * from p where block_number in (select block_number from p);
+         select block_number, lo, hi, below from swaps, \
+         (select lo, lead(lo) over (order by lo) as hi, lead(lo) over (order by lo desc) as below \
+         from (select 0 as lo union all select 30 union all select 10))",
+    );
+}
+
+#[test]
 fn constants_keep_the_order_in_which_they_are_written() {
     let models = Models::new();
     let numbered = "select block_number, z, n from swaps, \
