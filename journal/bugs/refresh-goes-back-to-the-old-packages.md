@@ -6,6 +6,6 @@
 
 **Cause:** Two runs of one text were no rivals, whatever they had pinned.
 
-**Fix:** A Python run's digest has a third hash, of its packages and `SOURCE`. Runs without one are compared by their whole locks, which may ask for a needless `--using`.
+**Fix:** A Python run's digest has a third hash, of its packages and `SOURCE`. A run with one and a run without are compared by their whole locks, which may ask for a needless `--using`.
 
 **Test:** `a_python_file_that_has_pinned_something_else_is_another_function`.

@@ -344,12 +344,25 @@ pub(super) fn is_alike(a: &Recipe, b: &Recipe) -> bool {
         && a.tables().map(|it| &it.name).eq(b.tables().map(|it| &it.name))
 }
 
-/// Whether two digests have one function, with the same packages and `SOURCE`. Where those lack their
-/// own, third hash, only one build shows it.
+/// Whether two digests have one function, with the same packages and `SOURCE`. Where one lacks their
+/// own, third hash, only one build shows it. Where both do, their release went by the text, and so did
+/// the refreshes that it made.
 fn is_one_program(digest: &str, other: &str) -> bool {
     match [digest, other].map(|it| Vec::from_iter(hashes(it))).each_ref().map(Vec::as_slice) {
         [[_, _, own], [_, _, its]] => own == its,
-        [[_], _] | [_, [_]] => is_one_function(digest, other),
+        [[_], _] | [_, [_]] | [[_, _], [_, _]] => is_one_function(digest, other),
         _ => is_one_build(digest, other),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::is_one_program;
+
+    #[test]
+    fn two_runs_without_a_hash_of_their_packages_are_compared_by_their_text() {
+        assert!(is_one_program("narrow+text", "wide+text"));
+        assert!(!is_one_program("narrow+text", "wide+edited"));
+        assert!(!is_one_program("narrow+text", "wide+text+packages"));
     }
 }

@@ -199,6 +199,33 @@ fn a_reorg_moves_no_rows_beyond_a_lagging_source() {
 }
 
 #[test]
+fn rows_that_a_subquerys_total_chooses_can_move_too() {
+    let cluster = with_numbers("", 3);
+    cluster.import_numbers("late", 0..3);
+    let from = "select x.* from numbers x join late on x.block_number = late.block_number";
+    let last = "select max(block_number) as last from numbers y";
+    let forms = [
+        ("a", format!("where x.block_number in ({last} group by n % 25)")),
+        ("b", format!("where x.block_number = ({last})")),
+        ("c", format!("join ({last} group by n % 25) m on x.block_number = m.last")),
+    ];
+    for (table, form) in &forms {
+        run(&cluster, &format!("{from} {form}"), &format!("--into {table}")).exits(0);
+    }
+    cluster.import_numbers("numbers", 0..4);
+    for (table, _) in forms {
+        let before = cluster.numbers(table);
+        cluster.run(&format!("refresh {table}")).exits(1).says("moved to blocks 3000:4000");
+        assert_eq!(cluster.numbers(table), before);
+    }
+    cluster.import_numbers("late", 0..4);
+    cluster.ok("refresh a b c");
+    for (table, first) in [("a", 15), ("b", 39), ("c", 15)] {
+        assert_eq!(cluster.numbers(table), numbers(0..4, |n| n)[first..]);
+    }
+}
+
+#[test]
 fn rows_that_a_window_chooses_can_move_too() {
     let cluster = with_numbers("", 3);
     let latest =
