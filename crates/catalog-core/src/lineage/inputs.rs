@@ -15,7 +15,7 @@ use rebundle_model::{BUNDLE_BLOCKS, BundleSet, Problem, TableId, TableName};
 use crate::lineage::half_rewritten::Leftover;
 use crate::lineage::history::History;
 use crate::lineage::recipes::onwards;
-use crate::lineage::{ancestry, half_rewritten, ingredients};
+use crate::lineage::{ancestry, coverage, half_rewritten, ingredients};
 use crate::state::ancestry::Ancestry;
 use crate::state::marks::{Input, MarkMap, Marks};
 use crate::state::records::{Table, TableKind};
@@ -76,8 +76,11 @@ fn reads_alike(old: &Table, new: &Table) -> bool {
 /// Marks the bundles whose rows differ between a source's `old` version and its `new` one.
 pub(crate) fn mark_import(txn: &mut Txn, old: &Table, new: &Table) -> Result<()> {
     let covered = txn.require(&keys::imported_bundles(new.id, new.version))?;
-    if covered.is_empty() {
+    let blocks = |it: &Table| coverage::recorded(txn, it.id, it.version).map(|it| it.blocks);
+    if !blocks(old)?.difference(&blocks(new)?).is_empty() {
         txn.put(keys::last_withdrawal(new.id), &new.version.0);
+    }
+    if covered.is_empty() {
         return Ok(());
     }
     let identify = |files: Vec<SourceFile>| -> BTreeSet<_> {
@@ -88,29 +91,25 @@ pub(crate) fn mark_import(txn: &mut Txn, old: &Table, new: &Table) -> Result<()>
     };
     let mut marks: MarkMap =
         covered.ranges().iter().map(|it| (it.start..it.end, new.version.0)).collect();
-    let (mut follows_chain, mut only_adds) = (false, false);
+    let mut follows_chain = false;
     if reads_alike(old, new) {
         let mut kept = marks::within(&import_marks(txn, old.id, old.version)?, &covered);
         let [before, after] =
             listings::unshared(txn, new.id, [old.version, new.version])?.map(identify);
         let mut changed =
             BundleSet::covering(before.symmetric_difference(&after).map(|file| file.0));
-        only_adds = before.is_subset(&after);
-        follows_chain = only_adds;
+        follows_chain = before.is_subset(&after);
         // Before a retraction, other files have been found to have the same rows.
         if let Some(Retraction { blocks, uncompared, .. }) =
             Retractions::load(txn, new.id)?.of_version(new.version)
         {
-            (follows_chain, only_adds) = (true, false);
+            follows_chain = true;
             changed = changed
                 .intersection(&onwards(blocks.start).union(uncompared))
                 .union(&BundleSet::covering([*blocks]));
         }
         changed.ranges().iter().for_each(|it| kept.remove(it.start..it.end));
         marks.extend(kept);
-    }
-    if !only_adds {
-        txn.put(keys::last_withdrawal(new.id), &new.version.0);
     }
     if !follows_chain {
         ingredients::note_replacement(txn, new.id, new.version);
@@ -128,7 +127,8 @@ pub(crate) fn mark_as(txn: &mut Txn, table: &Table, earlier: TableVersion) -> Re
     Marks::of(&marks).store(txn, table)
 }
 
-/// Whether an import may have lost rows that it had in this version.
+/// Whether an import has lost blocks or been restored since this version. Any other change makes its
+/// readers stale, so a later refresh makes them again.
 pub(crate) fn is_withdrawn(
     records: &dyn Records,
     import: TableId,

@@ -245,7 +245,7 @@ pub fn retractions(import: TableId) -> Key<Retractions> {
     key(format!("retractions/{import}"))
 }
 
-/// The last version of an import that did more than add files.
+/// The last version of an import that lost blocks, or was made by a restore.
 pub fn last_withdrawal(import: TableId) -> Key<u64> {
     key(format!("in/{import}/last-withdrawal"))
 }

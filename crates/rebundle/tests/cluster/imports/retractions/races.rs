@@ -59,3 +59,28 @@ fn an_earlier_refresh_writes_no_rows_that_a_later_one_found_to_be_gone() {
         assert!(cluster.numbers("t") == rows(0..3000, 1, 0), "{source}: {undo}");
     }
 }
+
+#[test]
+fn a_refresh_does_not_start_over_for_a_new_lookup_or_a_new_tip() {
+    let (cluster, gate) = with_a_slow_copy();
+    let import = |n: i64| {
+        cluster.write("prices.csv", format!("price\n{n}\n"));
+        cluster.ok("import prices prices.csv --lookup");
+        write(&cluster, &format!("tip{n}/x__3000_to_3009.parquet"), &rows(3000..3010, 1, n), false);
+        cluster.ok(&format!("import logs tip{n} --from-block 3000"));
+    };
+    import(1);
+    let open = gate.open();
+    cluster.ok("run copy.py --from logs --into t");
+    drop(open);
+    runs(&cluster, "select block_number, n * price as n from t cross join prices", "priced");
+    import(2);
+    cluster.ok("refresh priced --id earlier --detach");
+    gate.until_one_waits();
+    import(3);
+    let _open = gate.open();
+    for (command, n) in [("wait earlier", 2), ("refresh priced", 3)] {
+        cluster.ok(command);
+        assert_eq!(cluster.numbers("priced")[3000], (3000, (30_000 + n) * n));
+    }
+}
