@@ -85,7 +85,7 @@ pub async fn check(
     let recount =
         Recount { rehashed, retracted: retraction.as_ref().map(|it| it.blocks), ..recount };
 
-    let renewed = recount.vouching.whole.union(&replaced.unwrap_or_default());
+    let renewed = [replaced.unwrap_or_default(), recount.vouching.whole.clone()];
     let (new_table, coverage) = (TableId(Uuid::new_v4()), import.listing.coverage());
     let (id, census) = (table.as_ref().map_or(new_table, |it| it.id), CensusId(rand::random()));
     let source = (id, table.clone());
@@ -102,12 +102,13 @@ pub async fn check(
     retraction::refuse_to_pass_over(shared, (id, name), (&import, &stamps), passed_over).await?;
     let mut testimony = Default::default();
     if let Some(previous) = source.1.clone() {
-        let covered = import.listing.coverage().blocks;
+        let (covered, stamps) = (import.listing.coverage().blocks, stamps.clone());
         let find = move |it: &dyn Records| {
             if retraction.is_none() {
                 retraction = block_hashes::find_reorg(it, &previous, (&covered, &mut changed))?;
             }
-            Ok((testimony_of(it, &previous, retraction.as_ref(), renewed)?, retraction, changed))
+            let testimony = testimony_of(it, (&previous, &stamps), retraction.as_ref(), renewed)?;
+            Ok((testimony, retraction, changed))
         };
         (testimony, retraction, changed) = stored::read(&shared.state, find).await?;
     }

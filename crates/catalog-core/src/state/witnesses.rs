@@ -24,8 +24,10 @@ pub struct Witness {
 pub struct Testimony {
     pub retracted: BlockSet,
     pub witnesses: Vec<Witness>,
-    /// The blocks that it replaces, or names in `--blocks`.
+    /// The blocks that it replaces, names in `--blocks`, or confirms by their hashes.
     pub renewed: BlockSet,
+    /// The blocks in which it is ahead of the next reorg that a witness takes.
+    pub current: BlockSet,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -58,35 +60,48 @@ impl Witnessed {
 }
 
 impl Testimony {
-    /// Clears the `import` of the reorgs that it has now followed, and gives those that took them first.
-    pub(crate) fn clear(&self, txn: &mut Txn, import: &Table) -> Result<Vec<TableId>> {
-        let (mut all, mut ahead) = (Witnessed::load(txn, import.id)?, Vec::new());
+    /// Clears the `import` of the reorgs that it has now followed, and gives those.
+    pub(crate) fn clear(&self, txn: &mut Txn, import: &Table) -> Result<Vec<WitnessedReorg>> {
+        let (mut all, mut followed) = (Witnessed::load(txn, import.id)?, Vec::new());
         for it in all.0.iter_mut().filter(|it| it.cleared_in.is_none()) {
             let pairs = [(&it.retracted, &self.retracted), (&it.blocks, &self.renewed)];
             if pairs.iter().any(|(its, own)| !its.intersection(own).is_empty()) {
                 it.cleared_in = Some(import.version);
-                ahead.push(it.taken_by.0);
+                followed.push(it.clone());
             }
         }
-        if !ahead.is_empty() {
-            all.0.retain(|it| it.cleared_in.is_none() || !it.blocks.is_empty());
+        let count = all.0.len();
+        all.0.retain(|it| {
+            !it.blocks.is_empty()
+                || it.cleared_in.is_none() && it.retracted.intersection(&self.current).is_empty()
+        });
+        if !followed.is_empty() || all.0.len() < count {
             txn.put(keys::witnessed(import.id), &all);
         }
-        Ok(ahead)
+        Ok(followed)
     }
 
     /// For a new version of the `import`.
     pub(crate) fn record(&self, txn: &mut Txn, import: &Table) -> Result<()> {
-        let ahead = self.clear(txn, import)?;
+        let followed = self.clear(txn, import)?;
         for Witness { import: id, blocks } in &self.witnesses {
             let Some(witness) = txn.find(&keys::table(*id))? else { continue };
+            let ahead = Vec::from_iter(followed.iter().filter(|it| it.taken_by.0 == *id));
+            let mut retracted = self.retracted.clone();
+            if blocks.is_empty() {
+                // It has only caught up with the witness.
+                if ahead.iter().any(|it| !it.blocks.is_empty()) {
+                    continue;
+                }
+                retracted = retracted.union(&self.current);
+            }
             let mut all = Witnessed::load(txn, *id)?;
             all.0.push(WitnessedReorg {
                 taken_by: (import.id, import.version),
-                retracted: self.retracted.clone(),
+                retracted,
                 blocks: blocks.clone(),
                 // One without blocks stays open, to show that this import was ahead.
-                cleared_in: (ahead.contains(id) && !blocks.is_empty()).then_some(witness.version),
+                cleared_in: (!ahead.is_empty() && !blocks.is_empty()).then_some(witness.version),
             });
             txn.put(keys::witnessed(*id), &all);
         }

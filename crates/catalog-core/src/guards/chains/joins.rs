@@ -5,22 +5,40 @@
 use itertools::{Itertools, iproduct};
 use rebundle_model::chains::{ChainQuestion, Evidence, Fork, InputName};
 use rebundle_model::table::TableVersion;
-use rebundle_model::{BlockSet, BundleSet, TableId};
+use rebundle_model::{BlockRange, BlockSet, BundleSet, TableId};
 
 use super::retracted::orphans;
 use super::{Check, Source};
 use crate::Result;
-use crate::lineage::{provenance, retracted};
+use crate::lineage::{coverage, provenance, retracted};
+use crate::state::censuses::Stamps;
+use crate::state::keys;
 use crate::state::provenance::Imports;
+use crate::state::records::Table;
 use crate::state::retractions::Retractions;
+use crate::state::store::Typed;
 use crate::state::summaries::every_bundle;
 use crate::state::witnesses::Witnessed;
 
 impl Check<'_> {
     /// The gaps between sources that may meet. Once the plan is known, one beside a table that is read
     /// whole is a refusal.
-    pub(super) fn forks_of_joins(&mut self, question: &ChainQuestion) -> Result<Vec<Fork>> {
-        let ChainQuestion { reads, whole, apart, allow_other_chain, .. } = question;
+    pub(super) fn forks_of_joins(
+        &mut self,
+        question: &ChainQuestion,
+        target: Option<&Table>,
+    ) -> Result<Vec<Fork>> {
+        let ChainQuestion { reads, whole, apart, allow_other_chain, flow, .. } = question;
+        // An upsert gives rows that need none of its target's, and is how that takes a reorg.
+        let arms = flow.iter().map(|it| &it.bases).filter(|it| it.len() > 1).flatten();
+        let required = flow.iter().flat_map(|it| it.required.as_deref()).flatten().collect_vec();
+        let upserted = target.map(|it| it.id).filter(|id| {
+            let at = reads.sources.iter().position(|it| it.0 == *id);
+            apart.is_some()
+                && at.is_some_and(|at| {
+                    !required.contains(&&at) || arms.clone().any(|it| !it.contains(&at))
+                })
+        });
         let pins = reads.sources.iter().chain(whole).unique().filter(|_| !allow_other_chain);
         let sources: Vec<_> = pins.map(|it| self.source(*it)).try_collect()?;
         let mut all = Vec::new();
@@ -33,8 +51,9 @@ impl Check<'_> {
             let bundles = if is_whole { &every_bundle() } else { &reads.bundles };
             let mut found = self.all_forks(pair, bundles)?;
             found.retain(|it| it.evidence == Evidence::FewHashes);
-            found.extend(self.unfollowed([a, b], bundles)?);
-            found.extend(self.unfollowed([b, a], bundles)?);
+            for pair in [[a, b], [b, a]].into_iter().filter(|it| Some(it[1].table.id) != upserted) {
+                found.extend(self.unfollowed(pair, bundles)?);
+            }
             if let Some(fork) = found.first().filter(|_| is_whole && apart.is_some()) {
                 return Err(fork.refusal().hint(fork.way_on()));
             }
@@ -81,6 +100,17 @@ impl Check<'_> {
                 blocks = each.fold(BlockSet::default(), |all, it| all.union(&it));
             }
             blocks = blocks.intersection(&(&read.bundles().intersection(&its.bundles())).into());
+            // Beyond its end, an import has no fork for the other's rows to meet.
+            if !blocks.is_empty()
+                && let Some(now) =
+                    records.find(&keys::table(own))?.filter(|it| it.retains(it.version))
+            {
+                let end = coverage::of_import(records, own, now.version)?.blocks.end();
+                let same = Stamps::load(records, own, now.version)?.shared_with(read);
+                let present = same.union(&every_bundle().difference(&stale[0]));
+                let beyond = BlockSet::from(BlockRange { start: end, end: u64::MAX });
+                blocks = blocks.difference(&beyond.intersection(&(&present).into()));
+            }
             let unsure = blocks.bundles().intersection(&stale[0]);
             blocks =
                 blocks.difference(&retracted::since(records, [(own, read)].into_iter(), &unsure)?);

@@ -131,7 +131,7 @@ impl<'a> Check<'a> {
             sources.iter().flat_map(|it| &it.spanned).chain(&whole.spanned).cloned().collect_vec();
         let mut forks = self.forks(&sources, bundles)?;
         forks.retain(|it| !(it.is_presumed() && *allow_other_chain));
-        let of_joins = self.forks_of_joins(question)?;
+        let of_joins = self.forks_of_joins(question, target)?;
         let may_join_forks = !of_joins.is_empty();
         forks.extend(of_joins.into_iter().filter(|_| apart.is_some()));
         let refusal = |cause| {

@@ -2,7 +2,7 @@
 
 use std::iter::zip;
 
-use itertools::{Itertools, iproduct};
+use itertools::{Itertools, iproduct, izip};
 use rebundle_model::{BlockRange, BlockSet, BundleSet};
 
 use super::input::Input;
@@ -18,21 +18,32 @@ use crate::{Records, Result};
 /// About 2 MB of censuses, for a busy chain.
 const BUNDLES_AT_ONCE: usize = 250;
 
-/// Of the version that follows the `previous` one, and has `renewed` these blocks.
+/// Of the version with these `stamps`, which follows the `previous` one. It has `replaced` the files
+/// of some blocks, and `vouched` for some.
 pub fn testimony(
     records: &dyn Records,
-    previous: &Table,
+    (previous, stamps): (&Table, &Stamps),
     retraction: Option<&Retraction>,
-    renewed: BlockSet,
+    [replaced, vouched]: [BlockSet; 2],
 ) -> Result<Testimony> {
-    let Some(retraction) = retraction else {
+    let (mut renewed, mut current) = (replaced.union(&vouched), replaced);
+    let Some(changed) = retraction.map(|it| it.blocks).or(current.hull()) else {
         return Ok(Testimony { renewed, ..Testimony::default() });
     };
-    let onwards = BlockRange { end: u64::MAX, ..retraction.blocks };
+    let onwards = BlockRange { end: u64::MAX, ..changed };
     let (own, mut witnesses) = (named_chains(records, previous)?, Vec::new());
     // A sparse import may end before the reorg that it takes.
     let first = BlockRange { end: onwards.start.saturating_add(1), ..onwards };
-    let retracted = retraction.taken().union(&first.into());
+    let retracted = retraction.map(|it| it.taken().union(&first.into())).unwrap_or_default();
+    let mut lost = retracted.clone();
+    if let ([chain], true) = (&own[..], retraction.is_some_and(Retraction::is_declared))
+        && let Some(last) = last_confirmed(records, chain, stamps, changed)?
+    {
+        // A block's hash covers all that come before it.
+        let confirmed = BlockRange { start: 0, end: last + 1 }.into();
+        (lost, renewed) = (lost.difference(&confirmed), renewed.union(&confirmed));
+        current = BlockRange { start: 0, end: BlockSet::from(&stamps.bundles()).end() }.into();
+    }
     let others = records.all(keys::tables())?.into_iter().filter(|it| {
         matches!(it.kind, TableKind::Imported(_)) && it.retired.is_none() && it.id != previous.id
     });
@@ -42,11 +53,41 @@ pub fn testimony(
             a.chain == b.chain && [a, b].iter().any(|it| !it.with_hashes.overlaps(onwards))
         });
         if let Some((own, its)) = undecided {
-            let blocks = with_rows_in_both(records, [own, its], &retracted.bundles())?;
-            witnesses.push(Witness { import: other.id, blocks: blocks.intersection(&retracted) });
+            let blocks = with_rows_in_both(records, [own, its], &lost.bundles())?;
+            witnesses.push(Witness { import: other.id, blocks: blocks.intersection(&lost) });
         }
     }
-    Ok(Testimony { retracted, witnesses, renewed })
+    Ok(Testimony { retracted, witnesses, renewed, current })
+}
+
+/// The last `retracted` block to which the `new` version gives its `old` hash again, before any differs.
+fn last_confirmed(
+    records: &dyn Records,
+    old: &Input,
+    new: &Stamps,
+    retracted: BlockRange,
+) -> Result<Option<u64>> {
+    let bundles = BundleSet::covering([retracted]).intersection(&old.with_hashes);
+    let both = bundles.iter().filter_map(|it| Some((it, [old.stamps.at(it)?, new.at(it)?])));
+    let mut last = None;
+    for page in both.collect_vec().chunks(BUNDLES_AT_ONCE) {
+        let keys = page.iter().flat_map(|(bundle, stamps)| {
+            stamps.each_ref().map(|it| keys::block_hashes(old.import, it.census, *bundle))
+        });
+        let found = records.find_many(keys)?.into_iter();
+        let hashes =
+            found.map(|it| it.unwrap_or_default().0.remove(&old.chain).unwrap_or_default());
+        for ((bundle, _), (was, now)) in zip(page, hashes.tuples()) {
+            let all = izip!(bundle.first_block().., was.unpack(), now.unpack());
+            for (block, was, now) in all.filter(|it| it.0 >= retracted.start && it.1 != 0) {
+                if was != now {
+                    return Ok(last);
+                }
+                last = Some(block);
+            }
+        }
+    }
+    Ok(last)
 }
 
 fn named_chains(records: &dyn Records, import: &Table) -> Result<Vec<Input>> {

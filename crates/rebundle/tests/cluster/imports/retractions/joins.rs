@@ -111,3 +111,78 @@ fn a_join_of_a_few_disputed_blocks_is_a_gap_though_no_chain_is_named() {
     cluster.run("run f.sql --into t").exits(2).says("995:1000").says("--allow-other-chain");
     cluster.ok("run f.sql --into t --allow-other-chain");
 }
+
+/// Imports a chain that has forked at that block. Only `blocks` has hashes.
+fn load(cluster: &Cluster, name: &str, (start, end): (i64, i64), fork: i64, options: &str) {
+    let n = format!("b * 10 + (b >= {fork})::int");
+    let hash = format!(", '0x' || repeat(md5(({n})::text), 2) as block_hash");
+    let hash = if name == "blocks" { &hash } else { "" };
+    let columns = format!("b as block_number, {n} as n, 1 as chain_id{hash}");
+    let query = format!("select {columns} from range({start}, {end}) r(b)");
+    write_query(cluster, &format!("{name}{end}/x__{start}_to_{}", end - 1), &query);
+    cluster.ok(&format!("import {name} {name}{end} {options}"));
+}
+
+#[test]
+fn an_overlap_whose_hashes_stay_is_no_reorg() {
+    for sources in [
+        [("logs", 0), ("blocks", 100)],
+        [("blocks", 100), ("logs", 0)],
+        [("blocks", 0), ("logs", 100)],
+    ] {
+        let cluster = Cluster::start("");
+        for (name, lead) in sources {
+            load(&cluster, name, (0, 2000 + lead), 9000, "");
+        }
+        cluster.write("f.sql", join("blocks"));
+        cluster.ok("run f.sql --into t --skip-gaps");
+        for tip in [2000, 2500] {
+            for (name, lead) in sources {
+                let from = tip + lead - 64;
+                load(&cluster, name, (from, from + 564), 9000, &format!("--from-block {from}"));
+            }
+            cluster.ok("refresh t");
+        }
+        assert!(cluster.numbers("t") == rows(0..3000, 1, 0));
+        load(&cluster, sources[0].0, (2936, 3500), 2990, "--from-block 2936");
+        cluster.run("refresh t").exits(1).says("different forks");
+    }
+}
+
+#[test]
+fn both_sources_take_a_reorg_by_replacing_their_files_in_either_order() {
+    for sources in [["logs", "blocks"], ["blocks", "logs"]] {
+        let cluster = Cluster::start("");
+        for name in sources {
+            load(&cluster, name, (0, 1995), 9000, "");
+        }
+        runs(&cluster, &join("blocks"), "t");
+        for name in sources {
+            load(&cluster, name, (0, 2000), 1990, "--replace");
+        }
+        cluster.ok("refresh t");
+        assert!(cluster.numbers("t") == reorged());
+    }
+}
+
+#[test]
+fn an_upsert_brings_a_reorg_into_its_target_and_an_inner_join_to_that_does_not() {
+    let cluster = with_a_join();
+    cluster.ok("import logs fork --from-block 1990");
+    cluster.write("f.sql", join("t"));
+    cluster.run("run f.sql --into t").exits(2).says("different forks");
+    let kept = "select t.* from t left anti join logs using (block_number)";
+    runs(&cluster, &format!("select block_number, n from logs union all {kept}"), "t");
+    assert!(cluster.numbers("t") == reorged());
+}
+
+#[test]
+fn a_join_shortens_with_one_source_and_waits_once_that_has_the_new_fork() {
+    let cluster = with_a_join();
+    std::fs::create_dir(cluster.path("none")).unwrap();
+    cluster.ok("import logs none --from-block 1990");
+    cluster.ok("refresh t");
+    assert!(cluster.numbers("t") == rows(0..1990, 1, 0));
+    cluster.ok("import logs fork --append");
+    cluster.run("refresh t").exits(1).says("different forks");
+}
