@@ -12,7 +12,6 @@ use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BundleSet, TableId, TableName};
 use crate::state::censuses::{CensusId, Stamps};
 use crate::state::keys;
 use crate::state::provenance::{Dataset, Imports};
-use crate::state::retractions::Retractions;
 use crate::state::store::Typed;
 use crate::{Records, Result};
 
@@ -106,18 +105,8 @@ impl Input {
     pub fn present(&self, records: &dyn Records) -> Result<Option<Self>> {
         let table = records.find(&keys::table(self.import))?;
         let Some(table) = table.filter(|it| it.retains(it.version)) else { return Ok(None) };
-        self.with_stamps(records, &Stamps::load(records, self.import, table.version)?)
-    }
-
-    /// As its import had these `bundles` before each retraction that reached them.
-    pub fn before_reorgs(&self, records: &dyn Records, bundles: &BundleSet) -> Result<Vec<Self>> {
-        let retractions = Retractions::load(records, self.import)?;
-        let each = retractions.standing().map(|it| it.former.within(bundles));
-        each.map(|it| self.with_stamps(records, &it)).flatten_ok().collect()
-    }
-
-    fn with_stamps(&self, records: &dyn Records, stamps: &Stamps) -> Result<Option<Self>> {
-        let chains = Self::of_import(records, &self.name, self.import, self.dataset, stamps)?;
+        let stamps = Stamps::load(records, self.import, table.version)?;
+        let chains = Self::of_import(records, &self.name, self.import, self.dataset, &stamps)?;
         Ok(chains.into_iter().find(|it| it.chain == self.chain))
     }
 

@@ -1,8 +1,7 @@
 //! Rows of a later fork do not give way to those of an earlier one.
 //!
 //! An import's present version says which fork it is on. Two imports have no order, so only the user
-//! may replace one's fork with the other's. A refresh follows the sources that its table has, unless
-//! they lead back to a fork that was retracted.
+//! may replace one's fork with the other's. A refresh follows the sources that its table has.
 
 use std::iter::zip;
 
@@ -73,19 +72,12 @@ impl Check<'_> {
                 retracted::unforked(self.records, read, &disputed)?.bundles()
             }
         };
-        if !is_read {
-            for former in old.before_reorgs(self.records, stake)? {
-                let returning =
-                    self.sides_with_version(&former, [new, old], &former.with_hashes)?;
-                earlier = earlier.union(&returning);
-            }
-        }
         if let Some(now) = &old_now {
-            earlier = earlier.difference(&self.sides_with_version(now, [new, old], &earlier)?);
+            earlier = earlier.difference(&self.sides_with_present(now, [new, old], &earlier)?);
         }
         let mut dropped = BlockSet::default();
         if let Some(now) = &new_now {
-            earlier = earlier.union(&self.sides_with_version(now, pair, stake)?);
+            earlier = earlier.union(&self.sides_with_present(now, pair, stake)?);
             if old.is(new) {
                 dropped = self.dropped(pair, &stake.intersection(&old.shared_with(now)))?;
             }
@@ -95,16 +87,16 @@ impl Check<'_> {
         Ok(if is_fork { forked.union(&dropped) } else { dropped })
     }
 
-    /// Those of `bundles` in which a `version` of an import is not on the fork of what was read of it,
-    /// but on one that the `other` input may be on.
-    fn sides_with_version(
+    /// Those of `bundles` in which an import as it is `now` has left the fork of what was read of it,
+    /// for one that the `other` input may be on.
+    fn sides_with_present(
         &self,
-        version: &Input,
+        now: &Input,
         [other, read]: [&Input; 2],
         bundles: &BundleSet,
     ) -> Result<BundleSet> {
-        let left = self.differing([read, version], bundles)?.bundles();
-        Ok(left.difference(&self.differing([other, version], &left)?.bundles()))
+        let left = self.differing([read, now], bundles)?.bundles();
+        Ok(left.difference(&self.differing([other, now], &left)?.bundles()))
     }
 
     fn differing(&self, pair @ [a, b]: [&Input; 2], bundles: &BundleSet) -> Result<BlockSet> {

@@ -162,39 +162,6 @@ fn two_imports_have_no_order_but_a_refresh_follows_its_source() {
     assert_eq!(cluster.numbers("below")[499], (499, 2_000_499));
 }
 
-/// `t` has followed `logs` through a reorg, and the import `old` has not.
-fn with_an_old_export() -> Cluster {
-    let cluster = copied("x__0_to_499", &OLD);
-    write(&cluster, "old", 0..500, &OLD);
-    write(&cluster, "new", 490..500, &NEW);
-    for command in ["import old old", "import logs new --from-block 490", "refresh t"] {
-        cluster.ok(command);
-    }
-    cluster
-}
-
-#[test]
-fn a_second_reorg_does_not_let_the_first_fork_back() {
-    let cluster = with_an_old_export();
-    write(&cluster, "third", 490..500, &[("block_hash", |it, _| 3_000_000 + it), NEW[1]]);
-    cluster.ok("import logs third --from-block 490");
-    cluster.write("old.sql", "select * from old");
-    cluster.run("run old.sql --into t").exits(2).says("orphaned rows");
-    write(&cluster, "old", 500..600, &OLD);
-    cluster.ok("import old old --append");
-    cluster.run("run old.sql --into t").exits(2).says("orphaned rows");
-}
-
-#[test]
-fn a_refresh_does_not_follow_its_source_to_a_retracted_fork() {
-    let cluster = with_an_old_export();
-    runs(&cluster, "select * from t", "below");
-    cluster.ok("drop t");
-    runs(&cluster, "select * from old", "t");
-    cluster.run("refresh below").exits(1).says("orphaned rows");
-    assert_eq!(cluster.numbers("below")[499], (499, 2_000_499));
-}
-
 #[test]
 fn an_import_that_is_restored_is_on_its_earlier_fork_again() {
     let cluster = copied("x__0_to_499", &OLD);
