@@ -1,13 +1,16 @@
-# An append made an orphaned import the later fork
+# An append makes an orphaned import the later fork (open)
 
-Found by an independent test of the documented limits. A reorg was mended under a second name, the first import's daily
-append went on, and a run from it put the orphans back.
+**Found by:** An independent test of the documented limits.
 
-**Cause.** Two imports were ordered by when their bundles' hashes were recorded, which any append renews.
+**How it showed:** A reorg was mended under a second name, the first import's daily append went on, and a run from it put the
+orphans back.
 
-**Fix.** No hash says that it is canonical, so two imports have no order. A run or a publish needs
-`--allow-other-chain` either way, unless the old import has itself left that fork. A refresh follows its sources.
+**Cause:** Two imports are ordered by when their bundles' hashes were recorded, which any append renews.
 
-**Test.** `two_imports_have_no_order_but_a_refresh_follows_its_source`.
+**Fix:** dfb40b7a gave two imports no order, and was undone. A second reorg, or a refresh from an old export, then let orphans
+back, and a copy could not follow its source's new export. It also read all hashes where 0.6.0 reads a quarter, and three tests of
+the core demand the old rule. 8f735a25 has a mend of the first two faults.
 
-**Cost.** Moving a table to a new import of the right fork needs the option once.
+**Test:** None. dfb40b7a has one.
+
+**Cost:** None.

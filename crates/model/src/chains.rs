@@ -143,7 +143,6 @@ pub struct ChainQuestion {
     /// The tables with blocks that it reads whole.
     pub whole: Vec<(TableId, TableVersion)>,
     pub allow_other_chain: bool,
-    pub is_refresh: bool,
     /// Until it is known, the function is taken to overwrite all that it can.
     pub flow: Option<Flow>,
     /// Once its plan is known, the pairs of tables whose rows never meet in it.

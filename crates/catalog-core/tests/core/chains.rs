@@ -77,7 +77,6 @@ impl Harness {
         let reads = Reads { sources: sources.collect(), bundles: set(bundles) };
         ChainQuestion {
             apart: None,
-            is_refresh: false,
             whole: Vec::new(),
             reads,
             allow_other_chain: false,

@@ -94,7 +94,6 @@ impl Targets {
             reads,
             whole: whole.iter().map(|it| (it.id, it.version)).collect(),
             allow_other_chain: request.allow_other_chain,
-            is_refresh: pass.is_some(),
             flow,
             apart,
             digest,

@@ -86,18 +86,11 @@ pub struct Check<'a> {
     pub stale: fn(&dyn Records, &TableName) -> Result<BundleSet>,
     /// The imports that it has met whose hashes may have yet to be read.
     pub uncounted: BTreeSet<TableId>,
-    is_refresh: bool,
 }
 
 impl<'a> Check<'a> {
     pub fn new(records: &'a dyn Records, memo: &'a Memo) -> Self {
-        Self {
-            records,
-            memo,
-            stale: |_, _| Ok(every_bundle()),
-            uncounted: BTreeSet::new(),
-            is_refresh: false,
-        }
+        Self { records, memo, stale: |_, _| Ok(every_bundle()), uncounted: BTreeSet::new() }
     }
 
     pub fn submit(
@@ -109,14 +102,12 @@ impl<'a> Check<'a> {
             reads: Reads { sources, bundles },
             whole,
             allow_other_chain,
-            is_refresh,
             flow,
             digest,
             extends,
             replayed,
             apart,
         } = question;
-        self.is_refresh = *is_refresh;
         whole.iter().try_for_each(|it| self.refuse_mixed_forks(*it))?;
         let mut clearance = Clearance::default();
         let target = target.filter(|_| !allow_other_chain);

@@ -1,7 +1,7 @@
 //! Rows of a later fork do not give way to those of an earlier one.
 //!
-//! An import's present version says which fork it is on. Two imports have no order, so only the user
-//! may replace one's fork with the other's. A refresh follows the sources that its table has.
+//! An import's present version says which fork it is on. Where that does not decide, the fork that was
+//! imported later is the later one.
 
 use std::iter::zip;
 
@@ -11,7 +11,6 @@ use rebundle_model::{BlockSet, BundleSet, Problem, list_ranges};
 use super::input::Input;
 use super::{Check, Kinship, at_stake};
 use crate::Result;
-use crate::lineage::retracted;
 use crate::state::keys;
 use crate::state::store::Typed;
 
@@ -28,10 +27,8 @@ impl Check<'_> {
     ) -> Result<()> {
         for old in old {
             let stake = at_stake(old, new, bundles).intersection(&old.with_hashes);
-            let is_read = new.iter().any(|it| it.import == old.import);
             for new in new {
-                let stake = stake.intersection(&new.with_hashes);
-                let blocks = self.orphans([old, new], &stake, is_read)?;
+                let blocks = self.orphans([old, new], &stake.intersection(&new.with_hashes))?;
                 if blocks.is_empty() {
                     continue;
                 }
@@ -40,10 +37,8 @@ impl Check<'_> {
                     true => format!("import those blocks of {new} again, with `--from-block`"),
                     false => format!("make `{}` again for those blocks first", new.table),
                 };
-                let (which, would) =
-                    if is_read { ("an earlier", "would") } else { ("another", "may") };
                 return Err(Problem::conflict(format!(
-                    "{new} is on {which} fork than {old} in blocks {blocks}, and {would} put \
+                    "{new} is on an earlier fork than {old} in blocks {blocks}, and would put \
                      orphaned rows back"
                 ))
                 .hint(format!("{way_on}, or pass `--allow-other-chain` if its fork is meant")));
@@ -52,26 +47,13 @@ impl Check<'_> {
         Ok(())
     }
 
-    /// The blocks in which the `new` input is on a fork that the `old` one's may have followed.
-    /// The old import `is_read` still, or has given way to others.
-    fn orphans(
-        &self,
-        pair @ [old, new]: [&Input; 2],
-        stake: &BundleSet,
-        is_read: bool,
-    ) -> Result<BlockSet> {
+    /// The blocks in which the `new` input is on a fork that the `old` one's has followed.
+    fn orphans(&self, pair @ [old, new]: [&Input; 2], stake: &BundleSet) -> Result<BlockSet> {
         if stake.is_empty() || old.chain.has_other_id_than(&new.chain) {
             return Ok(BlockSet::default());
         }
         let (old_now, new_now) = (old.present(self.records)?, new.present(self.records)?);
-        let mut earlier = match (is_read, self.is_refresh) {
-            (true, _) => stake.intersection(&new.recorded_before(old)),
-            (false, true) => BundleSet::default(),
-            (false, false) => {
-                let (disputed, read) = (self.differing(pair, stake)?, (old.import, &old.stamps));
-                retracted::unforked(self.records, read, &disputed)?.bundles()
-            }
-        };
+        let mut earlier = stake.intersection(&new.recorded_before(old));
         if let Some(now) = &old_now {
             earlier = earlier.difference(&self.sides_with_present(now, [new, old], &earlier)?);
         }

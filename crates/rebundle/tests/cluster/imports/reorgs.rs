@@ -136,7 +136,7 @@ fn nor_does_one_of_an_earlier_export_or_of_one_that_is_gone() {
     cluster.ok("run copy.sql --into corrected");
     write(&cluster, "new", 0..500, &NEW);
     cluster.ok("import new new");
-    runs(&cluster, "select * from new", "corrected --allow-other-chain");
+    runs(&cluster, "select * from new", "corrected");
     cluster
         .run("run copy.sql --into corrected")
         .exits(2)
@@ -144,22 +144,6 @@ fn nor_does_one_of_an_earlier_export_or_of_one_that_is_gone() {
         .says("--from-block");
     cluster.ok("drop logs");
     refuses_orphans(&cluster, "t", "blocks 490:500");
-}
-
-#[test]
-fn two_imports_have_no_order_but_a_refresh_follows_its_source() {
-    let cluster = copied("x__0_to_499", &OLD);
-    runs(&cluster, "select * from t", "below");
-    write(&cluster, "new", 0..500, &NEW);
-    cluster.ok("import new new");
-    cluster.write("new.sql", "select * from new");
-    cluster.run("run new.sql --into t").exits(2).says("--allow-other-chain");
-    cluster.ok("run new.sql --into t --allow-other-chain");
-    write(&cluster, "later", 500..600, &OLD);
-    cluster.ok("import logs later --append");
-    cluster.run("run copy.sql --into t").exits(2).says("orphaned rows");
-    cluster.ok("refresh below");
-    assert_eq!(cluster.numbers("below")[499], (499, 2_000_499));
 }
 
 #[test]
