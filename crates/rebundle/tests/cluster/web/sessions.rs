@@ -44,10 +44,10 @@ fn a_browser_stays_signed_out_at_every_scheduler() {
     browser.until("window.isSignedOut");
     browser.until_it_shows("Sign in");
 
-    // The first address still holds a copy of the session, and hands it on.
+    // The first address still holds a copy of the session, which its standby refuses.
     browser.open(&first);
-    browser.until_it_shows("This link does not work");
     browser.until_it_shows("Sign in");
+    browser.until(&format!("origin == '{first}'"));
     replace_scheduler(&cluster);
     browser.open(link.trim());
     browser.until_it_shows("This link does not work");
