@@ -14,4 +14,4 @@
 
 **Cost:** A move is held back and compared. Unless it is vouched for, it is refused if the table copies a column that differs between exports, such as `extracted_at`, or if its function has `random()`. So is an edit of a column together with a new inner join.
 
-**Left:** An edit that comes with the move hides any loss that leaves no null, as it does in two steps. So does a table whose functions were not recorded: one of 0.6.0, one with updates, or one that filters by the clock. Python's columns, and totals other than exact sums and counts, may depend on the order of rows, so only their nulls count. A renamed column is not compared. Beside its index, a wrong value looks like a correction, as from `coalesce(v, 0)`. A table between that is filled anew has no rows to compare, so only counts guard those below it.
+**Left:** An edit that comes with the move hides any loss that leaves no null, as it does in two steps. So does a table whose functions were not recorded: one of 0.6.0, one with updates, or one that filters by the clock. Later fixes cover [defaults, windows and Python](defaults-hide-an-exports-nulls.md), and [tables that are made anew](table-made-anew-erases-rows-below.md).

@@ -199,14 +199,30 @@ pub enum Leeway {
     AsMany,
     /// No block has both fewer of them and more nulls.
     AnyButNulls,
-    /// The same for floats, whose sums depend on the order of their rows. Other types have none.
+    /// Floats may be rounded otherwise, as their sums depend on the order of their rows. Other types have none.
     Rounding,
+    /// That, and whatever else the order decides: which row of a block has a value, and the order within a
+    /// list or a text. A time may be the run's own, so only its nulls count.
+    Order,
+    /// The column may be gone. An heir that has only some of its values, and nulls for the rest, shows that it
+    /// was renamed.
+    Dropped,
 }
 
 impl Survival {
     pub fn minds_only_nulls(&self) -> bool {
-        let is_float = matches!(self.held.ty, ColumnType::Float | ColumnType::Double);
-        self.leeway == Leeway::AnyButNulls || self.leeway == Leeway::Rounding && is_float
+        let is_time = matches!(self.held.ty, ColumnType::Timestamp | ColumnType::Timestamptz);
+        self.leeway == Leeway::AnyButNulls || self.leeway == Leeway::Order && is_time
+    }
+
+    /// By how much of their size its floats may differ.
+    pub fn rounding(&self) -> Option<f64> {
+        let error = match self.held.ty {
+            ColumnType::Float => 1e-4,
+            ColumnType::Double => 1e-6,
+            _ => return None,
+        };
+        matches!(self.leeway, Leeway::Rounding | Leeway::Order).then_some(error)
     }
 }
 

@@ -244,6 +244,8 @@ def of_column(convert: Conversion, obj: Any, type: Any = None, *args: Any, **opt
         # It tries conversions to learn which of them work, so only what would pass unseen is refused.
         if kind is not None and pa.types.is_integer(kind) and holds_objects(obj):
             check_numbers(UNNAMED, [it for it in obj if isinstance(it, decimal.Decimal)], kind)
+    elif options.get("safe") is False and str(getattr(obj, "dtype", None)) == "float32":
+        pass  # The cast is asked for, and a null makes no such float of a large integer.
     elif caller != "pyarrow.pandas_compat":  # A whole frame has been checked.
         check_values(obj, kind, given.get("mask"))
     return convert(obj, type, *args, **options)

@@ -1,6 +1,7 @@
 //! The checks of a lookup's next version. It has no blocks, so only its rows can show a mistake.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
+use std::slice::from_ref;
 use std::sync::Arc;
 
 use arrow::row::{RowConverter, SortField};
@@ -93,22 +94,63 @@ async fn refuse_vanished_files(files: &Turnover<'_>) -> Result<(), Problem> {
     if rows(files.gone.iter().map(|it| &it.file)) == rows(files.added.iter().copied()) {
         lost.clear();
     }
-    let passes = rows(readable.iter().copied()).div_ceil(ROWS_PER_PASS);
-    for pass in 0..passes * u64::from(!files.columns.is_empty()) {
+    if !unfound(&files.columns, &readable, &files.added).await?.is_empty() {
+        lost.extend(unfound(&lasting_columns(files).await?, &readable, &files.added).await?);
+    }
+    let files = lost.iter().map(|it| it.name.clone()).sorted().dedup().collect();
+    Losses { files, ..Losses::default() }.refuse()
+}
+
+/// Those that have kept their values in the partitions that stay, if they tell all rows apart. Otherwise all.
+async fn lasting_columns(files: &Turnover<'_>) -> Result<Vec<SourceColumn>, Problem> {
+    let readable = || files.gone.iter().filter(|it| it.file.schema.is_some());
+    let succeeded = readable().filter(|it| it.has_successor).map(|it| &it.file).collect_vec();
+    let mut lasting = Vec::new();
+    for column in &files.columns {
+        if unfound(from_ref(column), &succeeded, &files.added).await?.is_empty() {
+            lasting.push(column.clone());
+        }
+    }
+    let old = readable().map(|it| &it.file).collect_vec();
+    let is_key = !lasting.is_empty()
+        && are_unique(&lasting, &old).await?
+        && are_unique(&lasting, &files.added).await?;
+    Ok(if is_key { lasting } else { files.columns.clone() })
+}
+
+async fn are_unique(columns: &[SourceColumn], files: &[&File]) -> Result<bool, Problem> {
+    let passes = rows(files.iter().copied()).div_ceil(ROWS_PER_PASS);
+    for pass in 0..passes {
+        let mut seen = HashSet::new();
+        let repeats = |hash: u128| hash as u64 % passes == pass && !seen.insert(hash as u64);
+        if find_row(columns, files, repeats).await?.is_some() {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+/// Those of the `old` files with a row whose values in these `columns` no row of the `new` ones has.
+async fn unfound<'a>(
+    columns: &[SourceColumn],
+    old: &[&'a File],
+    new: &[&File],
+) -> Result<Vec<&'a File>, Problem> {
+    let (passes, mut found) = (rows(old.iter().copied()).div_ceil(ROWS_PER_PASS), Vec::new());
+    for pass in 0..passes * u64::from(!columns.is_empty()) {
         let mut sought = HashMap::new();
-        for (at, &file) in readable.iter().enumerate() {
+        for (at, &file) in old.iter().enumerate() {
             let note = |hash: u128| {
                 sought.extend((hash as u64 % passes == pass).then_some((hash as u64, at)));
                 false
             };
-            find_row(&files.columns, &[file], note).await?;
+            find_row(columns, &[file], note).await?;
         }
         let is_last = |hash: u128| sought.remove(&(hash as u64)).is_some() && sought.is_empty();
-        find_row(&files.columns, &files.added, is_last).await?;
-        lost.extend(sought.into_values().unique().map(|at| readable[at]));
+        find_row(columns, new, is_last).await?;
+        found.extend(sought.into_values().unique().map(|at| old[at]));
     }
-    let files = lost.iter().map(|it| it.name.clone()).sorted().dedup().collect();
-    Losses { files, ..Losses::default() }.refuse()
+    Ok(found)
 }
 
 async fn refuse_copies(columns: &[SourceColumn], files: &[&File]) -> Result<(), Problem> {

@@ -268,6 +268,9 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
             progress.guard.map(|it| it.after_swap(replaced.as_ref(), content.as_ref()));
         table.totals.swap(replaced.as_ref().and_then(|it| it.content.as_ref()), content.as_ref());
         let mut seq = run.opened.seq;
+        if let (None, TableKind::Target(target)) = (&content, &mut table.kind) {
+            target.note_cleared(seq, job.bundle.blocks());
+        }
         if let Some(terms) = &run.remakes {
             seq = replaced.iter().map(|it| it.seq).fold(terms.remade.recipe[0], Ord::max);
             remake::note_swap(self.txn, table.id, job, &terms.remade)?;

@@ -376,6 +376,7 @@ fn create_target(
             turn: 0,
             due: version,
             inherited_checks: Vec::new(),
+            cleared: Vec::new(),
         }),
         block_column: block_column.into(),
         version,

@@ -49,6 +49,9 @@ pub struct Share {
     /// On its way here it may have met another import in a join, a window or a choice, and not only in a union.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_joined: bool,
+    /// On some path, one of its nulls may have become a value.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub hides_nulls: bool,
 }
 
 impl Share {
@@ -61,6 +64,7 @@ impl Share {
             aggregation: self.aggregation.max(other.aggregation),
             is_strict: self.is_strict || other.is_strict,
             is_joined: self.is_joined || other.is_joined,
+            hides_nulls: self.hides_nulls || other.hides_nulls,
         }
     }
 
@@ -196,6 +200,12 @@ impl Roles {
         own().next().is_none() || own().any(only_chooses) && !self.only_adds(import)
     }
 
+    /// The columns whose constants tell the arms of a union apart.
+    pub fn labels(&self) -> BTreeSet<String> {
+        let columns = self.0.iter().flat_map(|it| it.1.values()).flat_map(|it| &it.columns);
+        columns.filter(|it| it.1.aggregation == Aggregation::Label).map(|it| it.0.clone()).collect()
+    }
+
     /// For `bundles` that are each made from all of these.
     #[must_use]
     pub fn pooled(&self, bundles: &BundleSet) -> Self {
@@ -285,6 +295,9 @@ fn through(flow: &Flow, block_column: &str, sources: &[Read<&Cast>]) -> Cast {
             if !from.contains(origin) {
                 return only_paths(was);
             }
+            let hides = matches!(origin.part, Part::Column(_) | Part::Any)
+                && !column.strict_in.contains(origin);
+            let was = Share { hides_nulls: was.hides_nulls || hides, ..was };
             if matches!(sources[origin.source], Read::Import(_)) {
                 return was;
             }

@@ -22,6 +22,14 @@ pub enum Successor {
 }
 
 impl Successor {
+    /// That of a table which may have been purged.
+    fn find(records: &dyn Records, id: TableId) -> Result<Option<Self>> {
+        match load::table_with_id(records, id)? {
+            Some(table) => Self::of(records, &table),
+            None => records.find(&keys::successor(id)),
+        }
+    }
+
     /// None while the table has a name.
     fn of(records: &dyn Records, table: &Table) -> Result<Option<Self>> {
         let Some(retired) = &table.retired else { return Ok(None) };
@@ -38,6 +46,16 @@ pub(crate) fn keep(txn: &mut Txn, table: &Table) -> Result<()> {
         txn.put(keys::successor(table.id), &successor);
     }
     Ok(())
+}
+
+/// This table, and those that have taken its place by one publish after another.
+pub(crate) fn line(records: &dyn Records, mut id: TableId) -> Result<Vec<TableId>> {
+    let mut all = vec![id];
+    while let Some(Successor::Table(next)) = Successor::find(records, id)? {
+        all.push(next);
+        id = next;
+    }
+    Ok(all)
 }
 
 /// A table that was `read` under a name: itself under its present one, or else the last of its successors.

@@ -199,7 +199,8 @@ impl Harness {
         let has_all = fewer_rows.is_empty()
             && sides.new.files.iter().all(|it| self.with_held_values.contains(&it.key));
         let column = sides.columns.iter().position(|it| {
-            it.leeway != Leeway::AnyButNulls && (!has_all || it.is_exact && has_more)
+            !matches!(it.leeway, Leeway::AnyButNulls | Leeway::Dropped)
+                && (!has_all || it.is_exact && has_more)
         });
         Difference::Found { fewer_rows, column }
     }

@@ -1,11 +1,13 @@
 //! Finds what a bundle's new rows lack of its held ones.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
+use std::mem::discriminant;
 use std::sync::Arc;
 
-use arrow::array::{AsArray, Int64Array};
+use arrow::array::{ArrayRef, AsArray, Int64Array};
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, Int64Type};
+use arrow::datatypes::{DataType, Float64Type, Int64Type};
 use arrow::error::ArrowError;
 use arrow::row::{RowConverter, SortField};
 use itertools::Itertools;
@@ -14,7 +16,7 @@ use rebundle_model::Problem;
 use rebundle_model::census::RowCounts;
 use rebundle_model::connection::StoreAccess;
 use rebundle_model::inspection::{CompareRows, Difference, Leeway, Side, Sides, Survival};
-use rebundle_model::schema::{Column, Columns, SourceColumn};
+use rebundle_model::schema::{Column, ColumnType, Columns, SourceColumn};
 use rebundle_sources::counting;
 use rebundle_sources::stores::{Buckets, read_problem, unless_unreadable};
 use tokio::sync::Semaphore;
@@ -48,6 +50,8 @@ enum Need {
     Rows,
     /// Each one that has no null.
     Values,
+    /// Those, each with its bytes in any order.
+    Shuffled,
     /// Those, and no others without a null.
     OnlyValues,
     /// Just as many with a null, and as many without.
@@ -121,29 +125,36 @@ impl Reader {
             }
         }
         let (mut olds, mut news) = (Vec::new(), Vec::new());
-        'columns: for (at, Survival { held, heirs, is_exact, leeway }) in
-            sides.columns.iter().enumerate()
-        {
+        'columns: for (at, survival) in sides.columns.iter().enumerate() {
+            let Survival { held, heirs, is_exact, leeway } = survival;
             let need = if *is_exact { Need::OnlyValues } else { Need::Values };
+            let mut is_lost = *leeway != Leeway::Dropped;
             for heir in heirs {
-                if sides.columns[at].minds_only_nulls() {
-                    if self.clears_values(sides, [held, heir]).await? {
-                        continue;
+                let pair = [held, heir];
+                let is_kept = if survival.minds_only_nulls() {
+                    !self.clears_values(sides, pair).await?
+                } else if let Some(error) = survival.rounding() {
+                    self.has_sums(sides, pair, error).await?
+                } else if *leeway == Leeway::Order {
+                    self.keeps(sides, [&[held], &[heir]], Need::Shuffled).await?
+                } else if self.keeps(sides, [&[held], &[heir]], need).await? {
+                    if *leeway != Leeway::Dropped {
+                        olds.push(held);
+                        news.push(heir);
                     }
+                    true
+                } else {
+                    *leeway == Leeway::AsMany
+                        && self.keeps(sides, [&[held], &[heir]], Need::AsMany).await?
+                };
+                if is_kept {
                     continue 'columns;
                 }
-                if self.keeps(sides, [&[held], &[heir]], need).await? {
-                    olds.push(held);
-                    news.push(heir);
-                    continue 'columns;
-                }
-                if *leeway == Leeway::AsMany
-                    && self.keeps(sides, [&[held], &[heir]], Need::AsMany).await?
-                {
-                    continue 'columns;
-                }
+                is_lost = is_lost || self.is_remnant(sides, pair).await?;
             }
-            return Ok(Some(at));
+            if is_lost {
+                return Ok(Some(at));
+            }
         }
         // Each value may be there, but in another row.
         let are_together =
@@ -208,6 +219,40 @@ impl Reader {
         Ok(gains.values().any(|[nulls, values]| *nulls > 0 && *values < 0))
     }
 
+    /// Whether the `new` column is the `held` one, with nulls for some of its values.
+    async fn is_remnant(&self, sides: &Sides, [held, new]: [&Column; 2]) -> Result<bool, Failure> {
+        let mut turned = sides.clone();
+        std::mem::swap(&mut turned.held, &mut turned.new);
+        Ok(discriminant(&held.ty) == discriminant(&new.ty)
+            && self.clears_values(sides, [held, new]).await?
+            && self.keeps(&turned, [&[new], &[held]], Need::Values).await?)
+    }
+
+    /// Whether each block has as many floats, with the same sum but for this relative `error`.
+    async fn has_sums(
+        &self,
+        sides: &Sides,
+        [held, new]: [&Column; 2],
+        error: f64,
+    ) -> Result<bool, Failure> {
+        let mut gains = BTreeMap::<i64, Sum>::new();
+        for (side, column, sign) in [(&sides.held, held, -1), (&sides.new, new, 1)] {
+            let read = |input| sums(input, side.block_column.as_ref(), column);
+            let add = |its: BTreeMap<i64, Sum>| {
+                for (block, it) in its {
+                    let gain = gains.entry(block).or_default();
+                    gain.values += sign * it.values;
+                    gain.total += sign as f64 * it.total;
+                    gain.size += it.size;
+                }
+            };
+            self.each_file(side, read, add).await?;
+        }
+        // Where large amounts cancel, what is left is all error. Only other blocks show their size.
+        let size = gains.values().map(|it| it.size).fold(0.0, f64::max);
+        Ok(!gains.values().any(|it| it.values < 0 || it.total.abs() > error * size))
+    }
+
     async fn each_file<T, F: Future<Output = Result<T, Problem>>>(
         &self,
         side: &Side,
@@ -229,39 +274,61 @@ fn rows(side: &Side) -> u64 {
     side.files.iter().map(|it| it.rows).sum()
 }
 
+/// Of the finite floats in one block.
+#[derive(Default)]
+struct Sum {
+    values: i64,
+    total: f64,
+    /// The total of their absolute values.
+    size: f64,
+}
+
+async fn sums(
+    input: Input,
+    block_column: Option<&Column>,
+    column: &Column,
+) -> Result<BTreeMap<i64, Sum>, Problem> {
+    let mut sums = BTreeMap::<i64, Sum>::new();
+    let add = |blocks: &[i64], values: &[ArrayRef]| {
+        let values = cast(&values[0], &DataType::Float64)?;
+        for (block, value) in blocks.iter().zip(values.as_primitive::<Float64Type>()) {
+            if let Some(value) = value.filter(|it| it.is_finite()) {
+                let sum = sums.entry(*block).or_default();
+                sum.values += 1;
+                sum.total += value;
+                sum.size += value.abs();
+            }
+        }
+        Ok(())
+    };
+    each_batch(input, block_column, &[column], add).await?;
+    Ok(sums)
+}
+
 async fn tally(
     input: Input,
     block_column: Option<&Column>,
     columns: &[&Column],
     Pass { number, passes, rows_at_once, need }: Pass,
 ) -> Result<Tally, Problem> {
-    let invalid = |error: ArrowError| Problem::invalid(error.to_string());
-    let read = block_column
-        .into_iter()
-        .chain(columns.iter().copied())
-        .unique_by(|it| &it.name)
-        .cloned()
-        .collect();
-    let schema = scan_schema(&Columns::Target(read))?;
-    let (mut scan, mut tally) =
-        (Scan::start(vec![input], ScanOptions::new(schema)), Tally::default());
-    while let Some(read) = scan.next().await.map_err(read_problem)? {
-        let blocks = match block_column {
-            Some(_) => cast(read.batch.column(0), &DataType::Int64).map_err(invalid)?,
-            None => Arc::new(Int64Array::from_value(0, read.batch.num_rows())),
-        };
-        let values = columns.iter().map(|it| read.batch[&it.name].clone()).collect_vec();
+    let has_parts = |it: &&Column| {
+        matches!(it.ty, ColumnType::String | ColumnType::List(_) | ColumnType::Map { .. })
+    };
+    let is_shuffled = need == Need::Shuffled && columns.iter().all(has_parts);
+    let mut tally = Tally::default();
+    let add = |blocks: &[i64], values: &[ArrayRef]| {
         let fields = values.iter().map(|it| SortField::new(it.data_type().clone())).collect();
-        let rows = RowConverter::new(fields)
-            .and_then(|it| it.convert_columns(&values))
-            .map_err(invalid)?;
-        for (at, block) in blocks.as_primitive::<Int64Type>().values().iter().enumerate() {
+        let rows = RowConverter::new(fields)?.convert_columns(values)?;
+        for (at, block) in blocks.iter().enumerate() {
             let is_full = values.iter().all(|it| it.is_valid(at));
             let hash = if need == Need::AsMany {
                 (*block as u64) << 1 | u64::from(is_full)
             } else {
-                let row = xxh3_64(rows.row(at).data());
-                xxh3_64([block.to_le_bytes(), row.to_le_bytes()].as_flattened())
+                let mut row = Cow::Borrowed(rows.row(at).data());
+                if is_shuffled {
+                    row.to_mut().sort_unstable();
+                }
+                xxh3_64([block.to_le_bytes(), xxh3_64(&row).to_le_bytes()].as_flattened())
             };
             if (is_full || matches!(need, Need::Rows | Need::AsMany)) && hash % passes == number {
                 tally.0.push((hash, 1));
@@ -271,7 +338,36 @@ async fn tally(
         if tally.0.len() > 2 * rows_at_once as usize {
             tally.compact();
         }
-    }
+        Ok(())
+    };
+    each_batch(input, block_column, columns, add).await?;
     tally.compact();
     Ok(tally)
+}
+
+/// Shows `visit` the blocks of a file's rows, and their values in these `columns`.
+async fn each_batch(
+    input: Input,
+    block_column: Option<&Column>,
+    columns: &[&Column],
+    mut visit: impl FnMut(&[i64], &[ArrayRef]) -> Result<(), ArrowError>,
+) -> Result<(), Problem> {
+    let invalid = |error: ArrowError| Problem::invalid(error.to_string());
+    let read = block_column
+        .into_iter()
+        .chain(columns.iter().copied())
+        .unique_by(|it| &it.name)
+        .cloned()
+        .collect();
+    let schema = scan_schema(&Columns::Target(read))?;
+    let mut scan = Scan::start(vec![input], ScanOptions::new(schema));
+    while let Some(read) = scan.next().await.map_err(read_problem)? {
+        let blocks = match block_column {
+            Some(_) => cast(read.batch.column(0), &DataType::Int64).map_err(invalid)?,
+            None => Arc::new(Int64Array::from_value(0, read.batch.num_rows())),
+        };
+        let values = columns.iter().map(|it| read.batch[&it.name].clone()).collect_vec();
+        visit(blocks.as_primitive::<Int64Type>().values(), &values).map_err(invalid)?;
+    }
+    Ok(())
 }

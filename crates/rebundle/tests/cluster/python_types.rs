@@ -141,6 +141,7 @@ fn a_conversion_with_a_schema_or_by_column_changes_no_value() {
     let cases = [
         ("frame([2.0**60, None], pa.int64())", "2^53 or more"),
         ("frame(np.float32([2**24]), pa.int64())", "2^24 or more"),
+        ("dict(x=pa.array(np.float32([3e7]), pa.int64(), safe=False))", "[30000000]"),
         ("frame(objects(1, 2.7), pa.int64())", "fractions as int64"),
         ("frame([np.array([2.0**60])], pa.list_(pa.int64()))", "2^53 or more"),
         ("frame([{'a': 2.0**60}], pa.struct({'a': pa.int64()}))", "`x.a` holds a float"),

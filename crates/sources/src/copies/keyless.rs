@@ -4,9 +4,7 @@
 //! a block. Comparing the values refuses some of those too.
 
 use std::collections::HashMap;
-use std::slice::from_ref;
 
-use arrow::datatypes::DataType;
 use itertools::Itertools;
 use rebundle_model::schema::SourceColumn;
 use rebundle_model::table::SourceFile;
@@ -70,32 +68,6 @@ impl Comparison<'_> {
         self.tally(blocks, (key, &chain), judge).await
     }
 
-    /// The content, less each time that a file's rows of one block have in common. That is the block's own,
-    /// and adds nothing, or it is an extraction's, whatever its name.
-    async fn without_times(&self, blocks: &BlockSet) -> anyhow::Result<Vec<SourceColumn>> {
-        let is_time = |it: &SourceColumn| {
-            matches!(
-                it.ty.parse(),
-                Ok(DataType::Timestamp(..) | DataType::Date32 | DataType::Date64)
-            )
-        };
-        let (times, mut rest): (Vec<_>, Vec<_>) = self.content().into_iter().partition(is_time);
-        for time in times {
-            let (mut all, mut varied) = (0_u64, 0);
-            let count = |_, rows: &[(Row, u32)]| {
-                for values in rows.iter().counts_by(|(row, _)| row.file).into_values() {
-                    all += 1;
-                    varied += u64::from(values > 1);
-                }
-                Ok(())
-            };
-            self.each_key(blocks, (&[], from_ref(&time)), count).await?;
-            // An extractor's clock moves on in the middle of some blocks.
-            rest.extend((2 * varied > all).then_some(time));
-        }
-        Ok(rest)
-    }
-
     /// Refuses a file if others have half of its rows, in the blocks that others have rows of.
     /// Also refuses a [`Stretch`] in which two unsorted exports meet. Shards of a table without a
     /// key have some equal rows by chance.
@@ -146,7 +118,7 @@ impl Comparison<'_> {
                 None => stretch.end().map_err(as_copies),
             }
         };
-        self.each_key(blocks, (&[], &self.without_times(blocks).await?), count).await?;
+        self.each_key(blocks, (&[], &self.without_stamps(blocks).await?), count).await?;
         stretch.end().map_err(as_copies)?;
         let mut copies = tallies.into_iter().filter(|(twins, rows, _)| 2 * twins >= *rows);
         match copies.find_map(|(.., example)| example) {

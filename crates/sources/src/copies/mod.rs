@@ -7,6 +7,7 @@ mod forks;
 mod keyless;
 mod keys;
 mod names;
+mod stamps;
 mod stretch;
 mod tallies;
 

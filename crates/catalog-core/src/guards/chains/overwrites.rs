@@ -1,7 +1,7 @@
 //! An update overwrites a column only from a chain that has given values to that column.
 //!
 //! So a union takes upserts from each of its chains, and a join may compute its own columns again, but
-//! the chain that it joined replaces no rows. Nor does one chain overwrite another's rows at the same positions.
+//! the chain that it joined replaces no rows. Nor does one chain overwrite another's rows that have its keys.
 
 use std::collections::BTreeSet;
 
@@ -14,6 +14,7 @@ use super::input::Input;
 use super::{Check, Kinship, Source, at_stake, inputs_of, occupants};
 use crate::Result;
 use crate::lineage::givers::{Givers, Groups};
+use crate::lineage::provenance;
 use crate::state::roles::is_index;
 
 /// What a function reads beside the table that it updates.
@@ -67,6 +68,7 @@ impl Check<'_> {
         let load = |it: &Source| Givers::load(self.records, (it.table.id, it.version), bundles);
         let had = load(own)?;
         let read: Vec<_> = update.read.iter().map(|it| load(it.1)).try_collect()?;
+        let labels = provenance::roles_in(self.records, &own.table, own.version, bundles)?.labels();
         let (arms, mut judged) = (had.of(&Part::Rows), Vec::new());
         for column in columns.into_iter().map(|it| it.name).filter(|it| *it != block_column) {
             let groups = had.of(&Part::Column(column.clone()));
@@ -78,8 +80,8 @@ impl Check<'_> {
                         .collect(),
                     None => vec![givers.of(&Part::Any)],
                 };
-                let is_blind = update.flow.is_some_and(|(flow, own)| {
-                    matches_by_position(flow, [own, at], &column, &block_column)
+                let is_blind = update.flow.is_none_or(|(flow, own)| {
+                    may_match_any_chain(flow, [own, at], [&column, &block_column], &labels)
                 });
                 let case = (at, groups.clone(), new, is_blind);
                 if judged.contains(&case) {
@@ -93,12 +95,20 @@ impl Check<'_> {
                         )));
                     }
                     if is_blind
+                        && self.neighbour(own, &groups, &new, update, bundles)?.is_some()
                         && let Some(cause) = self.neighbour(own, &arms, &new, update, bundles)?
                     {
-                        return Ok(Some(format!(
-                            "{cause}, and the update matches rows only by their positions, which both \
-                             chains have. Add `chain_id` or a hash to its key"
-                        )));
+                        let how = match update.flow {
+                            Some(_) => {
+                                "the update matches rows only by their positions or by values that \
+                                 both chains may have. Add `chain_id` or a hash to its key"
+                            }
+                            None => {
+                                "nothing shows that the update tells their rows apart, as one SQL \
+                                 join on the block and `chain_id` would"
+                            }
+                        };
+                        return Ok(Some(format!("{cause}, and {how}")));
                     }
                 }
                 judged.push(case);
@@ -107,7 +117,7 @@ impl Check<'_> {
         Ok(None)
     }
 
-    /// Whether the `groups` that gave a table its rows are of the `new` input's chain, and of another.
+    /// Whether the `groups` that gave a table its rows, or a column its values, are of the `new` input's chain, and of another.
     fn neighbour(
         &self,
         own: &Source,
@@ -174,26 +184,32 @@ fn successors<'a>(flow: &'a Flow, table: usize, column: &str) -> impl Iterator<I
     heirs.into_iter().flat_map(|it| &it.from)
 }
 
-/// Whether the `other` source may take values of a `column` from the `own` table's rows, which nothing
-/// picks but their blocks and indexes.
-fn matches_by_position(
+/// Whether the `other` source may take values of a `column` from the `own` table's rows, and picks those by
+/// no chain's name, no hash and none of the `labels` of the table's arms.
+fn may_match_any_chain(
     flow: &Flow,
     [own, other]: [usize; 2],
-    column: &str,
-    block_column: &str,
+    [column, block_column]: [&str; 2],
+    labels: &BTreeSet<String>,
 ) -> bool {
     let Some(output) = flow.columns.get(column) else { return false };
-    let itself = Part::Column(column.into());
-    let beside = output.from.iter().filter(|it| it.part != itself);
-    let keys = flow.rows.iter().chain(&output.keyed_by).chain(beside).filter(|it| it.source == own);
-    let is_position = |it: &Origin| match &it.part {
-        Part::Rows | Part::Repeats => true,
-        Part::Column(name) => name == block_column || is_index(name),
-        Part::Any => false,
+    let name = |it: &Origin| match &it.part {
+        Part::Column(name) if it.source == own => Some(name.clone()),
+        Part::Column(_) | Part::Rows | Part::Repeats | Part::Any => None,
+    };
+    let beside = output.from.iter().filter_map(name).filter(|it| it != column).collect_vec();
+    // Each row then gets what its own other values give.
+    let is_computed = beside.iter().any(|it| it != block_column && !is_index(it))
+        && !output.from.iter().filter_map(name).contains(column);
+    let mut keys = flow.rows.iter().chain(&output.keyed_by).filter_map(name).chain(beside);
+    let tells_apart = |key: String| {
+        labels.contains(&key)
+            || ["chain", "network", "hash"].iter().any(|it| key.to_lowercase().contains(it))
     };
     flow.meetings.contains(&(own.min(other), own.max(other)))
         && !output.keeps_all.contains(&own)
-        && keys.into_iter().all(is_position)
+        && !is_computed
+        && !keys.any(tells_apart)
 }
 
 pub(super) fn members(

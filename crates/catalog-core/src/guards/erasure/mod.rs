@@ -3,6 +3,7 @@
 //! [`rule`] says what that means for one bundle. A submit and a publish ask for many bundles at once,
 //! from a snapshot beside the catalog's loop. Each swap asks again, since the bundle may have changed.
 
+mod between;
 mod input;
 mod lookups;
 mod names;

@@ -91,17 +91,22 @@ fn values_of(column: &str, leeway: Leeway) -> Stake {
 /// come out as it was, but for what the order of rows can change. Otherwise only nulls show that it is no copy.
 pub fn stakes_of_move(casts: [&Cast; 2], old: TableId, is_all_that_changed: bool) -> Vec<Stake> {
     let has_fed = |column| casts[0].get(&old).is_some_and(|it| it.columns.contains_key(column));
-    // Where indexes show that the rows are the same ones, other values are corrections.
+    // Where indexes show that the rows are the same ones, other values are corrections, if nulls would show.
     let is_keyed = kept(casts).any(|it| is_index(it));
-    let columns = kept(casts).filter(|it| is_all_that_changed || has_fed(*it)).map(|column| {
-        let shares = casts[1].values().filter_map(|it| it.columns.get(column));
-        let leeway = match shares.map(|it| it.aggregation).max().filter(|_| is_all_that_changed) {
-            Some(Aggregation::None) if is_keyed && !is_index(column) => Leeway::AnyButNulls,
+    let columns = heirs(casts).into_iter().filter(|it| is_all_that_changed || has_fed(it.0));
+    let columns = columns.map(|(column, heirs)| {
+        let shares = || casts[1].values().filter_map(|it| it.columns.get(column));
+        let leeway = match shares().map(|it| it.aggregation).max() {
+            None => Leeway::Dropped,
+            Some(_) if !is_all_that_changed => Leeway::AnyButNulls,
+            Some(Aggregation::None) if is_keyed && !is_index(column) => {
+                if shares().any(|it| it.hides_nulls) { Leeway::Order } else { Leeway::AnyButNulls }
+            }
             Some(Aggregation::None | Aggregation::Label) => Leeway::None,
             Some(Aggregation::Sum) => Leeway::Rounding,
-            Some(Aggregation::Total | Aggregation::Choice) | None => Leeway::AnyButNulls,
+            Some(Aggregation::Total | Aggregation::Choice) => Leeway::Order,
         };
-        values_of(column, leeway)
+        Stake::Values { column: column.clone(), heirs, is_exact: false, leeway }
     });
     columns.chain(is_all_that_changed.then_some(Stake::Rows)).collect()
 }

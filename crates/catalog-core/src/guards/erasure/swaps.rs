@@ -7,15 +7,14 @@ use std::slice::from_ref;
 
 use rebundle_model::{JobId, RunId, list_ranges};
 
-use super::output::Ground;
 use super::overhang::Overhang;
 use super::rule::{Finding, Replacement};
-use super::{Behind, Comparison, census_keys, judge, reason};
+use super::{Behind, Comparison, between, census_keys, judge, reason};
 use crate::lineage::retracted;
 use crate::state::censuses::Trust;
 use crate::state::keys;
 use crate::state::provenance::{Holes, Provenance};
-use crate::state::records::{Content, Held, Run, Table, TableKind};
+use crate::state::records::{Content, Held, Run, Table};
 use crate::state::sabotage::Sabotage;
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
@@ -101,10 +100,7 @@ impl Swaps {
             Finding::DependsOnOutput(watches) if !sabotaged.by(Sabotage::NoOutputRule) => watches,
             Finding::Safe | Finding::Short(_) | Finding::DependsOnOutput(_) => Vec::new(),
         };
-        if watches.iter().any(|it| it.ground != Ground::Other) && only_follows(records, run, held)?
-        {
-            watches.retain(|it| it.ground == Ground::Other);
-        }
+        between::review(records, (run, &behind.provenance), held, &mut watches)?;
         let overhang = match behind.provenance.spanned.is_empty() {
             true => None,
             false => self.overhang(records, (run, target), [held, new])?,
@@ -141,16 +137,6 @@ impl Swaps {
         }
         Ok(known[&job.run].clone())
     }
-}
-
-/// Whether the `run` has the function of the `held` rows, and reads no new import itself. Any move or new join
-/// was then made in a table between, which judged it apart from the fixes and appends since.
-fn only_follows(records: &dyn Records, run: &Run, held: &Content) -> Result<bool> {
-    let Some(maker) = records.find(&keys::run(&held.made_by().run))? else { return Ok(false) };
-    let added = run.sources.iter().filter(|it| !maker.sources.contains(it));
-    let added = records.find_many(added.map(|it| keys::table(*it)))?;
-    Ok((run.remakes.is_some() || maker.digest == run.digest)
-        && added.iter().flatten().all(|it| matches!(it.kind, TableKind::Target(_))))
 }
 
 /// Its sources must be imports, since a table between may have been made in another way.

@@ -6,7 +6,7 @@ use std::iter::zip;
 
 use itertools::Itertools;
 use rebundle_model::census::{Census, Shortfall, Sign};
-use rebundle_model::{BlockSet, BundleId, BundleSet, Problem, TableId, TableName};
+use rebundle_model::{BlockSet, BundleId, BundleSet, Problem, TableId, TableName, list_ranges};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::BUNDLES_PER_READ;
@@ -195,7 +195,15 @@ fn went_with_a_retraction(
 /// The refusal of a run with this `new` provenance. A table between may be what lacks the rows.
 pub(super) fn refusal(found: &Shortfall, target: &TableName, new: &Provenance) -> Problem {
     let tables = new.sizes.values().filter(|it| !it.is_lookup).map(|it| &it.name);
+    let is_absent =
+        new.spanned.iter().all(|it| !it.3.bundles().intersects(&found.blocks.bundles()));
     let hint = match tables.exactly_one() {
+        Ok(between) if *between != found.import && is_absent => format!(
+            "`{between}` lacks blocks {}. If the source has them, `rebundle refresh {between}` first, or \
+             run its function on them if it was given other `--blocks`. Otherwise, {}",
+            list_ranges(found.blocks.ranges()),
+            Shortfall::WAY_ON
+        ),
         Ok(between) if *between != found.import => format!(
             "it is read through `{between}`. If only that lacks the rows, `rebundle refresh {between}` \
              first. Otherwise, {}",

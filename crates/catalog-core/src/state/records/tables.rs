@@ -4,7 +4,7 @@ use rebundle_model::api::tables::TableSummary;
 use rebundle_model::checks::Checks;
 use rebundle_model::schema::{Column, Columns, SourceColumn};
 use rebundle_model::table::{TablePin, TableVersion};
-use rebundle_model::{RunId, RunSeq, TableId, TableName, UnixMillis};
+use rebundle_model::{BlockRange, RunId, RunSeq, TableId, TableName, UnixMillis};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -50,6 +50,9 @@ pub struct Target {
     pub due: TableVersion,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub inherited_checks: Vec<InheritedChecks>,
+    /// The undos that have left bundles absent, each with their span.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub cleared: Vec<(RunSeq, BlockRange)>,
 }
 
 /// What a table kept when another was published over it.
@@ -125,6 +128,15 @@ impl Totals {
 }
 
 impl Target {
+    pub(crate) fn note_cleared(&mut self, by: RunSeq, mut blocks: BlockRange) {
+        for (_, known) in self.cleared.iter().filter(|it| it.0 == by) {
+            (blocks.start, blocks.end) = (blocks.start.min(known.start), blocks.end.max(known.end));
+        }
+        self.cleared
+            .retain(|(seq, its)| *seq > by || its.start < blocks.start || its.end > blocks.end);
+        self.cleared.push((by, blocks));
+    }
+
     pub fn columns(&self) -> &[Column] {
         &self.schemas.last().expect("a target has a schema").columns
     }

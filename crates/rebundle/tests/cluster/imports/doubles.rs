@@ -381,3 +381,22 @@ fn a_time_of_any_name_hides_no_copy_unless_it_tells_a_blocks_rows_apart() {
     refused(&cluster, "twice", "two copies");
     cluster.ok("import due due");
 }
+
+#[test]
+fn a_time_of_any_type_is_a_stamp_unless_it_follows_the_blocks() {
+    let cluster = Cluster::start("--workers 1");
+    let forms = ["to_timestamp(#)", "to_timestamp(#)::text", "#", "(#) * 1000", "(#)::text"];
+    for (at, form) in forms.iter().enumerate() {
+        for (folder, part, lag) in
+            [("twice", 0, 0), ("twice", 1, 86_400), ("ticks", 0, 0), ("ticks", 1, 6)]
+        {
+            let time = form.replace('#', &format!("1700000000 + 12 * b + {lag}"));
+            let query = format!(
+                "select b as block_number, b + 7 as n, {time} as seen from range(2000) r(b)"
+            );
+            super::write_query(&cluster, &format!("{folder}{at}/data_{part}"), &query);
+        }
+        refused(&cluster, &format!("twice{at}"), "two copies");
+        cluster.ok(&format!("import ticks{at} ticks{at}"));
+    }
+}

@@ -187,6 +187,10 @@ fn an_export_keeps_bundles_that_have_no_rows() {
     // A part's name vouches only for its rows, since another part may be missing.
     assert_eq!(list_ranges(detail.blocks.ranges()), "0:3006");
     assert_eq!(list_ranges(detail.unsure.ranges()), "0:1005, 1006:3005, 3006:6000");
+    assert_eq!(list_ranges(detail.blocks.union(&detail.unsure).ranges()), "0:6000");
+    cluster.write("all.sql", "select * from copy");
+    cluster.ok("run all.sql --into fresh --blocks 0:6000");
+    assert_eq!(cluster.numbers("fresh"), cluster.numbers("rare"));
 }
 
 #[test]

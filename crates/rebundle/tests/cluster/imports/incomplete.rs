@@ -34,6 +34,23 @@ fn import(cluster: &Cluster, name: &str, rows: &[(i64, i64)], options: &str) {
     cluster.ok(&format!("import {name} {name} {options}"));
 }
 
+/// `nulls` has the [`whole`] rows, but no `n` in one block.
+fn import_with_nulls(cluster: &Cluster) {
+    let column = |value: fn(i64, i64) -> Option<i64>| -> ArrayRef {
+        Arc::new(Int64Array::from_iter(whole().into_iter().map(|it| value(it.0, it.1))))
+    };
+    let columns = [
+        ("block_number", column(|block, _| Some(block))),
+        ("log_index", column(|_, index| Some(index))),
+        ("n", column(|block, index| (block != 1500).then(|| N.1(block, index)))),
+    ];
+    write_parquet(
+        &cluster.path("nulls/data.parquet"),
+        &RecordBatch::try_from_iter(columns).unwrap(),
+    );
+    cluster.ok("import nulls nulls");
+}
+
 #[track_caller]
 fn runs(cluster: &Cluster, sql: &str, into: &str) {
     cluster.write("f.sql", sql);

@@ -136,6 +136,25 @@ fn new_names_for_all_files_hide_no_lost_partition() {
 }
 
 #[test]
+fn the_rows_of_a_lookups_partition_may_move_to_another_while_their_prices_change() {
+    let cluster = Cluster::start("");
+    let import = |day: usize, partitions: [(&str, &str); 2]| {
+        for (status, ids) in partitions {
+            let file = format!("day{day}/status={status}/{}", "x".repeat(day));
+            write_query(
+                &cluster,
+                &file,
+                &format!("select id, {day} as price from range({ids}) r(id)"),
+            );
+        }
+        cluster.run(&format!("import tokens day{day} --lookup"))
+    };
+    import(1, [("listed", "50"), ("pending", "50, 55")]).exits(0);
+    import(2, [("listed", "54"), ("dead", "60, 70")]).exits(2).says("status=pending");
+    import(3, [("listed", "60"), ("dead", "60, 61")]).exits(0);
+}
+
+#[test]
 fn a_new_export_may_fill_in_or_pad_its_keys() {
     let cluster = Cluster::start("");
     let (short, padded) = ("'0x' || to_hex(i)", "'0x' || lpad(to_hex(i), 4, '0')");

@@ -100,14 +100,15 @@ impl Bucket {
             held == new || !is_exact && held.iter().all(|(it, times)| new.get(it) >= Some(times))
         };
         let is_kept = |it: &Survival| keeps(&[&it.held.name], it.is_exact);
-        let kept =
-            sides.columns.iter().filter(|it| it.leeway != Leeway::AnyButNulls && is_kept(it));
+        let kept = sides.columns.iter().filter(|it| {
+            matches!(it.leeway, Leeway::None | Leeway::Rounding | Leeway::AsMany) && is_kept(it)
+        });
         let names = kept.map(|it| &*it.held.name).collect_vec();
         let column = sides.columns.iter().position(|it| match it.leeway {
-            Leeway::None | Leeway::Rounding => !is_kept(it),
+            Leeway::None | Leeway::Rounding | Leeway::Order => !is_kept(it),
             Leeway::AsMany => !is_kept(it) && held != new,
             // These rows have none.
-            Leeway::AnyButNulls => false,
+            Leeway::AnyButNulls | Leeway::Dropped => false,
         });
         let column = column.or((names.len() > 1 && !keeps(&names, false)).then_some(0));
         Difference::Found { fewer_rows: new.fewer_than(&held), column }

@@ -133,3 +133,31 @@ fn an_update_of_a_union_of_two_chains_needs_a_key_that_tells_them_apart() {
     cluster.ok("run f.sql --into t --allow-other-chain");
     assert_eq!(cluster.numbers("t"), rows(0..3000, OTHER));
 }
+
+#[test]
+fn only_a_chain_a_hash_or_a_label_in_its_key_lets_an_update_into_a_union_of_two_chains() {
+    let cluster = with_two_chains(&format!("--python {}", python()));
+    let arm = |chain| format!("select block_number, '{chain}' as side, n from {chain}_logs");
+    runs(&cluster, &arm("base"), "base");
+    runs(&cluster, &format!("{} union all {}", arm("eth"), arm("base")), "t");
+    let keyed =
+        |key| upsert("base").replace("where p.", &format!("where p.{key} = t.{key} and p."));
+    needs_the_option(&cluster, &keyed("n"), "t");
+    runs(&cluster, &keyed("n"), "staged");
+    cluster.run("publish staged --as t").exits(2).says("--allow-other-chain");
+    cluster.write("f.py", "def transform_bundle(t, base): return base");
+    cluster.run("run f.py --from t --from base --into t").exits(2).says("--allow-other-chain");
+    runs(&cluster, &keyed("side"), "t");
+    assert_eq!(cluster.numbers("t").len(), 2000);
+}
+
+#[test]
+fn a_column_that_one_chain_of_a_union_gave_may_be_corrected() {
+    let cluster = two_chains();
+    runs(&cluster, &union(&["eth_logs", "base_logs"]), "t");
+    runs(&cluster, &bridge("t", "left"), "t --evolve-schema");
+    for time in ["b.n * 2 as", "b.n * l.n as", "b.n + l.n as"] {
+        runs(&cluster, &bridge("t", "left").replace("b.n as", time), "t");
+    }
+    assert_has_ethereum(&cluster);
+}

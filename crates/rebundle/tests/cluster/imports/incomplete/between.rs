@@ -125,3 +125,54 @@ fn a_join_that_a_table_has_passed_blocks_no_total_after_the_next_append() {
     cluster.ok("refresh total");
     assert_total(&cluster, 16_000);
 }
+
+#[test]
+fn a_total_is_not_shortened_by_a_rollback_beyond_its_sources_named_blocks() {
+    let cluster = Cluster::start("--workers 1");
+    let join = "select block_number, l.n from logs l join txs using (block_number, log_index)";
+    load(&cluster, "logs", 0..2005, "");
+    load(&cluster, "txs", 0..2005, "");
+    runs(&cluster, join, "t --blocks 0:2000");
+    runs(&cluster, join, "t --id longer");
+    runs(&cluster, "select count(*) as n from t", "total");
+    cluster.ok("rollback longer");
+    cluster.run("run f.sql --into total").exits(2).says("`t` lacks blocks 2000:3000");
+    assert_total(&cluster, 4010);
+}
+
+#[test]
+fn a_table_that_is_made_anew_hides_no_nulls_from_those_below() {
+    let cluster = decoded();
+    import_with_nulls(&cluster);
+    import(&cluster, "again", &whole(), "");
+    let sql = |from| format!("select block_number, log_index, n + 0 as n from {from}");
+    for (m, way) in [("dropped", "drop"), ("undone", "rollback")] {
+        runs(&cluster, "select * from logs", &format!("{m} --id {m}"));
+        runs(&cluster, &format!("select * from {m} where n >= 0"), "below");
+        runs(&cluster, &format!("select count(n) as n from {m}"), "total");
+        cluster.ok(&format!("{way} {m}"));
+        runs(&cluster, "select * from nulls", m);
+        cluster.run("refresh total").exits(1).says("`nulls`");
+        cluster.run("refresh below").exits(1).says("`nulls`");
+        runs(&cluster, &sql("nulls"), m);
+        cluster.run("refresh below").exits(1).says("`nulls`");
+        assert_eq!(cluster.numbers("below").len(), 15_000);
+        runs(&cluster, &sql("again"), m);
+        cluster.ok("refresh below total");
+        assert_total(&cluster, 15_000);
+        cluster.ok("drop below");
+        cluster.ok("drop total");
+    }
+}
+
+#[test]
+fn a_fix_that_is_published_after_a_move_blocks_no_table_below() {
+    let cluster = decoded();
+    import(&cluster, "again", &whole(), "");
+    runs(&cluster, &format!("{COPY} t where n > 0"), "below");
+    runs(&cluster, &format!("{COPY} again"), "t");
+    runs(&cluster, "select block_number, nullif(log_index, 0) as n from again", "next");
+    cluster.ok("publish next --as t");
+    cluster.ok("refresh below");
+    assert_eq!(cluster.numbers("below").len(), 12_000);
+}

@@ -24,19 +24,7 @@ fn an_export_with_equal_counts_takes_over_only_if_it_has_the_same_values() {
 #[test]
 fn an_edit_may_move_to_an_export_with_equal_counts_unless_nulls_replace_values() {
     let cluster = decoded();
-    let column = |value: fn(i64, i64) -> Option<i64>| -> ArrayRef {
-        Arc::new(Int64Array::from_iter(whole().into_iter().map(|it| value(it.0, it.1))))
-    };
-    let columns = [
-        ("block_number", column(|block, _| Some(block))),
-        ("log_index", column(|_, index| Some(index))),
-        ("n", column(|block, index| (block != 1500).then(|| N.1(block, index)))),
-    ];
-    write_parquet(
-        &cluster.path("nulls/data.parquet"),
-        &RecordBatch::try_from_iter(columns).unwrap(),
-    );
-    cluster.ok("import nulls nulls");
+    import_with_nulls(&cluster);
     import(&cluster, "again", &whole(), "");
     let edit = |from| format!("select block_number, n + 1 as n from {from} where log_index < 3");
     spares(&cluster, &edit("nulls"), "t", 1, "column `n`");
@@ -121,4 +109,49 @@ fn an_export_with_equal_counts_may_correct_the_values_of_the_same_logs() {
     runs(&cluster, "select * from logs", "keyed");
     spares(&cluster, "select * from others", "keyed", 1, "column `log_index`");
     runs(&cluster, "select * from corrected", "keyed");
+}
+
+#[test]
+fn a_default_a_window_or_a_total_hides_no_nulls_of_another_export() {
+    let cluster = decoded();
+    import_with_nulls(&cluster);
+    import(&cluster, "turned", &Vec::from_iter(whole().into_iter().rev()), "");
+    let functions = [
+        "select block_number, log_index, coalesce(n, 0) as v from logs",
+        "select block_number, count(n) over (partition by block_number) as v from logs",
+        "select block_number, sum(coalesce(n, 0) / 7e0) as v from logs group by 1",
+        "select block_number, array_agg(n) as v from logs group by 1",
+        "select block_number, string_agg(coalesce(n, 0)::text, ',') as v from logs group by 1",
+    ];
+    for (at, sql) in functions.iter().enumerate() {
+        runs(&cluster, sql, &format!("t{at}"));
+        cluster.write("f.sql", sql.replace("logs", "nulls"));
+        cluster.run(&format!("run f.sql --into t{at}")).exits(1).says("column `v`");
+        runs(&cluster, &sql.replace("logs", "turned"), &format!("t{at}"));
+    }
+}
+
+#[test]
+fn python_hides_no_nulls_of_another_export() {
+    let cluster = decoded_with(&format!("--python {}", rebundle_testkit::python()));
+    import_with_nulls(&cluster);
+    import(&cluster, "turned", &Vec::from_iter(whole().into_iter().rev()), "");
+    let code = "import datetime, pyarrow as pa
+def transform(b):
+    made = [datetime.datetime.now()] * len(b)
+    return pa.table(dict(block_number=b['block_number'], n=b['n'].fill_null(0), made=made))";
+    cluster.write("f.py", code);
+    cluster.ok("run f.py --from logs --into filled");
+    cluster.run("run f.py --from nulls --into filled").exits(1).says("column `n`");
+    cluster.ok("run f.py --from turned --into filled");
+}
+
+#[test]
+fn a_new_name_for_a_column_hides_no_nulls_of_another_export() {
+    let cluster = decoded();
+    import_with_nulls(&cluster);
+    runs(&cluster, "select block_number, n as amount from nulls", "renamed");
+    cluster.run("publish renamed --as t").exits(2).says("column `n`");
+    runs(&cluster, "select block_number, nullif(log_index, 0) as place from nulls", "other");
+    cluster.ok("publish other --as t");
 }

@@ -1,0 +1,57 @@
+//! Whether the tables between have judged a move or a new join, so that a table below need not.
+//!
+//! Each did so apart from the fixes and appends that followed, unless it had no rows to compare.
+
+use itertools::Itertools;
+use rebundle_model::TableId;
+
+use super::output::{Ground, Watch};
+use super::rivals::Stake;
+use crate::state::provenance::Provenance;
+use crate::state::records::{Content, Run, TableKind};
+use crate::state::store::Typed;
+use crate::state::{keys, succession};
+use crate::{Records, Result};
+
+/// Settles the `watches` of a `run` that has the function of the `held` rows, and reads no new import itself.
+pub(super) fn review(
+    records: &dyn Records,
+    (run, behind): (&Run, &Provenance),
+    held: &Content,
+    watches: &mut Vec<Watch>,
+) -> Result<()> {
+    if watches.iter().all(|it| it.ground == Ground::Other) {
+        return Ok(());
+    }
+    let job = held.made_by();
+    let maker = records.find(&keys::run(&job.run))?;
+    let Some(maker) = maker.filter(|it| run.remakes.is_some() || it.digest == run.digest) else {
+        return Ok(());
+    };
+    let lines = maker.sources.iter().map(|it| succession::line(records, *it));
+    let known: Vec<TableId> = lines.flatten_ok().try_collect()?;
+    let mut is_made_anew = false;
+    for table in records.find_many(run.sources.iter().map(|it| keys::table(*it)))?.iter().flatten()
+    {
+        match (&table.kind, known.contains(&table.id)) {
+            (TableKind::Imported(_), true) => {}
+            (TableKind::Imported(_), false) => return Ok(()),
+            (TableKind::Target(_), false) => is_made_anew = true,
+            (TableKind::Target(target), true) => {
+                let is_whole = behind.sizes.contains_key(&table.id);
+                is_made_anew |= target.cleared.iter().any(|(by, blocks)| {
+                    *by > maker.opened.seq && (is_whole || blocks.overlaps(job.bundle.blocks()))
+                });
+            }
+        }
+    }
+    if !is_made_anew {
+        watches.retain(|it| it.ground == Ground::Other);
+        return Ok(());
+    }
+    // A filter here hides the nulls that the table between would have shown.
+    let moves = watches.iter().filter(|it| it.ground == Ground::Move).map(|it| &it.shortfall);
+    let rows = moves.map(|it| Watch::over(&it.import, Stake::Rows, &it.import, it.blocks.clone()));
+    watches.extend(rows.map(|it| it.on(Ground::Move)).dedup().collect_vec());
+    Ok(())
+}
