@@ -27,6 +27,9 @@ pub struct Flow {
     /// It is known that further input takes none of its rows away, though it may change their totals.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub only_grows: bool,
+    /// It asks that a row's block or time equals a value of a table that it reads whole.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_placed_by_whole: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -41,6 +44,31 @@ pub struct ColumnFlow {
     /// It is null where one of these is, and has no value of another row of that source.
     #[serde(default)]
     pub strict_in: BTreeSet<Origin>,
+    #[serde(default, skip_serializing_if = "Drift::is_unknown")]
+    pub drift: Drift,
+}
+
+/// What further input can do to a row and one of its values. One that is made from several has the greatest.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Drift {
+    /// Both stay, as the block of a running sum does.
+    Fixed,
+    /// The row stays, and the value can only get lower, as the block of a first sighting does.
+    Falls,
+    /// The row may go, or the value change.
+    #[default]
+    Unknown,
+    /// It is a total, or an order of blocks or times chooses its row, as for a key's latest.
+    Moves,
+}
+
+impl Drift {
+    pub fn is_unknown(&self) -> bool {
+        *self == Self::Unknown
+    }
 }
 
 /// What a further arm of a union can do to a value. One that is made from several has the greatest.
@@ -125,19 +153,19 @@ impl Flow {
         self.meetings.iter().copied().filter(|it| it.0 != it.1 && is_blend(it)).collect()
     }
 
-    /// Whether each row stays in its block however the input grows, as that of a running sum does.
-    pub fn keeps_blocks(&self, block_column: &str) -> bool {
-        let block = self.columns.get(block_column);
-        self.only_grows && block.is_some_and(|it| it.aggregation == Aggregation::None)
+    pub fn drift(&self, column: &str) -> Drift {
+        self.columns.get(column).map(|it| it.drift).unwrap_or_default()
     }
 
     /// For stages, which take rows out of their bundles. Only how they combine their sources still holds.
     #[must_use]
     pub fn across_bundles(self, columns: &[Column], sources: usize) -> Self {
-        let (meetings, required) = (self.meetings, self.required);
+        let (meetings, required) = (self.meetings.clone(), self.required.clone());
         let mut flow = Self { meetings, required, ..Self::unknown(columns, sources) };
         flow.only_grows = self.only_grows;
+        flow.is_placed_by_whole = self.is_placed_by_whole;
         for (name, column) in &mut flow.columns {
+            column.drift = self.drift(name);
             column.aggregation =
                 self.columns.get(name).map_or(Aggregation::Choice, |it| it.aggregation);
         }
@@ -155,6 +183,7 @@ impl Flow {
             bases: BTreeSet::new(),
             required: None,
             only_grows: false,
+            is_placed_by_whole: false,
             meetings: (0..sources).flat_map(|b| (0..=b).map(move |a| (a, b))).collect(),
             columns: columns.iter().map(|it| (it.name.clone(), column())).collect(),
         }

@@ -92,9 +92,11 @@ pub(crate) fn record(
             named.map(|(it, (name, _))| Input { name: name.clone(), ..it.clone() }).collect()
         };
         let (inputs, whole) = (own(&read.inputs), own(&read.whole));
-        // Its origin may be of a release that did not record this.
-        let keeps_blocks = origin.keeps_blocks || remaking.steps.len() == 1 && read.keeps_blocks;
-        steps.push((*run, Recipe { inputs, whole, keeps_blocks, meaning: *meaning, ..origin }));
+        // Its origin may be of a release that did not record these.
+        let Recipe { drift, is_placed_by_whole, .. } =
+            *if remaking.steps.len() == 1 { read } else { &origin };
+        let meaning = *meaning;
+        steps.push((*run, Recipe { inputs, whole, drift, is_placed_by_whole, meaning, ..origin }));
     }
     let remake = Remake { run: run.clone(), at: remaking.at, steps };
     txn.put(keys::remake(remaking.table, seq), &remake);

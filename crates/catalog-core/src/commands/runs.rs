@@ -177,7 +177,8 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
                 asked: asks::of(txn, mandate.as_deref(), redo)?,
                 edges: Some(edges),
                 is_at_tip,
-                keeps_blocks: flow.as_ref().is_some_and(|it| it.keeps_blocks(block_column)),
+                drift: flow.as_ref().map(|it| it.drift(block_column)).unwrap_or_default(),
+                is_placed_by_whole: flow.as_ref().is_some_and(|it| it.is_placed_by_whole),
                 gone: gone.transpose()?.unwrap_or_default(),
                 builds_on: remake::read_by(txn, sources, existing.as_ref(), &request.bundles)?,
             };

@@ -1,5 +1,6 @@
 //! The record of each run that has written a target. [`crate::lineage::history`] says what they add up to.
 
+use rebundle_model::flow::Drift;
 use rebundle_model::refresh::Ask;
 use rebundle_model::{BundleSet, RunId, RunSeq, TableId};
 use serde::{Deserialize, Serialize};
@@ -59,9 +60,12 @@ pub struct Recipe {
     /// Its last bundle was the last that one of its sources had.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_at_tip: bool,
-    /// Its plan has shown that further input takes no row out of its block.
+    /// Of its rows' blocks.
+    #[serde(default, skip_serializing_if = "Drift::is_unknown")]
+    pub drift: Drift,
+    /// Its plan has shown [this](rebundle_model::flow::Flow::is_placed_by_whole).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub keeps_blocks: bool,
+    pub is_placed_by_whole: bool,
     /// None if they were not recorded.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub edges: Option<Edges>,

@@ -4,7 +4,7 @@
 //! which rows it counts and how often, and so is a value that an outer join may leave null.
 
 mod bases;
-mod growth;
+mod drift;
 mod kept;
 mod strict;
 
@@ -15,9 +15,10 @@ use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, JoinType, ScalarValue};
 use datafusion::logical_expr::{Expr, Join, LogicalPlan};
 use itertools::{Itertools, izip};
-use rebundle_model::flow::{Aggregation, ColumnFlow, Flow, Origin, Part};
+use rebundle_model::flow::{Aggregation, ColumnFlow, Drift, Flow, Origin, Part};
 use rebundle_sql::{any_node, subquery};
 
+use self::drift::Drifts;
 use super::table::SourceTable;
 
 /// A flow is stored with its run. One with more counts as unknown.
@@ -58,20 +59,26 @@ pub fn of(plan: &LogicalPlan) -> Option<Flow> {
     if columns.iter().map(|it| it.from.len() + it.keyed_by.len()).sum::<usize>() > MAX_ORIGINS {
         return None;
     }
-    let columns = izip!(plan.schema().fields(), columns, strict::of(plan));
-    let columns =
-        columns.map(|(field, Values { from, keyed_by, keeps, aggregation, .. }, strict_in)| {
+    let drifts = Drifts::of(plan);
+    let columns = izip!(plan.schema().fields(), columns, strict::of(plan), drifts.by_column());
+    let columns = columns.map(
+        |(field, Values { from, keyed_by, keeps, aggregation, .. }, strict_in, drift)| {
             let namesake = Part::Column(field.name().clone());
             let keeps_all =
                 keeps.iter().filter(|it| it.part == namesake).map(|it| it.source).collect();
             let aggregation =
                 if chosen_by == Aggregation::Choice { chosen_by } else { aggregation };
-            (field.name().clone(), ColumnFlow { from, keyed_by, keeps_all, aggregation, strict_in })
-        });
+            (
+                field.name().clone(),
+                ColumnFlow { from, keyed_by, keeps_all, aggregation, strict_in, drift },
+            )
+        },
+    );
     Some(Flow {
         bases: bases::of(plan),
         meetings: bases::meetings(plan),
-        only_grows: chosen_by == Aggregation::None && !growth::can_displace_rows(plan),
+        only_grows: drifts.rows == Drift::Fixed,
+        is_placed_by_whole: drifts.is_placed_by_whole,
         required: Some(bases::required(plan).into_iter().collect()),
         rows,
         repeats,

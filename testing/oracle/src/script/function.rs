@@ -95,7 +95,17 @@ impl Shape {
             let is_united = matches!(self, Self::Union | Self::Patch);
             let strict_in = from.iter().filter(|it| **it == column(0, name) && !is_united);
             let (strict_in, from) = (strict_in.cloned().collect(), from.iter().cloned().collect());
-            (name.into(), ColumnFlow { from, keyed_by, keeps_all, aggregation, strict_in })
+            (
+                name.into(),
+                ColumnFlow {
+                    from,
+                    keyed_by,
+                    keeps_all,
+                    aggregation,
+                    strict_in,
+                    ..ColumnFlow::default()
+                },
+            )
         });
         Flow {
             rows: rows.into_iter().flatten().collect(),

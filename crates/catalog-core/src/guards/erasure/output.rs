@@ -74,7 +74,7 @@ pub struct Comparison {
     of_rows: Vec<Shortfall>,
     /// One for each of [`Sides::columns`].
     of_columns: Vec<(Shortfall, Ground)>,
-    /// No block may lose rows then. Even a retracted one's total may count blocks that still stand.
+
     overhang: Option<Overhang>,
     /// The held rows were made by the same function from the same files, or from an export with the same
     /// counts. If they are lost, the new ones may take their place.
@@ -158,8 +158,7 @@ impl Comparison {
 
     /// Why the bundle stays as it is, if it does.
     pub(crate) fn reason(&self, fewer_rows: &BlockSet, column: Option<usize>) -> Option<String> {
-        let moved = self.overhang.as_ref().zip(fewer_rows.hull());
-        let moved = moved.map(|(it, blocks)| it.reason(&self.target, &blocks.into()));
+        let moved = self.overhang.as_ref().and_then(|it| it.reason(&self.target, fewer_rows));
         moved.or_else(|| Some(super::reason(&self.shortfall(fewer_rows, column)?, &self.target)))
     }
 

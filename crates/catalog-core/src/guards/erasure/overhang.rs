@@ -1,94 +1,275 @@
 //! A run reads all of a source whose rows it groups or orders, but writes only its table's blocks.
 //! Where that source has changed beyond them, a row that leaves a block may have nowhere to go.
+//! So it is where another table moves the rows, and a source that lags ends the run before their new blocks.
 
+use std::collections::BTreeSet;
 use std::iter::repeat;
 
 use rebundle_model::census::ShortfallQuestion;
-use rebundle_model::{BlockSet, BundleSet, RunId, RunSeq, TableName, list_ranges};
+use rebundle_model::flow::Drift;
+use rebundle_model::table::TableVersion;
+use rebundle_model::{
+    BlockRange, BlockSet, BundleSet, RunId, RunSeq, TableId, TableName, list_ranges,
+};
 
-use crate::lineage::coverage;
 use crate::lineage::half_rewritten::moved::can_move_rows;
 use crate::lineage::history::History;
 use crate::lineage::recipes::{self, onwards};
+use crate::lineage::{applied, coverage, retracted, stale};
 use crate::state::marks::{self, Input};
-use crate::state::records::{Run, Table};
+use crate::state::provenance::Provenance;
+use crate::state::records::{Dependence, Run, Table, TableKind};
 use crate::state::store::Typed;
 use crate::state::writers::{Recipe, is_one_function};
 use crate::state::{keys, load, summaries};
 use crate::{Records, Result};
 
-/// The `bundles` of a `source` that have changed, and that the table will not have.
+/// The `blocks` of a `source` that rows may have moved to, and that the table will not have.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Overhang {
     source: TableName,
-    bundles: BundleSet,
+    blocks: BlockSet,
+    /// The table may lose its rows of these all the same.
+    retracted: BlockSet,
 }
 
 impl Overhang {
-    /// For a `run` that makes the rows of that `maker` again. Another function may have other rows.
+    /// For a `run` that replaces the rows of that `maker`.
     pub fn of(
         records: &dyn Records,
         target: &Table,
         run: &Run,
         maker: &RunId,
     ) -> Result<Option<Self>> {
-        let mut new = moving(records, run)?;
-        if new.is_empty() {
+        if run.repairs.is_some() {
             return Ok(None);
         }
-        let old = moving(records, &load::run(records, maker)?)?;
-        let is_rerun = |it: &Recipe| {
-            it.redo_of.is_some() || old.iter().any(|old| is_one_function(&old.digest, &it.digest))
-        };
-        new.retain(|it| run.remakes.is_some() || !it.is_repair && is_rerun(it));
-        for (recipe, input) in new.iter().flat_map(|it| repeat(it).zip(moving_inputs(it))) {
-            let then = old.iter().flat_map(moving_inputs).find(|it| it.id == input.id);
-            let then = then.map(|it| marks::by_mark(&it.marks.map())).unwrap_or_default();
-            let mut changed = Vec::new();
-            for (mark, its) in marks::by_mark(&input.marks.map()) {
-                changed
-                    .extend(then.get(&mark).map_or(its.clone(), |it| its.difference(it)).ranges());
-            }
-            let changed = BundleSet::covering(changed).difference(&run.bundles);
-            // The table was never meant to have the rows before its `--blocks`.
-            let asked = recipe.asked.as_ref().and_then(|it| it.blocks.ranges().first());
-            let changed = changed.intersection(&onwards(asked.map_or(0, |it| it.start)));
-            let mut bundles = lacking(records, target, &changed)?;
-            if let Some(terms) = run.remakes.as_ref().filter(|_| !bundles.is_empty()) {
-                bundles =
-                    bundles.difference(&of_other_passes(records, target, &terms.remade.recipe)?);
-            }
-            if !bundles.is_empty() {
-                return Ok(Some(Self { source: input.name.clone(), bundles }));
-            }
+        let (new, old) =
+            (recipes_of(records, run)?, recipes_of(records, &load::run(records, maker)?)?);
+        // Even a retracted block's total may count blocks that still stand.
+        if let Some((source, bundles)) = of_own_total(records, (target, run), [&old, &new])? {
+            return Ok(Some(Self {
+                source,
+                blocks: (&bundles).into(),
+                retracted: BlockSet::default(),
+            }));
         }
-        Ok(None)
+        let Some((source, blocks)) = of_lag(records, run, [&old, &new])? else {
+            return Ok(None);
+        };
+        let retracted =
+            retracted::behind(records, &Provenance::of_run(records, maker)?, &run.bundles)?;
+        Ok(Some(Self { source, blocks, retracted }))
     }
 
-    /// Why the `target` may not lose its rows of these `blocks`.
-    pub fn reason(&self, target: &TableName, blocks: &BlockSet) -> String {
-        let [blocks, beyond] = [blocks.ranges(), self.bundles.ranges()].map(list_ranges);
-        format!(
+    /// Why the `target` may not have `fewer_rows` of those blocks.
+    pub fn reason(&self, target: &TableName, fewer_rows: &BlockSet) -> Option<String> {
+        let blocks = fewer_rows.difference(&self.retracted).hull()?;
+        let (source, beyond) = (&self.source, list_ranges(self.blocks.ranges()));
+        Some(format!(
             "`{target}` would lose rows of blocks {blocks}, which may have moved to blocks {beyond}: \
-             `{}` has those, but another source or the table's `--blocks` leaves them out; import them \
+             `{source}` has those, but another source or the table's `--blocks` leaves them out; import them \
              for every source and refresh, or run the function without `--blocks`, or with a `WHERE` that \
-             leaves them out",
-            self.source
-        )
+             leaves them out. An edit that is meant to drop rows needs `--allow-shrink`"
+        ))
     }
+}
+
+/// The functions of the held rows, and of the new ones.
+type Functions<'a> = [&'a [Recipe]; 2];
+
+/// The changed bundles of a source that a function also reads whole.
+fn of_own_total(
+    records: &dyn Records,
+    (target, run): (&Table, &Run),
+    [old, new]: Functions,
+) -> Result<Option<(TableName, BundleSet)>> {
+    for (recipe, input) in new.iter().flat_map(|it| repeat(it).zip(moving_inputs(it))) {
+        let (read, mut unchanged) = (old.iter().flat_map(moving_inputs), run.bundles.clone());
+        let then = read.clone().find(|it| it.id == input.id);
+        if is_edit(run, old, recipe) {
+            if read.clone().next().is_none() || may_shrink(records, run)? {
+                continue;
+            }
+            // The marks of two tables cannot be compared.
+            for other in read.filter(|_| then.is_none()) {
+                unchanged = unchanged.union(&marks::bundles_of(&other.marks.map()));
+            }
+        }
+        let then = then.map(|it| marks::by_mark(&it.marks.map())).unwrap_or_default();
+        let mut changed = Vec::new();
+        for (mark, its) in marks::by_mark(&input.marks.map()) {
+            changed.extend(then.get(&mark).map_or(its.clone(), |it| its.difference(it)).ranges());
+        }
+        let changed = BundleSet::covering(changed).difference(&unchanged);
+        // The table was never meant to have the rows before its `--blocks`.
+        let asked = recipe.asked.as_ref().and_then(|it| it.blocks.ranges().first());
+        let changed = changed.intersection(&onwards(asked.map_or(0, |it| it.start)));
+        let mut bundles = lacking(records, target, &changed)?;
+        if let Some(terms) = run.remakes.as_ref().filter(|_| !bundles.is_empty()) {
+            bundles = bundles.difference(&of_other_passes(records, target, &terms.remade.recipe)?);
+        }
+        if !bundles.is_empty() {
+            return Ok(Some((input.name.clone(), bundles)));
+        }
+    }
+    Ok(None)
+}
+
+/// The blocks that a function's rows may have followed another table to, while a source lags.
+fn of_lag(
+    records: &dyn Records,
+    run: &Run,
+    [old, new]: Functions,
+) -> Result<Option<(TableName, BlockSet)>> {
+    let Some(first) = new.first().filter(|it| !it.is_update) else { return Ok(None) };
+    let pin = |it: &Input| (it.id, it.version);
+    let read = Vec::from_iter(old.iter().flat_map(Recipe::tables).map(pin));
+    let sources = Vec::from_iter(new.iter().flat_map(|it| &it.inputs).map(pin));
+    let placing = new.iter().filter(|it| it.is_placed_by_whole).flat_map(|it| &it.whole);
+    let is_edit = is_edit(run, old, first);
+    // An edit that brings in such a table is meant to choose other rows.
+    let has_changed =
+        |it: &Pin| !read.contains(it) && (!is_edit || read.iter().any(|own| own.0 == it.0));
+    let placing = Vec::from_iter(placing.map(pin));
+    let Some((source, blocks)) = ahead(records, &sources, &placing, has_changed)? else {
+        return Ok(None);
+    };
+    // A table whose `--blocks` end earlier was never meant to have those rows.
+    let mut asks = old.first().into_iter().chain([first]).map(|it| it.asked.as_ref());
+    let is_due = asks.any(|it| it.is_none_or(|it| it.blocks.intersects(&blocks.bundles())));
+    Ok((is_due && !(is_edit && may_shrink(records, run)?)).then_some((source, blocks)))
+}
+
+type Pin = (TableId, TableVersion);
+
+/// What one of the `sources` has beyond the end of another, if its rows move, or the `placing` tables move them.
+fn ahead(
+    records: &dyn Records,
+    sources: &[Pin],
+    placing: &[Pin],
+    has_changed: impl Fn(&Pin) -> bool,
+) -> Result<Option<(TableName, BlockSet)>> {
+    let mut all = Vec::new();
+    for pin @ &(id, version) in sources.iter().filter(|_| sources.len() > 1) {
+        let table = coverage::retained(records, id, version)?;
+        let blocks = coverage::at(records, &table, version, &summaries::every_bundle())?.blocks;
+        all.push((pin, table, blocks));
+    }
+    let Some(start) = all.iter().map(|it| it.2.end()).min() else { return Ok(None) };
+    let beyond = BlockSet::from(BlockRange { start, end: u64::MAX });
+    // A total can name only blocks of the tables that it was made from.
+    let mut totalled = Vec::new();
+    for pin in placing.iter().filter(|it| has_changed(it)) {
+        let table = coverage::retained(records, pin.0, pin.1)?;
+        if sources.contains(pin) || matches!(table.kind, TableKind::Target(_)) {
+            totalled.push(end_behind(records, &table, pin.1, &mut BTreeSet::new())?);
+        }
+    }
+    let is_placed = totalled.iter().any(|end| *end > start);
+    for (pin, table, blocks) in all.into_iter().filter(|it| it.2.end() > start) {
+        if is_placed || has_changed(pin) && has_moving_rows(records, &table, &mut BTreeSet::new())?
+        {
+            return Ok(Some((table.name, blocks.intersection(&beyond))));
+        }
+    }
+    Ok(None)
+}
+
+/// Where a table's blocks end or, if it has none, those of the tables behind it.
+fn end_behind(
+    records: &dyn Records,
+    table: &Table,
+    version: TableVersion,
+    seen: &mut BTreeSet<TableId>,
+) -> Result<u64> {
+    if !table.pin().is_lookup() {
+        let version = if table.retains(version) { version } else { table.version };
+        return Ok(coverage::at(records, table, version, &summaries::every_bundle())?.blocks.end());
+    }
+    let mut end = 0;
+    for Dependence { input, .. } in stale::direct_of(records, table)? {
+        if let Some(source) = input.table_now(records)?.filter(|it| seen.insert(it.id)) {
+            let version = if source.id == input.id { input.version } else { source.version };
+            end = end.max(end_behind(records, &source, version, seen)?);
+        }
+    }
+    Ok(end)
+}
+
+/// Of the tables that a function reads `whole`. It may total one itself, if that `is_source` too.
+fn any_is_a_total(
+    records: &dyn Records,
+    whole: impl Iterator<Item = TableId>,
+    is_source: impl Fn(TableId) -> bool,
+) -> Result<bool> {
+    let tables = records.find_many(whole.map(keys::table))?;
+    Ok(tables
+        .iter()
+        .flatten()
+        .any(|it| is_source(it.id) || matches!(it.kind, TableKind::Target(_))))
+}
+
+/// Whether the plan of one of its functions, or of one behind it, has shown that.
+fn has_moving_rows(
+    records: &dyn Records,
+    table: &Table,
+    seen: &mut BTreeSet<TableId>,
+) -> Result<bool> {
+    if !matches!(table.kind, TableKind::Target(_)) || !seen.insert(table.id) {
+        return Ok(false);
+    }
+    let history = History::load(records, table.id)?;
+    for it in applied::of(records, &history, &history.bases(&summaries::current(records, table)?))?
+    {
+        let Recipe { inputs, whole, drift, is_placed_by_whole, .. } = &it.recipe;
+        let placing = whole.iter().filter(|_| *is_placed_by_whole).map(|it| it.id);
+        if can_move_rows(&it.recipe) && *drift == Drift::Moves
+            || any_is_a_total(records, placing, |id| inputs.iter().any(|it| it.id == id))?
+        {
+            return Ok(true);
+        }
+        for input in inputs {
+            if let Some(source) = input.table_now(records)?
+                && has_moving_rows(records, &source, seen)?
+            {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
+}
+
+fn is_edit(run: &Run, old: &[Recipe], new: &Recipe) -> bool {
+    run.remakes.is_none()
+        && new.redo_of.is_none()
+        && !old.iter().any(|it| is_one_function(&it.digest, &new.digest))
+}
+
+/// For a user's run.
+fn may_shrink(records: &dyn Records, run: &Run) -> Result<bool> {
+    let writer = records.require(&keys::writer(run.opened.table, run.opened.seq))?;
+    Ok(records.require(&keys::progress(&writer.run))?.guard.is_none())
 }
 
 /// The bundles that a run would replace, if it may have one.
 pub(super) fn watched(
     records: &dyn Records,
-    ShortfallQuestion { reads, whole, .. }: &ShortfallQuestion,
+    ShortfallQuestion { reads, whole, flow }: &ShortfallQuestion,
     target: &Table,
 ) -> Result<BundleSet> {
+    let replaced = || Ok(reads.bundles.difference(&lacking(records, target, &reads.bundles)?));
+    let placing = whole.iter().filter(|_| flow.is_placed_by_whole).map(|it| (it.id, it.version));
+    if reads.sources.iter().all(|it| it.0 != target.id)
+        && ahead(records, &reads.sources, &Vec::from_iter(placing), |_| true)?.is_some()
+    {
+        return replaced();
+    }
     for &(id, version) in reads.sources.iter().filter(|own| whole.iter().any(|it| it.id == own.0)) {
         let source = coverage::retained(records, id, version)?;
         let has = coverage::at(records, &source, version, &summaries::every_bundle())?.blocks;
         if !lacking(records, target, &has.bundles().difference(&reads.bundles))?.is_empty() {
-            return Ok(reads.bundles.difference(&lacking(records, target, &reads.bundles)?));
+            return replaced();
         }
     }
     Ok(BundleSet::default())
@@ -119,17 +300,17 @@ fn of_other_passes(records: &dyn Records, table: &Table, own: &[RunSeq]) -> Resu
     Ok(all)
 }
 
-/// The tables that give a function its blocks, and that it reads whole too.
-fn moving_inputs(recipe: &Recipe) -> impl Iterator<Item = &Input> {
-    recipe.whole.iter().filter(|it| recipe.inputs.iter().any(|own| own.id == it.id))
+/// The tables that give a function its blocks, and that it reads whole too, if that can move rows to later ones.
+fn moving_inputs(recipe: &Recipe) -> impl Iterator<Item = &Input> + Clone {
+    let whole = recipe.whole.iter().filter(|_| recipe.drift > Drift::Falls);
+    whole.filter(|it| recipe.inputs.iter().any(|own| own.id == it.id))
 }
 
-/// Those of a run's functions whose rows can move.
-fn moving(records: &dyn Records, run: &Run) -> Result<Vec<Recipe>> {
+/// Oldest first.
+fn recipes_of(records: &dyn Records, run: &Run) -> Result<Vec<Recipe>> {
     let (table, seq) = (run.opened.table, run.opened.seq);
-    let recipes: Vec<Recipe> = match records.find(&keys::remake(table, seq))? {
+    Ok(match records.find(&keys::remake(table, seq))? {
         Some(remake) => remake.steps.into_iter().map(|it| it.1).collect(),
         None => Vec::from_iter(records.require(&keys::writer(table, seq))?.recipe().cloned()),
-    };
-    Ok(recipes.into_iter().filter(|it| can_move_rows(it) && !it.keeps_blocks).collect())
+    })
 }

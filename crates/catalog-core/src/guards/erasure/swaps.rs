@@ -101,7 +101,7 @@ impl Swaps {
             Finding::Safe | Finding::Short(_) | Finding::DependsOnOutput(_) => Vec::new(),
         };
         between::review(records, (run, &behind.provenance), held, &mut watches)?;
-        let overhang = match behind.provenance.spanned.is_empty() {
+        let overhang = match behind.provenance.spanned.is_empty() && run.sources.len() < 2 {
             true => None,
             false => self.overhang(records, (run, target), [held, new])?,
         };

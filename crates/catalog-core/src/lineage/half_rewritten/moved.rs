@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 
 use itertools::{Itertools, iproduct};
+use rebundle_model::flow::Drift;
 use rebundle_model::table::TableVersion;
 use rebundle_model::{BundleSet, Problem, list_ranges};
 
@@ -147,8 +148,9 @@ fn is_behind(recipe: &Recipe, other: &Recipe) -> bool {
 
 /// Whether a `new` run would choose its rows by another `now()` than the `old` one did.
 fn has_another_clock(old: &Applied, new: &Recipe) -> bool {
-    let clock =
-        |it: &Recipe| it.asked.as_ref()?.clock.filter(|_| can_move_rows(it) && !it.keeps_blocks);
+    let clock = |it: &Recipe| {
+        it.asked.as_ref()?.clock.filter(|_| can_move_rows(it) && it.drift != Drift::Fixed)
+    };
     let then = clock(&old.recipe).map(|own| old.remake.as_ref().map_or(own, |it| it.2));
     then.zip(clock(new)).is_some_and(|(then, now)| then != now)
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use itertools::Itertools;
+use rebundle_model::flow::Drift;
 use rebundle_model::table::{TablePin, TableVersion};
 use rebundle_model::{BundleSet, Problem, RunId, TableId, TableName, list_ranges};
 
@@ -131,7 +132,7 @@ fn gaps(
     }
     let mut has_moving_rows = false;
     for (own @ Applied { recipe, .. }, run, _) in &runs {
-        has_moving_rows |= can_move_rows(recipe) && !recipe.keeps_blocks;
+        has_moving_rows |= can_move_rows(recipe) && recipe.drift != Drift::Fixed;
         let asked =
             recipe.asked.as_ref().map_or_else(summaries::every_bundle, |it| it.blocks.clone());
         for input in &recipe.inputs {

@@ -247,14 +247,94 @@ fn a_run_of_some_blocks_cannot_double_rows_that_move_with_the_clock() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_an_edited_total_with_an_end_moves_rows_beyond_it() {
+fn an_edited_total_moves_no_rows_beyond_its_end() {
     let cluster = with_numbers("", 3);
     run(&cluster, LATEST, "--into t").exits(0);
+    run(&cluster, "select * from numbers", "--into copy").exits(0);
     cluster.import_numbers("numbers", 0..4);
-    let edited = LATEST.replace("group by", "where n >= 0 group by");
-    let _ = run(&cluster, &edited, "--into t --blocks :3k");
-    assert_eq!(cluster.numbers("t").len(), 25, "known issue");
+    let edited = |condition| LATEST.replace("group by", &format!("where {condition} group by"));
+    run(&cluster, &edited("n >= 0"), "--into t --blocks :3k").exits(1).says("`--allow-shrink`");
+    assert_eq!(cluster.numbers("t"), numbers(0..3, |n| n)[5..]);
+
+    run(&cluster, &edited("n < 20"), "--into t --blocks :3k --allow-shrink").exits(0);
+    run(&cluster, &edited("n < 15"), "--into t --blocks :3k").exits(0);
+    assert_eq!(cluster.numbers("t"), numbers(0..3, |n| n)[..15]);
+    run(&cluster, LATEST, "--into copy --blocks :3k").exits(0);
+}
+
+#[test]
+fn rows_that_another_table_moves_wait_for_a_lagging_source() {
+    let cluster = with_numbers("", 3);
+    cluster.import_numbers("late", 0..3);
+    run(&cluster, "select max(block_number) as last from numbers group by n % 25", "--into m")
+        .exits(0);
+    run(&cluster, LATEST, "--into latest").exits(0);
+    run(&cluster, "select * from latest", "--into copy").exits(0);
+    run(&cluster, "select max(n) - 25 as least from numbers", "--into bound").exits(0);
+    let from = |table| {
+        format!("select x.* from {table} x join late on x.block_number = late.block_number")
+    };
+    run(&cluster, &(from("numbers") + " join m on x.block_number = last"), "--into a").exits(0);
+    run(&cluster, &from("latest"), "--into b").exits(0);
+    run(&cluster, &from("copy"), "--into c").exits(0);
+    run(&cluster, &(from("numbers") + " join bound on x.n > least"), "--into filtered").exits(0);
+    run(&cluster, &from("latest"), "--into ended --blocks :2k").exits(0);
+    cluster.import_numbers("numbers", 0..4);
+    for table in ["a", "b", "c"] {
+        cluster.run(&format!("refresh {table}")).exits(1).says("moved to blocks 3000:4000");
+        assert_eq!(cluster.numbers(table), numbers(0..3, |n| n)[5..]);
+    }
+    cluster.ok("refresh filtered ended");
+    cluster.import_numbers("late", 0..4);
+    cluster.ok("refresh a b c");
+    for table in ["a", "b", "c"] {
+        assert_eq!(cluster.numbers(table), numbers(0..4, |n| n)[15..]);
+    }
+}
+
+#[test]
+fn moving_rows_wait_for_a_source_that_lags_within_a_bundle() {
+    let cluster = Cluster::start("");
+    let append = |name: &str, start: u64, end: u64| {
+        let sql =
+            format!("select value as block_number, value % 10 as n from range({start}, {end})");
+        let file = format!("{name}__{start}_to_{}.parquet", end - 1);
+        cluster.ok(&format!("query '{sql}' --out {file}"));
+        cluster.ok(&format!("import {name} {file} {}", if start > 0 { "--append" } else { "" }));
+    };
+    append("a", 0, 1300);
+    append("late", 0, 1300);
+    let sql = "select a.* from a join late on a.block_number = late.block_number \
+               where a.block_number in (select max(block_number) from a group by n)";
+    run(&cluster, sql, "--into t").exits(0);
+    append("a", 1300, 1305);
+    cluster.run("refresh t").exits(1).says("moved to blocks 1300:1305");
+    assert_eq!(cluster.numbers("t").len(), 10);
+    append("late", 1300, 1305);
+    cluster.ok("refresh t");
+    append("a", 1305, 1307);
+    append("late", 1305, 1310);
+    cluster.ok("refresh t");
+    assert_eq!(cluster.numbers("t").len(), 10);
+}
+
+#[test]
+fn a_fix_that_drops_rows_reaches_first_sightings_and_an_outer_joins_running_sum() {
+    let cluster = with_numbers("", 3);
+    run(&cluster, "select * from numbers", "--into m").exits(0);
+    cluster.write("names.csv", "k,name\n1,one\n");
+    cluster.ok("import names names.csv --lookup");
+    let running =
+        "select block_number, max(n) over (order by n, name) as n from m left join names on k = n";
+    let first = "select min(block_number) as block_number, n from m group by n";
+    run(&cluster, running, "--into running --blocks :2k").exits(0);
+    run(&cluster, first, "--into seen --blocks :2k").exits(0);
+    run(&cluster, "select * from numbers where n <> 0", "--into m").exits(0);
+    cluster.import_numbers("numbers", 0..4);
+    cluster.ok("refresh running seen");
+    for table in ["running", "seen"] {
+        assert_eq!(cluster.numbers(table), numbers(0..2, |n| n)[1..]);
+    }
 }
 
 #[test]
