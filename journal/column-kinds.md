@@ -17,7 +17,7 @@ a quantity of fewer than 32 bytes became null, or negative if it had its top bit
 
 ## The design
 
-A column's kind is `uint256`, `int256`, `bytes` or `decimal_text`. SQL knows the kinds of what it makes, and its target keeps them.
+A column's kind is `uint256`, `int256`, `bytes`, `decimal_text` or [`bare_hex`](bugs/short-hex-among-hex-is-decimal.md). SQL knows the kinds of what it makes, and its target keeps them.
 
 - Signed and unsigned order differ exactly when both values of the top bit meet. An untyped order fails then, and constants count.
 - An import reads each text column until a value rules it out, which for most is the first. A column is decimal if it has nothing but

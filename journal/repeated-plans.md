@@ -11,5 +11,7 @@
 **Choice.** The last, in `crates/sql/src/exact/repeats.rs`. The others were not built, and nothing was timed.
 Ties are broken only by columns that the query uses, so that no more are read.
 
-**Without a rule:** `corr`, `covar_*`, `regr_*`, approximate percentiles and `DISTINCT` totals of doubles; a window's
-`last_value`, `nth_value` or list among the peers of a `RANGE` or `GROUPS` frame; and an as-of join's choice among rows of one time.
+Sums are integers of any length times a power of two. Shewchuk's expansions came first, but [overflow](bugs/with-read-twice-has-other-statistics.md).
+
+**Without a rule:** approximate percentiles; a window's `nth_value` or list among the peers of a `RANGE` or `GROUPS` frame that moves;
+and an as-of join's choice among rows of one time.

@@ -25,4 +25,4 @@ the filter.
 - Each comparison of two text columns, or of binary columns of unknown width, makes a pass over both. This was not measured.
 - A hex constant against text no longer skips row groups by their statistics. It is still tested before other columns are decoded.
 - Two texts of 40 or 64 hex digits that differ only in case are equal, whatever they stand for.
-- `GROUP BY`, `DISTINCT` and `UNION` keep spellings apart, since they would have to choose one to give.
+- `GROUP BY`, `DISTINCT` and `UNION` keep spellings apart, unless [a join then compares the key](bugs/distinct-list-doubles-a-join.md).

@@ -3,5 +3,8 @@
 - **Found by:** An independent review of the known issues.
 - **How it showed:** A join to `SELECT DISTINCT address` gave each row twice.
 - **Cause:** `=` takes two spellings as one, and groups do not. Both are documented.
-- **Fix:** Open, and not attempted. It needs a check that fails only where two spellings of one group's key meet in a join, whichever task has each.
-- **Test:** `known_issue_a_distinct_list_with_two_spellings_doubles_no_row`.
+- **Fix:** A key that a join of the same query compares is grouped in its one spelling, and gives the least of its rows' spellings.
+  The partitions of a filtered window are merged too. Merging every group would change tables that count spellings.
+- **Cost:** Such a group holds its key twice, if the key is text or bytes of unknown width. This was not timed.
+- **What is left:** A list that another run has stored keeps both spellings.
+- **Test:** `a_distinct_list_with_two_spellings_doubles_no_row`.

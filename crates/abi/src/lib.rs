@@ -45,7 +45,7 @@ pub use constants::{keep_wide_numbers, tokenize};
 pub use leaves::Leaves;
 pub use planner::PICKING;
 pub use rewrite::can_overflow;
-pub use spelling::CANONICAL_HEX;
+pub use spelling::{CANONICAL_HEX, canonical as canonical_hex};
 pub use typing::{ORDER_GUARD, OutputKinds, TableColumns};
 
 /// Adds every function to `context`. `abis` maps a name to the text of an ABI JSON file.

@@ -19,6 +19,8 @@ pub enum Form {
     Unknown,
     /// Text without `0x` is decimal.
     Decimal,
+    /// Other text of its column is hex without `0x`.
+    AmongHex,
     /// A whole value has this many bytes, or twice as many hex digits. So its top bit can be a sign.
     Width(usize),
 }
@@ -185,7 +187,8 @@ impl Form {
             text.split_once(['e', 'E']).is_some_and(|(_, it)| it.len() > 1 && it.starts_with('0'))
         };
         let is_open = hex.is_none() && self != Self::Decimal;
-        if is_open && is_hex(text) && (is_cut || is_padded()) && is_odd() {
+        let is_among_hex = self == Self::AmongHex && text.trim_start_matches('0').len() > 1;
+        if is_open && is_hex(text) && (is_among_hex || (is_cut || is_padded()) && is_odd()) {
             return two_bases(text);
         }
         Ok(hex)

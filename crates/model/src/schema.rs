@@ -83,24 +83,38 @@ pub enum ColumnKind {
     Bytes,
     /// Text whose digits are never hex.
     DecimalText,
+    /// Text that has nothing but hex digits without `0x`, some of them letters.
+    BareHex,
 }
 
-/// The text columns in which only decimal numbers have been found, each with whether one of those
-/// is shorter than a word in hex.
+/// What the values of a text column show, so far. A later one outweighs an earlier.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Base {
+    /// They are decimal digits, and as long as a word in hex.
+    Open,
+    Decimal,
+    Hex,
+}
+
+/// The text columns in which only numbers have been found.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Digits(pub BTreeMap<String, bool>);
+pub struct Digits(pub BTreeMap<String, Base>);
 
 impl Digits {
     /// Adds what other files of the table show.
     pub fn merge(&mut self, other: &Self) {
-        self.0.retain(|name, has_shorter| {
-            other.0.get(name).inspect(|it| *has_shorter |= **it).is_some()
+        self.0.retain(|name, base| {
+            other.0.get(name).inspect(|it| *base = (*base).max(**it)).is_some()
         });
     }
 
     /// Once all of a table's files have been read.
-    pub fn is_decimal(&self, column: &str) -> bool {
-        self.0.get(column) == Some(&true)
+    pub fn kind(&self, column: &str) -> Option<ColumnKind> {
+        match self.0.get(column)? {
+            Base::Open => None,
+            Base::Decimal => Some(ColumnKind::DecimalText),
+            Base::Hex => Some(ColumnKind::BareHex),
+        }
     }
 }
 

@@ -1,9 +1,9 @@
-//! Finds the columns of text whose digits are decimal.
+//! Finds the columns of text whose digits are decimal, and those whose digits are hex.
 //!
 //! 64 digits alone may as well be a word in bare hex. They are not if their whole column has shorter
-//! numbers, and nothing but decimal ones.
+//! numbers, and nothing but decimal ones. Likewise, `12` is not twelve among quantities such as `ff`.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use arrow::array::AsArray;
@@ -14,7 +14,7 @@ use rebundle_model::Problem;
 use rebundle_model::api::tables::Import;
 use rebundle_model::connection::StoreAccess;
 use rebundle_model::inspection::Precheck;
-use rebundle_model::schema::{ColumnKind, Columns, Digits};
+use rebundle_model::schema::{Base, ColumnKind, Columns, Digits};
 use rebundle_model::table::SourceFile;
 
 use crate::columns::find;
@@ -26,7 +26,7 @@ use crate::stores::{inputs, read_problem, unless_unreadable};
 pub fn unread(columns: &Columns) -> Result<Digits, Problem> {
     let schema = rebundle_columnar::scan_schema(columns)?;
     let text = schema.fields().iter().filter(|it| it.data_type().is_string());
-    Ok(Digits(text.map(|it| (it.name().clone(), false)).collect()))
+    Ok(Digits(text.map(|it| (it.name().clone(), Base::Open)).collect()))
 }
 
 /// Gives each column of a source's next version the kind that its values show, whatever it claims.
@@ -55,16 +55,20 @@ pub async fn mark(
     let before = previous
         .filter(|_| own.len() - new.len() == earlier.len())
         .map_or(&[][..], |it| &it.columns);
-    let was_decimal = |name: &str| find(before, name).is_some_and(|it| it.kind.is_some());
-    let (still, open): (BTreeMap<_, _>, _) =
-        found.0.into_iter().partition(|(name, _)| was_decimal(name));
+    let (mut still, mut open) = (Digits::default(), Digits::default());
+    for (name, base) in found.0 {
+        match find(before, &name).and_then(|it| it.kind) {
+            Some(ColumnKind::BareHex) => still.0.insert(name, Base::Hex),
+            Some(_) => still.0.insert(name, base.max(Base::Decimal)),
+            None => open.0.insert(name, base),
+        };
+    }
     let new: HashSet<_> = new.into_iter().map(identity).collect();
-    let is_due = |it: &&SourceFile| !open.is_empty() && !new.contains(&identity(it));
+    let is_due = |it: &&SourceFile| !open.0.is_empty() && !new.contains(&identity(it));
     let kept = import.listing.files.iter().filter(is_due).cloned().collect();
-    let found = read(access, kept, Digits(open)).await?;
+    let found = read(access, kept, open).await?;
     for column in &mut import.columns {
-        let is_decimal = still.contains_key(&column.name) || found.is_decimal(&column.name);
-        column.kind = is_decimal.then_some(ColumnKind::DecimalText);
+        column.kind = still.kind(&column.name).or(found.kind(&column.name));
     }
     Ok(())
 }
@@ -121,19 +125,30 @@ async fn of_file(input: Input, mut known: Digits) -> Result<Digits, Problem> {
     while !known.0.is_empty()
         && let Some(read) = scan.next().await.map_err(read_problem)?
     {
-        known.0.retain(|name, has_shorter| {
-            let mut texts =
-                read.batch[name].as_string_view().iter().flatten().filter(|it| !it.is_empty());
-            texts.all(|text| {
-                *has_shorter |= text.len() < WORD_DIGITS;
-                is_decimal(text)
-            })
+        known.0.retain(|name, base| {
+            let texts =
+                || read.batch[name].as_string_view().iter().flatten().filter(|it| !it.is_empty());
+            if texts().all(is_decimal) {
+                if texts().any(|it| it.len() < WORD_DIGITS) {
+                    *base = Base::Decimal.max(*base);
+                }
+                return true;
+            }
+            let was_hex = std::mem::replace(base, Base::Hex) == Base::Hex;
+            texts().all(|it| it.bytes().all(|it| it.is_ascii_hexdigit()))
+                && (was_hex || texts().any(is_hex_quantity))
         });
     }
     Ok(known)
 }
 
 const WORD_DIGITS: usize = 64;
+const ADDRESS_DIGITS: usize = 40;
+
+/// Takes hex digits. Columns of addresses and hashes are not worth reading to their ends.
+fn is_hex_quantity(digits: &str) -> bool {
+    digits.len() < ADDRESS_DIGITS && digits.parse::<f64>().is_err()
+}
 
 /// Whether it is a number, written as no program writes hex.
 fn is_decimal(text: &str) -> bool {

@@ -18,9 +18,12 @@ mod visit;
 mod walk;
 
 pub use errors::{duplicate, problem};
-pub use exact::{LISTING, canonical, canonical_keys, holds_all, settle, try_calls};
+pub use exact::{
+    LISTING, Length, canonical, canonical_keys, holds_all, key_at, settle, try_calls,
+    with_plain_keys,
+};
 pub use params::bind_checks;
-pub use patch::Patch;
+pub use patch::{Patch, skips_first_try};
 pub use rebundle_abi::OutputKinds;
 pub use select::{Select, Table};
 pub use spill::spill_to;

@@ -20,8 +20,10 @@ pub enum Patch {
     FieldNames,
     FloatDigits,
     GroupingKeys,
+    JoinedKeys,
     ListNames,
     LongNumbers,
+    LongValues,
     Lookups,
     LossyCoercion,
     LossyRecursion,
@@ -66,6 +68,13 @@ impl Patch {
 #[derive(Clone, Debug, Default)]
 pub struct Patches {
     off: Vec<Patch>,
+    skips_first_try: bool,
+}
+
+/// Whether a test has named `first_try` among the patches to do without. Small tables then take the
+/// operators that otherwise follow a lack of memory.
+pub fn skips_first_try(session: &SessionState) -> bool {
+    session.config().get_extension::<Patches>().is_some_and(|patches| patches.skips_first_try)
 }
 
 impl Patches {
@@ -79,7 +88,9 @@ impl Patches {
         let parse = |name: &str| {
             name.trim().parse().map_err(|_| Problem::invalid(format!("there is no patch `{name}`")))
         };
-        Ok(Self { off: names.split(',').map(parse).collect::<Result<_, _>>()? })
+        let (tries, names): (Vec<_>, _) = names.split(',').partition(|it| it.trim() == "first_try");
+        let off = names.into_iter().map(parse).collect::<Result<_, _>>()?;
+        Ok(Self { off, skips_first_try: !tries.is_empty() })
     }
 
     pub fn has(&self, patch: Patch) -> bool {

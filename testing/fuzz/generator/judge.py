@@ -14,6 +14,9 @@ from tree import Sql
 BATCH = 25
 STAGED_CLUSTER = "cluster, where it may have stages"
 MOST_SHRINKING_TRIES = 400
+CRASH = re.compile("panicked|the driver (crashed|hung)")
+# A bundle that passes alone must pass in these ways too.
+DIVIDED = ["split", "shared", "mixed"]
 
 
 @dataclass
@@ -91,7 +94,12 @@ class Judge:
             tally.add("failed a bundle", failures[0], text)
         else:
             tally.add("ran", "with --per-bundle" if outcome["per_bundle"] else "as it is")
-        wrong = {}
+        passes_alone = "Ok" in answers.get("alone", {})
+        wrong = {
+            way: it["Err"]
+            for way, it in answers.items()
+            if "Err" in it and (CRASH.search(it["Err"]) or (passes_alone and way in DIVIDED))
+        }
         try:
             for cause in [outcome["refused"]["message"]] if outcome["refused"] else failures:
                 if self.error and re.search(self.error, cause):
@@ -106,7 +114,6 @@ class Judge:
                 tally.add("compared", way)
         except Unanswered as error:
             tally.add("DuckDB cannot answer", str(error), duck)
-            return None
         if not wrong:
             return None
         flag = " with --per-bundle" * outcome["per_bundle"]

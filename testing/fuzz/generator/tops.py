@@ -10,6 +10,7 @@ from across import FIRST_ACROSS_SEED, Across
 from borrowed import FIRST_BORROWED_SEED, Borrowed
 from forms import FIRST_WIDE_SEED, INT
 from merged_keys import FIRST_KEY_SEED, MergedKeys
+from models import FIRST_MODEL_SEED, Models
 from queries import Queries
 from scope import Column, Relation, Scope
 from tree import NOTHING, Sql, sql
@@ -55,6 +56,8 @@ LIMITS = ["LIMIT 1", "LIMIT 2", "LIMIT 2 OFFSET 1"]
 
 def generate(seed: int, number: int) -> Relation:
     rng = Random(f"query {seed} {number}")
+    if seed >= FIRST_MODEL_SEED and rng.random() < 0.4:
+        return Models(rng).whole()
     if seed >= FIRST_ACROSS_SEED and rng.random() < 0.35:
         return Across(rng).whole()
     if seed >= FIRST_KEY_SEED and rng.random() < 0.25:

@@ -57,6 +57,18 @@ fn groups_and_windows_across_bundles_are_duckdbs() {
     assert!(report.contains(" stages\n"), "{report}");
 }
 
+#[test]
+fn regrouped_joins_as_of_joins_and_repeated_reads_are_duckdbs() {
+    let (right, report) = fuzz("--seed 1100000 --queries 400 --per-seed 100 --by-commands 1");
+    assert!(right && report.contains("0 wrong of 400 queries"), "{report}");
+}
+
+#[test]
+fn the_operators_of_a_second_try_give_duckdbs_answers() {
+    let (right, report) = fuzz("--seed 1100004 --queries 300 --per-seed 75 --without first_try");
+    assert!(right && report.contains("0 wrong of 300 queries"), "{report}");
+}
+
 /// `query` names a seed and a number that `scripts/fuzz --without PATCH` has printed. A change to the
 /// generator may call for new ones.
 fn is_found_only_without(patch: &str, query: &str) {

@@ -42,6 +42,8 @@ pub enum Kind {
     HexText,
     /// The text of numbers, none of which is bare hex.
     DecimalText,
+    /// Text among which are quantities in hex without `0x`.
+    BareHex,
     /// Also a map, whose fields are `key` and `value`.
     Struct(Vec<(String, Kind)>),
 }
@@ -136,6 +138,7 @@ impl Kind {
     pub fn form(&self) -> Form {
         match self {
             Self::DecimalText => Form::Decimal,
+            Self::BareHex => Form::AmongHex,
             Self::Number { .. } | Self::CutText => Form::Width(WORD),
             Self::Fixed(len) | Self::Cut(len) | Self::Untyped { narrow: Some(len), .. } => {
                 Form::Width(*len)
@@ -165,6 +168,7 @@ impl Kind {
         match (self, other) {
             (Null, kind) | (kind, Null) => kind,
             (a, b) if a == b => a,
+            (BareHex, _) | (_, BareHex) => BareHex,
             (Struct(fields), other @ Struct(_)) => {
                 let both =
                     |(name, kind): (String, Self)| (name.clone(), kind.or(other.field(&name)));

@@ -43,7 +43,11 @@ fn mark(kind: &Kind, column: &mut Column) {
             };
         }
         ColumnType::String => {
-            column.kind = (*kind == Kind::DecimalText).then_some(ColumnKind::DecimalText);
+            column.kind = match kind {
+                Kind::DecimalText => Some(ColumnKind::DecimalText),
+                Kind::BareHex => Some(ColumnKind::BareHex),
+                _ => None,
+            };
         }
         _ => {}
     }
@@ -56,6 +60,7 @@ impl From<ColumnKind> for Kind {
             ColumnKind::Int256 => Self::Number { signed: true },
             ColumnKind::Bytes => Self::Bytes,
             ColumnKind::DecimalText => Self::DecimalText,
+            ColumnKind::BareHex => Self::BareHex,
         }
     }
 }

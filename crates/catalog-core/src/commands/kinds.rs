@@ -1,7 +1,7 @@
 //! Gives a table's text columns the kinds that it was recorded without.
 
 use rebundle_model::TableId;
-use rebundle_model::schema::{ColumnKind, Digits};
+use rebundle_model::schema::Digits;
 use rebundle_model::table::{TablePin, TableVersion};
 
 use crate::state::keys;
@@ -29,8 +29,8 @@ pub(crate) fn add(txn: &mut Txn, id: TableId, version: TableVersion, found: &Dig
             schema.columns.iter_mut().map(|it| (&it.name, &mut it.kind)).collect()
         }
     };
-    for (_, kind) in kinds.into_iter().filter(|(name, _)| found.is_decimal(name)) {
-        *kind = Some(ColumnKind::DecimalText);
+    for (name, kind) in kinds {
+        *kind = found.kind(name).or(*kind);
     }
     table.has_kinds = true;
     txn.put(keys::table(id), &table);

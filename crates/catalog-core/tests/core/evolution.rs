@@ -5,7 +5,7 @@ use rebundle_model::catalog_link::{Commit, OpenKind, Opened};
 use rebundle_model::digest::RowDigest;
 use rebundle_model::job::Manifest;
 use rebundle_model::layout::Digest;
-use rebundle_model::schema::{Column, ColumnKind, ColumnType, Columns, Digits};
+use rebundle_model::schema::{Base, Column, ColumnKind, ColumnType, Columns, Digits};
 
 use crate::harness::{Harness, column, columns, committed, id};
 use crate::opens::evolving;
@@ -174,7 +174,7 @@ fn an_older_table_takes_only_the_kinds_that_its_present_rows_showed() {
         let [table] = &kinds::lacking(&catalog.state).unwrap()[..] else {
             panic!("one lacks them")
         };
-        let found = Digits([("price".into(), true), ("wide".into(), false)].into());
+        let found = Digits([("price".into(), Base::Decimal), ("wide".into(), Base::Open)].into());
         Command::AddKinds(table.id, table.version, found)
     };
     let kinds_of = |catalog: &Harness| Vec::from_iter(catalog.more().iter().map(|it| it.kind));

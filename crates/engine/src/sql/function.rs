@@ -243,7 +243,7 @@ impl SqlFunction {
     }
 
     pub fn flow(&self) -> Option<Flow> {
-        flow::of(&self.plan)
+        rebundle_sql::with_plain_keys(&self.plan).ok().and_then(|it| flow::of(&it))
     }
 
     /// Each may be any of the hashes that the function reads.

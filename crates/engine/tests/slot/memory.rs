@@ -244,6 +244,40 @@ fn not_in_and_cross_joins_spill_the_large_side_that_is_written_first() {
 }
 
 #[test]
+fn long_limits_and_not_in_of_tuples_spill() {
+    let not_in = |list| {
+        format!(
+            "SELECT id, data FROM (SELECT *, nullif(id, 7) a, nullif(id % 9000, 1) b FROM logs) l \
+             WHERE (a, b) NOT IN (SELECT nullif(id, 2), nullif(id, 3) FROM logs o WHERE {list})"
+        )
+    };
+    assert_spills(
+        100_000,
+        256,
+        &[
+            "SELECT id, data FROM logs ORDER BY data, id LIMIT 90000 OFFSET 3",
+            &not_in("id < 9"),
+            &not_in("id < 0"),
+            &not_in("id < 9 AND o.id % 2 = l.id % 3"),
+        ],
+    );
+}
+
+#[test]
+fn as_of_joins_spill() {
+    let join = |sign, on| {
+        format!(
+            "SELECT l.id, r.id / 1200 AS period, octet_length(r.data) AS bytes \
+             FROM (SELECT id, n FROM logs WHERE id % 70 = 0 UNION ALL SELECT NULL, 1) l \
+             ASOF JOIN logs r MATCH_CONDITION (l.id / 1200 {sign} r.id / 1200) {on}"
+        )
+    };
+    let texts =
+        [join(">=", "ON l.n = r.n"), join(">", ""), join("<", "ON l.n = r.n"), join("<=", "")];
+    assert_spills(100_000, 256, &texts.each_ref().map(String::as_str));
+}
+
+#[test]
 fn a_join_that_spills_matches_minus_zero_with_zero() {
     let zeros = |key| format!("(SELECT id, data, (id % {key} - 1) * 0.0 AS f FROM logs)");
     let (a, b) = (zeros(2), zeros(3));

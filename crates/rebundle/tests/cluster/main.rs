@@ -26,6 +26,7 @@ mod known_issues;
 mod late_requests;
 mod limits;
 mod lineage;
+mod long_values;
 mod lost_files;
 mod odd_columns;
 mod on_minio;

@@ -4,7 +4,7 @@ use rebundle_catalog_core::{Command, Event, Peer, kinds};
 use rebundle_model::api::nodes::Faults;
 use rebundle_model::api::runs::RunState;
 use rebundle_model::plan::Language;
-use rebundle_model::schema::{Columns, Digits};
+use rebundle_model::schema::{Base, Columns, Digits};
 use rebundle_scheduler_core::Config;
 
 use crate::harness::{Ask, World, failure};
@@ -102,7 +102,7 @@ fn takes_late_kinds(then: fn(&mut World)) -> bool {
 
     for table in kinds::lacking(&world.catalog_store).unwrap() {
         if let Columns::Imported(columns) = table.columns {
-            let found = Digits(columns.into_iter().map(|it| (it.name, true)).collect());
+            let found = Digits(columns.into_iter().map(|it| (it.name, Base::Decimal)).collect());
             let learn = Command::AddKinds(table.id, table.version, found);
             world.step_catalog(Event::Command(Peer(0), learn));
         }

@@ -15,9 +15,9 @@ use datafusion::logical_expr::planner::{
     PlannedRelation, RelationPlanner, RelationPlannerContext, RelationPlanning,
 };
 use datafusion::logical_expr::{Distinct, LogicalPlan, MaterializedCtePlan};
-use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 use datafusion::sql::sqlparser::ast::TableFactor;
 
+use super::rule::Stock;
 use crate::any_node;
 
 /// The optimiser's rules that read them.
@@ -30,29 +30,11 @@ pub const READERS: [&str; 4] = [
 
 /// Stands in for one of those. A rule's change to one node gives those above it new schemas, so a
 /// pass before the rule would not do.
-#[derive(Debug)]
-pub struct WithoutDependencies(pub Arc<dyn OptimizerRule + Send + Sync>);
-
-impl OptimizerRule for WithoutDependencies {
-    fn name(&self) -> &str {
-        self.0.name()
+pub fn without_them(plan: LogicalPlan, reader: Stock) -> Result<Transformed<LogicalPlan>> {
+    if !any_node(&plan, |node| !node.schema().functional_dependencies().is_empty()) {
+        return reader(plan);
     }
-
-    fn apply_order(&self) -> Option<ApplyOrder> {
-        self.0.apply_order()
-    }
-
-    fn rewrite(
-        &self,
-        plan: LogicalPlan,
-        config: &dyn OptimizerConfig,
-    ) -> Result<Transformed<LogicalPlan>> {
-        let has_any = |node: &LogicalPlan| !node.schema().functional_dependencies().is_empty();
-        if !any_node(&plan, has_any) {
-            return self.0.rewrite(plan, config);
-        }
-        plan.transform_up_with_subqueries(forget)?.transform_data(|it| self.0.rewrite(it, config))
-    }
+    plan.transform_up_with_subqueries(forget)?.transform_data(reader)
 }
 
 fn forget(mut node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {

@@ -6,11 +6,12 @@ use datafusion::common::utils::list_ndims;
 use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::config::ConfigOptions;
 use datafusion::error::Result;
-use datafusion::functions_nested::expr_fn::{array_compact, array_remove};
+use datafusion::functions_nested::expr_fn::{array_compact, array_remove, make_array};
 use datafusion::functions_nested::range::gen_series_udf;
 use datafusion::logical_expr::expr::{AggregateFunction, ScalarFunction, WindowFunction};
 use datafusion::logical_expr::expr_rewriter::FunctionRewrite;
 use datafusion::logical_expr::{Expr, ExprSchemable, WindowFunctionDefinition, when};
+use itertools::Itertools;
 use rebundle_abi::can_overflow;
 
 use super::calls::{folded, is};
@@ -60,6 +61,33 @@ fn scalar(call: &ScalarFunction, schema: &DFSchema) -> Result<Option<Expr>> {
         ("range", [_, stop, _]) if stop.get_type(schema)? == DataType::Date32 => {
             array_remove(gen_series_udf().call(call.args.clone()), stop.clone())
         }
+        ("array_concat", lists)
+            if let Ok(depths) = depths(lists, schema)
+                && !depths.iter().all_equal() =>
+        {
+            // It would make a null list that is too shallow an item, unless its whole batch is null.
+            let deepest = depths.iter().copied().max().unwrap_or(0);
+            let deepened = lists.iter().zip(depths).map(|(list, depth)| match depth {
+                _ if depth == 0 || depth == deepest || list.is_volatile() => Ok(list.clone()),
+                _ => {
+                    let deep = (depth..deepest).fold(list.clone(), |it, _| make_array(vec![it]));
+                    when(list.clone().is_not_null(), deep).end()
+                }
+            });
+            call.func.call(deepened.try_collect()?)
+        }
+        ("array_has_any", [_, _]) => mended(Mend::NullLists),
+        ("array_length", [_, _]) => mended(Mend::Dimension),
+        // Its simplifier would leave out each null, and then find too few arguments.
+        ("concat_ws", [_, parts @ ..]) if parts.iter().all(|it| !it.any_column_refs()) => {
+            mended(Mend::Unsimplified)
+        }
+        ("map", [_, _]) if call.args.iter().any(Expr::any_column_refs) => mended(Mend::Pairs),
+        ("to_timestamp_seconds" | "to_timestamp_millis" | "to_timestamp_micros", [text, ..])
+            if text.get_type(schema)?.is_string() =>
+        {
+            mended(Mend::Floor)
+        }
         ("array_slice", [_, _, _, _]) => mended(Mend::Stride),
         ("array_sort", [_, order @ ..]) if order.iter().any(|it| it.as_literal().is_none()) => {
             mended(Mend::EachRow)
@@ -77,6 +105,10 @@ fn scalar(call: &ScalarFunction, schema: &DFSchema) -> Result<Option<Expr>> {
         ("trunc", [value, _]) if value.get_type(schema)?.is_floating() => mended(Mend::Places),
         _ => return Ok(None),
     }))
+}
+
+fn depths(lists: &[Expr], schema: &DFSchema) -> Result<Vec<u64>> {
+    lists.iter().map(|it| Ok(list_ndims(&it.get_type(schema)?))).collect()
 }
 
 fn window(call: &WindowFunction, schema: &DFSchema) -> Result<WindowFunction> {

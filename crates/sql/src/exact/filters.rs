@@ -10,60 +10,41 @@ use datafusion::common::tree_node::Transformed;
 use datafusion::error::Result;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{Expr, Filter, LogicalPlan};
-use datafusion::optimizer::push_down_filter::PushDownFilter;
-use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 use rebundle_abi::can_overflow;
 
 use super::lenient;
+use super::rule::Stock;
 use crate::size;
 
-/// Stands in for DataFusion's rule of the same name.
-#[derive(Debug, Default)]
-pub struct PushSafeFilters(PushDownFilter);
-
-impl OptimizerRule for PushSafeFilters {
-    fn name(&self) -> &str {
-        self.0.name()
+pub fn push_safe_filters(plan: LogicalPlan, push: Stock) -> Result<Transformed<LogicalPlan>> {
+    // DataFusion moves filters that follow one another as one.
+    let (mut conditions, mut below) = (Vec::new(), &plan);
+    while let LogicalPlan::Filter(filter) = below {
+        conditions.splice(..0, split_conjunction(&filter.predicate));
+        below = &filter.input;
     }
-
-    fn apply_order(&self) -> Option<ApplyOrder> {
-        self.0.apply_order()
+    if let LogicalPlan::Projection(projection) = below {
+        size::check_inlining(&conditions, projection)?;
     }
-
-    fn rewrite(
-        &self,
-        plan: LogicalPlan,
-        config: &dyn OptimizerConfig,
-    ) -> Result<Transformed<LogicalPlan>> {
-        // DataFusion moves filters that follow one another as one.
-        let (mut conditions, mut below) = (Vec::new(), &plan);
-        while let LogicalPlan::Filter(filter) = below {
-            conditions.splice(..0, split_conjunction(&filter.predicate));
-            below = &filter.input;
+    let (mut held, mut free) = (Vec::new(), Vec::new());
+    for condition in conditions.into_iter().cloned() {
+        if stays_above(&condition, below) {
+            held.push(condition);
+        } else if let Some(copy) = stand_in(&condition, below)? {
+            free.extend(Some(copy).filter(|it| !lenient::is_in(it, below)));
+            held.push(condition);
+        } else {
+            free.push(condition);
         }
-        if let LogicalPlan::Projection(projection) = below {
-            size::check_inlining(&conditions, projection)?;
-        }
-        let (mut held, mut free) = (Vec::new(), Vec::new());
-        for condition in conditions.into_iter().cloned() {
-            if stays_above(&condition, below) {
-                held.push(condition);
-            } else if let Some(copy) = stand_in(&condition, below)? {
-                free.extend(Some(copy).filter(|it| !lenient::is_in(it, below)));
-                held.push(condition);
-            } else {
-                free.push(condition);
-            }
-        }
-        if held.is_empty() {
-            return self.0.rewrite(plan, config);
-        }
-        let mut filters = [free, held].into_iter().flat_map(conjunction);
-        let filtered = filters.try_fold(below.clone(), |input, condition| {
-            Filter::try_new(condition, Arc::new(input)).map(LogicalPlan::Filter)
-        });
-        filtered.map(Transformed::yes)
     }
+    if held.is_empty() {
+        return push(plan);
+    }
+    let mut filters = [free, held].into_iter().flat_map(conjunction);
+    let filtered = filters.try_fold(below.clone(), |input, condition| {
+        Filter::try_new(condition, Arc::new(input)).map(LogicalPlan::Filter)
+    });
+    filtered.map(Transformed::yes)
 }
 
 /// What goes below a join in place of a condition that could fail on a row which the join leaves out.

@@ -24,9 +24,11 @@ mod float_sums;
 mod frames;
 mod grouping;
 mod integers;
+mod joined_keys;
 mod laterals;
 mod lenient;
 mod limits;
+mod long_values;
 mod lookups;
 mod merges;
 mod null_keys;
@@ -50,11 +52,13 @@ mod try_casts;
 mod twins;
 mod unnest_names;
 mod unordered;
+mod unrounded;
 mod wrapped;
 
 use std::sync::Arc;
 
 use datafusion::error::Result;
+use datafusion::execution::memory_pool::MemoryLimit;
 use datafusion::execution::{FunctionRegistry, SessionState, SessionStateBuilder};
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::logical_expr::expr_rewriter::FunctionRewrite;
@@ -80,16 +84,17 @@ use self::division::{WholeQuotients, widened_columns};
 use self::doubles::ExactDoubles;
 use self::edges::EdgeCases;
 use self::fields::quote_field_names;
-use self::filters::PushSafeFilters;
 use self::float_digits::FloatDigits;
 use self::frames::ExactFrames;
 pub use self::frames::LISTING;
 use self::grouping::NamedGroupingKeys;
 use self::integers::AnyIntegers;
+pub use self::joined_keys::{key_at, with_plain_keys};
 pub use self::lenient::holds_all;
 use self::limits::WatchLimits;
+use self::long_values::BoundLongValues;
+pub use self::long_values::Length;
 use self::merges::EnsureWithoutMerges;
-use self::null_keys::ExtractSafeKeys;
 use self::order::OneOrder;
 pub use self::order::{canonical, canonical_keys};
 use self::overflow::{CheckedOperators, WideSums};
@@ -97,6 +102,7 @@ use self::percentiles::ExactPercentile;
 use self::products::DecimalProducts;
 use self::ranges::WideRanges;
 pub use self::repeats::settle;
+use self::rule::{Instead, StandIn};
 use self::subqueries::{
     drop_unused_sorts, name_lists, refuse_lossy_recursion, refuse_second_draws,
 };
@@ -140,7 +146,7 @@ pub fn text(query: &mut ast::Statement, patches: &Patches) -> Result<(), Problem
 }
 
 pub fn rules(context: &SessionContext, patches: &Patches) -> Result<SessionState> {
-    for rule in after_coercion(patches) {
+    for rule in after_coercion(patches, context.runtime_env().memory_pool.memory_limit()) {
         context.add_analyzer_rule(rule);
     }
     if patches.has(Patch::Percentiles) {
@@ -151,13 +157,16 @@ pub fn rules(context: &SessionContext, patches: &Patches) -> Result<SessionState
     let place = |rules: &[Arc<dyn OptimizerRule + Send + Sync>], name| {
         rules.iter().position(|rule| rule.name() == name).expect("it is an allowed rule")
     };
-    if patches.has(Patch::SafeFilters) {
-        let filters = place(&rules, "push_down_filter");
-        rules[filters] = Arc::new(PushSafeFilters::default());
-    }
-    if patches.has(Patch::NullKeys) {
-        let keys = place(&rules, "extract_equijoin_predicate");
-        rules[keys] = Arc::new(ExtractSafeKeys::default());
+    let stand_ins: [(_, (&[&str], Instead)); _] = [
+        (Patch::SafeFilters, (&["push_down_filter"], filters::push_safe_filters)),
+        (Patch::NullKeys, (&["extract_equijoin_predicate"], null_keys::extract_safe_keys)),
+        (Patch::NoDependencies, (&dependencies::READERS, dependencies::without_them)),
+    ];
+    for (names, instead) in patches.keep(stand_ins) {
+        for name in names {
+            let at = place(&rules, *name);
+            rules[at] = Arc::new(StandIn { stock: Arc::clone(&rules[at]), instead });
+        }
     }
     if patches.has(Patch::SameNames) {
         rules.insert(place(&rules, "decorrelate_predicate_subquery"), Arc::new(NAME_TIES));
@@ -168,11 +177,8 @@ pub fn rules(context: &SessionContext, patches: &Patches) -> Result<SessionState
         place(&rules, "decorrelate_predicate_subquery") + 1,
         Arc::new(exists::KEEP_A_COLUMN),
     );
-    if patches.has(Patch::NoDependencies) {
-        for reader in dependencies::READERS {
-            let at = place(&rules, reader);
-            rules[at] = Arc::new(dependencies::WithoutDependencies(Arc::clone(&rules[at])));
-        }
+    if patches.has(Patch::JoinedKeys) {
+        rules.insert(place(&rules, "push_down_filter") + 1, Arc::new(joined_keys::MERGE_SPELLINGS));
     }
     let mut physical = state.physical_optimizers().to_vec();
     if patches.has(Patch::UnorderedJoins) {
@@ -229,7 +235,7 @@ pub fn rules(context: &SessionContext, patches: &Patches) -> Result<SessionState
 type Analyzer = Arc<dyn AnalyzerRule + Send + Sync>;
 type Rewrite = Arc<dyn FunctionRewrite + Send + Sync>;
 
-fn after_coercion(patches: &Patches) -> Vec<Analyzer> {
+fn after_coercion(patches: &Patches, memory: MemoryLimit) -> Vec<Analyzer> {
     let rewrites = |all: Vec<(Patch, Rewrite)>| {
         vec![Arc::new(ApplyFunctionRewrites::new(patches.keep(all))) as Analyzer]
     };
@@ -248,6 +254,7 @@ fn after_coercion(patches: &Patches) -> Vec<Analyzer> {
             (Patch::WatchLimits, Arc::new(WatchLimits)),
             (Patch::SecondArguments, Arc::new(SecondArguments)),
             (Patch::EdgeCases, Arc::new(EdgeCases)),
+            (Patch::LongValues, Arc::new(BoundLongValues::new(memory))),
             (Patch::TryCasts, Arc::new(KeepTryCasts)),
         ]),
         rule(Patch::WideSums, Arc::new(WideSums)),

@@ -13,11 +13,12 @@ use datafusion::common::DFSchema;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::error::Result;
 use datafusion::functions_aggregate::first_last::first_value_udaf;
+use datafusion::functions_window::nth_value::last_value_udwf;
 use datafusion::logical_expr::expr::{AggregateFunction, NullTreatment, WindowFunction};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{
     Distinct, Expr, LogicalPlan, Projection, Sort, SortExpr, SubqueryAlias, Window, WindowFrame,
-    WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition,
+    WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition, ident,
 };
 use itertools::Itertools;
 
@@ -137,16 +138,28 @@ fn break_ties(mut node: LogicalPlan, is_used: &dyn Fn(&str) -> bool) -> Result<L
             aggregate.aggr_expr.iter_mut().for_each(|it| ties.settle_call(it, &schema));
         }
         LogicalPlan::Window(window) => {
-            window.window_expr.iter_mut().for_each(|it| ties.settle_call(it, &schema));
+            let (mut input, output) =
+                (LogicalPlan::clone(&window.input), Arc::clone(&window.schema));
+            for call in &mut window.window_expr {
+                ties.settle_call(call, &schema);
+                input = ties.settle_peers(call, input)?;
+            }
             // The calls of one node must have one order.
             let order = |call: &Expr| match call.clone().unalias() {
                 Expr::WindowFunction(call) => call.params.order_by,
                 _ => Vec::new(),
             };
             let mut nodes = window.window_expr.chunk_by(|a, b| order(a) == order(b));
-            return nodes.try_fold(LogicalPlan::clone(&window.input), |input, calls| {
+            let node = nodes.try_fold(input, |input, calls| {
                 Window::try_new(calls.to_vec(), Arc::new(input)).map(LogicalPlan::Window)
-            });
+            })?;
+            if node.schema().fields().len() == output.fields().len() {
+                return Ok(node);
+            }
+            return Ok(LogicalPlan::Projection(Projection::new_from_schema(
+                Arc::new(node),
+                output,
+            )));
         }
         _ => {}
     }
@@ -187,13 +200,47 @@ impl Ties {
         let mut call = std::mem::take(named).unalias();
         match &mut call {
             Expr::AggregateFunction(call) if picks(call) => self.settle_pick(call),
-            Expr::AggregateFunction(AggregateFunction { func, params }) if !params.distinct => {
+            Expr::AggregateFunction(AggregateFunction { func, params }) => {
                 float_sums::make_exact(func, &mut params.args, input);
             }
             Expr::WindowFunction(call) => self.settle_window(call, input),
             _ => {}
         }
         *named = name.restore(call);
+    }
+
+    /// A frame of whole groups of peers takes no more keys. So another window gives all peers one
+    /// value: before a call that picks at an end of its frame, or after one that runs row by row.
+    fn settle_peers(&self, named: &mut Expr, input: LogicalPlan) -> Result<LogicalPlan> {
+        let Expr::WindowFunction(mut call) = named.clone().unalias() else { return Ok(input) };
+        let mut order = call.params.order_by.clone();
+        self.break_in(&mut order);
+        let (keys, ties) = order.split_at(call.params.order_by.len());
+        let mut among_peers = call.clone();
+        let (params, keys) = (&mut among_peers.params, keys.iter().map(|it| &it.expr));
+        params.partition_by = params.partition_by.iter().chain(keys).unique().cloned().collect();
+        (params.order_by, params.window_frame) = (ties.to_vec(), WindowFrame::new(None));
+        let WindowFrame { start_bound: start, end_bound: end, .. } = &call.params.window_frame;
+        let is_running = start.is_unbounded() && *end == WindowFrameBound::CurrentRow;
+        let (first, mut second) = match call.fun.name() {
+            _ if ties.is_empty() => return Ok(input),
+            "first_value" | "last_value" => (among_peers, call),
+            name if is_running && PICKING.iter().chain(&LISTING).contains(&name) => {
+                call.params.order_by = order;
+                call.params.window_frame = WindowFrame::new(Some(true));
+                among_peers.fun = last_value_udwf().into();
+                let params = &mut among_peers.params;
+                (params.filter, params.null_treatment, params.distinct) = (None, None, false);
+                (call, among_peers)
+            }
+            _ => return Ok(input),
+        };
+        let name = format!("before {}", named.schema_name());
+        second.params.args = vec![ident(&name)];
+        *named =
+            NamePreserver::new_for_projection().save(named).restore(Expr::WindowFunction(second));
+        let first = Expr::WindowFunction(first).alias(name);
+        Window::try_new(vec![first], Arc::new(input)).map(LogicalPlan::Window)
     }
 
     fn settle_pick(&self, AggregateFunction { func, params }: &mut AggregateFunction) {
@@ -229,9 +276,7 @@ impl Ties {
         if counts_rows {
             self.break_in(&mut params.order_by);
         }
-        if let WindowFunctionDefinition::AggregateUDF(function) = fun
-            && !params.distinct
-        {
+        if let WindowFunctionDefinition::AggregateUDF(function) = fun {
             float_sums::make_exact(function, &mut params.args, input);
         }
     }

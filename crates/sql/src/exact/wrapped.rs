@@ -5,6 +5,7 @@ use std::hash::Hash;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, FieldRef};
+use datafusion::common::ScalarValue;
 use datafusion::error::Result;
 use datafusion::logical_expr::{
     ColumnarValue, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
@@ -15,6 +16,11 @@ pub trait Around: Debug + Eq + Hash + Send + Sync + Sized + 'static {
     const SEES_CONSTANTS: bool = true;
 
     fn invoke(&self, function: &ScalarUDF, call: ScalarFunctionArgs) -> Result<ColumnarValue>;
+
+    /// Whether a call on these constants may be computed while planning.
+    fn may_fold(&self, _constants: &[&ScalarValue]) -> bool {
+        true
+    }
 
     fn wrap(self, function: &Arc<ScalarUDF>) -> Arc<ScalarUDF> {
         Arc::new(Wrapped { function: Arc::clone(function), around: self }.into())
@@ -38,6 +44,10 @@ impl<A: Around> ScalarUDFImpl for Wrapped<A> {
 
     fn is_strict(&self) -> bool {
         self.function.inner().is_strict()
+    }
+
+    fn should_evaluate_const(&self, constants: &[&ScalarValue]) -> bool {
+        self.around.may_fold(constants) && self.function.should_evaluate_const(constants)
     }
 
     fn coerce_types(&self, arguments: &[DataType]) -> Result<Vec<DataType>> {

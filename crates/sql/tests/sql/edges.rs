@@ -168,3 +168,23 @@ async fn an_argument_that_is_a_column_counts_in_each_row_or_is_refused() {
     }
     assert!(wrong.is_empty(), "{}", wrong.join("\n"));
 }
+
+#[tokio::test]
+async fn a_row_is_not_read_by_the_shape_of_its_neighbours() {
+    expect(&[
+        ("SELECT array_length(x, 2), array_length(x, 1) FROM (VALUES ([[7, 8]]), ([]), (NULL)) v(x)", "2|1 null|0 null|null"),
+        ("SELECT array_concat([[1]], x) FROM (VALUES ([2]), (NULL)) v(x)", "[[1], [2]] [[1]]"),
+        ("SELECT map(k, x)[1] FROM (VALUES ([1, 2], [5]), ([1], [6, 7])) v(k, x)", "error: `map` is given lists of 2 keys"),
+        ("SELECT map(k, x)[1] FROM (VALUES ([1, 2], [5, 6]), ([1], [7])) v(k, x)", "5 7"),
+        ("SELECT concat_ws(x, NULL) = '' FROM (VALUES (','), (NULL)) v(x)", "null true"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_time_before_1970_is_rounded_down() {
+    let times =
+        "('1969-12-31T23:59:59.5'), ('1960-01-01T00:00:00'), ('2024-01-01T00:00:00.5'), (NULL)";
+    let sql = format!("SELECT to_timestamp_seconds(x)::BIGINT FROM (VALUES {times}) v(x)");
+    expect(&[(&sql, "-1 -315619200 1704067200 null")]).await;
+}

@@ -1,6 +1,7 @@
 //! The dialect, on small tables in memory.
 
 mod allowed;
+mod arguments;
 mod as_of;
 mod borrowed;
 mod coercion;
@@ -8,11 +9,13 @@ mod doubles;
 mod edges;
 mod generated;
 mod harness;
+mod joined_keys;
 mod limits;
 mod names;
 mod params;
 mod patches;
 mod percentiles;
+mod repeats;
 mod size;
 mod spill;
 mod subqueries;

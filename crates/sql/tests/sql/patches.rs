@@ -88,6 +88,11 @@ fn witness(patch: Patch) -> (&'static str, &'static str, &'static str) {
             "0|3 0|null 1|1 1|null",
             "0|3 0|3 1|1 1|1",
         ),
+        Patch::JoinedKeys => (
+            "SELECT count(*) FROM (VALUES ('0xab')) t(k) JOIN (SELECT '0xab' AS k UNION SELECT '0xAB') USING (k)",
+            "1",
+            "2",
+        ),
         Patch::ListNames => (
             "SELECT k FROM (SELECT 1 AS k UNION ALL SELECT 2) WHERE k IN (SELECT 1 AS k)",
             "1",
@@ -97,6 +102,11 @@ fn witness(patch: Patch) -> (&'static str, &'static str, &'static str) {
             "SELECT 1.000000000000000001::DECIMAL(38, 18)",
             "1.000000000000000001",
             "1.000000000000000000",
+        ),
+        Patch::LongValues => (
+            "SELECT repeat('ab', 2000000000)",
+            "error: one value of `repeat`",
+            "error: string size overflow",
         ),
         Patch::Lookups => (
             "SELECT (SELECT gas FROM blocks b WHERE b.block_number = t.block_number) FROM txs t",

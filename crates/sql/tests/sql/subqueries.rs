@@ -285,12 +285,3 @@ async fn groups_by_two_namesakes_may_be_joined_in_either_order() {
     let rows = crate::harness::rows_of(rebundle_sql::Select::parse(sql).unwrap(), 4).await;
     assert_eq!(rows.unwrap(), "1|2|1 2|1|1 3|3|1");
 }
-
-#[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_a_distinct_list_with_two_spellings_doubles_no_row() {
-    let sql = "SELECT count(*) FROM (VALUES ('0xab')) t(token) \
-        JOIN (SELECT DISTINCT * FROM (VALUES ('0xab'), ('0xAB')) v(token)) USING (token)";
-    let count = crate::harness::answer(sql).await;
-    assert!(count == "1" || count.contains("spelling"), "known issue: {count} rows");
-}

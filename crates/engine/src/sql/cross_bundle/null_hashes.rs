@@ -72,7 +72,7 @@ fn is_never_null(value: &Expr, plan: &LogicalPlan) -> bool {
         }
         LogicalPlan::Projection(select) => is_never_null(&select.expr[at], &select.input),
         LogicalPlan::Aggregate(groups) => {
-            groups.group_expr.get(at).is_some_and(|key| is_never_null(key, &groups.input))
+            rebundle_sql::key_at(groups, at).is_some_and(|key| is_never_null(key, &groups.input))
         }
         LogicalPlan::SubqueryAlias(alias) => below(&alias.input),
         LogicalPlan::Union(union) => union.inputs.iter().all(|input| below(input)),

@@ -1,4 +1,4 @@
-//! Joins for a second try, after the first ran out of memory: each is replaced by one that spills.
+//! Operators for a second try, after the first ran out of memory. Each spills or streams.
 
 use std::sync::Arc;
 
@@ -8,14 +8,21 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::config::ConfigOptions;
 use datafusion::error::Result;
 use datafusion::functions_aggregate::count::count;
-use datafusion::logical_expr::{Expr, Join, LogicalPlan, LogicalPlanBuilder, ident, lit, when};
+use datafusion::logical_expr::utils::{conjunction, disjunction};
+use datafusion::logical_expr::{
+    Expr, Filter, Join, LogicalPlan, LogicalPlanBuilder, Union, ident, lit, when,
+};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::joins::{
     CrossJoinExec, HashJoinExec, NestedLoopJoinExec, SortMergeJoinExec,
 };
+use datafusion::physical_plan::limit::LocalLimitExec;
+use datafusion::physical_plan::sorts::sort::SortExec;
 use rebundle_sql::any_node;
 
+use super::as_of::StreamingAsOf;
+use super::bounded::Node;
 use crate::sql::cross_bundle::REQUIRE_HASH;
 
 /// Replaces hash joins and cross joins, which hold one side in memory.
@@ -62,23 +69,74 @@ impl PhysicalOptimizerRule for SpillingJoins {
     }
 }
 
+/// What to replace, once the rules that put sorts in place have run.
+#[derive(Debug, PartialEq)]
+pub enum Streaming {
+    /// Sorts that keep many first rows.
+    Limits,
+    /// No later rule sees their right sides.
+    AsOfJoins,
+}
+
+impl PhysicalOptimizerRule for Streaming {
+    fn optimize(
+        &self,
+        plan: Arc<dyn ExecutionPlan>,
+        config: &ConfigOptions,
+    ) -> Result<Arc<dyn ExecutionPlan>> {
+        plan.transform_up(|node| {
+            if *self == Self::Limits
+                && let Some(sort) = node.downcast_ref::<SortExec>()
+                && let Some(rows) =
+                    sort.fetch().filter(|it| *it > config.execution.batch_size.get())
+            {
+                let all = SortExec::new(sort.expr().clone(), Arc::clone(sort.input()))
+                    .with_preserve_partitioning(sort.preserve_partitioning());
+                return Ok(Transformed::yes(
+                    Arc::new(LocalLimitExec::new(Arc::new(all), rows)) as _
+                ));
+            }
+            Ok(match StreamingAsOf::new(&node)?.filter(|_| *self == Self::AsOfJoins) {
+                Some(join) => {
+                    Transformed::yes(Node::over(vec![Arc::clone(node.children()[0])], join, &node))
+                }
+                None => Transformed::no(node),
+            })
+        })
+        .data()
+    }
+
+    fn name(&self) -> &str {
+        "streaming"
+    }
+
+    fn schema_check(&self) -> bool {
+        true
+    }
+}
+
 /// Only a hash join knows what nulls do to `NOT IN`, and to `IN` as a value. So this makes each a
 /// plain join, and asks separately whether the list is empty or has a null.
 pub fn without_null_aware_joins(plan: LogicalPlan) -> Result<LogicalPlan> {
     plan.transform_up_with_subqueries(|node| match node {
         LogicalPlan::Join(join) if is_plain_in(&join) => plain_join(join).map(Transformed::yes),
+        LogicalPlan::Join(join) if is_not_in_of_tuples(&join) => {
+            by_nulls(&join).map(Transformed::yes)
+        }
         other => Ok(Transformed::no(other)),
     })
     .data()
 }
 
-fn is_plain_in(join: &Join) -> bool {
-    // The list is read twice, and must be the same both times. Ties may fall either way.
+/// Whether two reads of this node may differ. Ties may fall either way.
+fn may_vary(node: &LogicalPlan) -> bool {
     let draws = |expr: &Expr| {
         expr.is_volatile() && !matches!(expr, Expr::ScalarFunction(it) if it.name() == REQUIRE_HASH)
     };
-    let may_vary =
-        |node: &LogicalPlan| super::minds_order(node) || node.expressions().iter().any(draws);
+    super::minds_order(node) || node.expressions().iter().any(draws)
+}
+
+fn is_plain_in(join: &Join) -> bool {
     (join.null_aware && join.filter.is_none())
         && matches!(join.join_type, JoinType::LeftAnti | JoinType::LeftMark)
         && matches!(&join.on[..], [(value, item)] if !(value.is_volatile() || item.is_volatile()))
@@ -104,4 +162,46 @@ fn plain_join(join: Join) -> Result<LogicalPlan> {
     let answer = when(Expr::Column(mark.clone()), lit(true)).when(is_absent, lit(false)).end()?;
     let answer = answer.alias_qualified(mark.relation, mark.name);
     joined.project(columns.into_iter().map(Expr::Column).chain([answer]))?.build()
+}
+
+fn is_not_in_of_tuples(join: &Join) -> bool {
+    (join.null_aware && join.join_type == JoinType::LeftAnti && join.null_aware_value_keys > 1)
+        && !any_node(&LogicalPlan::Join(join.clone()), may_vary)
+}
+
+/// Tuples without nulls meet in a plain join. One with a null is held against all of the other side.
+fn by_nulls(join: &Join) -> Result<LogicalPlan> {
+    let (values, ties) = join.on.split_at(join.null_aware_value_keys);
+    let (own, listed): (Vec<_>, Vec<_>) = values.iter().cloned().unzip();
+    let divided = |side: &Arc<LogicalPlan>, tuple: Vec<Expr>| -> Result<_> {
+        let has_null =
+            disjunction(tuple.into_iter().map(Expr::is_null)).expect("a tuple has values");
+        let only =
+            |test| Filter::try_new(test, Arc::clone(side)).map(LogicalPlan::Filter).map(Arc::new);
+        Ok((only(!has_null.clone())?, only(has_null)?))
+    };
+    let unmatched = |left, right, on: &[(Expr, Expr)], test: Option<Expr>| {
+        let filter = conjunction(test.into_iter().chain(join.filter.clone()));
+        let Join { join_type, join_constraint, null_equality, .. } = *join;
+        Join::try_new(
+            left,
+            right,
+            on.to_vec(),
+            filter,
+            join_type,
+            join_constraint,
+            null_equality,
+            false,
+        )
+        .map(|it| Arc::new(LogicalPlan::Join(it)))
+    };
+    let may_equal = conjunction(values.iter().cloned().map(|(a, b)| a.eq(b).is_not_false()));
+    let (whole, partial) = divided(&join.left, own)?;
+    let (whole_items, partial_items) = divided(&join.right, listed)?;
+    let whole = unmatched(whole, whole_items, &join.on, None)?;
+    let inputs = vec![
+        unmatched(whole, partial_items, ties, may_equal.clone())?,
+        unmatched(partial, Arc::clone(&join.right), ties, may_equal)?,
+    ];
+    Ok(LogicalPlan::Union(Union { inputs, schema: Arc::clone(&join.schema) }))
 }

@@ -69,11 +69,7 @@ impl Stepped {
         let needs_plan =
             |it: &Expr| Ok(matches!(it, Expr::ScalarSubquery(_) | Expr::GroupingSet(_)));
         let columns = expr.column_refs().into_iter().sorted().collect_vec();
-        if !may_grow(expr)?
-            || columns.is_empty()
-            || expr.is_volatile()
-            || expr.exists(needs_plan)?
-        {
+        if !may_grow(expr)? || columns.is_empty() || expr.exists(needs_plan)? {
             return Ok(None);
         }
         let fields = columns.iter().map(|column| {
@@ -85,8 +81,9 @@ impl Stepped {
         let planning = PhysicalPlanningContext::default();
         let bound = create_physical_expr(expr, &input, session.execution_props(), &planning)?;
         let Some(growth) = Growth::of(&[Arc::clone(&bound)])? else { return Ok(None) };
-        let (input, signature) =
-            (Arc::clone(input.inner()), Signature::variadic_any(Volatility::Immutable));
+        let volatility =
+            if expr.is_volatile() { Volatility::Volatile } else { Volatility::Immutable };
+        let (input, signature) = (Arc::clone(input.inner()), Signature::variadic_any(volatility));
         let function =
             ScalarUDF::from(Self { expr: expr.clone(), input, bound, growth, signature });
         Ok(Some(function.call(columns.into_iter().cloned().map(Expr::Column).collect())))

@@ -1,6 +1,7 @@
 //! Runs any plan in one partition and in bounded memory, on DataFusion's operators and a few of ours.
 //! A step of a block-local plan, or a small call of a stage, is first tried [in memory](in_memory).
 
+mod as_of;
 mod bounded;
 mod few_rows;
 mod frugal;
@@ -32,7 +33,7 @@ use rebundle_sql::any_node;
 use tokio::sync::Mutex;
 
 use self::bounded::{BoundMemory, Rows};
-use self::frugal::{SpillingJoins, without_null_aware_joins};
+use self::frugal::{SpillingJoins, Streaming, without_null_aware_joins};
 use self::in_memory::{Held, InMemory};
 use self::in_steps::in_steps;
 use self::joins::smaller_sides_first;
@@ -88,10 +89,12 @@ impl Operators {
             if !frugal && splitting == Splitting::Never {
                 rules.push(Arc::new(InParts));
             }
-            rules.push(Arc::new(BoundMemory));
             if frugal {
                 rules.insert(0, Arc::new(SpillingJoins));
+                rules.push(Arc::new(Streaming::Limits));
             }
+            rules.push(Arc::new(BoundMemory));
+            rules.extend(frugal.then(|| Arc::new(Streaming::AsOfJoins) as _));
             rules
         };
         let (session, frugal) =
@@ -117,7 +120,8 @@ impl Operators {
         })
     }
 
-    pub async fn execute(&self, call: Call) -> Result<Rows> {
+    pub async fn execute(&self, mut call: Call) -> Result<Rows> {
+        call.frugal |= rebundle_sql::skips_first_try(&self.session);
         let is_small =
             self.splitting == Splitting::Blocks || call.rows.iter().sum::<u64>() <= SMALL_CALL_ROWS;
         if let Some(in_memory) = self.in_memory.as_ref().filter(|_| is_small && !call.frugal) {

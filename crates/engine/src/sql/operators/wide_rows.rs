@@ -30,7 +30,7 @@ impl WideRows {
 
     /// If `context` has one of these, `rows` fail for memory once a full batch of them is too large.
     /// The call is then made again, frugally.
-    pub fn watch(rows: Rows, context: &TaskContext) -> Rows {
+    pub fn watch(rows: Rows, uncounted: Vec<usize>, context: &TaskContext) -> Rows {
         let config = context.session_config();
         let (Some(widest), MemoryLimit::Finite(limit)) =
             (config.get_extension::<Self>(), context.memory_pool().memory_limit())
@@ -40,7 +40,8 @@ impl WideRows {
         let (most, mut count, mut bytes) = (config.batch_size(), 0, 0);
         let watched = rows.map(move |batch| {
             let batch = batch?;
-            let size = visible_bytes(&batch);
+            let counted = (0..batch.num_columns()).filter(|at| !uncounted.contains(at));
+            let size = visible_bytes(&batch.project(&Vec::from_iter(counted))?);
             (count, bytes) = (count + batch.num_rows(), bytes + size);
             if bytes > HARMLESS_BYTES.max(limit / SHARE) {
                 widest.0.fetch_max(size / batch.num_rows(), Ordering::Relaxed);

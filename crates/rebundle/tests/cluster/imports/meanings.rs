@@ -198,12 +198,22 @@ fn digits_are_decimal_while_their_whole_column_shows_it() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_short_digits_among_bare_hex_are_not_read_as_decimal() {
+fn short_digits_among_bare_hex_are_not_read_as_decimal() {
     let cluster = with_files();
+    let first = |value: &str, table: &str| {
+        cluster.run(&format!(
+            "query --csv \"select {value} as x from {table} where block_number = 0\""
+        ))
+    };
     cluster.ok("import t quantities");
-    let read = cluster
-        .run("query --csv 'select cast(to_uint256(x) as bigint) from t where block_number = 0'")
-        .stdout;
-    assert!(read.lines().all(|it| it != "12"), "known issue: {read}");
+    cluster.ok("import t amounts --append");
+    cluster.write("copy.sql", "select * from t where block_number = 0");
+    cluster.ok("run copy.sql --into copy");
+    for table in ["t", "copy"] {
+        for value in ["to_uint256(x)", "to_int256(coalesce(x, '0'))", "x > 15"] {
+            first(value, table).exits(2).says("a decimal or a hex number");
+        }
+        assert_eq!(first("to_uint256('0x' || x)::bigint", table).stdout, "x\n18\n");
+        assert_eq!(first("try_cast(x as int)", table).stdout, "x\n12\n");
+    }
 }

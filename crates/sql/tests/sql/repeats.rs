@@ -1,0 +1,76 @@
+//! A `WITH` that is read twice has rows that do not depend on the order of its input.
+
+use itertools::Itertools;
+
+use crate::harness::{answer, expect};
+
+fn twice(select: &str) -> String {
+    format!("WITH w AS ({select}) SELECT * FROM w UNION SELECT * FROM w")
+}
+
+/// The answers that `select` gives over all orders of the rows of `t`.
+async fn answers(select: &str) -> Vec<String> {
+    let mut all = Vec::new();
+    for rows in ["(1, 0.1)", "(1, 1e17)", "(2, NULL)", "(1, -1e17)"].iter().permutations(4) {
+        let table = format!("(VALUES {}) t(k, x)", rows.iter().join(", "));
+        all.push(answer(&twice(&select.replace("TABLE", &table))).await);
+    }
+    assert!(!all[0].starts_with("error"), "{select}: {}", all[0]);
+    all.into_iter().unique().collect()
+}
+
+#[tokio::test]
+async fn totals_and_picks_among_peers_are_the_same_in_any_order() {
+    for call in [
+        "sum(DISTINCT x), avg(DISTINCT x), count(*)",
+        "covar_pop(x, x / 3 + 1), regr_intercept(x + 1, x), regr_avgx(k, x)",
+        "k, x, last_value(x) IGNORE NULLS OVER (ORDER BY k)",
+        "k, x, first_value(x) OVER (ORDER BY k GROUPS 1 PRECEDING), rank() OVER (ORDER BY k)",
+        "k, x, nth_value(x, 2) OVER (ORDER BY k), array_agg(x) OVER (ORDER BY k)",
+    ] {
+        let all = answers(&format!("SELECT {call} FROM TABLE")).await;
+        assert_eq!(all.len(), 1, "{call}: {all:?}");
+    }
+    let lists =
+        "SELECT k, array_agg(k) OVER (ORDER BY k), last_value(k) OVER (ORDER BY k DESC) FROM TABLE";
+    assert_eq!(answers(lists).await, ["1|[1, 1, 1]|1 2|[1, 1, 1, 2]|2"]);
+}
+
+#[tokio::test]
+async fn statistics_are_those_of_a_single_read() {
+    let of_two = "corr covar_pop covar_samp regr_avgx regr_avgy regr_intercept regr_r2 regr_slope \
+        regr_sxx regr_sxy regr_syy";
+    let calls = of_two.split(' ').map(|it| format!("{it}(y, x)"));
+    let of_one =
+        ["avg(y)", "stddev(y)", "stddev_pop(y)", "var(y)", "var_pop(y)", "avg(DISTINCT y)"];
+    for call in calls.chain(of_one.map(String::from)) {
+        let select = format!(
+            "SELECT k, round({call}, 9) + 0 FROM (VALUES (1, 1, 7.5), (1, 2, 3), (1, 5, 3), (1, NULL, 1), \
+             (2, 1, 1), (3, 1, NULL), (4, 1, 2), (4, 1, 3), (5, 1, 2), (5, 3, 2)) t(k, x, y) GROUP BY k"
+        );
+        assert_eq!(
+            answer(&twice(&select)).await,
+            crate::harness::rows(&select).await.unwrap(),
+            "{call}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_spread_does_not_overflow_where_its_squares_would() {
+    let of = |call, values| twice(&format!("SELECT {call} FROM (VALUES {values}) t(x)"));
+    expect(&[
+        (&of("var_pop(x)", "(1e160), (1e160)"), "0.0"),
+        (&of("round(stddev_pop(x) / 1e160, 9)", "(1e160), (3e160)"), "1.0"),
+        (&of("round(stddev_pop(x) / 1e-170, 9)", "(1e-170), (3e-170)"), "1.0"),
+        (&of("sum(x), var_pop(x)", "('inf'::DOUBLE), (1)"), "inf|NaN"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn known_issue_an_as_of_join_picks_one_of_its_ties_in_each_use() {
+    let select = "SELECT x FROM (VALUES (1)) l(n) ASOF JOIN TABLE MATCH_CONDITION (n >= k)";
+    assert_eq!(answers(select).await.len(), 1, "known issue");
+}
