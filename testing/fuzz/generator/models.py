@@ -19,8 +19,10 @@ ORDERED = [INT, Type.DOUBLE, Type.DECIMAL, Type.TIME, Type.DATE]
 CHOICES = [
     "SELECT {0} AS b, {1} AS k, {2} AS v {4} ORDER BY {3} LIMIT 3",
     "SELECT {0} AS b, {1} AS k, {2} AS v {4} LIMIT 3",
-    "SELECT {0} AS b, {1} AS k, {2} AS v {4} "
-    "QUALIFY row_number() OVER (PARTITION BY {1} ORDER BY {3}) = 1",
+    (
+        "SELECT {0} AS b, {1} AS k, {2} AS v {4} "
+        "QUALIFY row_number() OVER (PARTITION BY {1} ORDER BY {3}) = 1"
+    ),
     "SELECT {0} AS b, {2} AS k, row_number() OVER (PARTITION BY {1} ORDER BY {3}) AS v {4}",
     "SELECT {0} AS b, {1} AS k, lag({2}) OVER (ORDER BY {3}) AS v {4}",
     "SELECT {0} AS b, {1} AS k, first_value({2}) OVER (PARTITION BY {1} ORDER BY {3}) AS v {4}",
@@ -35,10 +37,14 @@ ROUNDED = ["sum({0})", "avg({0})", "stddev_pop({0})", "sum(DISTINCT {0})", "cova
 DIFFERENCES = [
     "(SELECT k, v FROM w EXCEPT SELECT k, v FROM w WHERE b >= 0 OR b IS NULL) d",
     "(SELECT v FROM w EXCEPT SELECT v FROM (SELECT DISTINCT b, k, v FROM w) e) d",
-    "(SELECT v FROM (SELECT v, 1 AS n FROM w UNION ALL SELECT v, -count(*) FROM w "
-    "GROUP BY b, k, v) e GROUP BY v HAVING sum(n) <> 0) d",
-    "w LEFT JOIN (SELECT k, v, 1 AS n FROM w) o ON (o.k IS NOT DISTINCT FROM w.k) "
-    "AND (o.v IS NOT DISTINCT FROM w.v) WHERE o.n IS NULL",
+    (
+        "(SELECT v FROM (SELECT v, 1 AS n FROM w UNION ALL SELECT v, -count(*) FROM w "
+        "GROUP BY b, k, v) e GROUP BY v HAVING sum(n) <> 0) d"
+    ),
+    (
+        "w LEFT JOIN (SELECT k, v, 1 AS n FROM w) o ON (o.k IS NOT DISTINCT FROM w.k) "
+        "AND (o.v IS NOT DISTINCT FROM w.v) WHERE o.n IS NULL"
+    ),
 ]
 
 
@@ -86,7 +92,7 @@ class Models(Across):
         table, rows = self.table(set())
         alias, types = f"p{len(taken)}", [it.type for it in left.columns]
         time = self.column(rows, [it for it in ORDERED if it in types])
-        equated = [it for it in types if it != Type.DOUBLE]
+        equated: list[Type] = [it for it in types if it != Type.DOUBLE]
         key = self.column(rows, equated) if self.chance(0.7) else None
         items = [sql("{} AS since", self.name(rows, time))]
         items += [sql("{} AS token", self.name(rows, key))] if key else []
