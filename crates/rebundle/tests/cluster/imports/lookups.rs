@@ -248,6 +248,18 @@ fn every_exported_file_of_a_source_has_the_same_columns() {
 }
 
 #[test]
+fn a_word_for_null_among_numbers_or_times_is_null() {
+    let cluster = Cluster::start("");
+    let rows = "NA,NULL,\\N,NA\nNULL,9.5,2024-01-02,NA\nDAI,10,#N/A,NA\n";
+    cluster.write("k.csv", format!("symbol,price,day,country\n{rows}"));
+    cluster.ok("import k k.csv --lookup");
+    cluster.write("more.csv", "symbol,price,day,country\nNone,NA,null,DE\n");
+    cluster.ok("import k more.csv --append");
+    let sql = "select count(symbol), max(price), count(price), count(day), count(country) from k";
+    assert!(cluster.ok(&format!("query --csv '{sql}'")).stdout.ends_with("\n4,10.0,2,1,4\n"));
+}
+
+#[test]
 fn no_number_of_a_csv_loses_digits() {
     let cluster = Cluster::start("");
     cluster.write(

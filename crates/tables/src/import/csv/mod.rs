@@ -185,9 +185,10 @@ impl<'a> Table<'a> {
         for rows in &self.sheet.rows().chunks(BATCH_ROWS) {
             let rows: Vec<_> = rows.try_collect().map_err(|it| self.refuse(it))?;
             let column = |((column, name), field): ((usize, &str), &Arc<Field>)| {
-                let texts: StringArray =
-                    rows.iter().map(|(_, row)| row[column].as_deref()).collect();
                 let ty = field.data_type();
+                let texts = rows.iter().map(|(_, row)| row[column].as_deref());
+                let texts: StringArray =
+                    texts.map(|text| text.filter(|it| !types::is_null(it, ty))).collect();
                 types::convert(&texts, ty).ok_or_else(|| {
                     let is_unfit =
                         |row: &usize| types::convert(&texts.slice(*row, 1), ty).is_none();

@@ -12,11 +12,16 @@ use regex::Regex;
 
 use super::numbers::{Number, Numbers, is_not_finite};
 
+/// How databases, R and spreadsheets write a missing value. Only a column of text keeps them.
+const NULLS: [&str; 8] = ["NULL", "null", "\\N", "NA", "N/A", "n/a", "#N/A", "None"];
+
 /// What all values so far have been.
 #[derive(Clone, Copy, Default)]
 pub enum Guess {
     #[default]
     Nothing,
+    /// Each is one of [`NULLS`].
+    Nulls,
     Numbers(Numbers),
     Times(Form),
     Text,
@@ -41,7 +46,9 @@ impl Guess {
             })
         };
         let guess = match *self {
-            Self::Nothing => {
+            Self::Nothing if NULLS.contains(&value) => Some(Self::Nulls),
+            so_far if NULLS.contains(&value) => Some(so_far),
+            Self::Nothing | Self::Nulls => {
                 Numbers::of(value).map(Self::Numbers).or_else(|| Some(Self::Times(time(value)?.1)))
             }
             Self::Numbers(so_far) => Numbers::of(value).map(|it| Self::Numbers(so_far.and(it))),
@@ -59,7 +66,7 @@ impl Guess {
                 Self::Numbers(new),
             ) if new.scale > *old as usize => new.decimal(),
             (None, Self::Nothing) => DataType::Null,
-            (Some(DataType::Utf8View), _) | (None, Self::Text) => DataType::Utf8,
+            (Some(DataType::Utf8View), _) | (None, Self::Text | Self::Nulls) => DataType::Utf8,
             (Some(DataType::BinaryView), _) => DataType::Binary,
             (Some(earlier), _) => earlier.clone(),
             (None, Self::Numbers(it)) => it.data_type(),
@@ -70,6 +77,10 @@ impl Guess {
             ),
         }
     }
+}
+
+pub fn is_null(text: &str, ty: &DataType) -> bool {
+    *ty != DataType::Utf8 && NULLS.contains(&text)
 }
 
 /// Whether it is no column's name: a number, a time, hex or a truth value, in any usual spelling.
