@@ -2,7 +2,7 @@
 
 use std::io::{self, Write};
 use std::os::unix::process::CommandExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::LazyLock;
 use std::time::{Instant, SystemTime, UNIX_EPOCH};
@@ -54,4 +54,17 @@ pub fn die_with_parent(command: &mut Command) {
     };
     // SAFETY: between fork and exec, `tie` makes two system calls and neither allocates nor locks.
     unsafe { command.pre_exec(tie) };
+}
+
+pub fn is_in_ram(folder: &Path) -> bool {
+    rustix::fs::statfs(folder).is_ok_and(|disk| disk.f_type == libc::TMPFS_MAGIC)
+}
+
+/// Where large temporary files go. Many systems keep `/tmp` in memory, and `/var/tmp` for these.
+pub fn scratch_dir() -> PathBuf {
+    let (usual, large) = (std::env::temp_dir(), Path::new("/var/tmp"));
+    let moves = std::env::var_os("TMPDIR").is_none()
+        && is_in_ram(&usual)
+        && rustix::fs::access(large, rustix::fs::Access::WRITE_OK).is_ok();
+    if moves { large.to_owned() } else { usual }
 }

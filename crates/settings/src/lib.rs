@@ -221,7 +221,7 @@ impl Default for Worker {
             slots: default_slots(slot_memory),
             slot_memory,
             slot_scratch: ByteSize::gib(64),
-            scratch: std::env::temp_dir(),
+            scratch: host::scratch_dir(),
             listen: None,
         }
     }

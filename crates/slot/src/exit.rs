@@ -21,6 +21,10 @@ pub enum ExitCause {
     OutOfMemory {
         limit: u64,
     },
+    /// The same, with its files on a RAM disk.
+    FilesFilledMemory {
+        limit: u64,
+    },
     OutOfScratch {
         limit: u64,
     },
@@ -65,6 +69,11 @@ impl Exit {
             ExitCause::OutOfMemory { limit } => {
                 format!("the function used more than its slot's {} of memory", ByteSize(*limit))
             }
+            ExitCause::FilesFilledMemory { limit } => format!(
+                "the function and its files used more than its slot's {} of memory, since \
+                 `worker.scratch` is on a RAM disk; the operator can move it to a real one",
+                ByteSize(*limit)
+            ),
             ExitCause::OutOfScratch { limit } => format!(
                 "the function's files took more than its slot's {} of scratch space \
                  (`worker.slot_scratch`)",

@@ -91,7 +91,7 @@ async fn ask(slot: &mut Slot, question: Encoded) -> Inspected {
 
 fn problem_of(Exit { cause, stderr }: Exit) -> Problem {
     match cause {
-        ExitCause::OutOfMemory { limit } => {
+        ExitCause::OutOfMemory { limit } | ExitCause::FilesFilledMemory { limit } => {
             let limit = ByteSize(limit);
             Problem::invalid(format!("checking the files took more than {limit} of memory"))
                 .hint("the operator can raise `worker.slot_memory`")

@@ -120,8 +120,7 @@ async fn watch(
     };
     let cause = tokio::select! {
         status = child.wait() => status.map_or(ExitCause::Stopped, ExitCause::from),
-        cause = watchdog::memory_and_threads(pid, setup.memory) => cause,
-        cause = watchdog::scratch(pid, &setup.scratch, scratch_limit) => cause,
+        cause = watchdog::watch(pid, setup.memory, &setup.scratch, scratch_limit) => cause,
         () = killed.cancelled() => ExitCause::Stopped,
         why = garbled => ExitCause::Garbled(why),
         never = write(&mut stdin, &setup, commands, keys_wanted) => match never {},

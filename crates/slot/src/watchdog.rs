@@ -8,11 +8,13 @@ use std::io::{BufRead, BufReader, ErrorKind};
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use procfs::FromBufRead;
 use procfs::process::{MMapPath, MemoryMaps, Process, StatFlags};
 use rebundle_footprint::Footprint;
+use rebundle_settings::host::is_in_ram;
 use tokio::task::spawn_blocking;
 use walkdir::WalkDir;
 
@@ -39,8 +41,17 @@ const FULL_BELOW: Range<u64> = 2 << 20..1 << 30;
 /// The same, for its inodes.
 const FEW_INODES: Range<u64> = 16..10_000;
 
+/// Returns once the family of `pid`, whose files are in `folder`, passes a limit.
+pub async fn watch(pid: i32, memory: u64, folder: &Path, scratch_limit: u64) -> ExitCause {
+    let files_in_ram = AtomicU64::new(0);
+    tokio::select! {
+        cause = memory_and_threads(pid, memory, &files_in_ram) => cause,
+        cause = scratch(pid, folder, scratch_limit, is_in_ram(folder).then_some(&files_in_ram)) => cause,
+    }
+}
+
 /// Returns once the family of `pid` holds more than `limit` bytes, or has too many threads.
-pub async fn memory_and_threads(pid: i32, limit: u64) -> ExitCause {
+async fn memory_and_threads(pid: i32, limit: u64, files_in_ram: &AtomicU64) -> ExitCause {
     let (mut processes, mut listed) = (family(pid), Instant::now());
     let mut footprint = Footprint::new(limit.saturating_sub(LEAST_DATA_BYTES));
     loop {
@@ -58,6 +69,9 @@ pub async fn memory_and_threads(pid: i32, limit: u64) -> ExitCause {
         });
         let Some(headroom) = limit.checked_sub(used) else {
             return ExitCause::OutOfMemory { limit };
+        };
+        let Some(headroom) = headroom.checked_sub(files_in_ram.load(Relaxed)) else {
+            return ExitCause::FilesFilledMemory { limit };
         };
         let pause = Duration::from_secs_f64(headroom as f64 / BYTES_PER_SECOND);
         tokio::time::sleep(pause.clamp(SHORTEST_PAUSE, LONGEST_PAUSE)).await;
@@ -77,14 +91,18 @@ fn add_forks(family: &mut Vec<Process>, footprint: &mut Footprint) {
 /// disk has left. So however small the disk and however many the slots, none of them fills it.
 ///
 /// It also returns once `folder` has been removed, so that the slot is replaced.
-pub async fn scratch(pid: i32, folder: &Path, limit: u64) -> ExitCause {
+async fn scratch(pid: i32, folder: &Path, limit: u64, in_ram: Option<&AtomicU64>) -> ExitCause {
+    let longest_pause = in_ram.map_or(LONGEST_SCRATCH_PAUSE, |_| LONGEST_PAUSE);
     loop {
         let Some((used, disk)) = measure(pid, folder).await else { return ExitCause::Stopped };
+        if let Some(in_ram) = in_ram {
+            in_ram.store(used, Relaxed);
+        }
         let pause = match scratch_headroom(used, disk, limit) {
             Ok(headroom) => Duration::from_secs_f64(headroom as f64 / SCRATCH_BYTES_PER_SECOND),
             Err(cause) => return cause,
         };
-        tokio::time::sleep(pause.clamp(LONGEST_PAUSE, LONGEST_SCRATCH_PAUSE)).await;
+        tokio::time::sleep(pause.clamp(LONGEST_PAUSE, longest_pause)).await;
     }
 }
 
@@ -197,7 +215,7 @@ fn mapped_bytes(process: &Process, folder: &Path, seen: &[Metadata]) -> u64 {
 
 /// On a RAM disk, Linux counts no write through a mapping. But each new page took a fault.
 fn touched_in_ram(process: &Process, folder: &Path) -> u64 {
-    if !rustix::fs::statfs(folder).is_ok_and(|disk| disk.f_type == libc::TMPFS_MAGIC) {
+    if !is_in_ram(folder) {
         return 0;
     }
     process.stat().map_or(0, |stat| stat.minflt * procfs::page_size())

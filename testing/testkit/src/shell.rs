@@ -32,7 +32,9 @@ impl Default for Shell {
 
 impl Shell {
     pub fn with_binary(binary: impl Into<PathBuf>) -> Self {
-        let folder = TempDir::with_prefix(FOLDER_PREFIX).expect("a scratch folder");
+        let folder =
+            TempDir::with_prefix_in(FOLDER_PREFIX, rebundle_node::settings::host::scratch_dir())
+                .expect("a scratch folder");
         Self { folder, binary: binary.into(), env: Vec::new() }
     }
 

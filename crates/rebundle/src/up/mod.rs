@@ -216,7 +216,10 @@ impl LocalCluster {
             self.options.apply(&mut settings);
             settings.store_knows_analysts = role == Role::Catalog;
             settings.listen = listen.unwrap_or(settings.listen);
-            settings.worker.scratch = self.folder.path("scratch", &name)?;
+            let scratch = self.folder.path("scratch", &name)?;
+            if !scratch.parent().is_some_and(rebundle_node::settings::host::is_in_ram) {
+                settings.worker.scratch = scratch;
+            }
             settings.python.cache = Some(self.folder.path("scratch", "python")?);
             let file = self.folder.path("nodes", &format!("{name}.toml"))?;
             settings.save(&file).with_context(|| format!("cannot write {}", file.display()))?;

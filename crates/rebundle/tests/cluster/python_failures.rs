@@ -151,6 +151,16 @@ fn filling_hidden_files_through_mappings_on_a_ram_disk() {
 }
 
 #[test]
+fn filling_the_memory_with_files_on_a_ram_disk() {
+    let scratch = tempfile::tempdir_in("/dev/shm").unwrap();
+    let shell = Shell::default().env("REBUNDLE_WORKER__SCRATCH", scratch.path());
+    let cluster = Cluster::start_in(shell, &format!("--python {} --workers 1", python()));
+    let fill = "for n in range(60): open(str(n), 'wb').write(bytes(10 << 20))
+        time.sleep(20)";
+    fails_alone_on(add_numbers(cluster, 4), fill, "", &["512.0 MiB of memory", "RAM disk"]);
+}
+
+#[test]
 fn exiting() {
     fails_alone("os._exit(7)", "", &["exited with code 7"]);
 }
