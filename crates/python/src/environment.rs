@@ -165,7 +165,7 @@ impl Environment {
             None => {
                 let mut versions = self.interpreter.versions_for(&Metadata::parse(function)?)?;
                 versions.extend(self.interpreter.imported_by(function));
-                Ok(versions)
+                Ok(self.interpreter.with_dependencies(versions))
             }
         }
     }

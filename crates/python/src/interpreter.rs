@@ -30,6 +30,8 @@ pub struct Interpreter {
     installed: Versions,
     /// The modules of each package that has none of its own name.
     modules: BTreeMap<String, Vec<String>>,
+    /// What each package depends on, without its extras.
+    requires: BTreeMap<String, Vec<String>>,
     /// Such as `3.12.4`.
     release: String,
     markers: marker::Variables,
@@ -107,6 +109,21 @@ impl Interpreter {
         let mut imported = self.installed.clone();
         imported.retain(|package, _| named.iter().any(|it| has(package, it)));
         imported
+    }
+
+    /// Adds all that these packages depend on, by way of others too.
+    pub fn with_dependencies(&self, mut versions: Versions) -> Versions {
+        let mut unvisited = Vec::from_iter(versions.keys().cloned());
+        while let Some(package) = unvisited.pop() {
+            for name in self.requires.get(&package).into_iter().flatten() {
+                if let Some(version) = self.installed.get(name)
+                    && versions.insert(name.clone(), version.clone()).is_none()
+                {
+                    unvisited.push(name.clone());
+                }
+            }
+        }
+        versions
     }
 
     fn meets(&self, marker: &str) -> Result<bool, Problem> {

@@ -9,12 +9,21 @@ import sys
 import sysconfig
 from pathlib import Path
 
+
+def normalised(name: str) -> str:
+    return re.sub(r"[-_.]+", "-", name).lower()
+
+
 # The first on the path is the one that is imported. Their names are quicker than their metadata.
 records = [it for at in reversed(sys.path) for it in Path(at).glob("*-*.*-info")]
-installed, modules = {}, {}
+installed, modules, requires = {}, {}, {}
 for record in records:
     name, version = record.stem.split("-")[:2]
-    installed[package := re.sub(r"[_.]+", "-", name).lower()] = version
+    installed[package := normalised(name)] = version
+    if (record / "METADATA").exists():
+        metadata = (record / "METADATA").read_text(errors="replace")
+        names = re.findall(r"\nRequires-Dist: *(?!.*\bextra *==)([\w.-]+)", metadata)
+        requires[package] = [normalised(it) for it in names]
     if not record.with_name(name).exists() and (record / "RECORD").exists():
         files = (record / "RECORD").read_text(errors="replace")
         modules[package] = sorted(set(re.findall(r"^\w+", files, re.MULTILINE)))
@@ -31,6 +40,7 @@ facts = {
     "has_pyarrow": importlib.util.find_spec("pyarrow") is not None,
     "installed": installed,
     "modules": modules,
+    "requires": requires,
     "release": release,
     "markers": {
         "extra": "",

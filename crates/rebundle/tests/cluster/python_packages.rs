@@ -147,6 +147,10 @@ if version == '1': venv.create(folder, symlinks=True)
 [site] = folder.glob('lib/*/site-packages')
 (site / 'base.pth').write_text(sysconfig.get_path('purelib'))
 (site / 'tiny.py').write_text(f'VERSION = {version}')
+for name, needs in [('outer', 'middle>=1'), ('middle', 'Tiny.Lib (<3)')]:
+    (site / name).mkdir(exist_ok=True)
+    (site / f'{name}-1.dist-info').mkdir(exist_ok=True)
+    (site / f'{name}-1.dist-info/METADATA').write_text(f'Name: {name}\\nRequires-Dist: {needs}')
 shutil.rmtree(site / 'tiny_lib-1.dist-info', ignore_errors=True)
 (site / f'tiny_lib-{version}.dist-info').mkdir()
 (site / f'tiny_lib-{version}.dist-info/RECORD').write_text('tiny.py,,')";
@@ -160,6 +164,7 @@ shutil.rmtree(site / 'tiny_lib-1.dist-info', ignore_errors=True)
     let cluster = crate::with_numbers(&format!("--python {}", python.display()), 2);
     let forms = [
         "import tiny",
+        "import outer",
         "import os, importlib, tiny",
         "import os, \\\n  tiny",
         "import importlib\nimportlib.import_module(\n'tiny')",
@@ -167,7 +172,9 @@ shutil.rmtree(site / 'tiny_lib-1.dist-info', ignore_errors=True)
     for (n, form) in forms.iter().enumerate() {
         run(&cluster, &format!("t{n}"), &format!("{form}\n{SAME}"), "").exits(0);
     }
+    run(&cluster, "plain", SAME, "").exits(0);
     install("2");
+    cluster.ok("redo plain --blocks 0:1000");
     for n in 0..forms.len() {
         cluster.run(&format!("redo t{n} --blocks 0:1000")).exits(2).says("lacks tiny-lib 1");
     }
