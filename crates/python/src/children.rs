@@ -25,9 +25,9 @@ use crate::shared::Shared;
 /// Past this share of the slot's memory, children go. The rest is a lead over the worker's
 /// watchdog, which would end the whole slot.
 const CROWDED: f64 = 0.75;
-/// What the slot's program counts for. Once unmapped, it at once maps 20 to 45 MiB again, and that
-/// chance must not decide whether a function fits.
-const PROGRAM_BYTES: u64 = 20 << 20;
+/// What the slot's program counts for, however much of it is mapped. That depends on the page cache,
+/// which must not decide whether a function fits.
+const PROGRAM_BYTES: u64 = 15 << 20;
 /// About what a footprint's quick bound overstates. With less room, every look would walk the page
 /// tables, so the slot first gives up what it can cheaply get back.
 const ELBOW_ROOM: u64 = 48 << 20;
@@ -94,9 +94,9 @@ struct State {
 
 impl Children {
     pub fn new(slot_memory: u64) -> Self {
-        let crowded = (slot_memory as f64 * CROWDED) as u64;
+        let crowded = ((slot_memory as f64 * CROWDED) as u64).saturating_sub(PROGRAM_BYTES);
         let (all, zombies, trimmed, unmapped, is_cramped) = Default::default();
-        let (footprint, watching) = (Mutex::new(Footprint::new(PROGRAM_BYTES)), Once::new());
+        let (footprint, watching) = (Mutex::new(Footprint::new(0)), Once::new());
         Self { crowded, all, footprint, zombies, trimmed, unmapped, is_cramped, watching }
     }
 
@@ -154,7 +154,7 @@ impl Children {
     }
 
     /// Gives the bytes that are known to be left.
-    fn make_room(&self, wanted: u64) -> u64 {
+    pub fn make_room(&self, wanted: u64) -> u64 {
         self.reap();
         let mut footprint = self.footprint.lock();
         let mut living: Vec<_> = {

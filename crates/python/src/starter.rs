@@ -159,7 +159,12 @@ impl Starter {
         let mut session = self.with_imports(print).await?;
         let small = anonymous_bytes(session.child.process()) + SMALL_LOAD_BYTES;
         let description = session.load(&self.text, terms, print).await?;
-        self.is_small.store(anonymous_bytes(session.child.process()) < small, Relaxed);
+        let is_small = anonymous_bytes(session.child.process()) < small;
+        self.is_small.store(is_small, Relaxed);
+        if !is_small {
+            // Or whether it fits would depend on when the watcher last looked.
+            self.common.environment.children.make_room(0);
+        }
         Ok((session, description))
     }
 
