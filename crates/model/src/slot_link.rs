@@ -205,8 +205,6 @@ pub struct PythonFacts {
     pub ties_by_hash: bool,
     /// The versions of its packages, as text.
     pub packages: Option<String>,
-    /// How its author could make it faster.
-    pub advice: Option<String>,
 }
 
 /// What `signal` did to a slot or to its child, to follow "the function's process".

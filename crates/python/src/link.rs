@@ -41,8 +41,6 @@ pub mod kind {
     pub const FORK: u8 = b'K';
     /// To the process: answer, wait for the memory to share, and answer again.
     pub const MEMORY: u8 = b'H';
-    /// To the process: answer with the seconds of CPU time that it has used.
-    pub const CLOCK: u8 = b'C';
     /// To the process: the function's text and its sources' names, as JSON.
     pub const LOAD: u8 = b'L';
     /// To the process: call `transform_bundle`. An empty batch of each source follows.

@@ -53,7 +53,7 @@ from rebundle_conversions import Misuse, check_conversions
 from rebundle_output import SLICE_BYTES, SLICE_ROWS, batches_of, no_rows, slices_of
 
 LOAD, BUNDLE, BATCH, END, NEED, FAILED = b"L", b"W", b"B", b"E", b"N", b"F"
-SHARED, VACANT, PULSE, CLOCK = b"S", b"V", b"P", b"C"
+SHARED, VACANT, PULSE = b"S", b"V", b"P"
 MODULES, IMPORT, FORK, MEMORY, TRIPWIRE = b"M", b"I", b"K", b"H", b"T"
 INPUT_BYTES, OUTPUT_BYTES = 16 << 20, 4 << 20
 PLACE = struct.Struct("<II")
@@ -443,8 +443,6 @@ def serve(link: Link) -> None:
                     link.move_to_fork()
             elif kind == MEMORY:
                 link.map_memory()
-            elif kind == CLOCK:
-                answer = (END, time.process_time())
             elif kind == LOAD:
                 function = Function(**request)
                 if function.schema is not None:

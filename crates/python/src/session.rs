@@ -259,11 +259,6 @@ impl Session {
         event.map_err(|error| self.lost(&error))
     }
 
-    /// By its own account, between calls.
-    pub async fn cpu_seconds(&mut self, print: Print<'_>) -> Result<f64, Failure> {
-        self.ask(kind::CLOCK, &(), print).await
-    }
-
     /// Freezes the process between calls.
     pub fn suspend(&mut self) {
         self.prints.take_tail();

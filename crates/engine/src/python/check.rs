@@ -163,7 +163,6 @@ pub async fn check(
         explain.push("The sample gave no rows to show that it treats each block alone".to_owned());
     }
     explain.extend(std::mem::take(&mut found.coverage).describe());
-    explain.extend(found.advice.clone());
 
     let columns = match (declared, &found.seen, &check.target) {
         (Some(declared), _, _) => fitting(declared, &found)?,
@@ -199,12 +198,7 @@ pub async fn check(
         extends: Vec::new(),
         flow: None,
         hashes: Default::default(),
-        python: Box::new(PythonFacts {
-            query: lock.query,
-            ties_by_hash,
-            packages,
-            advice: found.advice,
-        }),
+        python: Box::new(PythonFacts { query: lock.query, ties_by_hash, packages }),
         read_share: share.ok().and_then(Result::ok).unwrap_or(1.0),
     })
 }

@@ -4,7 +4,6 @@
 //! ends cleanly, so that a call that fails or is abandoned leaves nothing for the next one.
 //! Every task gets a new process and an empty folder, and all of its calls go to that process.
 
-mod advice;
 mod check;
 mod cuts;
 mod digest;
@@ -180,14 +179,6 @@ impl PythonFunction {
         session.suspend();
         *self.idle.lock() = Some(session);
         self.is_under_way.store(true, Relaxed);
-    }
-
-    /// What the process that gets the next call has used so far.
-    async fn cpu_seconds(&self, print: &Printer) -> Result<f64, Fault> {
-        let mut session = self.take_session(print).await?;
-        let seconds = session.cpu_seconds(&**print).await?;
-        self.give_back(session);
-        Ok(seconds)
     }
 
     /// One call's output, with the batches that have types but no rows. One without columns either is

@@ -61,7 +61,6 @@ pub struct Findings {
     pub only_raised: bool,
     /// The first thing that went wrong.
     pub trouble: Option<String>,
-    pub advice: Option<String>,
     /// The rows of the input that was shown, and the bytes of output that they gave.
     rows_given: usize,
     bytes_made: usize,
@@ -99,8 +98,6 @@ pub struct Trials<'a> {
     is_used: bool,
     /// Some call ended in another way than by an exception.
     has_not_raised: bool,
-    /// The most input that one trial has had, and has made something of.
-    largest: Option<RecordBatch>,
     pub(super) check: &'a Check,
     stores: &'a Stores,
     spool: Spool,
@@ -129,7 +126,6 @@ impl<'a> Trials<'a> {
             by_block,
             is_used: false,
             has_not_raised: false,
-            largest: None,
             check,
             stores,
             spool,
@@ -172,12 +168,6 @@ impl<'a> Trials<'a> {
         if is_transform {
             let searched = self.search(samples).await;
             self.note(searched)?;
-        }
-        let could_gain = self.function.batching.is_some_and(|it| it.by_block) && !self.by_block;
-        if let Some(rows) =
-            self.largest.take().filter(|_| could_gain && self.found.trouble.is_none())
-        {
-            self.found.advice = self.advice(&rows).await.ok().flatten();
         }
         match unread {
             Some(problem) if !self.has_input || !self.knows_columns() => Err(problem),
@@ -351,10 +341,6 @@ impl<'a> Trials<'a> {
         let shown = self.found.preview.len();
         let digest = self.pass(from_ref(batch), None, true).await;
         self.found.rows_given += batch.num_rows();
-        let is_larger = self.largest.as_ref().is_none_or(|it| it.num_rows() < batch.num_rows());
-        if is_larger && digest.as_ref().is_ok_and(|it| it.rows() > 0) {
-            self.largest = Some(batch.clone());
-        }
         // It may insist on what a run would give it.
         let is_owed_blocks = self.function.batching.is_some_and(|it| it.by_block) && !self.by_block;
         if is_owed_blocks && matches!(digest, Err(Stop::Failed(_))) {

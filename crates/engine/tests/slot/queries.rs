@@ -145,37 +145,3 @@ def transform_bundle(anything):
         assert_eq!(world.rows(&slot.complete(&run, run.all()).results), [format!("1000|{count}")]);
     }
 }
-
-#[test]
-fn the_check_advises_large_batches_only_if_they_are_faster_and_give_the_same_rows() {
-    let world = World::new();
-    let table = [world.table("logs", &[logs(&Shape::default())], 500)];
-    let mut slot = world.slot();
-    // The advice goes by the process's own CPU time, so this costs the same under any load.
-    let work = "def work(ms):
-    until = time.process_time() + ms / 1000
-    while time.process_time() < until: pass";
-    let mut advice = |top: &str, body: &str| {
-        let code = python(&format!("{top}\n{work}\ndef transform(batch):\n    {body}"));
-        slot.check_function(code, &table, None, 0).unwrap().python.advice
-    };
-    let slow_calls = "work(2); return batch";
-    assert!(
-        advice("", slow_calls).unwrap().ends_with("    BATCH_ROWS = 16384\n    STATEFUL = False")
-    );
-    assert!(advice("STATEFUL = False", slow_calls).unwrap().ends_with("    BATCH_ROWS = 16384"));
-    let counting =
-        "work(2); return batch.append_column('x', pa.array([next(n) for _ in batch['id']]))";
-    for (top, body) in [
-        ("BATCH_ROWS = 1", slow_calls),
-        ("BATCH_ROWS = 99", slow_calls),
-        ("n = itertools.count()", counting),
-        // Its rows cost more than its calls, however long those are kept waiting.
-        (
-            "",
-            "time.sleep(0.01); work(min(64, len(batch['block_number'].unique())) * 2); return batch",
-        ),
-    ] {
-        assert_eq!(advice(top, body), None, "{top}");
-    }
-}

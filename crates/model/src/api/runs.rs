@@ -344,9 +344,6 @@ pub struct RunStatus {
     /// Failed bundles, grouped by cause.
     pub errors: Vec<ErrorGroup>,
     pub work: Work,
-    /// How the function could be made faster. Only the answer to its first submit has this.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub advice: Option<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub bundles: Option<Vec<BundleStatus>>,
 }

@@ -309,7 +309,6 @@ async fn start(
         if status.diff.is_some() { "to compare with" } else { "into" },
         status.table
     ));
-    status.advice.iter().for_each(note);
     if status.state.has_ended() {
         if let Some(undone) = client.undone(&id).await? {
             let message = format!("run {id} has ended already, and since then {}", undone.reason);

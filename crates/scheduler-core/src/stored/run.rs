@@ -371,7 +371,6 @@ impl Header {
     pub fn status(&self) -> Option<RunStatus> {
         let summary = self.summary.as_ref();
         Some(RunStatus {
-            advice: None,
             run: self.run.clone(),
             state: summary.map_or(RunState::Running, |summary| summary.state.into()),
             user: self.user.clone(),

@@ -219,7 +219,6 @@ impl Submitter {
         self.core.query(move |core, _| core.admits(&applicant)).await??;
 
         let submitted_at = now().wall;
-        let mut advice = None;
         let work = match submit {
             Submit::Repair(request) => {
                 Submitted::Repair(Box::new(self.plan_repair(request).await?))
@@ -228,15 +227,13 @@ impl Submitter {
             Submit::Restore { table, to } => Submitted::Restore { table, to },
             Submit::Function(request) => {
                 let examined = self.examine(user, &request, None, submitted_at, 0).await?;
-                advice.clone_from(&examined.checked.python.advice);
                 Submitted::Function(examined.into_run(request))
             }
         };
         bearer.caller().await?;
         let submission =
             Submission { run: run.clone(), seq, user: user.clone(), submitted_at, work };
-        let status = self.core.call_on_run(Command::Submit(Box::new(submission))).await?;
-        Ok(RunStatus { advice, ..status })
+        self.core.call_on_run(Command::Submit(Box::new(submission))).await
     }
 
     async fn plan_repair(&self, request: Repair) -> Result<CheckedRepair, Problem> {

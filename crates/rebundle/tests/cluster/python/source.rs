@@ -89,15 +89,26 @@ fn a_query_is_refused_as_sql_would_be() {
 }
 
 #[test]
-fn a_submit_prints_the_lines_that_would_make_it_faster() {
+fn a_submit_advises_no_batches_that_only_its_sample_bears_out() {
     let code = "import time
 def transform(batch):
     until = time.process_time() + 0.005
     while time.process_time() < until: pass
-    return batch";
-    let cluster = add_numbers(with_whole_samples(&format!("--python {} --workers 0", python())), 1);
-    let output = run(&cluster, "f", code, "--from numbers --detach");
-    output.exits(0).says("times as fast").says("BATCH_ROWS = 16384\n    STATEFUL = False");
+    return batch.slice(0, 1) if batch['block_number'][0].as_py() // 1000 == 1 else batch";
+    let cluster = add_numbers(with_whole_samples(&format!("--python {} --workers 0", python())), 9);
+    let output = run(&cluster, "f", code, "--from numbers --detach").exits(0);
+    assert!(!output.stderr.contains("BATCH_ROWS"), "{output}");
+}
+
+#[test]
+fn a_file_that_is_too_large_is_refused_however_soon_its_loading_ends() {
+    let cluster = with_python("--workers 0", 1);
+    let code = "import mmap
+table = mmap.mmap(-1, 310 << 20, mmap.MAP_PRIVATE | mmap.MAP_POPULATE)";
+    for _ in 0..10 {
+        let output = run(&cluster, "t", &format!("{code}\n{SAME}"), "--dry-run");
+        output.exits(2).says("cannot load the function: the function used most");
+    }
 }
 
 #[test]
