@@ -12,6 +12,7 @@ use parquet::errors::Result;
 use rebundle_kernels::NULL;
 
 use super::flat_page::{Decoded, FlatPage};
+use super::footer::guarded;
 use super::page::invalid;
 use super::pages::{Pages, StoredPage};
 use super::piece::{Dictionary, Values};
@@ -48,7 +49,8 @@ impl FlatDecoder {
     /// Counts `skip` down to nothing, and says how many of the rows after those can be taken.
     pub async fn ready(&mut self, skip: &mut usize) -> Result<usize, Error> {
         loop {
-            match self.page.as_mut().map_or(0, |page| page.ready(skip)) {
+            let ready = || self.page.as_mut().map_or(Ok(0), |page| page.ready(skip));
+            match guarded(self.pages.key(), ready)? {
                 0 => self.page = None,
                 rows => return Ok(rows),
             }

@@ -17,10 +17,11 @@ use parquet::schema::types::ColumnDescPtr;
 use rebundle_kernels::NULL;
 
 use super::leaf::PageQueue;
-use super::page::{Sections, invalid};
+use super::page::{Sections, invalid, longest_shared};
 use super::pages::StoredPage;
 use super::plain::Plain;
 use super::runs::Runs;
+use super::stock::HARMLESS_BYTES;
 
 pub(super) struct FlatPage {
     stored: StoredPage,
@@ -54,12 +55,22 @@ impl FlatPage {
     }
 
     /// Passes over as much of `skip` as it holds, and says how many rows can then be taken at once.
-    pub fn ready(&mut self, skip: &mut usize) -> usize {
+    pub fn ready(&mut self, skip: &mut usize) -> Result<usize> {
         let skipped = (*skip).min(self.stored.values() - self.done);
         (*skip, self.done) = (*skip - skipped, self.done + skipped);
         let rows = self.stored.values() - self.done;
-        // Deltas may expand to far more than their page.
-        if self.is_indexed() { rows } else { rows.min(self.batch_rows) }
+        if self.is_indexed() || rows == 0 {
+            return Ok(rows);
+        }
+        self.open()?;
+        Ok(rows.min(self.batch_rows))
+    }
+
+    fn open(&mut self) -> Result<()> {
+        if self.open.is_none() {
+            self.open = Some(self.decompress()?);
+        }
+        Ok(())
     }
 
     pub fn is_done(&self) -> bool {
@@ -67,9 +78,7 @@ impl FlatPage {
     }
 
     pub fn take(&mut self, count: usize) -> Result<Decoded> {
-        if self.open.is_none() {
-            self.open = Some(self.decompress()?);
-        }
+        self.open()?;
         let start = self.done;
         self.done += count;
         Ok(match self.open.as_mut().expect("it was just opened") {
@@ -110,6 +119,9 @@ impl FlatPage {
     fn decompress(&mut self) -> Result<Open> {
         let (page, rows) = (self.stored.open(&self.column)?, self.stored.values());
         if !self.is_indexed() {
+            // Deltas may expand to far more than their page.
+            let fitting = HARMLESS_BYTES / longest_shared(&page, &self.column)?.max(1);
+            self.batch_rows = fitting.clamp(1, self.batch_rows);
             let queue = PageQueue::default();
             queue.push(page, true);
             return Ok(Open::Stock(self.stock_reader(&queue)?, 0));

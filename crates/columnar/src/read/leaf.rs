@@ -13,7 +13,7 @@ use parquet::column::page::{Page, PageIterator, PageMetadata, PageReader};
 use parquet::errors::Result as ParquetResult;
 
 use super::footer::guarded;
-use super::page::{Sections, check_int96_nanoseconds, check_no_months};
+use super::page::{Sections, check_int96_nanoseconds, check_no_months, longest_shared};
 use super::pages::{MAX_PAGE_BYTES, Pages, StoredPage};
 use crate::Error;
 
@@ -24,11 +24,13 @@ pub(super) struct Leaf {
     rows: usize,
     /// What its top-level column is read as.
     ty: DataType,
+    /// The [`longest_shared`] bytes of the pages so far.
+    pub shared: usize,
 }
 
 impl Leaf {
     pub fn new(pages: Pages, ty: DataType) -> Self {
-        Self { pages, queue: PageQueue::default(), rows: 0, ty }
+        Self { pages, queue: PageQueue::default(), rows: 0, ty, shared: 0 }
     }
 
     pub fn is_repeated(&self) -> bool {
@@ -95,6 +97,7 @@ impl Leaf {
             };
             Ok((page, rows))
         })?;
+        self.shared = self.shared.max(guarded(self.pages.key(), || longest_shared(&page, column))?);
         self.rows += rows;
         self.queue.push(page, self.pages.values_left == 0);
         Ok(())

@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::io::{self, Read};
 
+use arrow::datatypes::DataType;
 use bytes::Bytes;
 use parquet::basic::{Compression, Encoding, Type};
 use parquet::column::page::Page;
@@ -15,6 +16,7 @@ use parquet::util::bit_util::num_required_bits;
 use zstd::zstd_safe::{DCtx, get_error_name};
 
 use super::lz77::{self, Format, SPARE_BYTES};
+use super::plain::Plain;
 use super::runs::Runs;
 use crate::page_header::{PageHeader, PageKind};
 
@@ -81,6 +83,30 @@ pub(super) fn decode(
         check_lengths(encoding, Sections::of(&page, column)?.values, num_values)?;
     }
     Ok(page)
+}
+
+/// The most bytes that the page stores once, and may give to any number of values: a dictionary's
+/// entry, or a prefix.
+pub(super) fn longest_shared(page: &Page, column: &ColumnDescriptor) -> Result<usize> {
+    if column.physical_type() != Type::BYTE_ARRAY {
+        return Ok(0);
+    }
+    if page.is_dictionary_page() {
+        let count = page.num_values() as usize;
+        return Ok(Plain::parse(page.buffer().clone(), count, &DataType::BinaryView)?.longest());
+    }
+    if page.encoding() != Encoding::DELTA_BYTE_ARRAY {
+        return Ok(0);
+    }
+    let values = Sections::of(page, column)?.values;
+    if values.is_empty() {
+        return Ok(0);
+    }
+    let mut decoder = DeltaBitPackDecoder::<Int32Type>::new();
+    decoder.set_data(values, 0)?;
+    let mut prefixes = vec![0; decoder.values_left()];
+    decoder.get(&mut prefixes)?;
+    Ok(prefixes.into_iter().fold(0, i32::max) as usize)
 }
 
 /// The first `plain` bytes of `body` are not compressed. The result has exactly `size` bytes.

@@ -98,6 +98,15 @@ impl Plain {
         self.count
     }
 
+    pub fn longest(&self) -> usize {
+        match &self.layout {
+            Layout::Even { stride } => *stride,
+            Layout::Uneven(starts) => {
+                starts.array_windows().map(|[start, end]| end - start).max().unwrap_or(0) as usize
+            }
+        }
+    }
+
     /// The values with their lengths.
     pub fn bytes(&self) -> &[u8] {
         &self.bytes

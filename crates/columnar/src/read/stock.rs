@@ -4,6 +4,7 @@
 //! and are joined while they fit.
 
 use std::collections::VecDeque;
+use std::iter::zip;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -29,8 +30,10 @@ use crate::Error;
 use crate::weight::{Scale, unpinned, weight};
 
 /// A column with fewer bytes in a row group needs no short steps, however they lie among its rows.
-const HARMLESS_BYTES: usize = 8 << 20;
+pub(super) const HARMLESS_BYTES: usize = 8 << 20;
 const SHORT_STEP_ROWS: usize = 16;
+/// With more, even so few rows may not fit in a slot.
+const ROW_BY_ROW_BYTES: f64 = (96 << 20) as f64;
 
 pub(super) struct StockDecoder {
     file: Arc<OpenFile>,
@@ -40,6 +43,8 @@ pub(super) struct StockDecoder {
     limits: Limits,
     /// Made once whole pages have been skipped.
     reader: Option<ParquetRecordBatchReader>,
+    /// The rows that it decodes at once.
+    reader_step: usize,
     /// The short steps that the next one begins with.
     gathered: Gathered,
     /// What is left of the last step.
@@ -74,6 +79,7 @@ impl StockDecoder {
             leaves,
             limits,
             reader: None,
+            reader_step: 0,
             gathered: Gathered::default(),
             decoded: None,
             rows_left,
@@ -118,7 +124,13 @@ impl StockDecoder {
     }
 
     async fn decode_step(&mut self) -> Result<ArrayRef, Error> {
-        let (step, short) = (self.step(), self.short_step());
+        if self.reader.is_none() {
+            for leaf in &mut self.leaves {
+                leaf.fill(1).await?;
+            }
+            self.reader_step = self.short_step();
+        }
+        let (step, short) = (self.step(), self.reader_step);
         if short == step {
             return self.decode(step).await;
         }
@@ -175,7 +187,7 @@ impl StockDecoder {
             .collect();
         let mask = ProjectionMask::leaves(layout, self.leaf_range.clone());
         let levels = parquet_to_arrow_field_levels(layout, mask, Some(&hints))?;
-        ParquetRecordBatchReader::try_new_with_row_groups(&levels, self, self.short_step(), None)
+        ParquetRecordBatchReader::try_new_with_row_groups(&levels, self, self.reader_step, None)
     }
 
     fn budget(&self) -> usize {
@@ -201,9 +213,23 @@ impl StockDecoder {
         let varies = |chunk: &ColumnChunkMetaData| {
             chunk.column_type() == Type::BYTE_ARRAY || chunk.column_descr().max_rep_level() > 0
         };
-        let may_burst = self.chunks().iter().any(varies)
-            && self.bytes() > self.budget().max(HARMLESS_BYTES) as f64;
-        if may_burst { self.step().min(SHORT_STEP_ROWS) } else { self.step() }
+        if !self.chunks().iter().any(varies) {
+            return self.step();
+        }
+        // A writer need not say how much its dictionaries and prefixes expand to.
+        let (step, rows) = (self.step(), self.metadata().row_group(self.group).num_rows() as f64);
+        let untold = zip(self.chunks(), &self.leaves)
+            .filter(|(chunk, _)| chunk.unencoded_byte_array_data_bytes().is_none());
+        let untold_of_row: f64 =
+            untold.map(|(chunk, leaf)| leaf.shared as f64 * chunk.num_values() as f64 / rows).sum();
+        let may_pass = |rows: usize, bytes: f64| self.bytes() + rows as f64 * untold_of_row > bytes;
+        if may_pass(SHORT_STEP_ROWS, ROW_BY_ROW_BYTES) {
+            1
+        } else if may_pass(step, self.budget().max(HARMLESS_BYTES) as f64) {
+            step.min(SHORT_STEP_ROWS)
+        } else {
+            step
+        }
     }
 
     /// The rows of average size that fit the budget. Halving keeps columns' steps in line.

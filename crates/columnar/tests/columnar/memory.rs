@@ -4,8 +4,9 @@ use std::time::Duration;
 use arrow::array::*;
 use arrow::buffer::OffsetBuffer;
 use arrow::datatypes::{DataType, Field};
-use parquet::basic::Compression;
-use parquet::file::properties::WriterProperties;
+use parquet::basic::{Compression, Encoding};
+use parquet::file::metadata::{ParquetMetaDataReader, ParquetMetaDataWriter};
+use parquet::file::properties::{WriterProperties, WriterPropertiesBuilder};
 use rebundle_columnar::{FileWriter, Input, Scan, ScanOptions};
 use rebundle_model::Span;
 
@@ -55,6 +56,63 @@ async fn wide_rows_come_in_small_batches() {
     let (rows, heap) = peak(count_rows(input, options)).await;
     assert_eq!(rows, 400);
     assert!(heap < BUDGET + (4 << 20), "{heap}");
+}
+
+async fn assert_fits(column: ArrayRef, properties: WriterPropertiesBuilder, most: usize) {
+    let batch = RecordBatch::try_from_iter([("input", column)]).unwrap();
+    let file = stock_file(&batch, properties.set_compression(Compression::SNAPPY).build());
+    let (input, options) =
+        import(Arc::new(Watched::default()), "wide", without_sizes(&file).into()).await;
+    let (rows, heap) = peak(count_rows(input, options)).await;
+    assert_eq!(rows, batch.num_rows());
+    assert!(heap < most, "{heap}");
+}
+
+/// As DuckDB's, it does not say what its values expand to.
+fn without_sizes(file: &[u8]) -> Vec<u8> {
+    let metadata =
+        ParquetMetaDataReader::new().parse_and_finish(&bytes::Bytes::copy_from_slice(file));
+    let mut metadata = metadata.unwrap().into_builder();
+    let mut groups = metadata.take_row_groups();
+    for chunk in groups.iter_mut().flat_map(|it| it.columns_mut()) {
+        *chunk =
+            chunk.clone().into_builder().set_unencoded_byte_array_data_bytes(None).build().unwrap();
+    }
+    let mut file = file.to_vec();
+    ParquetMetaDataWriter::new(&mut file, &metadata.set_row_groups(groups).build())
+        .finish()
+        .unwrap();
+    file
+}
+
+fn in_struct(values: ArrayRef) -> ArrayRef {
+    Arc::new(StructArray::try_from(vec![("data", values)]).unwrap())
+}
+
+fn one_wide_value_repeated() -> ArrayRef {
+    Arc::new(BinaryArray::from_iter_values((0..3000).map(|_| vec![7; 60_000])))
+}
+
+#[tokio::test]
+async fn a_wide_entry_of_a_nested_dictionary_comes_in_small_batches() {
+    assert_fits(in_struct(one_wide_value_repeated()), WriterProperties::builder(), 3 * BUDGET)
+        .await;
+}
+
+#[tokio::test]
+async fn a_long_shared_prefix_comes_in_small_batches() {
+    for column in [one_wide_value_repeated(), in_struct(one_wide_value_repeated())] {
+        let deltas = WriterProperties::builder().set_dictionary_enabled(false);
+        assert_fits(column, deltas.set_encoding(Encoding::DELTA_BYTE_ARRAY), 3 * BUDGET).await;
+    }
+}
+
+#[tokio::test]
+async fn huge_neighbours_in_a_struct_come_one_at_a_time() {
+    let value = |row: usize| vec![row as u8; if row < 5000 { 8 } else { 6 << 20 }];
+    let values = Arc::new(BinaryArray::from_iter_values((0..5020).map(value)));
+    let properties = WriterProperties::builder().set_write_batch_size(1);
+    assert_fits(in_struct(values), properties.set_dictionary_enabled(false), 4 * BUDGET).await;
 }
 
 #[tokio::test]
