@@ -33,8 +33,8 @@ pub fn plain(batch: &RecordBatch) -> Result<RecordBatch, ArrowError> {
 
 fn field(viewed: &FieldRef) -> FieldRef {
     let plain = match viewed.data_type() {
-        DataType::BinaryView => DataType::Binary,
-        DataType::Utf8View => DataType::Utf8,
+        DataType::BinaryView | DataType::LargeBinary => DataType::Binary,
+        DataType::Utf8View | DataType::LargeUtf8 => DataType::Utf8,
         DataType::List(item) => DataType::List(field(item)),
         DataType::Map(entries, sorted) => DataType::Map(field(entries), *sorted),
         DataType::Struct(fields) => DataType::Struct(fields.iter().map(field).collect()),

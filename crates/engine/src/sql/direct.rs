@@ -32,8 +32,13 @@ use rebundle_kernels::{even_offsets, even_width};
 use self::runs::ByRuns;
 use super::growth::{self, Growth};
 use super::pipeline::{Step, column, columns_used, is_cheap, position};
-use crate::batches::assemble;
+use crate::batches::{assemble, small_slices};
 use crate::{Batches, Fault};
+
+/// Nothing counts what expressions build, and each may copy its input several times. So they get at
+/// most this much at once, and give at most this many values.
+const MAX_INPUT_BYTES: usize = 16 << 20;
+const MAX_VALUES: usize = 1 << 20;
 
 /// Stages that apply in order to batches with the columns of a route.
 #[derive(Debug, Default)]
@@ -46,6 +51,8 @@ struct Stage {
     /// The others, in the order written. Each sees only the rows that passed so far.
     costly: Vec<Evaluator>,
     output: Evaluator,
+    /// How many of those and of the outputs are more than a column.
+    computed: usize,
     schema: SchemaRef,
 }
 
@@ -59,7 +66,9 @@ impl Direct {
         };
         let output = Evaluator::new(&step.outputs, input, session)?;
         let schema = output.schema()?;
-        self.0.push(Stage { cheap: each(cheap)?, costly: each(costly)?, output, schema });
+        let computed =
+            costly.len() + step.outputs.iter().filter(|it| !matches!(it, Expr::Column(_))).count();
+        self.0.push(Stage { cheap: each(cheap)?, costly: each(costly)?, output, computed, schema });
         Ok(())
     }
 
@@ -80,6 +89,11 @@ impl Direct {
 
     pub fn run(self: Arc<Self>, input: Batches) -> Batches {
         (0..self.0.len()).fold(input, |mut input, at| {
+            if let Some(rows) = MAX_VALUES.checked_div(self.0[at].computed) {
+                let cut =
+                    move |batch| stream::iter(small_slices(batch, rows, MAX_INPUT_BYTES)).map(Ok);
+                input = input.map_ok(cut).try_flatten().boxed();
+            }
             if self.0[at].growing().next().is_some() {
                 let direct = Arc::clone(&self);
                 let cut = move |batch| direct.0[at].cut(&batch).map_err(Fault::from);

@@ -8,6 +8,7 @@ use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
 use arrow::compute::concat_batches;
 use arrow::datatypes::DataType;
 use futures::{StreamExt, TryStreamExt, stream};
+use rebundle_columnar::{Scale, weight};
 use rebundle_model::BlockRange;
 
 use super::by_block::{block_numbers, cut, divide, inconsistent, only, sorted};
@@ -190,7 +191,9 @@ fn weigh_values(array: &ArrayRef, rows: Range<usize>) -> usize {
         DataType::Struct(_) => {
             array.as_struct().columns().iter().map(|it| weigh_values(it, rows.clone())).sum()
         }
-        _ => 0,
+        DataType::Boolean | DataType::Null => 0,
+        fixed if fixed.is_primitive() => 0,
+        _ => weight(std::slice::from_ref(array), rows.clone(), Scale::File),
     };
     inner + rows.len() * array.data_type().primitive_width().unwrap_or(4)
 }

@@ -4,15 +4,18 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use arrow::array::RecordBatch;
+use arrow::array::{ArrayRef, RecordBatch, make_array};
 use arrow::compute::concat_batches;
+use arrow::error::ArrowError;
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
+use datafusion::common::scalar::copy_array_data;
 use futures::{StreamExt, TryStreamExt, stream};
+use rebundle_columnar::{Scale, unpinned, weight};
 use rebundle_columnar::{ScratchFile, ScratchWriter};
 
 use super::gather::Size;
-use crate::batches::{BATCH_BYTES, unpin, visible_bytes};
+use crate::batches::{BATCH_BYTES, assemble, unpin, visible_bytes};
 use crate::{Batches, Fault, Input};
 
 pub struct Spool {
@@ -107,9 +110,19 @@ impl Spool {
 
 fn read(file: &ScratchFile) -> Batches {
     match file.reader().map_err(Into::into).and_then(|file| StreamReader::try_new(file, None)) {
-        Ok(reader) => stream::iter(reader).map_err(Fault::scratch).boxed(),
+        Ok(reader) => stream::iter(reader).map(|it| apart(&it?)).map_err(Fault::scratch).boxed(),
         Err(error) => stream::iter([Err(Fault::scratch(error))]).boxed(),
     }
+}
+
+/// All columns of a batch are read into one buffer. A narrow one must not keep that alive.
+fn apart(batch: &RecordBatch) -> Result<RecordBatch, ArrowError> {
+    let (rows, narrow) = (batch.num_rows(), visible_bytes(batch) / 2);
+    let column = |it: &ArrayRef| match weight(std::slice::from_ref(it), 0..rows, Scale::Memory) {
+        bytes if bytes < narrow => unpinned(&make_array(copy_array_data(&it.to_data()))),
+        _ => Arc::clone(it),
+    };
+    assemble(batch.schema_ref(), batch.columns().iter().map(column).collect(), rows)
 }
 
 #[cfg(test)]

@@ -88,6 +88,50 @@ fn values_that_grow_with_a_number_are_made_a_few_at_a_time() {
     }
 }
 
+#[test]
+fn a_window_that_gives_each_row_a_text_of_its_partition_fits() {
+    let rows = 60_000;
+    let texts = "select block_number, length(string_agg(data, '') over (partition by block_number, n / 300)) as x from t";
+    assert_total(&with_rows(rows, 64), texts, rows * 300 * 64);
+}
+
+#[test]
+fn a_total_computes_its_arguments_for_a_part_of_a_hot_block_at_a_time() {
+    let (rows, bytes) = (300_000, 640);
+    let sql = "select block_number, length(encode(data, 'hex')) as x from t";
+    assert_total(&with_rows(rows, bytes), sql, 2 * rows * bytes);
+}
+
+#[test]
+fn a_pivot_of_many_sums_fits() {
+    let rows = 400_000;
+    let cluster = with_rows(rows, 32);
+    let sums: String =
+        (0..200).map(|at| format!(", sum(case when n % 200 = {at} then n end) as s{at}")).collect();
+    cluster.write("f.sql", format!("select n % 2 as odd {sums} from t group by 1"));
+    cluster.ok("run f.sql --into pivot");
+    let total = cluster.ok("query --csv 'select sum(s7) as s from pivot'").stdout;
+    assert_eq!(total, format!("s\n{}\n", (7..rows).step_by(200).sum::<u64>()));
+}
+
+#[test]
+fn a_dozen_lookups_share_the_memory_for_their_keys() {
+    let rows = 150_000;
+    let cluster = with_rows(rows, 32);
+    cluster.ok(&format!("query --out l.parquet 'select value as k, 1 as v from range({rows})'"));
+    let (mut values, mut joins) = (String::new(), String::new());
+    for at in 0..12 {
+        cluster.ok(&format!("import l{at} l.parquet --lookup"));
+        values += &format!(" + l{at}.v");
+        joins += &format!(" left join l{at} on l{at}.k = n");
+    }
+    assert_total(
+        &cluster,
+        &format!("select block_number, 0{values} as x from t{joins}"),
+        12 * rows,
+    );
+}
+
 const OBJECTS: &str = "select min(block_number) as block_number, \
     length(string_agg(distinct data, ',')) + approx_median(n % 1)::int as x";
 

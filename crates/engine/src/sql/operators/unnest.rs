@@ -2,6 +2,7 @@
 //!
 //! DataFusion builds all of one row's output at once, each other column repeated millions of times.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, ListArray, RecordBatch};
@@ -10,10 +11,9 @@ use arrow::datatypes::DataType;
 use datafusion::error::Result;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_plan::unnest::UnnestExec;
-use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt, stream};
 
-use super::bounded::Operator;
+use super::bounded::{Operator, Rows};
 
 #[derive(Clone, Debug)]
 pub struct ShortLists {
@@ -52,32 +52,30 @@ impl ShortLists {
         Ok(RecordBatch::try_new(row.schema(), columns)?)
     }
 
-    fn cut(&self, batch: &RecordBatch, most: usize) -> Result<Vec<RecordBatch>> {
-        let (mut pieces, mut short_from) = (Vec::new(), 0);
+    /// A row's pieces are made only as they are asked for, since it may have millions.
+    fn cut(self: Arc<Self>, batch: &RecordBatch, most: usize) -> Rows {
+        let (mut parts, mut short_from) = (Vec::new(), 0);
+        let short = |rows: Range<usize>| {
+            stream::iter((!rows.is_empty()).then(|| Ok(batch.slice(rows.start, rows.len()))))
+                .boxed()
+        };
         for row in 0..batch.num_rows() {
             let longest = self.longest(batch, row);
             if longest > most {
-                pieces.push(batch.slice(short_from, row - short_from));
+                let (lists, long) = (Arc::clone(&self), batch.slice(row, 1));
+                let pieces = (0..longest).step_by(most).map(move |at| lists.piece(&long, at, most));
+                parts.extend([short(short_from..row), stream::iter(pieces).boxed()]);
                 short_from = row + 1;
-                for start in (0..longest).step_by(most) {
-                    pieces.push(self.piece(&batch.slice(row, 1), start, most)?);
-                }
             }
         }
-        pieces.push(batch.slice(short_from, batch.num_rows() - short_from));
-        pieces.retain(|piece| piece.num_rows() > 0);
-        Ok(pieces)
+        parts.push(short(short_from..batch.num_rows()));
+        stream::iter(parts).flatten().boxed()
     }
 }
 
 impl Operator for ShortLists {
-    fn run(
-        self: Arc<Self>,
-        input: SendableRecordBatchStream,
-        context: Arc<TaskContext>,
-    ) -> BoxStream<'static, Result<RecordBatch>> {
+    fn run(self: Arc<Self>, input: SendableRecordBatchStream, context: Arc<TaskContext>) -> Rows {
         let most = context.session_config().batch_size();
-        let pieces = input.map(move |batch| self.cut(&batch?, most));
-        pieces.map_ok(|pieces| stream::iter(pieces).map(Ok)).try_flatten().boxed()
+        input.map_ok(move |batch| Arc::clone(&self).cut(&batch, most)).try_flatten().boxed()
     }
 }

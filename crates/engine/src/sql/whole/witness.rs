@@ -5,6 +5,7 @@
 
 use std::iter::zip;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use arrow::array::RecordBatch;
 use arrow::ipc::writer::StreamWriter;
@@ -20,6 +21,10 @@ use crate::Fault;
 
 /// Of one side. With more, checking the keys would cost much of what computing the rows does.
 const MAX_SOUGHT_BYTES: usize = 16 << 20;
+/// Of all sides in the slot. Their tables' spare room about doubles it.
+const MAX_SOUGHT_IN_SLOT: usize = 2 * MAX_SOUGHT_BYTES;
+
+static SOUGHT_IN_SLOT: AtomicUsize = AtomicUsize::new(0);
 
 #[derive(Default)]
 pub struct Witness(Mutex<Parts>);
@@ -57,11 +62,19 @@ pub struct SoughtKeys {
     pub round: u32,
     times: HashMap<Vec<u8>, [Vec<u8>; 2]>,
     bytes: usize,
+    /// It had too many, and has forgotten them.
+    is_full: bool,
+}
+
+impl Drop for SoughtKeys {
+    fn drop(&mut self) {
+        self.empty();
+    }
 }
 
 impl SoughtKeys {
     pub fn is_full(&self) -> bool {
-        self.bytes > MAX_SOUGHT_BYTES
+        self.is_full
     }
 
     pub fn add(&mut self, key: &[u8], time: &[u8]) {
@@ -69,18 +82,32 @@ impl SoughtKeys {
             Some([first, _]) if time < &first[..] => time.clone_into(first),
             Some([_, last]) if time > &last[..] => time.clone_into(last),
             Some(_) => {}
+            None if self.is_full => {}
             None => {
-                self.bytes += size_of::<KeyRange>() + key.len() + 2 * time.len();
+                let bytes = size_of::<KeyRange>() + key.len() + 2 * time.len();
+                self.bytes += bytes;
                 self.times.insert(key.into(), [time.into(), time.into()]);
+                self.is_full = SOUGHT_IN_SLOT.fetch_add(bytes, Relaxed) > MAX_SOUGHT_IN_SLOT
+                    || self.bytes > MAX_SOUGHT_BYTES;
+                if self.is_full {
+                    self.empty();
+                }
             }
         }
     }
 
+    fn empty(&mut self) -> HashMap<Vec<u8>, [Vec<u8>; 2]> {
+        SOUGHT_IN_SLOT.fetch_sub(std::mem::take(&mut self.bytes), Relaxed);
+        std::mem::take(&mut self.times)
+    }
+
     fn take(&mut self) -> Option<Vec<KeyRange>> {
-        let next = Self { round: self.round + 1, ..Self::default() };
-        let taken = Some(std::mem::replace(self, next)).filter(|it| !it.is_full())?;
+        self.round += 1;
+        if std::mem::take(&mut self.is_full) {
+            return None;
+        }
         let mut all =
-            Vec::from_iter(taken.times.into_iter().map(|(key, times)| KeyRange { key, times }));
+            Vec::from_iter(self.empty().into_iter().map(|(key, times)| KeyRange { key, times }));
         all.sort_unstable();
         Some(all)
     }

@@ -106,7 +106,7 @@ fn a_file_that_is_too_large_is_refused_however_soon_its_loading_ends() {
     let code = "import mmap
 table = mmap.mmap(-1, 310 << 20, mmap.MAP_PRIVATE | mmap.MAP_POPULATE)";
     for _ in 0..10 {
-        let output = run(&cluster, "t", &format!("{code}\n{SAME}"), "--dry-run");
+        let output = run(&cluster, "t", &format!("{code}\n{SAME}"), "--from numbers --dry-run");
         output.exits(2).says("cannot load the function: the function used most");
     }
 }
@@ -123,4 +123,16 @@ fn a_query_takes_no_memory_from_the_loading_of_its_file() {
     let sizes = Vec::from_iter((256..384).step_by(8));
     let most = sizes[sizes.partition_point(|mib| loads(*mib, "", "--from numbers")) - 1];
     assert!(loads(most - 16, "SOURCE = 'SELECT * FROM numbers'", ""), "{most} MiB without it");
+}
+
+#[test]
+fn joined_text_arrives_as_plain_text_in_parts_that_fit() {
+    let cluster = with_python("--workers 1", 1);
+    let code = "SOURCE = \"\"\"select block_number, string_agg(repeat('x', 4000000), '') as s
+    from numbers group by 1\"\"\"
+BATCH_ROWS = 100
+def transform(batch):
+    assert batch['s'].type == pa.string() and len(batch) <= 3 or '/worker-' not in os.getcwd()
+    return batch.select(['block_number'])";
+    run(&cluster, "t", &format!("import os, pyarrow as pa\n{code}"), "").exits(0);
 }

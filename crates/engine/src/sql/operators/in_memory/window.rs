@@ -44,6 +44,6 @@ impl Window {
         drop(keys);
         let sorted = Held::gather(&numbered, &order, &step.memory)?;
         drop((rows, numbered, table));
-        Held::new(self.functions.compute(vec![sorted.batch.clone()])?, &step.memory)
+        Held::new(self.functions.compute(vec![sorted.batch.clone()], &step.memory)?, &step.memory)
     }
 }

@@ -23,8 +23,9 @@ use datafusion::physical_expr::window::{
     StandardWindowFunctionExpr,
 };
 use datafusion::physical_plan::windows::{WindowExpr, WindowUDFExpr};
+use rebundle_columnar::{Scale, weight};
 
-use super::runs;
+use super::{LONG_BYTES, runs};
 
 /// A moving frame costs a pass for each of its rows, so wide ones are left to DataFusion.
 const NEAR_ROWS: u64 = 10;
@@ -180,8 +181,16 @@ impl Partitions<'_> {
             let groups: Vec<usize> = groups.collect();
             let mut totals = aggregate.create_groups_accumulator()?;
             totals.update_batch(&values, &groups, None, self.ranges.len())?;
+            let totals = [totals.evaluate(EmitTo::All)?];
+            let copies = self.ranges.iter().enumerate();
+            let copies =
+                copies.map(|(at, rows)| rows.len() * weight(&totals, at..at + 1, Scale::Memory));
+            // One by one, they are charged.
+            if !totals[0].data_type().is_primitive() && copies.sum::<usize>() > LONG_BYTES {
+                return Ok(None);
+            }
             let groups = UInt32Array::from_iter_values(groups.into_iter().map(|at| at as u32));
-            return Ok(Some(take(&totals.evaluate(EmitTo::All)?, &groups, None)?));
+            return Ok(Some(take(&totals[0], &groups, None)?));
         }
         let ([values], Some(frames)) = (&values[..], self.growing_frames(function)?) else {
             return Ok(None);

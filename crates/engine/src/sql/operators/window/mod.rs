@@ -24,7 +24,7 @@ use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec, Wi
 use datafusion::physical_plan::{ExecutionPlan, InputOrderMode};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use rebundle_columnar::unpinned;
+use rebundle_columnar::{Scale, unpinned, weight};
 
 use self::kernels::Partitions;
 use self::long::Long;
@@ -60,7 +60,12 @@ impl Windows {
     }
 
     /// `batches` hold whole partitions, and at least one row.
-    pub fn compute(&self, batches: Vec<RecordBatch>) -> Result<RecordBatch> {
+    pub fn compute(
+        &self,
+        batches: Vec<RecordBatch>,
+        memory: &MemoryReservation,
+    ) -> Result<RecordBatch> {
+        let memory = memory.new_empty();
         let rows = concat_batches(batches[0].schema_ref(), &batches)?;
         drop(batches);
         let partitions = Partitions { ranges: runs(&rows, &self.keys)?, rows: &rows };
@@ -70,7 +75,9 @@ impl Windows {
                 ..=MAX_KERNEL_ROWS => partitions.evaluate(function.as_ref())?,
                 _ => None,
             };
-            columns.push(at_once.map_or_else(|| one_by_one(&partitions, function.as_ref()), Ok)?);
+            columns.push(
+                at_once.map_or_else(|| one_by_one(&partitions, function.as_ref(), &memory), Ok)?,
+            );
         }
         Ok(RecordBatch::try_new(Arc::clone(&self.output), columns)?)
     }
@@ -87,10 +94,22 @@ fn run_on(before: &RecordBatch, rows: &RecordBatch, keys: &[PhysicalSortExpr]) -
     Ok(runs(&concat_batches(rows.schema_ref(), [before, rows])?, keys)?[0].end - 1)
 }
 
-fn one_by_one(partitions: &Partitions, function: &dyn WindowExpr) -> Result<ArrayRef> {
-    // Even one value of text or bytes comes in a buffer of kilobytes.
+/// Each row may get a value as large as its partition. All partitions' values but the largest are
+/// charged, so that they fail only where shorter batches would help.
+fn one_by_one(
+    partitions: &Partitions,
+    function: &dyn WindowExpr,
+    memory: &MemoryReservation,
+) -> Result<ArrayRef> {
+    let mut largest = 0;
     let evaluate = |at: &Range<usize>| {
-        Ok(unpinned(&function.evaluate(&partitions.rows.slice(at.start, at.len()))?))
+        // Even one value of text or bytes comes in a buffer of kilobytes.
+        let values = unpinned(&function.evaluate(&partitions.rows.slice(at.start, at.len()))?);
+        let bytes = weight(std::slice::from_ref(&values), 0..values.len(), Scale::Memory);
+        // A builder leaves spare room, and joining them makes a copy.
+        memory.try_grow(3 * bytes.min(largest))?;
+        largest = largest.max(bytes);
+        Ok(values)
     };
     let values = partitions.ranges.iter().map(evaluate).collect::<Result<Vec<_>>>()?;
     Ok(concat(&values.iter().map(AsRef::as_ref).collect::<Vec<_>>())?)
@@ -167,11 +186,14 @@ impl Pass {
             self.open.push(batch.slice(0, last.start));
             let rest = batch.slice(last.start, last.len());
             self.memory.resize(2 * visible_bytes(&rest));
-            return self.windows.compute(std::mem::replace(&mut self.open, vec![rest])).map(Some);
+            return self
+                .windows
+                .compute(std::mem::replace(&mut self.open, vec![rest]), &self.memory)
+                .map(Some);
         }
         self.input = stream::empty().boxed();
         let open = std::mem::take(&mut self.open);
-        (!open.is_empty()).then(|| self.windows.compute(open)).transpose()
+        (!open.is_empty()).then(|| self.windows.compute(open, &self.memory)).transpose()
     }
 
     /// No batch is empty.
