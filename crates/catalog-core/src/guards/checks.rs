@@ -3,12 +3,16 @@
 
 use itertools::Itertools;
 use rebundle_model::RunSeq;
-use rebundle_model::checks::Checks;
+use rebundle_model::checks::{Checks, uncheckable};
+use rebundle_model::flow::Drift;
 use rebundle_model::refresh::Ask;
 
+use crate::lineage::applied;
+use crate::lineage::half_rewritten::moved::can_move_rows;
 use crate::lineage::history::History;
-use crate::state::load;
 use crate::state::records::{InheritedChecks, Table, TableKind};
+use crate::state::writers::Recipe;
+use crate::state::{load, summaries};
 use crate::{Records, Result};
 
 pub fn kept(records: &dyn Records, table: &Table) -> Result<Checks> {
@@ -47,6 +51,24 @@ fn askers<'a>(records: &dyn Records, history: &'a History) -> Result<(Askers<'a>
 
 fn last_drop(done: &Askers) -> Option<RunSeq> {
     done.iter().filter(|(_, asked)| asked.drops_checks).map(|(run, _)| *run).max()
+}
+
+/// Refuses `checks` that every later refresh of a `table` would be refused for.
+pub fn refuse_keys_of_totals(records: &dyn Records, table: &Table, checks: &Checks) -> Result<()> {
+    let Some(key) = checks.hash_keys(&table.block_column).next() else { return Ok(()) };
+    let history = History::load(records, table.id)?;
+    let made =
+        applied::of(records, &history, &history.bases(&summaries::current(records, table)?))?;
+    let is_total =
+        |it: &Recipe| can_move_rows(it) && matches!(it.drift, Drift::Falls | Drift::Moves);
+    if made.iter().any(|it| is_total(&it.recipe)) && !kept(records, table)?.unique.contains(key) {
+        let why =
+            format!("`{}`, which would inherit it, is a total with a block column", table.name);
+        return Err(uncheckable(key, &why, &table.block_column).hint(
+            "first run the function of the table that it replaces again, with `--drop-checks`",
+        ));
+    }
+    Ok(())
 }
 
 /// For a table that is being published over another. The caller stores it.

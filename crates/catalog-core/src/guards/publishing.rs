@@ -4,13 +4,13 @@ use std::collections::BTreeSet;
 
 use rebundle_model::{BundleSet, Problem, RunSeq, TableId, list_ranges};
 
-use crate::lineage::history::History;
-use crate::lineage::{ancestry, inputs, makers, names};
+use crate::lineage::history::{Bases, History};
+use crate::lineage::{ancestry, applied, inputs, makers, names};
 use crate::state::ancestry::Ancestry;
 use crate::state::marks::MarkMap;
 use crate::state::records::{Table, TableKind};
 use crate::state::store::Typed;
-use crate::state::{keys, marks};
+use crate::state::{keys, load, marks, summaries};
 use crate::{Records, Result};
 
 /// The bundles of `new` that were made from a table which had `old`'s name before it, other than by
@@ -47,7 +47,57 @@ pub(crate) fn refuse_to_lose_a_change(
     old: &Table,
 ) -> Result<()> {
     let ancestry = ancestry::of(records, new)?;
-    let from_earlier = made_from_earlier(records, &ancestry, new, old)?;
+    refuse_if_behind(records, &ancestry, [new, old], "redo those `--blocks` of")?;
+    let totalled = read_whole(records, ancestry, [new, old])?;
+    totalled.iter().try_for_each(|it| refuse_if_behind(records, it, [new, old], "redo all of"))
+}
+
+/// The ancestry of each table that was read whole for `new`, or for a table in its `own`, short of `old`.
+fn read_whole(
+    records: &dyn Records,
+    own: Ancestry,
+    [new, old]: [&Table; 2],
+) -> Result<Vec<Ancestry>> {
+    let TableKind::Target(target) = &new.kind else { return Ok(Vec::new()) };
+    let newest = records.require(&keys::run(&target.newest_run))?;
+    let of = |history: &History, bases: &Bases| -> Result<Vec<Ancestry>> {
+        let whole =
+            applied::of(records, history, bases)?.into_iter().flat_map(|it| it.recipe.whole);
+        Ok(whole.map(|it| it.ancestry).collect())
+    };
+    let history = History::load(records, new.id)?;
+    let mut found = of(&history, &history.bases(&summaries::current(records, new)?))?;
+    let (mut pending, mut seen) = ([&found[..], &[own]].concat(), BTreeSet::new());
+    while let Some(ancestry) = pending.pop() {
+        for (id, _, bundles) in ancestry.tables().filter(|it| ![new.id, old.id].contains(&it.0)) {
+            let read = ancestry.runs_of(id, &bundles.difference(&ancestry.by_way_of(old.id, id)));
+            let (history, table) = (History::load(records, id)?, load::whole_table(records, id)?);
+            let now = table.as_ref().map(|it| inputs::marks(records, it)).transpose()?;
+            for (run, its) in read.into_iter().filter(|it| seen.insert((id, it.0))) {
+                let marks = marks::marked(&its, run);
+                // A later run or refresh may have made the same rows from later input.
+                let bases = match table.as_ref().zip(now.as_ref()) {
+                    Some((table, now)) if marks::within(now, &its) == marks => {
+                        history.bases_at(records, table, table.version, &its)?
+                    }
+                    _ => history.bases_of(makers::of_marks(records, &newest, &history, &marks)?),
+                };
+                let more = of(&history, &bases)?;
+                pending.extend_from_slice(&more);
+                found.extend(more);
+            }
+        }
+    }
+    Ok(found)
+}
+
+fn refuse_if_behind(
+    records: &dyn Records,
+    ancestry: &Ancestry,
+    [new, old]: [&Table; 2],
+    redo: &str,
+) -> Result<()> {
+    let from_earlier = made_from_earlier(records, ancestry, new, old)?;
     if !from_earlier.is_empty() {
         let blocks = list_ranges(from_earlier.ranges());
         let (new, old) = (&new.name, &old.name);
@@ -68,7 +118,7 @@ pub(crate) fn refuse_to_lose_a_change(
         "`{old}` has changed in blocks {blocks} since `{new}` was made from it, and would lose that"
     ))
     .hint(format!(
-        "redo those `--blocks` of `{new}`, and first of any table between the two. If the change \
+        "{redo} `{new}`, and first of any table between the two. If the change \
          is meant to go, drop `{old}` and publish again"
     )))
 }

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
+use itertools::iproduct;
 use rebundle_model::api::undo::Stale;
 use rebundle_model::table::TableVersion;
 use rebundle_model::{BundleSet, RunSeq, TableId, TableName};
@@ -235,6 +236,21 @@ pub(crate) fn outdated(
                 note(reason("has been replaced"), &sources.changed(&dependence, &now)?);
             }
             Some(now) => note(reason("has changed"), &sources.changed(&dependence, &now)?),
+        }
+    }
+    // A remake read what stood for its run's source then. A restore can put another in that place.
+    for Applied { run, recipe, bundles, .. } in applied.iter().filter(|it| it.remake.is_some()) {
+        for (read, named) in iproduct!(recipe.tables(), history.recipe(*run).tables()) {
+            if read.name == named.name
+                && read.id != named.id
+                && let Some(due) = sources.table(named)?.filter(|it| it.id != table.id)
+                && sources.table(read)?.is_some_and(|it| it.id != due.id)
+            {
+                let (input, is_whole) = (read.clone(), recipe.whole.contains(read));
+                let dependence = Dependence { bundles: bundles.clone(), input, is_whole };
+                let reason = format!("the source `{}` has been replaced", read.name);
+                note(reason, &sources.changed(&dependence, &due)?);
+            }
         }
     }
     // Or the table could stay half rewritten after every refresh.

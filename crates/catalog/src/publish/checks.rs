@@ -25,6 +25,8 @@ pub async fn refuse_to_publish(
     let (Columns::Target(columns), false) = (pin.columns.clone(), checks.is_empty()) else {
         return Ok(());
     };
+    let (heir, keys) = (new.clone(), checks.clone());
+    shared.read(move |it| checks::refuse_keys_of_totals(it, &heir, &keys)).await?;
     let bucket = shared.bucket.name.clone();
     let listing = shared.read(move |it| read::listing(it, new.id, new.version, &bucket)).await?;
 

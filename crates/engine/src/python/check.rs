@@ -9,6 +9,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use arrow::datatypes::{FieldRef, Schema};
 use arrow::datatypes::SchemaRef;
 use itertools::Itertools;
 use rebundle_model::Problem;
@@ -166,6 +167,9 @@ pub async fn check(
 
     let columns = match (declared, &found.seen, &check.target) {
         (Some(declared), _, _) => fitting(declared, &found)?,
+        (None, Some(seen), Some(target)) if found.rows_seen > 0 && !found.has_misfit => {
+            typed(&with_numbers_of(target, seen), check)?
+        }
         (None, Some(seen), _) if found.rows_seen > 0 => typed(seen, check)?,
         (None, _, Some(target)) => target.clone(),
         (None, Some(seen), None) => typed(seen, check)?,
@@ -218,6 +222,17 @@ fn fitting(declared: Columns, found: &Findings) -> Result<Columns, Problem> {
         })?;
     }
     Ok(declared)
+}
+
+/// For a sample whose values all fit the `target`. Whether it has integers or floats is then chance.
+fn with_numbers_of(target: &Columns, seen: &SchemaRef) -> SchemaRef {
+    let target = rebundle_columnar::target_schema(target);
+    let fields = seen.fields().iter().map(|own| {
+        let its = target.fields().iter().find(|it| it.name() == own.name());
+        let is_number = |it: &FieldRef| it.data_type().is_integer() || it.data_type().is_floating();
+        Arc::clone(its.filter(|its| is_number(its) && is_number(own)).unwrap_or(own))
+    });
+    Arc::new(Schema::new(Vec::from_iter(fields)))
 }
 
 fn typed(seen: &SchemaRef, check: &Check) -> Result<Columns, Problem> {

@@ -51,7 +51,10 @@ impl PreparedPass {
             let is_new = spec.sources.iter().any(|it| it.name == *table && !has_it(it));
             let met = flow.meetings.iter().flat_map(|&(a, b)| [(a, b), (b, a)]);
             let met = met.filter(|(own, other)| own == source && other != source);
-            if is_new && met.map(|it| &sources[it.1]).chain(whole).any(has_it) {
+            if is_new
+                && may_name(&spec.function.text, column)
+                && met.map(|it| &sources[it.1]).chain(whole).any(has_it)
+            {
                 let run = &self.pass.steps[0].run;
                 return Err(Problem::conflict(format!(
                     "`{table}` has gained the column `{column}`, which gives the SQL of run `{run}` another meaning"
@@ -129,6 +132,12 @@ impl PreparedPass {
         self.rebound.insert(place, columns);
         Ok(())
     }
+}
+
+/// Whether this `sql` may refer to a `column` without saying whose it is. A `*` alone does not.
+fn may_name(sql: &str, column: &str) -> bool {
+    let [sql, column] = [sql, column].map(|it| it.to_lowercase().replace('"', ""));
+    sql.contains("natural") || sql.match_indices(&column).any(|(at, _)| !sql[..at].ends_with('.'))
 }
 
 /// Without the columns that it has gained since it was `read`, so that a `*` stands for no more.

@@ -102,6 +102,13 @@ fn play_moves(seed: u64, sabotaged: Sabotaged, moves: &[Move]) -> Played {
     Played { violation: verdict.err().map(text), ..played }
 }
 
+/// Those of the ranges of blocks in a message.
+fn named_bundles(message: &str) -> impl Iterator<Item = usize> {
+    let bundle = |block: &str| Some(block.parse::<usize>().ok()? / BUNDLE_BLOCKS as usize);
+    let ranges = message.split([' ', ',']).filter_map(|it| it.split_once(':'));
+    ranges.filter_map(move |(start, end)| Some(bundle(start)?..bundle(end)?.min(BUNDLES))).flatten()
+}
+
 impl Game<'_> {
     fn command(&mut self, step: &Step) {
         writeln!(self.played.commands, "{step}").unwrap();
@@ -374,7 +381,7 @@ impl Game<'_> {
                 ("is blocked", true),
                 (
                     "is unknown",
-                    has_rival || (0..BUNDLES).any(|it| self.has_lost_its_claim(table, it)),
+                    has_rival || named_bundles(cause).any(|it| self.has_lost_its_claim(table, it)),
                 ),
                 ("has yet to write", has_rival && self.model.has_stopped_run()),
                 ("half rewritten", self.model.has_stopped_run()),

@@ -65,22 +65,29 @@ fn the_name_under_which_a_replaced_source_was_dropped_is_free_for_any_table() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_publish_hands_on_no_key_that_a_refresh_cannot_check() {
+fn a_publish_hands_on_no_key_that_a_refresh_cannot_check() {
     let cluster = with_numbers("", 1);
     let total = "n % 5 as holder, sum(n) as n from numbers group by n % 5";
     cluster.write("plain.sql", format!("select {total}"));
     cluster.write("dated.sql", format!("select max(block_number) as block_number, {total}"));
     cluster.ok("run plain.sql --into t --unique holder");
     cluster.ok("run dated.sql --into next");
-    cluster.run("publish next --as t");
+    cluster.run("publish next --as t").exits(2).says("`--drop-checks`");
     cluster.import_numbers("numbers", [1]);
-    assert_eq!(cluster.run("refresh t").code, 0, "known issue");
+    for command in [
+        "refresh t",
+        "run plain.sql --into t --drop-checks",
+        "refresh next",
+        "publish next --as t",
+        "refresh t",
+    ] {
+        cluster.ok(command);
+    }
+    assert_eq!(cluster.numbers("t").len(), 5);
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_new_blocks_whose_sample_has_other_types_are_cast_to_the_tables() {
+fn new_blocks_whose_sample_has_other_types_are_cast_to_the_tables() {
     let cluster = with_numbers(&format!("--python {}", rebundle_testkit::python()), 1);
     let file = "import pyarrow as pa
 def transform(batch):
@@ -89,5 +96,100 @@ def transform(batch):
     cluster.write("f.py", file);
     cluster.ok("run f.py --from numbers --into t");
     cluster.import_numbers("numbers", [1]);
-    assert_eq!(cluster.run("refresh t").code, 0, "known issue");
+    cluster.ok("refresh t");
+}
+
+#[test]
+fn a_publish_drops_no_fix_of_a_table_that_was_read_whole() {
+    let cluster = with_numbers("", 2);
+    let run = |sql: &str, table: &str| {
+        cluster.write("f.sql", sql);
+        cluster.ok(&format!("run f.sql --into {table}"));
+    };
+    let originals = |by| {
+        run(&format!("select sum(n * {by}) as n from numbers"), "w");
+        run(&format!("select block_number, n * {by} as n from numbers"), "t");
+    };
+    originals(1);
+    run("select n as total from w", "w2");
+    run("select max(n) as most from t", "tops");
+    run("select count(*) as size from t", "sizes");
+    run("select block_number, most + size as n from numbers, tops, sizes", "joined");
+    run("select * from joined", "t2");
+    originals(2);
+    for name in ["w", "t"] {
+        let publish = format!("publish {name}2 --as {name}");
+        cluster.run(&publish).exits(2).says("has changed");
+        cluster.ok(&format!("refresh {name}2"));
+        cluster.ok(&publish);
+    }
+    assert_eq!(cluster.numbers("t"), numbers(0..2, |_| 58));
+    for (name, columns) in [("w", "total as n"), ("t", "*"), ("w", "n as sum")] {
+        run(&format!("select {columns} from {name}"), "next");
+        cluster.ok(&format!("publish next --as {name}"));
+    }
+}
+
+#[test]
+fn a_reader_follows_the_restore_of_a_source_that_it_knows_by_an_earlier_name() {
+    let cluster = with_numbers("", 2);
+    cluster.write("f.sql", "select block_number, n * $by as n from numbers");
+    cluster.write("copy.sql", "select * from v1");
+    for command in [
+        "run f.sql --into v1 --param by=1",
+        "run copy.sql --into reader",
+        "publish v1 --as t",
+        "run f.sql --into v2 --param by=2",
+        "publish v2 --as t",
+        "refresh reader",
+        "restore t",
+        "refresh reader",
+    ] {
+        cluster.ok(command);
+    }
+    assert_eq!(cluster.numbers("reader"), numbers(0..2, |n| n));
+}
+
+fn export(cluster: &rebundle_testkit::Cluster, name: &str, start: u64, rest: &str) {
+    let (end, append) = (start + 999, if start > 0 { "--append" } else { "" });
+    let rest = rest.replace("BLOCKS", &format!("generate_series({start}, {end}) b"));
+    let file = format!("{name}__{start}_to_{end}.parquet");
+    cluster.ok(&format!("query 'select b.value as block_number, {rest}' --out {file}"));
+    cluster.ok(&format!("import {name} {file} {append}"));
+}
+
+#[test]
+fn a_total_follows_an_update_that_has_read_an_import_once_more() {
+    let cluster = rebundle_testkit::Cluster::start("");
+    export(&cluster, "logs", 0, "i.value as log_index from BLOCKS, range(2) i");
+    export(&cluster, "blocks", 0, "value % 5 as w from BLOCKS");
+    for (table, sql) in [
+        (
+            "t",
+            "select block_number, (block_number * 37 + log_index) % 300 + w as n from logs join blocks using (block_number)",
+        ),
+        ("latest", "select max(block_number) as block_number, n from t group by n"),
+        (
+            "t",
+            "select t.block_number, n + coalesce(w, 3) as n from t left join blocks b on b.block_number = t.block_number",
+        ),
+    ] {
+        cluster.write("f.sql", sql);
+        cluster.ok(&format!("run f.sql --into {table}"));
+    }
+    cluster.ok("refresh latest");
+}
+
+#[test]
+fn a_distinct_star_may_gain_a_column_that_a_joined_table_has() {
+    let cluster = rebundle_testkit::Cluster::start("");
+    export(&cluster, "logs", 0, "1 as n from BLOCKS");
+    export(&cluster, "blocks", 0, "1 as w, 1 as fee from BLOCKS");
+    cluster
+        .write("f.sql", "select distinct l.*, b.w from logs l join blocks b using (block_number)");
+    cluster.ok("run f.sql --into t --evolve-schema");
+    export(&cluster, "logs", 1000, "1 as n, 2 as fee from BLOCKS");
+    export(&cluster, "blocks", 1000, "1 as w, 1 as fee from BLOCKS");
+    cluster.ok("refresh t");
+    assert_eq!(cluster.numbers("t").len(), 2000);
 }
