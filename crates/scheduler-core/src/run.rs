@@ -87,6 +87,7 @@ pub(crate) struct Run {
 
 impl Run {
     pub fn new(header: Header, spec: Spec, mut jobs: BTreeMap<BundleId, Job>, now: Tick) -> Self {
+        let comparison = Comparison::new(&header, &spec);
         let total = spec.bundles.len();
         let mut run = Self {
             phase: if header.opened.is_some() { Phase::Accepted } else { Phase::Recording },
@@ -100,7 +101,7 @@ impl Run {
             cost_saved_at: now,
             jobs,
             held_back: HeldBack::default(),
-            comparison: Comparison::default(),
+            comparison,
             reviews: BTreeMap::new(),
             to_restore: None,
             open_stage: None,

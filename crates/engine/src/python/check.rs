@@ -9,8 +9,8 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use arrow::datatypes::{FieldRef, Schema};
 use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{FieldRef, Schema};
 use itertools::Itertools;
 use rebundle_model::Problem;
 use rebundle_model::plan::Splitting;

@@ -32,13 +32,15 @@ impl Scheduler {
             self.catalog.control.fetch_digests(id.clone(), from);
         }
         let run = self.runs.get_mut(id).expect("it was just there");
+        // Until it has its inputs, results wait too.
+        if run.comparison.is_awaited {
+            return;
+        }
         if let Some(function) = run.function().filter(|_| run.inputs.is_none()) {
             let Some(inputs) = self.sources.inputs(function, &mut self.out) else { return };
             run.inputs = Some(inputs);
         }
-        if run.comparison.is_awaited {
-            return;
-        }
+
         run.settling = Meter::new(self.now.tick);
 
         self.yield_overtaken(id);

@@ -17,6 +17,7 @@ use rebundle_model::{BundleId, JobId, RunId};
 use crate::config::sabotaged;
 use crate::job::Accepted;
 use crate::run::{Phase, Run};
+use crate::stored::{Header, Purpose, Spec};
 use crate::{Config, Rare, Scheduler};
 
 /// What is left of the evidence after each further bundle.
@@ -51,14 +52,14 @@ struct Evidence {
     bytes: f64,
 }
 
-impl Default for Comparison {
-    fn default() -> Self {
-        let (held, unchanged, changed) = Default::default();
-        Self { held, next_page: Some(BundleId(0)), is_awaited: false, unchanged, changed }
-    }
-}
-
 impl Comparison {
+    pub(crate) fn new(header: &Header, spec: &Spec) -> Self {
+        let compares = matches!(&spec.purpose, Purpose::Function(it) if !it.rewrite);
+        let (held, unchanged, changed) = Default::default();
+        let is_awaited = compares && header.opened.is_some();
+        Self { held, next_page: Some(BundleId(0)), is_awaited, unchanged, changed }
+    }
+
     fn observe(&mut self, is_unchanged: bool, bytes: u64) {
         for side in [&mut self.unchanged, &mut self.changed] {
             *side = Evidence { bundles: side.bundles * MEMORY, bytes: side.bytes * MEMORY };

@@ -245,3 +245,15 @@ fn a_run_whose_listing_is_gone_settles_what_it_sealed_and_fails_the_rest() {
     world.resume("fix").unwrap();
     world.finish("fix");
 }
+
+#[test]
+fn a_recovered_run_waits_for_its_tables_digests() {
+    let mut world = World::new(Default::default(), 1, 4, vec![1000; 3]);
+    world.functions.row_digest = Some(1);
+    world.submit(Ask::new("first").table("t"));
+    world.finish("first");
+    world.submit(Ask { allow_shrink: true, ..Ask::new("again").table("t") });
+    world.reply_ms = 2000;
+    world.take_over(0);
+    assert_eq!(world.wait("again").unchanged, 3);
+}

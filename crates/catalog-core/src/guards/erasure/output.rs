@@ -29,6 +29,8 @@ pub enum Ground {
     Move,
     /// Its import chooses rows, so fewer of those are the plainer sign.
     Choice,
+    /// Its import is only joined once more.
+    Rejoin,
     Other,
 }
 
@@ -170,7 +172,7 @@ impl Comparison {
         });
         match column.map(|at| self.of_columns[at].clone()) {
             Some((it, Ground::Choice)) => of_rows.or(Some(it)),
-            Some((it, Ground::Move | Ground::Other)) => Some(it),
+            Some((it, Ground::Move | Ground::Rejoin | Ground::Other)) => Some(it),
             None => of_rows,
         }
     }

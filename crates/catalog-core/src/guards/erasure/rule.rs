@@ -19,7 +19,7 @@ use rebundle_model::chains::BundleChains;
 use rebundle_model::{BlockSet, BundleId, TableId};
 
 use super::input::{BLOCKS, Block, Input};
-use super::output::Watch;
+use super::output::{Ground, Watch};
 use super::rivals::{Casts, Rivalry};
 use super::signs::Case;
 use super::succession::stand_ins;
@@ -156,7 +156,10 @@ impl Replacement<'_> {
         let shaping = cases.iter().filter(|it| shapes_rows(it) && !self.has_same_root);
         let is_added = self.adds_a_path(&cast);
         let watches = shaping.clone().map(|it| it.watch_of_holes(is_added));
-        let watches = watches.chain(cases.iter().flat_map(Case::watches_of_rivals));
+        let only_rejoins = is_added && self.has_same_input();
+        let ground = if only_rejoins { Ground::Rejoin } else { Ground::Other };
+        let watches =
+            watches.chain(cases.iter().flat_map(Case::watches_of_rivals).map(|it| it.on(ground)));
         let watches = watches.chain(cases.iter().flat_map(Case::watches_of_columns));
         let watches = watches.chain(shaping.flat_map(|it| it.watches_of_choice(self)));
         let only_moves = self.is_same_work

@@ -78,14 +78,12 @@ impl Case<'_> {
             if doubted.is_empty() {
                 doubted = self.open_where(|at| was.blocks[at].may_have_rows());
             }
-            // It is only joined once more.
-            let ground = if self.formers.is_empty() && !self.is_new { Ground::Choice } else { Ground::Other };
             rivalries.iter().map(move |Rivalry { stake, .. }| {
                 let blocks = match stake {
                     Stake::Rows | Stake::Everything(_) => self.set(self.unvouched()),
                     Stake::Values { .. } => span(&doubted),
                 };
-                Watch::over(&was.reading.name, stake.clone(), &self.input.reading.name, blocks).on(ground)
+                Watch::over(&was.reading.name, stake.clone(), &self.input.reading.name, blocks)
             })
         })
     }
