@@ -3,13 +3,15 @@
 //! The checks are against the version of one snapshot. If the source changes after that, the
 //! import's revision is out of date, and the core refuses it.
 
+mod forks;
+mod other_chains;
 pub mod pages;
 mod retraction;
 
 use std::collections::HashMap;
 
 use rebundle_catalog_core::censuses::{self, CensusId};
-use rebundle_catalog_core::chains::testimony as testimony_of;
+use rebundle_catalog_core::chains::Renewal;
 use rebundle_catalog_core::records::Table;
 use rebundle_catalog_core::{
     Command, Edit, PagedImport, Records, Result, block_hashes, read, restore,
@@ -21,13 +23,14 @@ use rebundle_model::inspection::{
     Abridged, CheckFooters, CheckImport, DraftImport, FindChecksums, Precheck, PrecheckFiles,
 };
 use rebundle_model::inspection_link::Asker;
-use rebundle_model::{Problem, ProblemKind, TableId, TableName, layout, size};
+use rebundle_model::{BlockRange, Problem, ProblemKind, TableId, TableName, layout, size};
 use rebundle_node::settings::KeyPair;
 use rebundle_node::{Caller, Settings};
 use rebundle_sources::chains::are_shown_by;
 use rebundle_sources::checksums::{self, Recorded};
 use uuid::Uuid;
 
+use self::forks::Versions;
 use crate::inspector::batches;
 use crate::{Shared, chains, late_counts, listings, stored};
 
@@ -54,6 +57,8 @@ pub async fn check(
     // A file is recognised by its checksums, and one in the store comes without them.
     add_checksums(shared, caller, &mut import, previous.as_ref()).await?;
     let (mut retraction, mut passed_over) = (None, Vec::new());
+    let may_lose_blocks = flags.replace;
+    let unretracted = flags.from_block.and_then(|_| previous.clone());
     if let Some(from) = flags.from_block {
         let previous = Import::to_retract(previous.as_mut(), name)?;
         let source = (table.as_ref().expect("it has a version"), previous);
@@ -85,7 +90,8 @@ pub async fn check(
     let recount =
         Recount { rehashed, retracted: retraction.as_ref().map(|it| it.blocks), ..recount };
 
-    let renewed = [replaced.unwrap_or_default(), recount.vouching.whole.clone()];
+    let (replaced, named) = (replaced.unwrap_or_default(), &recount.vouching.whole);
+    let declared = if flags.replace { named.union(&replaced) } else { named.clone() };
     let (new_table, coverage) = (TableId(Uuid::new_v4()), import.listing.coverage());
     let (id, census) = (table.as_ref().map_or(new_table, |it| it.id), CensusId(rand::random()));
     let source = (id, table.clone());
@@ -101,13 +107,32 @@ pub async fn check(
     chains::record_hashes(shared, reader.clone(), id, &import, &new, &in_new_files).await?;
     retraction::refuse_to_pass_over(shared, (id, name), (&import, &stamps), passed_over).await?;
     let mut testimony = Default::default();
-    if let Some(previous) = source.1.clone() {
-        let (covered, stamps) = (import.listing.coverage().blocks, stamps.clone());
+    if let Some((table, old)) = source.1.as_ref().zip(unretracted.as_ref().or(previous.as_ref())) {
+        let (versions, mut again) =
+            (Versions { table, old, new: &import, stamps: &stamps }, replaced.clone());
+        if let Some(start) = flags.from_block {
+            if !may_lose_blocks {
+                retraction::refuse_repeat_in_other_files(shared, caller, &versions, start).await?;
+            }
+            again = BlockRange { start, end: u64::MAX }.into();
+        }
+        let (witnesses, divergence) = versions.hear(shared, caller, &again).await?;
+        let previous = table.clone();
+        let covered = import.listing.coverage().blocks;
         let find = move |it: &dyn Records| {
             if retraction.is_none() {
                 retraction = block_hashes::find_reorg(it, &previous, (&covered, &mut changed))?;
+            } else if !may_lose_blocks {
+                block_hashes::refuse_short_overlap(it, &previous, &changed, flags)?;
             }
-            let testimony = testimony_of(it, (&previous, &stamps), retraction.as_ref(), renewed)?;
+            let renewal = Renewal {
+                retraction: retraction.as_ref(),
+                replaced,
+                declared,
+                divergence,
+                counts: changed.iter().map(|it| (it.bundle, &it.census.rows)).collect(),
+            };
+            let testimony = witnesses.testimony(it, &previous, renewal)?;
             Ok((testimony, retraction, changed))
         };
         (testimony, retraction, changed) = stored::read(&shared.state, find).await?;

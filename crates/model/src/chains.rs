@@ -14,7 +14,9 @@ use utoipa::ToSchema;
 use crate::census::Reads;
 use crate::flow::Flow;
 use crate::table::TableVersion;
-use crate::{BUNDLE_BLOCKS, BlockSet, BundleId, Problem, TableId, TableName, list_ranges};
+use crate::{
+    BUNDLE_BLOCKS, BlockRange, BlockSet, BundleId, Problem, TableId, TableName, list_ranges,
+};
 
 /// 32 bits of a block's hash. 0 stands for none.
 pub type Fingerprint = u32;
@@ -109,6 +111,19 @@ impl FromStr for BlockHashes {
 pub struct BundleChains(pub BTreeMap<ChainName, BlockHashes>);
 
 impl BundleChains {
+    /// The places of its blocks that have the same hash in `other`, for each chain that has them.
+    pub fn confirmed_by(&self, other: &Self) -> Vec<usize> {
+        let mut confirmed = [None; BUNDLE_BLOCKS as usize];
+        for (chain, own) in &self.0 {
+            let its = other.0.get(chain).map_or([0; _], BlockHashes::unpack);
+            for (block, own, its) in izip!(&mut confirmed, own.unpack(), its).filter(|it| it.1 != 0)
+            {
+                *block = Some(own == its && block.unwrap_or(true));
+            }
+        }
+        confirmed.into_iter().positions(|it| it == Some(true)).collect()
+    }
+
     /// The places of its blocks that are on another fork in `other`, for each chain that has them. A
     /// block's hash covers its parent's, so one without a hash is forked if the last with one is.
     pub fn orphaned_by(&self, other: &Self) -> Vec<usize> {
@@ -127,6 +142,17 @@ impl BundleChains {
 }
 
 pub type ChainsByBundle = BTreeMap<BundleId, BundleChains>;
+
+/// Where two sets of a source's files part, in some blocks.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Divergence {
+    /// The first block in which they differ.
+    pub first_change: Option<u64>,
+    /// The last before that in which both have rows.
+    pub last_same: Option<u64>,
+    /// Those that could not be compared.
+    pub unread: BlockSet,
+}
 
 /// Whose parent a column has the hash of, as far as the names of an import's columns show.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -172,6 +198,8 @@ pub struct ChainCheck {
     pub may_change_sides: bool,
     /// There are further forks if its plan has some sources' rows meet.
     pub may_join_forks: bool,
+    /// Each table that is read whole, with each source that is known to be of other chains.
+    pub strangers: Vec<[TableId; 2]>,
 }
 
 impl ChainCheck {
@@ -240,7 +268,12 @@ impl Fork {
 
     pub fn way_on(&self) -> String {
         let InputName { import, table } = &self.inputs[1];
-        if let Some(blocks) = self.blocks.hull().filter(|_| self.evidence == Evidence::Reorg) {
+        if let Some(blocks @ BlockRange { start, .. }) =
+            self.blocks.hull().filter(|_| self.evidence == Evidence::Reorg)
+        {
+            if *import == self.inputs[0].import && import != table {
+                return format!("first `rebundle refresh {table}`");
+            }
             let then = if import == table {
                 String::new()
             } else {
@@ -248,7 +281,7 @@ impl Fork {
             };
             return format!(
                 "unless `{import}` has taken that reorg, extract it again and import it with \
-                 `--from-block`{then}. If it was on the new fork all along, repeat its import with \
+                 `--from-block {start}`{then}. If it was on the new fork all along, repeat its import with \
                  `--blocks` that include {blocks}"
             );
         }

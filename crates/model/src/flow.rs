@@ -30,6 +30,9 @@ pub struct Flow {
     /// It asks that a row's block or time equals a value of a table that it reads whole.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_placed_by_whole: bool,
+    /// The tables of which one new row is known to be able to take any others away, as under a `NOT IN`.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub subtracted: BTreeSet<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -164,6 +167,7 @@ impl Flow {
         let mut flow = Self { meetings, required, ..Self::unknown(columns, sources) };
         flow.only_grows = self.only_grows;
         flow.is_placed_by_whole = self.is_placed_by_whole;
+        flow.subtracted.clone_from(&self.subtracted);
         for (name, column) in &mut flow.columns {
             column.drift = self.drift(name);
             column.aggregation =
@@ -184,6 +188,7 @@ impl Flow {
             required: None,
             only_grows: false,
             is_placed_by_whole: false,
+            subtracted: BTreeSet::new(),
             meetings: (0..sources).flat_map(|b| (0..=b).map(move |a| (a, b))).collect(),
             columns: columns.iter().map(|it| (it.name.clone(), column())).collect(),
         }

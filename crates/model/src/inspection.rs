@@ -100,26 +100,18 @@ impl Question for CountImport {
     type Facts = LateCount;
 }
 
-/// Compares the rows that a source's files have `before` a block with those of their copies.
+/// Compares the rows that a source's files have in some `blocks` with those of their copies.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CompareCopies {
     pub originals: Vec<SourceFile>,
     pub copies: Vec<SourceFile>,
     pub columns: Vec<SourceColumn>,
     pub block_column: String,
-    pub before: u64,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Copied {
-    /// The blocks of the originals that can no longer be read.
-    pub unread: BlockSet,
-    /// The first other block whose rows differ.
-    pub first_change: Option<u64>,
+    pub blocks: BlockSet,
 }
 
 impl Question for CompareCopies {
-    type Facts = Copied;
+    type Facts = crate::chains::Divergence;
 }
 
 /// Reads imported files that have no checksums.
@@ -313,6 +305,8 @@ pub struct ReadChains {
     pub bundles: BundleSet,
     /// Gives each block the hash that the next one names as its parent, in place of its own.
     pub as_parents: bool,
+    /// Without a column of hashes, each block that has rows gets the fingerprint 1.
+    pub marks_rows: bool,
     /// It fails if it cannot read a file of these blocks. Any other that is lost shows nothing.
     pub required: crate::BlockSet,
 }

@@ -160,7 +160,7 @@ pub fn advise_refresh(
     forks: &[Fork],
 ) -> Problem {
     // A retraction takes every later block too, so it is advised only from an import's end.
-    let ended = zip(pins, sources).find(|(pin, it)| {
+    let ended = zip(pins, sources).sorted_by_key(|it| it.1.blocks.end()).find(|(pin, it)| {
         matches!(pin.columns, Columns::Imported(_))
             && (it.blocks.end() < target.blocks.end()
                 || it.blocks.widened().end() < BlockSet::from(wanted).end())

@@ -76,13 +76,14 @@ type Hashes = BTreeMap<BundleId, Option<BTreeMap<u16, Fingerprint>>>;
 
 async fn scan(
     access: &StoreAccess,
-    ReadChains { files, columns, block_column, bundles, as_parents, required }: &ReadChains,
+    ReadChains { files, columns, block_column, bundles, as_parents, marks_rows, required }: &ReadChains,
     name_and_hash: [Option<SourceColumn>; 2],
 ) -> anyhow::Result<BTreeMap<ChainName, Hashes>> {
     let (mut wanted, within) =
         (blocks::column(columns, block_column), BlockSet::from(bundles).hull());
     wanted.extend(name_and_hash.iter().flatten().cloned());
     let found = Arc::new(Found {
+        mark: (*marks_rows && name_and_hash[1].is_none()).then_some(1),
         name_and_hash,
         as_parents: *as_parents,
         bundles: bundles.clone(),
@@ -130,6 +131,8 @@ fn name_in(value: &ArrayRef) -> Option<String> {
 struct Found {
     name_and_hash: [Option<SourceColumn>; 2],
     as_parents: bool,
+    /// For rows without a hash.
+    mark: Option<u64>,
     bundles: BundleSet,
     chains: Mutex<BTreeMap<ChainName, Hashes>>,
 }
@@ -156,7 +159,8 @@ impl Found {
                 break;
             }
             let chain = chains.entry(name).or_default();
-            rows.into_iter().for_each(|(block, hash)| self.note(chain, *block as u64, *hash));
+            rows.into_iter()
+                .for_each(|(block, hash)| self.note(chain, *block as u64, hash.or(self.mark)));
         }
         Ok(())
     }

@@ -75,7 +75,7 @@ pub(crate) fn chain_number(path: &str) -> Option<u64> {
 }
 
 /// Whether a column describes an extraction, and so differs between two of the same rows.
-pub(crate) fn is_stamp(name: &str) -> bool {
+pub fn is_stamp(name: &str) -> bool {
     static STAMP: LazyLock<Regex> = LazyLock::new(|| {
         let words =
             "extract|ingest|export|fetch|sync|insert|updat|scrap|loaded|load_|etl|batch_id|run_id";

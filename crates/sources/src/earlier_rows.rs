@@ -1,4 +1,4 @@
-//! Shows that the rows before a retraction are the same in the files that take their originals' place.
+//! Compares the rows of a source's files with those of the files that take their place.
 
 use std::collections::BTreeMap;
 use std::iter::zip;
@@ -6,9 +6,10 @@ use std::iter::zip;
 use arrow::array::RecordBatch;
 use arrow::row::{RowConverter, SortField};
 use rebundle_columnar::Input;
+use rebundle_model::chains::Divergence;
 use rebundle_model::connection::StoreAccess;
-use rebundle_model::inspection::{CompareCopies, Copied};
-use rebundle_model::{BlockRange, BlockSet, Problem};
+use rebundle_model::inspection::CompareCopies;
+use rebundle_model::{BlockSet, Problem};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::blocks;
@@ -22,7 +23,7 @@ pub fn row_hashes(batch: &RecordBatch) -> Result<Vec<u64>, Problem> {
     Ok(rows.iter().map(|it| xxh3_64(it.data())).collect())
 }
 
-pub async fn compare(access: &StoreAccess, question: CompareCopies) -> anyhow::Result<Copied> {
+pub async fn compare(access: &StoreAccess, question: CompareCopies) -> anyhow::Result<Divergence> {
     let (mut both, mut unread) = (BTreeMap::<u64, [u128; 2]>::new(), Vec::new());
     for input in inputs(access, question.originals.clone())? {
         match unless_unreadable(access, &input, || sums(&question, &input)).await? {
@@ -34,23 +35,25 @@ pub async fn compare(access: &StoreAccess, question: CompareCopies) -> anyhow::R
         let sums = sums(&question, &input).await?;
         sums.iter().for_each(|(at, it)| both.entry(*at).or_default()[1] += it);
     }
-    let unread = BlockSet::from(unread);
-    let changed = both.into_iter().find(|(block, [was, is])| was != is && !unread.contains(*block));
-    Ok(Copied { unread, first_change: changed.map(|it| it.0) })
+    let unread = BlockSet::from(unread).intersection(&question.blocks);
+    both.retain(|block, _| !unread.contains(*block));
+    let first_change = both.iter().find(|(_, [was, is])| was != is).map(|it| *it.0);
+    let last_same = both.range(..first_change.unwrap_or(u64::MAX)).next_back().map(|it| *it.0);
+    Ok(Divergence { first_change, last_same, unread })
 }
 
 /// Of the hashes of each block's rows.
 async fn sums(question: &CompareCopies, input: &Input) -> Result<BTreeMap<u64, u128>, Problem> {
-    let CompareCopies { columns, block_column, before, .. } = question;
+    let CompareCopies { columns, block_column, blocks: wanted, .. } = question;
     let mut sums = BTreeMap::new();
     let add = |batch: &RecordBatch, blocks: &[i64]| {
         let rows = zip(blocks.iter().map(|it| *it as u64), row_hashes(batch)?);
-        for (block, hash) in rows.filter(|it| it.0 < *before) {
+        for (block, hash) in rows.filter(|it| wanted.contains(it.0)) {
             *sums.entry(block).or_default() += u128::from(hash);
         }
         Ok(())
     };
-    let within = Some(BlockRange { start: 0, end: *before });
+    let within = wanted.hull();
     blocks::scan(input.clone(), columns.clone(), block_column, within, add).await?;
     Ok(sums)
 }

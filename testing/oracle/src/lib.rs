@@ -5,8 +5,10 @@
 //! - `judge` knows the true chain. It asks that no row is lost or doubled, that neither a repair
 //!   nor a refusal changes one, and that plain work is never refused.
 //! - `refreshes` has histories and a judge of its own, on the same product.
+//! - `forks` has those of reorgs, on real processes.
 
 mod drivers;
+pub mod forks;
 mod judge;
 pub mod refreshes;
 mod scenes;

@@ -7,11 +7,11 @@ use std::collections::BTreeSet;
 use std::iter::zip;
 
 use itertools::Itertools;
-use rebundle_model::api::tables::Import;
+use rebundle_model::api::tables::{Import, ImportFlags};
 use rebundle_model::chains::{BundleChains, ChainName, ChainsByBundle};
 use rebundle_model::inspection::ReadChains;
 use rebundle_model::table::SourceFile;
-use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BlockSet, BundleId, BundleSet, TableId};
+use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BlockSet, BundleId, BundleSet, Problem, TableId};
 
 use crate::commands::censuses::NewCensus;
 use crate::guards::chains::Tally;
@@ -62,6 +62,7 @@ pub fn question(import: &Import, bundles: BundleSet, required: &BlockSet) -> Rea
         required: required.intersection(&(&bundles).into()),
         bundles,
         as_parents: false,
+        marks_rows: false,
     }
 }
 
@@ -184,6 +185,42 @@ pub fn find_reorg(
     let blocks = BlockRange { start, end: BlockSet::from(&former.bundles()).end() };
     let former = former.within(&rehashed.bundles());
     Ok(Some(Retraction { rehashed: Some(rehashed), former, ..Retraction::of(blocks) }))
+}
+
+/// For a retraction, which lifts every guard. A block that comes again with its old hash has had no
+/// reorg, and so no cause to lose rows or columns.
+pub fn refuse_short_overlap(
+    records: &dyn Records,
+    previous: &Table,
+    changed: &[NewCensus],
+    flags: ImportFlags,
+) -> Result<()> {
+    let (id, former) = (previous.id, Stamps::load(records, previous.id, previous.version)?);
+    let (mut short, mut narrow) = (Vec::new(), Vec::new());
+    for NewCensus { id: next, bundle, census: new } in changed {
+        let Some(stamp) = former.at(*bundle) else { continue };
+        let Some(old) = records.find(&keys::census(id, stamp.census, *bundle))? else { continue };
+        let hashes = records
+            .find_many([stamp.census, *next].map(|it| keys::block_hashes(id, it, *bundle)))?;
+        let [Some(was), Some(now)] = &hashes[..] else { continue };
+        let (had, has) = (old.rows.unpack(), new.rows.unpack());
+        for at in was.confirmed_by(now) {
+            let block = bundle.first_block() + at as u64;
+            short.extend((has[at] < had[at]).then_some(block));
+            narrow.extend(
+                (new.narrow.contains(block) && !old.narrow.contains(block)).then_some(block),
+            );
+        }
+    }
+    let (blocks, what) = match [short, narrow].map(|it| BlockSet::of_blocks(it).hull()) {
+        [Some(blocks), _] => (blocks, "rows"),
+        [_, Some(blocks)] if !flags.allow_missing_columns => (blocks, "columns"),
+        _ => return Ok(()),
+    };
+    Err(Problem::conflict(format!(
+        "the files have fewer {what} in blocks {blocks} than `{}`, though their hashes show no reorg", previous.name
+    ))
+    .hint("extract those blocks again, or pass `--replace` too if that is meant"))
 }
 
 /// Each stretch ends before the next block that has kept its hash.

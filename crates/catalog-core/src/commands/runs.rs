@@ -19,7 +19,7 @@ use crate::guards::erasure;
 use crate::guards::redo::Newcomer;
 use crate::guards::{chains, checks, columns, overwrites, redo, redo_sources, revisions, shrink};
 use crate::lineage::whole;
-use crate::lineage::{arms, asks, coverage, givers, ingredients, inputs, provenance};
+use crate::lineage::{arms, asks, coverage, givers, ingredients, inputs, provenance, retracted};
 use crate::state::records::{
     Area, Diffing, FinishedRun, Guard, Progress, Run, Schema, Table, TableKind, Target, Totals, Use,
 };
@@ -240,6 +240,7 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
                 Some(flow) => whole::roles(txn, whole_pins, flow, &request.bundles)?,
                 None => provenance::roles(txn, &read, &flow, block_column, &request.bundles)?,
             };
+            retracted::record_growth(txn, [sources, whole_pins], planned, &mut behind)?;
             behind.roles = behind.roles.signed(form.as_deref());
             let (digest, bundles) = (&request.digest, &request.bundles);
             let run =

@@ -3,11 +3,14 @@
 use std::iter::{once, zip};
 
 use rebundle_model::census::Census;
+use rebundle_model::flow::Flow;
+use rebundle_model::table::TablePin;
 use rebundle_model::{BlockSet, BundleId, BundleSet, RunId, TableId};
 
-use crate::lineage::ingredients;
+use crate::lineage::{coverage, ingredients};
 use crate::state::censuses::Stamps;
 use crate::state::provenance::{Imports, Provenance};
+use crate::state::records::TableKind;
 use crate::state::retractions::Retractions;
 use crate::state::store::Typed;
 use crate::state::{keys, summaries};
@@ -42,12 +45,16 @@ pub(crate) fn rows(
             let input = Input::count(records, imports.map(|it| (it.0, it.3)), &its)?;
             Result::Ok((input, held_in(&its)?))
         };
-        if same.is_empty() || !has_new_rows(records, &old.spanned, stamps(&new.spanned))? {
+        if same.is_empty()
+            || new.only_grows
+            || !has_new_rows(records, &old.spanned, stamps(&new.spanned))?
+        {
             // Where only the chain has changed, whatever is lost went with it.
             found += lost_in(&same)?;
         } else {
             // One new row of what is read whole can take any other, as a null does from `NOT IN`.
-            let subtracted = stamps(&new.spanned).filter(|it| new.roles.may_subtract(it.0));
+            let subtracted = stamps(&new.spanned)
+                .filter(|it| new.subtracted.contains(&it.0) || new.roles.may_subtract(it.0));
             let may_be_taken = has_new_rows(records, &old.spanned, subtracted)?;
             // Otherwise each retracted row may have been the only one behind one of the table's.
             let share = |input: Input, rows: u64| {
@@ -74,6 +81,32 @@ pub(crate) fn rows(
         }
     }
     Ok(found)
+}
+
+/// Records what new input can take from the rows of a run with this `flow`.
+pub(crate) fn record_growth(
+    records: &dyn Records,
+    tables: [&[TablePin]; 2],
+    flow: Option<&Flow>,
+    run: &mut Provenance,
+) -> Result<()> {
+    run.only_grows = flow.is_some_and(|it| it.only_grows);
+    for pin in tables.into_iter().flatten() {
+        let is_subtracted = flow.is_some_and(|it| it.subtracted.contains(&pin.name.to_string()));
+        let table = coverage::retained(records, pin.id, pin.version)?;
+        if matches!(table.kind, TableKind::Imported(_)) {
+            run.subtracted.extend(is_subtracted.then_some(pin.id));
+            continue;
+        }
+        let held = summaries::at(records, &table, pin.version, &summaries::every_bundle())?;
+        for (maker, _) in summaries::by_maker(&held) {
+            let behind = Provenance::of_run(records, maker)?;
+            let imports = behind.imports().chain(behind.spanned.iter()).filter(|_| is_subtracted);
+            run.subtracted.extend(imports.map(|it| it.0).chain(behind.subtracted.clone()));
+            run.only_grows &= behind.only_grows;
+        }
+    }
+    Ok(())
 }
 
 fn stamps(imports: &Imports) -> impl Iterator<Item = (TableId, &Stamps)> {

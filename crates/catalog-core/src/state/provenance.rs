@@ -82,6 +82,12 @@ pub struct Provenance {
     /// Where its rows are only those of a union's other arms, here or in a table between.
     #[serde(default, skip_serializing_if = "Voids::is_empty")]
     pub voids: Voids,
+    /// The imports behind what it, or a table between, has [subtracted](rebundle_model::flow::Flow::subtracted).
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub subtracted: BTreeSet<TableId>,
+    /// It and all tables between are known [only to grow](rebundle_model::flow::Flow::only_grows).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub only_grows: bool,
 }
 
 /// Blocks that have been retracted from each of some imports.

@@ -150,7 +150,7 @@ impl Retractions {
         standing.map(|it| &it.retraction).filter(|it| it.is_declared())
     }
 
-    fn standing(&self) -> impl DoubleEndedIterator<Item = &Retraction> {
+    pub(crate) fn standing(&self) -> impl DoubleEndedIterator<Item = &Retraction> {
         self.0.iter().filter(|it| it.version.is_some()).map(|it| &it.retraction)
     }
 

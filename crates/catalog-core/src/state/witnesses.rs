@@ -1,33 +1,36 @@
 //! The reorgs that other imports of an import's chain have taken, where hashes cannot show its own fork.
 
+use itertools::Itertools;
 use rebundle_model::table::TableVersion;
 use rebundle_model::{BlockSet, TableId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::state::keys;
-use crate::state::records::Table;
+use crate::state::records::{Table, TableKind};
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
 use crate::{Records, Result};
 
-/// An import of the chain from which another has blocks retracted.
+/// Of the reorgs that left none of a witness's rows in doubt. Older ones are forgotten.
+const MAX_HARMLESS_REORGS: usize = 64;
+
+/// Another import of the chain on which one has changed its fork. See [`WitnessedReorg`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Witness {
     pub import: TableId,
-    /// Those in which both had rows.
     pub blocks: BlockSet,
+    pub signs: BlockSet,
 }
 
-/// What one import says of its chain's forks.
+/// What one version of an import says of its chain's forks.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Testimony {
-    pub retracted: BlockSet,
+    /// The blocks in which it may have changed its fork.
+    pub forked: BlockSet,
     pub witnesses: Vec<Witness>,
-    /// The blocks that it replaces, names in `--blocks`, or confirms by their hashes.
+    /// The blocks that it has from a new extraction, or names in `--blocks`.
     pub renewed: BlockSet,
-    /// The blocks in which it is ahead of the next reorg that a witness takes.
-    pub current: BlockSet,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -37,11 +40,21 @@ pub struct Witnessed(pub Vec<WitnessedReorg>);
 pub struct WitnessedReorg {
     /// The import that took it, and the version in which it did.
     pub taken_by: (TableId, TableVersion),
-    pub retracted: BlockSet,
-    /// Those in which both had rows.
+    /// That version's [`Testimony::renewed`].
+    pub renewed: BlockSet,
+    /// If the witness changes its fork in any of these, it only follows.
+    pub signs: BlockSet,
+    /// Those in which the witness's rows were in doubt.
     pub blocks: BlockSet,
-    /// The witness's own version that has taken it too, or was declared to be on the new fork.
-    pub cleared_in: Option<TableVersion>,
+    /// The witness's own versions that have renewed any of either.
+    pub cleared: Vec<(TableVersion, BlockSet)>,
+}
+
+impl WitnessedReorg {
+    /// Those of `blocks` that the witness has not renewed since.
+    pub fn uncleared(&self, blocks: &BlockSet) -> BlockSet {
+        self.cleared.iter().fold(blocks.clone(), |left, it| left.difference(&it.1))
+    }
 }
 
 impl Witnessed {
@@ -51,59 +64,78 @@ impl Witnessed {
 
     /// For an import that has been given the files of that version again.
     pub(crate) fn undo_after(txn: &mut Txn, import: TableId, version: TableVersion) -> Result<()> {
-        if let Some(mut all) = txn.find(&keys::witnessed(import))? {
-            all.0.iter_mut().for_each(|it| _ = it.cleared_in.take_if(|it| *it > version));
-            txn.put(keys::witnessed(import), &all);
+        let tables = txn.all(keys::tables())?;
+        for Table { id, .. } in tables.iter().filter(|it| matches!(it.kind, TableKind::Imported(_)))
+        {
+            Self::edit(txn, *id, |all| {
+                for it in all {
+                    if *id == import {
+                        it.cleared.retain(|it| it.0 <= version);
+                    } else if it.taken_by.0 == import && it.taken_by.1 > version {
+                        it.signs = BlockSet::default();
+                    }
+                }
+            })?;
+        }
+        Ok(())
+    }
+
+    fn edit(
+        txn: &mut Txn,
+        import: TableId,
+        edit: impl FnOnce(&mut Vec<WitnessedReorg>),
+    ) -> Result<()> {
+        let old = Self::load(txn, import)?;
+        let mut new = old.clone();
+        edit(&mut new.0);
+        if new != old {
+            txn.put(keys::witnessed(import), &new);
         }
         Ok(())
     }
 }
 
 impl Testimony {
-    /// Clears the `import` of the reorgs that it has now followed, and gives those.
-    pub(crate) fn clear(&self, txn: &mut Txn, import: &Table) -> Result<Vec<WitnessedReorg>> {
-        let (mut all, mut followed) = (Witnessed::load(txn, import.id)?, Vec::new());
-        for it in all.0.iter_mut().filter(|it| it.cleared_in.is_none()) {
-            let pairs = [(&it.retracted, &self.retracted), (&it.blocks, &self.renewed)];
-            if pairs.iter().any(|(its, own)| !its.intersection(own).is_empty()) {
-                it.cleared_in = Some(import.version);
-                followed.push(it.clone());
+    /// Clears the `import` of the blocks that it has renewed.
+    pub(crate) fn clear(&self, txn: &mut Txn, import: &Table) -> Result<()> {
+        Witnessed::edit(txn, import.id, |all| {
+            for it in all {
+                let blocks = it.uncleared(&it.blocks.union(&it.signs)).intersection(&self.renewed);
+                if !blocks.is_empty() {
+                    it.cleared.push((import.version, blocks));
+                }
             }
-        }
-        let count = all.0.len();
-        all.0.retain(|it| {
-            !it.blocks.is_empty()
-                || it.cleared_in.is_none() && it.retracted.intersection(&self.current).is_empty()
-        });
-        if !followed.is_empty() || all.0.len() < count {
-            txn.put(keys::witnessed(import.id), &all);
-        }
-        Ok(followed)
+        })
     }
 
     /// For a new version of the `import`.
     pub(crate) fn record(&self, txn: &mut Txn, import: &Table) -> Result<()> {
-        let followed = self.clear(txn, import)?;
-        for Witness { import: id, blocks } in &self.witnesses {
-            let Some(witness) = txn.find(&keys::table(*id))? else { continue };
-            let ahead = Vec::from_iter(followed.iter().filter(|it| it.taken_by.0 == *id));
-            let mut retracted = self.retracted.clone();
-            if blocks.is_empty() {
-                // It has only caught up with the witness.
-                if ahead.iter().any(|it| !it.blocks.is_empty()) {
-                    continue;
-                }
-                retracted = retracted.union(&self.current);
-            }
-            let mut all = Witnessed::load(txn, *id)?;
-            all.0.push(WitnessedReorg {
+        let Witnessed(mut followed) = Witnessed::load(txn, import.id)?;
+        followed.retain(|it| !it.uncleared(&it.signs).intersection(&self.forked).is_empty());
+        self.clear(txn, import)?;
+        for Witness { import: id, blocks, signs } in &self.witnesses {
+            let mut reorg = WitnessedReorg {
                 taken_by: (import.id, import.version),
-                retracted,
+                renewed: self.renewed.clone(),
+                signs: signs.clone(),
                 blocks: blocks.clone(),
-                // One without blocks stays open, to show that this import was ahead.
-                cleared_in: (!ahead.is_empty() && !blocks.is_empty()).then_some(witness.version),
-            });
-            txn.put(keys::witnessed(*id), &all);
+                cleared: Vec::new(),
+            };
+            for it in followed.iter().filter(|it| it.taken_by.0 == *id) {
+                if it.blocks.is_empty() && !it.signs.difference(&self.renewed).is_empty() {
+                    // It had no need to follow that reorg, and begins later. So it may be the next one.
+                    reorg.blocks = reorg.blocks.difference(&it.renewed);
+                } else {
+                    reorg.cleared.push((it.taken_by.1, it.renewed.clone()));
+                }
+            }
+            Witnessed::edit(txn, *id, |all| {
+                all.push(reorg);
+                let mut harmless = all.iter().positions(|it| it.blocks.is_empty());
+                if let Some(oldest) = harmless.nth_back(MAX_HARMLESS_REORGS) {
+                    all.remove(oldest);
+                }
+            })?;
         }
         Ok(())
     }

@@ -149,6 +149,8 @@ fn blocks_outside_a_run_and_outside_its_tables_show_that_two_forks_are_of_one_ch
     catalog.make_from(&["main"], "tip", 2..3);
     assert_eq!(catalog.forks(&["tip", "reorged"], 2..3), ["2000:3000"]);
     assert_eq!(catalog.forks(&["tip", "other"], 2..3), [""; 0]);
+    assert!(catalog.chain_refusal(&["reorged"], "tip", 2..3).contains("another fork"));
+    catalog.put_chain("main", 0..3, REORGED);
     catalog.make_from(&["reorged"], "tip", 2..3);
 }
 
@@ -264,7 +266,7 @@ impl Records for Counting<'_> {
 }
 
 #[test]
-fn only_the_first_join_reads_all_hashes_and_a_rerun_reads_none() {
+fn only_the_first_meeting_of_two_imports_reads_all_hashes_and_a_rerun_reads_none() {
     let mut catalog = Harness::new();
     catalog.put_chain("logs", 0..1000, MAIN);
     catalog.put_chain("txs", 0..1000, MAIN);
@@ -276,7 +278,7 @@ fn only_the_first_join_reads_all_hashes_and_a_rerun_reads_none() {
         Check::new(&records, &memo).submit(&question, Some(&catalog.table("t"))).unwrap();
         records.1.take()
     });
-    assert_eq!(reads, [0, 500, 1500, 0]);
+    assert_eq!(reads, [0, 2000, 0, 0]);
 }
 
 #[test]
@@ -323,6 +325,7 @@ fn a_table_without_blocks_keeps_its_chain() {
         let question = ChainQuestion { whole, ..catalog.question(&[], 0..0) };
         Check::new(&catalog.state, &Memo::default()).submit(&question, Some(&catalog.table("top")))
     };
-    check("reorged").unwrap();
+    check("main").unwrap();
+    assert!(check("reorged").unwrap_err().message.contains("another fork"));
     assert!(check("other").unwrap_err().message.contains("another chain"));
 }

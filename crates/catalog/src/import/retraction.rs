@@ -7,18 +7,19 @@ use std::collections::BTreeSet;
 
 use rebundle_catalog_core::censuses::Stamps;
 use rebundle_catalog_core::records::Table;
-use rebundle_catalog_core::{PresentFiles, Records, Result, Retraction, block_hashes, censuses};
+use rebundle_catalog_core::{PresentFiles, Records, Result, Retraction, censuses};
 use rebundle_model::api::tables::{Import, ImportFlags};
-use rebundle_model::chains::ChainName;
-use rebundle_model::inspection::{CompareCopies, Copied, CountImport};
+use rebundle_model::chains::Divergence;
+use rebundle_model::inspection::{CompareCopies, CountImport};
 use rebundle_model::inspection_link::Asker;
 use rebundle_model::table::{FileMark, Listing, SourceFile};
 use rebundle_model::{BlockRange, BlockSet, BundleSet, Problem, TableId, TableName, list_ranges};
 use rebundle_node::Caller;
-use rebundle_sources::chains::are_shown_by;
 use rebundle_sources::is_same_file;
 use rebundle_sources::names::{alone, reaches, span};
 
+use super::forks::Versions;
+use super::other_chains;
 use crate::{Shared, stored};
 
 /// A deeper reorg is more likely a mistyped number.
@@ -48,28 +49,11 @@ pub async fn apply(
     let lost = earlier.iter().fold(BlockSet::default(), |all, brought| {
         all.union(&lost_by_a_repeat(previous, import, (from, brought.as_deref())))
     });
-    if let Some(BlockRange { start, .. }) = lost.hull().filter(|_| !flags.replace) {
-        let lost = list_ranges(lost.ranges());
-        let option =
-            if start > from { format!("--from-block {start}") } else { "--replace".into() };
-        return Err(Problem::conflict(format!(
-            "`{name}` has had this reorg from block {from} already, and would now lose blocks {lost}"
-        ))
-        .hint(format!("go on with `--append`. If those blocks are orphaned too, pass `{option}`")));
+    if !flags.replace {
+        refuse_repeat(name, from, &lost)?;
     }
-    if !flags.allow_other_chain
-        && let source = table.clone()
-        && let had =
-            stored::read(&shared.state, move |it| block_hashes::chains_from(it, &source, from))
-                .await?
-        && had.len() > 1
-        && let Some(ChainName(chain)) =
-            had.difference(&chains_from(shared, caller, import, from).await?).next()
-    {
-        return Err(Problem::conflict(format!(
-            "`{name}` holds several chains, and chain `{chain}` would lose its rows from block {from} on"
-        ))
-        .hint("add that chain's files, or pass `--allow-other-chain` if its rows are meant to go"));
+    if !flags.allow_other_chain {
+        other_chains::refuse_losses(shared, caller, table, [previous, import], from).await?;
     }
     let alone = alone(previous.listing.files.iter().filter(|it| reaches(it, from)));
     let alone = Some(alone.filter_map(SourceFile::mark).collect());
@@ -80,7 +64,7 @@ pub async fn apply(
         copies: import.listing.files.iter().filter(earlier).cloned().collect(),
         columns: previous.columns.clone(),
         block_column: previous.block_column.clone(),
-        before: from,
+        blocks: BlockRange { start: 0, end: from }.into(),
     };
     let mut listings = [&mut previous.listing, &mut import.listing].map(std::mem::take);
     let apply = move |records: &dyn Records| {
@@ -111,7 +95,7 @@ pub async fn apply(
 /// Refuses copies with other rows, and gives the bundles in which that cannot be known.
 async fn compare(shared: &Shared, caller: &Caller, question: CompareCopies) -> Result<BundleSet> {
     let keys = super::keys_of(caller, shared.node.settings())?;
-    let Copied { unread, first_change } =
+    let Divergence { unread, first_change, .. } =
         shared.inspector.ask_with(keys, Asker::User(caller.name()), question).await?;
     first_change.map_or(Ok(unread.bundles()), |block| {
         Err(Problem::conflict(format!(
@@ -119,6 +103,46 @@ async fn compare(shared: &Shared, caller: &Caller, question: CompareCopies) -> R
         ))
         .hint(format!("if that block has changed too, pass `--from-block {block}`")))
     })
+}
+
+/// If it would take these blocks.
+fn refuse_repeat(name: &TableName, from: u64, lost: &BlockSet) -> Result<()> {
+    let Some(BlockRange { start, .. }) = lost.hull() else { return Ok(()) };
+    let lost = list_ranges(lost.ranges());
+    let option = if start > from { format!("--from-block {start}") } else { "--replace".into() };
+    Err(Problem::conflict(format!(
+        "`{name}` has had this reorg from block {from} already, and would now lose blocks {lost}"
+    ))
+    .hint(format!("go on with `--append`. If those blocks are orphaned too, pass `{option}`")))
+}
+
+/// A reorg's job may have extracted its files anew. Unless they are of another fork than the source,
+/// they take none of the blocks that have come since.
+pub async fn refuse_repeat_in_other_files(
+    shared: &Shared,
+    caller: &Caller,
+    versions @ Versions { table, old, new, .. }: &Versions<'_>,
+    from: u64,
+) -> Result<()> {
+    let id = table.id;
+    let earlier =
+        stored::read(&shared.state, move |it| Retraction::brought_from(it, id, from)).await?;
+    let Some(brought) = earlier.last().map(|it| it.as_deref().unwrap_or_default()) else {
+        return Ok(());
+    };
+    let end = new.listing.files.iter().map(|it| span(it).end).fold(from, u64::max);
+    let later = old
+        .listing
+        .files
+        .iter()
+        .filter(|it| it.rows > 0 && it.mark().is_none_or(|it| !brought.contains(&it)));
+    let lost = BlockSet::from_iter(later.map(|it| it.blocks))
+        .intersection(&BlockRange { start: end, end: u64::MAX }.into());
+    let own = BlockRange { start: from, end }.into();
+    if !lost.is_empty() && versions.compare(shared, caller, &own).await?.first_change.is_none() {
+        refuse_repeat(&table.name, from, &lost)?;
+    }
+    Ok(())
 }
 
 /// The blocks that the `import` would take from the `previous` files, if it repeats a reorg from that block,
@@ -142,26 +166,6 @@ fn lost_by_a_repeat(
     let lost = old.iter().filter(|it| !has(&new, it) && !is_in(&import.listing.passed_over, it));
     BlockSet::from_iter(lost.map(|it| it.blocks))
         .intersection(&BlockRange { start, end: u64::MAX }.into())
-}
-
-/// Those that the files which reach past that block name.
-async fn chains_from(
-    shared: &Shared,
-    caller: &Caller,
-    import: &Import,
-    from: u64,
-) -> Result<BTreeSet<ChainName>> {
-    let bundles = BundleSet::covering(
-        import.listing.files.iter().map(|it| it.blocks).filter(|it| it.end > from),
-    );
-    if bundles.is_empty() || !are_shown_by(&import.columns) {
-        return Ok(BTreeSet::new());
-    }
-    let mut question = block_hashes::question(import, bundles.clone(), &(&bundles).into());
-    question.files.retain(|it| it.blocks.end > from);
-    let keys = super::keys_of(caller, shared.node.settings())?;
-    let found = shared.inspector.ask_with(keys, Asker::User(caller.name()), question).await?;
-    Ok(found.into_values().flat_map(|it| it.0.into_keys()).filter(ChainName::names_one).collect())
 }
 
 /// The command passes such files over before it asks.

@@ -7,6 +7,7 @@ mod bases;
 mod drift;
 mod kept;
 mod strict;
+mod subtracted;
 
 use std::collections::BTreeSet;
 use std::iter::zip;
@@ -79,6 +80,7 @@ pub fn of(plan: &LogicalPlan) -> Option<Flow> {
         meetings: bases::meetings(plan),
         only_grows: drifts.rows == Drift::Fixed,
         is_placed_by_whole: drifts.is_placed_by_whole,
+        subtracted: subtracted::of(plan),
         required: Some(bases::required(plan).into_iter().collect()),
         rows,
         repeats,

@@ -355,7 +355,11 @@ impl Submitter {
         let mut chains =
             self.targets.check_chains(request, tables, wanted.clone(), (None, pass)).await?;
         Listing::extend_to(&mut listings, chains.kept_until);
+        let entire = listings.iter().map(|listing| listing.coverage()).collect_vec();
+        let mut order = (0..pins.len()).collect_vec();
         if pass.is_some() && stages.is_empty() {
+            // What the others lack once they are cut to its end is the shortest one's gap.
+            order.sort_by_key(|it| entire[*it].blocks.end());
             Listing::end_together(&mut listings);
         }
         if let Some(read) = &read {
@@ -364,11 +368,12 @@ impl Submitter {
                 (pins, &described.whole),
                 &listings,
                 [read, &wanted],
+                &chains.strangers,
             )
             .await?;
         }
         let coverages = listings.iter().map(|listing| listing.coverage()).collect_vec();
-        let sources = pins.iter().map(|pin| &pin.name).zip(&coverages).collect_vec();
+        let sources = order.iter().map(|it| (&pins[*it].name, &coverages[*it])).collect_vec();
         let kept_until = chains.kept_until;
         let held = rebundle_model::Coverage::without(&held, &chains.retracted);
         let choose = |shortfalls: &[_], forks: &[_]| match is_whole_table {
@@ -377,7 +382,7 @@ impl Submitter {
                 if pass.is_some() {
                     bundles::advise_refresh(
                         it,
-                        (pins, &coverages),
+                        (pins, &entire),
                         (&held, &wanted),
                         shortfalls,
                         forks,
@@ -394,7 +399,13 @@ impl Submitter {
         let (mut whole, written) = (Vec::new(), chosen.bundles.intersection(&wanted));
         for pin in &described.whole {
             let listing = self.listings.of(pin).await?;
-            whole.push(whole::input(pin, &listing, &listings, &written)?);
+            whole.push(whole::input(
+                pin,
+                &listing,
+                (pins, &listings),
+                &chains.strangers,
+                &written,
+            )?);
         }
 
         whole.truncate(own_whole);
@@ -490,9 +501,10 @@ impl Submitter {
         (sources, whole): (&[TablePin], &[TablePin]),
         listings: &[Arc<Listing>],
         [read, written]: [&BundleSet; 2],
+        strangers: &[[TableId; 2]],
     ) -> Result<(), Problem> {
         for (pin, listing) in sources.iter().zip(listings) {
-            whole::input(pin, listing, listings, written)?;
+            whole::input(pin, listing, (sources, listings), strangers, written)?;
         }
         if sources.len() + whole.len() < 2 {
             return Ok(());

@@ -1,12 +1,13 @@
 //! The tables that a function reads whole, and the refusals of those that are not whole.
 
+use std::iter::zip;
 use std::sync::Arc;
 
 use rebundle_model::plan::Language;
 use rebundle_model::slot_link::Footprints;
 use rebundle_model::stages::make_whole_table;
 use rebundle_model::table::{Listing, TablePin, WholeInput};
-use rebundle_model::{BlockSet, BundleSet, Problem, list_ranges};
+use rebundle_model::{BlockSet, BundleSet, Problem, TableId, list_ranges};
 use rebundle_scheduler_core::Described;
 
 /// Leaves as `described`'s sources those that are read by the bundle. Without `footprints`, only
@@ -45,16 +46,18 @@ pub fn divide(
 }
 
 /// Refuses a table that has a hole, or ends before what the `sources` have of the `bundles` to write.
-/// A whole table has none, and needs all that they have.
+/// A whole table has none, and needs all that they have. The blocks of `strangers` are not compared.
 pub fn input(
     pin: &TablePin,
     listing: &Listing,
-    sources: &[Arc<Listing>],
+    sources: (&[TablePin], &[Arc<Listing>]),
+    strangers: &[[TableId; 2]],
     bundles: &BundleSet,
 ) -> Result<WholeInput, Problem> {
     let (name, blocks, written) = (&pin.name, listing.coverage().blocks, BlockSet::from(bundles));
     let end_of = |blocks: &BlockSet| blocks.hull().map_or(0, |it| it.end);
-    let ends = sources.iter().map(|it| match it.coverage().known {
+    let peers = zip(sources.0, sources.1).filter(|it| !strangers.contains(&[pin.id, it.0.id]));
+    let ends = peers.map(|(_, it)| match it.coverage().known {
         known if bundles.is_empty() => end_of(&known),
         known => end_of(&known.intersection(&written)),
     });

@@ -11,6 +11,7 @@ use rebundle_model::api::tables::Import;
 use rebundle_model::schema::SourceColumn;
 use rebundle_model::table::{FileMark, SourceFile};
 use rebundle_model::{BlockRange, BlockSet, Problem};
+use rebundle_sources::columns::chain_in;
 use rebundle_sources::draft::{Found, inspect};
 use rebundle_sources::earlier_rows::row_hashes;
 use rebundle_sources::names::{self, reaches};
@@ -127,8 +128,10 @@ impl Cut {
             .filter(|it| reaches(it, from) && it.blocks.start < from);
         to_copy.extend(inputs(access, straddling)?.into_iter().map(File::kept));
         for file in to_copy {
-            let copy = cut.copy(&file, previous, earlier).await?;
-            cut.copies.push(inspect(copy).await?);
+            let mut copy = inspect(cut.copy(&file, previous, earlier).await?).await?;
+            let chain = file.input.file.origin.chain.as_deref().or(chain_in(&file.name));
+            copy.input.file.origin.chain = chain.map(Into::into);
+            cut.copies.push(copy);
         }
         Ok(cut)
     }

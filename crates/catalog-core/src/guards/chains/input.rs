@@ -5,13 +5,14 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use rebundle_model::census::BlockCounts;
-use rebundle_model::chains::{ChainName, InputName};
+use rebundle_model::chains::{BlockHashes, ChainName, InputName};
 use rebundle_model::table::TableVersion;
-use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BundleSet, TableId, TableName};
+use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BundleId, BundleSet, TableId, TableName};
 
 use crate::state::censuses::{CensusId, Stamps};
 use crate::state::keys;
 use crate::state::provenance::{Dataset, Imports};
+use crate::state::retractions::Retractions;
 use crate::state::store::Typed;
 use crate::{Records, Result};
 
@@ -105,12 +106,36 @@ impl Input {
     pub fn present(&self, records: &dyn Records) -> Result<Option<Self>> {
         let table = records.find(&keys::table(self.import))?;
         let Some(table) = table.filter(|it| it.retains(it.version)) else { return Ok(None) };
-        let stamps = Stamps::load(records, self.import, table.version)?;
-        let chains = Self::of_import(records, &self.name, self.import, self.dataset, &stamps)?;
+        self.with_stamps(records, &Stamps::load(records, self.import, table.version)?)
+    }
+
+    /// As its import had these `bundles` before each retraction that reached them.
+    pub fn before_reorgs(&self, records: &dyn Records, bundles: &BundleSet) -> Result<Vec<Self>> {
+        let retractions = Retractions::load(records, self.import)?;
+        let each = retractions.standing().map(|it| it.former.within(bundles));
+        each.map(|it| self.with_stamps(records, &it)).flatten_ok().collect()
+    }
+
+    /// Those that it has in these `bundles`.
+    pub fn hashes(
+        &self,
+        records: &dyn Records,
+        bundles: &BundleSet,
+    ) -> Result<BTreeMap<BundleId, BlockHashes>> {
+        let stamped =
+            bundles.iter().filter_map(|it| Some((it, self.stamps.at(it)?.census))).collect_vec();
+        let found = records
+            .find_many(stamped.iter().map(|it| keys::block_hashes(self.import, it.1, it.0)))?;
+        let each = stamped.iter().zip(found);
+        Ok(each.filter_map(|(it, found)| Some((it.0, found?.0.remove(&self.chain)?))).collect())
+    }
+
+    fn with_stamps(&self, records: &dyn Records, stamps: &Stamps) -> Result<Option<Self>> {
+        let chains = Self::of_import(records, &self.name, self.import, self.dataset, stamps)?;
         Ok(chains.into_iter().find(|it| it.chain == self.chain))
     }
 
-    /// The bundles whose hashes were imported before the `other`'s.
+    /// The bundles whose hashes were imported before those of an `other` version of its import.
     pub fn recorded_before(&self, other: &Self) -> BundleSet {
         BundleSet::covering(self.stamps.iter().flat_map(|(blocks, own)| {
             let own = self.orders.get(&own.census);

@@ -4,6 +4,7 @@
 
 use itertools::{Itertools, iproduct};
 use rebundle_model::chains::{ChainQuestion, Evidence, Fork, InputName};
+use rebundle_model::flow::Flow;
 use rebundle_model::table::TableVersion;
 use rebundle_model::{BlockRange, BlockSet, BundleSet, TableId};
 
@@ -29,15 +30,9 @@ impl Check<'_> {
         target: Option<&Table>,
     ) -> Result<Vec<Fork>> {
         let ChainQuestion { reads, whole, apart, allow_other_chain, flow, .. } = question;
-        // An upsert gives rows that need none of its target's, and is how that takes a reorg.
-        let arms = flow.iter().map(|it| &it.bases).filter(|it| it.len() > 1).flatten();
-        let required = flow.iter().flat_map(|it| it.required.as_deref()).flatten().collect_vec();
         let upserted = target.map(|it| it.id).filter(|id| {
             let at = reads.sources.iter().position(|it| it.0 == *id);
-            apart.is_some()
-                && at.is_some_and(|at| {
-                    !required.contains(&&at) || arms.clone().any(|it| !it.contains(&at))
-                })
+            apart.is_some() && flow.as_ref().zip(at).is_some_and(|(it, at)| is_upsert(it, at))
         });
         let pins = reads.sources.iter().chain(whole).unique().filter(|_| !allow_other_chain);
         let sources: Vec<_> = pins.map(|it| self.source(*it)).try_collect()?;
@@ -93,10 +88,9 @@ impl Check<'_> {
                 let Witnessed(mut reorgs) = Witnessed::load(records, other)?;
                 let retractions = Retractions::load(records, own)?;
                 reorgs.retain(|it| it.taken_by.0 == own && retractions.stands(it.taken_by.1));
-                let each = reorgs.into_iter().map(|it| match it.cleared_in {
-                    Some(_) => it.blocks.intersection(&blocks),
-                    None => it.blocks,
-                });
+                let each = reorgs
+                    .iter()
+                    .map(|it| it.uncleared(&it.blocks).union(&it.blocks.intersection(&blocks)));
                 blocks = each.fold(BlockSet::default(), |all, it| all.union(&it));
             }
             blocks = blocks.intersection(&(&read.bundles().intersection(&its.bundles())).into());
@@ -123,4 +117,15 @@ impl Check<'_> {
         }
         Ok(found)
     }
+}
+
+/// Whether other sources' rows take the place of that `target`'s, which is how it takes a reorg. They
+/// do not if a join gives them a column that only the target has.
+fn is_upsert(flow: &Flow, target: usize) -> bool {
+    let mut own = flow
+        .columns
+        .values()
+        .filter(|it| it.from.iter().map(|it| it.source).all_equal_value() == Ok(target));
+    !flow.bases.iter().map(|it| it.contains(&target)).all_equal()
+        && own.all(|it| it.keyed_by.iter().all(|it| it.source == target))
 }

@@ -38,7 +38,7 @@ use self::overwrites::Update;
 pub(crate) use self::retracted::Orphans;
 use self::retracted::Way;
 use self::whole::Whole;
-pub use self::witnesses::testimony;
+pub use self::witnesses::{Renewal, Witnesses, divergence};
 use crate::lineage::givers::{Givers, Planned};
 use crate::lineage::{self, coverage, provenance};
 use crate::state::provenance::{Blend, Imports, Provenance};
@@ -197,6 +197,7 @@ impl<'a> Check<'a> {
             overwrite,
             may_change_sides,
             may_join_forks,
+            strangers: whole.strangers,
             ..ChainCheck::default()
         })
     }
@@ -406,7 +407,7 @@ impl<'a> Check<'a> {
         if let Some(cause) = cause {
             return Ok(Err(cause));
         }
-        self.refuse_orphans(&old, new, &bundles.difference(gaps))?;
+        self.refuse_orphans(target, &old, new, &bundles.difference(gaps))?;
         Ok(Ok(clearance(&old, new, &bundles)))
     }
 }

@@ -49,7 +49,7 @@ impl Check<'_> {
             let [gone, fresh] = [(&old, &new), (&new, &old)].map(|(own, others)| {
                 own.iter().map(|it| it.within(&at_stake(it, others, &all))).collect_vec()
             });
-            self.refuse_orphans(&gone, &fresh, &all)?;
+            self.refuse_orphans(target, &gone, &fresh, &all)?;
         }
         Ok(None)
     }

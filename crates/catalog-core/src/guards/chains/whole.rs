@@ -4,10 +4,11 @@ use std::mem::take;
 
 use itertools::Itertools;
 use rebundle_model::chains::{ChainQuestion, Clearance};
-use rebundle_model::{BundleSet, Problem, list_ranges};
+use rebundle_model::{BundleSet, Problem, TableId, list_ranges};
 
 use super::input::Input;
-use super::{Check, Source, inputs_of, makers, occupants, spanned};
+use super::{Check, Kinship, Source, inputs_of, makers, occupants, spanned};
+use crate::lineage::provenance;
 use crate::state::keys;
 use crate::state::provenance::Imports;
 use crate::state::records::Table;
@@ -22,6 +23,8 @@ pub(super) struct Whole {
     inputs: Vec<Input>,
     /// All that any of their rows rests on.
     pub spanned: Vec<Input>,
+    /// [`ChainCheck::strangers`](rebundle_model::chains::ChainCheck::strangers).
+    pub strangers: Vec<[TableId; 2]>,
 }
 
 impl Source {
@@ -57,7 +60,42 @@ impl Check<'_> {
         }
         let spanned =
             whole.iter().flat_map(|it| it.inputs.iter().chain(&it.spanned)).cloned().collect();
-        Ok(Whole { inputs: whole.iter().flat_map(Source::all_inputs).collect(), spanned })
+        let mut strangers = Vec::new();
+        for (one, other) in whole.iter().cartesian_product(sources.iter().chain(&whole)) {
+            if self.are_strangers([one, other])? {
+                strangers.push([one.table.id, other.table.id]);
+            }
+        }
+        Ok(Whole {
+            inputs: whole.iter().flat_map(Source::all_inputs).collect(),
+            spanned,
+            strangers,
+        })
+    }
+
+    /// Whether every import behind two tables has a chain ID, and they share none.
+    fn are_strangers(&self, pair @ [one, other]: [&Source; 2]) -> Result<bool> {
+        for (a, b) in one.inputs.iter().cartesian_product(&other.inputs) {
+            if !a.chain.has_other_id_than(&b.chain)
+                || self.kinship([a, b], &every_bundle())? == Kinship::OneChain
+            {
+                return Ok(false);
+            }
+        }
+        for Source { table, version, inputs, .. } in pair {
+            let behind = provenance::of_run(
+                self.records,
+                &[(table.id, *version)],
+                table.id,
+                &every_bundle(),
+            )?;
+            if inputs.is_empty()
+                || behind.kept.iter().any(|it| inputs.iter().all(|own| own.import != it.0))
+            {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// As [`Self::replace`], with what was and would be read `whole` among the inputs.
@@ -96,7 +134,7 @@ impl Check<'_> {
         let new = [inputs_of(sources), whole].concat();
         match self.displaced(&old, &new, &bundles)? {
             Some(cause) => Ok(Err(cause)),
-            None => self.refuse_orphans(&old, &new, &bundles).map(Ok),
+            None => self.refuse_orphans(target, &old, &new, &bundles).map(Ok),
         }
     }
 }

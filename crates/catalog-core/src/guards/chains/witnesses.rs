@@ -1,11 +1,16 @@
 //! Finds the other imports that a reorg may have left on the orphaned fork.
+//!
+//! Only blocks that come with other hashes, or else with other rows, show that an import has taken one.
 
 use std::iter::zip;
 
 use itertools::{Itertools, iproduct, izip};
-use rebundle_model::{BlockRange, BlockSet, BundleSet};
+use rebundle_model::census::BlockCounts;
+use rebundle_model::chains::Divergence;
+use rebundle_model::{BlockRange, BlockSet, BundleId, BundleSet};
 
 use super::input::Input;
+use crate::lineage::coverage;
 use crate::state::censuses::Stamps;
 use crate::state::keys;
 use crate::state::provenance::Imports;
@@ -18,76 +23,132 @@ use crate::{Records, Result};
 /// About 2 MB of censuses, for a busy chain.
 const BUNDLES_AT_ONCE: usize = 250;
 
-/// Of the version with these `stamps`, which follows the `previous` one. It has `replaced` the files
-/// of some blocks, and `vouched` for some.
-pub fn testimony(
-    records: &dyn Records,
-    (previous, stamps): (&Table, &Stamps),
-    retraction: Option<&Retraction>,
-    [replaced, vouched]: [BlockSet; 2],
-) -> Result<Testimony> {
-    let (mut renewed, mut current) = (replaced.union(&vouched), replaced);
-    let Some(changed) = retraction.map(|it| it.blocks).or(current.hull()) else {
-        return Ok(Testimony { renewed, ..Testimony::default() });
-    };
-    let onwards = BlockRange { end: u64::MAX, ..changed };
-    let (own, mut witnesses) = (named_chains(records, previous)?, Vec::new());
-    // A sparse import may end before the reorg that it takes.
-    let first = BlockRange { end: onwards.start.saturating_add(1), ..onwards };
-    let retracted = retraction.map(|it| it.taken().union(&first.into())).unwrap_or_default();
-    let mut lost = retracted.clone();
-    if let ([chain], true) = (&own[..], retraction.is_some_and(Retraction::is_declared))
-        && let Some(last) = last_confirmed(records, chain, stamps, changed)?
-    {
-        // A block's hash covers all that come before it.
-        let confirmed = BlockRange { start: 0, end: last + 1 }.into();
-        (lost, renewed) = (lost.difference(&confirmed), renewed.union(&confirmed));
-        current = BlockRange { start: 0, end: BlockSet::from(&stamps.bundles()).end() }.into();
-    }
-    let others = records.all(keys::tables())?.into_iter().filter(|it| {
-        matches!(it.kind, TableKind::Imported(_)) && it.retired.is_none() && it.id != previous.id
-    });
-    for other in others.filter(|_| !own.is_empty()) {
-        let its = named_chains(records, &other)?;
-        let undecided = iproduct!(&own, &its).find(|(a, b)| {
-            a.chain == b.chain && [a, b].iter().any(|it| !it.with_hashes.overlaps(onwards))
-        });
-        if let Some((own, its)) = undecided {
-            let blocks = with_rows_in_both(records, [own, its], &lost.bundles())?;
-            witnesses.push(Witness { import: other.id, blocks: blocks.intersection(&lost) });
-        }
-    }
-    Ok(Testimony { retracted, witnesses, renewed, current })
+/// How a version of an import follows the one before.
+pub struct Renewal<'a> {
+    pub retraction: Option<&'a Retraction>,
+    /// The blocks of the files that went.
+    pub replaced: BlockSet,
+    /// Those that the user names in `--blocks`, or replaces by `--replace`.
+    pub declared: BlockSet,
+    pub divergence: Divergence,
+    /// Of the bundles that it changes.
+    pub counts: Vec<(BundleId, &'a BlockCounts)>,
 }
 
-/// The last `retracted` block to which the `new` version gives its `old` hash again, before any differs.
-fn last_confirmed(
-    records: &dyn Records,
-    old: &Input,
-    new: &Stamps,
-    retracted: BlockRange,
-) -> Result<Option<u64>> {
-    let bundles = BundleSet::covering([retracted]).intersection(&old.with_hashes);
-    let both = bundles.iter().filter_map(|it| Some((it, [old.stamps.at(it)?, new.at(it)?])));
-    let mut last = None;
-    for page in both.collect_vec().chunks(BUNDLES_AT_ONCE) {
-        let keys = page.iter().flat_map(|(bundle, stamps)| {
-            stamps.each_ref().map(|it| keys::block_hashes(old.import, it.census, *bundle))
+/// The other imports that name a chain of one, where either lacks hashes.
+#[derive(Default)]
+pub struct Witnesses(Vec<[Input; 2]>);
+
+impl Witnesses {
+    pub fn find(records: &dyn Records, import: &Table, from: u64) -> Result<Self> {
+        let (own, mut found) = (named_chains(records, import)?, Vec::new());
+        let others = records.all(keys::tables())?.into_iter().filter(|it| {
+            matches!(it.kind, TableKind::Imported(_)) && it.retired.is_none() && it.id != import.id
         });
-        let found = records.find_many(keys)?.into_iter();
-        let hashes =
-            found.map(|it| it.unwrap_or_default().0.remove(&old.chain).unwrap_or_default());
-        for ((bundle, _), (was, now)) in zip(page, hashes.tuples()) {
-            let all = izip!(bundle.first_block().., was.unpack(), now.unpack());
-            for (block, was, now) in all.filter(|it| it.0 >= retracted.start && it.1 != 0) {
+        for other in others.filter(|_| !own.is_empty()) {
+            let its = named_chains(records, &other)?;
+            let undecided = iproduct!(&own, &its).find(|(a, b)| {
+                a.chain == b.chain
+                    && [a, b].iter().any(|it| !it.with_hashes.overlaps(onwards(from)))
+            });
+            found.extend(undecided.map(|(own, its)| [own.clone(), its.clone()]));
+        }
+        Ok(Self(found))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Of the version that follows the `previous` one.
+    pub fn testimony(
+        &self,
+        records: &dyn Records,
+        previous: &Table,
+        renewal: Renewal,
+    ) -> Result<Testimony> {
+        let Renewal { retraction, replaced, declared: mut renewed, divergence, counts } = renewal;
+        let Divergence { last_same, first_change, unread } = divergence;
+        let from = retraction.filter(|it| it.is_declared()).map(|it| it.blocks.start);
+        renewed = renewed.union(&from.map(onwards).into_iter().collect());
+        // Where rows cannot be compared, the user's word stands.
+        let unread = unread.intersection(&renewed);
+        let rehashed = retraction.and_then(|it| it.rehashed.clone()).unwrap_or_default();
+        // A sparse import may end before the reorg that it takes.
+        let unshown = from.filter(|_| last_same.is_none() && first_change.is_none());
+        let changes = BlockSet::of_blocks(first_change).union(&unread).union(&rehashed);
+        let first = changes.hull().map(|it| it.start);
+        let same_until = last_same.map(|it| (it + 1).min(first.unwrap_or(u64::MAX)));
+        let Some(start) = first.or(unshown) else {
+            return Ok(Testimony { renewed, ..Testimony::default() });
+        };
+        let had = BlockRange { start: 0, end: coverage::of(records, previous)?.known.end() };
+        let orphaned = match from {
+            Some(_) => BlockSet::from_iter(first.map(onwards)).intersection(&had.into()),
+            None => rehashed,
+        };
+        let new = counts.iter().filter(|it| orphaned.overlaps(it.0.blocks()));
+        let new = BlockSet::of_blocks(new.flat_map(|it| filled(it.0, it.1)).sorted());
+        let mut witnesses = Vec::new();
+        for [own, its] in &self.0 {
+            let changed = with_rows(records, own, &orphaned)?.union(&new);
+            let mut blocks = with_rows(records, its, &orphaned)?.intersection(&changed);
+            // What follows an orphan is one too.
+            if let Some(both) = blocks.hull().filter(|_| from.is_some()) {
+                let later = with_rows(records, its, &onwards(both.start).into())?;
+                blocks = later.hull().into_iter().collect();
+            }
+            let signs = BlockSet::of_blocks(unshown).union(&changes).union(&orphaned);
+            witnesses.push(Witness { import: its.import, signs: signs.union(&blocks), blocks });
+        }
+        let earliest = same_until.or(from).or(replaced.hull().map(|it| it.start));
+        let forked = BlockSet::from(onwards(earliest.unwrap_or(start)));
+        Ok(Testimony {
+            forked: forked.union(&BlockSet::of_blocks(from)),
+            witnesses,
+            renewed: renewed.union(&replaced),
+        })
+    }
+}
+
+fn onwards(start: u64) -> BlockRange {
+    BlockRange { start, end: u64::MAX }
+}
+
+/// By the hashes that the `previous` version and the one with the `new` stamps give these `blocks`. None
+/// unless both have hashes, and are of one chain.
+pub fn divergence(
+    records: &dyn Records,
+    (previous, new): (&Table, &Stamps),
+    blocks: &BlockSet,
+) -> Result<Option<Divergence>> {
+    let old = Stamps::load(records, previous.id, previous.version)?;
+    let (old, new) =
+        (chains_in(records, previous, old)?, chains_in(records, previous, new.clone())?);
+    let ([old], [new]) = (&old[..], &new[..]) else { return Ok(None) };
+    let bundles = blocks.bundles();
+    if [old, new].iter().any(|it| it.with_rows.difference(&it.with_hashes).intersects(&bundles)) {
+        return Ok(None);
+    }
+    let mut found = Divergence::default();
+    let bundles = bundles.intersection(&old.with_hashes.union(&new.with_hashes));
+    for page in &bundles.iter().chunks(BUNDLES_AT_ONCE) {
+        let page = BundleSet::from_iter(page);
+        let (was, now) = (old.hashes(records, &page)?, new.hashes(records, &page)?);
+        for bundle in page.iter() {
+            let [was, now] =
+                [&was, &now].map(|it| it.get(&bundle).map_or([0; _], |it| it.unpack()));
+            let all = izip!(bundle.first_block().., was, now).filter(|it| blocks.contains(it.0));
+            for (block, was, now) in all {
                 if was != now {
-                    return Ok(last);
+                    return Ok(Some(Divergence { first_change: Some(block), ..found }));
+                } else if was != 0 {
+                    found.last_same = Some(block);
                 }
-                last = Some(block);
             }
         }
     }
-    Ok(last)
+    Ok(Some(found))
 }
 
 fn named_chains(records: &dyn Records, import: &Table) -> Result<Vec<Input>> {
@@ -100,30 +161,31 @@ pub(super) fn named_in(
     import: &Table,
     stamps: Stamps,
 ) -> Result<Vec<Input>> {
-    let mut imports = Imports::default();
-    imports.add(import.id, &import.name, None, stamps);
-    let all = Input::all(records, &import.name, &imports)?;
-    Ok(all.into_iter().filter(|it| it.chain.names_one()).collect())
+    Ok(chains_in(records, import, stamps)?.into_iter().filter(|it| it.chain.names_one()).collect())
 }
 
-fn with_rows_in_both(
-    records: &dyn Records,
-    pair: [&Input; 2],
-    bundles: &BundleSet,
-) -> Result<BlockSet> {
-    let bundles = pair.iter().fold(bundles.clone(), |all, it| all.intersection(&it.with_rows));
-    let mut blocks = Vec::new();
+fn chains_in(records: &dyn Records, import: &Table, stamps: Stamps) -> Result<Vec<Input>> {
+    let mut imports = Imports::default();
+    imports.add(import.id, &import.name, None, stamps);
+    Input::all(records, &import.name, &imports)
+}
+
+/// Those of `blocks` in which an `input` has rows.
+fn with_rows(records: &dyn Records, input: &Input, blocks: &BlockSet) -> Result<BlockSet> {
+    let (bundles, mut found) = (blocks.bundles().intersection(&input.with_rows), Vec::new());
     for page in bundles.iter().collect_vec().chunks(BUNDLES_AT_ONCE) {
-        let keys = iproduct!(page, pair).map(|(bundle, it)| {
-            keys::census(it.import, it.stamps.at(*bundle).expect("it has rows").census, *bundle)
+        let keys = page.iter().map(|it| {
+            keys::census(input.import, input.stamps.at(*it).expect("it has rows").census, *it)
         });
-        let found = records.find_many(keys)?.into_iter();
-        for (bundle, (a, b)) in zip(page, found.map(|it| it.unwrap_or_default().rows).tuples()) {
-            let places = zip(a.unpack(), b.unpack()).positions(|(a, b)| a > 0 && b > 0);
-            blocks.extend(
-                BlockSet::of_blocks(places.map(|it| bundle.first_block() + it as u64)).ranges(),
+        for (bundle, census) in zip(page, records.find_many(keys)?) {
+            found.extend(
+                BlockSet::of_blocks(filled(*bundle, &census.unwrap_or_default().rows)).ranges(),
             );
         }
     }
-    Ok(blocks.into())
+    Ok(BlockSet::from(found).intersection(blocks))
+}
+
+fn filled(bundle: BundleId, rows: &BlockCounts) -> impl Iterator<Item = u64> + use<> {
+    zip(bundle.first_block().., rows.unpack()).filter(|it| it.1 > 0).map(|it| it.0)
 }

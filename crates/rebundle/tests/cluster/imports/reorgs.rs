@@ -136,7 +136,7 @@ fn nor_does_one_of_an_earlier_export_or_of_one_that_is_gone() {
     cluster.ok("run copy.sql --into corrected");
     write(&cluster, "new", 0..500, &NEW);
     cluster.ok("import new new");
-    runs(&cluster, "select * from new", "corrected");
+    runs(&cluster, "select * from new", "corrected --allow-other-chain");
     cluster
         .run("run copy.sql --into corrected")
         .exits(2)
@@ -144,6 +144,43 @@ fn nor_does_one_of_an_earlier_export_or_of_one_that_is_gone() {
         .says("--from-block");
     cluster.ok("drop logs");
     refuses_orphans(&cluster, "t", "blocks 490:500");
+}
+
+#[test]
+fn two_imports_have_no_order_but_a_table_follows_its_source() {
+    let cluster = copied("x__0_to_499", &OLD);
+    for table in ["refreshed", "rerun"] {
+        runs(&cluster, "select * from t", table);
+    }
+    write(&cluster, "new", 0..500, &NEW);
+    cluster.ok("import new new");
+    cluster.write("new.sql", "select * from new");
+    cluster.run("run new.sql --into t").exits(2).says("--allow-other-chain");
+    cluster.ok("run new.sql --into t --allow-other-chain");
+    write(&cluster, "later", 500..600, &OLD);
+    cluster.ok("import logs later --append");
+    cluster.run("run copy.sql --into t").exits(2).says("orphaned rows");
+    cluster.ok("refresh refreshed");
+    runs(&cluster, "select * from t", "rerun");
+    for table in ["refreshed", "rerun"] {
+        assert_eq!(cluster.numbers(table)[499], (499, 2_000_499));
+    }
+}
+
+#[test]
+fn a_later_import_of_a_retracted_fork_puts_no_orphans_back() {
+    let cluster = copied("x__0_to_499", &OLD);
+    write(&cluster, "new", 0..500, &NEW);
+    cluster.ok("import logs new --from-block 490");
+    cluster.ok("run copy.sql --into corrected");
+    std::fs::create_dir(cluster.path("none")).unwrap();
+    for command in ["import logs none --from-block 495", "import old logs", "import new new"] {
+        cluster.ok(command);
+    }
+    runs(&cluster, "select * from old", "stage");
+    refuses_orphans(&cluster, "stage", "blocks 490:500");
+    // Its own import has left its fork for this one.
+    runs(&cluster, "select * from new", "t");
 }
 
 #[test]

@@ -381,7 +381,18 @@ fn one_chains_reorg_takes_no_rows_of_another_in_its_source() {
     export("both", "250, 301", "(1), (8453)");
     cluster.ok("import logs all.parquet");
     cluster.run("import logs one.parquet --from-block 250").exits(2).says("chain `8453`");
+    std::fs::create_dir(cluster.path("day")).unwrap();
+    export("day/eth", "250, 300", "(1)");
+    for (blocks, lost) in [("280, 320", "250:280"), ("250, 280", "280:300")] {
+        export("day/base", blocks, "(8453)");
+        cluster.run("import logs day --from-block 250").exits(2).says("`8453`").says(lost);
+        std::fs::remove_file(cluster.path("day/base.parquet")).unwrap();
+    }
+    export("ahead", "301, 1100", "(8453)");
+    export("late", "1050, 1051", "(1)");
     cluster.ok("import logs both.parquet --from-block 250");
+    cluster.ok("import logs ahead.parquet --append");
+    cluster.run("import logs late.parquet --from-block 1050").exits(2).says("1050:1100");
     cluster.ok("import logs one.parquet --from-block 250 --allow-other-chain");
 }
 

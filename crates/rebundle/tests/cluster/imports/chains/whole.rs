@@ -301,15 +301,20 @@ fn a_bundle_that_a_reorg_left_unchanged_is_on_both_forks() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_another_chain_is_read_whole_though_its_blocks_have_lower_numbers() {
+fn another_chain_is_read_whole_though_its_blocks_have_lower_numbers() {
     let cluster = super::two_chains();
     super::import_logs(&cluster, "fast", 5000..6000, &[("chain_id", |_, _| 42161), super::N]);
     cluster.write(
         "f.sql",
         "select block_number, n from fast join (select max(n) as top from eth_logs) on n <> top",
     );
-    let run = cluster.run("run f.sql --into t");
-    assert!(!run.stderr.contains("ends at block 1000"), "known issue");
-    run.exits(0);
+    cluster.ok("run f.sql --into t");
+    runs(
+        &cluster,
+        "select count(*) as n from (select n from fast union all select n from eth_logs)",
+        "both",
+    );
+    super::import_logs(&cluster, "slow", 5000..5500, &[("chain_id", |_, _| 42161), super::N]);
+    cluster.write("f.sql", "select block_number, n from fast where n <> (select max(n) from slow)");
+    cluster.run("run f.sql --into u").exits(2).says("ends at block 5500");
 }

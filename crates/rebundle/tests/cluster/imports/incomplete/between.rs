@@ -60,8 +60,7 @@ fn a_total_is_shortened_with_a_join_only_for_a_retraction() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_the_refresh_of_a_join_names_the_source_that_got_shorter() {
+fn the_refresh_of_a_join_names_the_source_that_got_shorter() {
     let cluster = Cluster::start("--workers 1");
     load(&cluster, "blocks", 0..4100, "");
     load(&cluster, "logs", 0..2700, "");
@@ -72,9 +71,7 @@ fn known_issue_the_refresh_of_a_join_names_the_source_that_got_shorter() {
         "t",
     );
     cluster.ok("restore logs");
-    let refresh = cluster.run("refresh t");
-    assert!(!refresh.stderr.contains("`blocks` has a gap"), "known issue");
-    refresh.exits(1).says("`logs` has a gap");
+    cluster.run("refresh t").exits(1).says("`logs` has a gap").says("of `logs` from 2700 on");
 }
 
 #[test]

@@ -119,8 +119,9 @@ fn load(cluster: &Cluster, name: &str, (start, end): (i64, i64), fork: i64, opti
     let hash = if name == "blocks" { &hash } else { "" };
     let columns = format!("b as block_number, {n} as n, 1 as chain_id{hash}");
     let query = format!("select {columns} from range({start}, {end}) r(b)");
-    write_query(cluster, &format!("{name}{end}/x__{start}_to_{}", end - 1), &query);
-    cluster.ok(&format!("import {name} {name}{end} {options}"));
+    let folder = format!("{name}{start}-{end}");
+    write_query(cluster, &format!("{folder}/x__{start}_to_{}", end - 1), &query);
+    cluster.ok(&format!("import {name} {folder} {options}"));
 }
 
 #[test]
@@ -185,4 +186,93 @@ fn a_join_shortens_with_one_source_and_waits_once_that_has_the_new_fork() {
     assert!(cluster.numbers("t") == rows(0..1990, 1, 0));
     cluster.ok("import logs fork --append");
     cluster.run("refresh t").exits(1).says("different forks");
+}
+
+fn with_logs_and_blocks() -> Cluster {
+    let cluster = Cluster::start("");
+    for name in ["logs", "blocks"] {
+        load(&cluster, name, (0, 2000), 9000, "");
+    }
+    runs(&cluster, &join("blocks"), "t");
+    cluster
+}
+
+#[test]
+fn a_shallower_retraction_does_not_follow_a_deeper_reorg() {
+    for steps in [[("blocks", 1990), ("logs", 1999)], [("logs", 1999), ("blocks", 1990)]] {
+        let cluster = with_logs_and_blocks();
+        for (name, from) in steps {
+            load(&cluster, name, (from, 2000), 1990, &format!("--from-block {from}"));
+        }
+        cluster.run("refresh t").exits(1).says("1990:1999").says("--from-block 1990");
+        load(&cluster, "logs", (1990, 2000), 1990, "--from-block 1990");
+        cluster.ok("refresh t");
+        assert!(cluster.numbers("t") == reorged());
+    }
+}
+
+#[test]
+fn blocks_that_come_again_unchanged_hide_no_later_reorg() {
+    for [idle, first] in [["logs", "blocks"], ["blocks", "logs"]] {
+        let cluster = with_logs_and_blocks();
+        for (start, options) in
+            [(1936, "--from-block 1936"), (0, ""), (1990, "--from-block 1990"), (0, "--replace")]
+        {
+            load(&cluster, idle, (start, 2000), 9000, options);
+        }
+        load(&cluster, first, (1990, 2000), 1990, "--from-block 1990");
+        cluster.run("refresh t").exits(1).says("different forks");
+        load(&cluster, idle, (1936, 2000), 1990, "--from-block 1936");
+        cluster.ok("refresh t");
+        assert!(cluster.numbers("t") == reorged());
+    }
+}
+
+#[test]
+fn a_compaction_takes_no_reorg() {
+    let cluster = with_logs_and_blocks();
+    load(&cluster, "logs", (1936, 2000), 9000, "--from-block 1936");
+    load(&cluster, "blocks", (1990, 2000), 1990, "--from-block 1990");
+    load(&cluster, "logs", (0, 2000), 9000, "");
+    cluster.run("refresh t").exits(1).says("different forks");
+}
+
+#[test]
+fn an_outer_join_to_the_target_gives_the_new_fork_no_orphaned_values() {
+    let cluster = with_a_join();
+    for name in ["logs", "txs"] {
+        cluster.ok(&format!("import {name} fork --from-block 1990"));
+    }
+    for kind in ["full", "left"] {
+        let sql = format!(
+            "select coalesce(l.block_number, t.block_number) as block_number, t.n \
+             from logs l {kind} join t on l.block_number = t.block_number"
+        );
+        cluster.write("update.sql", sql);
+        cluster.run("run update.sql --into t").exits(2).says("rebundle refresh t");
+    }
+    cluster.ok("refresh t");
+    cluster.ok("run update.sql --into t");
+    assert!(cluster.numbers("t") == reorged());
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_two_reorgs_of_the_same_blocks_are_told_apart_without_hashes() {
+    let cluster = with_a_join();
+    export(&cluster, "next", (1990, 1), 2);
+    cluster.ok("import logs fork --from-block 1990");
+    cluster.ok("import txs next --from-block 1990");
+    assert_eq!(cluster.run("refresh t").code, 1, "known issue");
+}
+
+#[test]
+#[should_panic(expected = "different forks")]
+fn known_issue_a_source_without_hashes_may_reach_the_new_fork_by_an_append() {
+    let cluster = Cluster::start("");
+    load(&cluster, "blocks", (0, 2000), 9000, "");
+    load(&cluster, "logs", (0, 1990), 9000, "");
+    load(&cluster, "logs", (1990, 2000), 1990, "--append");
+    load(&cluster, "blocks", (1990, 2000), 1990, "--from-block 1990");
+    runs(&cluster, &join("blocks"), "t");
 }

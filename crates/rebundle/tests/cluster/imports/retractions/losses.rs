@@ -235,8 +235,7 @@ fn a_redo_leaves_no_old_rows_beyond_its_sources() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_repeated_reorg_is_recognised_in_other_bytes() {
+fn a_repeated_reorg_is_recognised_in_other_bytes() {
     let cluster = with_a_cut_fork();
     day(&cluster, "later/wednesday", 1200..1900, 1);
     cluster.ok("import logs later --append");
@@ -244,7 +243,28 @@ fn known_issue_a_repeated_reorg_is_recognised_in_other_bytes() {
     again.reverse();
     write(&cluster, "again/tuesday.parquet", &again, true);
     let code = cluster.run("import logs again --from-block 1100").code;
-    assert_eq!((code, cluster.numbers("logs").len()), (2, 190), "known issue");
+    assert_eq!((code, cluster.numbers("logs").len()), (2, 190));
+    day(&cluster, "whole/week", 1100..2000, 1);
+    cluster.ok("import logs whole --from-block 1100");
+}
+
+#[test]
+fn a_repeated_reorg_is_recognised_by_its_rows_whatever_their_stamps() {
+    let cluster = Cluster::start("");
+    let import = |folder: &str, blocks: &str, fork: u8, options: &str| {
+        let columns = format!("b as block_number, {fork} as n, '{folder}' as extracted_at");
+        write_query(
+            &cluster,
+            &format!("{folder}/x"),
+            &format!("select {columns} from range({blocks}) r(b)"),
+        );
+        cluster.run(&format!("import logs {folder} {options}"))
+    };
+    import("old", "0, 1200", 0, "").exits(0);
+    import("fork", "1100, 1200", 1, "--from-block 1100").exits(0);
+    import("later", "1200, 1900", 1, "--append").exits(0);
+    import("again", "1100, 1250", 1, "--from-block 1100").exits(2).says("1250:1900");
+    import("third", "1100, 1250", 2, "--from-block 1100").exits(0);
 }
 
 /// The exit code of a refresh after a reorg has replaced 50 rows.
@@ -257,15 +277,49 @@ fn refresh_after_a_fork(function: &str) -> i32 {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_total_may_lose_many_rows_for_each_orphan() {
+fn a_total_may_lose_many_rows_for_each_orphan() {
     let total = "select n, i, count(*) as c from logs, range(9) r(i) where n > 31500 and n % 10 = 0 group by all";
-    assert_eq!(refresh_after_a_fork(total), 0, "known issue");
+    assert_eq!(refresh_after_a_fork(total), 0);
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_reorg_does_not_excuse_what_its_source_subtracts_from_a_small_table() {
+fn a_reorg_does_not_excuse_what_its_source_subtracts_from_a_small_table() {
     let few = "select block_number, n from logs where n < 400 and n not in (select nullif(n % 10, 1) - 5 from logs)";
-    assert_eq!(refresh_after_a_fork(few), 1, "known issue");
+    assert_eq!(refresh_after_a_fork(few), 1);
+    let unmatched = "select l.block_number, l.n from logs l left join (select distinct n % 10 - 1 as k from logs) r \
+        on l.n % 10 = r.k where l.n < 400 and r.k is null";
+    assert_eq!(refresh_after_a_fork(unmatched), 1);
+}
+
+#[test]
+fn blocks_that_keep_their_hashes_keep_their_rows_and_columns() {
+    let cluster = Cluster::start("");
+    let import = |folder: &str, blocks: &str, (logs, more): (u8, &str), options: &str| {
+        let columns = format!("b as block_number, log_index, sha256(b::text) as block_hash{more}");
+        let query =
+            format!("select {columns} from range({blocks}) r(b), range({logs}) l(log_index)");
+        write_query(&cluster, &format!("{folder}/x"), &query);
+        cluster.run(&format!("import logs {folder} {options}"))
+    };
+    import("old", "0, 300", (2, ", 5 as n"), "").exits(0);
+    for (shape, what) in [((1, ", 5 as n"), "fewer rows"), ((2, ""), "fewer columns")] {
+        import("day", "236, 400", shape, "--from-block 236").exits(2).says(what).says("236:300");
+    }
+    import("day", "299, 400", (2, ", 5 as n"), "--append").exits(2).says("--from-block");
+    cluster.ok("import logs day --from-block 300");
+    assert_eq!(cluster.numbers("logs").len(), 800);
+    import("thinned", "390, 400", (1, ", 5 as n"), "--from-block 390 --replace").exits(0);
+    assert_eq!(cluster.numbers("logs").len(), 790);
+}
+
+#[test]
+fn the_rows_before_a_reorg_keep_their_folders_chain() {
+    let cluster = Cluster::start("");
+    std::fs::create_dir(cluster.path("none")).unwrap();
+    day(&cluster, "logs/chain=eth/raw/0_to_299", 0..300, 0);
+    day(&cluster, "logs/chain=base/raw/0_to_299", 0..300, 5);
+    day(&cluster, "fork/chain=eth/raw/200_to_299", 200..300, 1);
+    cluster.ok("import logs logs");
+    cluster.ok("import logs none --from-block 240 --allow-other-chain");
+    cluster.run("import logs fork --from-block 200").exits(2).says("chain `base`");
 }

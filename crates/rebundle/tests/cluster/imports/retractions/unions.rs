@@ -171,3 +171,21 @@ fn a_retracted_arm_may_grow_back_into_a_bundle_that_the_other_has_filled() {
     let early = |table| cluster.numbers(table).into_iter().filter(|it| it.0 < 3300);
     assert!(early("t").sorted().eq(early("logs").chain(early("other")).sorted()));
 }
+
+#[test]
+#[should_panic(expected = "blocks 3100:3200")]
+fn known_issue_a_copy_shortens_with_a_table_whose_other_arm_is_rolled_back() {
+    let cluster = super::with_a_fix();
+    cluster.write("arm.sql", "select * from a union all select block_number, n from other");
+    for command in [
+        "import other logs",
+        "run arm.sql --into a --id arm",
+        "import logs none --from-block 3100",
+        "refresh b",
+        "rollback arm",
+        "refresh b",
+    ] {
+        cluster.ok(command);
+    }
+    assert_eq!(cluster.numbers("b"), rows(0..3100, 1, 0));
+}

@@ -1,0 +1,97 @@
+//! Whether a source's next version is on another fork: by its block hashes, or else by its rows.
+
+use rebundle_catalog_core::censuses::Stamps;
+use rebundle_catalog_core::chains::Witnesses;
+use rebundle_catalog_core::records::Table;
+use rebundle_catalog_core::{Result, chains};
+use rebundle_model::api::tables::Import;
+use rebundle_model::chains::Divergence;
+use rebundle_model::inspection::CompareCopies;
+use rebundle_model::inspection_link::Asker;
+use rebundle_model::table::SourceFile;
+use rebundle_model::{BlockRange, BlockSet};
+use rebundle_node::Caller;
+use rebundle_sources::columns::is_stamp;
+
+use crate::{Shared, stored};
+
+/// One worker reads their rows. Earlier ones count as unread.
+const MAX_BLOCKS_READ: u64 = 10_000;
+
+/// A source's present version, and the next, whose hashes have been recorded under these `stamps`.
+pub struct Versions<'a> {
+    pub table: &'a Table,
+    pub old: &'a Import,
+    pub new: &'a Import,
+    pub stamps: &'a Stamps,
+}
+
+impl Versions<'_> {
+    /// The imports that a reorg of the blocks which come `again` would concern, and what those show.
+    pub async fn hear(
+        &self,
+        shared: &Shared,
+        caller: &Caller,
+        again: &BlockSet,
+    ) -> Result<(Witnesses, Divergence)> {
+        let Some(BlockRange { start, .. }) = again.hull() else { return Ok(Default::default()) };
+        let (table, blocks) =
+            (self.table.clone(), again.intersection(&self.old.listing.coverage().known));
+        let witnesses =
+            stored::read(&shared.state, move |it| Witnesses::find(it, &table, start)).await?;
+        if witnesses.is_empty() {
+            return Ok(Default::default());
+        }
+        Ok((witnesses, self.compare(shared, caller, &blocks).await?))
+    }
+
+    pub async fn compare(
+        &self,
+        shared: &Shared,
+        caller: &Caller,
+        blocks: &BlockSet,
+    ) -> Result<Divergence> {
+        match self.compare_hashes(shared, blocks).await? {
+            Some(found) => Ok(found),
+            None => self.compare_rows(shared, caller, blocks).await,
+        }
+    }
+
+    async fn compare_hashes(
+        &self,
+        shared: &Shared,
+        blocks: &BlockSet,
+    ) -> Result<Option<Divergence>> {
+        let (table, stamps, blocks) = (self.table.clone(), self.stamps.clone(), blocks.clone());
+        stored::read(&shared.state, move |it| chains::divergence(it, (&table, &stamps), &blocks))
+            .await
+    }
+
+    async fn compare_rows(
+        &self,
+        shared: &Shared,
+        caller: &Caller,
+        all: &BlockSet,
+    ) -> Result<Divergence> {
+        let Self { old, new, .. } = self;
+        let last = BlockRange { start: all.end().saturating_sub(MAX_BLOCKS_READ), end: u64::MAX };
+        let blocks = all.intersection(&last.into());
+        let [originals, copies] = old.unshared(Some(new)).map(|files| {
+            let has_rows = |it: &&SourceFile| it.rows > 0 && blocks.overlaps(it.blocks);
+            files.iter().filter(has_rows).cloned().collect()
+        });
+        let block_column = old.block_column.clone();
+        let columns = old.columns.iter().filter(|it| new.columns.contains(it));
+        let columns = Vec::from_iter(
+            columns.filter(|it| it.name == block_column || !is_stamp(&it.name)).cloned(),
+        );
+        if blocks.is_empty() || columns.iter().all(|it| it.name != block_column) {
+            return Ok(Divergence { unread: all.clone(), ..Divergence::default() });
+        }
+        let earlier = all.difference(&blocks);
+        let question = CompareCopies { originals, copies, columns, block_column, blocks };
+        let keys = super::keys_of(caller, shared.node.settings())?;
+        let found = shared.inspector.ask_with(keys, Asker::User(caller.name()), question).await?;
+        Ok(Divergence { unread: found.unread.union(&earlier), ..found })
+    }
+}

@@ -1,0 +1,14 @@
+# A short overlap erased rows, though its hashes showed no reorg
+
+**Found by:** An independent test of reorgs.
+
+**How it showed:** A daily `--from-block` of the last 64 blocks lacked half their rows, or a column. The refresh took them from
+the table.
+
+**Cause:** A retraction lifts every guard.
+
+**Fix:** The import is refused if a block keeps its hash and loses rows or columns.
+
+**Test:** `blocks_that_keep_their_hashes_keep_their_rows_and_columns`.
+
+**Cost:** A correction that takes rows from such blocks needs `--replace`.

@@ -1,0 +1,19 @@
+# Any overlapping import was taken for the same reorg
+
+**Found by:** Independent reviews, and an independent test of reorgs.
+
+**How it showed:** A join mixed two forks after a shallower retraction, a compaction or an unchanged overlap in the other source,
+or where only the new fork had rows. After an overlap, a sound reorg blocked it.
+
+**Cause:** Nothing recorded whether an import had changed any block. One that overlapped a reorg cleared all of it, and any other
+counted as ahead of the next.
+
+**Fix:** An import compares the blocks that come again, by their hashes or else by their rows. Only a change is a reorg. The other
+sources' doubt is kept by the block, and cleared by the block.
+
+**Test:** `imports/retractions/joins.rs`, and `tables_follow_every_reorg_and_join_no_two_forks`. The latter found a fault in a
+first version, where an equal hash confirmed all earlier blocks: a source can be patched together from two forks.
+
+**Cost:** Without hashes, one worker reads up to 10,000 replaced blocks again, if another import names the same chain. A source
+that reached the new fork by new blocks alone has to repeat its import. Still open: two different reorgs of the same blocks, one
+in each source, are the same commands as one reorg in both.
