@@ -10,4 +10,4 @@
 
 **Test:** `an_old_file_that_stays_denied_is_replaced_by_a_rerun_and_fails_a_rollback_for_now`. It failed before the fix.
 
-**Cost:** It takes two to four minutes to give up: the worker tries for 90 s, and the catalog for 30.
+**Cost:** It takes a minute to give up: the worker tries for 30 s, and so does the catalog.

@@ -1,16 +1,15 @@
-# Nodes serve an open state after consent is withdrawn (open)
+# Consent to a shared state was asked for once
 
 **Found by:** An independent test of the operator's tools.
 
-**How it showed:** A cluster on one bucket was started without `allow_shared_state`. It only warned, and a worker's key could
-write its state.
+**How it showed:** A cluster on one bucket was started without `allow_shared_state`. It only warned.
 
-**Cause:** Only a cluster that has never had the consent halts.
+**Cause:** Only a cluster that had never had the consent halted.
 
-**Fix:** 1eccc9c6 halted on every breach, and was undone. A cluster whose consent was given once, by the variable, then halted at
-its next start, and `a_cluster_whose_state_is_in_the_data_bucket_runs_but_adds_no_analyst` demands the warning. The fix needs an
-upgrade step, and replacements for those tests.
+**Fix:** A node on one bucket halts if its settings say nothing, as when it lacks its `[state_store]` after a move. With
+`allow_shared_state = false` it still only warns, and adds no analyst. Halting on that too was tried and taken back, since such a
+cluster is meant to run.
 
-**Test:** None.
+**Test:** `a_state_halts_without_its_tokens_or_if_unasked_it_is_open_to_other_keys`.
 
-**Cost:** None.
+**Cost:** A cluster that has run with the warning needs the setting.

@@ -12,14 +12,13 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use itertools::Itertools;
 use moka::future::Cache;
-use object_store::{GetOptions, ObjectStore, ObjectStoreExt};
+use object_store::{GetOptions, ObjectStore};
 
 use rebundle_catalog_core::{Lookup, Sighting};
 use rebundle_model::inspection::{CheckFiles, Condition, Difference};
 use rebundle_model::job::DataFile;
 use rebundle_model::{JobId, RunId};
 use rebundle_s3::{ErrorKind, Missing};
-use rebundle_sources::stores::WITNESS;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 
@@ -171,14 +170,11 @@ impl FileChecks {
                 let (bytes, etag) = (found.meta.size, found.meta.e_tag.unwrap_or_default());
                 return Sighting::Found { bytes, etag };
             }
-            Err(error) if rebundle_s3::is_denied(&error) => {
-                let shows_others = self.store.head(&WITNESS.into()).await.is_ok();
-                return if shows_others { if_denied } else { Sighting::StoreError };
-            }
             Err(error) => error,
         };
         let hint = match ErrorKind::of(&error) {
             ErrorKind::Missing(Missing::Object) => return Sighting::NotFound,
+            ErrorKind::Denied => return if_denied,
             ErrorKind::Missing(Missing::Bucket) => "check the catalog's `store`",
             ErrorKind::Refused(refusal) => refusal.hint(),
             ErrorKind::Changed | ErrorKind::Throttled | ErrorKind::Transient => {
@@ -226,6 +222,7 @@ pub fn has_etag(file: &DataFile, etag: &str) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use object_store::ObjectStoreExt;
     use object_store::limit::LimitStore;
     use object_store::memory::InMemory;
     use object_store::throttle::{ThrottleConfig, ThrottledStore};

@@ -158,12 +158,11 @@ impl<'a> Desk<'a> {
 impl rebundle_hashes::Desk for Desk<'_> {
     async fn ask<Q: Question>(&self, question: Q) -> Result<Q::Facts> {
         let asker = Asker::User(self.check.0.clone());
-        if self.has_asked.load(Ordering::Relaxed) {
-            return self.shared.inspector.send(None, asker, question).await;
+        if !self.has_asked.load(Ordering::Relaxed) {
+            self.shared.inspector.admit(&asker).await?;
+            self.has_asked.store(true, Ordering::Relaxed);
         }
-        let facts = self.shared.inspector.ask(asker, question).await?;
-        self.has_asked.store(true, Ordering::Relaxed);
-        Ok(facts)
+        self.shared.inspector.outwait_outages(asker, question).await
     }
 
     async fn files(&self, source: &TablePin) -> Result<Vec<SourceFile>> {

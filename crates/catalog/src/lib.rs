@@ -86,7 +86,10 @@ pub async fn serve(node: Node) -> anyhow::Result<()> {
     migrations::run(&state).await.map_err(|error| state.explain(error))?;
     let bucket = Arc::new(Bucket::new(&node));
     if let Some(exposed) = exposed {
-        tokio::spawn(spares::keep(exposed, state.clone(), bucket.clone()));
+        tokio::select! {
+            ended = state.ended() => return Err(ended),
+            () = spares::guard(exposed, state.clone(), bucket.clone()) => {}
+        }
     }
     let (store, retention) = (Arc::new(node.store().clone()), node.settings().catalog.retention);
     let warehouse = Warehouse::new(Confirmed(state.clone()), store, &bucket.name, retention);

@@ -30,6 +30,8 @@ const RETRY_PAUSE: Duration = Duration::from_secs(30);
 pub struct Exposed {
     sources: Vec<TableName>,
     until: UnixMillis,
+    #[serde(default)]
+    has_spares: bool,
 }
 
 /// Call it before the migrations, whose absence shows that 0.1.0 wrote the state last.
@@ -46,23 +48,43 @@ pub async fn exposed(node: &Node, state: &State) -> Result<Option<Exposed>> {
     let now = rebundle_node::now().wall;
     let sources =
         crate::stored::read(state, move |it| collect::lately_uploaded(it, now, ADDRESS_LIFE));
-    let exposed = Exposed { sources: sources.await?, until: now + ADDRESS_LIFE };
+    let exposed = Exposed { sources: sources.await?, until: now + ADDRESS_LIFE, has_spares: false };
     state.commit(vec![Change::put(KEY.into(), &exposed)]).await?;
     Ok(Some(exposed))
 }
 
-pub async fn keep(exposed: Exposed, state: State, bucket: Arc<Bucket>) {
-    let work = async || {
+/// Returns once the spares are made, unless the store fails. The rest is done in the background.
+pub async fn guard(mut exposed: Exposed, state: State, bucket: Arc<Bucket>) {
+    let _tried_again = make_spares(&mut exposed, &state, &bucket).await;
+    tokio::spawn(keep(exposed, state, bucket));
+}
+
+async fn make_spares(exposed: &mut Exposed, state: &State, bucket: &Bucket) -> Result<()> {
+    if exposed.has_spares || rebundle_node::now().wall >= exposed.until {
+        return Ok(());
+    }
+    for source in &exposed.sources {
+        tracing::info!(%source, "making spare copies of its uploads");
+        let mut uploads = bucket.list(format!("{}/", layout::uploads(source)));
+        while let Some(upload) = uploads.try_next().await? {
+            let (spare, upload) = (layout::spare(upload.location.as_ref()).into(), upload.location);
+            make_sound(bucket, &spare, &upload, &upload).await.map_err(failed)?;
+        }
+    }
+    exposed.has_spares = true;
+    Ok(state.commit(vec![Change::put(KEY.into(), exposed)]).await?)
+}
+
+async fn keep(mut exposed: Exposed, state: State, bucket: Arc<Bucket>) {
+    while let Err(problem) = outlast(&mut exposed, &state, &bucket).await {
+        tracing::warn!(%problem, "cannot guard the uploads against old addresses; trying again");
+        tokio::time::sleep(RETRY_PAUSE).await;
+    }
+}
+
+async fn outlast(exposed: &mut Exposed, state: &State, bucket: &Bucket) -> Result<()> {
+        make_spares(exposed, state, bucket).await?;
         if rebundle_node::now().wall < exposed.until {
-            for source in &exposed.sources {
-                let mut uploads = bucket.list(format!("{}/", layout::uploads(source)));
-                while let Some(upload) = uploads.try_next().await? {
-                    let spare = layout::spare(upload.location.as_ref()).into();
-                    make_sound(&bucket, &spare, &upload.location, &upload.location)
-                        .await
-                        .map_err(failed)?;
-                }
-            }
             tokio::time::sleep(exposed.until - rebundle_node::now().wall).await;
         }
         let mut spares = bucket.list(layout::spare(layout::UPLOADS));
@@ -70,16 +92,11 @@ pub async fn keep(exposed: Exposed, state: State, bucket: Arc<Bucket>) {
             let upload = Path::from_iter(spare.location.parts().skip(1));
             // One that is gone has been collected.
             if bucket.has(upload.as_ref()).await? {
-                make_sound(&bucket, &upload, &spare.location, &upload).await.map_err(failed)?;
+                make_sound(bucket, &upload, &spare.location, &upload).await.map_err(failed)?;
             }
             bucket.delete(vec![spare.location]).await?;
         }
-        Result::Ok(state.commit(vec![Change { key: KEY.into(), value: None }]).await?)
-    };
-    while let Err(problem) = work().await {
-        tracing::warn!(%problem, "cannot guard the uploads against old addresses; trying again");
-        tokio::time::sleep(RETRY_PAUSE).await;
-    }
+    Ok(state.commit(vec![Change { key: KEY.into(), value: None }]).await?)
 }
 
 /// Copies `from` to `to`, if only the first has the bytes that the `upload`'s key names.

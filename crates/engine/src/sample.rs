@@ -8,6 +8,7 @@ use arrow::datatypes::{Schema, SchemaRef};
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use rebundle_columnar::{Error, ScanOptions, little_endian_columns, scan_schema};
+use rebundle_sources::stores::store_problem;
 use rebundle_model::plan::Splitting;
 use rebundle_model::table::{SourceFile, TablePin};
 use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BundleId, Problem, list_ranges};
@@ -164,6 +165,9 @@ impl Sample {
                 Error::Changed { key, .. } if collectable.contains(key) => {
                     let message = format!("cannot read a sample of `{name}`: {error}");
                     Problem::new(rebundle_model::ProblemKind::Outdated, message)
+                }
+                Error::Store { source, .. } if store_problem(&**source).is_outage() => {
+                    Problem::outage(format!("cannot read a sample of `{name}`: {error}"))
                 }
                 Error::Store { .. } => {
                     Problem::unavailable(format!("cannot read a sample of `{name}`: {error}"))

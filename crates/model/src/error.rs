@@ -36,6 +36,8 @@ pub struct Problem {
     pub hint: Option<String>,
 }
 
+const OUTAGE: &str = "the store failed: ";
+
 impl Problem {
     pub fn new(kind: ProblemKind, message: impl Into<String>) -> Self {
         Self { kind, message: message.into(), hint: None }
@@ -55,6 +57,15 @@ impl Problem {
 
     pub fn unavailable(message: impl Into<String>) -> Self {
         Self::new(ProblemKind::Unavailable, message)
+    }
+
+    /// The store is down, slow or full. That is nobody's failure, and uses up no retry.
+    pub fn outage(cause: impl std::fmt::Display) -> Self {
+        Self::unavailable(format!("{OUTAGE}{cause}"))
+    }
+
+    pub fn is_outage(&self) -> bool {
+        self.kind == ProblemKind::Unavailable && self.message.starts_with(OUTAGE)
     }
 
     /// The version of `source` that a submit is being checked against is no longer fit to read.

@@ -140,4 +140,7 @@ pub struct RunPlan {
     pub replay: Vec<ReplayStep>,
     /// For the rows that a job would commit.
     pub checks: Option<TableChecks>,
+    /// Its `target` never comes to exist.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_diff: bool,
 }

@@ -6,8 +6,10 @@ use object_store::aws::AmazonS3;
 use object_store::path::Path;
 use object_store::{ObjectStoreExt, Result};
 use rebundle_model::Problem;
+use rebundle_model::api::nodes::Role;
 use rebundle_model::connection::StoreAccess;
 use rebundle_s3::{ErrorKind, Refusal};
+use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use crate::Settings;
@@ -31,12 +33,12 @@ impl Isolation {
         let workers = match settings.store.credentials {
             None => Some(KeyPair::from(settings.store.clone()).to(state)),
             Some(_) if settings.state_store.is_none() => Some(settings.store.clone()),
-            // Workers' machines have a role of their own, which cannot be tried from this one.
+            // Workers' machines have a role of their own, which each tries: see `StatePlace`.
             Some(_) => None,
         };
         let analysts = settings.read_only_store.as_ref().map(|keys| keys.to(&settings.store));
         let with = |access: Option<StoreAccess>| {
-            let access = access.filter(|_| !settings.allow_shared_state);
+            let access = access.filter(|_| settings.allow_shared_state != Some(true));
             access.as_ref().map(rebundle_s3::connect).transpose()
         };
         Ok(Self {
@@ -63,19 +65,51 @@ impl Isolation {
         let Some(client) = client else { return Ok(None) };
         // A role that cannot be assumed today says nothing of what it may do.
         client.credentials().get_credential().await?;
-        // Beside the state, so that a policy for its prefix covers it.
-        let path = Path::from(format!("state/probes/{}", Uuid::new_v4()));
+        let path = probe();
         self.owner.put(&path, "".into()).await?;
         let (write, read) = tokio::join!(client.put(&path, "".into()), client.get(&path));
         self.owner.delete(&path).await?;
-        let can = match (is_allowed(write)?, is_allowed(read)?) {
-            (true, _) => "write",
-            (false, true) => "read",
-            (false, false) => return Ok(None),
-        };
-        let message = format!("{whose} can {can} the cluster's state in bucket `{}`", self.bucket);
-        Ok(Some(Problem::conflict(message).hint(HINT)))
+        Ok(breach(whose, &self.bucket, is_allowed(write)?, is_allowed(read)?))
     }
+}
+
+fn breach(whose: &str, bucket: &str, writes: bool, reads: bool) -> Option<Problem> {
+    let can = if writes { "write" } else { "read" };
+    let message = format!("{whose} can {can} the cluster's state in bucket `{bucket}`");
+    (writes || reads).then(|| Problem::conflict(message).hint(HINT))
+}
+
+/// Where the state is, without keys. A scheduler tells each worker that joins.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct StatePlace(StoreAccess);
+
+impl StatePlace {
+    /// None if workers may reach it, or share its bucket.
+    pub(crate) fn of(settings: &Settings) -> Option<Self> {
+        let state = settings.state_store.as_ref();
+        let state = state.filter(|_| settings.allow_shared_state != Some(true))?;
+        Some(Self(KeyPair::default().to(state)))
+    }
+
+    /// What this machine's role can do there. A store that it cannot reach is as good as closed.
+    pub async fn breach_by_role(&self, worker: &Settings) -> Option<Problem> {
+        if worker.store.credentials.is_none() || worker.allow_shared_state == Some(true) {
+            return None;
+        }
+        let client = rebundle_s3::connect(&KeyPair::from(worker.store.clone()).to(&self.0)).ok()?;
+        let (probe, folder) = (probe(), format!("state/{}/{}", worker.cluster, Role::Scheduler));
+        let writes = client.put(&probe, "".into()).await.is_ok();
+        if writes {
+            let _litter_at_worst = client.delete(&probe).await;
+        }
+        let reads = client.head(&format!("{folder}/lease.json").into()).await.is_ok();
+        breach("this worker's role", &self.0.bucket, writes, reads)
+    }
+}
+
+/// Beside the state, so that a policy for its prefix covers it.
+fn probe() -> Path {
+    format!("state/probes/{}", Uuid::new_v4()).into()
 }
 
 pub(crate) fn is_allowed<T>(outcome: Result<T>) -> Result<bool> {

@@ -20,6 +20,7 @@ mod witness;
 
 pub use fair::{FairPermit, FairSemaphore};
 pub use http::{ApiError, ApiResult};
+pub use isolation::StatePlace;
 pub use link::Link;
 pub use mirror::Mirror;
 pub use node::Node;

@@ -15,6 +15,7 @@ use axum::routing::get;
 use axum::{Extension, Router};
 use axum_server::Handle;
 use futures::FutureExt;
+use futures::future::{BoxFuture, Shared, try_join_all};
 use object_store::aws::AmazonS3;
 use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
@@ -27,7 +28,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tower::ServiceExt;
 
-use crate::checks::Bucket;
+use crate::checks::{Bucket, unless_full};
 use crate::fitness::Fitness;
 use crate::http::listener::Listener;
 use crate::http::{Answers, BodyCredit, Json, body, open_metrics, release};
@@ -46,6 +47,8 @@ const LINK_HELD: Duration = Duration::from_secs(4);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// A cluster of one bucket reaches this format only with the operator's consent.
 const CONSENT_SINCE: u32 = 3;
+
+type Step = Shared<BoxFuture<'static, Result<(), Halt>>>;
 
 #[derive(Clone)]
 pub struct Node(Arc<Inner>);
@@ -72,6 +75,8 @@ struct Inner {
     answers: Arc<Answers>,
     /// Set once `read_only_store` is known to be fit to hand out.
     gateway: OnceLock<Gateway>,
+    /// Steps of its start that wait for room in the data bucket.
+    put_off: Mutex<Vec<Step>>,
 }
 
 impl Node {
@@ -121,6 +126,7 @@ impl Node {
             bodies: body::budget(),
             answers: Arc::default(),
             gateway: OnceLock::new(),
+            put_off: Mutex::default(),
         }));
         prepare(&node)?;
         let serving = listener.serve(node.router(), node.0.server.clone());
@@ -138,14 +144,18 @@ impl Node {
         let checks = async {
             data_bucket.belongs_to(settings.cluster).await?;
             state_bucket.belongs_to(settings.cluster).await?;
-            tokio::try_join!(state_bucket.is_fit(), data_bucket.is_fit())?;
+            let own = node.clone();
+            let data_is_fit =
+                async move { Bucket::new(own.store(), &own.settings().store).is_fit().await };
+            tokio::try_join!(state_bucket.is_fit(), node.now_or_with_room(data_is_fit))?;
             node.directory().require_whole(&state_bucket).await?;
             node.directory().share_notes().await;
             let isolation = Isolation::of(settings)?;
             if let Some(breach) = state_bucket.patiently(|| isolation.breach()).await? {
                 // If consent has been withdrawn, the cluster gives out no more keys, and runs until
-                // the state is moved.
+                // the state is moved. A node whose settings say nothing may just lack `state_store`.
                 if settings.state_store.is_some()
+                    || settings.allow_shared_state.is_none()
                     || !state_bucket.has_reached_format(CONSENT_SINCE).await?
                 {
                     return Err(breach.into());
@@ -162,6 +172,19 @@ impl Node {
         checks.await.inspect_err(|_| node.stop())?;
         tracing::info!(url = node.url(), "the {role} is standing by");
         Ok(node)
+    }
+
+    /// Leaves a `step` to the background if the data bucket is full, so that `drop` and `gc` can free it.
+    async fn now_or_with_room(
+        &self,
+        step: impl Future<Output = Result<(), Halt>> + Send + 'static,
+    ) -> Result<(), Halt> {
+        let step = step.boxed().shared();
+        unless_full(&self.settings().store, step.clone()).await.unwrap_or_else(|| {
+            tokio::spawn(step.clone());
+            self.0.put_off.lock().push(step);
+            Ok(())
+        })
     }
 
     /// Waits until no other process is active, and takes its place. A node does this once.
@@ -184,8 +207,12 @@ impl Node {
 
     async fn claim_the_role(&self) -> anyhow::Result<State> {
         let anchor = self.anchor();
-        Mirror::of_sign_outs(self).share_notes().await?;
-        anchor.knock().await.map_err(Ended::into_error)?;
+        let node = self.clone();
+        let greet = async move {
+            Mirror::of_sign_outs(&node).share_notes().await?;
+            node.anchor().knock().await
+        };
+        self.now_or_with_room(greet).await?;
         self.0.fitness.note_start();
         let mut state = self.0.home.take_over(self.url()).await?;
         anchor.claim(&mut state).await.map_err(Ended::into_error)?;
@@ -206,8 +233,14 @@ impl Node {
         let (node, watched) = (self.clone(), state.clone());
         tokio::spawn(async move {
             let (anchor, term) = (node.anchor(), watched.term());
+            let catch_up = async {
+                let put_off = std::mem::take(&mut *node.0.put_off.lock());
+                try_join_all(put_off).await.map_err(Ended::Halted)?;
+                anchor.finish_claim(&watched).await
+            };
             tokio::select! {
                 _ = term.over() => {}
+                Err(ended) = catch_up => term.end(ended),
                 Err(ended) = anchor.until_a_loss(&watched) => term.end(ended),
             }
         });

@@ -73,7 +73,10 @@ impl Witness {
             heard.scheduler = heard.scheduler.max(told.scheduler);
         }
         let Some((role, state)) = self.own.get() else { return Ok(()) };
-        let Some(lost) = told.of(*role).filter(|it| state.lacks(*it)) else { return Ok(()) };
+        let Some(lost) = *told.of(*role) else { return Ok(()) };
+        if !state.lacks(lost).await? {
+            return Ok(());
+        }
         state.confirm().await?;
         state.term().end(Ended::Halted(Halt::gone_back(format_args!(
             "another node saw the {role}'s state at version {}, but the store held version {}",

@@ -7,6 +7,9 @@ pub enum ErrorKind {
     /// A store of several machines can say so for a moment while one of them restarts, so read
     /// with [`crate::get`] before doing anything final.
     Missing(Missing),
+    /// The store lists the object and gives others, but has denied this one for long. It may be back
+    /// later, or never, so fail in a way that can be resumed.
+    Denied,
     /// The object is not the version that the request's condition asked for.
     Changed,
     /// The same request would get the same answer. Someone has to be told.
@@ -59,9 +62,12 @@ impl Refusal {
 const SPOILED_IN_TRANSIT: [&str; 4] =
     ["BadDigest", "XAmzContentChecksumMismatch", "IncompleteBody", "RequestTimeout"];
 
+const OVER_QUOTA: &str = "XMinioAdminBucketQuotaExceeded";
+
 impl ErrorKind {
     pub fn of(error: &Error) -> Self {
         match (error, find_answer(error)) {
+            _ if crate::missing::is_denied(error) => Self::Denied,
             // `object_store` gives no status for S3's answer to another region's endpoint.
             (_, Some(answer)) if answer.to_string().contains("redirect without LOCATION") => {
                 Self::Refused(Refusal::Region)
@@ -95,7 +101,7 @@ impl ErrorKind {
                 Self::Refused(Refusal::Region)
             }
             // The store has lost a part, or the bucket is full.
-            (400, "InvalidPart" | "XMinioAdminBucketQuotaExceeded") => Self::Transient,
+            (400, "InvalidPart" | OVER_QUOTA) => Self::Transient,
             (400, _) if is_spoiled_in_transit(body) => Self::Transient,
             (400 | 405 | 411 | 413..=417 | 422 | 431 | 501, _) => Self::Refused(Refusal::Request),
             _ => Self::Transient,
@@ -122,6 +128,13 @@ pub(crate) fn is_definite(status: u16, body: &str) -> bool {
     let code = error_code(body).unwrap_or_default();
     matches!(status, 0..=407 | 409..=498 | 501 | 507)
         || matches!(code, "SlowDown" | "XMinioServerNotInitialized")
+}
+
+pub(crate) fn says_full(error: &Error) -> bool {
+    find_answer(error).is_some_and(|answer| {
+        answer.status().is_some_and(|status| status.as_u16() == 507)
+            || answer.body().and_then(error_code) == Some(OVER_QUOTA)
+    })
 }
 
 /// The store's own words for an error, without the request's address: `403 AccessDenied`.

@@ -24,7 +24,8 @@ mod versions;
 use std::time::Duration;
 
 use object_store::aws::{AmazonS3, AmazonS3Builder, Checksum, S3ConditionalPut};
-use object_store::{BackoffConfig, Certificate, ClientOptions, RetryConfig};
+use object_store::path::Path;
+use object_store::{BackoffConfig, Certificate, ClientOptions, ObjectStoreExt, RetryConfig};
 use parking_lot::Mutex;
 use rebundle_model::Problem;
 use rebundle_model::connection::{StoreAccess, UploadChecksum, is_loopback};
@@ -36,7 +37,7 @@ pub use self::credentials::{
     BRIEF_KEYS_LAST, Lender, borrow_keys, brief_keys, current_keys, for_borrower, lend_keys,
 };
 pub use self::error::{ErrorKind, Missing, Refusal, cause, cause_of_answer};
-pub use self::missing::{get, is_denied, is_listed};
+pub use self::missing::{WITNESS, get, is_listed};
 pub use self::place::Place;
 pub use self::read::read_range;
 pub use self::signed_urls::{ACCEPTS_SIGNED_URL, READ_CONDITIONS};
@@ -81,6 +82,23 @@ pub fn connect(access: &StoreAccess) -> Result<AmazonS3, Problem> {
 
 /// A client for another bucket: as `source_buckets` says, or else behind the same endpoint and keys.
 pub fn connect_bucket(access: &StoreAccess, bucket: &str) -> Result<AmazonS3, Problem> {
+    client(access, bucket, RETRY)
+}
+
+/// Whether the store answers a write at `probe` by saying that it has no room. It is asked only once.
+pub async fn is_full(access: &StoreAccess, probe: &Path) -> bool {
+    let once = RetryConfig { max_retries: 0, ..RETRY };
+    let Ok(store) = client(access, &access.bucket, once) else { return false };
+    match store.put(probe, "room".into()).await {
+        Ok(_) => {
+            let _litter_at_worst = store.delete(probe).await;
+            false
+        }
+        Err(error) => error::says_full(&error),
+    }
+}
+
+fn client(access: &StoreAccess, bucket: &str, retry: RetryConfig) -> Result<AmazonS3, Problem> {
     let place = Place::of(access, bucket)?;
     let builder = encryption::apply(access, AmazonS3Builder::new())?;
     let builder = match access.upload_checksum {
@@ -97,7 +115,7 @@ pub fn connect_bucket(access: &StoreAccess, bucket: &str) -> Result<AmazonS3, Pr
     };
     builder
         .with_client_options(client_options(&place.endpoint)?)
-        .with_retry(RETRY)
+        .with_retry(retry)
         // In this style, the address is used as it is given.
         .with_virtual_hosted_style_request(true)
         .with_endpoint(place.base)

@@ -8,14 +8,18 @@
 use std::fmt;
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, future};
+use futures::{StreamExt, TryStreamExt, future, stream};
 use object_store::path::Path;
-use object_store::{Error, GetOptions, GetResult, ObjectStore, Result};
+use object_store::{Error, GetOptions, GetResult, ObjectStore, ObjectStoreExt, Result};
 use tokio::time::{Instant, sleep};
 
 use crate::{ErrorKind, Missing};
 
-/// After this a denial of what is listed is an outage. Twice what a restart of MinIO has taken.
+/// Every data bucket has it. While it cannot be read either, no file is to blame.
+pub const WITNESS: &str = "identity.json";
+/// How many of its neighbours may stand in for that in a source's bucket.
+const NEIGHBOURS: usize = 3;
+/// After this a denial of what is listed is given up on. Twice what a restart of MinIO has taken.
 const DENIED_FOR: Duration = Duration::from_secs(30);
 const PAUSE: Duration = Duration::from_millis(500);
 
@@ -30,8 +34,8 @@ impl fmt::Display for Denied {
 
 impl std::error::Error for Denied {}
 
-/// Whether [`get`] gave up on an object that the store lists. It may be back later, or never.
-pub fn is_denied(error: &Error) -> bool {
+/// Whether [`get`] gave up on an object that the store lists, while it gave another.
+pub(crate) fn is_denied(error: &Error) -> bool {
     matches!(error, Error::Generic { source, .. } if source.is::<Denied>())
 }
 
@@ -54,7 +58,10 @@ async fn confirmed<T, Read: Future<Output = Result<T>>>(
         };
         match is_listed(store, path).await {
             Ok(true) if began.elapsed() < DENIED_FOR => sleep(PAUSE).await,
-            Ok(true) => return Err(outage(Denied(path.clone()).into())),
+            Ok(true) if gives_another(store, path).await => {
+                return Err(outage(Denied(path.clone()).into()));
+            }
+            Ok(true) => return Err(outage(Denied(path.clone()).to_string().into())),
             Ok(false) => return Err(denial),
             Err(error) => {
                 return Err(match ErrorKind::of(&error) {
@@ -66,6 +73,13 @@ async fn confirmed<T, Read: Future<Output = Result<T>>>(
             }
         }
     }
+}
+
+async fn gives_another(store: &dyn ObjectStore, path: &Path) -> bool {
+    let neighbours = store.list(path.parent().as_ref()).take(NEIGHBOURS);
+    let neighbours = neighbours.filter_map(|it| future::ready(it.ok().map(|it| it.location)));
+    let others = stream::iter([Path::from(WITNESS)]).chain(neighbours).boxed();
+    others.any(|other| async move { other != *path && store.head(&other).await.is_ok() }).await
 }
 
 pub async fn is_listed(store: &dyn ObjectStore, path: &Path) -> Result<bool> {
@@ -83,7 +97,6 @@ pub async fn is_listed(store: &dyn ObjectStore, path: &Path) -> Result<bool> {
 
 #[cfg(test)]
 mod tests {
-    use object_store::ObjectStoreExt;
     use object_store::memory::InMemory;
 
     use super::*;
@@ -97,5 +110,7 @@ mod tests {
         assert_eq!(verdict().await, ErrorKind::Missing(Missing::Object));
         store.put(&path, "rows".into()).await.unwrap();
         assert_eq!(verdict().await, ErrorKind::Transient);
+        store.put(&"folder/other".into(), "rows".into()).await.unwrap();
+        assert_eq!(verdict().await, ErrorKind::Denied);
     }
 }

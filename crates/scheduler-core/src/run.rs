@@ -207,6 +207,7 @@ impl Run {
                 task_timeout: spec.task_timeout,
                 replay: spec.replay.clone(),
                 checks,
+                is_diff: self.header.diff.is_some(),
                 stages: spec.staging.iter().flat_map(|it| it.stages.clone()).collect(),
             })
         }))

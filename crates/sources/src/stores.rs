@@ -15,12 +15,10 @@ use rebundle_model::connection::StoreAccess;
 use rebundle_model::job::DataFile;
 use rebundle_model::table::SourceFile;
 use rebundle_model::{Problem, ProblemKind};
-use rebundle_s3::{ErrorKind, Missing, Refusal};
+use rebundle_s3::{ErrorKind, Missing, Refusal, WITNESS};
 use tokio_util::io::ReaderStream;
 use xxhash_rust::xxh3::Xxh3;
 
-/// Every data bucket has it. While it cannot be read either, no file is to blame.
-pub const WITNESS: &str = "identity.json";
 /// The client goes on trying each of these for half a minute.
 const READS_OF_A_LOST_FILE: u32 = 3;
 /// For the footer of a file that has just failed for half a minute.
@@ -103,7 +101,7 @@ pub async fn unless_unreadable<T, F: Future<Output = Result<T, Problem>>>(
 }
 
 pub fn store_problem(error: impl Borrow<object_store::Error>) -> Problem {
-    use object_store::Error::{InvalidPath, NotFound, Precondition};
+    use object_store::Error::{Generic, InvalidPath, NotFound, Precondition};
     let error = error.borrow();
     match (ErrorKind::of(error), error) {
         (ErrorKind::Missing(Missing::Object), NotFound { path, .. }) => {
@@ -112,6 +110,7 @@ pub fn store_problem(error: impl Borrow<object_store::Error>) -> Problem {
         (ErrorKind::Missing(Missing::Bucket), _) => {
             Problem::not_found(format!("the cluster's store has no such bucket: {error}"))
         }
+        (ErrorKind::Denied, Generic { source, .. }) => Problem::conflict(source.to_string()),
         (ErrorKind::Changed, Precondition { path, .. }) => {
             Problem::conflict(format!("{path} has changed"))
         }
@@ -128,7 +127,7 @@ pub fn store_problem(error: impl Borrow<object_store::Error>) -> Problem {
         // S3 allows keys such as `a//b`, and one of them fails the whole listing.
         (_, InvalidPath { source }) => Problem::invalid(format!("a key cannot be used: {source}"))
             .hint("rename that object, or name a prefix that leaves it out"),
-        _ => Problem::unavailable(format!("the store failed: {error}"))
+        _ => Problem::outage(error)
             .hint("check that this machine reaches the connection file's `store`, and try again"),
     }
 }

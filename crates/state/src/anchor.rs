@@ -9,7 +9,8 @@
 //! A data bucket that is full or down must not stop `drop`, `gc` or `status`. Changes then go on
 //! unmarked, and the last is marked as soon as it can be. Until then no other request is confirmed,
 //! and each change is counted in the node's [`Notes`]. At other times those follow within a second,
-//! in case both buckets go back together.
+//! in case both buckets go back together. A process that takes over a full bucket only looks at the
+//! marks, and makes none until it has fenced its predecessor and is named in the register.
 //!
 //! A process that starts knocks, and the active one answers with a change. So a copy of a state that
 //! is in use lacks one by the time that its lease has run out, and the original goes on. The active
@@ -24,6 +25,7 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use object_store::{Error, ObjectMeta, ObjectStore, ObjectStoreExt};
+use rebundle_model::UnixMillis;
 use rebundle_model::api::nodes::Role;
 use rebundle_model::state::Change;
 use rebundle_s3::{Creation, create_marked};
@@ -34,7 +36,7 @@ use tokio::sync::{Mutex, watch};
 use tokio::time::{sleep, timeout};
 use uuid::Uuid;
 
-use crate::checks::{Bucket, json};
+use crate::checks::{Bucket, json, unless_full};
 use crate::notes::Notes;
 use crate::register::{Reading, Register};
 use crate::remembered::{Reached, Remembered};
@@ -64,6 +66,16 @@ fn count_key(term: Uuid) -> String {
     format!("anchor/marks/{term}")
 }
 
+/// Which part of taking the data bucket from its holder is done.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Taking {
+    Whole,
+    /// All but the writes to the data bucket, unless this is a restore or the first term.
+    Look,
+    /// Those writes, for a term that may have counted changes since.
+    Rest,
+}
+
 pub struct Anchor<'a> {
     pub store: Arc<dyn ObjectStore>,
     pub notes: Notes,
@@ -73,26 +85,34 @@ pub struct Anchor<'a> {
 
 impl Anchor<'_> {
     /// Call it before waiting for the lease.
-    pub async fn knock(&self) -> Result<(), Ended> {
+    pub async fn knock(&self) -> Result<(), Halt> {
         let remembered = self.remembered();
-        self.bucket().patiently(|| remembered.show_own()).await.map_err(Ended::Halted)?;
+        self.bucket().patiently(|| remembered.show_own()).await?;
         let (_, Some(holder)) = self.holder(self.role).await? else { return Ok(()) };
         let path = self.marks_of(holder.term).path(KNOCK);
         let knock = || rebundle_s3::create(&*self.store, &path, "".into());
-        self.bucket().patiently(knock).await.map(drop).map_err(Ended::Halted)
+        self.bucket().patiently(knock).await.map(drop)
     }
 
     /// Makes `state` the one that the data bucket belongs to, or ends its term.
     pub async fn claim(&self, state: &mut State) -> Result<(), Ended> {
         let term = state.term.clone();
+        let take = async {
+            let whole = self.take_from_holder(state, Taking::Whole);
+            match unless_full(&self.settings.store, whole).await {
+                Some(taken) => taken,
+                None => self.take_from_holder(state, Taking::Look).await,
+            }
+        };
         let claimed = tokio::select! {
-            claimed = self.take_from_holder(state) => claimed,
+            claimed = take => claimed,
             ended = term.over() => Err(ended),
         };
-        let restores = claimed.inspect_err(|ended| term.end(ended.clone()))?;
+        let (restores, is_holder) = claimed.inspect_err(|ended| term.end(ended.clone()))?;
         state.restores = restores;
         state.epoch = state.epoch.after_restores(restores);
         let marks = Arc::new(Marks { restores, ..self.marks_of(term.id) });
+        marks.tally.is_holder.store(is_holder, Ordering::Relaxed);
         marks.note().await;
         assert!(state.progress.marks.set(marks.clone()).is_ok(), "a term claims the bucket once");
         // A handle on the state would keep the term from ending with its owner.
@@ -104,6 +124,24 @@ impl Anchor<'_> {
                 let _fails_once_ended = queue.send(Batch { changes, ticket: None, done: None });
             }
         }));
+        if !is_holder {
+            tracing::warn!("the data bucket is full, so only what frees it is confirmed");
+            // Earlier terms may have left changes unmarked. This one stands for them.
+            *state.progress.marked_until.lock() = UnixMillis::default();
+            state.commit(vec![Change::put(RESTORES_KEY.into(), &restores)]).await?;
+        }
+        Ok(())
+    }
+
+    /// Does what a full bucket kept [`Self::claim`] from doing. Call it once the knock is stored.
+    pub async fn finish_claim(&self, state: &State) -> Result<(), Ended> {
+        let is_holder = &state.progress.marks.get().expect("it has claimed").tally.is_holder;
+        if !is_holder.load(Ordering::Relaxed) {
+            // If this state is a copy, the original answers the knock meanwhile.
+            sleep(3 * WATCH_EVERY).await;
+            self.take_from_holder(state, Taking::Rest).await?;
+            is_holder.store(true, Ordering::Relaxed);
+        }
         Ok(())
     }
 
@@ -123,8 +161,8 @@ impl Anchor<'_> {
         }
     }
 
-    /// Returns how often the state has been restored.
-    async fn take_from_holder(&self, state: &State) -> Result<u16, Ended> {
+    /// Returns how often the state has been restored, and whether its term is now the holder.
+    async fn take_from_holder(&self, state: &State, taking: Taking) -> Result<(u16, bool), Ended> {
         let (own, accepted) = (state.term.id, self.settings.accept_older_state);
         let recorded: Option<u16> = record(state, RESTORES_KEY).await?;
         let remembered = self.remembered();
@@ -132,32 +170,29 @@ impl Anchor<'_> {
             self.bucket().patiently(|| remembered.shown()).await.map_err(Ended::Halted)?;
         noted.extend(remembered.own().await);
         loop {
-            let (seen, holder) = self.holder(self.role).await?;
+            let (seen, holder) = self.holder(self.role).await.map_err(Ended::Halted)?;
             let used = holder.as_ref().map_or(0, |holder| holder.restores);
             let restores = recorded.unwrap_or(0).max(used).max(accepted);
             if lacks_one_of(state, restores, &noted).await? {
                 return Err(self.refusal(BY_NOTES, state, &noted).await?);
             }
+            let only_looks = taking == Taking::Look && holder.is_some() && restores == used;
             let previous = holder.map(|it| it.term).filter(|term| *term != own);
             if let Some(previous) = previous {
                 let counted = record(state, &count_key(previous)).await?;
                 let allowed = if restores > used { Some(u64::MAX) } else { counted };
                 let marks = self.marks_of(previous);
-                if !self
-                    .bucket()
-                    .patiently(|| marks.fence(counted, allowed))
-                    .await
-                    .map_err(Ended::Halted)?
-                {
+                let fence = || marks.fence(counted, allowed, only_looks);
+                if !self.bucket().patiently(fence).await.map_err(Ended::Halted)? {
                     return Err(self.refusal("the data bucket", state, &noted).await?);
                 }
             }
-            state
-                .commit(vec![
-                    Change::put(count_key(own), &0),
-                    Change::put(RESTORES_KEY.into(), &restores),
-                ])
-                .await?;
+            let start =
+                vec![Change::put(count_key(own), &0), Change::put(RESTORES_KEY.into(), &restores)];
+            state.commit(if taking == Taking::Rest { Vec::new() } else { start }).await?;
+            if only_looks {
+                return Ok((restores, false));
+            }
             let (register, holder) =
                 (self.register(self.role), json(&Holder { term: own, restores }));
             // After an error it may have counted, and then the next try finds its number taken.
@@ -166,20 +201,20 @@ impl Anchor<'_> {
                 if let Some(previous) = previous {
                     tokio::spawn(self.marks_of(previous).delete_before(u64::MAX));
                 }
-                return Ok(restores);
+                return Ok((restores, true));
             }
         }
     }
 
-    async fn holder(&self, role: Role) -> Result<(Reading, Option<Holder>), Ended> {
+    async fn holder(&self, role: Role) -> Result<(Reading, Option<Holder>), Halt> {
         let register = self.register(role);
-        let seen = self.bucket().patiently(|| register.read()).await.map_err(Ended::Halted)?;
+        let seen = self.bucket().patiently(|| register.read()).await?;
         let holder = seen.value.as_deref().map(serde_json::from_slice).transpose();
         let holder = holder.map_err(|error| {
-            Ended::Halted(Halt::new(
+            Halt::new(
                 format!("`anchor/{role}/holder/` in the data bucket is damaged: {error}"),
                 "make sure that `state_store` names the newest state, and delete that folder",
-            ))
+            )
         })?;
         Ok((seen, holder))
     }
@@ -204,7 +239,8 @@ impl Anchor<'_> {
         };
         // One number serves both roles.
         for role in [Role::Catalog, Role::Scheduler] {
-            used = self.holder(role).await?.1.map_or(used, |holder| used.max(holder.restores));
+            let (_, holder) = self.holder(role).await.map_err(Ended::Halted)?;
+            used = holder.map_or(used, |holder| used.max(holder.restores));
         }
         let role = self.role;
         let evidence = format!(
@@ -270,6 +306,8 @@ struct Tally {
     noted: Mutex<Option<u64>>,
     /// While set, no change waits for its mark.
     is_refused: AtomicBool,
+    /// The register names this term. Until then no successor would look at its marks.
+    is_holder: AtomicBool,
 }
 
 impl Marks {
@@ -315,6 +353,9 @@ impl Marks {
 
     /// Ends the term if it has been fenced.
     async fn mark(&self, number: u64, term: &Term) {
+        if !self.tally.is_holder.load(Ordering::Relaxed) {
+            return;
+        }
         let outcome = match timeout(MARK_PATIENCE, self.try_mark(number)).await {
             Ok(outcome) => outcome.map_err(|error| error.to_string()),
             Err(late) => Err(late.to_string()),
@@ -359,6 +400,7 @@ impl Marks {
         &self,
         counted: Option<u64>,
         allowed: Option<u64>,
+        only_looks: bool,
     ) -> object_store::Result<bool> {
         let mut fenced_at = None;
         loop {
@@ -367,7 +409,7 @@ impl Marks {
                 return Ok(false);
             }
             let number = made.max(counted.unwrap_or(0)) + 1;
-            if fenced_at.replace(number) == Some(number) {
+            if only_looks || fenced_at.replace(number) == Some(number) {
                 return Ok(true);
             }
             // If a mark got there first, the next listing shows it.

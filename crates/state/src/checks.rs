@@ -52,6 +52,21 @@ pub async fn verify_identity(settings: &Settings) -> Result<(), Halt> {
     Bucket::new(&store, &settings.store).belongs_to(settings.cluster).await
 }
 
+/// None if the store says, while `work` waits, that the bucket has no room.
+pub async fn unless_full<T>(access: &StoreAccess, work: impl Future<Output = T>) -> Option<T> {
+    let full = async {
+        let mut answers = 0;
+        while answers < LOOKS_BEFORE_A_VERDICT {
+            tokio::time::sleep(2 * RETRY_PAUSE).await;
+            answers = if rebundle_s3::is_full(access, &probe()).await { answers + 1 } else { 0 };
+        }
+    };
+    tokio::select! {
+        done = work => Some(done),
+        () = full => None,
+    }
+}
+
 /// A bucket under examination.
 pub struct Bucket<'a> {
     store: &'a dyn ObjectStore,
@@ -330,7 +345,7 @@ impl<'a> Bucket<'a> {
                     }
                     not_found += 1;
                 }
-                ErrorKind::Changed | ErrorKind::Throttled | ErrorKind::Transient => {
+                ErrorKind::Changed | ErrorKind::Denied | ErrorKind::Throttled | ErrorKind::Transient => {
                     tracing::warn!(%error, "waiting for {name}");
                 }
             }
@@ -340,7 +355,7 @@ impl<'a> Bucket<'a> {
 }
 
 fn is_passing(error: &Error) -> bool {
-    matches!(ErrorKind::of(error), ErrorKind::Throttled | ErrorKind::Transient)
+    matches!(ErrorKind::of(error), ErrorKind::Denied | ErrorKind::Throttled | ErrorKind::Transient)
 }
 
 pub(crate) fn newer_format(what: &str, format: u32) -> Halt {

@@ -65,6 +65,8 @@ fn term_key(term: Uuid) -> String {
 pub struct Mark {
     pub version: StateVersion,
     term: Uuid,
+    #[serde(default)]
+    restores: u16,
 }
 
 /// One term's handle on a role's state. Dropping the last clone ends the term.
@@ -152,7 +154,7 @@ impl State {
     }
 
     pub fn mark(&self) -> Mark {
-        Mark { version: self.version(), term: self.term.id }
+        Mark { version: self.version(), term: self.term.id, restores: self.restores }
     }
 
     /// Whether this state descends from the one that a term marked, after a write of its own.
@@ -169,9 +171,12 @@ impl State {
 
     /// Whether another term is sure to have made writes that this one did not inherit: either this
     /// process has been deposed, or the store has lost them.
-    pub fn lacks(&self, mark: Mark) -> bool {
-        // Not the current version: by now, new writes may have passed the ones that were lost.
-        mark.term != self.term.id && mark.version > self.inherited
+    pub async fn lacks(&self, mark: Mark) -> Result<bool, Ended> {
+        // Each start that halts writes too, so in the end it inherits as high a version as was lost.
+        // But a loss from before an accepted restore must not halt it for good.
+        Ok(mark.term != self.term.id
+            && (mark.version > self.inherited
+                || mark.restores >= self.restores && !self.descends_from(mark).await?))
     }
 
     /// Resolves when the term is over, with the error that the process should exit with.

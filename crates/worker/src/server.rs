@@ -9,12 +9,12 @@ use rebundle_model::inspection_link::{InspectJob, Inspected};
 use rebundle_model::worker_link::{Ending, Report, ToScheduler, ToWorker};
 use rebundle_model::{TaskId, WorkerId};
 use rebundle_node::link::{Dialer, Link, Sender};
-use rebundle_node::{NodeArgs, checks, host_name, logs, now};
+use rebundle_node::{Halt, NodeArgs, Settings, StatePlace, checks, host_name, logs, now};
 use rebundle_slot::{Inspectors, Launcher, SlotControl};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
-use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until, timeout};
 use uuid::Uuid;
 
 use crate::monitoring::Metrics;
@@ -24,6 +24,8 @@ use crate::state::{Action, Event, Identity, TICK, WorkerState};
 const INBOX: usize = 256;
 /// The least time between two starts of one slot, in case it dies at once every time.
 const RESTART_PAUSE: Duration = Duration::from_millis(200);
+/// How long a worker waits for the trial of its role before it joins. The trial goes on.
+const TRIAL_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -78,7 +80,7 @@ pub async fn run(mut args: Args) -> anyhow::Result<()> {
     for slot in 0..worker.slots.len() {
         worker.start_slot(slot)?;
     }
-    tokio::spawn(stay_connected(Dialer::new(&settings, Role::Scheduler)?, post));
+    tokio::spawn(stay_connected(Dialer::new(&settings, Role::Scheduler)?, settings, post));
 
     let mut ticks = interval(TICK);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -204,18 +206,32 @@ fn note_failure(message: &ToScheduler, metrics: &Metrics) {
 
 async fn stay_connected(
     mut dialer: Dialer,
+    settings: Settings,
     post: mpsc::Sender<Input>,
 ) -> Result<(), mpsc::error::SendError<Input>> {
+    let mut untried = Some(settings);
     loop {
         let Link { tx, mut rx } = match dialer.connect::<ToScheduler, ToWorker>().await {
             Ok(link) => link,
             Err(halt) => return post.send(Input::Fatal(halt.into())).await,
         };
+        if let Some(state) = dialer.state_place()
+            && let Some(settings) = untried.take()
+        {
+            let trial = tokio::spawn(try_role(state.clone(), settings, post.clone()));
+            let _goes_on = timeout(TRIAL_PATIENCE, trial).await;
+        }
         post.send(Input::Connected(tx)).await?;
         while let Some(message) = rx.recv().await {
             post.send(Input::Event(Event::FromScheduler(message))).await?;
         }
         tracing::warn!("lost the scheduler; working on while looking for the active one");
         post.send(Input::Event(Event::Disconnected)).await?;
+    }
+}
+
+async fn try_role(state: StatePlace, settings: Settings, post: mpsc::Sender<Input>) {
+    if let Some(breach) = state.breach_by_role(&settings).await {
+        let _has_ended = post.send(Input::Fatal(Halt::from(breach).into())).await;
     }
 }

@@ -30,9 +30,9 @@ async fn an_overwritten_upload_is_read_from_its_spare_and_put_back_in_the_end() 
     let key = Path::from(format!("uploads/default/logs/{digest:032x}.1.parquet"));
     let etag = store.put(&key, "sound".into()).await.unwrap().e_tag.unwrap();
     let spare = layout::spare(key.as_ref()).into();
-    let until_spare_is = async |there: bool| {
+    let until_spare_is_gone = async || {
         let wait = async {
-            while store.head(&spare).await.is_ok() != there {
+            while store.head(&spare).await.is_ok() {
                 tokio::time::sleep(Duration::from_millis(20)).await;
             }
         };
@@ -41,11 +41,10 @@ async fn an_overwritten_upload_is_read_from_its_spare_and_put_back_in_the_end() 
     let read = async || rebundle_s3::read_range(&store, &key, &etag, 0..5).await.unwrap().0;
 
     let cluster = exposed_until(cluster, rebundle_node::now().wall.0 + 86_400_000).await;
-    until_spare_is(true).await;
     store.put(&key, "other".into()).await.unwrap();
     assert_eq!(read().await, "sound");
 
     let _cluster = exposed_until(cluster, 0).await;
-    until_spare_is(false).await;
+    until_spare_is_gone().await;
     assert_eq!(read().await, "sound");
 }

@@ -10,8 +10,9 @@ use rebundle_columnar::Footer;
 use rebundle_model::inspection::{CheckFiles, Condition, Subject};
 use rebundle_model::job::DataFile;
 use rebundle_model::{Problem, ProblemKind};
+use rebundle_s3::WITNESS;
 use rebundle_sources::steps::FILES_AT_ONCE;
-use rebundle_sources::stores::{Content, WITNESS, read_problem};
+use rebundle_sources::stores::{Content, read_problem};
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 

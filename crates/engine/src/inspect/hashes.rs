@@ -17,6 +17,7 @@ use rebundle_model::hash_keys::{
 use rebundle_model::inspection_link::Encoded;
 use rebundle_model::table::{SourceFile, TablePin};
 use rebundle_model::{BlockSet, BundleId, Problem};
+use rebundle_sources::stores::store_problem;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::task::{JoinSet, spawn_blocking};
@@ -141,11 +142,14 @@ async fn index_keys(
                 writer
                     .add(seen.collect())
                     .await
-                    .map_err(|it| Fault::node("the store did not take an index", &it.to_string()))
+                    .map_err(|it| match store_problem(&it).is_outage() {
+                        true => Fault::Store(it.to_string()),
+                        false => Fault::node("the store did not take an index", &it.to_string()),
+                    })
             };
             tie.visit(input, add).await?;
         }
-        writer.finish().await.map_err(|it| Unknown::Unread(Problem::unavailable(it.to_string())))
+        writer.finish().await.map_err(|it| Unknown::Unread(store_problem(it)))
     };
     with_keys(stores, room, keys, index).await
 }

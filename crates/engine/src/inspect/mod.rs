@@ -20,6 +20,7 @@ use rebundle_model::connection::StoreAccess;
 use rebundle_model::inspection::{Inspection, Question};
 use rebundle_model::inspection_link::Encoded;
 use rebundle_model::slot_link::SlotSetup;
+use rebundle_sources::stores::store_problem;
 use rebundle_sources::{chains, digits};
 use tokio::runtime::Handle;
 
@@ -99,7 +100,9 @@ async fn answer<Q: Question, F: Future<Output = anyhow::Result<Q::Facts>>>(
     find: impl FnOnce(Q) -> F,
 ) -> Result<Encoded, Problem> {
     let facts = find(question).await.map_err(|error| {
-        error.downcast().unwrap_or_else(|error| Problem::unavailable(format!("{error:#}")))
+        let known = error.downcast::<Problem>();
+        let known = known.or_else(|it| it.downcast::<object_store::Error>().map(store_problem));
+        known.unwrap_or_else(|error| Problem::unavailable(format!("{error:#}")))
     })?;
     Ok(Encoded::new(&facts))
 }

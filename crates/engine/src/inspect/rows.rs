@@ -233,7 +233,8 @@ fn within(batch: RecordBatch, blocks: Option<&BlockSet>) -> Result<RecordBatch, 
 
 fn problem(fault: Fault) -> Problem {
     match fault {
-        Fault::Store(_) | Fault::Node(_) | Fault::Slow => Problem::unavailable(fault.to_string()),
+        Fault::Store(cause) => Problem::outage(cause),
+        Fault::Node(_) | Fault::Slow => Problem::unavailable(fault.to_string()),
         Fault::Memory(_) | Fault::Failed(_) => Problem::conflict(fault.to_string()),
     }
 }

@@ -174,6 +174,7 @@ impl<L: AsyncFn(&Arc<RunPlan>) -> Result<Loaded, Problem>> Replay<'_, L> {
             replay: Vec::new(),
             checks: self.plan.checks.clone().filter(|_| is_last),
             stages: Vec::new(),
+            is_diff: self.plan.is_diff,
         }
     }
 }

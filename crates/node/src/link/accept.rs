@@ -16,16 +16,18 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::pump::{self, CHUNK_BYTES, SOCKET_BUFFER_BYTES};
-use super::{Link, SEEN_HEADER, hear, seen_header};
+use super::{Link, SEEN_HEADER, STATE_HEADER, hear, seen_header};
+use crate::checks::json;
 use crate::http::release;
 use crate::witness::Witness;
-use crate::{ApiError, Caller, Node, users};
+use crate::{ApiError, Caller, Node, StatePlace, users};
 
 /// A node's request for a link. The handler still has to check which role is asking.
 pub struct Upgrade {
     socket: WebSocketUpgrade,
     witness: Arc<Witness>,
     revoked: BoxFuture<'static, ()>,
+    state: Option<StatePlace>,
 }
 
 impl<S: Send + Sync> FromRequestParts<S> for Upgrade {
@@ -42,7 +44,7 @@ impl<S: Send + Sync> FromRequestParts<S> for Upgrade {
         let witness = Node::of(parts).witness().clone();
         hear(&witness, &parts.headers).await?;
         let revoked = Node::of(parts).directory().revoked(users::token(parts)?).boxed();
-        Ok(Self { socket, witness, revoked })
+        Ok(Self { socket, witness, revoked, state: StatePlace::of(Node::of(parts).settings()) })
     }
 }
 
@@ -58,7 +60,7 @@ impl Upgrade {
         In: DeserializeOwned + Send + 'static,
         F: Future<Output = ()> + Send + 'static,
     {
-        let Self { socket, witness, revoked } = self;
+        let Self { socket, witness, revoked, state } = self;
         let seen = seen_header(&witness);
         let mut response = socket
             .read_buffer_size(SOCKET_BUFFER_BYTES)
@@ -75,6 +77,9 @@ impl Upgrade {
             });
         response.headers_mut().insert(RELEASE_HEADER, HeaderValue::from_static(RELEASE));
         response.headers_mut().insert(SEEN_HEADER, seen);
+        if let Some(Ok(state)) = state.map(|it| HeaderValue::from_maybe_shared(json(&it))) {
+            response.headers_mut().insert(STATE_HEADER, state);
+        }
         response
     }
 }

@@ -1,7 +1,7 @@
 //! The calling end of a link: finds whichever node of a role is active.
 
 use std::future::{pending, ready};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use axum::http::header::AUTHORIZATION;
@@ -23,11 +23,11 @@ use tokio_tungstenite::{Connector, MaybeTlsStream, WebSocketStream};
 use url::Url;
 
 use super::pump::{self, CHUNK_BYTES, SOCKET_BUFFER_BYTES};
-use super::{CATALOG_PATH, Link, SEEN_HEADER, WORKER_PATH, hear, seen_header};
+use super::{CATALOG_PATH, Link, SEEN_HEADER, STATE_HEADER, WORKER_PATH, hear, seen_header};
 use crate::http::release;
 use crate::settings::base_url;
 use crate::witness::Witness;
-use crate::{Halt, Settings};
+use crate::{Halt, Settings, StatePlace};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Jitter up to doubles each delay. The longest one adds to the time that a takeover takes.
@@ -51,6 +51,7 @@ pub struct Dialer {
     connector: Connector,
     witness: Arc<Witness>,
     not_before: tokio::time::Instant,
+    state: Arc<OnceLock<StatePlace>>,
 }
 
 impl Dialer {
@@ -94,7 +95,12 @@ impl Dialer {
             false => Connector::Plain,
         };
         let not_before = tokio::time::Instant::now();
-        Ok(Self { peer, addresses, authorization, connector, witness, not_before })
+        Ok(Self { peer, addresses, authorization, connector, witness, not_before, state: Arc::default() })
+    }
+
+    /// Known once a peer that keeps its state from workers has accepted a link.
+    pub fn state_place(&self) -> Option<&StatePlace> {
+        self.state.get()
     }
 
     /// For another link to the same nodes.
@@ -150,6 +156,10 @@ impl Dialer {
                 Ok(Ok((socket, response))) => {
                     let checked = async {
                         require_same("it", release::named(response.headers()))?;
+                        let state = response.headers().get(STATE_HEADER);
+                        if let Some(Ok(state)) = state.map(|it| serde_json::from_slice(it.as_bytes())) {
+                            self.state.get_or_init(|| state);
+                        }
                         hear(&self.witness, response.headers()).await
                     };
                     match checked.await {

@@ -49,6 +49,8 @@ const MAX_QUEUED_MESSAGES: usize = 1 << 20;
 /// Carries each end's [`crate::witness::Seen`] in the handshake, so that a node whose state has gone
 /// back halts before it sends any message.
 const SEEN_HEADER: &str = "rebundle-seen";
+/// Carries the accepting end's [`crate::StatePlace`].
+const STATE_HEADER: &str = "rebundle-state";
 
 fn seen_header(witness: &Witness) -> HeaderValue {
     HeaderValue::from_maybe_shared(json(&witness.seen())).expect("its JSON is printable")

@@ -160,7 +160,7 @@ async fn a_state_halts_without_its_tokens_or_if_unasked_it_is_open_to_other_keys
     };
     let (store, shared) =
         (rebundle_s3::connect(&fixture.store.access()).unwrap(), "can write the cluster's state");
-    let unasked = Settings { allow_shared_state: false, ..fixture.settings(Role::Catalog) };
+    let unasked = Settings { allow_shared_state: None, ..fixture.settings(Role::Catalog) };
     let state_store = Some(fixture.store.access());
     assert!(halt(Settings { state_store, ..unasked.clone() }).await.contains(shared));
 
@@ -169,10 +169,12 @@ async fn a_state_halts_without_its_tokens_or_if_unasked_it_is_open_to_other_keys
     store.put(&"identity.json".into(), identity.to_string().into()).await.unwrap();
     assert!(halt(unasked.clone()).await.contains(shared));
 
-    // Format 3 asked already, so its upgrade does not ask again.
+    // Consent that was once given does not last, though it may be withdrawn in so many words.
     let identity = serde_json::json!({"format": 3, "cluster": fixture.cluster.id});
     store.put(&"identity.json".into(), identity.to_string().into()).await.unwrap();
-    soon(Node::start(Role::Catalog, unasked)).await.unwrap().stop();
+    assert!(halt(unasked.clone()).await.contains(shared));
+    let withdrawn = Settings { allow_shared_state: Some(false), ..unasked };
+    soon(Node::start(Role::Catalog, withdrawn)).await.unwrap().stop();
 
     for (key, _) in back_up(&fixture.store.access()).await {
         if key.as_ref().contains("/tokens/") {

@@ -1,5 +1,7 @@
 //! `run --diff`.
 
+use futures::TryStreamExt;
+use object_store::ObjectStore;
 use rebundle_model::api::nodes::Role;
 use rebundle_testkit::{Cluster, Signal, eventually, numbers};
 use serde_json::{Value, json};
@@ -133,4 +135,18 @@ fn unchanged_rows_are_held_to_the_tables_checks() {
     cluster.write("f.sql", DOUBLE);
     let found: Value = cluster.run("run f.sql --diff --into t --json").json();
     assert_eq!(found["bundles_failing_checks"], 1);
+}
+
+#[test]
+fn a_diff_leaves_nothing_in_the_store() {
+    let cluster = with_numbers("", 1);
+    cluster.ok("run double.sql --into t");
+    cluster.write("rates.csv", "n,rate\n1,5\n");
+    cluster.ok("import rates rates.csv --lookup");
+    cluster.write("f.sql", "select block_number, rate as n from numbers join rates using (n)");
+    cluster.ok("run f.sql --into t --diff");
+    cluster.ok("gc");
+    let store = rebundle_s3::connect(&cluster.connection().store).unwrap();
+    let memos = store.list(None).try_any(async |it| it.location.as_ref().contains("/memos/"));
+    assert!(!cluster.block_on(memos).unwrap());
 }

@@ -88,7 +88,7 @@ fn a_cluster_whose_state_is_in_the_data_bucket_runs_but_adds_no_analyst() {
     let cluster = Deployment::start(shell, layout, |settings| {
         let store: Config = toml::from_str(&fs::read_to_string(&store_file).unwrap()).unwrap();
         settings.read_only_store = Some(store.read_only_access().into());
-        settings.allow_shared_state = false;
+        settings.allow_shared_state = Some(false);
     });
     assert!(cluster.node("catalog-1").log().contains("can write the cluster's state"));
     cluster.run("user add ada").exits(2).says("`read_only_store`, can read the cluster's state");

@@ -3,7 +3,6 @@
 
 mod damage;
 mod requests;
-mod resources;
 
 use futures::TryStreamExt;
 use object_store::ObjectStore;

@@ -8,7 +8,7 @@ use futures::TryStreamExt;
 use object_store::{ObjectStore, ObjectStoreExt};
 use rebundle_model::api::runs::RunStatus;
 use rebundle_node::Settings;
-use rebundle_testkit::{Condition, Deployment, Layout, Shell, copy_folder, eventually, numbers};
+use rebundle_testkit::{Condition, Deployment, Layout, Proxy, Shell, copy_folder, eventually, numbers};
 
 const NODES: [&str; 3] = ["catalog-1", "scheduler-1", "worker-1"];
 /// Longer than the S3 client goes on retrying, and than every lease.
@@ -172,16 +172,17 @@ fn a_store_that_keeps_losing_replies_to_puts_only_delays_a_run() {
     only_delays_a_run(|cluster| cluster.spoil(lossy, |link| link.to == "store"));
 }
 
-#[test]
-fn while_the_data_bucket_is_full_only_what_frees_it_is_confirmed() {
+/// The catalog and the scheduler reach the data bucket, and not their state, through the proxy.
+fn with_a_proxy_to_the_data() -> (Deployment, Proxy) {
     let layout = Layout { private_state: true, ..one_of_each() };
     let cluster = Deployment::set_up(Shell::default(), layout, |_| {});
-    let config = &cluster.node("catalog-1").config;
-    let mut settings = Settings::read(config).unwrap();
-    let address = settings.store.endpoint["http://".len()..].parse().unwrap();
-    let to_data = cluster.block_on(rebundle_testkit::Proxy::start(address));
-    settings.store.endpoint = to_data.url();
-    settings.save(config).unwrap();
+    let store = &cluster.client().connection().store.endpoint;
+    let to_data = cluster.block_on(Proxy::start(store["http://".len()..].parse().unwrap()));
+    for config in NODES[..2].iter().map(|name| &cluster.node(name).config) {
+        let mut settings = Settings::read(config).unwrap();
+        settings.store.endpoint = to_data.url();
+        settings.save(config).unwrap();
+    }
     NODES.iter().for_each(|name| cluster.node(name).start());
     cluster.until_whole();
     cluster.import_numbers("numbers", [0]);
@@ -189,6 +190,36 @@ fn while_the_data_bucket_is_full_only_what_frees_it_is_confirmed() {
     for (table, by) in [("t", 1), ("fixed", 2), ("spare", 3)] {
         cluster.ok(&format!("run f.sql --into {table} --param by={by}"));
     }
+    (cluster, to_data)
+}
+
+#[test]
+fn nodes_take_over_a_full_data_bucket_to_free_it_and_confirm_nothing_else() {
+    let (cluster, to_data) = with_a_proxy_to_the_data();
+    let restart = || {
+        for node in NODES[..2].iter().map(|name| cluster.node(name)) {
+            node.kill();
+            node.start();
+        }
+        cluster.until_whole();
+    };
+    to_data.set(Condition::Full);
+    restart();
+    cluster.ok("drop spare");
+    restart();
+    cluster.ok("gc");
+    cluster.run("publish fixed --as t").exits(4).says("cannot be confirmed");
+    to_data.set(Condition::Healthy);
+    cluster.ok("run f.sql --into next --param by=4");
+    restart();
+    cluster.run("table spare").exits(2);
+    assert_eq!(cluster.numbers("next"), numbers([0], |n| n * 4));
+}
+
+#[test]
+fn while_the_data_bucket_is_full_only_what_frees_it_is_confirmed() {
+    let (cluster, to_data) = with_a_proxy_to_the_data();
+    let config = &cluster.node("catalog-1").config;
     let token = |verb| cluster.run(&format!("token {verb} worker --config {}", config.display()));
     token("new").exits(0);
 

@@ -116,8 +116,7 @@ fn an_older_scheduler_closes_no_run_of_a_catalog_that_has_seen_the_newer() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_an_older_scheduler_closes_no_run_however_often_it_is_started() {
+fn an_older_scheduler_closes_no_run_however_often_it_is_started() {
     let cluster = with_a_halted_older_scheduler();
     let scheduler = cluster.node("scheduler-1");
     for _ in 0..50 {
@@ -125,7 +124,7 @@ fn known_issue_an_older_scheduler_closes_no_run_however_often_it_is_started() {
         scheduler.start();
         eventually("it halts again", || {
             let is_closed = cluster.run("drop t").code == 0;
-            assert!(!is_closed, "known issue: its own writes have passed the newer version");
+            assert!(!is_closed, "its own writes have passed the newer version");
             (scheduler.exits().len() > exits).then_some(()).ok_or("not yet")
         });
     }

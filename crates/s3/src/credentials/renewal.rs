@@ -44,7 +44,7 @@ impl Failure {
     pub fn of(kind: ErrorKind, cause: &str) -> Self {
         let message = format!("cannot get AWS credentials: {cause}");
         match (kind, cause.strip_prefix("400 ")) {
-            (ErrorKind::Throttled | ErrorKind::Transient, _)
+            (ErrorKind::Denied | ErrorKind::Throttled | ErrorKind::Transient, _)
             | (_, Some("Throttling" | "RequestLimitExceeded" | "IDPCommunicationError")) => {
                 Self::Passing(message)
             }

@@ -185,6 +185,8 @@ impl Scheduler {
         if !run.is_tiled(bundle) || run.finished(bundle).review != Review::Asked(inspection) {
             return;
         }
+        let is_outage = facts.as_ref().is_err_and(Problem::is_outage);
+        let was_outage = mem::replace(&mut run.record.reviews_await_store, is_outage);
         let outcome = match run.header.diff {
             Some(_) => facts.and_then(Encoded::decode).map(|it| self.count_diff(id, bundle, it)),
             None => facts.and_then(Encoded::decode).map(|it| self.judge_keys(id, bundle, it)),
@@ -194,6 +196,13 @@ impl Scheduler {
             let job = self.runs[id].job_id(bundle);
             let working = self.reviewed(id, bundle);
             (working.accepted, working.review) = Default::default();
+            if is_outage {
+                self.out.write(self.runs[id].save_job(bundle));
+                if !was_outage {
+                    self.on_output(job, format!("[waiting to compare its rows: {message}]\n"));
+                }
+                return self.refresh(id, bundle);
+            }
             let cause = "the bundle's rows could not be read to compare them".into();
             return self.on_failed(&job, Failure { cause, detail: Some(message) });
         }

@@ -11,7 +11,7 @@ use rebundle_model::inspection_link::{
     Asker, InspectJob, InspectReply, InspectRequest, Inspected, InspectionId,
 };
 use rebundle_model::worker_link::ToWorker;
-use rebundle_model::{ProblemKind, TaskId, WorkerId};
+use rebundle_model::{Problem, ProblemKind, TaskId, WorkerId};
 
 use super::fleet::Worker;
 use crate::run::Run;
@@ -146,11 +146,16 @@ impl Scheduler {
             }
             Inspected::Answered(facts) => (facts, false),
         };
-        if is_worth_a_retry && failed_on.len() < MAX_FAILURES {
+        let run = self.runs.values().find(|run| run.awaits_inspection(&id));
+        // A recheck reads committed files, so it has nothing else to try.
+        let outwaits = facts.as_ref().is_err_and(Problem::is_outage)
+            && run.is_some_and(|run| !run.reviews.contains_key(&id));
+        if outwaits || is_worth_a_retry && failed_on.len() < MAX_FAILURES {
+            failed_on.drain(..failed_on.len().saturating_sub(MAX_FAILURES - 1));
             self.inspections.enqueue(id);
         } else {
             self.inspections.jobs.remove(&id);
-            match self.runs.values().find(|run| run.awaits_inspection(&id)) {
+            match run {
                 Some(run) if run.reviews.contains_key(&id) => {
                     self.on_reviewed(&run.id().clone(), id, facts)
                 }

@@ -46,6 +46,8 @@ pub(crate) struct TrackRecord {
     pub(super) slot_time: Meter,
     pub store_wait_at: Option<Tick>,
     pub throttled_at: Option<Tick>,
+    /// Its latest review met an outage.
+    pub reviews_await_store: bool,
     pub(super) starved_since: Option<Tick>,
 
     /// Its function has succeeded on some input.
@@ -70,6 +72,7 @@ impl TrackRecord {
             slot_time: Meter::new(now),
             store_wait_at: None,
             throttled_at: None,
+            reviews_await_store: false,
             starved_since: None,
             proven: false,
             failures: 0,

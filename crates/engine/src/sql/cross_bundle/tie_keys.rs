@@ -91,6 +91,7 @@ async fn scan(
     };
     outcome.map_err(|fault| match (tables.and_then(|it| it.unread()), &fault) {
         (Some(problem), _) => Unknown::Unread(problem),
+        (None, Fault::Store(cause)) => Unknown::Unread(Problem::outage(cause)),
         (None, Fault::Node(_)) => Unknown::Unread(Problem::unavailable(fault.to_string())),
         (None, _) => Unknown::Function(format!("blocks {} fail: {fault}", bundle.blocks())),
     })

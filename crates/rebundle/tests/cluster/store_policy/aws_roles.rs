@@ -118,6 +118,34 @@ fn a_role_is_used_only_on_request_and_its_absence_is_named() {
     init(shell_with_instance_role(&format!("{url}none")), role).says("cannot get AWS credentials");
 }
 
+#[test]
+fn a_worker_whose_role_reaches_the_state_halts() {
+    let (runtime, keys) = (Runtime::new().unwrap(), Arc::<Mutex<StoreAccess>>::default());
+    let given = keys.clone();
+    let answer = async move || {
+        let session_token = Some(String::from("any").into());
+        let keys = StoreAccess { session_token, ..given.lock().clone() };
+        instance_answer(&keys, Duration::from_hours(1))
+    };
+    let shell = shell_with_instance_role(&serve(&runtime, instance_routes(get(answer))));
+    let layout =
+        Layout { schedulers: 1, catalogs: 1, workers: 1, private_state: true, ..Layout::default() };
+    let cluster = Deployment::start(shell, layout, |settings| {
+        if settings.state_store.is_none() {
+            *keys.lock() = settings.store.clone();
+            settings.store = by_role(settings.store.clone());
+        }
+    });
+    cluster.import_numbers("numbers", [0]);
+
+    let worker = cluster.node("worker-1");
+    worker.kill();
+    let catalog = rebundle_node::Settings::read(&cluster.node("catalog-1").config).unwrap();
+    *keys.lock() = catalog.state_store.unwrap();
+    worker.start();
+    worker.halts_saying("this worker's role can write the cluster's state");
+}
+
 /// Runs a function on four slots, and returns how often keys were asked for meanwhile.
 fn requests_of_a_run(minio: &Minio, shell: Shell, requests: &AtomicUsize) -> usize {
     let store = Some(by_role(minio.access(0)));

@@ -49,13 +49,68 @@ fn a_store_that_denies_all_new_files_leaves_a_run_that_can_be_resumed() {
     assert_eq!(cluster.numbers("t"), numbers(0..3, |n| n));
 }
 
+#[test]
+fn a_source_file_that_stays_denied_fails_its_bundle_by_name_and_the_run_can_be_resumed() {
+    let cluster = start();
+    let (proxy, key) = (&link(&cluster, "worker-1").proxy, keys(&cluster, "uploads/").remove(0));
+    let key = &*key.leak();
+    proxy.set(Condition::Refuses(("", key), ("404 Not Found", "NoSuchKey")));
+    cluster.ok("run f.sql --into t --id r --detach");
+    until_ended(&cluster, "r", &[proxy]);
+    cluster.run("wait r").exits(1).says("2 committed, 1 failed").says(key);
+    proxy.set(Condition::Healthy);
+    cluster.ok("resume r");
+    cluster.ok("wait r");
+    assert_eq!(cluster.numbers("t"), numbers(0..3, |n| n));
+}
+
+#[test]
+fn an_outage_only_delays_a_diff() {
+    let cluster = start();
+    cluster.ok("run f.sql --into t --id old");
+    cluster.write("g.sql", "select block_number, n + 1 as n from numbers");
+    let proxy = &link(&cluster, "worker-1").proxy;
+    for (run, files) in [("own", "/own.1000.0/"), ("held", "/old.1000.0/")] {
+        let before = proxy.spoiled();
+        proxy.set(Condition::Refuses(("GET", files), FAILS));
+        cluster.ok(&format!("run g.sql --into t --id {run} --diff --detach"));
+        eventually("it has waited through many tries", || {
+            let status: Value = cluster.json(&format!("status {run}"));
+            assert!(status["ended_at"].is_null(), "{status}");
+            let waits = proxy.spoiled() > before + 30 && status["waiting_for"] == "store";
+            waits.then_some(()).ok_or(status)
+        });
+        proxy.set(Condition::Healthy);
+        cluster.ok(&format!("wait {run}"));
+        cluster.ok(&format!("logs {run}")).says(files);
+    }
+}
+
+#[test]
+fn an_outage_only_delays_the_check_of_a_submits_hashes() {
+    let cluster = start();
+    let hash = "sha256(concat(block_number, '-', n)) as transaction_hash";
+    cluster.write("txs.sql", format!("select block_number, {hash} from numbers"));
+    cluster.ok("run txs.sql --into txs");
+    cluster.write("g.sql", "select a.* from txs a join txs b using (transaction_hash)");
+    let proxy = &link(&cluster, "worker-1").proxy;
+    proxy.set(Condition::Refuses(("PUT", "/hashes/"), FAILS));
+    let submit = cluster.spawn("run g.sql --into t");
+    eventually("the catalog asks again", || {
+        let log = cluster.node("catalog-1").log();
+        (log.matches("waits for the store").count() > 3).then_some(()).ok_or(log)
+    });
+    proxy.set(Condition::Healthy);
+    submit.finish().exits(0);
+}
+
 /// Waits for as long as the store is asked again, up to a number of requests.
 fn until_ended(cluster: &Deployment, run: &str, proxies: &[&Proxy]) {
     let denials = || proxies.iter().map(|it| it.spoiled()).sum::<u64>();
     let has_ended = || !cluster.json::<Value>(&format!("status {run}"))["ended_at"].is_null();
     while !has_ended() {
         let before = denials();
-        assert!(before < 1000, "`{run}` goes on asking");
+        assert!(before < 400, "`{run}` goes on asking");
         eventually("it asks or ends", || {
             (denials() > before || has_ended()).then_some(()).ok_or(run)
         });

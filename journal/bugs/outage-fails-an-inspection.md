@@ -1,0 +1,14 @@
+# An outage failed a diff, a `--unique` key or a submit's check of hashes
+
+**Found by:** Independent tests of the cluster under faults.
+
+**How it showed:** After 90 s of failed reads a diff failed for good, and a submit exited 4.
+
+**Cause:** Any failure of an inspection counted against the function.
+
+**Fix:** An inspection says when the store is the cause. A review's bundle is then computed again and uses no retry, since its own
+files may be what the store has lost. A recheck and a check of hashes ask again.
+
+**Test:** `an_outage_only_delays_a_diff`, `an_outage_only_delays_the_check_of_a_submits_hashes`.
+
+**Cost:** A file that gets a 5xx for good holds such a run or submit until it is cancelled. An import or `verify` still exits 4.
