@@ -13,6 +13,7 @@ mod lineage;
 mod machine;
 mod messages;
 pub mod migrations;
+mod panics;
 mod state;
 mod views;
 

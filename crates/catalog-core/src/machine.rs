@@ -5,6 +5,7 @@
 //! The second decides everything afresh, since anything may have happened in between.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 
 use rebundle_model::api::nodes::Faults;
 use rebundle_model::catalog_link::{
@@ -13,7 +14,7 @@ use rebundle_model::catalog_link::{
 };
 use rebundle_model::state::{Change, Ticket};
 use rebundle_model::time::{Now, millis};
-use rebundle_model::{JobId, Problem, Tick, UnixMillis, size};
+use rebundle_model::{JobId, Problem, ProblemKind, Tick, UnixMillis, size};
 
 use crate::commands::commit::CommitTxn;
 use crate::commands::commit::trials::{Counting, Trials};
@@ -24,6 +25,7 @@ use crate::commands::{
     late_counts, pending_censuses, repair, reservations, restore, runs, tables, unchanged, uploads,
 };
 use crate::guards::staged::{Suspects, ToCheck};
+use crate::panics::{self, Panics};
 use crate::state::load;
 use crate::state::long_reads::{LongReads, RECORDS_PER_TURN};
 use crate::state::records::Table;
@@ -67,6 +69,25 @@ struct JobsRequest {
     admitted: Vec<(usize, ToCheck)>,
     /// Positions of those that the limit on swaps keeps out.
     deferred: Vec<usize>,
+    /// Positions of those that the first look could not judge without a panic.
+    doomed: Vec<usize>,
+}
+
+impl JobsRequest {
+    fn first_look(&mut self, txn: &mut Txn, panics: &Panics, sabotaged: Sabotaged) -> Result<()> {
+        let mut look = |commits| panics.contain(txn, |txn| worth_checking(txn, sabotaged, commits));
+        if let Some(admitted) = look(&self.commits)? {
+            self.admitted = admitted;
+            return Ok(());
+        }
+        for (index, commit) in self.commits.chunks(1).enumerate() {
+            match look(commit)? {
+                Some(its) => self.admitted.extend(its.into_iter().map(|(_, it)| (index, it))),
+                None => self.doomed.push(index),
+            }
+        }
+        Ok(())
+    }
 }
 
 enum Later {
@@ -192,8 +213,11 @@ impl Catalog {
                 ReplyBody::Jobs(jobs.map(|job| (job, JobAnswer::Rejected(too_many()))).collect())
             }
             RequestBody::Jobs { commits, asks } => {
-                let (admitted, deferred) = (Vec::new(), Vec::new());
-                return self.admit(at, JobsRequest { peer, id, commits, asks, admitted, deferred });
+                let (admitted, deferred, doomed) = Default::default();
+                return self.admit(
+                    at,
+                    JobsRequest { peer, id, commits, asks, admitted, deferred, doomed },
+                );
             }
         };
         self.actions.push(Action::Reply(peer, Reply { id, body: refusal, lookup_ms: 0 }));
@@ -203,18 +227,18 @@ impl Catalog {
         let (config, mut long_reads) = (self.config, std::mem::take(&mut self.long_reads));
         let mut trials = std::mem::take(&mut self.trials);
         long_reads.begin_turn(at.now.tick, config.records_per_turn.unwrap_or(RECORDS_PER_TURN));
-        self.reply_after(at, peer, id, 0, |txn| {
+        self.reply_after(at, peer, id, 0, |txn, panics| {
             let mut bytes = 0;
             let answers = calls.iter().map(|call| {
                 if bytes >= CONTROL_BYTES {
                     return Ok(Err(Problem::unavailable("the reply is full")));
                 }
-                let answer = match call {
+                let answer = panics.call(txn, call, |txn| match call {
                     Call::Try(commits) => {
                         trials.answer(at.now.tick, txn, config.sabotaged, commits)
                     }
                     _ => long_reads.attempt(txn, |txn| runs::call(txn, call, config)),
-                };
+                });
                 answer.inspect(|answer| bytes += size::bytes(answer))
             });
             answers.collect::<Result<_>>().map(ReplyBody::Control)
@@ -235,10 +259,12 @@ impl Catalog {
 
     fn admit(&mut self, at: Moment, mut request: JobsRequest) {
         let mut txn = Txn::new(at.now.wall, at.records, &self.in_flight);
-        let Ok(admitted) = worth_checking(&mut txn, self.config.sabotaged, &request.commits) else {
+        let panics = Panics::new(self.config);
+        let looked = request.first_look(&mut txn, &panics, self.config.sabotaged);
+        self.count(panics);
+        if looked.is_err() {
             return self.rare(Rare::RecordsUnreadable);
-        };
-        request.admitted = admitted;
+        }
         let (allowed, wait) = self.faults.swaps(at.now.tick, request.admitted.len());
         request.deferred = request.admitted.drain(allowed..).map(|(index, _)| index).collect();
         self.later(at.now.tick + wait, Later::Check(request));
@@ -264,7 +290,7 @@ impl Catalog {
         sightings: Vec<Sighting>,
         lookup_ms: u64,
     ) {
-        let JobsRequest { peer, id, commits, asks, admitted, deferred } = request;
+        let JobsRequest { peer, id, commits, asks, admitted, deferred, doomed } = request;
         let mut sightings = sightings.into_iter().chain(std::iter::repeat(Sighting::StoreError));
         let mut checked = BTreeMap::new();
         self.suspects.forget_old(at.now.tick);
@@ -272,20 +298,46 @@ impl Catalog {
             checked.insert(index, self.suspects.check(at.now.tick, to_check, &mut sightings));
         }
         let sabotaged = self.config.sabotaged;
-        self.reply_after(at, peer, id, lookup_ms, |txn| {
-            let mut commit_txn = CommitTxn::load(txn, sabotaged, &commits, &asks)?;
+        let answer = |txn: &mut Txn, part: Range<usize>, asks: &[JobId]| {
+            let mut commit_txn = CommitTxn::load(txn, sabotaged, &commits[part.clone()], asks)?;
             let mut answers = Vec::new();
-            for (index, commit) in commits.iter().enumerate() {
+            for (index, commit) in part.map(|index| (index, &commits[index])) {
                 let answer = match commit_txn.commit(commit, checked.get(&index))? {
                     JobAnswer::Open if deferred.contains(&index) => JobAnswer::Deferred,
                     answer => answer,
                 };
                 answers.push((commit.job.clone(), answer));
             }
-            for job in &asks {
+            for job in asks {
                 answers.push((job.clone(), commit_txn.ask(job)?));
             }
             commit_txn.store()?;
+            Ok(answers)
+        };
+        self.reply_after(at, peer, id, lookup_ms, |txn, panics| {
+            if doomed.is_empty()
+                && let Some(all) =
+                    panics.contain(txn, |txn| answer(txn, 0..commits.len(), &asks))?
+            {
+                return Ok(ReplyBody::Jobs(all));
+            }
+            // A job that the reply leaves out stays unresolved.
+            let mut answers = Vec::new();
+            for (index, commit) in commits.iter().enumerate() {
+                if !doomed.contains(&index)
+                    && let Some(one) =
+                        panics.contain(txn, |txn| answer(txn, index..index + 1, &[]))?
+                {
+                    answers.extend(one);
+                } else {
+                    answers.extend(panics.give_up(txn, commit)?.map(|it| (commit.job.clone(), it)));
+                }
+            }
+            for ask in asks.chunks(1) {
+                answers.extend(
+                    panics.contain(txn, |txn| answer(txn, 0..0, ask))?.into_iter().flatten(),
+                );
+            }
             Ok(ReplyBody::Jobs(answers))
         });
     }
@@ -294,7 +346,7 @@ impl Catalog {
         let config = self.config;
         let mut new_faults = None;
         let changed = |table: Table| Answer::Table(table.summary());
-        let outcome = self.transact(at, |txn| {
+        let carry_out = |txn: &mut Txn| {
             let answer = match command {
                 Command::OfferUploads(table, digests, seen) => {
                     uploads::offer(txn, &table, &digests, seen).map(Answer::Uploads)
@@ -381,6 +433,10 @@ impl Catalog {
                 Command::Swept(sweeps) => collect::swept(txn, sweeps).map(|()| Answer::Done),
             };
             Ok(Action::Answer(peer, crate::unless_unreadable(answer)?))
+        };
+        // It is no refusal: the revision is not used up, so a copy of the command could still act.
+        let outcome = self.transact(at, |txn, panics| {
+            panics.contain(txn, carry_out)?.ok_or_else(|| panics::problem(ProblemKind::Unavailable))
         });
         if let Some(faults) = new_faults {
             self.faults = FaultPlayer::new(faults);
@@ -397,10 +453,11 @@ impl Catalog {
         peer: Peer,
         id: RequestId,
         lookup_ms: u64,
-        decide: impl FnOnce(&mut Txn) -> Result<ReplyBody>,
+        decide: impl FnOnce(&mut Txn, &Panics) -> Result<ReplyBody>,
     ) {
-        let reply =
-            |txn: &mut Txn| Ok(Action::Reply(peer, Reply { id, body: decide(txn)?, lookup_ms }));
+        let reply = |txn: &mut Txn, panics: &Panics| {
+            Ok(Action::Reply(peer, Reply { id, body: decide(txn, panics)?, lookup_ms }))
+        };
         if self.transact(at, reply).is_err() {
             self.rare(Rare::RecordsUnreadable);
         }
@@ -410,11 +467,14 @@ impl Catalog {
     fn transact(
         &mut self,
         at: Moment,
-        decide: impl FnOnce(&mut Txn) -> Result<Action>,
+        decide: impl FnOnce(&mut Txn, &Panics) -> Result<Action>,
     ) -> Result<()> {
         let mut txn = Txn::new(at.now.wall, at.records, &self.in_flight);
-        let answer = decide(&mut txn)?;
+        let panics = Panics::new(self.config);
+        let answer = decide(&mut txn, &panics);
         let (batch, notes) = txn.finish();
+        self.count(panics);
+        let answer = answer?;
         let ticket = Ticket(self.last_ticket.0 + 1);
         self.last_ticket = ticket;
         let changes = batch.clone().into_iter().map(|(key, value)| Change { key, value });
@@ -447,6 +507,10 @@ impl Catalog {
     fn later(&mut self, due: Tick, what: Later) {
         self.serial += 1;
         self.timers.insert((due, self.serial), what);
+    }
+
+    fn count(&mut self, panics: Panics) {
+        (0..panics.caught()).for_each(|_| self.rare(Rare::Panicked));
     }
 
     fn rare(&mut self, path: Rare) {

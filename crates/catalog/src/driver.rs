@@ -98,6 +98,7 @@ impl Driver {
             retention: settings.retention,
             testing: settings.testing,
             fresh_key: Some(DigestKey(Digest(rand::random()))),
+            catches_panics: true,
             ..Config::default()
         };
         let (sender, queue) = mpsc::channel(QUEUE);

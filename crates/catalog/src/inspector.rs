@@ -110,7 +110,11 @@ impl Inspector {
     }
 
     /// As [`Self::send`], but asks again for as long as the store is what fails.
-    pub async fn outwait_outages<Q: Question>(&self, asker: Asker, question: Q) -> Result<Q::Facts> {
+    pub async fn outwait_outages<Q: Question>(
+        &self,
+        asker: Asker,
+        question: Q,
+    ) -> Result<Q::Facts> {
         let question = spawn_blocking(|| Encoded::new(&question.into())).await.map_err(stopped)?;
         loop {
             match self.send_encoded::<Q>(None, asker.clone(), question.clone()).await {

@@ -1,5 +1,6 @@
 //! The scheduler's link: requests go to the core, and replies come back as they are released.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::pin::pin;
 
 use axum::Router;
@@ -96,7 +97,8 @@ async fn read_ahead(shared: &Shared, request: Request) -> Result<Request, JoinEr
         if let RequestBody::Jobs { commits, asks } = &request.body
             && commits.len() + asks.len() <= MAX_CALLS_PER_REQUEST
         {
-            let _the_core_reads_again = rebundle_catalog_core::read_ahead(&*records, commits, asks);
+            let read = || rebundle_catalog_core::read_ahead(&*records, commits, asks);
+            let _the_core_reads_again = catch_unwind(AssertUnwindSafe(read));
         }
         request
     };

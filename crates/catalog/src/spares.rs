@@ -83,19 +83,19 @@ async fn keep(mut exposed: Exposed, state: State, bucket: Arc<Bucket>) {
 }
 
 async fn outlast(exposed: &mut Exposed, state: &State, bucket: &Bucket) -> Result<()> {
-        make_spares(exposed, state, bucket).await?;
-        if rebundle_node::now().wall < exposed.until {
-            tokio::time::sleep(exposed.until - rebundle_node::now().wall).await;
+    make_spares(exposed, state, bucket).await?;
+    if rebundle_node::now().wall < exposed.until {
+        tokio::time::sleep(exposed.until - rebundle_node::now().wall).await;
+    }
+    let mut spares = bucket.list(layout::spare(layout::UPLOADS));
+    while let Some(spare) = spares.try_next().await? {
+        let upload = Path::from_iter(spare.location.parts().skip(1));
+        // One that is gone has been collected.
+        if bucket.has(upload.as_ref()).await? {
+            make_sound(bucket, &upload, &spare.location, &upload).await.map_err(failed)?;
         }
-        let mut spares = bucket.list(layout::spare(layout::UPLOADS));
-        while let Some(spare) = spares.try_next().await? {
-            let upload = Path::from_iter(spare.location.parts().skip(1));
-            // One that is gone has been collected.
-            if bucket.has(upload.as_ref()).await? {
-                make_sound(bucket, &upload, &spare.location, &upload).await.map_err(failed)?;
-            }
-            bucket.delete(vec![spare.location]).await?;
-        }
+        bucket.delete(vec![spare.location]).await?;
+    }
     Ok(state.commit(vec![Change { key: KEY.into(), value: None }]).await?)
 }
 

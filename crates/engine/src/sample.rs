@@ -8,10 +8,10 @@ use arrow::datatypes::{Schema, SchemaRef};
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use rebundle_columnar::{Error, ScanOptions, little_endian_columns, scan_schema};
-use rebundle_sources::stores::store_problem;
 use rebundle_model::plan::Splitting;
 use rebundle_model::table::{SourceFile, TablePin};
 use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BundleId, Problem, list_ranges};
+use rebundle_sources::stores::store_problem;
 
 use crate::batches::{unpin, visible_bytes};
 use crate::query::Query;

@@ -25,6 +25,9 @@ pub struct Config {
     pub comparing: Comparing,
     #[cfg(feature = "sabotage")]
     pub sabotage: Option<Sabotage>,
+    /// Called after each step of a run, with the place of that step, so that a test can panic there.
+    #[cfg(feature = "sabotage")]
+    pub poison: Option<fn(&rebundle_model::RunId, &'static std::panic::Location<'static>)>,
 }
 
 impl Default for Config {
@@ -42,6 +45,8 @@ impl Default for Config {
             comparing: Comparing::default(),
             #[cfg(feature = "sabotage")]
             sabotage: None,
+            #[cfg(feature = "sabotage")]
+            poison: None,
         }
     }
 }

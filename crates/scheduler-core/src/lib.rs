@@ -15,6 +15,7 @@ mod interface;
 mod job;
 mod meter;
 mod outbox;
+mod panics;
 mod rare;
 mod recover;
 pub mod refresh;
@@ -39,11 +40,13 @@ pub use interface::{
     Action, Answer, CallId, CheckedRun, Command, Described, Event, LinkId, Lookup, Order, ReadId,
     Submission, Submitted,
 };
+pub use panics::Panicked;
 pub use rare::Rare;
 pub use repair::CheckedRepair;
 
 use commits::CatalogLink;
 use outbox::{Outbox, Then};
+use panics::Panics;
 use run::Run;
 use runs::{Calls, RecentWrites};
 use stored::Header;
@@ -66,6 +69,7 @@ pub struct Scheduler {
     wake: Tick,
     next_sweep: Tick,
     out: Outbox,
+    panics: Panics,
 
     /// Runs that are opening, queued or running.
     runs: BTreeMap<RunId, Run>,
@@ -143,6 +147,10 @@ impl Scheduler {
     }
 
     fn proceed(&mut self, then: Then) {
+        self.for_run(then.run().clone(), |it| it.carry_out(then));
+    }
+
+    fn carry_out(&mut self, then: Then) {
         match then {
             Then::Open(run) => self.on_recorded(&run),
             Then::Accept(run) => self.accept(&run),

@@ -25,6 +25,25 @@ pub(crate) enum Then {
     Forget(RunId),
 }
 
+impl Then {
+    pub fn run(&self) -> &RunId {
+        match self {
+            Self::Open(run)
+            | Self::Accept(run)
+            | Self::Refuse(run, _)
+            | Self::Answer(_, run)
+            | Self::OpenStage(run, _)
+            | Self::ShowEnd(run)
+            | Self::Close(run)
+            | Self::Forget(run) => run,
+            Self::Acknowledge(_, AttemptId { job, .. }, _)
+            | Self::Commit(job)
+            | Self::Lease(job)
+            | Self::ShowVerdict(job) => &job.run,
+        }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Outbox {
     actions: Vec<Action>,

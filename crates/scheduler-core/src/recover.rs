@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rebundle_model::state::Record;
 use rebundle_model::time::Now;
-use rebundle_model::{Epoch, Tick};
+use rebundle_model::{Epoch, RunId, Tick};
 
 use crate::commits::CatalogLink;
 use crate::outbox::Outbox;
+use crate::panics::{Panicked, Panics};
 use crate::run::{Phase, Run};
 use crate::runs::{Calls, RecentWrites};
 use crate::stored::{self, Corrupt, Header};
@@ -20,8 +21,17 @@ impl Scheduler {
         config: Config,
         epoch: Epoch,
         now: Now,
-        mut records: Vec<Record>,
+        records: Vec<Record>,
     ) -> Result<Self, Corrupt> {
+        Ok(Self::try_recover(config, epoch, now, records)?.expect("no run's recovery panics"))
+    }
+
+    pub fn try_recover(
+        config: Config,
+        epoch: Epoch,
+        now: Now,
+        mut records: Vec<Record>,
+    ) -> Result<Result<Self, Panicked>, Corrupt> {
         records.sort_unstable_by(|a, b| a.0.cmp(&b.0));
         let live = under(&records, stored::LIVE);
         let mut scheduler = Self {
@@ -32,6 +42,7 @@ impl Scheduler {
             wake: now.tick,
             next_sweep: now.tick,
             out: Outbox::default(),
+            panics: Panics { counts: stored::decode_panics(live)?, stepping: None },
             runs: BTreeMap::new(),
             active: BTreeSet::new(),
             queue_changed: true,
@@ -54,10 +65,19 @@ impl Scheduler {
             } else {
                 let own = under(&records, &stored::run_prefix(&header.run));
                 let (spec, jobs) = stored::decode_run(&header.run, own)?;
-                scheduler.recover_unfinished(Run::new(header, spec, jobs, now.tick));
+                let run = Run::new(header, spec, jobs, now.tick);
+                let id = run.id().clone();
+                scheduler.runs.insert(id.clone(), run);
+                if scheduler.panics.is_parked(&id) {
+                    scheduler.park(&id);
+                } else if let Err(panicked) =
+                    scheduler.catching(|it| it.for_run(id.clone(), |it| it.recover_unfinished(&id)))
+                {
+                    return Ok(Err(panicked));
+                }
             }
         }
-        Ok(scheduler)
+        Ok(Ok(scheduler))
     }
 
     fn recover_ended(&mut self, header: Header) {
@@ -68,16 +88,14 @@ impl Scheduler {
         self.ended.insert(header.run.clone(), header);
     }
 
-    fn recover_unfinished(&mut self, run: Run) {
-        let (id, phase) = (run.id().clone(), run.phase);
-        self.runs.insert(id.clone(), run);
-        if phase == Phase::Recording {
+    fn recover_unfinished(&mut self, id: &RunId) {
+        if self.runs[id].phase == Phase::Recording {
             self.out.count(Rare::OpenRecovered);
-            self.calls.hold(&id);
-            self.on_recorded(&id);
+            self.calls.hold(id);
+            self.on_recorded(id);
         } else {
-            self.recover_sealed_jobs(&id);
-            self.end_if_finished(&id);
+            self.recover_sealed_jobs(id);
+            self.end_if_finished(id);
         }
     }
 }

@@ -126,7 +126,10 @@ impl Scheduler {
             Some(WaitingFor::FitWorker)
         } else if is_recent(run.record.throttled_at) {
             Some(WaitingFor::StoreThrottling)
-        } else if run.inputs.is_none() || run.record.reviews_await_store && !run.reviews.is_empty() || is_recent(run.record.store_wait_at) {
+        } else if run.inputs.is_none()
+            || run.record.reviews_await_store && !run.reviews.is_empty()
+            || is_recent(run.record.store_wait_at)
+        {
             Some(WaitingFor::Store)
         } else if run.staging().is_some() {
             (self.scans.needed_by(run) > 0).then_some(WaitingFor::Slots)

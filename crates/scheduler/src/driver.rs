@@ -5,6 +5,7 @@
 
 use std::collections::HashMap;
 use std::io;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::{Duration, Instant};
 
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
@@ -18,7 +19,7 @@ use rebundle_model::{Problem, RunId, TableName};
 use rebundle_node::link::Sender;
 use rebundle_node::{Ended, State, now};
 use rebundle_scheduler_core::{
-    Action, Answer, CallId, Command, Described, Event, LinkId, Lookup, Scheduler,
+    Action, Answer, CallId, Command, Described, Event, LinkId, Lookup, Panicked, Scheduler,
 };
 use tokio::runtime::Handle;
 use tokio::sync::{broadcast, mpsc, oneshot};
@@ -175,19 +176,26 @@ impl Driver {
         let runtime = self.runtime.clone();
         let _context = runtime.enter();
         let mut batch = Vec::with_capacity(BATCH);
-        let (mut events, mut queries) = (vec![Event::Tick], Vec::new());
+        let (mut events, mut queries) = (vec![Event::Tick], Vec::<Query>::new());
         loop {
             let (at, began) = (now(), Instant::now());
             if at.tick >= self.scheduler.next_wake() {
                 events.push(Event::Tick);
             }
             if !events.is_empty() {
-                for action in self.scheduler.step_all(at, events.drain(..)) {
-                    self.perform(action);
+                match self.scheduler.catching(|it| it.step_all(at, events.drain(..))) {
+                    Ok(actions) => actions.into_iter().for_each(|action| self.perform(action)),
+                    Err(Panicked(changes)) => {
+                        let _ends_either_way = runtime.block_on(self.state.commit(changes));
+                        return;
+                    }
                 }
             }
             // Only now has every change that a query can see been handed to the store.
-            queries.drain(..).for_each(|query: Query| query(&self.scheduler, at));
+            for query in queries.drain(..) {
+                // It changes nothing, so only its caller goes without an answer.
+                let _logged = catch_unwind(AssertUnwindSafe(|| query(&self.scheduler, at)));
+            }
             self.core.step_seconds.observe(began.elapsed().as_secs_f64());
 
             let idle = self.scheduler.next_wake() - now().tick;

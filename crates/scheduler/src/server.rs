@@ -6,7 +6,7 @@ use anyhow::anyhow;
 use rebundle_model::api::nodes::Role;
 use rebundle_node::http::{Catalogs, Probes};
 use rebundle_node::{Halt, Mirror, Node, NodeArgs, Settings, State, logs, now};
-use rebundle_scheduler_core::{Config, Scheduler, stored};
+use rebundle_scheduler_core::{Config, Panicked, Scheduler, stored};
 use rebundle_slot::Launcher;
 
 use crate::api::{self, App, Health};
@@ -18,6 +18,8 @@ use crate::submit::{Checker, Submitter, Targets};
 use crate::web::sessions::Sessions;
 use crate::web::sign_outs::KeptSignOuts;
 use crate::{links, metrics, web};
+
+const CONTRADICTION: &str = "the scheduler stopped on a contradiction in its own state";
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -76,7 +78,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         ended = state.ended() => ended,
         halt = links::serve_inspections(dialer.clone(), core.clone()) => halt.into(),
         halt = links::stay_with_catalog(dialer, core) => halt.into(),
-        _ = core_stopped => anyhow!("the scheduler stopped on a contradiction in its own state"),
+        _ = core_stopped => anyhow!(CONTRADICTION),
     })
 }
 
@@ -103,7 +105,13 @@ async fn recover(settings: &Settings, state: &State) -> anyhow::Result<Scheduler
         comparing: limits.comparing,
         ..Config::default()
     };
-    Ok(Scheduler::recover(config, state.epoch(), now(), records).map_err(halt)?)
+    match Scheduler::try_recover(config, state.epoch(), now(), records).map_err(halt)? {
+        Ok(scheduler) => Ok(scheduler),
+        Err(Panicked(changes)) => {
+            state.commit(changes).await?;
+            Err(anyhow!(CONTRADICTION))
+        }
+    }
 }
 
 /// A restart would only read the same record again.

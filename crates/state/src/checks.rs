@@ -345,7 +345,10 @@ impl<'a> Bucket<'a> {
                     }
                     not_found += 1;
                 }
-                ErrorKind::Changed | ErrorKind::Denied | ErrorKind::Throttled | ErrorKind::Transient => {
+                ErrorKind::Changed
+                | ErrorKind::Denied
+                | ErrorKind::Throttled
+                | ErrorKind::Transient => {
                     tracing::warn!(%error, "waiting for {name}");
                 }
             }

@@ -212,7 +212,7 @@ impl Slot {
             task_timeout: Duration::from_secs(600),
             replay: Vec::new(),
             checks: None,
-is_diff: false,
+            is_diff: false,
             stages: check.stages,
         });
         self.send(&ToSlot::Plan(Arc::clone(&plan)))?;

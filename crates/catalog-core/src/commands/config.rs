@@ -16,5 +16,7 @@ pub struct Config {
     pub fresh_key: Option<DigestKey>,
     /// In place of [`crate::RECORDS_PER_TURN`], so that a test needs no large table for a long read.
     pub records_per_turn: Option<u64>,
+    /// Set by the server. A test would rather fail.
+    pub catches_panics: bool,
     pub sabotaged: Sabotaged,
 }

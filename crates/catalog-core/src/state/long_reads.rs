@@ -8,6 +8,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,7 +23,8 @@ pub const RECORDS_PER_TURN: u64 = 2000;
 /// For a call that nobody tries again.
 const FINDINGS_KEPT: Duration = Duration::from_mins(10);
 
-/// A `Result<T>`, for the `T` that its reader expects.
+/// A `Result<T>`, for the `T` that its reader expects. After a panic it is `()`, which hands the
+/// panic on to the call.
 type Found = Arc<dyn Any + Send + Sync>;
 type Reader = Arc<dyn Fn(Result<&dyn Records>) -> Found + Send + Sync>;
 
@@ -41,7 +43,7 @@ pub(crate) fn long_read<T: Clone + Send + Sync + 'static>(
     match reads.begun.get(&subject) {
         Some(Some((_, found))) => {
             let found =
-                found.downcast_ref::<Result<T>>().expect("a subject has one reader").clone();
+                found.downcast_ref::<Result<T>>().expect("its one reader has not panicked").clone();
             reads.taken.push(subject);
             return found;
         }
@@ -52,7 +54,12 @@ pub(crate) fn long_read<T: Clone + Send + Sync + 'static>(
         }
         None => {
             reads.begun.insert(subject.clone(), None);
-            let reader: Reader = Arc::new(move |records| Arc::new(records.and_then(&read)));
+            let reader: Reader = Arc::new(move |records| {
+                match catch_unwind(AssertUnwindSafe(|| records.and_then(&read))) {
+                    Ok(found) => Arc::new(found),
+                    Err(_logged) => Arc::new(()),
+                }
+            });
             reads.due.push(About(subject, reader));
         }
     }
@@ -117,6 +124,8 @@ impl LongReads {
         txn: &mut Txn,
         call: impl FnOnce(&mut Txn) -> Result<Result<T>>,
     ) -> Result<Result<T>> {
+        // The call before may have panicked.
+        self.0.borrow_mut().is_awaited = false;
         let (view, in_flight) = (View { records: txn, long_reads: Some(self) }, Default::default());
         let mut inner = Txn::new(txn.now, &view, &in_flight);
         let answer = call(&mut inner);

@@ -36,6 +36,7 @@ pub enum Rare {
     ReplyDuplicated,
     SwapOverLimit,
     RecordsUnreadable,
+    Panicked,
     OpenRepeated,
     RefusalRepeated,
     OpenedBehindNewerRun,

@@ -139,13 +139,12 @@ async fn index_keys(
             let add = async |bundle: BundleId, batch: &RecordBatch| {
                 let keys = of_rows(batch, nulls_count)?.into_iter().flatten();
                 let seen = keys.map(|key| Sighting::new(key, bundle.first_block(), sides));
-                writer
-                    .add(seen.collect())
-                    .await
-                    .map_err(|it| match store_problem(&it).is_outage() {
+                writer.add(seen.collect()).await.map_err(|it| {
+                    match store_problem(&it).is_outage() {
                         true => Fault::Store(it.to_string()),
                         false => Fault::node("the store did not take an index", &it.to_string()),
-                    })
+                    }
+                })
             };
             tie.visit(input, add).await?;
         }

@@ -48,7 +48,8 @@ impl Memos {
         store: &Arc<dyn ObjectStore>,
     ) -> Option<Self> {
         let is_whole_job = lease.file_prefix.is_empty() && lease.task.staged.is_none();
-        let witness = Arc::clone(run.function.witness().filter(|_| is_whole_job && !run.plan.is_diff)?);
+        let witness =
+            Arc::clone(run.function.witness().filter(|_| is_whole_job && !run.plan.is_diff)?);
         Some(Self {
             lease: Arc::clone(lease),
             run: Arc::clone(run),

@@ -40,7 +40,7 @@ fn consumer(at: usize, script: fn() -> Batches) -> (usize, Arc<Loaded>) {
         task_timeout: Duration::MAX,
         replay: Vec::new(),
         checks: None,
-is_diff: false,
+        is_diff: false,
         stages: Vec::new(),
     });
     (at, Arc::new(Loaded::new(&plan, Arc::new(Scripted(script))).unwrap()))

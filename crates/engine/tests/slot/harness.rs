@@ -334,7 +334,7 @@ impl Slot {
             task_timeout: PATIENCE,
             replay: Vec::new(),
             checks: None,
-is_diff: false,
+            is_diff: false,
             stages: self.stages.clone(),
         };
         Run { plan, inputs: used.into_iter().map(|table| table.files).collect() }

@@ -95,7 +95,15 @@ impl Dialer {
             false => Connector::Plain,
         };
         let not_before = tokio::time::Instant::now();
-        Ok(Self { peer, addresses, authorization, connector, witness, not_before, state: Arc::default() })
+        Ok(Self {
+            peer,
+            addresses,
+            authorization,
+            connector,
+            witness,
+            not_before,
+            state: Arc::default(),
+        })
     }
 
     /// Known once a peer that keeps its state from workers has accepted a link.
@@ -157,7 +165,9 @@ impl Dialer {
                     let checked = async {
                         require_same("it", release::named(response.headers()))?;
                         let state = response.headers().get(STATE_HEADER);
-                        if let Some(Ok(state)) = state.map(|it| serde_json::from_slice(it.as_bytes())) {
+                        if let Some(Ok(state)) =
+                            state.map(|it| serde_json::from_slice(it.as_bytes()))
+                        {
                             self.state.get_or_init(|| state);
                         }
                         hear(&self.witness, response.headers()).await

@@ -8,7 +8,9 @@ use futures::TryStreamExt;
 use object_store::{ObjectStore, ObjectStoreExt};
 use rebundle_model::api::runs::RunStatus;
 use rebundle_node::Settings;
-use rebundle_testkit::{Condition, Deployment, Layout, Proxy, Shell, copy_folder, eventually, numbers};
+use rebundle_testkit::{
+    Condition, Deployment, Layout, Proxy, Shell, copy_folder, eventually, numbers,
+};
 
 const NODES: [&str; 3] = ["catalog-1", "scheduler-1", "worker-1"];
 /// Longer than the S3 client goes on retrying, and than every lease.

@@ -325,19 +325,21 @@ impl Scheduler {
                     }
                 }
                 (Subject::Open(run, submit), Ok(CallAnswer::Opened(opened))) => {
-                    self.on_opened(&run, submit, Ok(opened));
+                    self.for_run(run.clone(), |it| it.on_opened(&run, submit, Ok(opened)));
                 }
                 (Subject::Open(run, submit), Err(problem)) => {
-                    self.on_opened(&run, submit, Err(problem));
+                    self.for_run(run.clone(), |it| it.on_opened(&run, submit, Err(problem)));
                 }
                 (Subject::Trial(run, offer, bundles), Ok(CallAnswer::Tried(refused))) => {
                     if control.releases.remove(&run) {
-                        self.on_tried(&run, (offer, bundles), refused);
+                        self.for_run(run.clone(), |it| {
+                            it.on_tried(&run, (offer, bundles), refused)
+                        });
                     }
                 }
                 (Subject::Release(run, offer), Ok(CallAnswer::Counted(count))) => {
                     if control.releases.remove(&run) {
-                        self.on_rows_counted(&run, offer, count);
+                        self.for_run(run.clone(), |it| it.on_rows_counted(&run, offer, count));
                     }
                 }
                 (Subject::Digests(run, from), answer @ (Ok(CallAnswer::Digests(_)) | Err(_))) => {
@@ -346,7 +348,7 @@ impl Scheduler {
                     }
                     // An error says that the open before it was refused.
                     if let Ok(CallAnswer::Digests(page)) = answer {
-                        self.on_digests(&run, from, page);
+                        self.for_run(run.clone(), |it| it.on_digests(&run, from, page));
                     }
                     self.stop_awaiting_digests(&run);
                 }
@@ -354,7 +356,7 @@ impl Scheduler {
                     Subject::Recheck(run, call),
                     answer @ (Ok(CallAnswer::Committed(_) | CallAnswer::MeaningTaken)
                     | Err(Problem { kind: ProblemKind::NotFound, .. })),
-                ) => self.on_recheck_answer(&run, &call, answer.ok()),
+                ) => self.for_run(run.clone(), |it| it.on_recheck_answer(&run, &call, answer.ok())),
                 // A state that was restored may have lost the run. Its commits will say so.
                 (
                     Subject::Release(run, offer),

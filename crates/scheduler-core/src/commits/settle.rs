@@ -70,7 +70,9 @@ impl Scheduler {
         let mut reasons = BTreeMap::new();
         for (job, answer) in answers {
             match answer {
-                JobAnswer::Recorded(outcome) => self.settle(&job, outcome, batch.is_none()),
+                JobAnswer::Recorded(outcome) => {
+                    self.for_run(job.run.clone(), |it| it.settle(&job, outcome, batch.is_none()))
+                }
                 JobAnswer::Open | JobAnswer::Deferred
                     if sabotaged!(self.config, OpenTakenAsFailure) =>
                 {

@@ -103,6 +103,13 @@ impl Scheduler {
     }
 
     fn serve(&mut self, call: Call, archive: Archive) {
+        match self.panics.admit(&call.run) {
+            Ok(()) => self.for_run(call.run.clone(), |it| it.serve_admitted(call, archive)),
+            Err(parked) => self.out.answer(call.id, Err(parked)),
+        }
+    }
+
+    fn serve_admitted(&mut self, call: Call, archive: Archive) {
         if let Some(waiting) = self.calls.held.get_mut(&call.run) {
             waiting.push_back(call);
             if waiting.len() > MAX_WAITING
@@ -227,7 +234,9 @@ impl Scheduler {
             },
             Some(Reading::Resumed(call, run)) => {
                 match stored::decode_run(&run, &records) {
-                    Ok((spec, jobs)) => self.reopen(call, &run, spec, jobs),
+                    Ok((spec, jobs)) => {
+                        self.for_run(run.clone(), |it| it.reopen(call, &run, spec, jobs))
+                    }
                     Err(corrupt) => self.answer_corrupt(call, &corrupt),
                 }
                 self.release(&run);

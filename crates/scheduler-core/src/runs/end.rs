@@ -241,6 +241,7 @@ impl Scheduler {
         let mut header = self.ended.remove(id).expect("a held run stays");
         assert!(!header.closing, "{id} began closing while it was being resumed");
         (header.summary, header.stop, header.started) = (None, None, false);
+        self.forgive_panics(id);
         self.out.count(Rare::Resumed);
         self.out.write(header.record(Order::Resume));
         for (bundle, job) in &mut jobs {
@@ -304,6 +305,7 @@ impl Scheduler {
     /// The run leaves memory once its record can be read from where closed runs are kept.
     pub(crate) fn on_closed(&mut self, id: &RunId) {
         self.out.write(Change::delete(stored::live_key(id)));
+        self.forgive_panics(id);
         let header = &self.ended[id];
         let seq = header.opened.as_ref().expect("an ended run was opened").seq;
         self.out.write(stored::put(stored::closed_key(id), header));

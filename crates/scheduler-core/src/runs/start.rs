@@ -20,15 +20,22 @@ const RESTORES_AT_ONCE: usize = 4000;
 impl Scheduler {
     /// Does nothing until the run is admitted and its sources' listings and first digests are here.
     pub(crate) fn start(&mut self, id: &RunId) {
+        if !self.panics.is_parked(id) {
+            self.for_run(id.clone(), |it| it.start_if_ready(id));
+        }
+    }
+
+    fn start_if_ready(&mut self, id: &RunId) {
         let Some(run) = self.runs.get(id) else { return };
         if !run.is_working()
             || !self.active.contains(id)
             || run.seat.is_some()
             || run.to_restore.is_some()
+            || self.fail_if_it_panics(id)
         {
             return;
         }
-        if let Some(from) = run.next_digests() {
+        if let Some(from) = self.runs[id].next_digests() {
             self.catalog.control.fetch_digests(id.clone(), from);
         }
         let run = self.runs.get_mut(id).expect("it was just there");

@@ -5,6 +5,7 @@
 //! | `live/run/<run>` | the header of a run that is not closed |
 //! | `live/worker/<worker>` | nothing: this worker may hold leases |
 //! | `live/heat/<table>` | the bundles of a source that cost more than their size says |
+//! | `live/panics/<release>/<run>` | how often a step of that run has panicked |
 //! | `run/<run>/spec` | what the run does |
 //! | `run/<run>/job/<bundle>` | a job that has a result, a failure or an outcome |
 //! | `logs/<run>/…` | what its function printed |
@@ -27,6 +28,7 @@ use rebundle_model::api::runs::{
     RunStatus,
 };
 use rebundle_model::plan::Function;
+use rebundle_model::release::RELEASE;
 use rebundle_model::schema::Column;
 use rebundle_model::state::{Change, Record};
 use rebundle_model::table::NO_BLOCK_COLUMN;
@@ -84,6 +86,24 @@ pub(crate) fn worker_key(worker: WorkerId) -> String {
 
 pub(crate) fn heat_key(table: TableId) -> String {
     format!("{HEAT}{table}")
+}
+
+/// Another release may not have the bug.
+fn panics_prefix() -> String {
+    format!("{LIVE}panics/{RELEASE}/")
+}
+
+pub(crate) fn panics_key(run: &RunId) -> String {
+    format!("{}{run}", panics_prefix())
+}
+
+pub(crate) fn decode_panics(records: &[Record]) -> Result<BTreeMap<RunId, u64>, Corrupt> {
+    let prefix = panics_prefix();
+    let counts = records.iter().filter_map(|(key, value)| {
+        let run = key.strip_prefix(&prefix)?.parse().ok()?;
+        Some(decode(key, value).map(|count| (run, count)))
+    });
+    counts.collect()
 }
 
 pub fn closed_key(run: &RunId) -> String {

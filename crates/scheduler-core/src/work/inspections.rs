@@ -155,11 +155,13 @@ impl Scheduler {
             self.inspections.enqueue(id);
         } else {
             self.inspections.jobs.remove(&id);
-            match run {
-                Some(run) if run.reviews.contains_key(&id) => {
-                    self.on_reviewed(&run.id().clone(), id, facts)
+            match run.map(|run| (run.id().clone(), run.reviews.contains_key(&id))) {
+                Some((run, true)) => {
+                    self.for_run(run.clone(), |it| it.on_reviewed(&run, id, facts))
                 }
-                Some(run) => self.on_committed_read(&run.id().clone(), id, facts),
+                Some((run, false)) => {
+                    self.for_run(run.clone(), |it| it.on_committed_read(&run, id, facts))
+                }
                 None => self.out.act(Action::Inspected(InspectReply::Facts(id, facts))),
             }
         }

@@ -44,14 +44,16 @@ impl Scheduler {
                 self.fleet.change(id, |worker| worker.draining = true);
             }
             ToScheduler::Inspected(task, inspected) => self.on_inspected(link, task, inspected),
-            ToScheduler::Report(Report::Result(result)) => self.on_result(id, result),
+            ToScheduler::Report(Report::Result(result)) => {
+                self.for_run(result.attempt.job.run.clone(), |it| it.on_result(id, result))
+            }
             ToScheduler::Report(Report::Shrunk { task, end }) => self.on_shrunk(id, task, end),
             ToScheduler::Report(Report::Uploading { task }) => {
                 self.fleet.on_uploading(id, task, self.now.tick)
             }
             ToScheduler::Report(Report::Throttled { task }) => self.on_throttled(task),
             ToScheduler::Report(Report::Ended { attempt, ending }) => {
-                self.on_ended(id, &attempt, ending);
+                self.for_run(attempt.job.run.clone(), |it| it.on_ended(id, &attempt, ending));
             }
             ToScheduler::Report(Report::Output { job, text }) => self.on_output(job, text),
         }

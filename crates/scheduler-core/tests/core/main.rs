@@ -12,6 +12,8 @@ mod large_tables;
 mod leases;
 mod messages;
 mod pacing;
+#[cfg(feature = "sabotage")]
+mod panics;
 mod rechecks;
 mod restores;
 #[cfg(feature = "sabotage")]

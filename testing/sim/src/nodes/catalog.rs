@@ -37,6 +37,9 @@ const NOBODY: Peer = Peer(0);
 /// How the keys begin that only order requests and writes.
 const REVISIONS: [&str; 3] = ["last-revision", "name-revision/", "last-write"];
 
+/// Each step has a panic in store, at one of this many first reads.
+const PANIC_WITHIN_READS: u64 = 61;
+
 pub struct Server {
     pid: Pid,
     core: Catalog,
@@ -50,22 +53,30 @@ pub struct Server {
     expiring: BTreeMap<Peer, TableId>,
     /// The requests that came while this process held the term.
     heard_in_term: BTreeSet<RequestId>,
+    steps: u64,
 }
 
 /// The records, of which only so many reads succeed.
 struct Flaky<'a> {
     records: &'a dyn Records,
     good_reads: std::cell::Cell<u64>,
+    /// Counts down to the one read that panics.
+    until_panic: std::cell::Cell<Option<u64>>,
 }
 
 impl<'a> Flaky<'a> {
     fn new(env: &'a mut Env, pid: Pid) -> Self {
         let fails = env.dice.chance(env.rates.failed_read);
         let good_reads = if fails { env.dice.spread(1..=32) - 1 } else { u64::MAX }.into();
-        Self { records: env.catalog_state.seen_by(pid), good_reads }
+        Self { records: env.catalog_state.seen_by(pid), good_reads, until_panic: None.into() }
     }
 
     fn read(&self) -> core::Result<&dyn Records> {
+        if self.until_panic.replace(self.until_panic.get().and_then(|it| it.checked_sub(1)))
+            == Some(0)
+        {
+            std::panic::resume_unwind(Box::new("an injected panic"));
+        }
         let left = self.good_reads.get().checked_sub(1);
         self.good_reads.set(left.ok_or_else(|| Problem::unavailable("the store is down"))?);
         Ok(self.records)
@@ -85,7 +96,8 @@ impl Records for Flaky<'_> {
 impl Server {
     pub fn take_over(env: &mut Env) -> (Pid, Self) {
         let pid = env.begin_term(Role::Catalog);
-        let core = Catalog::recover(env.scenario.catalog, &env.catalog_state.records);
+        let config = core::Config { catches_panics: true, ..env.scenario.catalog };
+        let core = Catalog::recover(config, &env.catalog_state.records);
         let core = core.expect("the records can be read");
         env.post(env.scenario.collect_ms, pid, Input::Collector(Step::Begin));
         if env.scenario.has_inspections {
@@ -102,6 +114,7 @@ impl Server {
                 calls: BTreeMap::new(),
                 expiring: BTreeMap::new(),
                 heard_in_term: BTreeSet::new(),
+                steps: 0,
             },
         )
     }
@@ -175,12 +188,22 @@ impl Server {
             }
         }
         let now = env.clock(self.pid);
+        let has_faults = env.rates.failed_read > 0.0;
         let records = Flaky::new(env, self.pid);
         let editor = match &event {
             Event::Command(peer, Command::Edit(..)) => Some((*peer, event.clone())),
             _ => None,
         };
+        // A command that panics is not tried again by the core, so it is spared once the faults end.
+        self.steps += 1;
+        let is_spared =
+            matches!(event, Event::Command(..)) && !(has_faults && self.steps.is_multiple_of(8));
+        records.until_panic.set((!is_spared).then_some(self.steps % PANIC_WITHIN_READS));
         let actions = self.core.step(now, &records, event);
+        let injected = usize::from(!is_spared && records.until_panic.get().is_none());
+        let is_panic = |it: &&Action| matches!(it, Action::Note(Note::Rare(core::Rare::Panicked)));
+        let caught = actions.iter().filter(is_panic).count();
+        ensure!(caught == injected, Promise::Assertion, "the catalog has caught {caught} panics");
         if let (Some((peer, edit)), Some(Action::Persist(_, changes))) = (editor, actions.first()) {
             // A refusal too uses up its revision, so that no copy can act later.
             let keys = changes.iter().map(|it| it.key.clone());

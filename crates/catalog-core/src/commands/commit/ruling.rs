@@ -26,6 +26,17 @@ pub(super) enum Ruling {
 }
 
 impl CommitTxn<'_, '_> {
+    /// For a commit that cannot be ruled on. Records a conflict, unless its job has an outcome or is unknown.
+    pub fn refuse_if_open(&mut self, commit: &Commit, reason: String) -> Result<JobAnswer> {
+        let standing = self.ask(&commit.job)?;
+        if standing != JobAnswer::Open {
+            return Ok(standing);
+        }
+        let outcome = Outcome::Conflicted { reason };
+        self.record(commit, outcome.clone(), None)?;
+        Ok(JobAnswer::Recorded(outcome))
+    }
+
     pub(super) fn rule(&self, commit: &Commit) -> Result<Ruling> {
         let ruling = self.rule_on_rows(commit)?;
         let Ruling::Swap { content: Some(content), .. } = &ruling else { return Ok(ruling) };

@@ -21,7 +21,7 @@ use rebundle_model::time::Now;
 use rebundle_model::worker_link::{Report, Task, ToScheduler, ToWorker};
 use rebundle_model::{Epoch, Problem, Tick, UnixMillis, WorkerId, size};
 use rebundle_scheduler_core::{
-    Action, Answer, CallId, Config, Event, LinkId, Lookup, Rare, Scheduler, stored,
+    Action, Answer, CallId, Config, Event, LinkId, Lookup, Panicked, Rare, Scheduler, stored,
 };
 use uuid::Uuid;
 
@@ -79,6 +79,8 @@ pub struct World {
     pub listing_is_gone: bool,
     pub leases: Vec<(u64, Task)>,
     pub alarms: Vec<String>,
+    /// How many more panics of the scheduler are followed by a takeover, and do not fail the test.
+    pub panics_left: u32,
     /// Wraps each step of the scheduler, so that a benchmark can time it.
     pub around_step: Box<Wrapper>,
     /// The rows in each bundle of `logs`.
@@ -123,6 +125,7 @@ impl World {
             listing_is_gone: false,
             leases: Vec::new(),
             alarms: Vec::new(),
+            panics_left: 0,
             around_step: Box::new(|step| step()),
             rows,
             rewritten: Vec::new(),
@@ -186,8 +189,12 @@ impl World {
         for prefix in stored::unfinished_prefixes(&records).unwrap() {
             records.extend(self.records(&prefix));
         }
-        self.scheduler =
-            Scheduler::recover(self.config.clone(), self.epoch, self.clock(), records).unwrap();
+        match Scheduler::try_recover(self.config.clone(), self.epoch, self.clock(), records)
+            .unwrap()
+        {
+            Ok(scheduler) => self.scheduler = scheduler,
+            Err(panicked) => return self.outlive(panicked),
+        }
         self.step(Event::CatalogUp);
         self.links.clear();
         for index in 0..self.workers.len() {
@@ -306,9 +313,20 @@ impl World {
     }
 
     pub fn step(&mut self, event: Event) {
-        let (now, mut event, mut actions) = (self.clock(), Some(event), Vec::new());
-        (self.around_step)(&mut || actions = self.scheduler.step_all(now, event.take()));
-        actions.into_iter().for_each(|action| self.act(action));
+        let (now, mut event, mut actions) = (self.clock(), Some(event), Ok(Vec::new()));
+        (self.around_step)(&mut || {
+            actions = self.scheduler.catching(|it| it.step_all(now, event.take()))
+        });
+        match actions {
+            Ok(actions) => actions.into_iter().for_each(|action| self.act(action)),
+            Err(panicked) => self.outlive(panicked),
+        }
+    }
+
+    fn outlive(&mut self, Panicked(changes): Panicked) {
+        self.panics_left = self.panics_left.checked_sub(1).expect("the scheduler does not panic");
+        apply(&mut self.store, changes);
+        self.take_over(100);
     }
 
     fn act(&mut self, action: Action) {

@@ -114,7 +114,7 @@ impl Rig {
                 task_timeout: TIMEOUT,
                 replay: Vec::new(),
                 checks: None,
-is_diff: false,
+                is_diff: false,
                 stages: Vec::new(),
             })));
         }

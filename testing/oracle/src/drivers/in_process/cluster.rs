@@ -59,6 +59,7 @@ impl Cluster {
         let (now, records, fresh_key) =
             (Now::default(), Records::new(), Some(DigestKey(Digest(1))));
         let config = catalog::Config {
+            catches_panics: false,
             records_per_turn: None,
             retention: RETENTION,
             fresh_key,
