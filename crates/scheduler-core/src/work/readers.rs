@@ -12,16 +12,21 @@ use super::fleet::Task;
 
 /// A bundle may have this many without any evidence.
 const FREE_READERS: usize = 32;
+/// And this many while they mostly wait for the store.
+const FREE_WAITING_READERS: usize = 2;
 /// Twice the readers must be this much faster together, for there to be more.
 const LEAST_GAIN: f64 = 1.25;
 
-/// Of the bundles that have many.
+/// Of the bundles that have many, or whose readers wait.
 #[derive(Default)]
 pub(super) struct Readers(BTreeMap<(BundleId, RunId), Crowd>);
 
 #[derive(Clone, Copy, Default)]
 struct Crowd {
     now: usize,
+    waits: bool,
+    /// Those on which one waits.
+    workers: usize,
     /// Their positions a millisecond together, and how many they were, when that last gained.
     best: (f64, usize),
 }
@@ -31,22 +36,36 @@ impl Readers {
         let running = tasks.filter(|it| it.is_running());
         let groups =
             running.filter_map(|it| Some(((it.bundle, it.first_run()?), it))).into_group_map();
-        let many = groups.into_iter().filter(|(_, tasks)| tasks.len() >= FREE_READERS / 2);
+        let wait = |tasks: &[&Task]| {
+            2 * tasks.iter().filter(|it| it.waits_for_store).count() >= tasks.len()
+        };
+        let many =
+            groups.into_iter().filter(|(_, tasks)| tasks.len() >= FREE_READERS / 2 || wait(tasks));
         let crowds = many.map(|((bundle, run), tasks)| {
             let (key, now) = ((bundle, run.clone()), tasks.len());
             let mut best = self.0.get(&key).copied().unwrap_or_default().best;
             let speeds = tasks.iter().filter_map(|it| Some(1.0 / it.ms_per_position()?));
             let speeds = speeds.filter(|it| it.is_finite()).sorted_by(f64::total_cmp).collect_vec();
             // An older task's average still has the times when it had less company.
-            if speeds.len() >= now * 3 / 4 {
+            if speeds.len() >= (now * 3 / 4).max(1) {
                 let together = speeds[speeds.len() / 4] * now as f64;
                 if together > best.0 * LEAST_GAIN {
                     best = (together, now);
                 }
             }
-            (key, Crowd { now, best })
+            let workers =
+                tasks.iter().filter(|it| it.waits_for_store).unique_by(|it| it.worker).count();
+            (key, Crowd { now, waits: wait(&tasks), workers, best })
         });
         self.0 = crowds.collect();
+    }
+
+    /// Whether readers of this task's bundle on several workers wait for the store, as one more would too.
+    pub fn all_wait(&self, task: &Task) -> bool {
+        let crowd = task.first_run().and_then(|run| self.0.get(&(task.bundle, run.clone())));
+        task.is_running()
+            && task.waits_for_store
+            && crowd.is_some_and(|it| it.waits && it.workers > 1)
     }
 
     /// Whether this task may be split, which then counts.
@@ -54,7 +73,8 @@ impl Readers {
         let crowd = task.first_run().and_then(|run| self.0.get_mut(&(task.bundle, run.clone())));
         crowd.is_none_or(|it| {
             it.now += 1;
-            it.now <= FREE_READERS.max(2 * it.best.1)
+            let free = if it.waits { FREE_WAITING_READERS } else { FREE_READERS };
+            it.now <= free.max(2 * it.best.1)
         })
     }
 }

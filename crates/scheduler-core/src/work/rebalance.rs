@@ -150,7 +150,10 @@ impl Scheduler {
         long.into_iter().for_each(|id| self.halve(id, 1));
         let mut backups = 0;
         for id in stalled {
-            backups += usize::from(backups < spare && self.back_up(id));
+            let task = &self.fleet.tasks[&id];
+            let may_help =
+                self.fleet.workers[&task.worker].silent || !self.fleet.readers.all_wait(task);
+            backups += usize::from(backups < spare && may_help && self.back_up(id));
         }
     }
 
