@@ -7,7 +7,7 @@ restarts.
 
 **Cause:** Only versions were compared, and each start that halted wrote some.
 
-**Fix:** The state must also descend from the term that the other node saw, unless a restore has been accepted since.
+**Fix:** The state must also descend from the term that the other node saw.
 
 **Test:** `an_older_scheduler_closes_no_run_however_often_it_is_started`.
 

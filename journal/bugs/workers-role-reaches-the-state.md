@@ -9,6 +9,6 @@
 **Fix:** A scheduler tells each worker where the state is. One with a role tries a write and a read there, and halts if either
 works.
 
-**Test:** `a_worker_whose_role_reaches_the_state_halts`.
+**Test:** `a_worker_whose_role_reaches_the_state_halts_on_minio`.
 
 **Cost:** Two refused requests at each start of such a worker.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use object_store::buffered::BufWriter;
 use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt};
+use object_store::{GetOptions, ObjectStore};
 use rebundle_catalog_core::{Result, collect};
 use rebundle_model::layout::{self, UploadKey};
 use rebundle_model::state::Change;
@@ -112,16 +112,21 @@ async fn make_sound(bucket: &Bucket, to: &Path, from: &Path, upload: &Path) -> a
                     == digest.0,
         )
     };
-    if is_sound(to).await? || !is_sound(from).await? {
+    if is_sound(to).await? {
         return Ok(());
     }
     let store: Arc<dyn ObjectStore> = Arc::new(bucket.store.clone());
-    let mut pieces = store.get(from).await?.into_stream();
-    let mut copy = BufWriter::new(store, to.clone());
+    let mut pieces = match rebundle_s3::get(&store, from, GetOptions::new()).await {
+        Err(object_store::Error::NotFound { .. }) => return Ok(()),
+        found => found?.into_stream(),
+    };
+    let (mut copy, mut copied) = (BufWriter::new(store, to.clone()), Content::default());
     while let Some(piece) = pieces.try_next().await? {
+        copied.hash.update(&piece);
         copy.put(piece).await?;
     }
-    tokio::io::AsyncWriteExt::shutdown(&mut copy).await?;
-    anyhow::ensure!(is_sound(to).await?, "{from} changed while it was copied");
-    Ok(())
+    if copied.hash.digest128() != digest.0 {
+        return Ok(copy.abort().await?);
+    }
+    Ok(tokio::io::AsyncWriteExt::shutdown(&mut copy).await?)
 }

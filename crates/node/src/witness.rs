@@ -66,12 +66,25 @@ impl Witness {
     }
 
     /// Fails, having ended the term, if a peer knows of a write that this process lacks.
-    pub async fn hear(&self, mut told: Seen) -> Result<(), Ended> {
-        {
-            let mut heard = self.heard.lock();
-            heard.catalog = heard.catalog.max(told.catalog);
-            heard.scheduler = heard.scheduler.max(told.scheduler);
-        }
+    pub async fn hear(&self, told: Seen) -> Result<(), Ended> {
+        self.remember(told);
+        self.hold_against_own(told).await
+    }
+
+    /// Likewise. A scheduler that dials has yet to hold its state against what this process has seen,
+    /// so its version must not take the place of that.
+    pub async fn hear_from_dialer(&self, told: Seen) -> Result<(), Ended> {
+        self.remember(Seen { scheduler: None, ..told });
+        self.hold_against_own(told).await
+    }
+
+    fn remember(&self, told: Seen) {
+        let mut heard = self.heard.lock();
+        heard.catalog = heard.catalog.max(told.catalog);
+        heard.scheduler = heard.scheduler.max(told.scheduler);
+    }
+
+    async fn hold_against_own(&self, mut told: Seen) -> Result<(), Ended> {
         let Some((role, state)) = self.own.get() else { return Ok(()) };
         let Some(lost) = *told.of(*role) else { return Ok(()) };
         if !state.lacks(lost).await? {

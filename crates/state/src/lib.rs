@@ -65,8 +65,6 @@ fn term_key(term: Uuid) -> String {
 pub struct Mark {
     pub version: StateVersion,
     term: Uuid,
-    #[serde(default)]
-    restores: u16,
 }
 
 /// One term's handle on a role's state. Dropping the last clone ends the term.
@@ -154,7 +152,7 @@ impl State {
     }
 
     pub fn mark(&self) -> Mark {
-        Mark { version: self.version(), term: self.term.id, restores: self.restores }
+        Mark { version: self.version(), term: self.term.id }
     }
 
     /// Whether this state descends from the one that a term marked, after a write of its own.
@@ -173,10 +171,8 @@ impl State {
     /// process has been deposed, or the store has lost them.
     pub async fn lacks(&self, mark: Mark) -> Result<bool, Ended> {
         // Each start that halts writes too, so in the end it inherits as high a version as was lost.
-        // But a loss from before an accepted restore must not halt it for good.
         Ok(mark.term != self.term.id
-            && (mark.version > self.inherited
-                || mark.restores >= self.restores && !self.descends_from(mark).await?))
+            && (mark.version > self.inherited || !self.descends_from(mark).await?))
     }
 
     /// Resolves when the term is over, with the error that the process should exit with.

@@ -16,7 +16,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::pump::{self, CHUNK_BYTES, SOCKET_BUFFER_BYTES};
-use super::{Link, SEEN_HEADER, STATE_HEADER, hear, seen_header};
+use super::{Link, SEEN_HEADER, STATE_HEADER, seen_header, told};
 use crate::checks::json;
 use crate::http::release;
 use crate::witness::Witness;
@@ -42,7 +42,7 @@ impl<S: Send + Sync> FromRequestParts<S> for Upgrade {
             .await
             .map_err(|rejection| Problem::invalid(rejection.body_text()))?;
         let witness = Node::of(parts).witness().clone();
-        hear(&witness, &parts.headers).await?;
+        witness.hear_from_dialer(told(&parts.headers)?).await.map_err(Problem::from)?;
         let revoked = Node::of(parts).directory().revoked(users::token(parts)?).boxed();
         Ok(Self { socket, witness, revoked, state: StatePlace::of(Node::of(parts).settings()) })
     }

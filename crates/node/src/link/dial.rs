@@ -9,6 +9,7 @@ use axum::http::{HeaderValue, StatusCode};
 use backon::{BackoffBuilder, ExponentialBuilder};
 use futures::future::select_all;
 use futures::{FutureExt, SinkExt, TryStreamExt};
+use rebundle_model::Problem;
 use rebundle_model::api::nodes::Role;
 use rebundle_model::release::{RELEASE, RELEASE_HEADER, require_same};
 use serde::Serialize;
@@ -23,7 +24,7 @@ use tokio_tungstenite::{Connector, MaybeTlsStream, WebSocketStream};
 use url::Url;
 
 use super::pump::{self, CHUNK_BYTES, SOCKET_BUFFER_BYTES};
-use super::{CATALOG_PATH, Link, SEEN_HEADER, STATE_HEADER, WORKER_PATH, hear, seen_header};
+use super::{CATALOG_PATH, Link, SEEN_HEADER, STATE_HEADER, WORKER_PATH, seen_header, told};
 use crate::http::release;
 use crate::settings::base_url;
 use crate::witness::Witness;
@@ -170,7 +171,7 @@ impl Dialer {
                         {
                             self.state.get_or_init(|| state);
                         }
-                        hear(&self.witness, response.headers()).await
+                        self.witness.hear(told(response.headers())?).await.map_err(Problem::from)
                     };
                     match checked.await {
                         Ok(()) => return Ok(socket),

@@ -18,7 +18,7 @@ use tokio_util::sync::CancellationToken;
 pub use self::accept::Upgrade;
 pub use self::dial::Dialer;
 use crate::checks::json;
-use crate::witness::Witness;
+use crate::witness::{Seen, Witness};
 
 /// Where the catalog accepts the scheduler.
 pub const CATALOG_PATH: &str = "/link/v1/catalog";
@@ -56,11 +56,10 @@ fn seen_header(witness: &Witness) -> HeaderValue {
     HeaderValue::from_maybe_shared(json(&witness.seen())).expect("its JSON is printable")
 }
 
-async fn hear(witness: &Witness, headers: &HeaderMap) -> Result<(), Problem> {
-    let Some(header) = headers.get(SEEN_HEADER) else { return Ok(()) };
-    let seen = serde_json::from_slice(header.as_bytes())
-        .map_err(|error| Problem::invalid(format!("bad `{SEEN_HEADER}`: {error}")))?;
-    Ok(witness.hear(seen).await?)
+fn told(headers: &HeaderMap) -> Result<Seen, Problem> {
+    let Some(header) = headers.get(SEEN_HEADER) else { return Ok(Seen::default()) };
+    serde_json::from_slice(header.as_bytes())
+        .map_err(|error| Problem::invalid(format!("bad `{SEEN_HEADER}`: {error}")))
 }
 
 pub struct Link<Out, In> {

@@ -50,12 +50,12 @@ fn a_run_that_panics_at_any_of_its_steps_fails_or_is_parked_and_others_go_on() {
     for step in TAKEN.take() {
         let mut world = play(Some(step));
         assert!(world.panics_left < 4, "{step}");
-        parked += usize::from(!world.alarms.is_empty());
+        parked += usize::from(world.panics_left == 0);
         let Some(status) = world.find("bad").filter(|it| it.state == RunState::Failed) else {
             continue;
         };
         assert_eq!(status.counts.committed as usize, world.partitions("b").len(), "{step}");
-        if world.alarms.is_empty() {
+        if world.panics_left > 0 {
             failed += 1;
             POISONED.set(None);
             world.resume("bad").unwrap();

@@ -119,7 +119,7 @@ fn a_role_is_used_only_on_request_and_its_absence_is_named() {
 }
 
 #[test]
-fn a_worker_whose_role_reaches_the_state_halts() {
+fn a_worker_whose_role_is_refused_the_state_works() {
     let (runtime, keys) = (Runtime::new().unwrap(), Arc::<Mutex<StoreAccess>>::default());
     let given = keys.clone();
     let answer = async move || {
@@ -137,11 +137,20 @@ fn a_worker_whose_role_reaches_the_state_halts() {
         }
     });
     cluster.import_numbers("numbers", [0]);
+}
 
+#[test]
+fn a_worker_whose_role_reaches_the_state_halts_on_minio() {
+    let (minio, runtime) = (Minio::start(1), Runtime::new().unwrap());
+    let keys = Arc::new(Mutex::new(minio.temporary_access(0)));
+    let shell = shell_with_instance_role(&serve_role(&runtime, keys));
+    let store = Some(by_role(minio.access(0)));
+    let layout = Layout { schedulers: 1, catalogs: 1, workers: 1, store, ..Layout::default() };
+    let cluster = Deployment::set_up(shell, layout, |settings| {
+        (settings.state_store, settings.allow_shared_state) = (Some(minio.access(0)), None);
+    });
     let worker = cluster.node("worker-1");
-    worker.kill();
-    let catalog = rebundle_node::Settings::read(&cluster.node("catalog-1").config).unwrap();
-    *keys.lock() = catalog.state_store.unwrap();
+    cluster.node("scheduler-1").start();
     worker.start();
     worker.halts_saying("this worker's role can write the cluster's state");
 }

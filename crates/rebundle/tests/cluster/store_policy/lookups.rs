@@ -82,7 +82,7 @@ fn an_outage_only_delays_a_diff() {
         });
         proxy.set(Condition::Healthy);
         cluster.ok(&format!("wait {run}"));
-        cluster.ok(&format!("logs {run}")).says(files);
+        assert!(cluster.ok(&format!("logs {run}")).stdout.contains(files));
     }
 }
 
