@@ -103,6 +103,12 @@ merge would do; the cost was not measured.
 Of 260 variants (windows, frames, `OFFSET`, `DISTINCT`, `unnest`, joins and unions), 20 were wrong by
 `query` and 8 by a slot. None is now.
 
+## Upstream's fixes
+
+DataFusion's log was read from 56.1.0 to 8f28f3ed3e, with the open pull requests from 24500 to 29035. Most were judged by their titles.
+About 105 queries tried those that touch our dialect, and found [five faulty functions](bugs/functions-mind-their-neighbours.md).
+Fixes to spilling, dictionaries and file statistics were not tried.
+
 ## Wrong guesses
 
 - **That the limit below a window needed `query`'s several partitions.** `UNION ALL` gives a slot several too.
@@ -119,6 +125,6 @@ Of 260 variants (windows, frames, `OFFSET`, `DISTINCT`, `unnest`, joins and unio
 
 ## What it does not reach
 
-The second try's plan, spills and more than a few dozen rows; recursion; columns of structs, maps or words; and whether a
+Spills and more than a few dozen rows; recursion; columns of structs, maps or words; and whether a
 refusal was needed. Seeds from 60000 make structs, maps, 256-bit numbers, local times and spellings of an address inside expressions. About one query in 250 is valid, and refused in
 DataFusion's words or misleadingly. `--error` shrinks those.

@@ -68,8 +68,10 @@ impl Query {
             return sorted(batch, &self.block_column);
         }
         let field = |array: &Arc<dyn Array>| SortField::new(array.data_type().clone());
-        let keys = batch.columns().iter().filter(|it| RowConverter::supports_fields(&[field(it)]));
-        let keys = keys.cloned().collect_vec();
+        let keys = batch.columns().iter().zip(self.schema.fields());
+        let keys = keys.filter(|(it, _)| RowConverter::supports_fields(&[field(it)]));
+        let keys: Vec<_> =
+            keys.map(|(it, named)| self.sql.kinds.sortable(named.name(), it)).try_collect()?;
         let values = RowConverter::new(keys.iter().map(field).collect())?.convert_columns(&keys)?;
         let blocks = block_numbers(&batch, &self.block_column)?;
         let order =

@@ -27,6 +27,8 @@ CHOICES = [
     "SELECT {0} AS b, {1} AS k, lag({2}) OVER (ORDER BY {3}) AS v {4}",
     "SELECT {0} AS b, {1} AS k, first_value({2}) OVER (PARTITION BY {1} ORDER BY {3}) AS v {4}",
     "SELECT {0} AS b, {1} AS k, last_value({2}) OVER (PARTITION BY {1} ORDER BY {3}) AS v {4}",
+    "SELECT {0} AS b, {1} AS k, nth_value({2}, 2) OVER (ORDER BY {3}) AS v {4}",
+    "SELECT {0} AS b, {1} AS k, q.id v {4} ASOF JOIN txs q MATCH_CONDITION ({0} > q.block_number)",
     "SELECT DISTINCT ON ({1}) {0} AS b, {1} AS k, {2} AS v {4}",
     "SELECT min({0}) AS b, {1} AS k, any_value({2}) AS v {4} GROUP BY 2",
     "SELECT min({0}) AS b, {1} AS k, max_by({2}, {0}) AS v {4} GROUP BY 2",
@@ -122,7 +124,15 @@ class Models(Across):
             form = "SELECT min({0}) AS b, {1} AS k, {2} AS v {4} GROUP BY 2"
         by = self.column(rows)
         order = self.order([sql(f"{by.table}.{by.name}")])
-        chosen = sql(form, rows.block, key, value, order, sql("FROM {}", source))
+        chosen = sql(
+            form,
+            rows.block,
+            key,
+            value,
+            order,
+            sql("FROM {}", source),
+            duck=form.replace("MATCH_CONDITION", "ON"),
+        )
         counted = f"(SELECT count(*) FROM {self.rng.choice(DIFFERENCES)})"
         form = f"WITH w AS ({{}}) SELECT block_number, {counted} AS n FROM blocks"
         text = sql(form, chosen, duck=form.replace(" AS (", " AS MATERIALIZED (", 1))

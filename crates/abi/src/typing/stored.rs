@@ -1,6 +1,11 @@
 //! Carries what is known of bytes and digits into a table's columns, and out of them again.
 
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, BinaryArray, make_array};
+use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field};
+use arrow::error::ArrowError;
 use datafusion::common::utils::base_type;
 use rebundle_model::schema::{Column, ColumnKind, ColumnType, Columns, LITTLE_ENDIAN};
 
@@ -17,6 +22,32 @@ impl OutputKinds {
     pub fn mark(&self, columns: &mut [Column]) {
         mark_fields(&self.0, columns);
     }
+
+    /// The `values` of a column, in bytes that sort as its numbers do.
+    pub fn sortable(&self, column: &str, values: &ArrayRef) -> Result<ArrayRef, ArrowError> {
+        sortable(&self.0.field(column), values)
+    }
+}
+
+fn sortable(kind: &Kind, values: &ArrayRef) -> Result<ArrayRef, ArrowError> {
+    let ty = values.data_type();
+    if !kind.has(|it| it.sign() == Some(true)) {
+        return Ok(Arc::clone(values));
+    }
+    if is_bytes(ty) {
+        let flipped =
+            |word: &[u8]| word.split_first().map(|(top, rest)| [&[top ^ 0x80], rest].concat());
+        let words = cast(values, &DataType::Binary)?;
+        let words = words.as_binary::<i32>().iter().map(|it| flipped(it?));
+        return cast(&words.collect::<BinaryArray>(), ty);
+    }
+    let data = values.to_data();
+    let parts = data.child_data().iter().enumerate().map(|(at, part)| {
+        let kind = if let DataType::Struct(all) = ty { &kind.field(all[at].name()) } else { kind };
+        sortable(kind, &make_array(part.clone())).map(|it| it.to_data())
+    });
+    let parts = parts.collect::<Result<_, _>>()?;
+    data.into_builder().child_data(parts).build().map(make_array)
 }
 
 fn mark_fields(kind: &Kind, columns: &mut [Column]) {

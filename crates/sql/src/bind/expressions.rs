@@ -9,9 +9,9 @@ use datafusion::sql::sqlparser::ast::{
 use itertools::Itertools;
 use rebundle_model::TableName;
 
-use super::Binder;
-use super::scope::{Relation, owner, owners, qualifier};
-use crate::syntax::{normal, path};
+use super::scope::{Relation, Scope, owner, owners, qualifier};
+use super::{Binder, Dotted};
+use crate::syntax::{normal, path, quoted};
 use crate::visit::change;
 
 impl Binder<'_> {
@@ -52,6 +52,16 @@ impl Binder<'_> {
                 return Ok(());
             }
             let column = &names[0];
+            let is_table = |it: &Scope| qualifier(it, &names).is_some_and(|(_, at)| at == 1);
+            if scope.iter().any(|it| it.has(column)) && self.scopes.iter().any(is_table) {
+                let Dotted::Field(has_clash) = self.dotted else {
+                    // DataFusion lets a table without a namespace match any.
+                    let path = [&[quoted("__outer")], &written[..2]].concat();
+                    *expr = with_fields(Expr::CompoundIdentifier(path), &written[2..]);
+                    return Ok(());
+                };
+                has_clash.set(true);
+            }
             let namesakes = self.scopes.iter().flatten().filter(|it| it.has(column)).count();
             let own = scope.iter().filter(|it| it.has(column)).count();
             // For a lateral `unnest`, DataFusion puts the tables of all outer queries in one list.

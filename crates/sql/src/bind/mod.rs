@@ -15,6 +15,7 @@ mod sort_plans;
 mod sorts;
 mod structs;
 
+use std::cell::Cell;
 use std::collections::{BTreeSet, HashMap};
 
 use arrow::datatypes::SchemaRef;
@@ -38,12 +39,42 @@ type Planner<'a> = &'a dyn Fn(Statement) -> Result<LogicalPlan>;
 
 pub fn bind(query: &Statement, tables: &Schemas, types: Types, plan: Planner) -> Result<Statement> {
     let Statement::Query(query) = query else { unreachable!("only queries are parsed") };
+    let has_clash = Cell::new(false);
+    let bound = bind_by(query, tables, types, plan, Dotted::Field(&has_clash));
+    let is_valid = |query: &Statement| {
+        let analyse =
+            |it| types.0.analyzer().execute_and_check(it, types.0.config_options(), |_, _| ());
+        plan(query.clone()).and_then(analyse).is_ok()
+    };
+    if has_clash.get() && !bound.as_ref().is_ok_and(is_valid) {
+        return bind_by(query, tables, types, plan, Dotted::OuterColumn);
+    }
+    bound
+}
+
+/// What `s.x` means where `s` is both a column and a table further out. Only types can tell whether
+/// that column has such a field.
+#[derive(Clone, Copy)]
+enum Dotted<'a> {
+    /// It is set once such a name has been met.
+    Field(&'a Cell<bool>),
+    OuterColumn,
+}
+
+fn bind_by(
+    query: &Query,
+    tables: &Schemas,
+    types: Types,
+    plan: Planner,
+    dotted: Dotted,
+) -> Result<Statement> {
     let mut aliased = BTreeSet::new();
     // That a table needs an alias shows only after it has been passed.
     loop {
-        let (mut bound, known) = (query.clone(), aliased.len());
+        let (mut bound, known) = (Box::new(query.clone()), aliased.len());
         let (ctes, withs, scopes) = Default::default();
-        let mut binder = Binder { tables, types, plan, ctes, withs, scopes, relations: 0, aliased };
+        let mut binder =
+            Binder { tables, types, plan, dotted, ctes, withs, scopes, relations: 0, aliased };
         // A part that was planned on the way may have failed for want of that alias.
         let outcome = binder.query(&mut bound, None);
         if binder.aliased.len() == known {
@@ -57,6 +88,7 @@ struct Binder<'a> {
     tables: &'a Schemas,
     types: Types<'a>,
     plan: Planner<'a>,
+    dotted: Dotted<'a>,
     /// The nearest comes last, in all three.
     ctes: Vec<(String, Names)>,
     /// With the queries that have been bound so far.

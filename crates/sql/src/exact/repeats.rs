@@ -14,11 +14,13 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, Tr
 use datafusion::error::Result;
 use datafusion::functions_aggregate::first_last::first_value_udaf;
 use datafusion::functions_window::nth_value::last_value_udwf;
+use datafusion::functions_window::row_number::row_number;
 use datafusion::logical_expr::expr::{AggregateFunction, NullTreatment, WindowFunction};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{
-    Distinct, Expr, LogicalPlan, Projection, Sort, SortExpr, SubqueryAlias, Window, WindowFrame,
-    WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition, ident,
+    AsOfJoin, Distinct, Expr, ExprFunctionExt, Filter, LogicalPlan, Projection, Sort, SortExpr,
+    SubqueryAlias, Window, WindowFrame, WindowFrameBound, WindowFrameUnits,
+    WindowFunctionDefinition, ident, lit,
 };
 use itertools::Itertools;
 
@@ -50,7 +52,11 @@ pub fn settle_repeats(plan: LogicalPlan) -> Result<LogicalPlan> {
         if !matches!(&node, LogicalPlan::SubqueryAlias(it) if repeated.contains(&identity(it))) {
             return Ok(Transformed::no(node));
         }
-        let each = |node| settle_by(node, &|name| used.contains(name)).map(Transformed::yes);
+        let is_used = |name: &str| used.contains(name);
+        let each = |node| match node {
+            LogicalPlan::AsOfJoin(join) => settle_as_of(join, &is_used).map(Transformed::yes),
+            node => settle_by(node, &is_used).map(Transformed::yes),
+        };
         let node = node.transform_up_with_subqueries(each).data()?;
         Ok(Transformed::new(node, true, TreeNodeRecursion::Jump))
     })
@@ -82,6 +88,21 @@ fn used_names(plan: &LogicalPlan) -> HashSet<String> {
         false
     });
     used.into_iter().map(|it| it.name).collect()
+}
+
+/// Leaves its right side one row for each key and time.
+fn settle_as_of(mut join: AsOfJoin, is_used: &dyn Fn(&str) -> bool) -> Result<LogicalPlan> {
+    const PLACE: &str = "place among rows of one time";
+    let keys = join.on.iter().map(|(_, right)| right).chain([&join.match_condition.right]);
+    let place = row_number().partition_by(keys.unique().cloned().collect());
+    let time = join.match_condition.right.clone().sort(true, false);
+    let place = place.order_by(vec![time]).build()?.alias(PLACE);
+    let numbered = LogicalPlan::Window(Window::try_new(vec![place], Arc::clone(&join.right))?);
+    let first =
+        Filter::try_new(ident(PLACE).eq(lit(1_u64)), Arc::new(settle_by(numbered, is_used)?))?;
+    let (first, output) = (Arc::new(LogicalPlan::Filter(first)), Arc::clone(join.right.schema()));
+    join.right = Arc::new(LogicalPlan::Projection(Projection::new_from_schema(first, output)));
+    Ok(LogicalPlan::AsOfJoin(join))
 }
 
 /// Makes the rows of one node depend on which rows its input has, and not on their order.
@@ -166,9 +187,10 @@ fn break_ties(mut node: LogicalPlan, is_used: &dyn Fn(&str) -> bool) -> Result<L
     Ok(node)
 }
 
-/// Looks in no subquery.
+/// Looks in no subquery, not even a lateral one.
 fn has(plan: &LogicalPlan, test: &dyn Fn(&LogicalPlan) -> bool) -> bool {
-    test(plan) || plan.inputs().into_iter().any(|it| has(it, test))
+    !matches!(plan, LogicalPlan::Subquery(_))
+        && (test(plan) || plan.inputs().into_iter().any(|it| has(it, test)))
 }
 
 fn picks(call: &AggregateFunction) -> bool {

@@ -296,3 +296,20 @@ async fn a_tables_name_is_not_taken_for_the_output_of_that_name() {
     ])
     .await;
 }
+
+#[tokio::test]
+async fn an_outer_table_may_have_the_name_of_an_inner_column_without_such_a_field() {
+    let with = |s| {
+        format!(
+            "SELECT gas, (SELECT max(tx) FROM (SELECT *, {s} AS s FROM txs) t WHERE t.block_number = s.block_number) \
+             FROM blocks s WHERE EXISTS \
+             (SELECT 1 FROM (SELECT *, {s} AS s FROM events) e WHERE e.block_number = s.block_number)"
+        )
+    };
+    expect(&[
+        (&with("'signature'"), "100|1 200|0"),
+        (&with("named_struct('other', 8)"), "100|1 200|0"),
+        (&with("named_struct('block_number', 8)"), "100|0 200|0 300|0"),
+    ])
+    .await;
+}

@@ -69,8 +69,24 @@ async fn a_spread_does_not_overflow_where_its_squares_would() {
 }
 
 #[tokio::test]
+async fn an_as_of_join_picks_one_of_its_ties_in_each_use() {
+    for on in ["", "ON n = k"] {
+        let select = format!(
+            "SELECT x FROM (VALUES (1)) l(n) ASOF JOIN TABLE MATCH_CONDITION (n >= k) {on}"
+        );
+        assert_eq!(answers(&select).await, ["-1e17"]);
+    }
+}
+
+#[tokio::test]
+async fn a_limit_over_a_lateral_join_keeps_the_same_rows_in_each_use() {
+    let select = "SELECT x FROM TABLE CROSS JOIN LATERAL (SELECT max(tx) FROM txs WHERE sender = k) s LIMIT 1";
+    assert_eq!(answers(select).await, ["-1e17"]);
+}
+
+#[tokio::test]
 #[should_panic(expected = "known issue")]
-async fn known_issue_an_as_of_join_picks_one_of_its_ties_in_each_use() {
-    let select = "SELECT x FROM (VALUES (1)) l(n) ASOF JOIN TABLE MATCH_CONDITION (n >= k)";
+async fn known_issue_a_moving_frame_lists_its_peers_in_one_order() {
+    let select = "SELECT array_agg(x) OVER (ORDER BY k RANGE 1 PRECEDING) FROM TABLE";
     assert_eq!(answers(select).await.len(), 1, "known issue");
 }
