@@ -13,4 +13,4 @@ Ties are broken only by columns that the query uses, so that no more are read.
 
 Sums are integers of any length times a power of two. Shewchuk's expansions came first, but [overflow](bugs/with-read-twice-has-other-statistics.md).
 
-**Without a rule:** approximate percentiles, and a window's `nth_value` or list among the peers of a `RANGE` or `GROUPS` frame that moves.
+**Without a rule:** approximate percentiles with weights, a computed fraction or a window, and a window's `nth_value` or list among the peers of a `RANGE` or `GROUPS` frame that moves.

@@ -15,6 +15,7 @@ mod dependencies;
 mod division;
 mod doubles;
 mod edges;
+mod estimates;
 mod exists;
 mod extremes;
 mod fields;

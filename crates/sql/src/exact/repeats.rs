@@ -25,7 +25,7 @@ use datafusion::logical_expr::{
 use itertools::Itertools;
 
 use super::places::{has_one_order, places, with_places};
-use super::{LISTING, float_sums};
+use super::{LISTING, estimates, float_sums};
 use crate::any_node;
 
 /// The aggregates that give the value of one of their rows, by its place.
@@ -222,8 +222,9 @@ impl Ties {
         let mut call = std::mem::take(named).unalias();
         match &mut call {
             Expr::AggregateFunction(call) if picks(call) => self.settle_pick(call),
-            Expr::AggregateFunction(AggregateFunction { func, params }) => {
-                float_sums::make_exact(func, &mut params.args, input);
+            Expr::AggregateFunction(call) => {
+                estimates::make_steady(call);
+                float_sums::make_exact(&mut call.func, &mut call.params.args, input);
             }
             Expr::WindowFunction(call) => self.settle_window(call, input),
             _ => {}

@@ -1,8 +1,9 @@
 //! A `WITH` that is read twice has rows that do not depend on the order of its input.
 
 use itertools::Itertools;
+use rebundle_sql::Select;
 
-use crate::harness::{answer, expect};
+use crate::harness::{answer, expect, rows_of};
 
 fn twice(select: &str) -> String {
     format!("WITH w AS ({select}) SELECT * FROM w UNION SELECT * FROM w")
@@ -82,6 +83,30 @@ async fn an_as_of_join_picks_one_of_its_ties_in_each_use() {
 async fn a_limit_over_a_lateral_join_keeps_the_same_rows_in_each_use() {
     let select = "SELECT x FROM TABLE CROSS JOIN LATERAL (SELECT max(tx) FROM txs WHERE sender = k) s LIMIT 1";
     assert_eq!(answers(select).await, ["-1e17"]);
+}
+
+#[tokio::test]
+async fn approximate_percentiles_are_the_same_in_any_order() {
+    for (call, near) in [
+        ("approx_median(x)", 50_000.0),
+        ("approx_percentile_cont(x::FLOAT, 0.9, 200)", 90_000.0),
+        ("approx_percentile_cont(0.9) WITHIN GROUP (ORDER BY x::DECIMAL(9, 2) DESC)", 10_000.0),
+    ] {
+        let mut all = Vec::new();
+        for (stride, partitions) in [(1, 1), (7919, 1), (31, 4)] {
+            let sql = twice(&format!(
+                "SELECT {call} FROM (SELECT value * {stride} % 100003 AS x FROM range(100003)) GROUP BY x < 0"
+            ));
+            all.push(rows_of(Select::parse(&sql).unwrap(), partitions).await.unwrap());
+        }
+        assert!(all.iter().all_equal(), "{call}: {all:?}");
+        assert!((all[0].parse::<f64>().unwrap() - near).abs() < 300.0, "{call}: {all:?}");
+    }
+    expect(&[(
+        &twice("SELECT approx_percentile_cont(gas, 0.5) FROM blocks WHERE gas < 0"),
+        "null",
+    )])
+    .await;
 }
 
 #[tokio::test]
