@@ -9,8 +9,10 @@ import decimal
 import functools
 import importlib
 import inspect
+import numbers
 import re
 import sys
+from collections import deque
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from importlib.machinery import ModuleSpec, PathFinder
 from itertools import compress, islice
@@ -47,6 +49,8 @@ POLARS_CONVERSIONS = ("__arrow_c_stream__", "to_arrow")
 FLOAT_BITS = {2: 11, 4: 24, 8: 53, 16: 53}
 TIMES = (datetime.date, datetime.time)
 UNNAMED = "(unnamed)"
+# The floats that cannot be their decimals for certain, of the latest columns that DuckDB converted.
+ROUNDED_DECIMALS: deque[pa.Array] = deque(maxlen=32)
 
 Conversion = Callable[..., Any]
 
@@ -102,7 +106,10 @@ def wrap(owner: object, names: Sequence[str], around: Conversion) -> None:
 
     for name in names:
         if hasattr(owner, name):
-            setattr(owner, name, wrapped(getattr(owner, name)))
+            function = wrapped(getattr(owner, name))
+            if isinstance(owner, ModuleType):  # `pickle` looks it up by these.
+                function.__module__, function.__qualname__ = owner.__name__, name
+            setattr(owner, name, function)
 
 
 def adapt_duckdb(duckdb: Any) -> None:
@@ -167,7 +174,36 @@ def from_duckdb(columns: Sequence[Sequence[Any]] | None, convert: Callable[[], A
                 raise unstorable(name, "a UHUGEINT of 39 digits", AS_TEXT)
         return rows
 
-    return checked(convert()) if unsigned else convert()
+    rows = checked(convert()) if unsigned else convert()
+    if isinstance(rows, dict) or hasattr(rows, "iloc"):
+        note_rounded_decimals(columns or (), rows)
+    return rows
+
+
+def note_rounded_decimals(columns: Sequence[Sequence[Any]], frame: Any) -> None:
+    """pandas and numpy get decimals as doubles. A short decimal gives a double that is as short."""
+    for (_, kind, *_), name in zip(columns, frame, strict=False):
+        width = re.fullmatch(r"DECIMAL\((\d+), ?\d+\)", str(kind))
+        if width and int(width[1]) > sys.float_info.dig and frame[name].dtype == "float64":
+            floats = pa.array(frame[name])
+            long = rf"[1-9](\.?\d){{{sys.float_info.dig}}}"
+            is_long = pc.match_substring_regex(floats.cast(pa.string()), long)
+            if len(found := floats.filter(is_long)):
+                ROUNDED_DECIMALS.append(found)
+
+
+def check_declared_decimals(batch: pa.RecordBatch, schema: pa.Schema | None) -> None:
+    for field in schema if ROUNDED_DECIMALS and schema is not None else ():
+        place = batch.schema.get_field_index(field.name)
+        if pa.types.is_decimal(field.type) and place >= 0 and batch[place].type == pa.float64():
+            found = (pc.is_in(it, batch[place]) for it in ROUNDED_DECIMALS)
+            if any(it.true_count for it in found):
+                raise Misuse(
+                    f"column `{field.name}` holds a decimal that DuckDB has made a float, which "
+                    "may be rounded",
+                    "take DuckDB's rows with `.arrow()`, or round the floats to the places that "
+                    "you need",
+                )
 
 
 def check_duckdb_type(name: str, kind: Any) -> None:
@@ -243,7 +279,7 @@ def of_column(convert: Conversion, obj: Any, type: Any = None, *args: Any, **opt
     if caller.startswith("pandas."):
         # It tries conversions to learn which of them work, so only what would pass unseen is refused.
         if kind is not None and pa.types.is_integer(kind) and holds_objects(obj):
-            check_numbers(UNNAMED, [it for it in obj if isinstance(it, decimal.Decimal)], kind)
+            check_numbers(UNNAMED, [it for it in obj if is_exact_fraction(it.__class__)], kind)
     elif options.get("safe") is False and str(getattr(obj, "dtype", None)) == "float32":
         pass  # The cast is asked for, and a null makes no such float of a large integer.
     elif caller != "pyarrow.pandas_compat":  # A whole frame has been checked.
@@ -348,13 +384,19 @@ def check_cast(name: str, values: Sequence[Any], kind: pa.DataType) -> None:
         check_cast(name, [item for some in lists for item in some], kind.field(0).type)
 
 
+@functools.cache
+def is_exact_fraction(kind: type) -> bool:
+    is_number = issubclass(kind, decimal.Decimal | numbers.Rational)
+    return is_number and not issubclass(kind, numbers.Integral)
+
+
 def check_numbers(name: str, values: Sequence[Any], kind: pa.DataType) -> None:
     types = set(map(type, values))
-    floats = {it for it in types if it.__name__.startswith("float")}
+    floats = {it for it in types if it.__name__.startswith(("float", "longdouble"))}
     for value in [it for it in values if type(it) in floats] if floats else ():
         if abs(value) >= 2 ** FLOAT_BITS[width := getattr(value, "itemsize", 8)]:
             raise rounded(name, width)
-    cut = floats | types & {decimal.Decimal} if pa.types.is_integer(kind) else set()
+    cut = floats | set(filter(is_exact_fraction, types)) if pa.types.is_integer(kind) else set()
     if cut and any(type(it) in cut and not isnan(it) and it != int(it) for it in values):
         raise unstorable(name, f"fractions as {kind}", "round them first")
 

@@ -193,8 +193,8 @@ class Output:
         self.writer: Any = None
         self.pulse_due = time.monotonic() + PULSE_SECONDS
 
-    def add(self, result: object) -> None:
-        for batch in batches_of(result):
+    def add(self, batches: Iterator[pa.RecordBatch]) -> None:
+        for batch in batches:
             if not self.gather(batch):
                 for piece in slices_of(batch):
                     self.put(piece)
@@ -266,6 +266,12 @@ class Function:
         if self.query:
             return getattr(self.module, self.entry)(*batch, *sources.values())
         return getattr(self.module, self.entry)(*batch, **sources)
+
+    def batches(self, result: object) -> Iterator[pa.RecordBatch]:
+        for batch in batches_of(result):
+            rebundle_conversions.check_declared_decimals(batch, self.schema)
+            yield batch
+            del batch
 
 
 def query_of(module: types.ModuleType, text: str) -> str | None:
@@ -411,14 +417,14 @@ def shortened(text: str, most: int) -> str:
 def transform_each(link: Link, function: Function, batches: pa.RecordBatchReader) -> None:
     output = Output(link)
     for batch in batches:
-        output.add(function.call(batch))
+        output.add(function.batches(function.call(batch)))
         output.pulse()
     output.flush()
 
 
 def transform_bundle(link: Link, function: Function) -> None:
     with readers(link, function.sources) as sources:
-        for batch in batches_of(function.call(**sources)):
+        for batch in function.batches(function.call(**sources)):
             for piece in slices_of(batch):
                 link.send_batch(piece)
             del batch, piece

@@ -60,13 +60,17 @@ impl Settings {
         )
     }
 
-    fn require_url(&self, key: &str, text: Option<&String>) -> Result<(), Halt> {
-        let is_safe = |url: Url| match url.scheme() {
+    /// Whether it is a URL to which a secret may be sent.
+    pub fn is_safe_url(&self, text: &str) -> bool {
+        Url::parse(text).is_ok_and(|url| match url.scheme() {
             "http" => is_loopback(&url) || self.tls.allow_plaintext,
             scheme => scheme == "https",
-        };
+        })
+    }
+
+    fn require_url(&self, key: &str, text: Option<&String>) -> Result<(), Halt> {
         require(
-            text.is_none_or(|it| Url::parse(it).is_ok_and(is_safe)),
+            text.is_none_or(|it| self.is_safe_url(it)),
             key,
             "be an https URL",
             "beyond loopback, `http://` needs `tls.allow_plaintext = true`",

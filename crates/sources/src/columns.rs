@@ -138,8 +138,17 @@ pub(crate) fn hold(declared: &Schema, file: &Schema) -> bool {
         let [known_alone, alone] = [known, field].map(|field| Schema::new([field.clone().into()]));
         let unified = |other| rebundle_columnar::unify([("", &known_alone), ("", other)]);
         reads_as(field.data_type(), known.data_type())
+            || trades_digits_for_places(field.data_type(), known.data_type())
             || unified(&alone).is_ok_and(|wider| Ok(wider) == unified(&known_alone))
     })
+}
+
+/// Whether a decimal is read with more places and fewer digits before them, so that only its values
+/// show whether it fits.
+pub(crate) fn trades_digits_for_places(stored: &DataType, declared: &DataType) -> bool {
+    let whole = |precision: u8, scale: i8| i16::from(precision) - i16::from(scale);
+    matches!((stored, declared), (&DataType::Decimal128(p, s), &DataType::Decimal128(q, t))
+        if s < t && whole(p, s) > whole(q, t))
 }
 
 /// The type of a file's values in a table that has promoted them, or has given its times a zone. It is

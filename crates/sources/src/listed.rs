@@ -42,6 +42,14 @@ pub fn with_previous(mut import: Import, previous: &Import) -> Result<Import, Pr
                 column.ty = ty.to_string();
             }
         }
+        // Its check reads the old values of such a decimal.
+        for (column, old) in earlier.iter_mut().zip(columns::schema(&previous.columns)?.fields()) {
+            if let Ok(ty) = declared.field_with_name(&column.name).map(|it| it.data_type())
+                && columns::trades_digits_for_places(old.data_type(), ty)
+            {
+                column.ty = ty.to_string();
+            }
+        }
     }
     import.columns = columns::merge(&earlier, &import.columns)?;
     let coverage = previous.listing.coverage().union(&import.listing.coverage());
@@ -96,6 +104,7 @@ pub async fn check_listing(
         let problem = Problem::invalid(format!("the import lists {key} twice"));
         return Err(problem.hint("its rows would be doubled; list each file once").into());
     }
+    refuse_appended_snapshot(import, previous, flags)?;
     let is_lookup = import.is_lookup();
     lookups::refuse_other_kind(is_lookup, previous)?;
     let has_blocks = |file: &SourceFile| file.blocks != BlockRange { start: 0, end: 0 };
@@ -290,4 +299,22 @@ fn check_bounds(file: &File, rows: BlockRange, covered: &BlockSet) -> Result<(),
         }
         None => Ok(()),
     }
+}
+
+/// The files of two snapshots together have rows twice, and rows that the table has deleted.
+fn refuse_appended_snapshot(
+    import: &Import,
+    previous: Option<&Import>,
+    flags: ImportFlags,
+) -> Result<(), Problem> {
+    let Some(previous) = previous.filter(|_| flags.append && flags.from_block.is_none()) else {
+        return Ok(());
+    };
+    let earlier: HashSet<_> = previous.listing.files.iter().map(place).collect();
+    let mut projected = import.listing.files.iter().filter(|it| it.origin.projection.is_some());
+    if projected.all(|it| earlier.contains(&place(it))) {
+        return Ok(());
+    }
+    Err(Problem::invalid("a snapshot is imported whole, without `append`")
+        .hint("list all of its files, and set `replace` if the table has lost rows"))
 }

@@ -138,6 +138,7 @@ fn may_not_fit(stored: &DataType, declared: &DataType) -> bool {
     use DataType::*;
     match (stored, declared) {
         (UInt64, Int64) => true,
+        (Decimal128(..), Decimal128(..)) => columns::trades_digits_for_places(stored, declared),
         (Timestamp(a, _), Timestamp(b, _)) => a != b,
         (List(a), List(b)) | (Map(a, _), Map(b, _)) => may_not_fit(a.data_type(), b.data_type()),
         (Struct(a), Struct(b)) => a.iter().any(|field| {

@@ -20,7 +20,7 @@ use itertools::Itertools;
 use rebundle_model::api::drafts::{Draft, DraftOptions, DraftRequest, StoredFile};
 use rebundle_model::api::tables::{Import, TableSummary};
 use rebundle_model::table::{NO_BLOCK_COLUMN, SourceFile};
-use rebundle_model::{BlockRange, BlockSet, TableName};
+use rebundle_model::{BlockRange, BlockSet, TableName, size};
 use rebundle_sources::draft::{self, Found};
 use rebundle_sources::names::reaches;
 use serde::Serialize;
@@ -28,6 +28,10 @@ use serde::Serialize;
 pub use self::destination::Destination;
 use self::retraction::Cut;
 use crate::steps::Progress;
+
+/// A worker's draft repeats each file's projection in one request and one answer. With more, the
+/// command makes the draft itself.
+const MAX_PROJECTION_BYTES: usize = 16 << 20;
 
 /// Where the files are, and the [`DraftOptions`].
 #[derive(Clone, Debug)]
@@ -70,7 +74,7 @@ pub async fn import(
     let earlier = previous.as_ref().map(|it| &it.block_column);
     let block_column = options.draft.block_column.as_ref().or(earlier);
     let is_lookup = block_column.is_some_and(|it| it == NO_BLOCK_COLUMN);
-    let snapshot = snapshot::find(cluster.buckets(), options, progress).await?;
+    let snapshot = snapshot::find(cluster.buckets(), options, is_lookup, progress).await?;
     let is_snapshot = snapshot.is_some();
     let (mut found, mut options, _copies) = match snapshot {
         Some((found, options, copies)) => (found, options, Some(copies)),
@@ -118,6 +122,7 @@ pub async fn import(
 
     let draft = if let Ok(Some(bucket)) = found.iter().map(|it| it.bucket.clone()).all_equal_value()
         && cut.is_none()
+        && found.iter().map(|it| size::bytes(&it.projection)).sum::<usize>() <= MAX_PROJECTION_BYTES
     {
         let files = found.into_iter().map(stored).collect();
         cluster.draft(table, DraftRequest { bucket, files, options }).await?

@@ -227,3 +227,16 @@ async fn an_inherited_type_shadows_one_that_is_outside_any_contract() {
         AND event_topic('token.Seen') = event_topic('Seen(address)')";
     assert_eq!(rows(&session, same).await, ["true"]);
 }
+
+/// `IBase` declares `struct Pool { uint32 id; }`. If it did not, this file would be the same.
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn known_issue_a_type_of_an_imported_base_shadows_a_contract_of_the_file() {
+    let session = with_file(
+        "import {IBase} from 'base.sol';
+        contract Pool {}
+        contract Factory is IBase { event Made(Pool a); }",
+    );
+    let same = "SELECT event_topic('token.Made') = event_topic('Made((uint32))')";
+    assert_eq!(rows(&session, same).await, ["true"], "known issue: it is taken for an address");
+}

@@ -4,6 +4,7 @@
 //! and their matches often overlap themselves. The libraries branch on all of that. Here each takes
 //! one load, one shuffle and one store, and what that writes too much is written over by the next.
 
+pub(super) mod hadoop;
 mod window;
 
 use std::hint::select_unpredictable as pick;

@@ -136,6 +136,7 @@ fn decompress(codec: Compression, body: Bytes, plain: usize, size: usize) -> Res
             out.truncate(size);
             expected
         }
+        Compression::LZ4 if is_hadoops(packed, &mut out, size) => expected,
         Compression::ZSTD(_) => {
             let mut end = io::Cursor::new(&mut out);
             end.set_position(plain as u64);
@@ -150,6 +151,15 @@ fn decompress(codec: Compression, body: Bytes, plain: usize, size: usize) -> Res
         return Err(invalid("a page is not the size that its header says"));
     }
     Ok(out.into())
+}
+
+/// If so, it fills `out` up to `size` bytes. Otherwise that stays as it is.
+fn is_hadoops(packed: &[u8], out: &mut Vec<u8>, size: usize) -> bool {
+    let plain = out.len();
+    out.resize(size + SPARE_BYTES, 0);
+    let is_read = lz77::hadoop::decompress(packed, &mut out[plain..]).is_some();
+    out.truncate(if is_read { size } else { plain });
+    is_read
 }
 
 /// The delta encodings of binary values begin with lists of lengths that state their own count.
@@ -246,5 +256,41 @@ impl Sections {
         let repetition = levels(column.max_rep_level(), repetition)?;
         let definition = levels(column.max_def_level(), definition)?;
         Ok(Self { repetition, definition, values: rest })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn packed(plain: &[u8]) -> Vec<u8> {
+        let (codec, mut out) =
+            (create_codec(Compression::LZ4_RAW, &CodecOptions::default()), vec![]);
+        codec.unwrap().unwrap().compress(plain, &mut out).unwrap();
+        out
+    }
+
+    fn framed(page: &[u8], block_bytes: usize, chunk_bytes: usize) -> Vec<u8> {
+        let (size, mut out) = (|it: &[u8]| (it.len() as u32).to_be_bytes(), Vec::new());
+        for block in page.chunks(block_bytes) {
+            out.extend(size(block));
+            for chunk in block.chunks(chunk_bytes).map(packed) {
+                out.extend(size(&chunk).into_iter().chain(chunk));
+            }
+        }
+        out
+    }
+
+    #[test]
+    fn lz4_is_read_in_any_blocks_and_chunks_and_without_them() {
+        let page = Vec::from_iter((0..2000).flat_map(|it| format!("{it:0300x}").into_bytes()));
+        let (all, cut) = (page.len(), 256 << 10);
+        let forms = [(all, all), (all, cut), (cut, 1000)].map(|(a, b)| framed(&page, a, b));
+        for body in forms.into_iter().chain([packed(&page)]).map(Bytes::from) {
+            let read = |body, size| decompress(Compression::LZ4, body, 0, size).ok();
+            assert!(read(body.clone(), all).is_some_and(|it| it == page));
+            assert!(read(body.slice(..body.len() - 1), all).is_none());
+            assert!(read(body.clone(), all + 1).is_none() && read(body, all - 1).is_none());
+        }
     }
 }

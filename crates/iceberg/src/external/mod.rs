@@ -129,7 +129,7 @@ impl ExternalCatalogs {
             self.update(Glue::connect(it, settings), &it.namespaces, &mut pass).await;
         }
         if let Some(it) = &settings.catalog.rest {
-            self.update(Rest::connect(it).await, &it.namespaces, &mut pass).await;
+            self.update(Rest::connect(it, settings).await, &it.namespaces, &mut pass).await;
         }
         if pass.has_unanswered {
             *watch_until = Instant::now() + WATCH;

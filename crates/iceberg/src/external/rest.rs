@@ -4,7 +4,8 @@
 use std::collections::BTreeMap;
 
 use rebundle_catalog_core::Result;
-use rebundle_model::TableName;
+use rebundle_model::{Problem, TableName};
+use rebundle_node::Settings;
 use rebundle_node::settings::RestCatalog;
 use reqwest::{Method, RequestBuilder, Url};
 use serde_json::{Value, json};
@@ -21,7 +22,7 @@ pub struct Rest {
 
 impl Rest {
     /// Signs in for one pass.
-    pub async fn connect(settings: &RestCatalog) -> Result<Self> {
+    pub async fn connect(settings: &RestCatalog, node: &Settings) -> Result<Self> {
         let (http, base) = (http::client(&settings.uri)?, settings.uri.trim_end_matches('/'));
         let token = settings.token.as_ref().map(|it| it.expose().to_owned());
         let mut rest = Self { http, base: format!("{base}/v1"), token };
@@ -39,6 +40,16 @@ impl Rest {
         let request =
             rest.request(Method::GET, &["config"]).query(&[("warehouse", &settings.warehouse)]);
         let config = http::send(request, "reading the REST catalog's config").await?;
+        if let Some(uri) = config["overrides"]["uri"].as_str() {
+            if !node.is_safe_url(uri) {
+                return Err(Problem::invalid(format!(
+                    "the REST catalog's config names `{uri}`, which is no https URL. Beyond \
+                     loopback, `http://` needs `tls.allow_plaintext = true`"
+                )));
+            }
+            rest.http = http::client(uri)?;
+            rest.base = format!("{}/v1", uri.trim().trim_end_matches('/'));
+        }
         let prefix = ["overrides", "defaults"].iter().find_map(|it| config[it]["prefix"].as_str());
         rest.base.extend(prefix.map(|it| format!("/{it}")));
         Ok(rest)

@@ -2,6 +2,7 @@
 
 mod any_cut;
 pub mod chains;
+mod copies_out;
 mod coverage;
 mod doubles;
 mod erasures;

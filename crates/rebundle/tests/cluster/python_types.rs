@@ -162,6 +162,12 @@ fn a_conversion_with_a_schema_or_by_column_changes_no_value() {
         ("dict(x=pa.array(pl.Series([2.0**60]), pa.int64()))", "2^53 or more"),
         ("dict(x=pa.repeat(pa.scalar(1.5, pa.int64()), 1))", "fractions as int64"),
         ("columns(pd.Series([Decimal('1.5')], dtype='int64[pyarrow]'))", "fractions as int64"),
+        ("columns([Fraction(3, 2)], pa.int64())", "fractions as int64"),
+        ("columns(pd.Series([Fraction(3, 2)], dtype='int64[pyarrow]'))", "fractions as int64"),
+        ("columns([np.longdouble(1.5)], pa.int64())", "fractions as int64"),
+        ("columns([Fraction(4, 2), pa.scalar(3)], pa.int64())", "[2, 3]"),
+        ("dict(x=pickled(pa.array)([pickled(pa.scalar)(4)]))", "[4]"),
+        ("dict(x=pickled(pa.scalar)(1.5, pa.int64()))", "fractions as int64"),
         ("columns([[noon.date(), noon]])", "(date, datetime)"),
         ("columns([{'at': pd.Timestamp(1)}])", "nanoseconds"),
         ("columns([[('a', 1.5)]], pa.struct({'a': pa.int64()}))", "fractions as int64"),
@@ -176,7 +182,10 @@ fn a_conversion_with_a_schema_or_by_column_changes_no_value() {
     let calls: Vec<_> = cases.iter().map(|(call, _)| format!("lambda: {call}")).collect();
     let code = format!(
         "import datetime as dt, duckdb, numpy as np, pandas as pd, polars as pl, pyarrow as pa
+import pickle
 from decimal import Decimal
+from fractions import Fraction
+pickled = lambda it: pickle.loads(pickle.dumps(it))
 noon = dt.datetime(2024, 1, 1, 12)
 objects = lambda *values: pd.Series(values, dtype=object)
 frame = lambda x, kind: pa.Table.from_pandas(pd.DataFrame(dict(x=x)), pa.schema(dict(x=kind)))
@@ -196,4 +205,52 @@ def transform_bundle(numbers):
     for (row, (call, outcome)) in rows.iter().zip(cases) {
         assert!(row[1].contains(outcome), "{call}: {}", row[1]);
     }
+}
+
+/// `frame` is an expression of `query`, which selects `value` as the decimal `x`.
+fn through_duckdbs_floats(value: &str, frame: &str, stored: &str) -> String {
+    format!(
+        r#"import duckdb, pyarrow as pa
+SCHEMA = pa.schema(dict(block_number=pa.int64(), x=pa.{stored}))
+def transform_bundle(numbers):
+    query = "SELECT 100 AS block_number, '{value}'::DECIMAL(38, 18) AS x"
+    return {frame}"#
+    )
+}
+
+#[test]
+fn a_decimal_that_duckdb_rounded_to_a_float_is_not_stored_as_a_decimal() {
+    let cluster = with_python("", 1);
+    let (long, decimal) = ("1.123456789012345678", "decimal128(38, 18)");
+    let plain = "duckdb.sql(query).df()";
+    let frames = [
+        plain,
+        "duckdb.connect().execute(query).fetchdf()",
+        "pa.table(duckdb.sql(query).fetchnumpy())",
+        "duckdb.sql(query + 'y').df().rename(columns=dict(xy='x'))",
+    ];
+    for (at, frame) in frames.into_iter().enumerate() {
+        let code = through_duckdbs_floats(long, frame, decimal);
+        run(&cluster, &format!("t{at}"), &code, "")
+            .exits(1)
+            .says("DuckDB has made a float")
+            .says("`.arrow()`");
+    }
+    for (table, value, frame, stored, found) in [
+        ("exact", long, "duckdb.sql(query).arrow()", decimal, long),
+        ("short", "1.5", plain, decimal, "1.500000000000000000"),
+        ("meant", long, "duckdb.sql(query).df().round(2)", decimal, "1.120000000000000000"),
+        ("floats", long, plain, "float64()", "1.1234567890123457"),
+    ] {
+        run(&cluster, table, &through_duckdbs_floats(value, frame, stored), "").exits(0);
+        assert_eq!(cluster.rows(table, &["x"]), [[found]]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "exit code 0")]
+fn known_issue_a_decimal_that_duckdb_rounded_to_a_short_float_is_refused() {
+    let (value, frame) = ("1.000000000000000001", "duckdb.sql(query).df()");
+    let code = through_duckdbs_floats(value, frame, "decimal128(38, 18)");
+    run(&with_python("", 1), "t", &code, "").exits(1);
 }

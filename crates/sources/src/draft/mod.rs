@@ -3,6 +3,7 @@
 //! The command does this for local files, and a worker for those that are in the store.
 
 mod append;
+mod decimals;
 mod inspect;
 mod meanings;
 
@@ -105,9 +106,12 @@ pub async fn begin(
 
     // An empty file's columns count only if there is no other, since it gives them no values.
     let telling = if files.is_empty() && appended.is_none() { &empty } else { &files };
-    let columns =
+    let mut columns =
         meanings::columns((&telling.iter().collect_vec(), &kept), previous.as_ref(), options)
             .await?;
+    if let Some(earlier) = appended.filter(|_| is_lookup) {
+        decimals::narrow(&mut columns, &earlier.columns, (&files, &kept)).await?;
+    }
     let (datasets, mut unplaced) = (datasets(files.iter().chain(&kept)), Vec::new());
     let mut witnesses = kept.iter().chain(&files).map(|it| Witness::of(it, flags)).collect_vec();
     for file in empty.iter().filter(|_| !is_lookup) {

@@ -7,6 +7,7 @@ mod widen;
 use std::fs::File;
 use std::io::Write;
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::Context;
 use rebundle_client::Client;
@@ -20,6 +21,7 @@ use rebundle_model::{BlockRange, BlockSet, Coverage, Problem, ProblemKind, Table
 use rebundle_sources::checksums;
 use serde::Serialize;
 
+use self::rewrite::Rewrite;
 use self::staging::Staging;
 use self::widen::widen;
 use crate::steps::{Progress, for_each_file};
@@ -94,9 +96,9 @@ async fn copy_version(
     }
     .iter()
     .flat_map(|partition| partition.files.clone());
-    let (schema, is_rewritten) = match &version.pin.columns {
-        Columns::Target(columns) => (Some(target_schema(columns)), false),
-        Columns::Imported(columns) => (None, rewrite::is_needed(&inputs, columns).await?),
+    let (schema, rewrite) = match &version.pin.columns {
+        Columns::Target(columns) => (Some(target_schema(columns)), None),
+        Columns::Imported(columns) => (None, Rewrite::of(&inputs, columns).await?.map(Arc::new)),
     };
     let with_rows: BlockSet = inputs.iter().map(|input| input.file.blocks).collect();
     let files = inputs.into_iter().map(|input| (input, records.next())).enumerate().collect();
@@ -113,13 +115,12 @@ async fn copy_version(
             None => format!("{:010}_", input.file.blocks.start),
         };
         let name = format!("{blocks}part{place:06}.parquet");
-        let (files, schema) = (staging.files(), schema.clone());
-        let columns = is_rewritten.then(|| version.pin.columns.clone());
+        let (files, schema, rewrite) = (staging.files(), schema.clone(), rewrite.clone());
         async move {
             let file = files.make(&name, |path| File::create(path))?;
             let file = file.with_context(|| format!("cannot create {name}"))?;
-            match columns {
-                Some(columns) => rewrite::as_read(input, &columns, file).await?,
+            match rewrite {
+                Some(rewrite) => rewrite.write(input, file).await?,
                 None => copy(input, record, file).await?,
             }
             let reshape = move |path: &Path| schema.map_or(Ok(()), |it| widen(path, &it));

@@ -12,11 +12,13 @@ use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_reader::{
     ArrowReaderOptions, ParquetRecordBatchReaderBuilder, RowSelection,
 };
+use rebundle_columnar::scan_schema;
+use rebundle_model::schema::{Column, Columns};
 use rebundle_model::table::{NO_BLOCK_COLUMN, Projection};
 use rebundle_sources::Survey;
 use rebundle_sources::draft::{Found, inspect};
 
-use crate::query::parquet_properties;
+use crate::query::properties_of_copy;
 use crate::stores::Content;
 
 /// The copy has the file's own columns, and no name yet.
@@ -34,17 +36,22 @@ pub async fn copy_rows(
     // An Arrow schema in the file may lack the field IDs by which a projection goes.
     let with_ids = ArrowReaderOptions::new().with_skip_arrow_metadata(projection.is_some());
     let reader = ParquetRecordBatchReaderBuilder::try_new_with_options(whole, with_ids)?;
-    // What its bytes mean depends on who wrote them.
-    let writer = reader.metadata().file_metadata().created_by().unwrap_or_default();
-    let options = parquet_properties().into_builder().set_created_by(writer.into());
+    let properties = properties_of_copy(reader.metadata());
     let rows = reader.with_row_selection(RowSelection::from_filters(&[kept])).build()?;
     let (out, path) = tempfile::NamedTempFile::new_in(folder)?.keep()?;
-    let mut writer = ArrowWriter::try_new(out, rows.schema(), Some(options.build()))?;
+    let mut writer = ArrowWriter::try_new(out, rows.schema(), Some(properties))?;
     for batch in rows {
         writer.write(&batch?)?;
     }
     writer.close()?;
     local(&path, projection).await
+}
+
+/// A file that has a table's columns and no rows, and no name yet.
+pub async fn no_rows(columns: &[Column], folder: &std::path::Path) -> anyhow::Result<Found> {
+    let (out, path) = tempfile::NamedTempFile::new_in(folder)?.keep()?;
+    ArrowWriter::try_new(out, scan_schema(&Columns::Target(columns.to_vec()))?, None)?.close()?;
+    local(&path, Some(Box::default())).await
 }
 
 /// Refuses a local file with a value that the stock reader would change, such as an INT96 out of range.

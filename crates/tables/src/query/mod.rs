@@ -15,7 +15,7 @@ use rebundle_client::Client;
 use rebundle_model::{Problem, UnixMillis};
 use rebundle_sql::{Select, Table, problem};
 
-pub(crate) use parquet::{PortableWriter, parquet_properties};
+pub(crate) use parquet::{PortableWriter, parquet_properties, properties_of_copy};
 pub use render::Preview;
 use table::WholeTable;
 

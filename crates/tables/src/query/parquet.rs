@@ -7,11 +7,12 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Context;
-use arrow::array::RecordBatch;
+use arrow::array::{ArrayRef, RecordBatch};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef, TimeUnit};
 use datafusion::parquet::arrow::ArrowWriter;
 use datafusion::parquet::basic::{Compression, ZstdLevel};
+use datafusion::parquet::file::metadata::ParquetMetaData;
 use datafusion::parquet::file::properties::WriterProperties;
 use rebundle_model::Problem;
 
@@ -28,6 +29,12 @@ pub fn parquet_properties() -> WriterProperties {
         .build()
 }
 
+/// They name the writer of the `original`, since what its bytes mean depends on who wrote them.
+pub fn properties_of_copy(original: &ParquetMetaData) -> WriterProperties {
+    let writer = original.file_metadata().created_by().unwrap_or_default();
+    parquet_properties().into_builder().set_created_by(writer.into()).build()
+}
+
 /// Writes rows with types that other programs read.
 pub struct PortableWriter<W: Write> {
     writer: ArrowWriter<W>,
@@ -35,18 +42,18 @@ pub struct PortableWriter<W: Write> {
 }
 
 impl<W: Write + Send> PortableWriter<W> {
-    pub fn new(out: W, schema: &Schema) -> anyhow::Result<Self> {
+    pub fn new(out: W, schema: &Schema, properties: WriterProperties) -> anyhow::Result<Self> {
         // Without their tables' field IDs, which two joined tables would repeat.
         let fields = (unique_names(schema.fields()).into_iter().zip(schema.fields()))
             .map(|(name, field)| Field::new(name, portable(field.data_type()), true));
         let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
-        let writer = ArrowWriter::try_new(out, schema.clone(), Some(parquet_properties()))?;
+        let writer = ArrowWriter::try_new(out, schema.clone(), Some(properties))?;
         Ok(Self { writer, schema })
     }
 
-    pub fn write(&mut self, batch: &RecordBatch) -> anyhow::Result<()> {
+    pub fn write(&mut self, columns: &[ArrayRef]) -> anyhow::Result<()> {
         let exactly = CastOptions { safe: false, ..CastOptions::default() };
-        let columns = (batch.columns().iter().zip(self.schema.fields()))
+        let columns = (columns.iter().zip(self.schema.fields()))
             .map(|(column, field)| cast_with_options(column, field.data_type(), &exactly));
         let batch = RecordBatch::try_new(self.schema.clone(), columns.collect::<Result<_, _>>()?)?;
         Ok(self.writer.write(&batch)?)
@@ -71,11 +78,12 @@ impl Answer {
                     .hint("name a file in a local folder that you can write")
             })?;
         let failed = || format!("cannot write {shown}");
-        let mut writer = PortableWriter::new(&mut file, &self.0.schema()).with_context(failed)?;
+        let writer = PortableWriter::new(&mut file, &self.0.schema(), parquet_properties());
+        let mut writer = writer.with_context(failed)?;
         let mut rows = 0;
         while let Some(batch) = self.next().await? {
             rows += batch.num_rows() as u64;
-            writer.write(&batch).with_context(failed)?;
+            writer.write(batch.columns()).with_context(failed)?;
         }
         writer.close().with_context(failed)?;
         file.as_file().sync_all().with_context(failed)?;

@@ -63,6 +63,11 @@ def config():
     return {"defaults": {}, "overrides": {"prefix": "main"}}
 
 
+@app.get("/branch/v1/config")
+def config_of_a_branch():
+    return {"defaults": {}, "overrides": {"prefix": "main", "uri": f"{url}/"}}
+
+
 @app.get(f"{SHARED}/tables")
 def one_page():
     rest = sorted(it for it in tables.keys() - hidden if it > request.args.get("pageToken", ""))

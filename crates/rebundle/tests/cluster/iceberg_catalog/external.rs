@@ -112,3 +112,8 @@ fn a_rest_catalog_is_kept_current_and_nothing_that_it_names_is_collected() {
     let section = "uri = 'URL/'\nwarehouse = 'lake'\ncredential = 'id:a&b'";
     follows_runs_names_outages_and_takeovers("rest", section);
 }
+
+#[test]
+fn a_rest_catalog_is_called_where_its_config_says() {
+    follows_runs_names_outages_and_takeovers("rest", "uri = 'URL/branch'\ntoken = 'pass'");
+}

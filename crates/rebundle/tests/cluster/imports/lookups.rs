@@ -273,12 +273,80 @@ fn no_number_of_a_csv_loses_digits() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_an_appended_decimal_keeps_38_digits() {
-    let cluster = Cluster::start("");
-    for (price, option) in [("1.5", "--lookup"), ("1.25", "--append")] {
-        cluster.write("p.csv", format!("price\n{price}\n"));
-        cluster.ok(&format!("import p p.csv {option}"));
+fn an_appended_decimal_keeps_38_digits_unless_a_value_needs_more() {
+    let cluster = crate::with_numbers("", 1);
+    let append = |row: &str| {
+        cluster.write("p.csv", format!("id,price\n{row}\n"));
+        cluster.run("import p p.csv --lookup --append")
+    };
+    append("1,1.5").exits(0);
+    append("2,1.25").exits(0);
+    append("1,1.500").exits(2).says("would double rows");
+    append("3,0.125").exits(0);
+    assert_eq!(types(&cluster, "p")[1], "Decimal128(38, 3)");
+    cluster.write("f.sql", "select block_number, price from numbers join p on n = id");
+    cluster.ok("run f.sql --into t");
+    let prices = |table: &str| {
+        cluster.ok(&format!("query --csv 'select distinct price from {table} order by 1'")).stdout
+    };
+    assert_eq!(prices("t"), "price\n0.125\n1.250\n1.500\n");
+
+    let large = "9".repeat(35);
+    append(&format!("4,{large}")).exits(0);
+    append("5,0.0625").exits(0);
+    assert_eq!(prices("p"), format!("price\n0.0625\n0.1250\n1.2500\n1.5000\n{large}.0000\n"));
+}
+
+#[test]
+fn a_line_is_not_split_into_more_fields_than_a_table_may_have() {
+    let (cluster, commas) = (Cluster::start(""), ",".repeat(1 << 20));
+    for (text, line) in [(format!("a{commas}\n"), 1), (format!("a,b\n1{commas}\n"), 2)] {
+        cluster.write("k.csv", text);
+        let cause = format!("line {line}: the row has over the limit of 10000 columns");
+        cluster.run("import k k.csv --lookup").exits(2).says(&cause);
     }
-    assert_eq!(types(&cluster, "p"), ["Decimal128(38, 2)"], "known issue: no target can store it");
+    cluster.write("k.csv", format!("a;b\n1;{commas}\n"));
+    cluster.ok("import k k.csv --lookup");
+}
+
+#[test]
+fn a_last_row_that_adds_up_the_others_is_refused() {
+    let cluster = Cluster::start("");
+    let import = |rows: &str| {
+        cluster.write("k.csv", format!("name,n,share\n{rows}"));
+        cluster.run("import k k.csv --lookup --replace")
+    };
+    for total in ["Total,3,", "Grand Total,,0.3", "TOTAL:,3,0.15\n,,"] {
+        let refused = import(&format!("a,1,0.1\nb,2,0.2\n{total}\n")).exits(2);
+        refused.says("line 4: the last row seems to be a total");
+    }
+    for sound in [
+        "Total,3,\na,1,\nb,2,\n",
+        "a,1,\nb,2,\nc,3,\n",
+        "USDC,6,0\nDAI,18,0\nTOTAL,18,0\n",
+        "NFT,0,\nDAI,18,\nTOTAL,18,\n",
+    ] {
+        import(sound).exits(0);
+        assert_eq!(rows(&cluster, "k").as_array().unwrap().len(), 3);
+    }
+}
+
+#[test]
+fn a_number_beyond_a_floats_range_does_not_become_infinite() {
+    let cluster = Cluster::start("");
+    super::write_query(&cluster, "k", "select cast(1.5 as float) x");
+    cluster.ok("import k k.parquet --lookup");
+    cluster.write("k.csv", "x\n1e60\n");
+    cluster.run("import k k.csv --append").exits(2).says("cannot hold `1e60`");
+}
+
+/// The same bytes are lists of numbers, and `1,500` is a thousand times more in another country.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_numbers_with_a_decimal_comma_are_ordered_as_numbers() {
+    let cluster = Cluster::start("");
+    cluster.write("k.csv", "id;places\n1;9\n2;18\n3;1,5\n");
+    cluster.ok("import k k.csv --lookup");
+    let most = cluster.ok("query --csv 'select max(places) m from k'").stdout;
+    assert!(most.starts_with("m\n18"), "known issue: the column is text");
 }

@@ -375,5 +375,92 @@ def delta_with_int96():
     return root, data
 
 
+def iceberg_with_odd_metadata():
+    """Each step leaves metadata that is sound, though some writers would refuse to make it."""
+    from pyiceberg.types import DoubleType, LongType
+
+    before_1970 = dt.datetime(1969, 12, 31, 23, 59, 59, 999000, dt.UTC)
+    data = pa.table({"block_number": [0], "pool": ["a"], "réseau": ["b"], "at": [before_1970]})
+    table = catalog().create_table("raw.odd", data.schema, properties={"format-version": 1})
+    table.update_spec().add_identity("pool").commit()
+    table.append(data)
+    table.update_spec().remove_field("pool").commit()
+    table.update_spec().add_identity("réseau").add_identity("at").commit()
+    only_block = pa.field("block_number", pa.int64(), metadata={"PARQUET:field_id": "1"})
+    list_file(table, pa.table([[1]], schema=pa.schema([only_block])), "DATA", None, "c", -2000)
+    table.update_schema().delete_column("pool").commit()
+    with table.update_schema() as schema:
+        schema.add_column("kind", LongType(), default_value=1)
+        schema.add_column("fee", DoubleType(), default_value=0.5)
+    return table.metadata_location, pa.table({})
+
+
+def iceberg_with_bare_manifests():
+    """Their headers have Avro's own keys, and neither the table's schema nor its partitions."""
+    location, data = iceberg()
+    for path in Path(root).rglob("*-m*.avro"):
+        content = path.read_bytes().replace(b"\x0cschema", b"\x0cunused", 1)
+        path.write_bytes(content.replace(b"partition-spec", b"something-else"))
+    return location, data
+
+
+def iceberg_emptied():
+    table = catalog().load_table("raw.t")
+    table.delete()
+    return scanned(table)
+
+
+def delta_emptied():
+    from deltalake import DeltaTable
+
+    DeltaTable(root).delete()
+    return root, pa.table({})
+
+
+def delta_of_a_pipeline():
+    """Its first commit has no schema yet."""
+    from deltalake import write_deltalake
+
+    write_deltalake(root, rows(0, 1000))
+    protocol, metadata, add = (logged(0, kind) for kind in ["protocol", "metaData", "add"])
+    early = {key: value for key, value in metadata.items() if key != "schemaString"}
+    commit(0, {"protocol": protocol}, {"metaData": early})
+    commit(1, {"protocol": protocol}, {"metaData": metadata}, {"add": add})
+    return delta_rows()
+
+
+def delta_written_in_paris():
+    """Spark logs a partition's time in the zone of its session."""
+    from deltalake import write_deltalake
+
+    data = pa.table({"block_number": [0], "at": [dt.datetime(2026, 1, 1, 12, tzinfo=dt.UTC)]})
+    write_deltalake(root, data, partition_by=["at"])
+    commit(1, {"add": logged(0, "add") | {"partitionValues": {"at": "2026-01-01 13:00:00"}}})
+    return root, pa.table({})
+
+
+def delta_with_long_names():
+    """All of its files' projections have over 128 MiB, as those of 42,000 wide files do."""
+    names = ["block_number", *(f"c{it}" + "x" * 10_000 for it in range(30))]
+    stored = [f"col-{it}" for it in range(len(names))]
+    fields = [
+        {"name": name, "type": "long", "metadata": {"delta.columnMapping.physicalName": own}}
+        for name, own in zip(names, stored, strict=True)
+    ]
+    metadata = {
+        "schemaString": json.dumps({"fields": fields}),
+        "partitionColumns": [],
+        "configuration": {"delta.columnMapping.mode": "name"},
+    }
+    log(0).parent.mkdir(parents=True)
+    added = []
+    for block in range(0, 46_000, 100):
+        path = Path(root, f"{uuid.UUID(int=block)}.parquet")
+        pq.write_table(pa.table([[block]] * len(stored), names=stored), path)
+        added.append({"add": {"path": path.name, "size": path.stat().st_size}})
+    commit(0, {"protocol": {"minReaderVersion": 2}}, {"metaData": metadata}, *added)
+    return root, pa.table({})
+
+
 location, table = globals()[scene]()
 print(json.dumps([location, sorted(table.to_pylist(), key=lambda it: it.get("n"))], default=str))

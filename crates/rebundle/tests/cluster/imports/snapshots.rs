@@ -2,7 +2,8 @@
 
 use std::fs;
 
-use rebundle_model::api::tables::TableSummary;
+use rebundle_model::api::revisions::Collection;
+use rebundle_model::api::tables::{Import, ImportFlags, TableSummary};
 use rebundle_testkit::{Cluster, python_script};
 use serde_json::Value;
 
@@ -181,10 +182,9 @@ fn rows_in_a_deletion_vector_are_left_out() {
 fn a_partitions_value_with_an_escaped_name_is_not_taken_for_null() {
     let cluster = start();
     let (location, _) = write(&cluster, "iceberg_escaped_partition", "lake");
-    cluster
-        .run(&format!("import t {location}"))
-        .exits(2)
-        .says("`chain-name` that only its metadata");
+    cluster.ok(&format!("import t {location}"));
+    let sql = r#"select "chain-name" c from t order by block_number"#;
+    assert_eq!(cluster.ok(&format!("query --csv '{sql}'")).stdout, "c\nbase\nx\n");
 }
 
 #[test]
@@ -244,4 +244,103 @@ fn a_contracts_metadata_makes_no_iceberg_table() {
     cluster.write("project/metadata/Token.metadata.json", r#"{"language": "Solidity"}"#);
     cluster.ok("export numbers project/out");
     cluster.ok("import t project/out");
+}
+
+#[test]
+fn iceberg_metadata_need_only_be_readable() {
+    let cluster = start();
+    cluster.ok(&format!("import t {}", write(&cluster, "iceberg_with_odd_metadata", "lake").0));
+    assert_eq!(
+        cluster.ok("query --csv 'select * from t order by 1'").stdout,
+        "block_number,réseau,at,kind,fee\n\
+         0,b,1969-12-31T23:59:59.999Z,1,0.5\n\
+         1,c,1969-12-31T23:59:59.998Z,1,0.5\n"
+    );
+}
+
+#[test]
+fn a_manifest_need_not_repeat_its_tables_schema() {
+    let cluster = start();
+    let (location, rows) = write(&cluster, "iceberg_with_bare_manifests", "lake");
+    cluster.ok(&format!("import t {location}"));
+    assert_holds(&cluster, "t", &rows);
+}
+
+#[test]
+fn only_a_delta_tables_newest_metadata_needs_a_schema() {
+    let cluster = start();
+    let (_, rows) = write(&cluster, "delta_of_a_pipeline", "lake");
+    cluster.ok("import t lake");
+    assert_holds(&cluster, "t", &rows);
+    fs::remove_file(cluster.path(format!("lake/_delta_log/{:020}.json", 1))).unwrap();
+    cluster.run("import early lake").exits(2).says("no schema");
+}
+
+#[test]
+fn a_lookup_follows_its_table_to_no_rows_and_back() {
+    let cluster = crate::with_numbers("", 1);
+    for table in ["iceberg", "delta"] {
+        let (full, rows) = write(&cluster, table, table);
+        rebundle_testkit::copy_folder(&cluster.path(table), &cluster.path(format!("full_{table}")));
+        cluster.ok(&format!("import {table} {full} --lookup"));
+        let sql = format!("select * from numbers where n not in (select n from {table})");
+        cluster.write("f.sql", sql);
+        cluster.ok(&format!("run f.sql --into {table}_allowed"));
+
+        let (empty, _) = write(&cluster, &format!("{table}_emptied"), table);
+        cluster.run(&format!("import {table} {empty}")).exits(2).says("`--replace`");
+        cluster.run(&format!("import blocks {empty}")).exits(2).says("has no rows");
+        cluster.ok(&format!("import {table} {empty} --replace"));
+        cluster.ok(&format!("refresh {table}_allowed"));
+        assert_eq!(cluster.numbers(&format!("{table}_allowed")), cluster.numbers("numbers"));
+
+        let full = if table == "delta" { "full_delta" } else { &full };
+        let again: TableSummary = cluster.json(&format!("import {table} {full}"));
+        assert_eq!(again.rows, rows.len() as u64);
+    }
+}
+
+#[test]
+fn renamed_columns_do_not_limit_a_tables_files() {
+    let cluster = start();
+    write(&cluster, "delta_with_long_names", "lake");
+    upload_folder(&cluster, "lake");
+    cluster.ok("import t s3://rebundle/lake");
+    cluster.write("f.sql", "select block_number, block_number as n from t");
+    cluster.ok("run f.sql --into copy");
+    assert_eq!(
+        cluster.numbers("copy"),
+        Vec::from_iter((0..46_000).step_by(100).map(|it| (it, it)))
+    );
+}
+
+#[test]
+fn a_snapshots_files_are_not_appended_over_http() {
+    let cluster = start();
+    write(&cluster, "delta", "lake");
+    upload_folder(&cluster, "lake");
+    cluster.ok("import whole s3://rebundle/lake --lookup");
+    let files = cluster.block_on(cluster.client().table_files(&"whole".parse().unwrap()));
+    let whole = Import::try_from(files.unwrap()).unwrap();
+    let put = |file: usize, append: bool| {
+        let (client, mut part) = (cluster.client(), whole.clone());
+        part.listing.files = vec![whole.listing.files[file].clone()];
+        let revision = cluster.block_on(client.revision(Collection::Tables)).unwrap();
+        let flags = ImportFlags { append, ..ImportFlags::default() };
+        cluster.block_on(client.import(&"t".parse().unwrap(), &part, flags, revision))
+    };
+    put(0, false).unwrap();
+    let refusal = put(1, true).unwrap_err().to_string();
+    assert!(refusal.contains("imported whole"), "{refusal}");
+}
+
+/// deltalake logs 13:00 UTC with the same text.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_delta_partitions_time_is_read_in_its_writers_zone() {
+    let cluster = start();
+    write(&cluster, "delta_written_in_paris", "lake");
+    cluster.ok("import t lake");
+    let found = cluster.ok("query --csv 'select t.at from t'").stdout;
+    assert_eq!(found, "at\n2026-01-01T12:00:00Z\n", "known issue: it is read as UTC");
 }

@@ -2,6 +2,7 @@
 
 mod numbers;
 mod records;
+mod totals;
 mod types;
 
 use std::fs::File;
@@ -21,13 +22,13 @@ use rebundle_model::schema::{Columns, SourceColumn};
 use rebundle_sources::draft::Found;
 
 use self::records::{Flaw, Sheet};
+use self::totals::Totals;
 use self::types::Guess;
 use super::find::is_csv;
 use crate::stores::store_problem;
 
 /// They are held in memory.
 const MAX_BYTES: u64 = 1 << 30;
-const MAX_COLUMNS: usize = 10_000;
 const BATCH_ROWS: usize = 8192;
 const GROUP_ROWS: usize = 128 << 10;
 const MAX_SHOWN_CHARS: usize = 80;
@@ -124,9 +125,7 @@ impl<'a> Table<'a> {
         let names = || self.columns().map(|(_, name)| name);
         let shown =
             |name: &str, what| Some(format!("the column name `{name:.MAX_SHOWN_CHARS$}` {what}"));
-        if self.sheet.header.len() > MAX_COLUMNS {
-            Some(format!("it has over the limit of {MAX_COLUMNS} columns"))
-        } else if names().next().is_none() {
+        if names().next().is_none() {
             Some("its first row has no column names".into())
         } else if let Some(value) = names().find(|it| types::is_value(it.trim())) {
             Some(format!(
@@ -157,6 +156,7 @@ impl<'a> Table<'a> {
                 Some(guesses.len() - 1)
             });
         }
+        let mut totals = Totals::default();
         for row in self.sheet.rows() {
             let (at, row) = row.map_err(|it| self.refuse(it))?;
             for (column, (value, place)) in row.iter().zip(&places).enumerate() {
@@ -170,8 +170,9 @@ impl<'a> Table<'a> {
                     _ => {}
                 }
             }
+            totals.add(at, row);
         }
-        Ok(())
+        totals.flaw().map_or(Ok(()), |it| Err(self.refuse(it)))
     }
 
     /// `all` has the types of its columns.

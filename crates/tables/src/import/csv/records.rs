@@ -5,6 +5,7 @@ use std::borrow::Cow;
 
 use itertools::Itertools;
 
+const MAX_COLUMNS: usize = 10_000;
 const DELIMITERS: [u8; 3] = *b",;\t";
 
 /// None for an empty field without quotes.
@@ -148,7 +149,12 @@ impl<'a> Iterator for Records<'a> {
             self.at = self.text.len() - self.text[self.at..].trim_start_matches('\u{feff}').len();
             let (start, mut record) = (self.at, Vec::new());
             loop {
-                match self.field() {
+                let too_wide = || Flaw {
+                    at: start,
+                    cause: format!("the row has over the limit of {MAX_COLUMNS} columns"),
+                    hint: ONE_TABLE,
+                };
+                match if record.len() < MAX_COLUMNS { self.field() } else { Err(too_wide()) } {
                     Ok(field) => record.push(field),
                     Err(flaw) => {
                         self.at = self.text.len();

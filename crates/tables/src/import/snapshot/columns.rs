@@ -3,6 +3,7 @@
 use arrow::datatypes::{DataType, Field, FieldRef, Schema};
 use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
 use rebundle_model::Problem;
+use rebundle_model::schema::ColumnType;
 use rebundle_model::table::{Constant, Projection};
 
 use super::{unreadable, unsupported};
@@ -22,6 +23,13 @@ pub struct Fill {
     /// With dots for a struct's field.
     pub column: String,
     pub constant: Result<Constant, Problem>,
+}
+
+/// Iceberg and Delta both spell it `decimal(38, 18)`.
+pub fn decimal_type(name: &str) -> Option<ColumnType> {
+    let digits = name.strip_prefix("decimal(")?.strip_suffix(')')?.split_once(',')?;
+    let [precision, scale] = [digits.0, digits.1].map(|it| it.trim().parse().ok());
+    Some(ColumnType::Decimal { precision: precision?, scale: scale? })
 }
 
 pub fn project(

@@ -24,7 +24,7 @@ use tempfile::TempDir;
 use self::columns::{Fill, TableColumn};
 use self::objects::{Object, Stores};
 use super::ImportOptions;
-use super::copy::copy_rows;
+use super::copy::{copy_rows, no_rows};
 use super::find::MAX_FILES;
 use crate::steps::{Progress, for_each_file};
 use crate::stores::{Buckets, read_problem};
@@ -51,6 +51,7 @@ struct LiveFile {
 pub async fn find(
     access: &dyn Buckets,
     options: &ImportOptions,
+    is_lookup: bool,
     progress: &dyn Progress,
 ) -> anyhow::Result<Option<(Vec<Found>, DraftOptions, TempDir)>> {
     let ImportOptions { location, only, draft } = options;
@@ -88,7 +89,9 @@ pub async fn find(
     };
     let found = for_each_file("listing", files, progress, open).await?;
     let mut found: Vec<_> = found.into_iter().flatten().collect();
-    if found.is_empty() {
+    if found.is_empty() && is_lookup {
+        found.push(Found { name: location.clone(), ..no_rows(&schema, scratch.path()).await? });
+    } else if found.is_empty() {
         return Err(Problem::invalid(format!("the table at {location} has no rows")).into());
     }
     found.sort_by(|a, b| a.name.cmp(&b.name));

@@ -16,7 +16,7 @@ use super::{unreadable, unsupported};
 use crate::stores::{Buckets, Content, store_problem};
 
 /// Of one file of metadata or deletes, which is held in memory.
-const MAX_BYTES: u64 = 2 << 30;
+pub const MAX_BYTES: u64 = 2 << 30;
 
 #[derive(Clone)]
 pub struct Object {

@@ -7,13 +7,14 @@ use rebundle_model::schema::{Column, ColumnType};
 use rebundle_model::table::Constant;
 use serde::Deserialize;
 
-use super::super::columns::{Fill, TableColumn};
+use super::super::columns::{Fill, TableColumn, decimal_type};
 use super::{Object, unreadable, unsupported};
 
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub struct Metadata {
-    schema_string: String,
+    /// A pipeline's first commit has none.
+    schema_string: Option<String>,
     partition_columns: Vec<String>,
     id: Option<String>,
     #[serde(default)]
@@ -76,7 +77,9 @@ impl Table {
             Some("id") => Mapping::ById,
             Some(mode) => return Err(unsupported(format!("the column mapping `{mode}`"))),
         };
-        let schema = serde_json::from_str::<Struct>(&metadata.schema_string);
+        let schema = metadata.schema_string.as_ref();
+        let schema = schema.ok_or_else(|| unreadable(root, "its log has no schema yet"))?;
+        let schema = serde_json::from_str::<Struct>(schema);
         let fields = schema.map_err(|it| unreadable(root, format!("its schema: {it}")))?.fields;
         let schema = typed(&fields);
         let (partitions, stored) = fields.into_iter().partition(|field| {
@@ -165,10 +168,6 @@ fn partition_type(ty: &Type) -> Option<ColumnType> {
         "timestamp" => ColumnType::Timestamptz,
         "timestamp_ntz" => ColumnType::Timestamp,
         "string" => ColumnType::String,
-        other => {
-            let digits = other.strip_prefix("decimal(")?.strip_suffix(')')?.split_once(',')?;
-            let [precision, scale] = [digits.0, digits.1].map(|it| it.trim().parse().ok());
-            ColumnType::Decimal { precision: precision?, scale: scale? }
-        }
+        other => decimal_type(other)?,
     })
 }
