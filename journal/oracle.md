@@ -148,6 +148,23 @@ The flows now say where sources meet, which they never had. Batches that a fix s
 
 So 100,000 seeds have not held on these rules.
 
+## The judge's excuses, taken back
+
+| Excuse | Now |
+|---|---|
+| An export was short when the bundle first read it | Only if the bundle had read one that lacks as much of that block. Adding a `LEFT JOIN` and then editing reaches every function of it |
+| A new import has the old one's counts | Gone. It must have the lost row |
+| Another source's fall was vouched for | Gone |
+| `--replace` vouches for a whole bundle | Only from the first block that changed to the last |
+| An import without a key keeps its counts | It must keep its rows |
+| To add a source is never plain work | It is, if the sources are whole and without silences, and the rows stay |
+| A source is dropped beside vouched input | Kept: one who means that sends the same function |
+| A smaller export with ranges in its names may be refused | Kept: one partition of a fuller export has the same files |
+| The table still has every row; a dropped import gave nothing; a lookup keeps no values of its first source | Kept: no row is lost, and no change doubled |
+
+10,000 seeds then showed [a loss](bugs/dense-dataset-stands-for-a-sparse-one.md) in 7, of which one is open, and
+[a refusal](bugs/new-extraction-with-fewer-shards-is-refused.md) in 14. The first excuse covered 61 swaps. Only a named history has nulls.
+
 ## Wrong guesses
 
 Most failures were the judge's. It forgot that a `redo` has its run's bundles, that a superseded run has no

@@ -3,6 +3,7 @@
 //! Steps are oldest first, and a bundle goes through those that include it. Only the last one's
 //! output is committed.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use itertools::Itertools;
@@ -12,7 +13,7 @@ use utoipa::ToSchema;
 use crate::job::DataFile;
 use crate::plan::{Function, Splitting};
 use crate::schema::Column;
-use crate::table::TablePin;
+use crate::table::{SourceFile, TablePin};
 use crate::{BundleId, BundleSet, RunId, TableId, UnixMillis};
 
 /// A step that fails on this many choices of its input is taken to fail on all.
@@ -24,6 +25,33 @@ pub struct ReplayPlan {
     pub table: TableId,
     pub bundles: BundleSet,
     pub steps: Vec<PlannedStep>,
+    pub mended: Mended,
+}
+
+/// What has taken the place of files that were read whole, by their keys.
+pub type Mended = BTreeMap<String, Mend>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Mend {
+    /// A bundle's first file stands for all of them.
+    Repaired(Vec<DataFile>),
+    SentAgain {
+        bucket: String,
+        key: String,
+        etag: String,
+    },
+}
+
+impl Mend {
+    pub fn files_for(&self, old: &SourceFile) -> Vec<SourceFile> {
+        match self.clone() {
+            Self::Repaired(files) => files.iter().map(|it| it.as_source(&old.bucket)).collect(),
+            Self::SentAgain { bucket, key, etag } => {
+                vec![SourceFile { bucket, key, etag, ..old.clone() }]
+            }
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

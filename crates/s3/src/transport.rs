@@ -77,7 +77,7 @@ impl HttpService for Transport {
         }
         let prefix = Prefix::of(request.method().is_safe(), request.uri().path());
         let sent_at = self.throttle.wait_for_turn(&prefix).await;
-        let reply = self.send_hedged(&request).await.map_err(|error| match error.kind() {
+        let mut reply = self.send_hedged(&request).await.map_err(|error| match error.kind() {
             HttpErrorKind::Connect => error,
             // This is the kind of error that the client never retries.
             _ if is_sent_once(&request) => HttpError::new(HttpErrorKind::Unknown, error),
@@ -94,6 +94,7 @@ impl HttpService for Transport {
         if !reply.status().is_success() && !is_damaged {
             decide_on_retry(&request, reply).await
         } else if request.method() == "GET" && reply.headers().contains_key("etag") {
+            crate::etags::mark(&mut reply);
             let is_resumed = request.extensions().get::<Resumed>().is_some();
             let watched =
                 |body| WatchedBody::new(body, &self.latency, self.hedging.clone(), is_resumed);

@@ -14,7 +14,7 @@ use rebundle_model::layout::{self, UploadKey};
 use xxhash_rust::xxh3::Xxh3;
 
 /// Past this, all are forgotten.
-const MAX_REMEMBERED: usize = 10_000;
+pub(crate) const MAX_REMEMBERED: usize = 10_000;
 
 /// A key and an ETag.
 type Place = (Path, String);

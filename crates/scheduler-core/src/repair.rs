@@ -26,9 +26,13 @@ impl CheckedRepair {
     /// `runs` has each step's status, and the record at its [`stored::spec_key`].
     pub fn new(
         request: Repair,
-        ReplayPlan { table, bundles, steps }: ReplayPlan,
+        ReplayPlan { table, bundles, steps, mended }: ReplayPlan,
         runs: &[(RunStatus, Vec<Record>)],
     ) -> Result<Self, Problem> {
+        // One function may come once for each run that staged some of the bundles.
+        let is_alone = runs.iter().map(|it| &it.0.digest).all_equal()
+            && steps.iter().map(|it| &it.whole).all_equal()
+            && steps.iter().map(|it| it.bundles.len()).sum::<u64>() <= bundles.len();
         let (mut replay, mut last) = (Vec::new(), None);
         for (mut planned, (status, records)) in steps.into_iter().zip_eq(runs) {
             let spec = spec(&planned.run, records)?;
@@ -37,7 +41,8 @@ impl CheckedRepair {
             }
             let spec = spec.of_step(planned.step);
             if spec.staging.is_some() {
-                let function = staged(&planned, spec, runs.len())?;
+                let (spec, now) = (staged(&planned, spec, is_alone)?, Some(status.submitted_at));
+                let function = FunctionSpec { now, mended, ..spec };
                 return Ok(Self { request, digest: status.digest.clone(), bundles, function });
             }
             replay.push(step(planned, table, &spec, status.submitted_at)?);
@@ -61,6 +66,7 @@ impl CheckedRepair {
             rewrite: true,
             redo: None,
             replay,
+            mended,
             mandate: None,
             checks: Default::default(),
             ..last
@@ -79,9 +85,9 @@ impl CheckedRepair {
 }
 
 /// A function with stages is no step of a bundle's replay. All its stages are run again.
-fn staged(step: &PlannedStep, spec: FunctionSpec, steps: usize) -> Result<FunctionSpec, Problem> {
+fn staged(step: &PlannedStep, spec: FunctionSpec, is_alone: bool) -> Result<FunctionSpec, Problem> {
     let PlannedStep { run, whole, .. } = step;
-    if steps > 1 {
+    if !is_alone {
         return Err(Problem::conflict(format!(
             "run `{run}` groups or orders rows across bundles, and cannot be replayed with other runs"
         ))

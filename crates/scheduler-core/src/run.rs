@@ -203,7 +203,7 @@ impl Run {
                 target: opened.table,
                 columns: opened.columns.iter().filter(|it| spec.writes(it)).cloned().collect(),
                 block_column: spec.block_column.clone(),
-                submitted_at: self.header.submitted_at,
+                submitted_at: spec.now.unwrap_or(self.header.submitted_at),
                 task_timeout: spec.task_timeout,
                 replay: spec.replay.clone(),
                 checks,

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use rebundle_columnar::{Footer, Input, chunk_crcs};
+use rebundle_columnar::{Footer, Input, belies_etag, chunk_crcs};
 use rebundle_model::api::tables::Import;
 use rebundle_model::connection::StoreAccess;
 use rebundle_model::layout::UploadKey;
@@ -70,14 +70,14 @@ async fn is_spoilt_upload(Input { store, file }: &Input) -> Result<bool, Problem
 }
 
 /// A file of an earlier release, with the checksums that it lacked. None if it cannot be read, or is
-/// an upload that is damaged already. Readers go on comparing that with its digest.
+/// damaged already. Readers go on comparing that with its digest or its ETag.
 pub async fn make_up(
     access: &StoreAccess,
     mut input: Input,
 ) -> Result<Option<SourceFile>, Problem> {
     let read = || async {
         let footer = footer(&input).await?;
-        if is_spoilt_upload(&input).await? {
+        if is_spoilt_upload(&input).await? || belies_etag(&input).await.map_err(read_problem)? {
             return Ok(None);
         }
         Ok(Some((footer.crc(), chunk_crcs(&input, &footer).await.map_err(read_problem)?)))
@@ -94,7 +94,9 @@ pub async fn make_up(
 pub async fn hold(input: &Input) -> Result<bool, Problem> {
     let (footer, SourceFile { footer_crc, origin, .. }) = (footer(input).await?, &input.file);
     let has_its_chunks = match origin.chunk_crcs.is_empty() {
-        true => !is_spoilt_upload(input).await?,
+        true => {
+            !is_spoilt_upload(input).await? && !belies_etag(input).await.map_err(read_problem)?
+        }
         // Releases before 0.6.0 recorded none for windows, which come last.
         false => {
             chunk_crcs(input, &footer).await.map_err(read_problem)?.starts_with(&origin.chunk_crcs)

@@ -34,7 +34,7 @@ use rebundle_model::inspection::Precheck;
 use rebundle_model::layout::UploadKey;
 use rebundle_model::losses::Losses;
 use rebundle_model::schema::SourceColumn;
-use rebundle_model::table::NO_BLOCK_COLUMN;
+use rebundle_model::table::{NO_BLOCK_COLUMN, SourceFile};
 use rebundle_model::{Coverage, Problem};
 
 pub use self::coverage::{Survey, counting, vouching};
@@ -123,6 +123,20 @@ pub struct Version<'a> {
 }
 
 impl Version<'_> {
+    /// Whether it differs from the `previous` one only in where some uploads are.
+    fn only_mends(&self, previous: Option<&Import>, flags: ImportFlags) -> bool {
+        let Some(previous) = previous.filter(|_| flags.append && flags.from_block.is_none()) else {
+            return false;
+        };
+        let identity = |it: &SourceFile| {
+            (it.mark(), likeness(it), names::path(it).rsplit('/').next().map(String::from))
+        };
+        let now = self.files.iter().map(|it| identity(&it.input.file)).sorted();
+        self.files.iter().any(|it| it.schema.is_some() && it.input.file.origin.name.is_some())
+            && self.columns == previous.columns
+            && now.eq(previous.listing.files.iter().map(identity).sorted())
+    }
+
     /// Refuses what would lose, double or misread rows, unless `flags` say that it is meant.
     ///
     /// Where only the catalog can tell all that is lost, this gives what it has found of that instead.
@@ -132,6 +146,10 @@ impl Version<'_> {
         flags: ImportFlags,
         progress: &dyn Progress,
     ) -> anyhow::Result<Losses> {
+        // It passed as it is, and its other files may be lost too.
+        if self.only_mends(previous, flags) {
+            return Ok(Losses::default());
+        }
         meanings::check(self, previous).await?;
         if self.block_column == NO_BLOCK_COLUMN {
             lookups::check(self, previous, flags).await?;

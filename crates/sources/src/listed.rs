@@ -192,7 +192,10 @@ pub async fn check_listing(
         return Ok((Listing::new(&coverage, in_order), Recount::default()));
     }
 
-    let (rows, afresh) = counting::of_changes(&version, previous).await?;
+    let (rows, afresh) = match version.only_mends(previous, flags) {
+        true => Default::default(),
+        false => counting::of_changes(&version, previous).await?,
+    };
     let before =
         previous.filter(|_| !flags.replace).map(|it| it.listing.coverage()).unwrap_or_default();
     let (mut known, mut vouching) = (coverage.known, claimed(listing));

@@ -7,6 +7,7 @@
 mod turnover;
 
 use std::iter::zip;
+use std::slice::from_ref;
 
 use arrow::array::{AsArray, RecordBatch, new_null_array};
 use arrow::compute::cast;
@@ -94,7 +95,11 @@ pub(crate) async fn find(
         places.extend((found.lost > found.went.saturating_sub(found.came)).then_some(block));
     };
     let key = comparison.without_blanks(&wanted, key).await?;
-    let columns = if key.is_empty() { &files.columns } else { &key };
+    let lasting = match key.is_empty() && !wanted.is_empty() {
+        true => comparison.without_stamps(&wanted, &files).await?,
+        false => Vec::new(),
+    };
+    let columns = if key.is_empty() { &lasting } else { &key };
     comparison.run(&wanted, (columns, !key.is_empty()), count).await?;
     losses.rows.merge(unfound);
     losses.rows.merge(regions.shortfall(&losses.blocks));
@@ -165,6 +170,29 @@ impl Comparison<'_> {
             key.extend(column.into_iter().filter(|_| blank == 0));
         }
         Ok(key)
+    }
+
+    /// The columns, less each of which a new export keeps no value, even of the files whose names stay. A partition's
+    /// rows may have nothing else to be told by, so those are sought whole.
+    async fn without_stamps(
+        &self,
+        wanted: &BlockSet,
+        files: &Turnover<'_>,
+    ) -> anyhow::Result<Vec<SourceColumn>> {
+        let went = files.gone.iter().filter(|it| it.is_rewritten).map(|it| &it.file);
+        let went = &went.filter(|it| it.schema.is_some()).collect_vec();
+        if files.left_out().any(|it| it.name.contains('=')) {
+            return Ok(files.columns.clone());
+        }
+        let mut lasting = Vec::new();
+        for column in &files.columns {
+            let (mut had, mut lost) = (0, 0);
+            let count = |_, found: Found| (had, lost) = (had + found.went, lost + found.lost);
+            Comparison { went, ..*self }.run(wanted, (from_ref(column), false), count).await?;
+            lasting.extend((had == 0 || lost < had).then(|| column.clone()));
+        }
+        let tells_rows = lasting.iter().any(|it| it.name != self.next.block_column);
+        Ok(if tells_rows { lasting } else { files.columns.clone() })
     }
 
     /// Shows `visit` each of the `wanted` blocks that has rows, in order.

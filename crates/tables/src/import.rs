@@ -110,14 +110,21 @@ pub async fn import(
         retracted_rows = had.saturating_sub(kept);
         options.blocks.iter_mut().for_each(|it| it.start = it.start.max(from));
         (options.flags.append, options.flags.replace) = (true, false);
-    } else if let Some(Import { listing, block_column, .. }) =
+    } else if let Some(source @ Import { listing, block_column, .. }) =
         previous.as_ref().filter(|_| flags.append)
     {
         // One that the source has again is like any other: a damaged copy of it is mended.
         let listed = BTreeSet::from_iter(listing.files.iter().filter_map(SourceFile::mark));
         let marks = listing.passed_over.iter().filter(|it| !listed.contains(it)).copied();
+        let mut originals = found.clone();
         let (others, passed) = retraction::without(found, marks.collect(), block_column).await?;
         (found, (left_out, passed_over)) = (others, passed.into_iter().unzip());
+        originals.retain(|it| left_out.contains(&it.name));
+        let mut again = Cut::again(cluster.buckets(), source, originals).await?;
+        if !again.found.is_empty() {
+            found.append(&mut again.found);
+            cut = Some(again);
+        }
     }
 
     let draft = if let Ok(Some(bucket)) = found.iter().map(|it| it.bucket.clone()).all_equal_value()

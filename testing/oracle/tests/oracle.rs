@@ -80,6 +80,12 @@ fn known_issue_an_edit_may_make_fewer_rows_while_it_drops_one_of_two_equal_joins
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_an_edit_does_not_move_to_another_dataset_with_the_same_counts() {
+    assert_holds(8562);
+}
+
+#[test]
 fn a_seed_has_one_history() {
     for seed in 0..10 {
         let [first, second] = [(); 2].map(|()| play(SOUND, Script::new(seed)).to_string());

@@ -146,8 +146,7 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
             Ruling::Swap { held, content, comparison } => {
                 let files = files_of(content.as_ref()).to_vec();
                 let is_read = match commit.manifest {
-                    // A refresh reads no fresh bundle either, and may keep nearly all of a table.
-                    Manifest::Unchanged(_) => self.runs[&commit.job.run].0.remakes.is_none(),
+                    Manifest::Unchanged(_) => true,
                     // Files that the bundle has either way cannot make it worse.
                     Manifest::Restore => files != files_of(held.and_then(|it| it.content).as_ref()),
                     Manifest::Files(_) | Manifest::Digested { .. } | Manifest::Yield => false,

@@ -83,7 +83,7 @@ fn readable(
 }
 
 /// The files that have taken the place of those which `bundles` had at `version`.
-fn repaired_since(
+pub(crate) fn repaired_since(
     records: &dyn Records,
     table: &Table,
     version: TableVersion,

@@ -2,19 +2,23 @@
 
 use std::collections::BTreeMap;
 
+use itertools::Itertools;
 use rebundle_model::api::repair::Repair;
 use rebundle_model::digest::RowDigest;
-use rebundle_model::replay::{PlannedStep, ReplayPlan, exact_bundles};
+use rebundle_model::replay::{Mend, Mended, PlannedStep, ReplayPlan, exact_bundles};
 use rebundle_model::schema::Column;
-use rebundle_model::{BundleSet, JobId, Problem, RunId, RunSeq, list_ranges};
+use rebundle_model::table::SourceFile;
+use rebundle_model::{BundleId, BundleSet, JobId, Problem, RunId, RunSeq, list_ranges};
 
+use super::read;
 use crate::commands::repair;
 use crate::commands::repair::{NO_DIGEST, Rows};
 use crate::lineage::history::History;
 use crate::lineage::replay;
 use crate::state::marks::MarkMap;
-use crate::state::records::Content;
+use crate::state::records::{Content, Run, TableKind};
 use crate::state::store::Typed;
+use crate::state::writers::Recipe;
 use crate::state::{keys, load, marks, summaries};
 use crate::{Records, Result};
 
@@ -36,7 +40,9 @@ pub fn plan(records: &dyn Records, request: &Repair) -> Result<ReplayPlan> {
             Rows::Retained(digests, _) if digests.is_empty() => undigested.push(bundle),
             Rows::Retained(..) => {
                 let steps = steps(records, &history, (id, seq), &bundles)?;
-                return Ok(ReplayPlan { table: table.id, bundles: bundles.clone(), steps });
+                let (steps, bundles) = (with_stamps(records, (id, &run), steps)?, bundles.clone());
+                let mended = mended(records, &steps)?;
+                return Ok(ReplayPlan { table: table.id, bundles, steps, mended });
             }
             Rows::NeverMade | Rows::Expired => {}
         }
@@ -77,6 +83,72 @@ fn steps(
     kept.retain(|job| exact.contains(job.bundle));
     makers.extend(kept.iter().map(mark));
     of(makers)
+}
+
+/// A bundle that a refresh has spared has the `now()` of the run that staged its files. So that run's function, which
+/// is the same, is applied to the refresh's input.
+fn with_stamps(
+    records: &dyn Records,
+    (id, run): (&RunId, &Run),
+    mut steps: Vec<PlannedStep>,
+) -> Result<Vec<PlannedStep>> {
+    let remake = records.find(&keys::remake(run.opened.table, run.opened.seq))?;
+    let may_spare =
+        |it: &Recipe| !it.whole.is_empty() && it.asked.iter().all(|it| it.clock.is_none());
+    let may_spare =
+        remake.is_some_and(|it| matches!(&it.steps[..], [(_, only)] if may_spare(only)));
+    let Some(at) = steps.iter().position(|it| it.run == *id).filter(|_| may_spare) else {
+        return Ok(steps);
+    };
+    let jobs = records.find_many(steps[at].bundles.iter().map(|it| keys::jobs(id, it)))?;
+    let kept = jobs.into_iter().filter_map(|it| it?.generations.pop()?.kept_from);
+    for (stager, bundles) in
+        BTreeMap::from_iter(kept.map(|it| (it.run, it.bundle)).into_group_map())
+    {
+        let its = load::run(records, &stager)?;
+        if its.digest == run.digest
+            && steps[at].sources.iter().all(|it| its.sources.contains(&it.0))
+        {
+            let bundles = BundleSet::from_iter(bundles);
+            steps[at].bundles = steps[at].bundles.difference(&bundles);
+            steps.push(PlannedStep { run: stager, bundles, ..steps[at].clone() });
+        }
+    }
+    steps.retain(|it| !it.bundles.is_empty());
+    Ok(steps)
+}
+
+/// For the versions that these `steps` read whole.
+fn mended(records: &dyn Records, steps: &[PlannedStep]) -> Result<Mended> {
+    let mut all = Mended::new();
+    for (id, version) in
+        steps.iter().flat_map(|it| &it.whole).map(|it| (it.id, it.version)).unique()
+    {
+        let table = records.require(&keys::table(id))?;
+        if table.version == version {
+            continue;
+        }
+        let listed = read::listing(records, id, version, "")?;
+        if matches!(table.kind, TableKind::Imported(_)) {
+            let now = read::listing(records, id, table.version, "")?.files;
+            let now = BTreeMap::from_iter(now.into_iter().filter_map(|it| Some((it.mark()?, it))));
+            for file in listed.files {
+                let copy = file.mark().and_then(|it| now.get(&it)).filter(|it| **it != file);
+                if let Some(SourceFile { bucket, key, etag, .. }) = copy.cloned() {
+                    all.insert(file.key, Mend::SentAgain { bucket, key, etag });
+                }
+            }
+            continue;
+        }
+        let repaired = replay::repaired_since(records, &table, version, &listed.covered)?;
+        let mut repaired =
+            repaired.into_iter().into_group_map_by(|it| BundleId::of_block(it.blocks.start));
+        for file in listed.files {
+            let new = repaired.get_mut(&BundleId::of_block(file.blocks.start));
+            all.extend(new.map(|it| (file.key, Mend::Repaired(std::mem::take(it)))));
+        }
+    }
+    Ok(all)
 }
 
 /// Those of `contents` that have no digest which ignores order, by the columns of their runs.

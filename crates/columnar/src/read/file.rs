@@ -4,9 +4,11 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use object_store::path::Path;
 use parking_lot::Mutex;
 use rebundle_model::BlockRange;
 use rebundle_model::table::SourceFile;
+use rebundle_s3::ErrorKind;
 use tokio::sync::OnceCell;
 
 use super::checksums::Checksums;
@@ -60,14 +62,35 @@ pub(super) struct OpenFile {
     pub checksums: Checksums,
 }
 
+/// Whether its ETag shows damage to a file that was imported in place before checksums were recorded.
+pub async fn belies_etag(Input { store, file }: &Input) -> Result<bool, Error> {
+    if file.footer_crc.is_some() || !file.origin.chunk_crcs.is_empty() || file.is_unchecked_upload()
+    {
+        return Ok(false);
+    }
+    let path = Path::parse(&file.key).map_err(|error| Error::corrupt(&file.key, error))?;
+    rebundle_s3::belies_etag(&**store, &path, &file.etag).await.or_else(
+        |error| match ErrorKind::of(&error) {
+            // The read that follows says so.
+            ErrorKind::Changed | ErrorKind::Missing(_) => Ok(false),
+            _ => Err(Error::store(&file.key, error)),
+        },
+    )
+}
+
 impl OpenFile {
     pub async fn open(
-        Input { store, file }: Input,
+        input: Input,
         first_row: u64,
         tail_bytes: u64,
         options: &ScanOptions,
         counts: Arc<Counts>,
     ) -> Result<Self, Error> {
+        if belies_etag(&input).await? {
+            let reason = "its bytes are not those that its ETag is a hash of; write it anew, and import it again";
+            return Err(Error::corrupt(&input.file.key, reason));
+        }
+        let Input { store, file } = input;
         let place = options.footers.place(&file, tail_bytes);
         let etag = if file.is_unchecked_upload() { BY_DIGEST.into() } else { file.etag };
         let SourceFile { key, bytes, rows, footer_crc, blocks, origin, .. } = file;

@@ -1,5 +1,7 @@
 //! A repair changes files, and never rows or history.
 
+mod damage;
+
 use object_store::ObjectStoreExt;
 use rebundle_model::api::nodes::Role;
 use rebundle_model::api::runs::RunStatus;

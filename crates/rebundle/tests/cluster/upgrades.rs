@@ -401,8 +401,7 @@ fn verify_writes_iceberg_metadata_anew_once_if_it_has_no_checksums() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_damaged_file_that_format_2_imported_in_place_gets_no_checksums() {
+fn a_damaged_file_that_format_2_imported_in_place_gets_no_checksums() {
     let cluster = crate::with_numbers("", 1);
     let access = cluster.connection().store;
     let store = rebundle_s3::connect(&access).unwrap();
@@ -416,6 +415,12 @@ fn known_issue_a_damaged_file_that_format_2_imported_in_place_gets_no_checksums(
     });
     let files = [serde_json::from_value(file).unwrap()];
     let input = rebundle_sources::stores::inputs(&access, files).unwrap().remove(0);
-    let recorded = cluster.block_on(rebundle_sources::checksums::make_up(&access, input));
-    assert_eq!(recorded.unwrap(), None, "known issue: the damage is recorded as sound");
+    let recorded =
+        || cluster.block_on(rebundle_sources::checksums::make_up(&access, input.clone()));
+    assert_eq!(recorded().unwrap(), None);
+    let blocks = rebundle_model::schema::SourceColumn::new("block_number", "Int64");
+    let read = cluster.block_on(rebundle_sources::counting::of_file(input.clone(), blocks));
+    assert!(read.unwrap_err().to_string().contains("ETag"));
+    cluster.block_on(store.put(&"raw/a".into(), bytes.into())).unwrap();
+    assert!(recorded().unwrap().is_some());
 }

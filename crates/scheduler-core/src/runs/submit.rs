@@ -189,6 +189,8 @@ impl Scheduler {
             staging: described.staging.map(|it| *it),
             columns: checked.columns,
             flow: checked.flow,
+            now: None,
+            mended: Default::default(),
             left_null,
             block_column,
             per_bundle: request.per_bundle,

@@ -11,7 +11,7 @@ use rebundle_model::diff::Diff;
 use rebundle_model::flow::Flow;
 use rebundle_model::plan::{Function, Splitting};
 use rebundle_model::refresh::Mandate;
-use rebundle_model::replay::ReplayStep;
+use rebundle_model::replay::{Mended, ReplayStep};
 use rebundle_model::schema::Column;
 use rebundle_model::stages::{self, Stage};
 use rebundle_model::state::Change;
@@ -236,6 +236,12 @@ pub(crate) struct FunctionSpec {
     /// As in [`rebundle_model::plan::RunPlan`].
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub replay: Vec<ReplayStep>,
+    /// For the repair of a function with stages, the time that its rows were made with.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub now: Option<UnixMillis>,
+    #[serde(default, skip_serializing_if = "Mended::is_empty")]
+    #[schema(value_type = BTreeMap<String, rebundle_model::replay::Mend>)]
+    pub mended: Mended,
     /// Its own, and those that its table kept.
     #[serde(default, skip_serializing_if = "Checks::is_empty")]
     pub checks: Checks,

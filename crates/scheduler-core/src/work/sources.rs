@@ -6,6 +6,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 use rebundle_model::plan::Splitting;
 use rebundle_model::refresh::Mandate;
+use rebundle_model::replay::Mended;
 use rebundle_model::stages::{BUCKETS, Stage};
 use rebundle_model::table::{Listing, SourceFile, TableVersion, WholeInput};
 use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BundleId, Span, TableId};
@@ -67,6 +68,9 @@ impl Sources {
         }
         let mut sources: Vec<_> =
             versions.iter().map(|key| self.0[key].clone()).collect::<Option<_>>()?;
+        if !function.mended.is_empty() {
+            sources = sources.iter().map(|it| it.mended(&function.mended)).collect();
+        }
         let compared = sources.pop_if(|_| function.compared.is_some());
         let whole = sources.split_off(function.sources.len());
         versions.truncate(sources.len());
@@ -118,6 +122,13 @@ impl Source {
         let bytes = listing.files.iter().map(|file| file.bytes).fold(0, u64::saturating_add);
         let mean_bytes = bytes / listing.covered.len().max(1);
         Arc::new(Self { listing, wide, mean_bytes })
+    }
+
+    fn mended(&self, mended: &Mended) -> Arc<Self> {
+        let files = self.listing.files.iter().flat_map(|old| {
+            mended.get(&old.key).map_or_else(|| vec![old.clone()], |it| it.files_for(old))
+        });
+        Self::new(Arc::new(Listing::new(&self.listing.coverage(), files.collect())))
     }
 
     fn files(&self, bundle: BundleId) -> impl Iterator<Item = &SourceFile> {

@@ -14,7 +14,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use itertools::Itertools;
 use rebundle_columnar::Input;
 use rebundle_model::schema::SourceColumn;
-use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BlockSet, Coverage, Problem};
+use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BlockSet, Coverage, Problem, ProblemKind};
 
 use self::presence::Presence;
 use self::spacing::{Spacing, length};
@@ -120,7 +120,13 @@ impl Survey {
             let count = |input| {
                 let (column, name) =
                     (blocks::column(columns, block_column), block_column.to_owned());
-                async move { Ok(presence(input, column, &name, Some(near)).await?) }
+                async move {
+                    match presence(input, column, &name, Some(near)).await {
+                        Err(problem) if problem.kind == ProblemKind::Unavailable => Err(problem)?,
+                        // A damaged neighbour shows nothing.
+                        found => Ok(found.unwrap_or_default()),
+                    }
+                }
             };
             for presence in scanning(inputs.collect(), || (), count).await? {
                 let mut findings = self.findings();

@@ -10,12 +10,12 @@ use rebundle_columnar::Input;
 use rebundle_model::api::tables::Import;
 use rebundle_model::schema::SourceColumn;
 use rebundle_model::table::{FileMark, SourceFile};
-use rebundle_model::{BlockRange, BlockSet, Problem};
+use rebundle_model::{BlockRange, BlockSet, Problem, ProblemKind};
 use rebundle_sources::columns::chain_in;
 use rebundle_sources::draft::{Found, inspect};
 use rebundle_sources::earlier_rows::row_hashes;
 use rebundle_sources::names::{self, reaches};
-use rebundle_sources::{File, Survey, blocks};
+use rebundle_sources::{File, Survey, blocks, checksums};
 use tempfile::TempDir;
 
 use super::copy::copy_rows;
@@ -63,6 +63,40 @@ async fn examine(found: Found, block_column: String) -> anyhow::Result<File> {
 }
 
 impl Cut {
+    fn new() -> std::io::Result<Self> {
+        let (found, copies, passed_over) = Default::default();
+        Ok(Self { found, copies, passed_over, folder: tempfile::tempdir()? })
+    }
+
+    /// Finds the copies that earlier cuts made of these `originals`, by making each again that is lost or damaged.
+    pub async fn again(
+        access: &dyn Buckets,
+        source: &Import,
+        originals: Vec<Found>,
+    ) -> anyhow::Result<Self> {
+        let (mut cut, inspect) = (Self::new()?, |it| examine(it, source.block_column.clone()));
+        let mut listed = source.listing.files.clone();
+        for original in concurrently(originals, || (), inspect).await? {
+            let SourceFile { blocks, rows, .. } = original.input.file;
+            let is_part = |it: &&SourceFile| {
+                it.rows < rows && blocks.start <= it.blocks.start && it.blocks.end <= blocks.end
+            };
+            for part in inputs(access, listed.iter().filter(is_part).cloned())? {
+                match checksums::hold(&part).await {
+                    Ok(true) => continue,
+                    Err(problem) if problem.kind == ProblemKind::Unavailable => Err(problem)?,
+                    Ok(false) | Err(_) => {}
+                }
+                let copy = cut.copy(&original, source, part.file.blocks).await?;
+                if inspect(copy.clone()).await?.input.file.mark() == part.file.mark() {
+                    listed.retain(|it| *it != part.file);
+                    cut.found.push(Found { name: File::kept(part).name, ..copy });
+                }
+            }
+        }
+        Ok(cut)
+    }
+
     pub async fn at(
         from: u64,
         access: &dyn Buckets,
@@ -71,8 +105,7 @@ impl Cut {
     ) -> anyhow::Result<Self> {
         let (earlier, later) =
             (BlockRange { start: 0, end: from }, BlockRange { start: from, end: u64::MAX });
-        let (copies, passed_over) = Default::default();
-        let mut cut = Self { found: Vec::new(), copies, passed_over, folder: tempfile::tempdir()? };
+        let mut cut = Self::new()?;
         let inspect = |found| examine(found, previous.block_column.clone());
         let (gone, kept): (Vec<_>, Vec<_>) =
             previous.listing.files.iter().partition(|it| reaches(it, from));

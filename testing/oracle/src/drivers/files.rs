@@ -8,7 +8,7 @@ use rebundle_testkit::write_parquet;
 use serde_json::json;
 
 use crate::script::Import;
-use crate::script::chain::{Chain, Row};
+use crate::script::chain::{Chain, NULL, Row};
 use crate::script::export::{File, Folder};
 
 /// An import records it. It has no digits, which could be taken for the number of a shard.
@@ -21,7 +21,9 @@ pub fn write(chain: &Chain, import: &Import, path: &Path) -> Folder {
     std::fs::create_dir_all(path).unwrap();
     for File { name, rows, load, .. } in &folder.files {
         let column = |value: &dyn Fn(&Row) -> i64| {
-            Arc::new(Int64Array::from_iter_values(rows.iter().map(value))) as ArrayRef
+            Arc::new(Int64Array::from_iter(
+                rows.iter().map(value).map(|it| (it != NULL).then_some(it)),
+            )) as ArrayRef
         };
         let batch = RecordBatch::try_from_iter([
             ("block_number", column(&|row| row.block.into())),

@@ -100,12 +100,6 @@ impl Content {
         }
     }
 
-    /// The versions that its own function read, with no table between.
-    pub fn direct_reads(&self) -> impl Iterator<Item = &Version> {
-        let inputs = self.recipe.iter().flat_map(|(_, inputs)| inputs);
-        inputs.filter(|it| it.recipe.is_none()).flat_map(|it| &it.reads).map(|it| &**it)
-    }
-
     /// By how many paths that import is behind them.
     pub fn paths_of(&self, table: usize) -> u64 {
         match &self.recipe {

@@ -8,7 +8,7 @@ use super::version::Version;
 use super::{Judge, Verdict, ensure};
 use crate::Scene;
 use crate::drivers::{End, Outcome};
-use crate::script::chain::{BLOCKS, BUNDLE_BLOCKS, in_bundle};
+use crate::script::chain::{BUNDLE_BLOCKS, in_bundle};
 use crate::script::export::{Folder, Layout, Tally};
 use crate::script::{Import, Mode};
 
@@ -27,9 +27,8 @@ impl Judge<'_> {
             && export.tally() != Tally::Uncounted
             && !import.allow_missing_shards
             && lost.is_some_and(|file| !file.rows.is_empty());
-        let falls_short_of = |previous: &Version| match version.is_keyed {
-            true => previous.rows.iter().any(|row| version.rows.binary_search(row).is_err()),
-            false => !version.compares(previous, 0..BLOCKS, |now, before| now >= before),
+        let falls_short_of = |previous: &Version| {
+            previous.rows.iter().any(|row| version.rows.binary_search(row).is_err())
         };
         let has_fewer_rows =
             *mode != Mode::Replace && previous.as_deref().is_some_and(falls_short_of);

@@ -1,15 +1,16 @@
 //! Whether putting one content in the place of another loses a row of the chain.
 //!
 //! A row is *lost* if the bundle had it and lacks it now, and either whole exports would have kept it,
-//! or its source is no longer read. Such a loss is excused only where nothing shows it, so that the
-//! files could as well be whole ones of another chain, and the function meant as it is.
+//! or its source is no longer read. Such a loss is excused only if the same files and commands could be meant:
+//! the user has vouched for what is read, or an edit reads no export that is shorter than one which the
+//! bundle had read already.
 
 use itertools::Itertools;
 
 use super::Table;
 use super::content::Content;
 use super::version::Version;
-use crate::script::chain::{Row, block_of_value, blocks_of, in_bundle};
+use crate::script::chain::{Row, block_of_value, blocks_of, in_blocks, in_bundle};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Loss {
@@ -59,26 +60,12 @@ impl Swap<'_> {
     /// A source that is no longer read counts as one without rows, unless all others are vouched for.
     fn loss_of_a_source(&self) -> Option<String> {
         let Self { old, new, .. } = self;
-        let has_successor = |before: &Version| {
-            new.reads.iter().any(|it| {
-                let was_read = old.reads.iter().any(|was| std::ptr::eq(&**was, &**it));
-                // The bundle may have read a fuller version of that source too.
-                let blocks = blocks_of(self.bundle..self.bundle + 1);
-                let mut versions = old.reads.iter().filter(|was| was.table == before.table);
-                (it.dataset == before.dataset || !was_read)
-                    && versions.any(|was| self.has_counts_of(it, was))
-                    && it.compares(before, blocks, |now, was| now >= was)
-            })
-        };
-        let mut dropped =
-            old.givers.iter().filter(|it| !new.reads_table(it.table) && !has_successor(it));
+        let mut dropped = old.givers.iter().filter(|it| !new.reads_table(it.table));
         dropped.find_map(|before| {
             let (had, has) = (counter(&old.trace), counter(&new.trace));
             // The function has then left it out by itself.
-            let is_still_read = |row: &Row| {
-                let mut kept = new.reads.iter().filter(|it| old.reads_table(it.table));
-                kept.any(|it| it.rows.binary_search(row).is_ok())
-            };
+            let is_still_read =
+                |row: &Row| new.reads.iter().any(|it| it.rows.binary_search(row).is_ok());
             let lost = in_bundle(&before.rows, self.bundle)
                 .iter()
                 .filter(|it| has(it) == 0 && had(it) > 0 && !is_still_read(it));
@@ -153,30 +140,16 @@ impl Swap<'_> {
                 new.reads.iter().all(|it| it.dataset != short.dataset || rows(it) < rows(before))
             }
         };
-        // Beside a new import that looks just like the old one, `short` could be any other new source.
-        let has_look_alike = |before: &Version| {
-            let mut others = reads.iter().filter(|it| it.table != short.table && is_new(it));
-            has_given_way(before)
-                && others.any(|it| it.is_keyed == before.is_keyed && self.has_counts_of(it, before))
-        };
-        // The user has said that this block has fewer rows now, of a source that the function still reads.
-        let is_meant_to_fall = |before: &Version| {
-            new.direct_reads().any(|it| {
-                it.table == before.table
-                    && it.table != short.table
-                    && it.block(block).is_vouched
-                    && rows(it) < rows(before)
-                    && !it.lacks_rows(block, it.present(self.tables))
-            })
-        };
         // A rerun may leave out one that gave nothing, as it could be of any dataset.
         let counts = |it: &Version| {
             new.reads_table(it.table) || old.givers.iter().any(|giver| giver.table == it.table)
         };
-        let mut fuller =
-            exports().filter(|it| rows(it) > rows(short) && counts(it) && !is_meant_to_fall(it));
-        if fuller.any(|it| has_fallen(it) && !has_look_alike(it)) {
+        let mut fuller = exports().filter(|it| rows(it) > rows(short) && counts(it));
+        if fuller.any(|it| has_fallen(it)) {
             return Some("the export that was read before had more rows");
+        }
+        if !exports().any(|it| has_rows_of(short, it, block)) {
+            return Some("the bundle had read no export that is as short");
         }
         if new.rows_in(block) >= old.rows_in(block) || !new.is_shaped_by(short.table) {
             return None;
@@ -184,15 +157,13 @@ impl Swap<'_> {
         if short.block(block).is_in_glaring_hole() {
             return Some("the table has fewer rows inside a hole of a source");
         }
-        // One with the counts of an export that was read before is that export again.
-        let is_another = |it: &Version| new.reads_table(it.table) && !self.has_counts_of(short, it);
+        // One with the rows of an export that was read before is that export again.
+        let is_another = |it: &Version| new.reads_table(it.table) && !has_rows_of(short, it, block);
         (is_new(short) && exports().all(|it| is_another(it)))
             .then_some("the table has fewer rows with a new source that nobody vouched for")
     }
+}
 
-    /// Wherever `before` had rows.
-    fn has_counts_of(&self, version: &Version, before: &Version) -> bool {
-        let blocks = blocks_of(self.bundle..self.bundle + 1);
-        version.compares(before, blocks, |now, was| was == 0 || now == was)
-    }
+fn has_rows_of(version: &Version, other: &Version, block: u32) -> bool {
+    in_blocks(&other.rows, block..block + 1).iter().all(|it| version.rows.binary_search(it).is_ok())
 }

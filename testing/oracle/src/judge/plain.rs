@@ -86,7 +86,15 @@ pub fn replacement(tables: &[Table], table: usize, new: &Content, bundle: usize)
             && (reads_again || old.reads.iter().any(|it| it.block(block).rows > 0))
             && (is_uncountable || new.rows_in(block) < old.rows_in(block))
     };
-    if !has_same_input || blocks.into_iter().any(is_ambiguous) {
+    // Whole exports may be added, if each held row stays.
+    let only_adds = !table.is_damaged[bundle]
+        && new.rows == old.rows
+        && old.reads.iter().all(|before| new.reads.iter().any(|now| follows(now, before)))
+        && new
+            .reads
+            .iter()
+            .all(|it| it.blocks(blocks.clone()).iter().all(|it| !it.may_be_doubted()));
+    if !(has_same_input || only_adds) || blocks.into_iter().any(is_ambiguous) {
         return None;
     }
     Some(if !left_out.is_empty() {

@@ -134,10 +134,14 @@ impl Version {
     fn replace(&mut self, previous: &Self) {
         let size = BUNDLE_BLOCKS as usize;
         for (blocks, before) in self.blocks.chunks_mut(size).zip(previous.blocks.chunks(size)) {
-            let has_lost = blocks.iter().zip(before).any(|(it, before)| it.rows < before.rows);
-            for (block, before) in blocks.iter_mut().zip(before).filter(|(it, _)| it.rows > 0) {
-                block.is_vouched |= block.rows < before.rows;
-                block.was_vouched = has_lost || before.is_vouched || before.was_vouched;
+            let pairs = || blocks.iter().zip(before);
+            let has_lost = pairs().any(|(it, before)| it.rows < before.rows);
+            let changed = pairs().positions(|(it, before)| it.rows != before.rows).minmax();
+            let changed =
+                changed.into_option().filter(|_| has_lost).map_or(0..0, |it| it.0..it.1 + 1);
+            for (at, block) in blocks.iter_mut().enumerate().filter(|(_, it)| it.rows > 0) {
+                block.is_vouched |= block.rows < before[at].rows;
+                block.was_vouched = changed.contains(&at) || before[at].has_users_word();
             }
         }
     }

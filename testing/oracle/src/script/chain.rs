@@ -12,6 +12,9 @@ pub const BLOCKS: u32 = BUNDLES as u32 * BUNDLE_BLOCKS;
 /// No block has more rows in one dataset.
 const MAX_ROWS: i64 = 4;
 
+/// As a value. Only a copy or a filter may meet one.
+pub const NULL: i64 = -1;
+
 /// Every table has these columns. On the chain, no two rows have the same `value`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Row {

@@ -4,7 +4,7 @@ use itertools::Itertools;
 use rebundle_model::flow::{Aggregation, ColumnFlow, Flow, Origin, Part};
 
 use super::Name;
-use super::chain::{BUNDLE_BLOCKS, Chain, Row, in_blocks};
+use super::chain::{BUNDLE_BLOCKS, Chain, NULL, Row, in_blocks};
 
 /// In hundreds of blocks.
 const AHEAD: u32 = 3;
@@ -196,7 +196,7 @@ impl Function {
                 rows.extend(right)
             }
         }
-        rows.iter_mut().for_each(|row| row.value += self.plus);
+        rows.iter_mut().filter(|row| row.value != NULL).for_each(|row| row.value += self.plus);
         rows.sort();
         rows
     }

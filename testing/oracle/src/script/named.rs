@@ -50,6 +50,25 @@ impl Script {
         };
         vec![
             (
+                "an_edit_moves_to_an_export_with_equal_counts_and_nulls",
+                copied()
+                    .import(Logs2, SHARDS, Some(Flaw::Nulls(1200..1208)))
+                    .run(Copy, &[Logs2], T)
+                    .with_plus(5),
+            ),
+            (
+                "an_edit_moves_from_a_sparse_dataset_to_a_dense_one",
+                (patchy(40).import(Logs, SORTED, None).import(Txs, SORTED, None))
+                    .run(Filter(2), &[Txs], T)
+                    .run(BlockTotals, &[Logs], T),
+            ),
+            (
+                "another_extraction_without_a_key_has_fewer_shards",
+                logs()
+                    .import(Logs, SHARDS, None)
+                    .with(|it| (it.export.files, it.export.load) = (2, 1)),
+            ),
+            (
                 "an_update_is_repaired_after_another_table_took_its_name",
                 updated_and_moved.run(Copy, &[Logs], T).with_plus(5).repair(U, 1),
             ),

@@ -31,11 +31,17 @@ pub fn stand_ins(
     let has_counts = |new: &Input, old: &Input| {
         let end = old.blocks.iter().rposition(|it| it.may_have_rows());
         let is_append = |at| is_alone && new.reading.is_like(old.reading) && Some(at) > end;
-        zip(&new.blocks, &old.blocks).enumerate().all(|(at, (own, was))| {
-            own.rows.is_some() && own.rows == was.rows
-                || !was.may_have_rows()
-                    && (was_missing(at) || !stays(old) && (may_add(at) || is_append(at)))
-        })
+        // One that fills holes has most of its blocks in common with the old one.
+        let busy = (0..end.map_or(0, |it| it + 1))
+            .filter(|at| new.blocks[*at].may_have_rows() && !was_missing(*at));
+        let (shared, added): (Vec<_>, Vec<_>) =
+            busy.partition(|at| old.blocks[*at].may_have_rows());
+        added.len() <= shared.len()
+            && zip(&new.blocks, &old.blocks).enumerate().all(|(at, (own, was))| {
+                own.rows.is_some() && own.rows == was.rows
+                    || !was.may_have_rows()
+                        && (was_missing(at) || !stays(old) && (may_add(at) || is_append(at)))
+            })
     };
     // Of two equal exports, it stands for the one whose part it plays.
     let part = |cast: &Cast, it: &Input| {

@@ -16,7 +16,7 @@ use rebundle_model::table::SourceFile;
 use rebundle_model::{BlockRange, BundleId, Problem};
 use rebundle_sources::stores::Buckets;
 
-use crate::script::chain::{Row, in_bundle};
+use crate::script::chain::{NULL, Row, in_bundle};
 
 pub const DATA_BUCKET: &str = "data";
 
@@ -104,11 +104,21 @@ impl Bucket {
             matches!(it.leeway, Leeway::None | Leeway::Rounding | Leeway::AsMany) && is_kept(it)
         });
         let names = kept.map(|it| &*it.held.name).collect_vec();
+        let [values, nulls] = [false, true].map(|is_null| {
+            both.each_ref().map(|rows| {
+                let own = rows.iter().filter(|it| (it.value == NULL) == is_null);
+                RowCounts::of(own.map(|it| (it.block.into(), 1)))
+            })
+        });
+        let clears_values = !values[1]
+            .fewer_than(&values[0])
+            .intersection(&nulls[0].fewer_than(&nulls[1]))
+            .is_empty();
         let column = sides.columns.iter().position(|it| match it.leeway {
             Leeway::None | Leeway::Rounding | Leeway::Order => !is_kept(it),
             Leeway::AsMany => !is_kept(it) && held != new,
-            // These rows have none.
-            Leeway::AnyButNulls | Leeway::Dropped => false,
+            Leeway::AnyButNulls => it.held.name == "v" && clears_values,
+            Leeway::Dropped => unreachable!("every function has the same columns"),
         });
         let column = column.or((names.len() > 1 && !keeps(&names, false)).then_some(0));
         Difference::Found { fewer_rows: new.fewer_than(&held), column }

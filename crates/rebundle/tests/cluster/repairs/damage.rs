@@ -1,0 +1,134 @@
+//! No damage is kept, and each kind of file can be mended.
+
+use object_store::ObjectStoreExt;
+use rebundle_testkit::Cluster;
+
+use super::{keys, lose, printed, run};
+use crate::imports::write_query;
+use crate::unchanged::rot;
+use crate::with_numbers;
+
+fn import_names(cluster: &Cluster, rows: &str) {
+    cluster.write("names.csv", format!("digit,name\n{rows}"));
+    cluster.ok("import names names.csv --lookup");
+}
+
+#[test]
+fn a_refresh_keeps_no_damaged_file() {
+    let cluster = with_numbers("", 1);
+    cluster.write("a.sql", "select block_number, n, $tag as tag from numbers");
+    cluster.write("b.sql", "select block_number, n from a");
+    cluster.ok("run a.sql --into a --param tag=1");
+    cluster.ok("run b.sql --into b --id first");
+    rot(&cluster, "first.0.0");
+    cluster.ok("run a.sql --into a --param tag=2");
+    cluster.ok("refresh b");
+    cluster.run("verify b").exits(0);
+}
+
+#[test]
+fn a_spared_bundle_with_a_stamp_is_repaired() {
+    let cluster = with_numbers("", 1);
+    import_names(&cluster, "1,one\n");
+    let text = "select block_number, name, now() as made from numbers join names on digit = n";
+    cluster.write("t.sql", text);
+    cluster.ok("run t.sql --into t");
+    import_names(&cluster, "1,one\n-1,none\n");
+    cluster.ok("refresh t");
+    lose(&cluster, "t", 0);
+    let repair = cluster.run(&printed(&cluster, "t"));
+    repair.exits(0);
+}
+
+#[test]
+fn two_lost_files_of_a_lookup_are_sent_again() {
+    let cluster = Cluster::start("");
+    cluster.write("monday.csv", "id,name\n1,x\n");
+    cluster.write("tuesday.csv", "id,name\n2,y\n");
+    cluster.ok("import names monday.csv --lookup");
+    cluster.ok("import names tuesday.csv --append");
+    let store = rebundle_s3::connect(&cluster.connection().store).unwrap();
+    for key in keys(&cluster, "names", 0) {
+        cluster.block_on(store.delete(&key.into())).unwrap();
+    }
+    for day in ["monday", "tuesday"] {
+        cluster.ok(&format!("import names {day}.csv --append"));
+    }
+    let query = cluster.run("query 'select * from names'");
+    query.exits(0);
+}
+
+#[test]
+fn a_total_is_repaired_with_its_own_time() {
+    let cluster = with_numbers("", 2);
+    run(&cluster, "count", "select count(*) as n, now() as made from numbers", "total");
+    let before = cluster.ok("query 'select * from total'").stdout;
+    lose(&cluster, "total", 0);
+    cluster.ok(&printed(&cluster, "total"));
+    assert_eq!(cluster.ok("query 'select * from total'").stdout, before);
+}
+
+#[test]
+fn a_repair_reads_the_mended_files_of_what_was_read_whole() {
+    let cluster = with_numbers("", 3);
+    import_names(&cluster, "1,one\n");
+    run(
+        &cluster,
+        "join",
+        "select block_number, name from numbers join names on digit = n",
+        "named",
+    );
+    run(&cluster, "copy", "select * from numbers", "events --blocks 0:2000");
+    run(&cluster, "count", "select sum(n) as n from events", "total");
+    run(&cluster, "more", "select * from numbers", "events --blocks 2000:3000");
+    let store = rebundle_s3::connect(&cluster.connection().store).unwrap();
+    let key = keys(&cluster, "names", 0).remove(0).into();
+    cluster.block_on(store.put(&key, "damaged".into())).unwrap();
+    import_names(&cluster, "1,one\n");
+    for table in ["events", "total", "named"] {
+        lose(&cluster, table, 0);
+        cluster.ok(&printed(&cluster, table));
+        cluster.ok(&format!("verify {table}"));
+    }
+}
+
+#[test]
+fn repeated_appends_mend_the_copy_that_a_reorg_made_and_the_file_beside_it() {
+    let cluster = Cluster::start("");
+    for (file, blocks, n) in
+        [("first/x__0_to_1799", "1800", 1), ("fork/x__1700_to_1999", "1700, 2000", 2)]
+    {
+        write_query(
+            &cluster,
+            file,
+            &format!("select b as block_number, {n} as n from range({blocks}) r(b)"),
+        );
+    }
+    cluster.ok("import logs first");
+    cluster.ok("import logs fork --from-block 1700");
+    let before = cluster.numbers("logs");
+    lose(&cluster, "logs", 0);
+    lose(&cluster, "logs", 1);
+    for folder in ["first", "fork", "first"] {
+        cluster.ok(&format!("import logs {folder} --append"));
+    }
+    assert!(cluster.numbers("logs") == before);
+}
+
+#[test]
+fn two_lost_files_of_one_bundle_are_sent_again() {
+    let cluster = Cluster::start("");
+    for (day, blocks, option) in [("monday", "500", ""), ("tuesday", "500, 1000", "--append")] {
+        let query = format!("select b as block_number, b as n from range({blocks}) r(b)");
+        write_query(&cluster, &format!("{day}/x"), &query);
+        cluster.ok(&format!("import logs {day} {option}"));
+    }
+    let store = rebundle_s3::connect(&cluster.connection().store).unwrap();
+    for key in keys(&cluster, "logs", 0) {
+        cluster.block_on(store.put(&key.into(), "damaged".into())).unwrap();
+    }
+    cluster.ok("import logs monday --append");
+    cluster.ok("import logs tuesday --append");
+    run(&cluster, "copy", "select * from logs", "t");
+    assert_eq!(cluster.numbers("t").len(), 1000);
+}
