@@ -13,6 +13,7 @@ mod lakes;
 mod listings;
 mod lookups;
 mod losses;
+mod lz4;
 mod many_files;
 mod meanings;
 mod missing_shards;
