@@ -285,3 +285,12 @@ async fn groups_by_two_namesakes_may_be_joined_in_either_order() {
     let rows = crate::harness::rows_of(rebundle_sql::Select::parse(sql).unwrap(), 4).await;
     assert_eq!(rows.unwrap(), "1|2|1 2|1|1 3|3|1");
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: error: Divide by zero")]
+async fn known_issue_a_condition_of_on_does_not_fail_on_a_row_without_a_match() {
+    let sql =
+        "SELECT count(t.tx) FROM blocks b LEFT JOIN txs t ON t.tx = b.gas / 100 AND 10 / t.tx > 1";
+    let count = answer(sql).await;
+    assert!(count == "1", "known issue: {count}");
+}

@@ -217,3 +217,13 @@ fn short_digits_among_bare_hex_are_not_read_as_decimal() {
         assert_eq!(first("try_cast(x as int)", table).stdout, "x\n12\n");
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_bare_hex_is_known_though_its_first_file_has_only_padded_digits() {
+    let cluster = with_files();
+    cluster.ok("import t padded");
+    let first = "query --csv 'select to_uint256(x)::bigint from t where block_number = 0'";
+    let read = cluster.run(first).stdout;
+    assert!(read.lines().all(|it| it != "12"), "known issue: {read}");
+}
