@@ -9,7 +9,7 @@ use axum::extract::State;
 use axum::middleware::from_fn_with_state;
 use axum::routing::{get, post, put};
 use rebundle_catalog_core::records::Table;
-use rebundle_catalog_core::{Answer, Command, Edit, Records, Result, coverage, read};
+use rebundle_catalog_core::{Answer, Command, Edit, Records, Result, coverage, left_by, read};
 use rebundle_model::api::drafts::{Draft, DraftRequest};
 use rebundle_model::api::import_pages::{MAX_PAGE_BYTES, PagesQuery};
 use rebundle_model::api::nodes::Faults;
@@ -132,7 +132,15 @@ async fn change(
     edit: Edit,
     revision: Revision,
 ) -> ApiResult<TableSummary> {
-    let seen = revision.require(&Collection::Tables.source())?;
+    change_at(shared, bearer, edit, revision.require(&Collection::Tables.source())?).await
+}
+
+async fn change_at(
+    shared: &Shared,
+    bearer: Bearer,
+    edit: Edit,
+    seen: u64,
+) -> ApiResult<TableSummary> {
     bearer.caller().await?;
     match shared.inbox.command(Command::Edit(edit, seen)).await? {
         Answer::Table(summary) => Ok(Json(summary)),
@@ -262,14 +270,33 @@ async fn import(
     rebundle_model::size::check_covered(&import.listing.covered)?;
     let _turn = shared.imports.acquire(&caller.name(), 1).await?;
     let (Query(flags), Query(pages)) = options;
+    let seen = revision.require(&Collection::Tables.source())?;
+    let request = fingerprint(&(seen, flags, &pages, &import));
     let pages = Pages::new(&caller.name(), &name, &pages)?;
     let previous = listings::credit_with(&shared, &caller.name(), &name, pages.memory()).await?;
-    import.listing.files.splice(..0, pages.files(&shared.bucket).await?);
-    let edit = crate::import::check(&shared, &caller, &name, import, flags).await?;
+    let checked = async {
+        import.listing.files.splice(..0, pages.files(&shared.bucket).await?);
+        crate::import::check(&shared, &caller, &name, import, flags).await
+    };
+    let mut edit = match checked.await {
+        Ok(edit) => edit,
+        // An earlier try may have deleted the pages, and changed the rows that the files must fit.
+        Err(problem) => {
+            let source = shared.read(move |it| left_by(it, &name, request)).await?;
+            return Ok(Json(source.ok_or(problem)?.summary()));
+        }
+    };
     drop(previous);
-    let table = change(&shared, bearer, edit, revision).await?;
+    if let Edit::Import { import, .. } = &mut edit {
+        import.request = Some(request);
+    }
+    let table = change_at(&shared, bearer, edit, seen).await?;
     pages.delete(&shared.bucket).await;
     Ok(table)
+}
+
+fn fingerprint(request: &impl serde::Serialize) -> u128 {
+    xxhash_rust::xxh3::xxh3_128(&serde_json::to_vec(request).expect("it was parsed from JSON"))
 }
 
 /// Draft the import of files that are in the store

@@ -18,7 +18,7 @@ use crate::state::records::{EditKind, LoggedEdit, Retired, Table, TableKind};
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
 use crate::state::witnesses::Testimony;
-use crate::state::{keys, load};
+use crate::state::{keys, load, succession};
 use crate::{PagedImport, Records, Result};
 
 /// How many of a name's edits can be undone in a row.
@@ -49,6 +49,7 @@ pub(crate) fn logging(
     };
     let edit = LoggedEdit { revision: load::revision(txn)?, at: txn.now, table: table.id, kind };
     txn.put(keys::edit(name, &edit), &edit);
+    succession::note(txn, &edit);
     let excess = txn.all(keys::edits(name))?.len().saturating_sub(EDITS_KEPT);
     if excess > 0 {
         txn.delete_first(keys::edits(name), excess)?;
@@ -131,6 +132,7 @@ pub(crate) fn restore(
     let (undid, unpublished, table) = match (last.kind.clone(), current) {
         (EditKind::Dropped, _) => {
             let table = retained(txn, last.table, name)?;
+            txn.delete(keys::dropped(table.id));
             (TableEdit::Drop, None, give_name(txn, table, name))
         }
         (EditKind::Published { from, replaced }, mut published) => {
@@ -141,6 +143,7 @@ pub(crate) fn restore(
             let moved = published.map(|table| unpublish(txn, table, &from)).transpose()?;
             replaced.iter().for_each(|old| txn.delete(keys::inherited(last.table, old.id)));
             let unpublished = moved.is_some().then_some(from);
+            unpublished.iter().for_each(|from| txn.delete(keys::departure(from, last.revision)));
             let table = replaced.map(|table| give_name(txn, table, name)).or(moved);
             (TableEdit::Publish, unpublished, table.ok_or_else(nothing)?)
         }
@@ -170,6 +173,7 @@ pub(crate) fn restore(
                 files,
                 uploads,
                 pending: None,
+                request: None,
                 retraction: None,
                 testimony: Testimony::default(),
             };

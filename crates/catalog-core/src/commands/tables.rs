@@ -41,6 +41,8 @@ pub struct PagedImport {
     pub(crate) uploads: BTreeSet<Digest>,
     /// What it has stored its new censuses under, if it has any.
     pub pending: Option<CensusId>,
+    /// A fingerprint of the request, by which [`left_by`] knows a repeat.
+    pub request: Option<u128>,
     pub retraction: Option<Retraction>,
     pub testimony: Testimony,
 }
@@ -69,6 +71,7 @@ impl PagedImport {
             files,
             uploads,
             pending: None,
+            request: None,
             retraction: None,
             testimony: Testimony::default(),
         })
@@ -124,6 +127,7 @@ pub fn import(
             uploads::withdraw(txn, &offers)?;
             if is_current {
                 import.testimony.clear(txn, old)?;
+                note_request(txn, old, import);
             }
             return Ok(old.clone());
         }
@@ -176,12 +180,30 @@ pub fn import(
         txn.put(keys::retractions(table.id), &all);
     }
     import.testimony.record(txn, &table)?;
+    note_request(txn, &table, import);
     late_counts::store_stamps(txn, &table, stamps)?;
     uploads::list(txn, &table, table.version, &import.files)?;
     // Any other import that is under way will be refused, since the source has moved on.
     uploads::withdraw(txn, &offers)?;
     txn.put(keys::table(table.id), &table);
     Ok(table)
+}
+
+fn receipt(source: &Table, request: u128) -> String {
+    format!("{}/{request:032x}", source.version.0)
+}
+
+fn note_request(txn: &mut Txn, source: &Table, import: &PagedImport) {
+    if let Some(request) = import.request {
+        txn.put(keys::last_request(source.id), &receipt(source, request));
+    }
+}
+
+/// The source, if it is still as the import with this fingerprint left it.
+pub fn left_by(records: &dyn Records, name: &TableName, request: u128) -> Result<Option<Table>> {
+    let Some(source) = load::find_table(records, name)? else { return Ok(None) };
+    let stands = records.find(&keys::last_request(source.id))? == Some(receipt(&source, request));
+    Ok(stands.then_some(source))
 }
 
 /// A second try that was planned before the first took effect has censuses of its own.

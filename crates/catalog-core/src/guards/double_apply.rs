@@ -13,6 +13,7 @@ use crate::state::keys;
 use crate::state::marks::Input;
 use crate::state::records::Run;
 use crate::state::store::Typed;
+use crate::state::summaries::every_bundle;
 use crate::state::writers::hashes;
 use crate::{Records, Result};
 
@@ -40,6 +41,13 @@ impl Change<'_> {
         }
         let own = History::load(records, opened.table)?;
         let earlier = Ancestry::of_runs(slice::from_ref(own.get(opened.seq)));
+        let (all, whole_now) =
+            (&every_bundle(), ancestry::of_whole_tables(records, ancestry, bundles)?);
+        let mut whole_then = ancestry::of_whole_tables(records, &earlier, all)?;
+        for input in &own.recipe(opened.seq).whole {
+            whole_then.extend(ancestry::of_whole_tables(records, &input.ancestry, all)?);
+            whole_then.push(input.ancestry.clone());
+        }
         let mut tables = BTreeSet::new();
         for hash in &self.hashes {
             tables.extend(records.all(keys::applications(hash))?.iter().map(|it| it.table));
@@ -47,8 +55,11 @@ impl Change<'_> {
         // For each run of the function, where it has come to lie behind the source, or has ceased to.
         let (mut gained, mut lost) = (Vec::new(), Vec::new());
         for table in tables {
-            let (now, mut then) =
+            let (mut now, mut then) =
                 (ancestry.runs_of(table, bundles), earlier.runs_of(table, bundles));
+            now.extend(whole_now.iter().flat_map(|it| it.runs_of(table, all)));
+            then.extend(whole_then.iter().flat_map(|it| it.runs_of(table, all)));
+            let read = then.iter().fold(bundles.clone(), |read, (_, its)| read.union(its));
             if now.is_empty() && then.is_empty() {
                 continue;
             }
@@ -74,7 +85,7 @@ impl Change<'_> {
             }
             for (run, gone) in beyond(history, &then, &now) {
                 if is_alike(run) && !is_origin(run) {
-                    lost.push(self.changed_by(history, run, &gone.intersection(bundles))?);
+                    lost.push(self.changed_by(history, run, &gone.intersection(&read))?);
                 }
             }
         }

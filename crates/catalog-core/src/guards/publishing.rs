@@ -27,7 +27,10 @@ fn made_from_earlier(
     let mut found = Vec::new();
     for (id, names, bundles) in ancestry.tables().filter(|it| ![new.id, old.id].contains(&it.0)) {
         let turn = names::last_borne(records, id, &old.name, names)?;
-        if turn.or(names.contains(&old.name).then_some(0)) > own_turn {
+        // Its successor may have been renamed since.
+        let was_before = names.contains(&old.name)
+            || crate::state::succession::line(records, id)?.contains(&old.id);
+        if turn.or(was_before.then_some(0)) > own_turn {
             let by_way_of_old =
                 ancestry.by_way_of(old.id, id).intersection(&behind_old.made_from(id));
             let others = bundles.difference(&by_way_of_old);

@@ -11,6 +11,7 @@ use rebundle_model::{Problem, RunId, RunSeq, TableName, list_ranges};
 
 use crate::lineage::half_rewritten::Leftover;
 use crate::lineage::history::{Bases, History};
+use crate::lineage::likeness::Likeness;
 use crate::lineage::{half_rewritten, reach};
 use crate::state::marks::Input;
 use crate::state::records::{Run, Table};
@@ -170,7 +171,7 @@ impl Newcomer<'_> {
             let history = History::load(records, table.id)?;
             if history.age(seq) < own
                 && history.undoer(later.seq).is_none()
-                && !self.is_alike(&history, later.seq, is_one_build)
+                && !self.alike(&history, is_one_build)?(later.seq)
             {
                 let run = &later.run;
                 let (name, blocks) = (&table.name, list_ranges(shared.ranges()));
@@ -187,10 +188,11 @@ impl Newcomer<'_> {
     /// The redo would supersede a fix that is on its way, or hide that one has stopped.
     fn spare_unfinished(&self, history: &History, bases: &Bases, origin: RunSeq) -> Result<()> {
         let own = self.request.seq.unwrap_or(RunSeq(u64::MAX));
+        let is_alike = self.alike(history, is_one_build)?;
         let newer =
             history.standing().take_while(|(it, _)| history.age(it.seq) > history.age(origin));
         for (writer, _) in newer.filter(|(it, _)| it.seq < own) {
-            if self.is_alike(history, writer.seq, is_one_build) {
+            if is_alike(writer.seq) {
                 continue;
             }
             let shared = writer.bundles.intersection(&self.request.bundles);
@@ -218,10 +220,11 @@ impl Newcomer<'_> {
     }
 
     fn spare_newer(&self, history: &History, bases: &Bases, origin: RunSeq) -> Result<()> {
+        let is_alike = self.alike(history, is_one_build)?;
         let is_newer = |run: &RunSeq| {
             history.age(*run) > history.age(origin)
                 && history.undoer(*run).is_none()
-                && !self.is_alike(history, *run, is_one_build)
+                && !is_alike(*run)
         };
         let Some(newest) = bases.by_run().into_keys().rfind(is_newer) else { return Ok(()) };
         let taken = bases.bundles(&self.request.bundles, |basis| basis.iter().any(is_newer));
@@ -317,20 +320,30 @@ impl Newcomer<'_> {
         Ok(found)
     }
 
-    fn is_alike(&self, history: &History, run: RunSeq, is_same: fn(&str, &str) -> bool) -> bool {
-        let (own, other) = (self.recipe, history.recipe(run));
-        let names = |it: &Input| it.name.clone();
-        own.redo_of.is_some_and(|origin| history.have_one_origin(origin, run))
-            || (is_same(&own.digest, &other.digest)
-                && own.inputs.iter().map(names).eq(other.inputs.iter().map(names)))
+    /// Tells which runs of the table make its rows as this one would.
+    fn alike(
+        &self,
+        history: &History,
+        is_same: fn(&str, &str) -> bool,
+    ) -> Result<impl Fn(RunSeq) -> bool> {
+        let likeness = Likeness::load(self.records, history, Some(self.recipe))?;
+        Ok(move |run| {
+            let (own, other) = (self.recipe, history.recipe(run));
+            let names = |it: &Input| it.name.clone();
+            let has_its_text =
+                own.redo_of.is_some_and(|origin| history.have_one_origin(origin, run))
+                    || (is_same(&own.digest, &other.digest)
+                        && own.inputs.iter().map(names).eq(other.inputs.iter().map(names)));
+            has_its_text && !likeness.differ(own, other)
+        })
     }
 
     /// A repair has taken the rows back to before an update, and any other would hide that they lack it.
     fn refuse_while_half_repaired(&self, history: &History, bases: &Bases) -> Result<()> {
         let Self { records, table, .. } = *self;
+        let is_alike = self.alike(history, is_one_function)?;
         let is_its_rest = |it: &Leftover| {
-            self.is_alike(history, it.run, is_one_function)
-                && self.request.bundles.difference(&it.bundles).is_empty()
+            is_alike(it.run) && self.request.bundles.difference(&it.bundles).is_empty()
         };
         half_rewritten::refuse_while_half_repaired(records, history, table, bases, is_its_rest)
     }

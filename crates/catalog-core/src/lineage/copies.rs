@@ -21,8 +21,13 @@ pub fn copied(records: &dyn Records, writer: &Writer, bundles: &BundleSet) -> Re
 }
 
 fn compare(records: &dyn Records, writer: &Writer, bundles: &BundleSet) -> Result<BundleSet> {
-    let (inputs, run) = (writer.inputs(), load::run(records, &writer.run)?);
-    let ([input], [_]) = (inputs, &run.sources[..]) else { return Ok(BundleSet::default()) };
+    let run = load::run(records, &writer.run)?;
+    let whole = writer.recipe().map_or(&[][..], |it| &it.whole);
+    let input = match (writer.inputs(), whole, &run.sources[..]) {
+        ([input], _, [_]) => input,
+        ([], [input], [_]) if marks::bundles_of(&input.marks.map()) == writer.bundles => input,
+        _ => return Ok(BundleSet::default()),
+    };
     let mut read = BTreeMap::new();
     for (mark, its) in marks::by_mark(&marks::within(&input.marks.map(), bundles)) {
         if let Some(maker) = applied::marker(records, input.id, RunSeq(mark))? {

@@ -11,6 +11,7 @@ pub mod half_rewritten;
 pub mod history;
 pub mod ingredients;
 pub mod inputs;
+pub mod likeness;
 pub mod makers;
 pub mod names;
 pub mod provenance;

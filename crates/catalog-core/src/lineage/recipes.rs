@@ -15,6 +15,7 @@ use rebundle_model::refresh::Choice;
 use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BundleSet, RunSeq};
 
 use crate::lineage::history::History;
+use crate::lineage::likeness::Likeness;
 use crate::lineage::reach;
 use crate::state::marks::overlap;
 use crate::state::store::Typed;
@@ -71,8 +72,19 @@ pub(crate) fn of(records: &dyn Records, history: &History) -> Result<Recipes> {
     let unrecorded = runs.iter().filter(|it| it.recipe.asked.is_none()).map(|it| it.span().end);
     let (recipes, doubts, chosen, updates, wrote, end, reached) = Default::default();
     let unrecorded_end = unrecorded.max().unwrap_or(0);
-    let mut claims =
-        Claims { history, recipes, doubts, chosen, updates, wrote, end, reached, unrecorded_end };
+    let likeness = Likeness::load(records, history, None)?;
+    let mut claims = Claims {
+        history,
+        likeness,
+        recipes,
+        doubts,
+        chosen,
+        updates,
+        wrote,
+        end,
+        reached,
+        unrecorded_end,
+    };
     for run in &runs {
         choices.peeking_take_while(|it| it.after < run.writer.seq).for_each(|it| claims.choose(it));
         claims.take(run);
@@ -115,6 +127,7 @@ impl Standing<'_> {
 /// What a table's commands have come to so far, oldest first.
 struct Claims<'a> {
     history: &'a History,
+    likeness: Likeness,
     /// Of the blocks in doubt too.
     recipes: RangeMap<u64, Vec<RunSeq>>,
     /// Each with its rival.
@@ -211,8 +224,9 @@ impl<'a> Claims<'a> {
     fn compare_with_the_end(&mut self, run: &Standing) {
         let (seq, end) = (run.writer.seq, run.span().end);
         let Some(last) = self.recipes.get(&(end - 1)).filter(|it| it[0] == seq) else { return };
-        let alike =
-            |(a, b): (&RunSeq, &RunSeq)| is_alike(self.history.recipe(*a), self.history.recipe(*b));
+        let alike = |(a, b): (&RunSeq, &RunSeq)| {
+            is_alike(&self.likeness, self.history.recipe(*a), self.history.recipe(*b))
+        };
         for (part, claimed) in self.recipes.overlapping(end..u64::MAX) {
             let part = overlap(part, &(end..u64::MAX));
             if claimed.len() == last.len() && claimed.iter().zip(last).all(alike) {
@@ -296,7 +310,9 @@ impl<'a> Claims<'a> {
     fn has_function(&self, recipe: &[RunSeq], run: &Standing) -> bool {
         let has_checks = run.recipe.asked.as_ref().is_some_and(|it| !it.checks.is_empty());
         (run.is_finished() || !has_checks)
-            && recipe.iter().any(|it| is_alike(self.history.recipe(*it), run.recipe))
+            && recipe
+                .iter()
+                .any(|it| is_alike(&self.likeness, self.history.recipe(*it), run.recipe))
     }
 
     fn taken(&self) -> BundleSet {
@@ -339,8 +355,9 @@ fn grouped<T: Ord>(parts: impl IntoIterator<Item = (Range<u64>, T)>) -> BTreeMap
 }
 
 /// A Python function's text does not name its sources.
-pub(super) fn is_alike(a: &Recipe, b: &Recipe) -> bool {
+pub(super) fn is_alike(likeness: &Likeness, a: &Recipe, b: &Recipe) -> bool {
     is_one_program(&a.digest, &b.digest)
+        && !likeness.differ(a, b)
         && a.tables().map(|it| &it.name).eq(b.tables().map(|it| &it.name))
 }
 

@@ -144,6 +144,20 @@ pub fn purged(table: TableId) -> Key<UnixMillis> {
     key(format!("purged/{table}"))
 }
 
+/// The revision of a table's drop, until a restore or its purge.
+pub fn dropped(table: TableId) -> Key<u64> {
+    key(format!("dropped/{table}"))
+}
+
+/// The table that a standing publish has taken from this name.
+pub fn departure(name: &TableName, revision: u64) -> Key<TableId> {
+    key(format!("departure/{name}/{revision:020}"))
+}
+
+pub fn departures_after(name: &TableName, revision: u64) -> Keys<TableId> {
+    between(departure(name, revision + 1), departure(name, u64::MAX))
+}
+
 /// Of a purged table.
 pub fn successor(table: TableId) -> Key<Successor> {
     key(format!("successor/{table}"))
@@ -258,6 +272,11 @@ pub fn witnessed(import: TableId) -> Key<Witnessed> {
 /// The furthest end of a bundle that an import has lost without a retraction.
 pub fn former_end(import: TableId) -> Key<u64> {
     key(format!("in/{import}/former-end"))
+}
+
+/// The version that an import's last request left, and that request's fingerprint.
+pub fn last_request(import: TableId) -> Key<String> {
+    key(format!("in/{import}/last-request"))
 }
 
 /// The last version of an import that did more than append or retract.

@@ -1,6 +1,6 @@
 //! A table's readers follow its successors, however long ago it was purged.
 
-use rebundle_catalog_core::refresh;
+use rebundle_catalog_core::{Edit, refresh};
 use rebundle_model::api::lineage::Lineage;
 
 use crate::harness::{Harness, id};
@@ -23,4 +23,19 @@ fn a_reader_follows_a_purged_tables_successor_also_after_an_upgrade() {
     assert_eq!(lineage(&catalog, "volume").sources, [id("swaps")]);
     catalog.make_anew("successors", "successor/");
     assert_eq!(lineage(&catalog, "volume").sources, [id("swaps")]);
+}
+
+#[test]
+fn a_reader_follows_the_next_bearer_of_a_dropped_name_also_after_an_upgrade() {
+    let mut catalog = decoded();
+    catalog.derive("sums", "swaps", "volume", 0..3);
+    catalog.edit(Edit::Drop(id("swaps"))).unwrap();
+    catalog.derive("second", "logs", "swaps", 0..3);
+    catalog.publish("swaps", "trades").unwrap();
+    catalog.purge();
+    assert_eq!(lineage(&catalog, "volume").sources, [id("trades")]);
+    for prefix in ["dropped/", "departure/"] {
+        catalog.make_anew("successors", prefix);
+        assert_eq!(lineage(&catalog, "volume").sources, [id("trades")]);
+    }
 }

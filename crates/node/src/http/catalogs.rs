@@ -201,6 +201,15 @@ impl Catalogs {
         self.call(Method::GET, &format!("replaced/{run}"), caller).await
     }
 
+    /// The name that a run's table has now. None if it has lost it, or the run wrote no table.
+    pub async fn target(&self, run: &RunId, token: &Secret) -> Result<Option<TableName>, Problem> {
+        use rebundle_model::ProblemKind::{Conflict, Invalid, NotFound};
+        match self.call(Method::GET, &format!("target/{run}"), &bearer(token)).await {
+            Err(problem) if matches!(problem.kind, Conflict | Invalid | NotFound) => Ok(None),
+            name => name.map(Some),
+        }
+    }
+
     pub async fn fates(
         &self,
         runs: &[RunId],

@@ -1,6 +1,7 @@
 //! `stale` and `refresh`, through the commands. The oracle has the ordering rules' many cases.
 
 mod claims;
+mod likeness;
 mod order;
 mod replays;
 mod sources;

@@ -298,7 +298,12 @@ async fn resume(
     Path(run): Path<RunId>,
     revision: Revision,
 ) -> ApiResult<RunStatus> {
-    caller.require_write(&owned(&app, &caller, &run, "resume it").await?.table)?;
+    let submitted_to = owned(&app, &caller, &run, "resume it").await?.table;
+    if caller.require_operator().is_err() {
+        // The table may have been published under a name that is not the caller's to write.
+        let name = app.catalogs.target(&run, &app.token).await?;
+        caller.require_write(&name.unwrap_or(submitted_to))?;
+    }
     give(Order::Resume, &app, &caller, run, revision).await
 }
 

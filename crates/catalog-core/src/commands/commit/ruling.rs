@@ -97,6 +97,14 @@ impl CommitTxn<'_, '_> {
         {
             return self.overtaken(run, held.as_ref(), by).map(Ruling::Refuse);
         }
+        // A refresh has applied this run's function here, so a publish or drop did not wait for the run.
+        if let Some(held) =
+            held.as_ref().filter(|it| it.seq == run.opened.seq && it.job.run != job.run)
+            && let name = &self.tables[&run.opened.table].name
+            && self.txn.find(&keys::name_seq(name))? >= Some(run.opened.seq)
+        {
+            return Ok(Ruling::Refuse(Outcome::Superseded { by: held.job.run.clone() }));
+        }
         // A run that was sent before a repair may be accepted after it, and its rows are still newer.
         if let Some(held) =
             held.as_ref().filter(|it| progress.repairs.is_some_and(|seen| it.version > seen))

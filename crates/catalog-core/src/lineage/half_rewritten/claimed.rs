@@ -5,6 +5,7 @@ use rebundle_model::{BundleSet, RunSeq};
 
 use super::{Cause, Leftover};
 use crate::lineage::history::{Bases, History};
+use crate::lineage::likeness::Likeness;
 use crate::lineage::recipes::{self, Recipes, is_alike};
 use crate::{Records, Result};
 
@@ -14,16 +15,19 @@ pub(super) fn leftovers(
     bases: &Bases,
 ) -> Result<Vec<Leftover>> {
     let remade = bases.lowest_makers().filter(|it| history.find(it.1).is_none()).collect_vec();
-    let mut found = Vec::new();
-    for (writer, recipe) in history.standing().filter(|_| !remade.is_empty()) {
+    if remade.is_empty() {
+        return Ok(Vec::new());
+    }
+    let (mut found, likeness) = (Vec::new(), Likeness::load(records, history, None)?);
+    for (writer, recipe) in history.standing() {
         let Some(asked) = &recipe.asked else { continue };
         let origin = history.first_origin(writer.seq);
         let since = BundleSet::covering(remade.iter().filter(|it| it.1 > origin).map(|it| it.0));
         let lacks_it = |basis: &[RunSeq]| {
             let rivals = if recipe.is_update { basis } else { &basis[basis.len() - 1..] };
-            rivals
-                .iter()
-                .all(|it| history.age(*it) < origin && !is_alike(history.recipe(*it), recipe))
+            rivals.iter().all(|it| {
+                history.age(*it) < origin && !is_alike(&likeness, history.recipe(*it), recipe)
+            })
         };
         let bundles =
             bases.bundles(&since.intersection(&asked.blocks).difference(&writer.bundles), lacks_it);

@@ -176,3 +176,25 @@ fn uploads_whose_names_show_a_missing_shard_are_refused() {
     assert!(put(ImportFlags::default()).unwrap_err().message.contains("count 4 parts"));
     put(ImportFlags { allow_missing_shards: true, ..ImportFlags::default() }).unwrap();
 }
+
+#[test]
+fn a_repeated_import_without_a_key_succeeds_while_it_stands() {
+    let (cluster, mut import) = cluster();
+    let connection = cluster.connection();
+    let url = format!("{}/api/v1/tables/paged/import", connection.schedulers[0]);
+    let (http, token) =
+        (rebundle_client::http_client(&url, None).unwrap(), connection.token.expose());
+    let page = http.post(format!("{url}-pages")).json(&[import.listing.files.remove(0)]);
+    let page: String =
+        cluster.block_on(async { page.bearer_auth(token).send().await?.json().await }).unwrap();
+    let revision = cluster.block_on(cluster.client().revision(Collection::Tables)).unwrap();
+    let send = |import: &Import| {
+        let request = http.put(format!("{url}?revision={revision}&pages={page}")).json(import);
+        cluster.block_on(async { request.bearer_auth(token).send().await }).unwrap().status()
+    };
+    assert_eq!([send(&import), send(&import)], [200, 200]);
+    assert_eq!(cluster.numbers("paged"), numbers(0..3, |n| n));
+    assert_eq!(send(&Import { block_column: "n".into(), ..import.clone() }), 404);
+    cluster.import_numbers("paged", 0..4);
+    assert_eq!(send(&import), 404);
+}

@@ -1,0 +1,147 @@
+//! Which runs count as one function, and which tables as one source, to a refresh and a redo.
+
+use object_store::ObjectStoreExt;
+use rebundle_testkit::{Cluster, numbers};
+
+use super::DAILY;
+use crate::{repairs, with_numbers};
+
+fn all_ok(cluster: &Cluster, commands: &[&str]) {
+    commands.iter().for_each(|command| _ = cluster.ok(command));
+}
+
+fn run(cluster: &Cluster, sql: &str, into: &str) {
+    cluster.write("f.sql", sql);
+    cluster.ok(&format!("run f.sql --into {into}"));
+}
+
+/// Has a run fail in the last of two bundles, whose input is away meanwhile.
+fn stop_half_way(cluster: &Cluster, command: &str) {
+    let store = rebundle_s3::connect(&cluster.connection().store).unwrap();
+    let key = repairs::keys(cluster, "numbers", 1).remove(0).into();
+    let bytes = cluster.block_on(async { store.get(&key).await?.bytes().await }).unwrap();
+    repairs::lose(cluster, "numbers", 1);
+    cluster.run(command).exits(1);
+    cluster.block_on(store.put(&key, bytes.into())).unwrap();
+}
+
+#[test]
+fn a_redo_finds_its_change_behind_tables_that_were_read_whole() {
+    let cluster = with_numbers("", 2);
+    run(&cluster, "select sum(n) as n from numbers", "fees");
+    run(&cluster, "select n * 1000 as n from fees", "scaled --id scale");
+    run(&cluster, "select max(n) as n from numbers", "fees");
+    cluster.ok("redo scale");
+    run(&cluster, "select * from scaled", "fees");
+    cluster.run("redo scale").exits(2).says("twice");
+
+    run(&cluster, "select * from fees", "backup --id backup");
+    run(&cluster, "select n + 1 as n from backup", "fees");
+    cluster.ok("redo backup");
+
+    cluster.ok("run double.sql --into a");
+    run(&cluster, "select block_number, n * 10 as n from a", "b --id tenfold");
+    run(&cluster, "select max(n) as most from b", "top");
+    run(&cluster, "select block_number, most as n from numbers, top", "a");
+    cluster.run("redo tenfold --blocks 0:1000").exits(2).says("twice");
+}
+
+#[test]
+fn runs_of_one_text_are_alike_only_if_its_name_leads_them_to_one_table() {
+    for second in ["v1", "v2"] {
+        let cluster = with_numbers("", 2);
+        cluster.write("copy.sql", "select * from staging");
+        all_ok(
+            &cluster,
+            &[
+                "run double.sql --into staging",
+                "run copy.sql --into t --id first",
+                "publish staging --as v1",
+                "run triple.sql --into staging",
+                "run copy.sql --into t --blocks 1k: --id second",
+                &format!("publish staging --as {second}"),
+            ],
+        );
+        cluster.import_numbers("numbers", [2]);
+        if second == "v1" {
+            all_ok(&cluster, &["refresh t", "redo first"]);
+        } else {
+            cluster.run("redo first").exits(2).says("newer runs");
+            cluster.run("refresh t").exits(1).says("--using");
+            cluster.ok("refresh t --using second");
+        }
+        assert!(cluster.numbers("t").ends_with(&numbers(1..3, |n| n * 3)));
+    }
+}
+
+#[test]
+fn a_reader_follows_the_publish_of_a_source_that_was_dropped_and_made_again() {
+    let cluster = with_numbers("", 1);
+    cluster.ok("run double.sql --into staging");
+    run(&cluster, "select * from staging", "t");
+    all_ok(
+        &cluster,
+        &[
+            "drop staging",
+            "run double.sql --into staging",
+            "publish staging --as other",
+            "restore other",
+            "drop staging",
+            "run triple.sql --into staging",
+            "refresh t",
+            "publish staging --as swaps",
+            "run double.sql --into staging",
+        ],
+    );
+    cluster.run(DAILY).exits(1).says("is `swaps` now, and another table has its name");
+    cluster.import_numbers("numbers", [1]);
+    all_ok(&cluster, &["drop staging", DAILY]);
+    assert_eq!(cluster.numbers("t"), numbers(0..2, |n| n * 3));
+}
+
+#[test]
+fn a_reader_stays_with_the_name_once_a_remade_source_has_made_way() {
+    let cluster = with_numbers("", 1);
+    cluster.ok("run double.sql --into a");
+    run(&cluster, "select * from a", "t");
+    all_ok(
+        &cluster,
+        &[
+            "drop a",
+            "run double.sql --into a",
+            "run triple.sql --into next",
+            "publish a --as old",
+            "publish next --as a",
+            "drop old",
+            "run double.sql --into old",
+            DAILY,
+        ],
+    );
+    assert_eq!(cluster.numbers("t"), numbers(0..1, |n| n * 3));
+}
+
+#[test]
+fn a_copy_is_not_published_over_the_renamed_successor_of_its_source() {
+    let cluster = with_numbers("", 1);
+    cluster.ok("run double.sql --into t");
+    run(&cluster, "select * from t", "copy");
+    all_ok(&cluster, &["run triple.sql --into fix", "publish fix --as t", "publish t --as u"]);
+    cluster.run("publish copy --as u").exits(2).says("an earlier `u`");
+    run(&cluster, "select * from u", "copy");
+    cluster.ok("publish copy --as u");
+    assert_eq!(cluster.numbers("u"), numbers(0..1, |n| n * 3));
+}
+
+#[test]
+fn a_run_that_a_refresh_has_finished_changes_no_table_that_is_published_since() {
+    let cluster = with_numbers("", 2);
+    cluster.ok("user add ann --write 'ann_*'");
+    cluster.write("f.sql", "select block_number, (random() * 1e9)::bigint as n from numbers");
+    cluster.ok("run f.sql --into ann_t --blocks 0:1k");
+    stop_half_way(&cluster, "run f.sql --into ann_t --id hers --cluster ann.json");
+    all_ok(&cluster, &["refresh ann_t", "publish ann_t --as prod"]);
+    let published = cluster.numbers("prod");
+    cluster.run("resume hers --cluster ann.json").exits(2).says("prod");
+    all_ok(&cluster, &["resume hers", "wait hers"]);
+    assert_eq!(cluster.numbers("prod"), published);
+}
