@@ -159,6 +159,8 @@ pub enum OpenKind {
         redo: Option<Redo>,
         /// For a redo, those that its function is also known by.
         other_digests: Vec<String>,
+        /// Its rows may not be those of one query, since it was run `--per-bundle`.
+        per_bundle: bool,
         /// As in [`Language::meaning`](crate::plan::Language::meaning).
         meaning: u32,
         /// The target's identity, if this run creates it.

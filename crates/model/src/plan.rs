@@ -99,6 +99,11 @@ pub enum Splitting {
 }
 
 impl Splitting {
+    /// Whether `--per-bundle` can have a say in the rows of a function that is cut like this.
+    pub fn minds_bundles(self, language: Language, has_query: bool) -> bool {
+        self == Self::Never && (language == Language::Sql || has_query)
+    }
+
     /// What its positions count in a task that is, or is not, cut [by blocks](crate::worker_link::Task::by_blocks).
     pub fn in_task(self, by_blocks: bool) -> Self {
         if by_blocks && self == Self::Rows { Self::Blocks } else { self }

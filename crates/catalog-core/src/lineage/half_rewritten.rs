@@ -122,8 +122,8 @@ pub(crate) fn leftovers(
         }
         // Nor has one that would have made the rows beneath it in the same way, from the same tables.
         let is_alike = |older: &RunSeq| {
-            let is_one_meaning =
-                history.recipe(writer.seq).meaning == history.recipe(*older).meaning;
+            let (own, its) = (history.recipe(writer.seq), history.recipe(*older));
+            let is_one_meaning = own.meaning == its.meaning && !own.has_another_scope(its);
             let (older, _) = &loaded[&history.get(*older).run];
             is_one_meaning
                 && !can_move_rows(history.recipe(writer.seq))

@@ -45,6 +45,7 @@ impl Likeness {
     /// Whether two of them may make other rows, even if they have one text.
     pub fn differ(&self, a: &Recipe, b: &Recipe) -> bool {
         let now = |it: &Input| self.sources.get(&it.name)?.get(&it.id);
-        iproduct!(a.tables(), b.tables()).any(|(a, b)| a.name == b.name && now(a) != now(b))
+        a.has_another_scope(b)
+            || iproduct!(a.tables(), b.tables()).any(|(a, b)| a.name == b.name && now(a) != now(b))
     }
 }

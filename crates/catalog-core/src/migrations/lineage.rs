@@ -9,7 +9,7 @@ use rebundle_model::{BundleSet, RunId, TableId, TableName};
 use serde::Deserialize;
 
 use super::writers::Lack;
-use super::{Next, SCHEDULERS, Visit, runner};
+use super::{Next, Visit, runner, specs};
 use crate::lineage::history::History;
 use crate::lineage::{inputs, makers};
 use crate::state::ancestry::Ancestry;
@@ -21,16 +21,6 @@ use crate::state::txn::Txn;
 use crate::state::writers::Act;
 use crate::state::{keys, load, marks, summaries};
 use crate::{Records, Result};
-
-#[derive(Deserialize)]
-struct Spec {
-    purpose: Purpose,
-}
-
-#[derive(Deserialize)]
-struct Purpose {
-    function: Option<FunctionSpec>,
-}
 
 #[derive(Deserialize)]
 struct FunctionSpec {
@@ -52,8 +42,8 @@ pub fn complete(txn: &mut Txn, visit: &Visit) -> Result<Next> {
     let mut writer = txn.require(&key)?;
     let Act::Function(recipe) = &mut writer.act else { panic!("an undo lacks no input") };
     if lack == Lack::Inputs {
-        let spec = runner::find::<Spec>(txn, &format!("{SCHEDULERS}run/{id}/spec"))?;
-        let pins = spec.and_then(|it| it.purpose.function).map_or_else(Vec::new, |it| it.sources);
+        let spec = specs::function::<FunctionSpec>(txn, &id)?;
+        let pins = spec.map_or_else(Vec::new, |it| it.sources);
         for &source in &run.sources {
             let pin = pins.iter().find(|it| it.id == source);
             recipe.inputs.push(input(txn, &run, source, pin)?);

@@ -9,8 +9,10 @@ mod heirs;
 mod indexes;
 mod lineage;
 mod listings;
+mod per_bundle;
 mod provenance;
 mod runner;
+mod specs;
 mod successors;
 mod summaries;
 mod writers;
@@ -43,5 +45,6 @@ pub const MIGRATIONS: &[Migration] = &[
     Migration::new("heirs", "table/", heirs::inherit),
     // Format 7.
     Migration::new("successors", "edit/", successors::of_edit),
+    Migration::new("per-bundle", "writer/", per_bundle::of_writer),
     Migration::new("due", "table/", due::present_version),
 ];

@@ -36,6 +36,9 @@ pub enum Act {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Recipe {
     pub digest: String,
+    /// Whether `--per-bundle` had a say in its rows. None if that is not known.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub per_bundle: Option<bool>,
     /// It reads its own target, so its rows rest on those that they replace.
     pub is_update: bool,
     pub inputs: Vec<Input>,
@@ -123,6 +126,11 @@ pub(crate) fn is_one_build(digest: &str, other: &str) -> bool {
 }
 
 impl Recipe {
+    /// Whether just one of the two took each bundle by itself.
+    pub(crate) fn has_another_scope(&self, other: &Self) -> bool {
+        self.per_bundle.zip(other.per_bundle).is_some_and(|(own, its)| own != its)
+    }
+
     /// However it read them. A table that it read in both ways comes twice.
     pub fn tables(&self) -> impl Iterator<Item = &Input> + Clone {
         self.inputs.iter().chain(&self.whole)

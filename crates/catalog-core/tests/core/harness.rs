@@ -314,6 +314,7 @@ impl Harness {
                 left_null: Vec::new(),
                 redo: None,
                 other_digests: self.other_digests.clone(),
+                per_bundle: false,
                 meaning: Language::Sql.meaning(),
                 new_table,
             },

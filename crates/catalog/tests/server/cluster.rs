@@ -156,6 +156,7 @@ impl Cluster {
                 left_null: Vec::new(),
                 redo: None,
                 other_digests: Vec::new(),
+                per_bundle: false,
                 meaning: 0,
                 new_table: TableId(Uuid::new_v4()),
             },

@@ -376,6 +376,10 @@ impl Scheduler {
                     left_null: function.left_null.iter().map(|it| it.name.clone()).collect(),
                     redo: function.redo.clone().map(Into::into),
                     other_digests: function.other_digests.clone(),
+                    per_bundle: function.per_bundle
+                        && function
+                            .splitting
+                            .minds_bundles(function.function.language, function.has_query),
                     meaning: function.meaning.min(function.function.language.meaning()),
                     block_column: function.block_column.clone(),
                     evolve_schema: function.evolve_schema,

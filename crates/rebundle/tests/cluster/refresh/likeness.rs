@@ -145,3 +145,27 @@ fn a_run_that_a_refresh_has_finished_changes_no_table_that_is_published_since() 
     all_ok(&cluster, &["resume hers", "wait hers"]);
     assert_eq!(cluster.numbers("prod"), published);
 }
+
+#[test]
+fn one_text_is_two_functions_where_per_bundle_has_a_say() {
+    let cluster = with_numbers("", 2);
+    cluster
+        .write("f.sql", "select block_number, sum(n) over (partition by n % 2) as n from numbers");
+    all_ok(&cluster, &["run f.sql --into t --per-bundle --id buggy", "run f.sql --into t"]);
+    cluster.run("redo buggy").exits(2).says("newer runs");
+    stop_half_way(&cluster, "run f.sql --into t --per-bundle");
+    cluster.write("copy.sql", "select * from t");
+    cluster.run("run copy.sql --into reader").exits(2).says("half rewritten");
+    all_ok(
+        &cluster,
+        &["run double.sql --into u --per-bundle --id same", "run double.sql --into u", "redo same"],
+    );
+}
+
+#[test]
+fn an_upgrade_finds_out_which_runs_were_per_bundle() {
+    let cluster = crate::upgrades::left_in_format(6);
+    all_ok(&cluster, &["faults --clear", "resume totals", "wait totals"]);
+    cluster.ok("run totals.sql --into totals --allow-shrink");
+    cluster.run("redo totals").exits(2).says("newer runs");
+}
