@@ -169,3 +169,15 @@ fn an_upgrade_finds_out_which_runs_were_per_bundle() {
     cluster.ok("run totals.sql --into totals --allow-shrink");
     cluster.run("redo totals").exits(2).says("newer runs");
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_an_undo_leaves_no_rows_that_fail_the_checks_which_a_table_has_inherited() {
+    let cluster = with_numbers("", 1);
+    cluster.ok("run double.sql --into t --check 'n % 2 = 0'");
+    cluster.ok("run triple.sql --into next --id draft");
+    all_ok(&cluster, &["run double.sql --into next", "publish next --as t"]);
+    cluster.run("restore t --to draft");
+    let is_kept = cluster.ok("table t").stdout.contains("n % 2 = 0");
+    assert!(!is_kept || cluster.numbers("t").iter().all(|it| it.1 % 2 == 0), "known issue");
+}
