@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
+use arrow::datatypes::{Field, FieldRef, Schema, SchemaRef};
 use async_trait::async_trait;
 use datafusion::catalog::{Session, TableProvider};
 use datafusion::common::TableReference;
@@ -53,8 +53,6 @@ pub struct Leaf {
     pub is_filtered: bool,
     /// What it gives to DataFusion's operators.
     pub planned: SchemaRef,
-    /// Its lists of numbers that are unnested at once. However long, they make no later row wide.
-    unnested: Vec<usize>,
     read: SchemaRef,
     direct: Arc<Direct>,
 }
@@ -111,7 +109,6 @@ impl Routes {
             input,
             is_filtered: pipeline.steps.iter().any(|step| !step.conditions.is_empty()),
             planned: Arc::new(Schema::empty()),
-            unnested: Vec::new(),
             read,
             direct: Arc::new(direct),
         };
@@ -140,9 +137,8 @@ impl Routes {
 
     /// Puts a leaf in the place of each pipeline. The plan's rows and columns stay the same.
     pub fn cut(&mut self, plan: LogicalPlan, session: &SessionState) -> Result<LogicalPlan> {
-        let (mut seen, mut of_parent) = (Vec::new(), Vec::new());
+        let mut seen = Vec::new();
         plan.transform_down_with_subqueries(|node| {
-            let unnested = std::mem::replace(&mut of_parent, unnested_numbers(&node));
             let Some(pipelines) = Pipeline::branches(&node)? else {
                 return Ok(Transformed::no(node));
             };
@@ -160,10 +156,7 @@ impl Routes {
                         true => TableReference::bare(format!("{name} #{number}")),
                         false => name.clone(),
                     },
-                    source: provider_as_source(Arc::new(Leaf {
-                        unnested: unnested.clone(),
-                        ..leaf
-                    })),
+                    source: provider_as_source(Arc::new(leaf)),
                     projection: None,
                     projected_schema: Arc::clone(node.schema()),
                     ..pipeline.table
@@ -177,15 +170,6 @@ impl Routes {
         })
         .data()
     }
-}
-
-fn unnested_numbers(node: &LogicalPlan) -> Vec<usize> {
-    let LogicalPlan::Unnest(unnest) = node else { return Vec::new() };
-    let has_numbers = |at: &usize| {
-        let list = unnest.input.schema().field(*at).data_type();
-        matches!(list, DataType::List(item) if item.data_type().is_primitive())
-    };
-    unnest.list_type_columns.iter().map(|(at, _)| *at).filter(has_numbers).collect()
 }
 
 impl Leaf {
@@ -242,7 +226,7 @@ impl PartitionStream for Leaf {
                 .map(move |slice| Result::<_, Fault>::Ok(unpin(as_planned(&slice, &planned)?)?))
         };
         let batches = self.open(&inputs.0).map_ok(cut).try_flatten().err_into().boxed();
-        let batches = WideRows::watch(batches, self.unnested.clone(), &context);
+        let batches = WideRows::watch(batches, &context);
         Box::pin(RecordBatchStreamAdapter::new(Arc::clone(&self.planned), batches))
     }
 }

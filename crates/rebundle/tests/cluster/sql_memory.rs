@@ -154,3 +154,17 @@ fn grouping_sets_with_an_object_for_each_group_spill() {
     let sql = format!("{OBJECTS} from t group by grouping sets ((n), (n, data))");
     assert_total(&with_rows(rows, 64), &sql, 2 * rows * 64);
 }
+
+#[test]
+fn a_total_takes_any_number_of_a_lookups_rows_for_one_key() {
+    let cluster = with_rows_on("512MiB", 40, 32);
+    cluster.ok("query --out l.parquet 'select 0 as k, value as v from range(600000)'");
+    cluster.ok("import l l.parquet --lookup");
+    let sql = "select k, count(*) as c, max(v + n) as m from t join l on k = n / 40 group by 1";
+    cluster.write("f.sql", sql);
+    cluster.ok("run f.sql --into total");
+    assert_eq!(
+        cluster.ok("query --csv 'select * from total'").stdout,
+        "k,c,m\n0,24000000,600038\n"
+    );
+}

@@ -12,10 +12,13 @@ use datafusion::error::Result;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
+use datafusion::physical_plan::coop::CooperativeExec;
 use datafusion::physical_plan::execution_plan::reset_plan_states;
 use datafusion::physical_plan::metrics::{ExecutionPlanMetricsSet, SpillMetrics};
+use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
+use datafusion::physical_plan::streaming::StreamingTableExec;
 use datafusion::physical_plan::unnest::UnnestExec;
 use datafusion::physical_plan::{
     DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties, SpillManager,
@@ -27,6 +30,7 @@ use parking_lot::Mutex;
 use super::few_rows::FewRows;
 use super::sort::Sort;
 use super::unnest::ShortLists;
+use super::wide_rows::{Watch, WatchedAbove};
 use super::window::Windows;
 use crate::batches::{BATCH_BYTES, small_slices};
 
@@ -83,6 +87,21 @@ impl PhysicalOptimizerRule for BoundMemory {
                 return Node::before(node, &cut);
             }
             match node.downcast_ref::<UnnestExec>().and_then(ShortLists::before) {
+                // Such a row is only as wide as its list's items, since nothing gathers the lists.
+                Some(cut) if is_projected_scan(node.children()[0]) => {
+                    let node = node.map_children(|input| {
+                        let (properties, operator) =
+                            (Arc::clone(input.properties()), Arc::new(cut.clone()));
+                        let cut = Node {
+                            inputs: vec![input],
+                            operator,
+                            properties,
+                            is_watched_above: true,
+                        };
+                        Ok(Transformed::yes(Arc::new(cut) as _))
+                    })?;
+                    Ok(node.update_data(|it| Node::over(vec![Arc::clone(&it)], Watch, &it)))
+                }
                 Some(cut) => Node::before(node, &cut),
                 None => Ok(Transformed::no(node)),
             }
@@ -97,6 +116,11 @@ impl PhysicalOptimizerRule for BoundMemory {
     fn schema_check(&self) -> bool {
         true
     }
+}
+
+fn is_projected_scan(node: &Arc<dyn ExecutionPlan>) -> bool {
+    let passes_on = node.is::<ProjectionExec>() || node.is::<CooperativeExec>();
+    node.is::<StreamingTableExec>() || passes_on && is_projected_scan(node.children()[0])
 }
 
 /// The same rows, in batches of at most `most` rows and [`BATCH_BYTES`].
@@ -147,6 +171,8 @@ pub struct Node {
     inputs: Vec<Arc<dyn ExecutionPlan>>,
     operator: Arc<dyn ManyInputs>,
     properties: Arc<PlanProperties>,
+    /// Its inputs get a [`WatchedAbove`].
+    is_watched_above: bool,
 }
 
 impl Node {
@@ -174,7 +200,7 @@ impl Node {
         like: &Arc<dyn ExecutionPlan>,
     ) -> Arc<dyn ExecutionPlan> {
         let properties = Arc::clone(like.properties());
-        Arc::new(Self { inputs, operator: Arc::new(operator), properties })
+        Arc::new(Self { inputs, operator: Arc::new(operator), properties, is_watched_above: false })
     }
 }
 
@@ -207,7 +233,19 @@ impl ExecutionPlan for Node {
     }
 
     fn execute(&self, part: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        let inputs = self.inputs.iter().map(|input| input.execute(part, Arc::clone(&context)));
+        let below = match self.is_watched_above {
+            true => {
+                let config =
+                    context.session_config().clone().with_extension(Arc::new(WatchedAbove));
+                Arc::new(
+                    TaskContext::default()
+                        .with_session_config(config)
+                        .with_runtime(context.runtime_env()),
+                )
+            }
+            false => Arc::clone(&context),
+        };
+        let inputs = self.inputs.iter().map(|input| input.execute(part, Arc::clone(&below)));
         let output = Arc::clone(&self.operator).start(inputs.collect::<Result<_>>()?, context);
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), output)))
     }

@@ -3,14 +3,15 @@
 //! DataFusion's joins, filters and aggregates gather rows into batches of one count, however short
 //! those that they are given, and count none of that memory. A running plan cannot change the count.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use datafusion::common::resources_err;
-use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::MemoryLimit;
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use futures::StreamExt;
 
-use super::bounded::Rows;
+use super::bounded::{Operator, Rows};
 use crate::batches::{BATCH_BYTES, visible_bytes};
 
 /// A merge holds a few batches of every run that it merges.
@@ -30,18 +31,19 @@ impl WideRows {
 
     /// If `context` has one of these, `rows` fail for memory once a full batch of them is too large.
     /// The call is then made again, frugally.
-    pub fn watch(rows: Rows, uncounted: Vec<usize>, context: &TaskContext) -> Rows {
+    pub fn watch(rows: Rows, context: &TaskContext) -> Rows {
         let config = context.session_config();
-        let (Some(widest), MemoryLimit::Finite(limit)) =
-            (config.get_extension::<Self>(), context.memory_pool().memory_limit())
-        else {
+        let (Some(widest), None, MemoryLimit::Finite(limit)) = (
+            config.get_extension::<Self>(),
+            config.get_extension::<WatchedAbove>(),
+            context.memory_pool().memory_limit(),
+        ) else {
             return rows;
         };
         let (most, mut count, mut bytes) = (config.batch_size(), 0, 0);
         let watched = rows.map(move |batch| {
             let batch = batch?;
-            let counted = (0..batch.num_columns()).filter(|at| !uncounted.contains(at));
-            let size = visible_bytes(&batch.project(&Vec::from_iter(counted))?);
+            let size = visible_bytes(&batch);
             (count, bytes) = (count + batch.num_rows(), bytes + size);
             if bytes > HARMLESS_BYTES.max(limit / SHARE) {
                 widest.0.fetch_max(size / batch.num_rows(), Ordering::Relaxed);
@@ -55,3 +57,16 @@ impl WideRows {
         watched.boxed()
     }
 }
+
+/// [`WideRows::watch`] as a node of a plan.
+#[derive(Debug)]
+pub struct Watch;
+
+impl Operator for Watch {
+    fn run(self: Arc<Self>, input: SendableRecordBatchStream, context: Arc<TaskContext>) -> Rows {
+        WideRows::watch(input.boxed(), &context)
+    }
+}
+
+/// In the context of scans whose rows are watched only further up.
+pub struct WatchedAbove;

@@ -92,7 +92,7 @@ impl PartitionStream for Given {
         let rows = stream::iter(slices).map(move |slice| {
             Ok(unpin(assemble(&schema, slice.columns().to_vec(), slice.num_rows())?)?)
         });
-        let rows = WideRows::watch(rows.boxed(), Vec::new(), &context);
+        let rows = WideRows::watch(rows.boxed(), &context);
         Box::pin(RecordBatchStreamAdapter::new(Arc::clone(&self.schema), rows))
     }
 }
