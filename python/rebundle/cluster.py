@@ -5,7 +5,8 @@ import tempfile
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Unpack, cast
 
-from .command import call, find_binary, flags
+from .command import call, find_binary, flags, log
+from .errors import OutcomeUnknown, Overloaded, Refused
 from .shapes import (
     Diff,
     Duration,
@@ -43,12 +44,19 @@ class Cluster:
         A known `id` attaches to its run. With `resume_failed`, that run is resumed if it has
         failed; one that somebody cancelled stays cancelled.
         """
-        if resume_failed:
-            run = self.status(self.submit(function, into, **options))
-            options["id"] = run["run"]
+        if not resume_failed:
+            return cast(Run, self._call("run", function, into=into, **options))
+        accepted = self.submit(function, into, **options)
+        try:
+            run = self.status(accepted)
             if run["state"] == "failed" and run["resumable"]:
-                self.resume(run["run"])
-        return cast(Run, self._call("run", function, into=into, **options))
+                try:
+                    self.resume(accepted)
+                except (Refused, Overloaded) as error:
+                    log.warning("run %s was not resumed: %s", accepted, error)
+            return self.wait(accepted, give_up_after=options.get("give_up_after"))
+        except (Refused, Overloaded) as error:
+            raise OutcomeUnknown(f"run {accepted} was accepted, but then: {error}") from error
 
     def submit(self, function: StrPath, into: str, **options: Unpack[RunOptions]) -> str:
         """Starts a run, and returns its ID once it is accepted."""
@@ -97,15 +105,15 @@ class Cluster:
 
         with tempfile.TemporaryDirectory(prefix="rebundle-") as folder:
             out = Path(folder, "rows.parquet")
-            self._call("query", sql, out=out)
+            self._call("query", "-", given=sql, out=out)
             with pyarrow.parquet.ParquetFile(out) as file:
                 return file.read()
 
-    def _call(self, command: str, *values: StrPath, **options: object) -> Any:
+    def _call(self, command: str, *values: StrPath, given: str = "", **options: object) -> Any:
         options = {"cluster": self._file, "json": True, **options}
         words = [os.fspath(value) for value in values]
         # After `--`, a value that starts with a dash is no flag.
-        return call([self._binary, command, *flags(options), "--", *words])
+        return call([self._binary, command, *flags(options), "--", *words], given)
 
 
 def connect(cluster: StrPath | None = None, *, binary: StrPath | None = None) -> Cluster:

@@ -9,7 +9,7 @@ import tempfile
 from collections.abc import Iterator, Mapping, Sequence
 from datetime import timedelta
 from importlib import metadata
-from typing import Any
+from typing import IO, Any
 
 from .errors import Error, OutcomeUnknown, Overloaded, RefreshFailed, Refused, RunFailed
 
@@ -65,23 +65,30 @@ def exit_code(child: "subprocess.Popen[str]") -> int | None:
     return child.returncode
 
 
-def call(arguments: Sequence[str]) -> Any:
-    """Returns what the command printed, and logs its progress as it comes."""
+def start(arguments: Sequence[str], given: str, stdout: IO[bytes]) -> "subprocess.Popen[str]":
     environment = {name: value for name, value in os.environ.items() if name != "CLICOLOR_FORCE"}
+    with tempfile.TemporaryFile() as stdin:
+        stdin.write(given.encode())
+        stdin.seek(0)
+        try:
+            return subprocess.Popen(
+                arguments,
+                stdin=stdin,
+                stdout=stdout,
+                stderr=subprocess.PIPE,
+                env=environment,
+                encoding="utf-8",
+                errors="replace",
+            )
+        except OSError as error:
+            raise Error(f"cannot start `rebundle`: {error}") from error
+
+
+def call(arguments: Sequence[str], given: str) -> Any:
+    """Returns what the command printed, and logs its progress. `given` is its standard input."""
     failure: list[str] = []
-    with (
-        # A second pipe could fill up while the first is read.
-        tempfile.TemporaryFile() as stdout,
-        subprocess.Popen(
-            arguments,
-            stdin=subprocess.DEVNULL,
-            stdout=stdout,
-            stderr=subprocess.PIPE,
-            env=environment,
-            encoding="utf-8",
-            errors="replace",
-        ) as child,
-    ):
+    # A second pipe could fill up while the first is read.
+    with tempfile.TemporaryFile() as stdout, start(arguments, given, stdout) as child:
         assert child.stderr is not None
         try:
             for line in child.stderr:

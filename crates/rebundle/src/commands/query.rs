@@ -1,6 +1,6 @@
 //! `query`: a quick look at tables from the terminal.
 
-use std::io;
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use rebundle_model::Problem;
@@ -11,6 +11,7 @@ use crate::text_file::read_abis;
 
 /// The most rows that are shown as a table.
 const ROWS_SHOWN: usize = 100;
+const MAX_SQL_BYTES: u64 = 64 << 20;
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -19,7 +20,7 @@ Examples:
   rebundle query 'select pool, count(*) as swaps from swaps group by pool' --csv > pools.csv
   rebundle query 'select * from swaps where amount0 > 0' --out buys.parquet")]
 pub struct QueryArgs {
-    /// One SELECT over whole tables. It runs on this machine
+    /// One SELECT over whole tables, or `-` to read it from standard input. It runs on this machine
     #[arg(allow_hyphen_values = true)]
     sql: String,
     /// An ABI JSON file, which SQL refers to by its name without the extension; repeat for several
@@ -33,8 +34,10 @@ pub struct QueryArgs {
     out: Option<PathBuf>,
 }
 
-pub async fn query(global: &Global, args: QueryArgs) -> anyhow::Result<()> {
-    if Path::new(&args.sql).is_file() {
+pub async fn query(global: &Global, mut args: QueryArgs) -> anyhow::Result<()> {
+    if args.sql == "-" {
+        args.sql = read_sql()?;
+    } else if Path::new(&args.sql).is_file() {
         let hint = format!("write `rebundle query \"$(cat {})\"`", shlex::try_quote(&args.sql)?);
         return Err(Problem::invalid("`query` takes SQL, not a file's name").hint(hint).into());
     }
@@ -69,4 +72,14 @@ pub async fn query(global: &Global, args: QueryArgs) -> anyhow::Result<()> {
         note(format_args!("These are the first {ROWS_SHOWN} rows. `--csv` or `--json` gives all."));
     }
     Ok(())
+}
+
+fn read_sql() -> Result<String, Problem> {
+    let sql = io::read_to_string(io::stdin().take(MAX_SQL_BYTES + 1))
+        .map_err(|error| Problem::invalid(format!("cannot read the query: {error}")))?;
+    if sql.len() as u64 > MAX_SQL_BYTES {
+        let limit = output::size(MAX_SQL_BYTES);
+        return Err(Problem::invalid(format!("the query is larger than the limit of {limit}")));
+    }
+    Ok(sql)
 }

@@ -205,3 +205,28 @@ first = rows.sort_by('a').to_pylist()[0]
 assert list(first.values()) == [epoch, [epoch], dt.time(1, 2, 3), '1 mons', '0'], first";
     passes(&cluster, script);
 }
+
+#[test]
+fn a_query_may_be_longer_than_an_argument() {
+    let script = "
+listed = ', '.join(repr(f'{n:040}') for n in range(4000))
+sql = f'select count(*) as c from numbers where lpad(n::text, 40, chr(48)) in ({listed})'
+assert cluster.query(sql).to_pylist() == [{'c': 10}]
+raises(rebundle.Error, 'cannot start', cluster.run, 'double.sql', 't', check=listed)";
+    passes(&crate::with_numbers("", 1), script);
+}
+
+#[test]
+fn a_task_whose_file_is_replaced_after_its_submit_is_not_refused() {
+    let script = "
+import logging, shutil
+class Deploy(logging.Handler):
+    def emit(self, record):
+        if record.getMessage().startswith('Run '): shutil.copy('triple.sql', 'double.sql')
+logging.getLogger('rebundle').setLevel(logging.INFO)
+logging.getLogger('rebundle').addHandler(Deploy())
+assert cluster.run('double.sql', 't', id='r', resume_failed=True)['state'] == 'done'";
+    let cluster = crate::with_numbers("", 1);
+    passes(&cluster, script);
+    assert_eq!(cluster.numbers("t"), numbers([0], |n| n * 2));
+}
