@@ -431,7 +431,8 @@ async fn set_faults(
 /// The answer says whether it was. The table itself does not change.
 #[utoipa::path(post, path = "/api/v1/tables/{table}/mend-metadata",
     params(("table" = String, Path)),
-    responses((status = OK, body = bool), (status = "default", body = Problem)))]
+    responses((status = OK, body = bool, content_type = "application/json"),
+        (status = "default", body = Problem)))]
 async fn mend_metadata(
     State(shared): State<Shared>,
     caller: Caller,

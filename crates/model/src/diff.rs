@@ -17,11 +17,16 @@ const SAMPLE: (usize, usize) = (10, 16 << 10);
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Diff {
     /// Rows count as often as they come. A changed one is both removed and added.
+    #[schema(required = false)]
     pub added: u64,
+    #[schema(required = false)]
     pub removed: u64,
+    #[schema(required = false)]
     pub bundles_changed: u64,
+    #[schema(required = false)]
     pub samples: Samples,
     /// Bundles whose new rows would fail a check. The other counts include them.
+    #[schema(required = false)]
     pub bundles_failing_checks: u64,
     /// Of one of those.
     pub failed_check: Option<Failure>,

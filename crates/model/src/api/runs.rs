@@ -306,6 +306,7 @@ pub struct RunStatus {
     pub repairs: Option<RunId>,
     /// For a diff, what it has found so far. Its `committed` bundles are those that it has compared.
     #[serde(flatten)]
+    #[schema(value_type = Diff)]
     pub diff: Option<Box<Diff>>,
     pub counts: Counts,
     /// Committed bundles that kept their files, because their rows were equal.

@@ -236,3 +236,60 @@ fn a_deposed_scheduler_answers_nothing_from_memory() {
     let answer = std::io::read_to_string(socket).unwrap_or_default();
     assert!(answer.is_empty() || answer.starts_with("HTTP/1.1 503"), "{answer}");
 }
+
+/// By its types and required fields, at any depth.
+fn fits(value: &Value, schema: &Value, api: &Value) -> bool {
+    let each = |key: &str| schema[key].as_array().into_iter().flatten();
+    let is_a = |name: &Value| match name.as_str().unwrap() {
+        "object" => value.is_object(),
+        "array" => value.is_array(),
+        "string" => value.is_string(),
+        "boolean" => value.is_boolean(),
+        "null" => value.is_null(),
+        _ => value.is_number(),
+    };
+    let (ty, named) = (&schema["type"], schema["$ref"].as_str());
+    let mut fields = value.as_object().into_iter().flatten();
+    named.is_none_or(|it| fits(value, api.pointer(&it[1..]).unwrap(), api))
+        && (ty.is_null() || ty.is_string() && is_a(ty) || each("type").any(is_a))
+        && each("required").all(|it| value.get(it.as_str().unwrap()).is_some())
+        && each("allOf").all(|it| fits(value, it, api))
+        && (schema["oneOf"].is_null() || each("oneOf").any(|it| fits(value, it, api)))
+        && fields.all(|(name, it)| fits(it, &schema["properties"][name], api))
+        && value.as_array().into_iter().flatten().all(|it| fits(it, &schema["items"], api))
+}
+
+#[test]
+fn replies_fit_their_description() {
+    let cluster = crate::with_numbers("", 1);
+    cluster.ok("run double.sql --into t --id r");
+    cluster.ok("run triple.sql --into t --id d --diff");
+    let api: Value = serde_json::from_str(&get(&cluster, "/api/v1/openapi.json")).unwrap();
+    let mut checked = 0;
+    for (path, methods) in api["paths"].as_object().unwrap() {
+        let method = if path.ends_with("mend-metadata") { Method::POST } else { Method::GET };
+        let content = &methods[method.as_str().to_lowercase()]["responses"]["200"]["content"];
+        for run in ["r", "d"] {
+            let path = path.replace("{table}", "t").replace("{run}", run).replace("{job}", "r.0.0");
+            let (status, body) = ask(&cluster, method.clone(), &path, &Value::Null);
+            if let (StatusCode::OK, Ok(reply)) = (status, serde_json::from_str(&body)) {
+                let schema = &content["application/json"]["schema"];
+                assert!(schema.is_object() && fits(&reply, schema, &api), "{path}: {body}");
+                checked += 1;
+            }
+        }
+    }
+    assert!(checked > 20, "{checked}");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_check_takes_the_functions_parameters() {
+    let cluster = crate::with_numbers("", 1);
+    let text = "select * from numbers where n > $min";
+    let function = json!({ "language": "sql", "text": text, "params": { "min": "0" } });
+    let run = json!({ "function": { "function": function, "into": "t", "check": ["n > $min"] } });
+    let (status, body) = ask(&cluster, Method::PUT, "/api/v1/runs/r", &run);
+    assert!(!body.contains("has no value"), "known issue: only the command binds it");
+    assert_eq!(status, StatusCode::OK);
+}
