@@ -32,7 +32,10 @@ const redo = (run, { remains, request }, ranges = remains.left) =>
   onRun("redo", run, "--spare-newer", within(request, ranges), evolving(remains), allowed(request));
 
 // A table grows only into blocks that a run has asked for.
-const asAsked = (ranges, { onward }) => ranges.map((it) => (it.end === onward?.start ? { ...it, end: onward.end ?? "" } : it));
+const asAsked = (ranges, { awaited }) => ranges.map(({ start, end }) => {
+  const [before, after] = [awaited.find((it) => it.end === start), awaited.find((it) => it.start === end)];
+  return { start: before ? before.start ?? "" : start, end: after ? after.end ?? "" : end };
+});
 
 function mended({ remains, request }, ranges) {
   if (!remains.has_its_sources) {
@@ -46,6 +49,7 @@ function mended({ remains, request }, ranges) {
     namespace && option("namespace", namespace),
     Object.entries(params).map(([name, value]) => option("param", `${name}=${value}`)),
     Object.keys(abis).map((name) => option("abi", `${name}.json`)),
+    remains.awaited.some((it) => it.start != null && it.end != null) && "--skip-gaps",
     request.per_bundle && "--per-bundle",
     evolving(remains),
     allowed(request),

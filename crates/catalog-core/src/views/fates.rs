@@ -5,7 +5,7 @@ use std::collections::btree_map::Entry;
 
 use rebundle_model::api::runs::BlockBounds;
 use rebundle_model::api::undo::{Fate, Remains, Undone};
-use rebundle_model::{BundleSet, RunId, RunSeq};
+use rebundle_model::{BlockRange, BundleSet, RunId, RunSeq};
 
 use crate::guards::columns;
 use crate::lineage::history::History;
@@ -77,7 +77,7 @@ pub fn remains(records: &dyn Records, id: &RunId) -> Result<Option<Remains>> {
             is_repair: true,
             adds_columns: false,
             has_its_sources: true,
-            onward: None,
+            awaited: Vec::new(),
             drops_checks: false,
             left: run.bundles.difference(&reach::of(records, id, &run, &progress)?),
             own: run.bundles,
@@ -107,12 +107,12 @@ pub fn remains(records: &dyn Records, id: &RunId) -> Result<Option<Remains>> {
         left = left.difference(&history.twinned(seq, &bases, &left));
     }
     let asked = recipe.and_then(|it| it.asked.as_ref());
-    let onward = asked.zip(run.bundles.ranges().last()).and_then(|(asked, last)| {
-        let free = asked.blocks.difference(&taken);
-        let end = free.ranges().iter().find(|it| (it.start..it.end).contains(&last.end))?.end;
-        let is_open = onwards(last.end).ranges().last().is_some_and(|it| it.end == end);
-        Some(BlockBounds { start: Some(last.end), end: (!is_open).then_some(end) })
-    });
+    let awaited = asked.map(|it| it.blocks.difference(&taken).difference(&run.bundles));
+    let bounds = |it: &BlockRange| BlockBounds {
+        start: (it.start > 0).then_some(it.start),
+        end: Some(it.end).filter(|end| onwards(0).ranges()[0].end != *end),
+    };
+    let awaited = awaited.unwrap_or_default().ranges().iter().map(bounds).collect();
     let lacks = |name| columns::named(target.columns(), name).is_none();
     Ok(Some(Remains {
         is_undone: history.undoer(seq).is_some(),
@@ -120,7 +120,7 @@ pub fn remains(records: &dyn Records, id: &RunId) -> Result<Option<Remains>> {
         is_repair: recipe.is_some_and(|it| it.is_repair),
         adds_columns: run.opened.columns.iter().any(|it| lacks(&it.name)),
         has_its_sources,
-        onward,
+        awaited,
         drops_checks: asked.is_some_and(|it| it.drops_checks),
         left,
         own,

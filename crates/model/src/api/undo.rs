@@ -100,9 +100,9 @@ pub struct Remains {
     pub own: BundleSet,
     /// Those of `own` that it has not written.
     pub left: BundleSet,
-    /// The blocks after its last bundle that it asked for too, up to the first that a newer run has.
+    /// The blocks that it asked for and its sources lacked, but for those that a newer run has.
     #[serde(default)]
-    pub onward: Option<super::runs::BlockBounds>,
+    pub awaited: Vec<super::runs::BlockBounds>,
     /// It ends the checks that its table kept.
     #[serde(default)]
     pub drops_checks: bool,

@@ -148,3 +148,16 @@ fn a_browser_shows_the_check_that_a_diff_would_fail() {
     browser.until_it_shows("would fail a check");
     browser.until_it_shows("n < 0");
 }
+
+#[test]
+fn a_browser_mends_a_first_run_with_the_blocks_that_its_source_has_yet_to_get() {
+    let cluster = with_numbers("", 1);
+    cluster.import_numbers("late", [1, 3]);
+    cluster.write("bug.sql", "select block_number, -1 + n * 0 as n from late");
+    cluster.write("fix.sql", "select block_number, n from late");
+    cluster.run("run bug.sql --into t --id r --check 'n >= 0' --skip-gaps").exits(1);
+    cluster.ok(&advised(&showing(&cluster, "r"))[0].replace("FILE", "fix.sql"));
+    cluster.import_numbers("late", 0..5);
+    cluster.ok("refresh t");
+    assert_eq!(cluster.numbers("t"), numbers(0..5, |n| n));
+}
