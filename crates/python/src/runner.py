@@ -64,7 +64,9 @@ TRACEBACK_CHARS = 3000
 FILE_NAME = "function.py"
 QUERY = re.compile(r"(?is)(\s|\(|--[^\n]*\n|/\*((?!\*/).)*\*/)*(select|with|from)[\s*(]")
 # Which a label such as "From Uniswap" lacks.
-SECOND_CLAUSE = re.compile(r"(?i)\b(select|from|where|join|group|order|limit|qualify)\b")
+SECOND_CLAUSE = re.compile(
+    r"(?i)\b(select|from|where|join|qualify)\b|\b(group|order|limit)\b\s*(by\b|all\b|[-/\d$(])"
+)
 OWN_MODULES = (rebundle_conversions, rebundle_output, rebundle_template)
 OWN_FILES = (__file__, *(str(module.__file__) for module in OWN_MODULES))
 

@@ -40,7 +40,9 @@ fn a_variable_that_the_file_has_for_itself_is_not_taken_for_its_input() {
     output.exits(2).says("both `--from` and the file's `SOURCE`");
     let built = format!("{query}\nSOURCE = SOURCE.replace('2', '3')\n{SAME}");
     run(&cluster, "f", &built, "--dry-run").exits(0);
-    for label in ["From Uniswap", "With fees (v3)", "Select pools"] {
+    for label in
+        ["From Uniswap", "From 1inch Limit Order Protocol", "With fees (v3)", "Select pools"]
+    {
         let code = format!("SOURCE = {label:?}\nprint(SOURCE)\n{SAME}");
         run(&cluster, "f", &code, "--from numbers --dry-run").exits(0);
     }
