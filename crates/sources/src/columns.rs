@@ -75,7 +75,7 @@ pub(crate) fn chain_number(path: &str) -> Option<u64> {
 }
 
 /// Whether a column describes an extraction, and so differs between two of the same rows.
-pub fn is_stamp(name: &str) -> bool {
+pub(crate) fn is_stamp(name: &str) -> bool {
     static STAMP: LazyLock<Regex> = LazyLock::new(|| {
         let words =
             "extract|ingest|export|fetch|sync|insert|updat|scrap|loaded|load_|etl|batch_id|run_id";
@@ -84,6 +84,25 @@ pub fn is_stamp(name: &str) -> bool {
         Regex::new(&format!("(?i)^_({loaders})|_at$|(^|_)({words})|{files}")).expect("it is valid")
     });
     STAMP.is_match(name)
+}
+
+/// A loader's own, or the time, ID or file of an extraction: `synced_at`, but not `sync_reserve`.
+pub fn is_surely_stamp(column: &SourceColumn) -> bool {
+    let ends = ["at", "time", "timestamp", "ts", "date", "id", "modified", "file", "filename"];
+    let name = column.name.to_lowercase();
+    is_stamp(&name)
+        && (is_temporal(column)
+            || name.starts_with('_')
+            || name == "file_name"
+            || name.rsplit('_').next().is_some_and(|it| ends.contains(&it)))
+}
+
+pub fn may_be_stamp(column: &SourceColumn) -> bool {
+    is_stamp(&column.name) || is_temporal(column)
+}
+
+fn is_temporal(column: &SourceColumn) -> bool {
+    column.ty.parse().is_ok_and(|it: DataType| it.is_temporal())
 }
 
 /// Warehouses write their integers as decimals.

@@ -8,10 +8,11 @@ use rebundle_model::api::tables::Import;
 use rebundle_model::chains::Divergence;
 use rebundle_model::inspection::CompareCopies;
 use rebundle_model::inspection_link::Asker;
+use rebundle_model::schema::SourceColumn;
 use rebundle_model::table::SourceFile;
 use rebundle_model::{BlockRange, BlockSet};
 use rebundle_node::Caller;
-use rebundle_sources::columns::is_stamp;
+use rebundle_sources::columns::is_surely_stamp;
 
 use crate::{Shared, stored};
 
@@ -42,18 +43,20 @@ impl Versions<'_> {
         if witnesses.is_empty() {
             return Ok(Default::default());
         }
-        Ok((witnesses, self.compare(shared, caller, &blocks).await?))
+        Ok((witnesses, self.compare(shared, caller, &blocks, is_surely_stamp).await?))
     }
 
+    /// Rows are compared without their stamps.
     pub async fn compare(
         &self,
         shared: &Shared,
         caller: &Caller,
         blocks: &BlockSet,
+        is_stamp: fn(&SourceColumn) -> bool,
     ) -> Result<Divergence> {
         match self.compare_hashes(shared, blocks).await? {
             Some(found) => Ok(found),
-            None => self.compare_rows(shared, caller, blocks).await,
+            None => self.compare_rows(shared, caller, blocks, is_stamp).await,
         }
     }
 
@@ -72,6 +75,7 @@ impl Versions<'_> {
         shared: &Shared,
         caller: &Caller,
         all: &BlockSet,
+        is_stamp: fn(&SourceColumn) -> bool,
     ) -> Result<Divergence> {
         let Self { old, new, .. } = self;
         let last = BlockRange { start: all.end().saturating_sub(MAX_BLOCKS_READ), end: u64::MAX };
@@ -82,9 +86,8 @@ impl Versions<'_> {
         });
         let block_column = old.block_column.clone();
         let columns = old.columns.iter().filter(|it| new.columns.contains(it));
-        let columns = Vec::from_iter(
-            columns.filter(|it| it.name == block_column || !is_stamp(&it.name)).cloned(),
-        );
+        let columns =
+            Vec::from_iter(columns.filter(|it| it.name == block_column || !is_stamp(it)).cloned());
         if blocks.is_empty() || columns.iter().all(|it| it.name != block_column) {
             return Ok(Divergence { unread: all.clone(), ..Divergence::default() });
         }

@@ -15,6 +15,7 @@ use rebundle_model::inspection_link::Asker;
 use rebundle_model::table::{FileMark, Listing, SourceFile};
 use rebundle_model::{BlockRange, BlockSet, BundleSet, Problem, TableId, TableName, list_ranges};
 use rebundle_node::Caller;
+use rebundle_sources::columns::may_be_stamp;
 use rebundle_sources::is_same_file;
 use rebundle_sources::names::{alone, reaches, span};
 
@@ -139,7 +140,9 @@ pub async fn refuse_repeat_in_other_files(
     let lost = BlockSet::from_iter(later.map(|it| it.blocks))
         .intersection(&BlockRange { start: end, end: u64::MAX }.into());
     let own = BlockRange { start: from, end }.into();
-    if !lost.is_empty() && versions.compare(shared, caller, &own).await?.first_change.is_none() {
+    if !lost.is_empty()
+        && versions.compare(shared, caller, &own, may_be_stamp).await?.first_change.is_none()
+    {
         refuse_repeat(&table.name, from, &lost)?;
     }
     Ok(())

@@ -276,3 +276,39 @@ fn known_issue_a_source_without_hashes_may_reach_the_new_fork_by_an_append() {
     load(&cluster, "blocks", (1990, 2000), 1990, "--from-block 1990");
     runs(&cluster, &join("blocks"), "t");
 }
+
+#[test]
+fn a_reorg_shows_in_a_column_that_is_only_named_like_a_stamp() {
+    let cluster = Cluster::start("");
+    let import = |start: u32, (reserve, batch): (u8, u8), options: &str| {
+        let columns = format!(
+            "b as block_number, {reserve} as sync_reserve, {batch} as batch_id, 1 as chain_id"
+        );
+        let query = format!("select {columns} from range({start}, 2000) r(b)");
+        write_query(&cluster, &format!("pools{batch}/x__{start}_to_1999"), &query);
+        cluster.ok(&format!("import pools pools{batch} {options}"));
+    };
+    load(&cluster, "blocks", (0, 2000), 9000, "");
+    import(0, (0, 0), "");
+    runs(
+        &cluster,
+        "select block_number, n, sync_reserve from pools join blocks using (block_number)",
+        "t",
+    );
+    import(1936, (0, 1), "--from-block 1936");
+    cluster.ok("refresh t");
+    import(1990, (1, 2), "--from-block 1990");
+    cluster.run("refresh t").exits(1).says("different forks");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_reorg_reaches_a_sparse_source_that_was_ahead() {
+    let cluster = Cluster::start("");
+    load(&cluster, "logs", (0, 1792), 9000, "");
+    export(&cluster, "pools", (0, 300), 0);
+    cluster.ok("import pools pools");
+    load(&cluster, "logs", (1790, 2000), 1790, "--from-block 1790");
+    cluster.write("f.sql", join("pools"));
+    assert_eq!(cluster.run("run f.sql --into t").code, 2, "known issue");
+}

@@ -252,7 +252,8 @@ fn a_repeated_reorg_is_recognised_in_other_bytes() {
 fn a_repeated_reorg_is_recognised_by_its_rows_whatever_their_stamps() {
     let cluster = Cluster::start("");
     let import = |folder: &str, blocks: &str, fork: u8, options: &str| {
-        let columns = format!("b as block_number, {fork} as n, '{folder}' as extracted_at");
+        let columns =
+            format!("b as block_number, {fork} as n, '{folder}' as extracted_at, now() as seen");
         write_query(
             &cluster,
             &format!("{folder}/x"),
@@ -322,4 +323,21 @@ fn the_rows_before_a_reorg_keep_their_folders_chain() {
     cluster.ok("import logs logs");
     cluster.ok("import logs none --from-block 240 --allow-other-chain");
     cluster.run("import logs fork --from-block 200").exits(2).says("chain `base`");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_blocks_that_keep_their_hashes_keep_their_values() {
+    let cluster = Cluster::start("");
+    for (folder, n) in [("old", "5"), ("day", "nullif(b > 299, false)::bigint")] {
+        let columns = format!("b as block_number, sha256(b::text) as block_hash, {n} as n");
+        let blocks = if folder == "old" { "0, 300" } else { "236, 400" };
+        write_query(
+            &cluster,
+            &format!("{folder}/x"),
+            &format!("select {columns} from range({blocks}) r(b)"),
+        );
+    }
+    cluster.ok("import logs old");
+    assert_eq!(cluster.run("import logs day --from-block 236").code, 2, "known issue");
 }
