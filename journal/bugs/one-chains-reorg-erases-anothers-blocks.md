@@ -15,3 +15,5 @@ without any, if the forked chain had no rows in the last bundle.
 
 The same test found that a reorg's copies of earlier rows forgot the chain that their folder named, so the next reorg passed unchecked. They now keep
 it: `the_rows_before_a_reorg_keep_their_folders_chain`.
+
+An independent review found that a chain's middle file could be missing. Each file now spans only its own blocks.

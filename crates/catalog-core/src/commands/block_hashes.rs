@@ -196,7 +196,8 @@ pub fn refuse_short_overlap(
     flags: ImportFlags,
 ) -> Result<()> {
     let (id, former) = (previous.id, Stamps::load(records, previous.id, previous.version)?);
-    let (mut short, mut narrow) = (Vec::new(), Vec::new());
+    let (mut short, mut narrow, mut absent) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut last_confirmed, mut is_forked) = (0, false);
     for NewCensus { id: next, bundle, census: new } in changed {
         let Some(stamp) = former.at(*bundle) else { continue };
         let Some(old) = records.find(&keys::census(id, stamp.census, *bundle))? else { continue };
@@ -204,14 +205,22 @@ pub fn refuse_short_overlap(
             .find_many([stamp.census, *next].map(|it| keys::block_hashes(id, it, *bundle)))?;
         let [Some(was), Some(now)] = &hashes[..] else { continue };
         let (had, has) = (old.rows.unpack(), new.rows.unpack());
+        let vouched = new.vouching.whole.union(&new.vouching.named);
+        let emptied = zip(bundle.first_block().., zip(&had, &has))
+            .filter(|(_, (had, has))| **had > 0 && **has == 0);
+        absent.extend(emptied.map(|it| it.0).filter(|it| !vouched.contains(*it)));
+        is_forked |= was.0.len() > 1 || !was.orphaned_by(now).is_empty();
         for at in was.confirmed_by(now) {
             let block = bundle.first_block() + at as u64;
+            last_confirmed = last_confirmed.max(block);
             short.extend((has[at] < had[at]).then_some(block));
             narrow.extend(
                 (new.narrow.contains(block) && !old.narrow.contains(block)).then_some(block),
             );
         }
     }
+    short.extend(absent.into_iter().filter(|it| *it < last_confirmed && !is_forked));
+    short.sort_unstable();
     let (blocks, what) = match [short, narrow].map(|it| BlockSet::of_blocks(it).hull()) {
         [Some(blocks), _] => (blocks, "rows"),
         [_, Some(blocks)] if !flags.allow_missing_columns => (blocks, "columns"),

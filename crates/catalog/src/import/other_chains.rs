@@ -48,11 +48,11 @@ pub async fn refuse_losses(
         let [had, has] = [&old, &new].map(|files| {
             BTreeMap::from_iter(files.iter().filter_map(|it| it.1.get(chain)).flatten())
         });
-        let spans = new.iter().filter(|it| it.1.contains_key(chain)).map(|it| &it.0);
-        let named = BlockSet::from_iter(spans.filter(|it| span(it) != it.blocks).map(span));
-        let spanned = named.union(&BlockSet::of_blocks(has.keys().map(|it| **it))).hull();
-        let lost = BlockSet::of_blocks(had.keys().map(|it| **it))
-            .difference(&spanned.into_iter().collect());
+        let spans = new.iter().filter_map(|(file, chains)| {
+            let rows = BlockSet::of_blocks(chains.get(chain)?.keys().copied()).hull();
+            if span(file) == file.blocks { rows } else { Some(span(file)) }
+        });
+        let lost = BlockSet::of_blocks(had.keys().map(|it| **it)).difference(&spans.collect());
         let is_forked = had.iter().any(|(block, was)| has.get(block).is_some_and(|it| it != was));
         let blocks = match lost.hull() {
             Some(blocks) if !is_forked => format!("of blocks {blocks}"),

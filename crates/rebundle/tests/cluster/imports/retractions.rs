@@ -388,6 +388,9 @@ fn one_chains_reorg_takes_no_rows_of_another_in_its_source() {
         cluster.run("import logs day --from-block 250").exits(2).says("`8453`").says(lost);
         std::fs::remove_file(cluster.path("day/base.parquet")).unwrap();
     }
+    export("day/base", "250, 260", "(8453)");
+    export("day/more", "280, 300", "(8453)");
+    cluster.run("import logs day --from-block 250").exits(2).says("260:280");
     export("ahead", "301, 1100", "(8453)");
     export("late", "1050, 1051", "(1)");
     cluster.ok("import logs both.parquet --from-block 250");

@@ -312,3 +312,14 @@ fn known_issue_a_reorg_reaches_a_sparse_source_that_was_ahead() {
     cluster.write("f.sql", join("pools"));
     assert_eq!(cluster.run("run f.sql --into t").code, 2, "known issue");
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_an_upsert_that_prefers_its_targets_values_waits_for_the_refresh() {
+    let cluster = with_a_join();
+    cluster.ok("import logs fork --from-block 1990");
+    let sql = "select coalesce(l.block_number, t.block_number) as block_number, coalesce(t.n, l.n) as n \
+               from logs l full join t on l.block_number = t.block_number";
+    cluster.write("f.sql", sql);
+    assert_eq!(cluster.run("run f.sql --into t").code, 2, "known issue");
+}

@@ -166,7 +166,8 @@ fn later_files_of_a_reorg_do_not_show_an_earlier_one_to_be_an_orphan() {
     day(&cluster, "logs/tuesday", 1000..1030, 0);
     day(&cluster, "logs/wednesday", 1030..2000, 0);
     cluster.ok("import logs logs");
-    cluster.ok("import logs logs/wednesday.parquet --from-block 1000");
+    cluster.run("import logs logs/wednesday.parquet --from-block 1000").exits(2).says("no reorg");
+    cluster.ok("import logs logs/wednesday.parquet --from-block 1000 --replace");
     cluster.run("import logs logs --append").exits(2).says("--from-block 1000");
     cluster.ok("import logs logs --from-block 1000");
     cluster.ok("import logs logs --append");
@@ -306,6 +307,7 @@ fn blocks_that_keep_their_hashes_keep_their_rows_and_columns() {
     for (shape, what) in [((1, ", 5 as n"), "fewer rows"), ((2, ""), "fewer columns")] {
         import("day", "236, 400", shape, "--from-block 236").exits(2).says(what).says("236:300");
     }
+    import("day", "250, 400", (2, ", 5 as n"), "--from-block 236").exits(2).says("236:250");
     import("day", "299, 400", (2, ", 5 as n"), "--append").exits(2).says("--from-block");
     cluster.ok("import logs day --from-block 300");
     assert_eq!(cluster.numbers("logs").len(), 800);
