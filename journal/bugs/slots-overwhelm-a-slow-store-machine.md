@@ -1,6 +1,6 @@
 # Idle slots overwhelm one slow store machine
 
-Open, with no test yet. Seen twice at f5b7d2e7 [on 800 slots](../scale.md#what-f5b7d2e7-did-on-800-slots), the second time with no other work.
+Partly fixed. Seen twice at f5b7d2e7 [on 800 slots](../scale.md#what-f5b7d2e7-did-on-800-slots), the second time with no other work.
 
 Twelve runs had 20 to 60 bundles left each, and committed a few in a minute. All 800 slots were busy, after thousands of splits. One MinIO machine of 150, which lost up to half
 of its CPU time to its host, held 14,000 sockets, 6,000 of them abandoned, and sent 200 to 500 MB/s. In the first case it recovered within 10 s of the load's end.
@@ -14,4 +14,9 @@ come in time. Readers are bounded for each bundle, but 25 bundles with 32 reader
 | Small send buffers and no orphaned sockets on that machine | No change in 15 s |
 | Its drive moved to another machine, and MinIO restarted | The next run, a full rerun, had no tail |
 
-Proposed, not built: split no task that is waiting for the store, and give each worker a budget for resends, as a share of the requests that succeed.
+**Fix:** While half of a bundle's readers wait for the store, it gets more than two only as they gain. While they wait on several workers, none is backed up.
+With one slow file and 48 slots, the bundle then had 7 attempts, but the machine still sent the file over four times. It has not been tried on 800 slots.
+
+**Test:** `readers_that_all_wait_for_the_store_are_not_backed_up`.
+
+**Open:** A large bundle is split by its size before any piece has waited, and each piece reads its row group from the start.

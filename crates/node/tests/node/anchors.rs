@@ -183,3 +183,12 @@ async fn a_state_halts_without_its_tokens_or_if_unasked_it_is_open_to_other_keys
     }
     assert!(halt(fixture.settings(Role::Catalog)).await.ends_with("missing from the store"));
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn known_issue_a_state_that_is_open_to_workers_halts_once_consent_is_withdrawn() {
+    let fixture = Fixture::new().await;
+    let withdrawn = Settings { allow_shared_state: Some(false), ..fixture.settings(Role::Catalog) };
+    let started = soon(Node::start(Role::Catalog, withdrawn)).await;
+    assert!(started.is_err(), "known issue: it only warns");
+}

@@ -378,16 +378,41 @@ fn an_address_that_a_local_cluster_has_signed_ends_with_its_analyst() {
     let cluster = with_analysts("");
     let (hers, file) = (read_json(&cluster, "ann.json").store, file_of(&cluster, "first.0.0"));
     let http = rebundle_client::http_client(&hers.endpoint, None).unwrap();
-    let answer = cluster.block_on(async {
-        let place = rebundle_s3::Place::of(&hers, &hers.bucket).unwrap();
-        let (url, signed) = place.request(&Method::GET, &format!("/{file}")).await.unwrap();
-        http.get(url).headers(signed).header(rebundle_s3::ACCEPTS_SIGNED_URL, "1").send().await
-    });
-    let address = answer.unwrap().headers()["location"].to_str().unwrap().to_owned();
+    let address = cluster.block_on(signed_address(&http, &hers, file.as_ref()));
     let status = || cluster.block_on(async { http.get(&address).send().await }).unwrap().status();
     assert_eq!(status(), 200);
     cluster.ok("user revoke ann");
     eventually("it ends", || (status() == 403).then_some(()).ok_or("it works"));
     let refusal = cluster.block_on(async { http.get(&address).send().await?.text().await });
     assert!(refusal.unwrap().contains("revoked"));
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_an_address_at_an_outside_store_ends_with_its_analyst() {
+    let shell = Shell::default();
+    let store_file = shell.path("store.toml");
+    let layout =
+        Layout { schedulers: 1, catalogs: 1, workers: 0, private_state: true, ..Layout::default() };
+    let cluster = Deployment::start(shell, layout, |settings| {
+        let store = fs::read_to_string(&store_file).unwrap();
+        let store: rebundle_store::Config = toml::from_str(&store).unwrap();
+        settings.read_only_store = Some(store.read_only_access().into());
+    });
+    cluster.ok("user add ann");
+    let ann = fs::read(cluster.path("ann.json")).unwrap();
+    let hers = serde_json::from_slice::<Connection>(&ann).unwrap().store;
+    let http = rebundle_client::http_client(&hers.endpoint, None).unwrap();
+    let address = cluster.block_on(signed_address(&http, &hers, "identity.json"));
+    let status = || cluster.block_on(async { http.get(&address).send().await }).unwrap().status();
+    assert_eq!(status(), 200);
+    cluster.ok("user revoke ann");
+    assert_eq!(status(), 403, "known issue: the store is not told");
+}
+
+async fn signed_address(http: &reqwest::Client, keys: &StoreAccess, key: &str) -> String {
+    let place = rebundle_s3::Place::of(keys, &keys.bucket).unwrap();
+    let (url, signed) = place.request(&Method::GET, &format!("/{key}")).await.unwrap();
+    let request = http.get(url).headers(signed).header(rebundle_s3::ACCEPTS_SIGNED_URL, "1");
+    request.send().await.unwrap().headers()["location"].to_str().unwrap().to_owned()
 }

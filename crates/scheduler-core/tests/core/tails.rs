@@ -97,3 +97,32 @@ fn a_bundle_gets_more_readers_only_while_they_make_it_faster() {
     let (saturated, free) = (read(20.0), read(f64::INFINITY));
     assert!(saturated < 100 && free > 250, "{saturated} and {free}");
 }
+
+/// The most readers that a large bundle gets, if each waits 20 s for its first input.
+fn readers_of_a_slow_machine() -> (usize, World) {
+    let mut world = World::new(Config::default(), 4, 12, [vec![100_000], vec![8000; 10]].concat());
+    world.functions.first_step = Some(1);
+    world.functions.lead_in_ms = Box::new(|bundle| if bundle == 0 { 20_000 } else { 0 });
+    world.submit(Ask::new("slow"));
+    let mut most = 0;
+    for _ in 0..1500 {
+        world.pass(10);
+        let readers = world.workers.iter().flat_map(|it| it.bundles()).count();
+        most = most.max(readers * usize::from(world.status("slow").counts.committed == 10));
+    }
+    (most, world)
+}
+
+#[test]
+fn readers_that_all_wait_for_the_store_are_not_backed_up() {
+    let (most, mut world) = readers_of_a_slow_machine();
+    assert!(most > 1 && world.count(Rare::Backup) <= 1, "{}", world.count(Rare::Backup));
+    world.finish("slow");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_large_file_on_a_slow_machine_gets_few_readers() {
+    let (most, _) = readers_of_a_slow_machine();
+    assert!(most <= 4, "known issue: {most} are made by its size, before any has waited");
+}

@@ -214,3 +214,19 @@ fn a_catalog_that_is_still_checking_its_store_gives_errors_in_icebergs_shape() {
     let answer = eventually("the catalog listens", ask);
     assert_eq!(answer["error"]["type"], "NotAuthorizedException", "{answer}");
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_an_outage_only_delays_verify() {
+    let cluster = start();
+    cluster.ok("run f.sql --into t");
+    let proxy = &link(&cluster, "worker-1").proxy;
+    proxy.set(Condition::Refuses(("GET", ""), FAILS));
+    let verify = cluster.spawn("verify t");
+    let verify = std::thread::spawn(|| verify.finish().code);
+    eventually("it ends, or has asked many times", || {
+        (verify.is_finished() || proxy.spoiled() > 5000).then_some(()).ok_or("neither")
+    });
+    proxy.set(Condition::Healthy);
+    assert_eq!(verify.join().unwrap(), 0, "known issue: a user's inspection gives up");
+}
