@@ -165,6 +165,14 @@ So 100,000 seeds have not held on these rules.
 10,000 seeds then showed [a loss](bugs/dense-dataset-stands-for-a-sparse-one.md) in 7, of which one is open, and
 [a refusal](bugs/new-extraction-with-fewer-shards-is-refused.md) in 14. The first excuse covered 61 swaps. Only a named history has nulls.
 
+With both fixed, about 26,000 seeds from 80,000,000 ran before the disk filled:
+
+| Failed | Verdict |
+|---|---|
+| 80006595, 80013740 | Open loss: an edit moves to another dataset with the same counts |
+| 80007997 | Open loss: a very sparse import without a key loses one partition's file, and gains another's |
+| 80007057 | Not settled. The rows that went were those of a vouched import, and the judge blames the one beside it |
+
 ## Wrong guesses
 
 Most failures were the judge's. It forgot that a `redo` has its run's bundles, that a superseded run has no

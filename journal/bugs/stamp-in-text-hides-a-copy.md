@@ -20,3 +20,6 @@ only in their time were refused.
 | A job's number or ID, under a name that does not say so | One shard for each pool or account, with equal values |
 | A time between its block and the next, from two live extractors | Two shards of ticks |
 | A time that differs from row to row within a block | Equal orders with other deadlines |
+
+**Tried first:** To compare each block's times with the next block that has rows. An independent review found that it doubled sparse tables and
+daily files that share a block, and took gas prices for stamps. Files must now agree within the time of one block, and a number must move one way.

@@ -94,20 +94,20 @@ async fn refuse_vanished_files(files: &Turnover<'_>) -> Result<(), Problem> {
     if rows(files.gone.iter().map(|it| &it.file)) == rows(files.added.iter().copied()) {
         lost.clear();
     }
-    if !unfound(&files.columns, &readable, &files.added).await?.is_empty() {
-        lost.extend(unfound(&lasting_columns(files).await?, &readable, &files.added).await?);
+    if !unfound(&files.columns, &readable, &files.added).await?.0.is_empty() {
+        lost.extend(unfound(&lasting_columns(files).await?, &readable, &files.added).await?.0);
     }
     let files = lost.iter().map(|it| it.name.clone()).sorted().dedup().collect();
     Losses { files, ..Losses::default() }.refuse()
 }
 
-/// Those that have kept their values in the partitions that stay, if they tell all rows apart. Otherwise all.
+/// Those that have kept most of their values in the partitions that stay, if they tell all rows apart. Otherwise all.
 async fn lasting_columns(files: &Turnover<'_>) -> Result<Vec<SourceColumn>, Problem> {
     let readable = || files.gone.iter().filter(|it| it.file.schema.is_some());
     let succeeded = readable().filter(|it| it.has_successor).map(|it| &it.file).collect_vec();
     let mut lasting = Vec::new();
     for column in &files.columns {
-        if unfound(from_ref(column), &succeeded, &files.added).await?.is_empty() {
+        if !unfound(from_ref(column), &succeeded, &files.added).await?.1 {
             lasting.push(column.clone());
         }
     }
@@ -130,12 +130,14 @@ async fn are_unique(columns: &[SourceColumn], files: &[&File]) -> Result<bool, P
     Ok(true)
 }
 
-/// Those of the `old` files with a row whose values in these `columns` no row of the `new` ones has.
+/// Those of the `old` files with a row whose values in these `columns` no row of the `new` ones has, and whether
+/// that goes for most values.
 async fn unfound<'a>(
     columns: &[SourceColumn],
     old: &[&'a File],
     new: &[&File],
-) -> Result<Vec<&'a File>, Problem> {
+) -> Result<(Vec<&'a File>, bool), Problem> {
+    let (mut all, mut lost) = (0, 0);
     let (passes, mut found) = (rows(old.iter().copied()).div_ceil(ROWS_PER_PASS), Vec::new());
     for pass in 0..passes * u64::from(!columns.is_empty()) {
         let mut sought = HashMap::new();
@@ -146,11 +148,13 @@ async fn unfound<'a>(
             };
             find_row(columns, &[file], note).await?;
         }
+        all += sought.len();
         let is_last = |hash: u128| sought.remove(&(hash as u64)).is_some() && sought.is_empty();
         find_row(columns, new, is_last).await?;
+        lost += sought.len();
         found.extend(sought.into_values().unique().map(|at| old[at]));
     }
-    Ok(found)
+    Ok((found, 2 * lost > all))
 }
 
 async fn refuse_copies(columns: &[SourceColumn], files: &[&File]) -> Result<(), Problem> {

@@ -86,6 +86,12 @@ fn known_issue_an_edit_does_not_move_to_another_dataset_with_the_same_counts() {
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_no_partition_makes_up_for_anothers_small_file() {
+    assert_holds(80_007_997);
+}
+
+#[test]
 fn a_seed_has_one_history() {
     for seed in 0..10 {
         let [first, second] = [(); 2].map(|()| play(SOUND, Script::new(seed)).to_string());

@@ -52,6 +52,9 @@ pub struct Share {
     /// On some path, one of its nulls may have become a value.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub hides_nulls: bool,
+    /// A few bits for the name of each of its columns that gave values.
+    #[serde(default)]
+    pub fed_by: u64,
 }
 
 impl Share {
@@ -65,6 +68,7 @@ impl Share {
             is_strict: self.is_strict || other.is_strict,
             is_joined: self.is_joined || other.is_joined,
             hides_nulls: self.hides_nulls || other.hides_nulls,
+            fed_by: self.fed_by | other.fed_by,
         }
     }
 
@@ -369,7 +373,16 @@ fn behind(sources: &[Read<&Cast>], Origin { source, part }: &Origin) -> Vec<(Tab
         // An import repeats none of its own rows.
         Read::Import(_) if *part == Part::Repeats => Vec::new(),
         Read::Import(id) => {
-            vec![(id, Share { paths: 1, has_values: true, is_strict: true, ..Share::default() })]
+            let bits = |name: &str| {
+                xxh3_64(name.as_bytes()).to_le_bytes()[..3]
+                    .iter()
+                    .fold(0, |all, it| all | 1 << (it % 64))
+            };
+            let fed_by = if let Part::Column(name) = part { bits(name) } else { 0 };
+            vec![(
+                id,
+                Share { paths: 1, has_values: true, is_strict: true, fed_by, ..Share::default() },
+            )]
         }
         Read::Target(cast) => {
             cast.iter().filter_map(|(id, role)| Some((*id, role.share_in(part)?))).collect()

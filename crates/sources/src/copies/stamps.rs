@@ -1,8 +1,8 @@
 //! Knows the time of an extraction by its values, whatever its column's name and type.
 //!
-//! A time of the data follows the blocks, in all files together. Two extractions each have a clock of their
-//! own, so one's time of a block is later than the other's of the next.
+//! A time of the data lies within its block's, in all files. Two extractions each have a clock of their own.
 
+use std::collections::HashMap;
 use std::ops::Range;
 use std::slice::from_ref;
 
@@ -42,25 +42,34 @@ impl Comparison<'_> {
     }
 
     async fn is_stamp(&self, blocks: &BlockSet, column: &SourceColumn) -> anyhow::Result<bool> {
-        let (mut are_times, mut latest) = (true, None);
+        let (mut are_times, mut before, mut latest) = (true, None, HashMap::new());
         // How often each is false, and how often true.
-        let (mut varies, mut goes_back) = ([0_u64; 2], [0_u64; 2]);
+        let [mut varies, mut is_apart, mut rises] = [[0_u64; 2]; 3];
         let count = |entries: &Entries<usize, Span>| {
-            for (_, files) in &entries.iter().chunk_by(|((block, _), _)| *block) {
-                let spans = files.map(|it| *it.1);
-                let spans = spans.inspect(|it| varies[usize::from(it.first < it.last)] += 1);
+            for (block, files) in &entries.iter().chunk_by(|((block, _), _)| *block) {
+                let spans = files.map(|((_, file), it)| {
+                    varies[usize::from(it.first < it.last)] += 1;
+                    if let Some(was) = latest.insert(*file, it.first).filter(|was| *was != it.first)
+                    {
+                        rises[usize::from(was < it.first)] += 1;
+                    }
+                    *it
+                });
                 let all = spans.reduce(Times::merge).expect("a chunk has an entry");
                 are_times &= all.are_times;
-                // The first block counts, since it may be the only one.
-                goes_back[usize::from(all.first < latest.unwrap_or(all.last))] += 1;
-                latest = Some(all.last);
+                let pace = before.replace((block, all.first));
+                let pace = pace.map_or(0.0, |(at, time)| (all.first - time) / (block - at) as f64);
+                is_apart[usize::from(all.last - all.first > pace)] += 1;
             }
             Ok(())
         };
         let columns = self.to_read(from_ref(column));
         self.passes().run(blocks, &columns, Times(column.name.clone()), count).await?;
+        // Amounts may be as large as times, but go up and down.
+        let is_amount = column.ty.parse().is_ok_and(|it: DataType| it.is_numeric())
+            && 3 * rises[0].min(rises[1]) > rises[0].max(rises[1]);
         // An extractor's clock moves on in the middle of some blocks.
-        Ok(are_times && varies[1] <= varies[0] && goes_back[1] > goes_back[0])
+        Ok(are_times && !is_amount && varies[1] <= varies[0] && is_apart[1] > is_apart[0])
     }
 }
 

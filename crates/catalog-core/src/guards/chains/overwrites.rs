@@ -68,7 +68,11 @@ impl Check<'_> {
         let load = |it: &Source| Givers::load(self.records, (it.table.id, it.version), bundles);
         let had = load(own)?;
         let read: Vec<_> = update.read.iter().map(|it| load(it.1)).try_collect()?;
-        let labels = provenance::roles_in(self.records, &own.table, own.version, bundles)?.labels();
+        // Beside a chain's name, a label is of something else.
+        let labels = match columns.iter().any(|it| names_a_chain(&it.name)) {
+            true => BTreeSet::new(),
+            false => provenance::roles_in(self.records, &own.table, own.version, bundles)?.labels(),
+        };
         let (arms, mut judged) = (had.of(&Part::Rows), Vec::new());
         for column in columns.into_iter().map(|it| it.name).filter(|it| *it != block_column) {
             let groups = had.of(&Part::Column(column.clone()));
@@ -203,13 +207,20 @@ fn may_match_any_chain(
         && !output.from.iter().filter_map(name).contains(column);
     let mut keys = flow.rows.iter().chain(&output.keyed_by).filter_map(name).chain(beside);
     let tells_apart = |key: String| {
-        labels.contains(&key)
-            || ["chain", "network", "hash"].iter().any(|it| key.to_lowercase().contains(it))
+        let name = key.to_lowercase();
+        let is_hash = name == "hash"
+            || name.contains("hash")
+                && ["block", "tx", "transaction"].iter().any(|it| name.contains(it));
+        is_hash || names_a_chain(&key) || labels.contains(&key)
     };
     flow.meetings.contains(&(own.min(other), own.max(other)))
         && !output.keeps_all.contains(&own)
         && !is_computed
         && !keys.any(tells_apart)
+}
+
+fn names_a_chain(column: &str) -> bool {
+    ["chain", "network"].iter().any(|it| column.to_lowercase().contains(it))
 }
 
 pub(super) fn members(

@@ -89,12 +89,23 @@ fn values_of(column: &str, leeway: Leeway) -> Stake {
 
 /// Where the `old` import has given way to one with its counts. If nothing else has changed, the table must
 /// come out as it was, but for what the order of rows can change. Otherwise only nulls show that it is no copy.
-pub fn stakes_of_move(casts: [&Cast; 2], old: TableId, is_all_that_changed: bool) -> Vec<Stake> {
+pub fn stakes_of_move(
+    casts: [&Cast; 2],
+    (old, is_alike): (TableId, bool),
+    is_all_that_changed: bool,
+) -> Vec<Stake> {
     let has_fed = |column| casts[0].get(&old).is_some_and(|it| it.columns.contains_key(column));
     // Where indexes show that the rows are the same ones, other values are corrections, if nulls would show.
     let is_keyed = kept(casts).any(|it| is_index(it));
     let columns = heirs(casts).into_iter().filter(|it| is_all_that_changed || has_fed(it.0));
-    let columns = columns.map(|(column, heirs)| {
+    let columns = columns.map(|(column, mut heirs)| {
+        // Where both imports have the same columns, a renamed one is fed by those that fed it before.
+        let fed_by = |cast: &Cast, name: &str| {
+            cast.values().filter_map(|it| it.columns.get(name)).fold(0, |all, it| all | it.fed_by)
+        };
+        heirs.retain(|it| {
+            it == column || !is_alike || fed_by(casts[0], column) & !fed_by(casts[1], it) == 0
+        });
         let shares = || casts[1].values().filter_map(|it| it.columns.get(column));
         let leeway = match shares().map(|it| it.aggregation).max() {
             None => Leeway::Dropped,

@@ -102,7 +102,8 @@ impl Case<'_> {
             return Vec::new();
         };
         let blocks = span(&self.open_where(|at| self.at(at).may_have_rows()));
-        let stakes = stakes_of_move(replacement.casts, was.import, is_all_that_changed);
+        let stakes =
+            stakes_of_move(replacement.casts, (was.import, was.is_like(own)), is_all_that_changed);
         let watch =
             |stake| Watch::over(&was.name, stake, &own.name, blocks.clone()).on(Ground::Move);
         stakes.into_iter().map(watch).collect()

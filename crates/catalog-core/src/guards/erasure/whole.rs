@@ -33,7 +33,7 @@ pub(super) fn watches(old: &Provenance, new: &Provenance, replacement: &Replacem
         .chain(partial_moves(old, new))
         .filter(|it| !is_vouched(it.1.3))
     {
-        let stakes = stakes_of_move(casts, was.0, only_moves).into_iter();
+        let stakes = stakes_of_move(casts, (was.0, was.2 == is.2), only_moves).into_iter();
         all.extend(
             stakes
                 .map(|it| Watch::over(was.1, it, is.1, blocks(old, is.3, bundle)).on(Ground::Move)),

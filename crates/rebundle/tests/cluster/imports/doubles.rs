@@ -400,3 +400,26 @@ fn a_time_of_any_type_is_a_stamp_unless_it_follows_the_blocks() {
         cluster.ok(&format!("import ticks{at} ticks{at}"));
     }
 }
+
+#[test]
+fn a_stamp_differs_between_files_by_more_than_a_block_takes_and_moves_one_way() {
+    let cluster = Cluster::start("--workers 1");
+    let cases = [
+        ("daily", "#000, #000 + 1001", "86400 * #", 2),
+        ("sparse", "0, 2000, 50", "12 * b + 100 * #", 2),
+        ("amounts", "2000", "(b * b * 7919 + # * 104729) % 1000003", 0),
+    ];
+    for (folder, blocks, time, code) in cases {
+        for part in ["0", "1", "2", "3"] {
+            let query = format!(
+                "select b as block_number, b + 7 as n, 1700000000 + {time} as seen from range({blocks}) r(b)"
+            );
+            super::write_query(
+                &cluster,
+                &format!("{folder}/data_{part}"),
+                &query.replace('#', part),
+            );
+        }
+        cluster.run(&format!("import {folder} {folder}")).exits(code);
+    }
+}

@@ -175,3 +175,19 @@ fn a_new_export_may_fill_in_or_pad_its_keys() {
     });
     assert_eq!(codes, [[0, 2, 0]; 2]);
 }
+
+#[test]
+fn row_numbers_hide_no_lost_file_of_a_lookup() {
+    let cluster = Cluster::start("");
+    for (file, ids, address) in
+        [("old/dex", "100", "id"), ("old/cex", "100, 110", "-id"), ("new/dex", "114", "id + 1")]
+    {
+        write_query(
+            &cluster,
+            file,
+            &format!("select id, {address} as address from range({ids}) r(id)"),
+        );
+    }
+    cluster.ok("import labels old --lookup");
+    cluster.run("import labels new --lookup").exits(2).says("cex");
+}

@@ -161,3 +161,21 @@ fn a_column_that_one_chain_of_a_union_gave_may_be_corrected() {
     }
     assert_has_ethereum(&cluster);
 }
+
+#[test]
+fn neither_a_label_nor_a_hash_that_both_chains_have_tells_them_apart() {
+    let cluster = two_chains();
+    let arm = |chain, side| {
+        format!("select block_number, chain_id, '{side}' as side, n as code_hash from {chain}_logs")
+    };
+    runs(&cluster, &arm("base", "in"), "base");
+    runs(
+        &cluster,
+        &[arm("eth", "in"), arm("eth", "out"), arm("base", "in")].join(" union all "),
+        "t",
+    );
+    for key in ["side", "code_hash"] {
+        let sql = upsert("base").replace("where p.", &format!("where p.{key} = t.{key} and p."));
+        needs_the_option(&cluster, &sql, "t");
+    }
+}

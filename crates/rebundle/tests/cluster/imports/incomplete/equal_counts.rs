@@ -152,6 +152,30 @@ fn a_new_name_for_a_column_hides_no_nulls_of_another_export() {
     import_with_nulls(&cluster);
     runs(&cluster, "select block_number, n as amount from nulls", "renamed");
     cluster.run("publish renamed --as t").exits(2).says("column `n`");
-    runs(&cluster, "select block_number, nullif(log_index, 0) as place from nulls", "other");
+    runs(
+        &cluster,
+        "select block_number, case when block_number >= 2000 then log_index end as place from nulls",
+        "other",
+    );
     cluster.ok("publish other --as t");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_longer_export_hides_no_other_values_in_a_total() {
+    let cluster = decoded();
+    write_logs(&cluster, "zeros/data", &logs(0..4000, 5), &[INDEX, ("n", |_, _| 0)]);
+    cluster.ok("import zeros zeros");
+    runs(&cluster, "select sum(n) as n from logs", "total");
+    cluster.write("f.sql", "select sum(n) as n from zeros");
+    assert_ne!(cluster.run("run f.sql --into total").code, 0, "known issue");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_new_filter_hides_no_nulls_of_another_export() {
+    let cluster = decoded();
+    import_with_nulls(&cluster);
+    cluster.write("f.sql", format!("{COPY} nulls where n >= 0"));
+    assert_ne!(cluster.run("run f.sql --into t").code, 0, "known issue");
 }
