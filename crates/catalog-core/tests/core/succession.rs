@@ -39,3 +39,20 @@ fn a_reader_follows_the_next_bearer_of_a_dropped_name_also_after_an_upgrade() {
         assert_eq!(lineage(&catalog, "volume").sources, [id("trades")]);
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_reader_follows_the_successor_of_a_table_that_format_1_purged() {
+    let mut catalog = decoded();
+    catalog.derive("second", "logs", "v2", 0..3);
+    catalog.derive("sums", "v2", "volume", 0..3);
+    catalog.publish("v2", "swaps").unwrap();
+    catalog.derive("third", "logs", "v3", 0..3);
+    catalog.publish("v3", "swaps").unwrap();
+    catalog.purge();
+    catalog.make_anew("edits", "edit/");
+    for prefix in ["departure/", "successor/"] {
+        catalog.make_anew("successors", prefix);
+    }
+    assert_eq!(lineage(&catalog, "volume").sources, [id("swaps")], "known issue");
+}
