@@ -103,6 +103,17 @@ merge would do; the cost was not measured.
 Of 260 variants (windows, frames, `OFFSET`, `DISTINCT`, `unnest`, joins and unions), 20 were wrong by
 `query` and 8 by a slot. None is now.
 
+## The shapes of models
+
+Seeds from 110000 add regrouped joins, as-of joins and a `WITH` that is read twice. Two runs of 50,000 were both stopped early, so their counts are estimates.
+
+| Seeds from | Built from | Queries | Wrong |
+|---|---|--:|---|
+| 1100100 | ce1e200b | over 20,000 | At least 29, all [statistics or fills that were read twice](bugs/with-read-twice-has-other-statistics.md) |
+| 1200000 | 96b1fd8d, before its rebase | over 30,000 | 2, both [a limit over a lateral join](bugs/limit-over-a-lateral-join-is-read-twice.md) |
+
+No long run has followed the last of those fixes.
+
 ## Upstream's fixes
 
 DataFusion's log was read from 56.1.0 to 8f28f3ed3e, with the open pull requests from 24500 to 29035. Most were judged by their titles.

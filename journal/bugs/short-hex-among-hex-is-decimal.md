@@ -7,4 +7,5 @@
 - **Cost:** An import reads such a column whole.
 - **What is left:** Earlier imports get the kind at their next append. A column gets none if its first values that are not decimal
   are all addresses, words or zero-padded digits, since every column of hashes would otherwise be read at each append.
+  Nor does a union with other text have the kind. At first it did, and an independent review found its decimal arm refused.
 - **Test:** `short_digits_among_bare_hex_are_not_read_as_decimal`.

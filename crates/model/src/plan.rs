@@ -25,7 +25,7 @@ impl Language {
     pub const fn meaning(self) -> u32 {
         match self {
             // A Python function's `SOURCE` is SQL.
-            Self::Sql | Self::Python => 5,
+            Self::Sql | Self::Python => 6,
         }
     }
 }

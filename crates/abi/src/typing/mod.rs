@@ -318,6 +318,12 @@ fn unite(union: &mut Union, inputs: &[Relation]) -> Result<Vec<Kind>> {
             Some(signed) if column.clone().all(|(kind, ty)| is_number(kind) || ty.is_numeric()) => {
                 Kind::Number { signed }
             }
+            // The digits of the other arms may be decimal.
+            _ if column.clone().any(|it| *it.0 == Kind::BareHex)
+                && !column.clone().all(|it| matches!(it.0, Kind::BareHex | Kind::Null)) =>
+            {
+                Kind::Unknown
+            }
             _ => Kind::any_of(column.map(|it| it.0.clone())),
         });
     }

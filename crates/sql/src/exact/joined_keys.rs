@@ -4,7 +4,7 @@
 //! distinct for a join would match a row once for each. So such a key is grouped in its one spelling,
 //! and gives the least of those that its rows have.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use datafusion::common::JoinType::{Full, Inner, Left, Right};
@@ -23,7 +23,7 @@ use super::rule::Rule;
 
 /// Must follow the rules that make groups of `DISTINCT`, and move conditions below groups.
 pub const MERGE_SPELLINGS: Rule =
-    Rule { name: "merge_spellings", order: ApplyOrder::TopDown, rewrite: |node, _| of_join(node) };
+    Rule { name: "merge_spellings", order: ApplyOrder::TopDown, rewrite: |plan, _| of_plan(plan) };
 
 /// The key that an output column gives, in any of its spellings.
 pub fn key_at(groups: &Aggregate, at: usize) -> Option<&Expr> {
@@ -82,7 +82,28 @@ fn has_spellings(key: &Expr, schema: &DFSchema) -> bool {
     respelt(key).is_none() && key.get_type(schema).is_ok_and(|ty| ty.is_string() || ty.is_binary())
 }
 
-fn of_join(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+/// For each subquery, by its name and its columns, the places of those whose spellings are merged.
+type Merged = HashMap<Vec<Column>, BTreeSet<usize>>;
+
+/// A `WITH` has the same groups in each use, even if only one is joined.
+fn of_plan(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    let mut merged = Merged::new();
+    let mut plan = plan.transform_down_with_subqueries(|node| of_join(node, &mut merged))?;
+    if !merged.is_empty() {
+        let in_each_use = |node: LogicalPlan| match &node {
+            LogicalPlan::SubqueryAlias(it)
+                if let Some(places) = merged.get(&it.schema.columns()) =>
+            {
+                merge(node, places, &mut Merged::new())
+            }
+            _ => Ok(Transformed::no(node)),
+        };
+        plan.data = plan.data.transform_down_with_subqueries(in_each_use)?.data;
+    }
+    Ok(Transformed::new(plan.data, plan.transformed, TreeNodeRecursion::Jump))
+}
+
+fn of_join(node: LogicalPlan, merged: &mut Merged) -> Result<Transformed<LogicalPlan>> {
     match &node {
         LogicalPlan::Join(it) if matches!(it.join_type, Inner | Left | Right | Full) => {}
         _ => return Ok(Transformed::no(node)),
@@ -94,47 +115,68 @@ fn of_join(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
             Ok(TreeNodeRecursion::Continue)
         })
     })?;
-    in_inputs(node, &compared)
+    in_inputs(node, &compared, merged)
 }
 
-fn in_inputs(node: LogicalPlan, compared: &[Column]) -> Result<Transformed<LogicalPlan>> {
+fn in_inputs(
+    node: LogicalPlan,
+    compared: &[Column],
+    merged: &mut Merged,
+) -> Result<Transformed<LogicalPlan>> {
     node.map_children(|input| {
         let places = compared.iter().filter_map(|it| input.schema().maybe_index_of_column(it));
         let places = places.collect();
-        merge(input, &places)
+        merge(input, &places, merged)
     })
 }
 
 /// Takes the places of the output columns that a join compares.
-fn merge(mut node: LogicalPlan, places: &BTreeSet<usize>) -> Result<Transformed<LogicalPlan>> {
+fn merge(
+    mut node: LogicalPlan,
+    places: &BTreeSet<usize>,
+    merged: &mut Merged,
+) -> Result<Transformed<LogicalPlan>> {
     use LogicalPlan as Plan;
     let named = |at: &usize| Column::from(node.schema().qualified_field(*at));
     let compared = places.iter().map(named).collect_vec();
     match &mut node {
         _ if places.is_empty() => Ok(Transformed::no(node)),
         Plan::Aggregate(groups) if !matches!(groups.group_expr[..], [Expr::GroupingSet(_)]) => {
-            Ok(merge_groups(groups, places)?.map_or(Transformed::no(node), Transformed::yes))
+            Ok(merge_groups(groups, places, merged)?
+                .map_or(Transformed::no(node), Transformed::yes))
         }
         Plan::Projection(it) => {
             let compared = places.iter().filter_map(|at| passed(&it.expr[*at])).collect_vec();
-            in_inputs(node, &compared)
+            in_inputs(node, &compared, merged)
         }
         Plan::Filter(filter) => {
             let tested = filter.predicate.column_refs().into_iter().cloned().collect_vec();
             let windows = node.map_children(|it| merge_partitions(it, &tested, &compared))?;
-            windows.transform_data(|node| in_inputs(node, &compared))
+            windows.transform_data(|node| in_inputs(node, &compared, merged))
         }
-        Plan::Limit(_) | Plan::Sort(_) | Plan::SubqueryAlias(_) | Plan::Union(_) => {
-            node.map_children(|input| merge(input, places))
+        Plan::SubqueryAlias(it) => {
+            let columns = it.schema.columns();
+            let node = node.map_children(|input| merge(input, places, merged))?;
+            if node.transformed {
+                merged.entry(columns).or_default().extend(places);
+            }
+            Ok(node)
+        }
+        Plan::Limit(_) | Plan::Sort(_) | Plan::Union(_) => {
+            node.map_children(|input| merge(input, places, merged))
         }
         Plan::AsOfJoin(_) | Plan::Join(_) | Plan::Unnest(_) | Plan::Window(_) => {
-            in_inputs(node, &compared)
+            in_inputs(node, &compared, merged)
         }
         _ => Ok(Transformed::no(node)),
     }
 }
 
-fn merge_groups(groups: &Aggregate, places: &BTreeSet<usize>) -> Result<Option<LogicalPlan>> {
+fn merge_groups(
+    groups: &Aggregate,
+    places: &BTreeSet<usize>,
+    merged: &mut Merged,
+) -> Result<Option<LogicalPlan>> {
     let (mut keys, mut calls) = (groups.group_expr.clone(), groups.aggr_expr.clone());
     // `DISTINCT ON` gives its keys as first values.
     let key_of = |at: &usize| match at.checked_sub(keys.len()).map(|at| bare(&calls[at])) {
@@ -144,14 +186,14 @@ fn merge_groups(groups: &Aggregate, places: &BTreeSet<usize>) -> Result<Option<L
         }
         Some(_) => None,
     };
-    let merged = places.iter().filter_map(key_of).unique();
-    let merged = merged.filter(|at| has_spellings(&keys[*at], groups.input.schema())).collect_vec();
-    if merged.is_empty() {
+    let joined = places.iter().filter_map(key_of).unique();
+    let joined = joined.filter(|at| has_spellings(&keys[*at], groups.input.schema())).collect_vec();
+    if joined.is_empty() {
         return Ok(None);
     }
-    let compared = merged.iter().filter_map(|at| passed(&keys[*at])).collect_vec();
+    let compared = joined.iter().filter_map(|at| passed(&keys[*at])).collect_vec();
     let mut output = groups.schema.iter().map(Expr::from).collect_vec();
-    for at in merged {
+    for at in joined {
         let (key, (table, field)) = (bare(&keys[at]).clone(), groups.schema.qualified_field(at));
         let least = format!("least spelling of {}", output[at]);
         keys[at] = canonical_hex(key.clone()).alias(format!("one spelling of {}", output[at]));
@@ -161,7 +203,7 @@ fn merge_groups(groups: &Aggregate, places: &BTreeSet<usize>) -> Result<Option<L
     }
     let groups =
         LogicalPlan::Aggregate(Aggregate::try_new(Arc::clone(&groups.input), keys, calls)?);
-    let groups = Arc::new(in_inputs(groups, &compared)?.data);
+    let groups = Arc::new(in_inputs(groups, &compared, merged)?.data);
     Ok(Some(LogicalPlan::Projection(Projection::try_new(output, groups)?)))
 }
 

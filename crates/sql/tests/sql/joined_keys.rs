@@ -37,3 +37,18 @@ async fn a_merged_group_has_all_rows_and_a_spelling_of_theirs() {
     ])
     .await;
 }
+
+#[tokio::test]
+async fn each_use_of_a_with_has_the_groups_of_the_one_that_is_joined() {
+    let joined = |rest| {
+        format!(
+            "{TABLES}, w AS (SELECT token, sum(n) AS n FROM v GROUP BY 1) \
+             SELECT g.*, (SELECT count(*) FROM w) FROM w g JOIN t USING (token) {rest}"
+        )
+    };
+    expect(&[
+        (&joined("WHERE n = (SELECT max(n) FROM w)"), "0xAB|2|4"),
+        (&joined("JOIN (SELECT max(n) AS n FROM w other) m USING (n)"), "0xAB|2|4"),
+    ])
+    .await;
+}
