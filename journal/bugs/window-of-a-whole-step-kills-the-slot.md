@@ -12,3 +12,6 @@ since a kernel built them all at once.
 **Test:** `a_window_that_gives_each_row_a_text_of_its_partition_fits`.
 
 **Cost:** None.
+
+**Regression:** An independent test found that the first fix failed `max(input) OVER` of one long text, whose views it took for copies.
+Views are now charged by their buffers, and the frugal try is not charged. Test: `a_window_shares_one_long_value_among_its_rows`.

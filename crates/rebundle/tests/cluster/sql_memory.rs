@@ -168,3 +168,15 @@ fn a_total_takes_any_number_of_a_lookups_rows_for_one_key() {
         "k,c,m\n0,24000000,600038\n"
     );
 }
+
+#[test]
+fn a_window_shares_one_long_value_among_its_rows() {
+    let rows = 6000;
+    let wide = "select *, repeat(data, if(n % 300 = 0, 8000, 0)) as input from t";
+    let cluster = with_rows_on("512MiB", rows, 32);
+    cluster.write("wide.sql", wide);
+    cluster.ok("run wide.sql --into wide");
+    let sql = "select block_number, 1 as x from wide
+        qualify input = max(input) over (partition by block_number, n / 300)";
+    assert_total(&cluster, sql, rows / 300);
+}

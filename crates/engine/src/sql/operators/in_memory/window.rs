@@ -44,6 +44,9 @@ impl Window {
         drop(keys);
         let sorted = Held::gather(&numbered, &order, &step.memory)?;
         drop((rows, numbered, table));
-        Held::new(self.functions.compute(vec![sorted.batch.clone()], &step.memory)?, &step.memory)
+        Held::new(
+            self.functions.compute(vec![sorted.batch.clone()], Some(&step.memory))?,
+            &step.memory,
+        )
     }
 }

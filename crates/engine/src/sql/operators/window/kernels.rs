@@ -185,8 +185,11 @@ impl Partitions<'_> {
             let copies = self.ranges.iter().enumerate();
             let copies =
                 copies.map(|(at, rows)| rows.len() * weight(&totals, at..at + 1, Scale::Memory));
+            let ty = totals[0].data_type();
+            let is_light =
+                ty.is_primitive() || matches!(ty, DataType::Utf8View | DataType::BinaryView);
             // One by one, they are charged.
-            if !totals[0].data_type().is_primitive() && copies.sum::<usize>() > LONG_BYTES {
+            if !is_light && copies.sum::<usize>() > LONG_BYTES {
                 return Ok(None);
             }
             let groups = UInt32Array::from_iter_values(groups.into_iter().map(|at| at as u32));

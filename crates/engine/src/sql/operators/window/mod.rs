@@ -28,6 +28,7 @@ use rebundle_columnar::{Scale, unpinned, weight};
 
 use self::kernels::Partitions;
 use self::long::Long;
+use super::WideRows;
 use super::bounded::{Operator, Rows, in_small_batches};
 use crate::batches::{BATCH_BYTES, small_slices, visible_bytes};
 
@@ -63,9 +64,9 @@ impl Windows {
     pub fn compute(
         &self,
         batches: Vec<RecordBatch>,
-        memory: &MemoryReservation,
+        memory: Option<&MemoryReservation>,
     ) -> Result<RecordBatch> {
-        let memory = memory.new_empty();
+        let memory = memory.map(MemoryReservation::new_empty);
         let rows = concat_batches(batches[0].schema_ref(), &batches)?;
         drop(batches);
         let partitions = Partitions { ranges: runs(&rows, &self.keys)?, rows: &rows };
@@ -76,7 +77,10 @@ impl Windows {
                 _ => None,
             };
             columns.push(
-                at_once.map_or_else(|| one_by_one(&partitions, function.as_ref(), &memory), Ok)?,
+                at_once.map_or_else(
+                    || one_by_one(&partitions, function.as_ref(), memory.as_ref()),
+                    Ok,
+                )?,
             );
         }
         Ok(RecordBatch::try_new(Arc::clone(&self.output), columns)?)
@@ -99,15 +103,16 @@ fn run_on(before: &RecordBatch, rows: &RecordBatch, keys: &[PhysicalSortExpr]) -
 fn one_by_one(
     partitions: &Partitions,
     function: &dyn WindowExpr,
-    memory: &MemoryReservation,
+    memory: Option<&MemoryReservation>,
 ) -> Result<ArrayRef> {
     let mut largest = 0;
     let evaluate = |at: &Range<usize>| {
         // Even one value of text or bytes comes in a buffer of kilobytes.
         let values = unpinned(&function.evaluate(&partitions.rows.slice(at.start, at.len()))?);
         let bytes = weight(std::slice::from_ref(&values), 0..values.len(), Scale::Memory);
+        let bytes = bytes.min(values.get_buffer_memory_size());
         // A builder leaves spare room, and joining them makes a copy.
-        memory.try_grow(3 * bytes.min(largest))?;
+        memory.map(|it| it.try_grow(3 * bytes.min(largest))).transpose()?;
         largest = largest.max(bytes);
         Ok(values)
     };
@@ -188,12 +193,17 @@ impl Pass {
             self.memory.resize(2 * visible_bytes(&rest));
             return self
                 .windows
-                .compute(std::mem::replace(&mut self.open, vec![rest]), &self.memory)
+                .compute(std::mem::replace(&mut self.open, vec![rest]), self.charged())
                 .map(Some);
         }
         self.input = stream::empty().boxed();
         let open = std::mem::take(&mut self.open);
-        (!open.is_empty()).then(|| self.windows.compute(open, &self.memory)).transpose()
+        (!open.is_empty()).then(|| self.windows.compute(open, self.charged())).transpose()
+    }
+
+    /// None in a frugal try, which has no shorter batches to fall back on.
+    fn charged(&self) -> Option<&MemoryReservation> {
+        self.context.session_config().get_extension::<WideRows>().map(|_| &self.memory)
     }
 
     /// No batch is empty.
