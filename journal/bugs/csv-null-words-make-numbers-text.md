@@ -14,3 +14,6 @@
 
 **Not changed:** `1,10` stays text: the same bytes are a price with a decimal comma and a list of two chains, and reading the list
 as 1.1 would destroy it. A row that begins with `Total` is the same bytes as a label of that name.
+
+**Later:** An independent test found that a column of only `NULL` stayed text for good. It now has no type until it has values. One
+of only `NA` is still text. Test: `a_column_of_only_nulls_takes_the_type_of_its_first_values`.

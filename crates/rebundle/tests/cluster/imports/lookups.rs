@@ -350,3 +350,15 @@ fn known_issue_numbers_with_a_decimal_comma_are_ordered_as_numbers() {
     let most = cluster.ok("query --csv 'select max(places) m from k'").stdout;
     assert!(most.starts_with("m\n18"), "known issue: the column is text");
 }
+
+#[test]
+fn a_column_of_only_nulls_takes_the_type_of_its_first_values() {
+    let cluster = Cluster::start("");
+    cluster.write("k.csv", "A,NULL\nB,<nil>\n");
+    cluster.run("import k k.csv --lookup").exits(2).says("`NULL` is a value");
+    cluster.write("k.csv", "token,price\nA,NULL\nB,<nil>\n");
+    cluster.ok("import k k.csv --lookup");
+    cluster.write("more.csv", "token,price\nC,9\nD,10\n");
+    cluster.ok("import k more.csv --append");
+    assert_eq!(cluster.ok("query --csv 'select max(price) as p from k'").stdout, "p\n10\n");
+}

@@ -13,14 +13,16 @@ use regex::Regex;
 use super::numbers::{Number, Numbers, is_not_finite};
 
 /// How databases, R and spreadsheets write a missing value. Only a column of text keeps them.
-const NULLS: [&str; 8] = ["NULL", "null", "\\N", "NA", "N/A", "n/a", "#N/A", "None"];
+const NULLS: [&str; 5] = ["NULL", "null", "\\N", "#N/A", "<nil>"];
+/// The same, but a column of nothing else is text: `NA` is also a country.
+const LIKELY_NULLS: [&str; 4] = ["NA", "N/A", "n/a", "None"];
 
 /// What all values so far have been.
 #[derive(Clone, Copy, Default)]
 pub enum Guess {
     #[default]
     Nothing,
-    /// Each is one of [`NULLS`].
+    /// Each is one of [`LIKELY_NULLS`], or null.
     Nulls,
     Numbers(Numbers),
     Times(Form),
@@ -46,8 +48,8 @@ impl Guess {
             })
         };
         let guess = match *self {
-            Self::Nothing if NULLS.contains(&value) => Some(Self::Nulls),
-            so_far if NULLS.contains(&value) => Some(so_far),
+            Self::Nothing if LIKELY_NULLS.contains(&value) => Some(Self::Nulls),
+            so_far if is_null(value, &DataType::Null) => Some(so_far),
             Self::Nothing | Self::Nulls => {
                 Numbers::of(value).map(Self::Numbers).or_else(|| Some(Self::Times(time(value)?.1)))
             }
@@ -80,7 +82,7 @@ impl Guess {
 }
 
 pub fn is_null(text: &str, ty: &DataType) -> bool {
-    *ty != DataType::Utf8 && NULLS.contains(&text)
+    *ty != DataType::Utf8 && (NULLS.contains(&text) || LIKELY_NULLS.contains(&text))
 }
 
 /// Whether it is no column's name: a number, a time, hex or a truth value, in any usual spelling.
@@ -90,7 +92,7 @@ pub fn is_value(text: &str) -> bool {
         let hex = r"[0\\]x[[:xdigit:]]+";
         Regex::new(&format!("(?i-u)^({figures}|{hex}|true|false)$")).expect("it is valid")
     });
-    VALUE.is_match(text)
+    VALUE.is_match(text) || NULLS.contains(&text)
 }
 
 /// In UTC, as a time without a zone is taken to be.
