@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rebundle_model::api::refresh::{RefreshRequest, RefreshStatus, Refreshed, StaleRange};
-use rebundle_model::{RunId, TableName};
+use rebundle_model::{RunId, RunSeq, TableName};
 use reqwest::Method;
 
 use crate::service::{Effect, Request};
@@ -16,7 +16,10 @@ impl Client {
 
     /// Starts a refresh, or attaches to it if it has this ID and body already.
     pub async fn refresh(&self, id: &RunId, request: &RefreshRequest) -> Result<RefreshStatus> {
-        let put = Request::new(Method::PUT, format!("refreshes/{id}"), Effect::Idempotent);
+        let reserve = Request::new(Method::POST, format!("reservations/{id}"), Effect::Reads);
+        let RunSeq(seq) = self.catalog(reserve).await?;
+        let put =
+            Request::new(Method::PUT, format!("refreshes/{id}?seq={seq}"), Effect::Idempotent);
         self.scheduler(put.json(request).taking(SLOW)).await
     }
 

@@ -111,12 +111,19 @@ pub struct PlanQuestion {
     /// The last place in the order of runs that had been given out by then. None for the present one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub after: Option<RunSeq>,
+    /// Until it is accepted, the reservation that it was sent under.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reserved: Option<(RunId, RunSeq)>,
+    /// The tables that count as fresh, since it has made them and only later commands can have changed that.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub served: Vec<TableId>,
 }
 
 impl PlanQuestion {
     /// Fixes what its first plan found.
     pub fn accept(&mut self, first: RefreshPlan) {
         (self.imports, self.after) = (first.imports, Some(first.after));
+        self.reserved = None;
     }
 
     pub fn may_write(&self, table: &TableName) -> bool {
@@ -206,6 +213,8 @@ pub struct Pass {
     pub target: TablePin,
     pub bundles: BundleSet,
     pub skip_gaps: bool,
+    /// The fresh bundles of its table that have other recipes.
+    pub others: BundleSet,
     /// The table's, and those of its unfinished runs.
     pub checks: Checks,
     /// Oldest first.

@@ -30,5 +30,5 @@ pub use rebundle_settings::host::{
 pub use rebundle_settings::pem::authority;
 pub use rebundle_settings::{self as settings, Halt, NodeArgs, Settings, logs};
 pub use rebundle_state::{self as state, Ended, Snapshot, State, StateReader, checks, register};
-pub use turns::Turns;
+pub use turns::{Turn, Turns};
 pub use users::Caller;

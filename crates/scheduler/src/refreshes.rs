@@ -16,7 +16,7 @@ use rebundle_model::api::runs::RunState;
 use rebundle_model::refresh::{Pass, PlanQuestion};
 use rebundle_model::state::Change;
 use rebundle_model::{Problem, ProblemKind, RunId, TableName, UserName};
-use rebundle_node::{State, now};
+use rebundle_node::{State, Turns, now};
 use rebundle_scheduler_core::Command;
 use rebundle_scheduler_core::refresh::{self, Refresh, Steps};
 use tokio::sync::{Mutex, watch};
@@ -43,6 +43,8 @@ pub struct Refreshes {
     state: State,
     runs: Runs,
     submitter: Arc<Submitter>,
+    /// From the look at a reservation until its refresh is recorded.
+    accepting: Turns<RunId>,
     unfinished: parking_lot::Mutex<BTreeMap<RunId, Arc<Machine>>>,
 }
 
@@ -91,7 +93,14 @@ impl Refreshes {
     ) -> anyhow::Result<Arc<Self>> {
         let records = state.scan(refresh::UNFINISHED).await?;
         let unfinished = Default::default();
-        let all = Arc::new(Self { core, state, runs, submitter, unfinished });
+        let all = Arc::new(Self {
+            core,
+            state,
+            runs,
+            submitter,
+            accepting: Turns::default(),
+            unfinished,
+        });
         for record in &records {
             all.drive(Refresh::decode(record)?);
         }
@@ -133,6 +142,7 @@ impl Refreshes {
             return Err(Problem::new(ProblemKind::Overloaded, message)
                 .hint("nothing was started; try again when one has ended"));
         }
+        let _accepting = self.accepting.take(&id).await;
         question.accept(self.submitter.plan_refresh(&question).await?);
         let refresh = Refresh::new(id, user, question);
         self.state.commit(refresh.save()).await?;
@@ -140,6 +150,11 @@ impl Refreshes {
         tracing::info!(run = %status.run, user = %status.user, "accepted a refresh");
         self.drive(refresh);
         Ok(status)
+    }
+
+    /// Returns once a refresh that has found its reservation in force is recorded.
+    pub async fn until_decided(&self, id: &RunId) {
+        drop(self.accepting.take(id).await);
     }
 
     pub async fn find(&self, id: &RunId) -> Result<Option<Refresh>, Problem> {
@@ -241,7 +256,8 @@ impl Refreshes {
                 let covered = plan.iter().flat_map(|it| &it.tables).map(|it| &it.name);
                 let covered: BTreeSet<&TableName> = covered.collect();
                 writers.retain(|_, table| covered.contains(table));
-                let busy = writers.values().cloned().collect();
+                let busy =
+                    writers.values().cloned().chain(self.submitter.awaited_tables()).collect();
                 let Steps { runs: starts, amendments } =
                     self.change(machine, |it| it.advance(now().wall, plan, &busy)).await?;
                 waits_for =
@@ -277,6 +293,7 @@ impl Refreshes {
             seen.push((unless_unknown(self.runs.status(&run).await)?, run, is_kept));
         }
         let observe = |refresh: &mut Refresh| {
+            refresh.give_way(&self.submitter.awaited_tables());
             let orders = seen.into_iter().filter_map(|(status, run, is_kept)| {
                 let order = refresh.observe(&run, status.as_ref(), is_kept)?;
                 Some(Command::Order { run, order, revision: status?.revision })
@@ -298,7 +315,10 @@ impl Refreshes {
                 checked = self.submitter.check_pass(refresh, &run, pass) => checked,
                 () = stopped => return None,
             };
-            let submit = async { self.core.call_on_run(Command::Submit(Box::new(checked?))).await };
+            let submit = async {
+                let (submission, _turn) = checked?;
+                self.core.call_on_run(Command::Submit(Box::new(submission))).await
+            };
             let problem = machine.judge_refusal(&run, submit.await.err()?);
             tracing::info!(%run, problem = problem.message, "did not accept a refresh's run");
             Some((run, problem))

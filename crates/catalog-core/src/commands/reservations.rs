@@ -113,6 +113,22 @@ pub fn withdraw(
     Ok(Withdrawal { withdrawn: true })
 }
 
+/// A refresh has no place in the order, and reserves one only so that it can be withdrawn.
+pub(crate) fn refuse_withdrawn_refresh(
+    records: &dyn Records,
+    id: &RunId,
+    seq: RunSeq,
+) -> Result<()> {
+    let reserved = records.find(&keys::reservations(id))?.unwrap_or_default();
+    if reserved.iter().any(|it| it.seq == seq && !it.withdrawn) {
+        return Ok(());
+    }
+    Err(Problem::conflict(format!(
+        "refresh `{id}` was cancelled before it was accepted, or has not reserved that `seq`"
+    ))
+    .hint("nothing was started; send it again if you still want it"))
+}
+
 /// Keeps every submit that is already on its way off a name, which now stands for something else.
 pub fn fence(txn: &mut Txn, name: &TableName) -> Result<()> {
     note_last_seq(txn, keys::name_seq(name))

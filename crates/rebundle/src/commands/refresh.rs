@@ -70,12 +70,12 @@ pub async fn refresh(global: &Global, args: RefreshArgs) -> anyhow::Result<()> {
         return Ok(blocked("the refresh would fail", &found).map_or(Ok(()), Err)?);
     }
     let mut ctrl_c = signal(SignalKind::interrupt())?;
-    let ask = format!("rebundle status {id}");
+    let ask = format!("rebundle cancel {id}");
     let status = tokio::select! {
         status = client.refresh(&id, &request) => status.map_err(|it| Exit::asking(it, &ask))?,
         _ = ctrl_c.recv() => {
             let message = format!("Interrupted. Refresh {id} may or may not have been accepted.");
-            return Err(Exit::new(Code::Interrupted, message, format!("`{ask}` tells")).into());
+            return Err(Exit::new(Code::Interrupted, message, format!("`{ask}` withdraws or stops it")).into());
         }
     };
     note(format_args!("Refresh {id}"));

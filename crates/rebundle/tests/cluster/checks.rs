@@ -275,3 +275,94 @@ fn a_unique_hash_may_move_out_of_a_bundle_that_the_run_removes() {
     let counts = cluster.ok("query --csv 'select count(*) n, count(distinct tx_hash) d from t'");
     assert_eq!(counts.stdout, "n,d\n2000,2000\n");
 }
+
+fn with_hashes(imports: &[(&str, &str, u64)]) -> Cluster {
+    let cluster = Cluster::start("");
+    imports.iter().for_each(|it| import_hashes(&cluster, *it, ""));
+    cluster
+}
+
+fn import_hashes(cluster: &Cluster, (name, tx, end): (&str, &str, u64), options: &str) {
+    let sql =
+        format!("select value as block_number, sha256(({tx})::text) as tx_hash from range({end})");
+    import(cluster, name, &sql, &format!("--blocks 0:{end} {options}"));
+    cluster.write(&format!("{name}.sql"), format!("select * from {name}"));
+}
+
+#[test]
+fn a_run_that_fails_where_a_hash_was_does_not_double_it() {
+    let cluster = with_hashes(&[("a", "value", 2000), ("b", "1999 - value", 2000)]);
+    cluster.ok("run a.sql --into t --unique tx_hash");
+    cluster.run("run b.sql --into t --check 'block_number <> 1999'").exits(1);
+    let counts = cluster.ok("query --csv 'select count(distinct tx_hash) n from t'");
+    assert_eq!(counts.stdout, "n\n2000\n");
+}
+
+#[test]
+fn a_refresh_compares_a_unique_hash_with_the_bundles_of_another_import() {
+    let cluster = with_hashes(&[("a", "value + 3000", 1000), ("b", "value", 2000)]);
+    cluster.ok("run a.sql --into t --unique tx_hash --blocks :1000");
+    cluster.ok("run b.sql --into t --blocks 1000:");
+    import_hashes(&cluster, ("b", "value", 3000), "--replace");
+    cluster.ok("refresh t");
+    import_hashes(&cluster, ("b", "value", 4000), "--replace");
+    cluster.run("refresh t").exits(1).says("in another bundle");
+}
+
+#[test]
+fn a_unique_hash_is_compared_with_what_an_unfinished_run_may_write() {
+    let cluster =
+        with_hashes(&[("a", "value", 2000), ("b", "1999 - value", 2000), ("c", "value", 2000)]);
+    cluster.run("run a.sql --into t --unique tx_hash --blocks :1000 --id first --check 'block_number <> 999'").exits(1);
+    let second =
+        |name| cluster.run(&format!("run {name}.sql --into t --unique tx_hash --blocks 1000:"));
+    second("b").exits(2).says("`rebundle close first`");
+    second("c").exits(0);
+    cluster.ok("close first");
+    second("b").exits(0);
+}
+
+#[test]
+fn a_unique_hash_may_be_in_rows_that_the_run_leaves_out() {
+    let cluster = with_hashes(&[("a", "value", 1000), ("b", "value - 1", 2000)]);
+    cluster.ok("run a.sql --into t --unique tx_hash");
+    cluster.write("f.sql", "select * from b where block_number > 1000;");
+    cluster.ok("run f.sql --into t --blocks 1000:");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_two_bundles_may_share_a_hash_that_is_only_part_of_a_key() {
+    let cluster = with_hashes(&[("a", "value", 1000), ("b", "value - 1", 2000)]);
+    cluster.write("a.sql", "select *, 1 as part from a");
+    cluster.write("b.sql", "select *, 2 as part from b");
+    cluster.ok("run a.sql --into t --unique tx_hash,part");
+    assert_eq!(cluster.run("run b.sql --into t --blocks 1000:").code, 0, "known issue");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_two_unfinished_runs_of_one_source_are_compared_across_a_reorg() {
+    let cluster = with_hashes(&[("a", "value", 2000)]);
+    cluster
+        .run("run a.sql --into t --unique tx_hash --blocks :1000 --check 'block_number <> 999'")
+        .exits(1);
+    import_hashes(&cluster, ("a", "1999 - value", 2000), "--replace");
+    assert_eq!(
+        cluster.run("run a.sql --into t --unique tx_hash --blocks 1000:").code,
+        2,
+        "known issue"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_publish_hands_no_unique_hash_to_python() {
+    let cluster = with_hashes(&[("a", "value", 1000)]);
+    cluster.ok("run a.sql --into t --unique tx_hash");
+    cluster.write("f.py", "def transform(batch):\n    return batch\n");
+    cluster.ok("run f.py --from a --into next");
+    cluster.run("publish next --as t");
+    import_hashes(&cluster, ("a", "value", 2000), "--replace");
+    assert_eq!(cluster.run("refresh t").code, 0, "known issue");
+}

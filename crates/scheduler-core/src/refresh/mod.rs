@@ -3,31 +3,41 @@
 //! It keeps no list of work. Each step takes the catalog's latest plan, and starts the passes of every
 //! table whose inputs are fresh and at rest. It is done once one plan finds nothing stale, so that is
 //! true of all its tables together. Whatever a user did meanwhile is just part of the next plan.
+//! Only a table that it has made from one input after another is left as it is, or it might never end.
 //!
 //! The whole machine is one record. A run's ID follows from its pass, and is recorded before the run is
 //! submitted. So a takeover neither loses a run nor starts one twice.
 
 mod flow;
+mod origins;
 mod pass;
 mod rebinding;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use itertools::Itertools;
 use rebundle_model::api::refresh::{RefreshStatus, Refreshed, TableRefresh, TableState};
 use rebundle_model::api::runs::{RunState, RunStatus};
 use rebundle_model::refresh::{Amendment, Pass, PlanQuestion, RefreshPlan, TablePlan, Work};
 use rebundle_model::state::{Change, Record};
-use rebundle_model::{Problem, ProblemKind, RunId, TableName, UnixMillis, UserName, list_ranges};
+use rebundle_model::table::TableVersion;
+use rebundle_model::{
+    Problem, ProblemKind, RunId, TableId, TableName, UnixMillis, UserName, list_ranges,
+};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use utoipa::ToSchema;
 
+pub use self::origins::column_origins;
 pub use self::pass::PreparedPass;
 use crate::Order;
 use crate::stored::{self, Corrupt};
 
 /// Holds those that have not ended, which a takeover reads.
 pub const UNFINISHED: &str = "refreshing/";
+
+/// How often a table is made from other input, before later changes are left to the next refresh.
+const MAX_ROUNDS: usize = 3;
 
 /// The keys at which a refresh may be, in the order in which it moves through them.
 pub fn keys(id: &RunId) -> [String; 2] {
@@ -62,6 +72,20 @@ struct Begun {
     unchanged: u64,
     spared: u64,
     end: Option<PassEnd>,
+    /// None once it has ended without being done.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    round: Option<Round>,
+    /// It is being cancelled for a user's submit.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    gives_way: bool,
+}
+
+/// The passes that one plan has for a table. Once they are all done, it has been fresh.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+struct Round {
+    table: TableId,
+    version: TableVersion,
+    passes: usize,
 }
 
 /// Each says why its table is blocked, should a plan ask for the same again.
@@ -136,23 +160,46 @@ impl Refresh {
         (begun.committed, begun.unchanged) = (status.counts.committed, status.unchanged);
         begun.spared = status.work.spared.min(begun.unchanged).min(begun.committed);
         let is_over = status.state == RunState::Done || (status.state.has_ended() && !is_kept);
-        begun.end = is_over.then(|| PassEnd::of(status));
+        let gave_way = begun.gives_way && status.state == RunState::Cancelled;
+        begun.end = is_over.then(|| if gave_way { PassEnd::GaveWay } else { PassEnd::of(status) });
+        if is_over && (status.state != RunState::Done || status.counts.superseded > 0) {
+            begun.round = None;
+        }
+        let gives_way = begun.gives_way;
         self.status.progress.tables.iter_mut().for_each(|it| count(it, &self.runs));
         if is_over {
+            self.question.served = self.served();
             return None;
         } else if status.state.has_ended() {
             // Until then it holds its tables.
             return Some(Order::Close);
         }
         // Once one commit has found the plan outdated, most others will.
-        let is_pointless = self.is_stopping() || status.counts.superseded > 0;
+        let is_pointless = self.is_stopping() || status.counts.superseded > 0 || gives_way;
         (is_pointless && !status.stopping).then_some(Order::Cancel)
+    }
+
+    /// Stops its runs on these tables, whose commits keep a user's submit from being accepted.
+    pub fn give_way(&mut self, tables: &BTreeSet<TableName>) {
+        for begun in self.runs.iter_mut().filter(|it| it.end.is_none()) {
+            begun.gives_way |= tables.contains(&begun.table);
+        }
+    }
+
+    fn served(&self) -> Vec<TableId> {
+        let done =
+            self.runs.iter().filter(|it| it.end.is_some() && it.round.is_some()).collect_vec();
+        let rounds = done.chunk_by(|a, b| a.round == b.round).filter_map(|all| {
+            Some((all[0].round.filter(|it| it.passes == all.len())?.table, &all[0].subject))
+        });
+        let tables = BTreeSet::from_iter(rounds).into_iter().map(|it| it.0).dedup_with_count();
+        tables.filter(|it| it.0 >= MAX_ROUNDS).map(|it| it.1).collect()
     }
 
     /// Takes the refusal of a submit. Unless that is for good, the next plan will ask again.
     pub fn refuse(&mut self, run: &RunId, problem: Problem) {
         if let Some(begun) = self.runs.iter_mut().find(|it| it.run == *run && lasts(&problem)) {
-            begun.end = Some(PassEnd::Pass(problem));
+            (begun.end, begun.round) = (Some(PassEnd::Pass(problem)), None);
         }
     }
 
@@ -213,7 +260,7 @@ impl Refresh {
 
     /// A table is blocked only once each of its passes has got as far as it can.
     fn start(&mut self, work: Vec<Work>, starts: &mut Steps) -> Result<TableState, Problem> {
-        let (mut stuck, before) = (None, starts.runs.len());
+        let (mut stuck, before, passes) = (None, starts.runs.len(), work.len());
         for work in work {
             let pass = match work {
                 Work::Pass(pass) => *pass,
@@ -252,6 +299,8 @@ impl Refresh {
                 unchanged,
                 spared,
                 end,
+                round: Some(Round { table: pass.target.id, version: premise.version, passes }),
+                gives_way: false,
             });
             starts.runs.push((run, pass));
         }

@@ -16,7 +16,7 @@ use rebundle_model::replay::{PlannedStep, Readable, ReadableVersion, ReplayStep}
 use rebundle_model::schema::{Column, Columns};
 use rebundle_model::state::Record;
 use rebundle_model::table::{TablePin, TableVersion};
-use rebundle_model::{BlockRange, Problem, RunId, TableId, UnixMillis};
+use rebundle_model::{BlockRange, BundleSet, Problem, RunId, TableId, UnixMillis};
 
 use crate::stored::{self, FunctionSpec};
 use crate::{Described, repair};
@@ -90,6 +90,11 @@ impl PreparedPass {
 
     pub fn checks(&self) -> &Checks {
         &self.pass.checks
+    }
+
+    /// As in [`Pass::others`].
+    pub fn others(&self) -> &BundleSet {
+        &self.pass.others
     }
 
     pub fn has_updates(&self) -> bool {

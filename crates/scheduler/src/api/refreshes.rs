@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use axum::http::HeaderMap;
 use rebundle_model::api::refresh::{RefreshRequest, RefreshStatus, Refreshed, WaitQuery};
+use rebundle_model::api::reservations::SubmitQuery;
 use rebundle_model::refresh::PlanQuestion;
 use rebundle_model::{Problem, RunId};
 use rebundle_node::http::{ApiResult, Json, Path, Query};
@@ -29,19 +30,25 @@ pub fn routes() -> OpenApiRouter<Arc<App>> {
 
 /// Start a refresh, or attach to it
 ///
-/// Safe to repeat: the same ID with an equal body attaches, and with another body is refused. It needs
-/// no reservation, since it has no place in the order of runs.
+/// Safe to repeat: the same ID with an equal body attaches, and with another body is refused. With the
+/// `seq` of a reservation, it can be withdrawn until it is accepted, as a run can.
 #[utoipa::path(put, path = "/api/v1/refreshes/{run}", tag = "refreshes", request_body = RefreshRequest,
-    params(("run" = RunId, Path)),
+    params(("run" = RunId, Path), SubmitQuery),
     responses((status = OK, body = RefreshStatus), (status = "default", body = Problem)))]
 async fn refresh(
     app: Shared,
     caller: Caller,
     headers: HeaderMap,
     Path(run): Path<RunId>,
+    Query(SubmitQuery { seq }): Query<SubmitQuery>,
     Json(request): Json<RefreshRequest>,
 ) -> ApiResult<RefreshStatus> {
-    let begin = app.refreshes.clone().begin(run, caller.name(), question(caller, request)?);
+    let (user, reserved) = (caller.name(), seq.map(|it| (run.clone(), it)));
+    let begin = app.refreshes.clone().begin(
+        run,
+        user,
+        PlanQuestion { reserved, ..question(caller, request)? },
+    );
     let status = tokio::spawn(begin).await.map_err(stopping)??;
     Ok(Json(unless_lost(&app, status, &headers).await?))
 }
@@ -106,5 +113,5 @@ fn question(caller: Caller, request: RefreshRequest) -> Result<PlanQuestion, Pro
         Caller::Analyst { writable, .. } => Some(writable),
         Caller::Worker | Caller::Scheduler => Some(Vec::new()),
     };
-    Ok(PlanQuestion { request, writable, imports: Vec::new(), at: now().wall, after: None })
+    Ok(PlanQuestion { request, writable, at: now().wall, ..PlanQuestion::default() })
 }

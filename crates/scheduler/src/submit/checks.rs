@@ -4,7 +4,7 @@ use rebundle_model::checks::{Checks, CopiedHashes, uncheckable};
 use rebundle_model::hash_keys::SharedHashes;
 use rebundle_model::slot_link::{Check, Checked};
 use rebundle_model::table::TablePin;
-use rebundle_model::{BundleId, BundleSet, Problem, UserName};
+use rebundle_model::{BundleId, Problem, UserName};
 
 use super::Targets;
 
@@ -34,40 +34,6 @@ pub async fn refuse_repeated_hashes(
             let [first, second] = repeat.bundles.map(BundleId::blocks);
             let why = format!("the sources have a hash both in blocks {first} and in {second}");
             return Err(uncheckable(key, &why, block_column));
-        }
-    }
-    Ok(())
-}
-
-/// The target's other bundles may have been made from other input.
-pub async fn refuse_hashes_of_other_bundles(
-    targets: &Targets,
-    user: &UserName,
-    Check { checks, sources, block_column, target: columns, .. }: &Check,
-    hashes: &CopiedHashes,
-    (target, written): (&TablePin, &BundleSet),
-) -> Result<(), Problem> {
-    let checks = checks.clone().led_by(hashes, block_column)?;
-    for key in Vec::from_iter(checks.hash_keys(block_column)) {
-        let name = &key[0];
-        let read = hashes[name].iter().map(|(at, it)| (sources[*at].clone(), it.clone()));
-        let mut read = Vec::from_iter(read);
-        let own = (target.clone(), name.clone());
-        if read.contains(&own) || !columns.iter().flatten().any(|it| it.name == *name) {
-            continue;
-        }
-        read.push(own);
-        let replaced = Some((target.id, written.clone()));
-        let question = SharedHashes { user: user.clone(), columns: read, replaced };
-        let linked = targets.shared_hashes(&question).await?.bundles;
-        if linked.intersects(written) {
-            let table = &target.name;
-            let message = format!(
-                "the sources have a `{name}` that `{table}` has in another bundle, and it is to be unique"
-            );
-            let others = linked.difference(written).as_options();
-            return Err(Problem::invalid(message)
-                .hint(format!("if it has moved, make those blocks again too: add `{others}`")));
         }
     }
     Ok(())

@@ -11,12 +11,14 @@ use rebundle_model::refresh::{Amendment, Pass, PlanQuestion, RefreshPlan};
 use rebundle_model::slot_link::{Check, Checked};
 use rebundle_model::table::{TablePin, WholeInput};
 use rebundle_model::{Problem, ProblemKind, RunId, UnixMillis, UserName, list_ranges};
-use rebundle_node::Turns;
 use rebundle_node::link::{AMENDMENTS_PATH, REFRESHES_PATH};
+use rebundle_node::{Turn, Turns};
 use rebundle_scheduler_core::refresh::{PreparedPass, Refresh};
 use rebundle_scheduler_core::{Submission, Submitted};
 
-use super::{Examined, Submitter, checks};
+use super::examine::Examined;
+use super::unique::Newcomer;
+use super::{Submitter, checks};
 
 impl Submitter {
     pub async fn plan_refresh(&self, question: &PlanQuestion) -> Result<RefreshPlan, Problem> {
@@ -33,13 +35,13 @@ impl Submitter {
     }
 
     /// Checks each SQL update again whose input has other columns than at its submit, and all where a
-    /// hash is a key.
+    /// hash is a key. Returns the hashes that the last one copies, and their sources.
     async fn check_updates(
         &self,
         user: &UserName,
         pass: &mut PreparedPass,
         first: &Examined,
-    ) -> Result<(), Problem> {
+    ) -> Result<(CopiedHashes, Vec<TablePin>), Problem> {
         if pass.request.function.language == Language::Sql {
             rebind(pass, 0, &first.checked)?;
         }
@@ -105,7 +107,8 @@ impl Submitter {
             sources.extend(origins.into_iter().map(|it| it.0));
         }
         let keys = (pass.checks(), &first.block_column[..]);
-        checks::refuse_repeated_hashes(&self.targets, user, keys, &hashes, &sources).await
+        checks::refuse_repeated_hashes(&self.targets, user, keys, &hashes, &sources).await?;
+        Ok((hashes, sources))
     }
 
     /// The rows of an update's `own` source are yet to be made, so its hashes are judged where they come from.
@@ -144,7 +147,7 @@ impl Submitter {
         if let Ok((table, column)) =
             nearest.iter().map(|(pin, name)| (pin.id, name)).all_equal_value()
             && first.described.target.as_ref().is_some_and(|it| it.id == table)
-            && self.keeps_apart(user, (beneath, first), column, function.submitted_at).await?
+            && self.keeps_apart(user, (beneath, first), None, column, function.submitted_at).await?
         {
             return Ok(());
         }
@@ -155,14 +158,14 @@ impl Submitter {
     }
 
     /// Whether no two bundles of a first step's output share a hash in this `column`.
-    async fn keeps_apart(
+    pub(super) async fn keeps_apart(
         &self,
         user: &UserName,
         (function, first): (&Function, &Examined),
+        also_read: Option<&TablePin>,
         column: &str,
         submitted_at: UnixMillis,
     ) -> Result<bool, Problem> {
-        let quoted = |name: &str| format!("\"{}\"", name.replace('"', "\"\""));
         let (block, hash) = (quoted(&first.block_column), quoted(column));
         let query = unterminated(&function.text);
         let sql = format!(
@@ -170,7 +173,14 @@ impl Submitter {
         );
         let function = KeyedFunction {
             function: function.with_sql(&sql),
-            sources: first.described.sources.clone(),
+            sources: first
+                .described
+                .sources
+                .iter()
+                .chain(also_read)
+                .unique_by(|it| &it.name)
+                .cloned()
+                .collect(),
             whole: self.with_files(first.described.whole.clone()).await?,
             block_column: first.block_column.clone(),
             submitted_at,
@@ -194,28 +204,49 @@ impl Submitter {
         Ok(whole)
     }
 
+    /// The turn is to be kept until it is submitted.
     pub async fn check_pass(
         &self,
         refresh: &Refresh,
         run: &RunId,
         pass: Pass,
-    ) -> Result<Submission, Problem> {
+    ) -> Result<(Submission, Option<Turn>), Problem> {
         let (PlanQuestion { request, at, .. }, user) = (refresh.question(), &refresh.status().user);
         let applicant = user.clone();
         self.core.query(move |core, _| core.admits(&applicant)).await??;
         let runs = self.runs.specs(pass.steps.iter().map(|it| it.run.clone()).collect()).await?;
         let mut pass = PreparedPass::new(pass, &runs, request.allow_shrink, *at)?;
-        let examined = self.examine(user, &pass.request, Some(&pass), *at, 0).await?;
-        if pass.has_updates() {
-            self.check_updates(user, &mut pass, &examined).await?;
-        }
+        let mut examined = self.examine(user, &pass.request, Some(&pass), *at, 0).await?;
+        let turn = if pass.has_updates() {
+            let (hashes, sources) = &self.check_updates(user, &mut pass, &examined).await?;
+            let (request, checks) = (&pass.request, pass.checks());
+            let run = Newcomer {
+                user,
+                request,
+                checks,
+                hashes,
+                sources,
+                function: None,
+                pass: Some(&pass),
+            };
+            self.keep_unique(&run, &mut examined).await?
+        } else {
+            self.keep_run_unique(user, &pass.request, Some(&pass), &mut examined).await?
+        };
         let work = Submitted::Pass(examined.into_run(pass.request.clone()), Box::new(pass));
-        Ok(Submission { run: run.clone(), seq: None, user: user.clone(), submitted_at: *at, work })
+        Ok((
+            Submission { run: run.clone(), seq: None, user: user.clone(), submitted_at: *at, work },
+            turn,
+        ))
     }
 }
 
+pub(super) fn quoted(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
+}
+
 /// One statement, without its semicolon. Only slots parse SQL, and a wrong cut leaves none that they accept.
-fn unterminated(sql: &str) -> &str {
+pub(super) fn unterminated(sql: &str) -> &str {
     let is_blank = |line: &str| line.trim().is_empty() || line.trim().starts_with("--");
     let end = sql.match_indices(';').find(|(at, _)| sql[at + 1..].lines().all(is_blank));
     end.map_or(sql, |(at, _)| &sql[..at])

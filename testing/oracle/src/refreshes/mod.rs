@@ -5,6 +5,8 @@
 //! refresh that is done must have left no other, and one that fails must have had a cause.
 
 mod model;
+#[cfg(test)]
+mod tests;
 mod users;
 
 use std::collections::BTreeMap;

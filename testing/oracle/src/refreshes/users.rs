@@ -103,6 +103,20 @@ pub fn moves(seed: u64) -> Vec<Move> {
     moves
 }
 
+/// The first day makes the tables, and each later one appends 100 blocks.
+#[cfg(test)]
+pub fn daily_appends() -> impl Iterator<Item = Vec<Step>> {
+    let rng = ChaCha8Rng::seed_from_u64(0);
+    let mut users =
+        Users { is_staging: false, has_reorgs: false, forks: 0, rng, end: 0, runs: Vec::new() };
+    let mut first = users.append(1000);
+    first.extend(TARGETS.map(|into| users.run(into, false, RunOptions::default())));
+    std::iter::once(first).chain(std::iter::repeat_with(move || {
+        users.end += 100;
+        IMPORTS.map(|name| users.import(name, users.end - 100, Mode::Append, None)).into()
+    }))
+}
+
 impl Users {
     fn refresh(&mut self) -> Refreshing {
         let table = self.rng.random_ratio(1, 4).then(|| self.pick(&TARGETS));

@@ -22,6 +22,7 @@ use crate::{Records, Result};
 pub(super) struct Assessor<'a> {
     records: &'a dyn Records,
     at: UnixMillis,
+    served: Vec<TableId>,
     pub imports: Imports,
     sources: Sources<'a>,
     held: BTreeMap<TableId, Vec<Applied>>,
@@ -58,7 +59,15 @@ impl<'a> Assessor<'a> {
         }
         let sources =
             Sources::at(records, imports.values().map(|it| (it.id, it.version)).collect());
-        Ok(Self { records, at: question.at, imports, sources, held, assessed })
+        Ok(Self {
+            records,
+            at: question.at,
+            served: question.served.clone(),
+            imports,
+            sources,
+            held,
+            assessed,
+        })
     }
 
     /// Its inputs must have been assessed.
@@ -66,6 +75,11 @@ impl<'a> Assessor<'a> {
         let Node { table, history, bases, recipes, .. } = node;
         let applied = self.held.remove(&table.id).expect("each is assessed once");
         let has = coverage::of(self.records, table)?.blocks;
+        if self.served.contains(&table.id) {
+            let found = Rc::new(Assessment { blocks: has, ..Assessment::default() });
+            self.assessed.insert(table.id, found.clone());
+            return Ok(found);
+        }
         let causes = stale::outdated(&mut self.sources, table, history, &applied)?;
         let mut found = Assessment { causes, blocks: has.clone(), ..Assessment::default() };
         for Applied { recipe, bundles, remake, .. } in &applied {

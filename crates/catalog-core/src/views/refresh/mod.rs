@@ -20,6 +20,7 @@ use rebundle_model::{BlockRange, BundleSet, RunSeq, TableId, TableName, UnixMill
 
 use self::assess::Assessor;
 use self::graph::Graph;
+use crate::commands::reservations;
 use crate::lineage::history::History;
 use crate::lineage::{half_rewritten, stale};
 use crate::state::store::Typed;
@@ -30,6 +31,9 @@ use crate::{Records, Result};
 type Imports = BTreeMap<TableId, TablePin>;
 
 pub fn plan(records: &dyn Records, question: &PlanQuestion) -> Result<RefreshPlan> {
+    if let Some((id, seq)) = &question.reserved {
+        reservations::refuse_withdrawn_refresh(records, id, *seq)?;
+    }
     plan_over(records, Graph::load(records, question)?, question)
 }
 

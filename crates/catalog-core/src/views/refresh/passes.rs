@@ -66,6 +66,7 @@ pub(super) fn of(
     let replaced: u64 = summaries::held(records, table.id, stale)?.iter().map(|it| it.rows).sum();
     let rows = RowCount { before: table.totals.rows, after: table.totals.rows - replaced };
     let premise = Premise { version: table.version, turn: target.turn, rows };
+    let fresh = node.bases.bundles(&summaries::every_bundle(), |_| true).difference(stale);
     let mut passes = Vec::new();
     for (recipe, bundles) in recipes.bundles.iter().filter(|(_, its)| its.intersects(stale)) {
         let step = |&run| {
@@ -74,7 +75,11 @@ pub(super) fn of(
         };
         let steps = recipe.iter().rev().map(step).collect();
         let remaking = Remaking { table: table.id, premise, at: question.at, steps };
-        passes.push(planner.pass(recipe, bundles.intersection(stale), remaking)?);
+        passes.push(planner.pass(
+            recipe,
+            [bundles.intersection(stale), fresh.difference(bundles)],
+            remaking,
+        )?);
     }
     Ok(passes)
 }
@@ -125,7 +130,12 @@ fn unknown_function(node: &Node, unknown: &Unknown, due: &BundleSet) -> Problem 
 }
 
 impl Planner<'_> {
-    fn pass(&self, recipe: &[RunSeq], bundles: BundleSet, remaking: Remaking) -> Result<Work> {
+    fn pass(
+        &self,
+        recipe: &[RunSeq],
+        [bundles, others]: [BundleSet; 2],
+        remaking: Remaking,
+    ) -> Result<Work> {
         let step = |&seq: &RunSeq| -> Result<_> {
             let run = self.node.history.get(seq).run.clone();
             let columns = load::run(self.records, &run)?.opened.columns;
@@ -138,7 +148,15 @@ impl Planner<'_> {
         let pending =
             checks::pending(self.records, &self.node.history, &unfinished.copied().collect_vec())?;
         let checks = checks::kept(self.records, &self.node.table)?.and(&pending);
-        Ok(Work::Pass(Box::new(Pass { target, bundles, skip_gaps, checks, steps, remaking })))
+        Ok(Work::Pass(Box::new(Pass {
+            target,
+            bundles,
+            skip_gaps,
+            others,
+            checks,
+            steps,
+            remaking,
+        })))
     }
 
     /// What a run's function is to read, under the names that it has for them.

@@ -1,5 +1,7 @@
 //! Refreshes among users' other commands.
 
+use rebundle_testkit::{GATE, Gate};
+
 use rebundle_testkit::numbers;
 
 use super::{DAILY, three_levels};
@@ -89,4 +91,46 @@ fn days_that_were_refreshed_while_a_fix_was_undone_are_half_rewritten_once_it_is
         cluster.ok("run b.sql --into b");
         assert_eq!(cluster.numbers("b"), numbers(0..2, |n| n * 3 + 1));
     }
+}
+
+#[test]
+fn a_refresh_that_was_cancelled_before_it_arrived_starts_nothing() {
+    use reqwest::{Method, StatusCode};
+
+    let cluster = three_levels("", 1);
+    let send = |method, path: &str| {
+        crate::http_api::ask(
+            &cluster,
+            method,
+            &format!("/api/v1/{path}"),
+            &serde_json::json!({ "tables": ["b"] }),
+        )
+    };
+    let (_, seq) = send(Method::POST, "reservations/late");
+    cluster.ok("cancel late");
+    assert_eq!(send(Method::PUT, &format!("refreshes/late?seq={seq}")).0, StatusCode::CONFLICT);
+    cluster.ok("refresh b --id late");
+    cluster.ok("cancel late");
+}
+
+#[test]
+fn a_fix_is_checked_again_if_a_refresh_has_overtaken_its_check() {
+    let cluster = rebundle_testkit::Cluster::start("--workers 1");
+    let append = |start: u64, end: u64, options| {
+        let sql =
+            format!("select value as block_number, 1 as n from generate_series({start}, {end})");
+        cluster.ok(&format!("query '{sql}' --out logs__{start}_to_{end}.parquet"));
+        cluster.ok(&format!("import logs logs__{start}_to_{end}.parquet {options}"));
+    };
+    append(0, 1299, "");
+    cluster.write("f.sql", "select * from logs");
+    cluster.ok("run f.sql --into t");
+    cluster.write("fix.py", format!("{GATE}gate()\n\ndef transform(batch):\n    return batch\n"));
+    let fix = cluster.spawn("run fix.py --from logs --into t");
+    let gate = Gate::under(&cluster.path("cluster/scratch"));
+    gate.until_one_waits();
+    append(1300, 1399, "--append");
+    cluster.ok("refresh t");
+    let _open = gate.open();
+    fix.finish().exits(0);
 }

@@ -353,3 +353,28 @@ fn a_half_refreshed_copy_of_a_total_is_not_read_whole() {
     run(&cluster, COUNT, "--into total").exits(0);
     assert_eq!(sorted(&cluster, "select * from total"), ["25"]);
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_join_by_a_latest_serial_number_waits_for_a_lagging_source() {
+    let cluster = with_numbers("", 3);
+    cluster.import_numbers("late", 0..3);
+    run(&cluster, "select max(n) as last from numbers group by n % 25", "--into m").exits(0);
+    let sql = "select x.* from numbers x join late on x.block_number = late.block_number join m on x.n = last";
+    run(&cluster, sql, "--into t").exits(0);
+    cluster.import_numbers("numbers", 0..4);
+    cluster.run("refresh t");
+    assert_eq!(cluster.numbers("t").len(), 25, "known issue");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_fix_that_drops_rows_reaches_first_sightings_by_a_window() {
+    let cluster = with_numbers("", 3);
+    run(&cluster, "select * from numbers", "--into m").exits(0);
+    let first =
+        "select * from m qualify row_number() over (partition by n order by block_number) = 1";
+    run(&cluster, first, "--into t --blocks :2k").exits(0);
+    run(&cluster, "select * from numbers where n % 10 <> 0", "--into m").exits(0);
+    assert_eq!(cluster.run("refresh t").code, 0, "known issue");
+}
