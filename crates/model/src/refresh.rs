@@ -96,6 +96,9 @@ pub struct RemakingStep {
     pub tables: BTreeMap<TableName, TableId>,
     /// As in [`Language::meaning`](crate::plan::Language::meaning). Only the scheduler knows it.
     pub meaning: u32,
+    /// Whether `now()` has a say in its rows, if its check has told.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reads_clock: Option<bool>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -83,7 +83,7 @@ pub(crate) fn record(
     read: &Recipe,
 ) -> Result<()> {
     let mut steps = Vec::new();
-    for RemakingStep { run, tables, meaning } in &remaking.steps {
+    for RemakingStep { run, tables, meaning, reads_clock } in &remaking.steps {
         let Act::Function(origin) = txn.require(&keys::writer(remaking.table, *run))?.act else {
             panic!("the undo {run} is in a recipe")
         };
@@ -96,7 +96,11 @@ pub(crate) fn record(
         let Recipe { drift, is_placed_by_whole, .. } =
             *if remaking.steps.len() == 1 { read } else { &origin };
         let meaning = *meaning;
-        steps.push((*run, Recipe { inputs, whole, drift, is_placed_by_whole, meaning, ..origin }));
+        let may_read_clock = reads_clock.filter(|_| origin.asked.is_none());
+        steps.push((
+            *run,
+            Recipe { inputs, whole, drift, is_placed_by_whole, meaning, may_read_clock, ..origin },
+        ));
     }
     let remake = Remake { run: run.clone(), at: remaking.at, steps };
     txn.put(keys::remake(remaking.table, seq), &remake);

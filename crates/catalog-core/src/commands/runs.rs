@@ -177,6 +177,7 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
                 meaning: *meaning,
                 per_bundle: Some(*per_bundle),
                 asked: asks::of(txn, mandate.as_deref(), redo)?,
+                may_read_clock: None,
                 edges: Some(edges),
                 is_at_tip,
                 drift: flow.as_ref().map(|it| it.drift(block_column)).unwrap_or_default(),

@@ -4,6 +4,7 @@
 //! fact or an explicit unknown, and may use any other part of the crate to do so.
 
 mod censuses;
+mod clocks;
 mod due;
 mod heirs;
 mod indexes;
@@ -47,4 +48,5 @@ pub const MIGRATIONS: &[Migration] = &[
     Migration::new("successors", "edit/", successors::of_edit),
     Migration::new("per-bundle", "writer/", per_bundle::of_writer),
     Migration::new("due", "table/", due::present_version),
+    Migration::new("clocks", "run/", clocks::of_run),
 ];

@@ -60,6 +60,9 @@ pub struct Recipe {
     /// None if that is not known.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub asked: Option<Ask>,
+    /// Without an ask, whether `now()` may have a say in its rows.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub may_read_clock: Option<bool>,
     /// Its last bundle was the last that one of its sources had.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_at_tip: bool,

@@ -90,8 +90,7 @@ fn an_old_run_that_went_beyond_all_others_may_have_reached_the_end() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_run_of_format_5_that_reads_the_clock_goes_stale() {
+fn a_run_of_format_5_that_reads_the_clock_goes_stale() {
     let mut catalog = Harness::new();
     catalog.import("logs", &[0]).unwrap();
     catalog.derive("old", "logs", "t", 0..1);
@@ -100,5 +99,5 @@ fn known_issue_a_run_of_format_5_that_reads_the_clock_goes_stale() {
     catalog.state.records.insert(format!("{SCHEDULERS}run/old/spec"), spec.to_string().into());
     catalog.as_in_format(5);
     let tomorrow = rebundle_model::UnixMillis::default() + Duration::from_hours(24);
-    assert!(!refresh::stale(&catalog.state, &id("t"), tomorrow).unwrap().is_empty(), "known issue");
+    assert!(!refresh::stale(&catalog.state, &id("t"), tomorrow).unwrap().is_empty());
 }

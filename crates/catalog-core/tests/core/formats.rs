@@ -33,7 +33,7 @@ impl Harness {
         }
         records.retain(|key, _| newest > 2 || !key.contains("/inherited/"));
         self.make_anew("functions", "function/");
-        for name in ["lasting-writers", "origins", "lineage", "upgrade-notes", "heirs"] {
+        for name in ["lasting-writers", "origins", "lineage", "upgrade-notes", "heirs", "clocks"] {
             self.migrate(name);
         }
     }

@@ -42,7 +42,7 @@ fn options(method: &str, path: &str) -> Vec<String> {
         ("GET" | "HEAD", ["refreshes", _]) => names::<WaitQuery>(),
         ("GET" | "HEAD", ["fates"]) => names::<FatesQuery>(),
         ("GET" | "HEAD", ["versions", _, _]) => names::<BlocksQuery>(),
-        ("PUT", ["runs", _]) => names::<SubmitQuery>(),
+        ("PUT", ["runs" | "refreshes", _]) => names::<SubmitQuery>(),
         ("POST", ["reservations", _]) => names::<ReserveQuery>(),
         ("DELETE", ["reservations", _]) => names::<WithdrawQuery>(),
         ("POST", ["runs", _, "cancel"]) => {

@@ -156,6 +156,8 @@ impl PreparedPass {
         for (step, function) in remaking.steps.iter_mut().zip_eq(functions) {
             step.meaning = function.language.meaning();
         }
+        remaking.steps[0].reads_clock =
+            spec.mandate.as_ref().and_then(Mandate::ask).map(|it| it.clock.is_some());
         spec.mandate = Some(Mandate::Refresh(remaking));
         if let Some(last) = updates.last() {
             let mut first = step(&pass, &pass.steps[0], spec, at)?;

@@ -258,6 +258,8 @@ async fn cancel(
     }
     let problem = match app.catalogs.withdraw(&run, seq, &headers).await {
         Ok(withdrawal) if withdrawal.withdrawn => {
+            app.refreshes.until_decided(&run).await;
+            refuse_a_refresh(&app, &run).await?;
             tracing::info!(%run, user = %caller.name(), "withdrew a submit");
             return Ok(Json(Cancelled::NotAccepted(withdrawal)));
         }

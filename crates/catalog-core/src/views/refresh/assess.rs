@@ -82,8 +82,11 @@ impl<'a> Assessor<'a> {
         }
         let causes = stale::outdated(&mut self.sources, table, history, &applied)?;
         let mut found = Assessment { causes, blocks: has.clone(), ..Assessment::default() };
-        for Applied { recipe, bundles, remake, .. } in &applied {
-            let clock = recipe.asked.as_ref().and_then(|it| it.clock);
+        for Applied { run, recipe, bundles, remake } in &applied {
+            let may_read =
+                recipe.may_read_clock.or(history.recipe(*run).may_read_clock) == Some(true);
+            let clock =
+                recipe.asked.as_ref().map_or(may_read.then(UnixMillis::default), |it| it.clock);
             if clock.is_some_and(|own| remake.as_ref().map_or(own, |it| it.2) < self.at) {
                 found.note("its rows depend on `now()`", bundles);
             }

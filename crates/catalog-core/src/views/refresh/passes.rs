@@ -71,7 +71,12 @@ pub(super) fn of(
     for (recipe, bundles) in recipes.bundles.iter().filter(|(_, its)| its.intersects(stale)) {
         let step = |&run| {
             let tables = planner.tables(run).filter(|it| it.id != table.id);
-            RemakingStep { run, tables: tables.map(|it| (it.name, it.id)).collect(), meaning: 0 }
+            RemakingStep {
+                run,
+                tables: tables.map(|it| (it.name, it.id)).collect(),
+                meaning: 0,
+                reads_clock: None,
+            }
         };
         let steps = recipe.iter().rev().map(step).collect();
         let remaking = Remaking { table: table.id, premise, at: question.at, steps };
