@@ -20,13 +20,16 @@ pub async fn refuse_to_publish(
     name: &TableName,
 ) -> Result<()> {
     let Some((new, old)) = publish::both_tables(shared, table, name).await? else { return Ok(()) };
+    let gains_blocks = old.pin().is_lookup();
     let checks = shared.read(move |records| checks::kept(records, &old)).await?;
     let pin = new.pin();
     let (Columns::Target(columns), false) = (pin.columns.clone(), checks.is_empty()) else {
         return Ok(());
     };
-    let (heir, keys) = (new.clone(), checks.clone());
-    shared.read(move |it| checks::refuse_keys_of_totals(it, &heir, &keys)).await?;
+    if gains_blocks {
+        let (heir, keys) = (new.clone(), checks.clone());
+        shared.read(move |it| checks::refuse_keys_of_totals(it, &heir, &keys)).await?;
+    }
     let bucket = shared.bucket.name.clone();
     let listing = shared.read(move |it| read::listing(it, new.id, new.version, &bucket)).await?;
 

@@ -167,7 +167,10 @@ pub async fn check(
 
     let columns = match (declared, &found.seen, &check.target) {
         (Some(declared), _, _) => fitting(declared, &found)?,
-        (None, Some(seen), Some(target)) if found.rows_seen > 0 && !found.has_misfit => {
+        // An edit may mean its other types, but a redo or a refresh cannot.
+        (None, Some(seen), Some(target))
+            if found.rows_seen > 0 && !found.has_misfit && check.earlier_lock.is_some() =>
+        {
             typed(&with_numbers_of(target, seen), check)?
         }
         (None, Some(seen), _) if found.rows_seen > 0 => typed(seen, check)?,

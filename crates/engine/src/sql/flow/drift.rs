@@ -26,11 +26,14 @@ struct Value {
     drift: Drift,
     /// It is made from a source's block or time.
     is_place: bool,
+    /// It is that very block or time, and not its day, say.
+    is_exact: bool,
     /// It is made from a table that is read whole.
     is_whole: bool,
 }
 
-const CONSTANT: Value = Value { drift: Drift::Fixed, is_place: false, is_whole: false };
+const CONSTANT: Value =
+    Value { drift: Drift::Fixed, is_place: false, is_exact: false, is_whole: false };
 
 /// The columns that an expression can name.
 type Scope<'a> = [(&'a [Value], &'a DFSchema)];
@@ -120,7 +123,7 @@ impl Drifts {
             let Expr::BinaryExpr(BinaryExpr { left, op, right }) = expr else { return Ok(false) };
             let (a, b) = (value(left, scope), value(right, scope));
             Ok(matches!(op, Operator::Eq | Operator::IsNotDistinctFrom)
-                && (a.is_place && b.is_whole || b.is_place && a.is_whole))
+                && (a.is_exact && b.is_whole || b.is_exact && a.is_whole))
         };
         self.is_placed_by_whole |= condition.exists(places).unwrap_or(true);
     }
@@ -131,6 +134,7 @@ impl Value {
         Self {
             drift: self.drift.max(other.drift),
             is_place: self.is_place || other.is_place,
+            is_exact: self.is_exact || other.is_exact,
             is_whole: self.is_whole || other.is_whole,
         }
     }
@@ -143,10 +147,11 @@ impl Value {
 fn scanned(scan: &TableScan) -> Vec<Value> {
     let source = SourceTable::of(scan);
     let each = scan.projected_schema.fields().iter().map(|field| {
-        let is_time = matches!(field.data_type(), DataType::Timestamp(..));
+        let is_time = matches!(field.data_type(), DataType::Timestamp(..))
+            || field.name().ends_with("timestamp");
         let is_place =
             source.as_ref().is_some_and(|it| is_time || it.block_column == *field.name());
-        Value { is_place, is_whole: source.is_none(), ..CONSTANT }
+        Value { is_place, is_exact: is_place, is_whole: source.is_none(), ..CONSTANT }
     });
     each.collect()
 }
@@ -169,6 +174,7 @@ fn value(expr: &Expr, scope: &Scope) -> Value {
                 all = all.and(value(it, scope));
                 Ok(TreeNodeRecursion::Continue)
             });
+            all.is_exact = false;
             if all.drift == Drift::Falls { all.loose() } else { all }
         }
     }

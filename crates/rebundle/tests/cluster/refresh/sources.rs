@@ -193,3 +193,86 @@ fn a_distinct_star_may_gain_a_column_that_a_joined_table_has() {
     cluster.ok("refresh t");
     assert_eq!(cluster.numbers("t").len(), 2000);
 }
+
+fn run_sql(cluster: &rebundle_testkit::Cluster, sql: &str, into: &str) {
+    cluster.write("f.sql", sql);
+    cluster.ok(&format!("run f.sql --into {into}"));
+}
+
+#[test]
+fn a_table_is_rebuilt_twice_with_a_list_that_was_once_totalled_from_it() {
+    let cluster = with_numbers("", 1);
+    run_sql(&cluster, "select * from numbers", "t");
+    run_sql(&cluster, "select distinct n from t", "list");
+    for _ in 0..2 {
+        run_sql(&cluster, "select * from numbers where n in (select n from list)", "next");
+        cluster.ok("publish next --as t");
+    }
+}
+
+/// The exit code of a refresh, and the rows of a join to a `total` while one of its sources lags.
+fn join_under_a_lag(total: &str, on: &str, fix: &str) -> (i32, usize) {
+    let cluster = with_numbers("", 3);
+    cluster.import_numbers("late", 0..3);
+    let timed = "select *, block_number * 12 as block_timestamp from numbers";
+    run_sql(&cluster, timed, "a");
+    run_sql(&cluster, total, "m");
+    let sql = format!(
+        "select a.block_number, a.n from a join late on a.block_number = late.block_number join m on {on}"
+    );
+    run_sql(&cluster, &sql, "t");
+    cluster.import_numbers("numbers", 0..4);
+    run_sql(&cluster, &format!("{timed} where {fix}"), "a");
+    (cluster.run("refresh t").code, cluster.numbers("t").len())
+}
+
+#[test]
+fn a_join_waits_for_a_lag_if_it_is_by_a_latest_time_but_not_if_by_a_period() {
+    let latest = "select max(block_timestamp) as last from a group by n % 25";
+    assert_eq!(join_under_a_lag(latest, "block_timestamp = last", "true"), (1, 25));
+    let hourly = "select block_timestamp / 3600 as period, count(*) as size from a group by 1";
+    assert_eq!(join_under_a_lag(hourly, "block_timestamp / 3600 = period", "n > 0"), (0, 29));
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_join_to_latest_blocks_by_an_inequality_waits_for_a_lag() {
+    let latest = "select n % 25 as k, max(block_number) as last from a group by 1";
+    let (_, keys) = join_under_a_lag(latest, "a.n % 25 = k and a.block_number >= last", "true");
+    assert_eq!(keys, 25, "known issue");
+}
+
+#[test]
+fn an_edit_in_python_is_refused_other_types_though_its_sample_fits() {
+    let cluster = with_numbers(&format!("--python {}", rebundle_testkit::python()), 1);
+    for (value, code) in [("1", 0), ("2.0", 2)] {
+        let column = format!("pa.array([{value}] * len(batch), pa.scalar({value}).type)");
+        cluster.write("f.py", format!("import pyarrow as pa\ndef transform(batch):\n    return batch.set_column(1, 'n', {column})"));
+        cluster.run("run f.py --from numbers --into t").exits(code);
+    }
+}
+
+/// The exit codes of its publish over a table with a unique hash, and of the next refresh.
+fn inherit_a_hash(sql: &str) -> (i32, i32) {
+    let cluster = rebundle_testkit::Cluster::start("");
+    let rows = "value as n, sha256(value::text) as tx_hash from BLOCKS";
+    export(&cluster, "logs", 0, rows);
+    run_sql(&cluster, "select * from logs", "t --unique tx_hash");
+    run_sql(&cluster, sql, "next");
+    let published = cluster.run("publish next --as t").code;
+    export(&cluster, "logs", 1000, rows);
+    (published, cluster.run("refresh t").code)
+}
+
+#[test]
+fn a_table_of_final_blocks_inherits_a_unique_hash() {
+    let sql = "select * from logs where block_number < (select max(block_number) - 64 from logs)";
+    assert_eq!(inherit_a_hash(sql), (0, 0));
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_running_sum_inherits_no_unique_hash() {
+    let sql = "select block_number, sum(n) over (order by n) as n, tx_hash from logs";
+    assert_eq!(inherit_a_hash(sql).1, 0, "known issue");
+}
