@@ -11,4 +11,8 @@ files may be what the store has lost. A recheck and a check of hashes ask again.
 
 **Test:** `an_outage_only_delays_a_diff`, `an_outage_only_delays_the_check_of_a_submits_hashes`.
 
-**Cost:** A file that gets a 5xx for good holds such a run or submit until it is cancelled. An import or `verify` still exits 4.
+**Cost:** A file that gets a 5xx for good holds such a run until it is cancelled, and a submit for ten minutes. An import or
+`verify` still exits 4.
+
+**Tried:** The check of hashes first asked again without end, and kept its column's turn. An independent review showed that a
+cancelled one then blocked every later submit.

@@ -27,6 +27,9 @@ use crate::{Shared, listings, stored};
 
 /// A segment that no record names after this long was left by an attempt that failed.
 const STRAY_AFTER: Duration = Duration::from_hours(24);
+/// It has an end, since nothing tells the catalog that a submit was cancelled.
+const OUTAGE_PATIENCE: Duration = Duration::from_mins(10);
+const OUTAGE_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct HashChecks {
@@ -44,7 +47,7 @@ pub async fn of_submit(
     caller.require_scheduler()?;
     let desk = Desk::new(&shared, &question.user, &question.function.sources);
     let repeats = desk.repeats(&rebundle_hashes::columns(&question)).await?;
-    Ok(Json(rebundle_hashes::judge(&desk, &question, &repeats).await?))
+    Ok(Json(through_outages(|| rebundle_hashes::judge(&desk, &question, &repeats)).await?))
 }
 
 pub async fn of_columns(
@@ -113,7 +116,12 @@ impl<'a> Desk<'a> {
         Self { shared, check, tables, replaced: None, has_asked: AtomicBool::new(false) }
     }
 
+    /// Each try takes its columns' turns anew, so that a lost file holds up no other check.
     async fn repeats(&self, pinned: &[(HashColumn, &TablePin)]) -> Result<Repeats> {
+        through_outages(|| self.try_repeats(pinned)).await
+    }
+
+    async fn try_repeats(&self, pinned: &[(HashColumn, &TablePin)]) -> Result<Repeats> {
         let (columns, versions): (Vec<_>, Vec<_>) =
             pinned.iter().map(|(column, pin)| (column.clone(), pin.version)).unzip();
         if columns.is_empty() {
@@ -158,11 +166,12 @@ impl<'a> Desk<'a> {
 impl rebundle_hashes::Desk for Desk<'_> {
     async fn ask<Q: Question>(&self, question: Q) -> Result<Q::Facts> {
         let asker = Asker::User(self.check.0.clone());
-        if !self.has_asked.load(Ordering::Relaxed) {
-            self.shared.inspector.admit(&asker).await?;
-            self.has_asked.store(true, Ordering::Relaxed);
+        if self.has_asked.load(Ordering::Relaxed) {
+            return self.shared.inspector.send(None, asker, question).await;
         }
-        self.shared.inspector.outwait_outages(asker, question).await
+        let facts = self.shared.inspector.ask(asker, question).await?;
+        self.has_asked.store(true, Ordering::Relaxed);
+        Ok(facts)
     }
 
     async fn files(&self, source: &TablePin) -> Result<Vec<SourceFile>> {
@@ -200,6 +209,19 @@ impl rebundle_hashes::Desk for Desk<'_> {
 
     async fn delete(&self, segments: &[Segment]) -> Result<()> {
         self.shared.bucket.delete(segments.iter().map(|it| it.key.as_str().into()).collect()).await
+    }
+}
+
+async fn through_outages<T, F: Future<Output = Result<T>>>(attempt: impl Fn() -> F) -> Result<T> {
+    let began = tokio::time::Instant::now();
+    loop {
+        match attempt().await {
+            Err(problem) if problem.is_outage() && began.elapsed() < OUTAGE_PATIENCE => {
+                tracing::warn!(%problem, "a check of hashes waits for the store");
+            }
+            outcome => return outcome,
+        }
+        tokio::time::sleep(OUTAGE_PAUSE).await;
     }
 }
 

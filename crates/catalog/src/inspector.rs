@@ -18,7 +18,7 @@ use rebundle_model::inspection_link::{
 use rebundle_node::link::{Link, Sender};
 use tokio::sync::{oneshot, watch};
 use tokio::task::spawn_blocking;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 use uuid::Uuid;
 
 /// A batch is full at either. That is some seconds of work, and all that a lost worker costs.
@@ -30,7 +30,6 @@ const MAX_QUESTION_BYTES: u64 = 900 << 20;
 const BATCHES_AT_ONCE: usize = 256;
 /// How long a user's request waits for a first worker, before it is told that there is none.
 const WORKER_PATIENCE: Duration = Duration::from_secs(10);
-const OUTAGE_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Default)]
 pub struct Inspector(Arc<Mutex<Desk>>);
@@ -89,7 +88,7 @@ impl Inspector {
         self.send(keys, asker, question).await
     }
 
-    pub async fn admit(&self, asker: &Asker) -> Result<()> {
+    async fn admit(&self, asker: &Asker) -> Result<()> {
         if let Asker::User(_) = asker {
             let mut has_workers = self.0.lock().has_workers.subscribe();
             let waited = timeout(WORKER_PATIENCE, has_workers.wait_for(|has| *has)).await;
@@ -106,33 +105,6 @@ impl Inspector {
         question: Q,
     ) -> Result<Q::Facts> {
         let question = spawn_blocking(|| Encoded::new(&question.into())).await.map_err(stopped)?;
-        self.send_encoded::<Q>(keys, asker, question).await
-    }
-
-    /// As [`Self::send`], but asks again for as long as the store is what fails.
-    pub async fn outwait_outages<Q: Question>(
-        &self,
-        asker: Asker,
-        question: Q,
-    ) -> Result<Q::Facts> {
-        let question = spawn_blocking(|| Encoded::new(&question.into())).await.map_err(stopped)?;
-        loop {
-            match self.send_encoded::<Q>(None, asker.clone(), question.clone()).await {
-                Err(problem) if problem.is_outage() => {
-                    tracing::warn!(%problem, "an inspection waits for the store");
-                    sleep(OUTAGE_PAUSE).await;
-                }
-                outcome => return outcome,
-            }
-        }
-    }
-
-    async fn send_encoded<Q: Question>(
-        &self,
-        keys: Option<KeyPair>,
-        asker: Asker,
-        question: Encoded,
-    ) -> Result<Q::Facts> {
         if question.bytes() > MAX_QUESTION_BYTES {
             let (size, limit) = (question.bytes() >> 20, MAX_QUESTION_BYTES >> 20);
             let message = format!("the lists of files take {size} MiB, and the limit is {limit}");

@@ -86,22 +86,36 @@ fn an_outage_only_delays_a_diff() {
     }
 }
 
-#[test]
-fn an_outage_only_delays_the_check_of_a_submits_hashes() {
+/// With a submit whose check of hashes has met failures of these requests.
+fn waiting_for_hashes(failing: (&'static str, &'static str), then: impl FnOnce(&Deployment)) {
     let cluster = start();
     let hash = "sha256(concat(block_number, '-', n)) as transaction_hash";
     cluster.write("txs.sql", format!("select block_number, {hash} from numbers"));
-    cluster.ok("run txs.sql --into txs");
+    cluster.ok("run txs.sql --into txs --id made");
     cluster.write("g.sql", "select a.* from txs a join txs b using (transaction_hash)");
     let proxy = &link(&cluster, "worker-1").proxy;
-    proxy.set(Condition::Refuses(("PUT", "/hashes/"), FAILS));
+    proxy.set(Condition::Refuses(failing, FAILS));
     let submit = cluster.spawn("run g.sql --into t");
     eventually("the catalog asks again", || {
         let log = cluster.node("catalog-1").log();
         (log.matches("waits for the store").count() > 3).then_some(()).ok_or(log)
     });
+    then(&cluster);
     proxy.set(Condition::Healthy);
     submit.finish().exits(0);
+}
+
+#[test]
+fn an_outage_only_delays_the_check_of_a_submits_hashes() {
+    waiting_for_hashes(("PUT", "/hashes/"), |_| {});
+}
+
+#[test]
+fn a_check_of_hashes_that_waits_for_a_file_holds_up_no_later_one() {
+    waiting_for_hashes(("GET", "/made.1000.0/"), |cluster| {
+        cluster.ok("run txs.sql --into txs --rewrite");
+        cluster.ok("run g.sql --into later");
+    });
 }
 
 /// Waits for as long as the store is asked again, up to a number of requests.
