@@ -183,9 +183,11 @@ def from_duckdb(columns: Sequence[Sequence[Any]] | None, convert: Callable[[], A
 def note_rounded_decimals(columns: Sequence[Sequence[Any]], frame: Any) -> None:
     """pandas and numpy get decimals as doubles. A short decimal gives a double that is as short."""
     for (_, kind, *_), name in zip(columns, frame, strict=False):
-        width = re.fullmatch(r"DECIMAL\((\d+), ?\d+\)", str(kind))
+        width = re.fullmatch(r"DECIMAL\((\d+), ?(\d+)\)", str(kind))
         if width and int(width[1]) > sys.float_info.dig and frame[name].dtype == "float64":
-            floats = pa.array(frame[name])
+            floats, scale = pa.array(frame[name]), int(width[2])
+            distinct_below = 2**52 / 10**scale if scale else 2.0**53
+            floats = floats.filter(pc.greater_equal(pc.abs(floats), distinct_below))
             long = rf"[1-9](\.?\d){{{sys.float_info.dig}}}"
             is_long = pc.match_substring_regex(floats.cast(pa.string()), long)
             if len(found := floats.filter(is_long)):

@@ -245,6 +245,13 @@ fn a_decimal_that_duckdb_rounded_to_a_float_is_not_stored_as_a_decimal() {
         run(&cluster, table, &through_duckdbs_floats(value, frame, stored), "").exits(0);
         assert_eq!(cluster.rows(table, &["x"]), [[found]]);
     }
+    for (table, value, ty) in
+        [("wei", "1234567890123456", "38, 0"), ("usd", "1234567890.123456", "18, 6")]
+    {
+        let code = through_duckdbs_floats(value, plain, decimal).replace("38, 18", ty);
+        run(&cluster, table, &code, "").exits(0);
+        assert_eq!(cluster.rows(table, &["x"]), [[value]]);
+    }
 }
 
 #[test]

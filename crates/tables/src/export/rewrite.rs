@@ -45,7 +45,7 @@ impl Rewrite {
         Ok(Some(Self { columns: columns.to_vec(), schema: Schema::new(fields) }))
     }
 
-    /// Writes the rows that a query gets of this file. Little-endian columns stay so, as in a copy.
+    /// Writes the rows that a query gets of this file. Little-endian columns of one width stay so.
     pub async fn write(&self, input: Input, out: File) -> anyhow::Result<()> {
         let columns = Columns::Imported(self.columns.clone());
         let little_endian = little_endian_columns(&columns);
@@ -55,8 +55,8 @@ impl Rewrite {
         let mut writer = PortableWriter::new(out, &self.schema, properties)?;
         let mut scan = Scan::start(vec![input], options);
         while let Some(read) = scan.next().await.map_err(read_problem)? {
-            let values = read.batch.columns().iter().zip(&self.columns);
-            writer.write(&values.map(|(it, column)| as_stored(it, column)).collect_vec())?;
+            let values = read.batch.columns().iter().zip(self.schema.fields());
+            writer.write(&values.map(|(it, field)| as_stored(it, field)).collect_vec())?;
         }
         writer.close()
     }
@@ -83,8 +83,9 @@ fn is_needed(
         || !are_spelt_alike)
 }
 
-fn as_stored(read: &ArrayRef, column: &SourceColumn) -> ArrayRef {
-    if column.ty != LITTLE_ENDIAN {
+/// Only a column that stays little-endian is written in another type than it is read in.
+fn as_stored(read: &ArrayRef, field: &Field) -> ArrayRef {
+    if field.data_type() == read.data_type() {
         return read.clone();
     }
     let backward = |value: &[u8]| value.iter().rev().copied().collect_vec();

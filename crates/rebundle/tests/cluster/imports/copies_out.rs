@@ -47,8 +47,10 @@ fn a_little_endian_column_is_exported_as_it_is_stored() {
     assert_eq!(cluster.ok(&format!("query --csv '{sql}'")).stdout, "w\n5\n6\n");
 
     append(&cluster, "ClickHouse", &[("id", ids(4)), ("wei", backward(7, 16))], option);
-    let firsts = exported(&cluster).into_iter().map(|it| it.as_binary::<i32>().value(0)[0]);
-    assert_eq!(Vec::from_iter(firsts), [5, 6, 7]);
+    assert_eq!(exported(&cluster).len(), 3);
+    cluster.ok("drop again");
+    cluster.ok("import again out --lookup");
+    assert_eq!(cluster.ok(&format!("query --csv '{sql}'")).stdout, "w\n5\n6\n7\n");
 }
 
 #[test]
