@@ -153,7 +153,7 @@ So 100,000 seeds have not held on these rules.
 | Excuse | Now |
 |---|---|
 | An export was short when the bundle first read it | Only if the bundle had read one that lacks as much of that block. Adding a `LEFT JOIN` and then editing reaches every function of it |
-| A new import has the old one's counts | Gone. It must have the lost row |
+| A new import has the old one's counts | It must have the lost row too |
 | Another source's fall was vouched for | Gone |
 | `--replace` vouches for a whole bundle | Only from the first block that changed to the last |
 | An import without a key keeps its counts | It must keep its rows |

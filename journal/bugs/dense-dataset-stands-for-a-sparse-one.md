@@ -13,4 +13,5 @@
 **Cost:** An export under a new name that fills holes in most of a bundle is compared by its values.
 
 **Left:** An edit may move to another dataset with just the same counts, such as one row in each block. Only the imports' values
-tell that from an edit on an equal export, and no record has them.
+tell that from an edit on an equal export, and they are not compared. For the same reason, an edit is refused on a much fuller export of
+a source with single rows in scattered blocks. Twenty equal counts, above one or in a row, under the same columns, clear any other.

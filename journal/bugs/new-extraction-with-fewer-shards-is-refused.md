@@ -9,6 +9,8 @@
 **Fix:** A column is left out if the new files keep none of its values, even of the files whose names stay. A partition's rows are
 still sought whole.
 
+**Tried first:** To do so beside files that stay or are new. An independent review hid a lost file behind a corrected one.
+
 **Test:** The history `another_extraction_without_a_key_has_fewer_shards`.
 
 **Cost:** One pass for each column, where a shard's name has gone.

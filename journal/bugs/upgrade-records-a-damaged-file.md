@@ -15,4 +15,4 @@ damaged one gets none.
 have to be imported again.
 
 **Left:** Under KMS an ETag is no hash, so the damaged file is the same bytes and records as one that was written with that value.
-That of an upload in parts depends on their sizes, which were not recorded.
+That of an upload in parts depends on their sizes, which S3 could be asked for. That is not done.

@@ -181,7 +181,9 @@ impl Comparison<'_> {
     ) -> anyhow::Result<Vec<SourceColumn>> {
         let went = files.gone.iter().filter(|it| it.is_rewritten).map(|it| &it.file);
         let went = &went.filter(|it| it.schema.is_some()).collect_vec();
-        if files.left_out().any(|it| it.name.contains('=')) {
+        // Beside a file that stays, that is a correction. And one with a new name could make up for a lost one.
+        let is_extracted_anew = files.kept.is_empty() && went.len() == files.added.len();
+        if !is_extracted_anew || files.left_out().any(|it| it.name.contains('=')) {
             return Ok(files.columns.clone());
         }
         let mut lasting = Vec::new();

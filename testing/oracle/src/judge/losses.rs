@@ -63,9 +63,15 @@ impl Swap<'_> {
         let mut dropped = old.givers.iter().filter(|it| !new.reads_table(it.table));
         dropped.find_map(|before| {
             let (had, has) = (counter(&old.trace), counter(&new.trace));
+            let versions = || old.reads.iter().filter(|was| was.table == before.table);
+            let successors =
+                new.reads.iter().filter(|it| versions().any(|was| self.has_counts_of(it, was)));
+            let successors = successors.map(|it| it.table).collect_vec();
             // The function has then left it out by itself.
-            let is_still_read =
-                |row: &Row| new.reads.iter().any(|it| it.rows.binary_search(row).is_ok());
+            let is_still_read = |row: &Row| {
+                let mut holders = new.reads.iter().filter(|it| it.rows.binary_search(row).is_ok());
+                holders.any(|it| old.reads_table(it.table) || successors.contains(&it.table))
+            };
             let lost = in_bundle(&before.rows, self.bundle)
                 .iter()
                 .filter(|it| has(it) == 0 && had(it) > 0 && !is_still_read(it));
@@ -158,9 +164,18 @@ impl Swap<'_> {
             return Some("the table has fewer rows inside a hole of a source");
         }
         // One with the rows of an export that was read before is that export again.
-        let is_another = |it: &Version| new.reads_table(it.table) && !has_rows_of(short, it, block);
+        let is_another = |it: &Version| {
+            new.reads_table(it.table)
+                && !(self.has_counts_of(short, it) && has_rows_of(short, it, block))
+        };
         (is_new(short) && exports().all(|it| is_another(it)))
             .then_some("the table has fewer rows with a new source that nobody vouched for")
+    }
+
+    /// Wherever `before` had rows.
+    fn has_counts_of(&self, version: &Version, before: &Version) -> bool {
+        let blocks = blocks_of(self.bundle..self.bundle + 1);
+        version.compares(before, blocks, |now, was| was == 0 || now == was)
     }
 }
 

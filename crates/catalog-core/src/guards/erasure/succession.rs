@@ -10,6 +10,9 @@ use rebundle_model::TableId;
 use super::input::{BLOCKS, Input};
 use crate::state::roles::Cast;
 
+/// Two datasets do not agree by chance on so many counts above one, or on so many blocks in a row.
+const TELLING_BLOCKS: usize = 20;
+
 /// From each new import to its old one. No two stand for the same.
 pub type StandIns = BTreeMap<TableId, TableId>;
 
@@ -36,7 +39,11 @@ pub fn stand_ins(
             .filter(|at| new.blocks[*at].may_have_rows() && !was_missing(*at));
         let (shared, added): (Vec<_>, Vec<_>) =
             busy.partition(|at| old.blocks[*at].may_have_rows());
-        added.len() <= shared.len()
+        let telling = shared.iter().filter(|at| old.blocks[**at].rows > Some(1)).count();
+        let holes = added.chunk_by(|a, b| a + 1 == *b).count();
+        let is_copy = new.reading.is_like(old.reading)
+            && (telling >= TELLING_BLOCKS || shared.len() >= holes * TELLING_BLOCKS);
+        (is_copy || added.len() <= shared.len())
             && zip(&new.blocks, &old.blocks).enumerate().all(|(at, (own, was))| {
                 own.rows.is_some() && own.rows == was.rows
                     || !was.may_have_rows()

@@ -191,3 +191,15 @@ fn row_numbers_hide_no_lost_file_of_a_lookup() {
     cluster.ok("import labels old --lookup");
     cluster.run("import labels new --lookup").exits(2).says("cex");
 }
+
+#[test]
+fn a_corrected_file_hides_no_lost_one() {
+    let cluster = Cluster::start("");
+    for (at, file) in ["old/usdc", "old/dai", "new/usdc", "new/weth"].iter().enumerate() {
+        let query =
+            format!("select b as block_number, b / 100 as day, {at} as n from range(2000) r(b)");
+        write_query(&cluster, file, &query);
+    }
+    cluster.ok("import prices old --allow-duplicates");
+    cluster.run("import prices new --allow-duplicates").exits(2).says("dai");
+}

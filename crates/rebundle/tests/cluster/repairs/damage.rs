@@ -132,3 +132,15 @@ fn two_lost_files_of_one_bundle_are_sent_again() {
     run(&cluster, "copy", "select * from logs", "t");
     assert_eq!(cluster.numbers("t").len(), 1000);
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_lost_csv_is_sent_again_after_one_with_more_places() {
+    let cluster = Cluster::start("");
+    cluster.write("monday.csv", "id,price\n1,1.5\n");
+    cluster.write("tuesday.csv", "id,price\n2,1.25\n");
+    cluster.ok("import prices monday.csv --lookup");
+    cluster.ok("import prices tuesday.csv --append");
+    lose(&cluster, "prices", 0);
+    assert_eq!(cluster.run("import prices monday.csv --append").code, 0, "known issue");
+}

@@ -179,3 +179,23 @@ fn known_issue_a_new_filter_hides_no_nulls_of_another_export() {
     cluster.write("f.sql", format!("{COPY} nulls where n >= 0"));
     assert_ne!(cluster.run("run f.sql --into t").code, 0, "known issue");
 }
+
+fn edit_on_a_much_fuller_export(per_block: i64) -> i32 {
+    let (cluster, all) = (Cluster::start("--workers 1"), logs(0..1000, per_block));
+    import(&cluster, "thin", &Vec::from_iter(all.iter().copied().filter(|it| it.0 % 3 == 0)), "");
+    import(&cluster, "fuller", &all, "");
+    runs(&cluster, &format!("{COPY} thin"), "t");
+    cluster.write("f.sql", "select block_number, n + 1 as n from fuller");
+    cluster.run("run f.sql --into t").code
+}
+
+#[test]
+fn an_edit_may_move_to_a_much_fuller_export() {
+    assert_eq!(edit_on_a_much_fuller_export(2), 0);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_an_edit_may_move_to_a_much_fuller_export_of_one_row_in_a_block() {
+    assert_eq!(edit_on_a_much_fuller_export(1), 0, "known issue");
+}
