@@ -188,7 +188,9 @@ fn a_commit_sent_before_its_manifest_is_durable_is_caught() {
 
 #[test]
 fn accepting_overlapping_results_is_caught() {
-    assert_breaks(Promise::P1, in_scheduler(scheduler::Sabotage::AcceptOverlaps));
+    // A result that overlaps a waiting span has that span leased though it is stored, which breaks P4 first.
+    let mut broken = broken(in_scheduler(scheduler::Sabotage::AcceptOverlaps));
+    assert_eq!(broken.find(|promise| *promise != Promise::P4), Some(Promise::P1));
 }
 
 #[test]

@@ -120,13 +120,13 @@ fn a_function_past_its_memory_fails_its_own_bundle_and_no_node() {
     let nodes = || [Role::Worker, Role::Scheduler].map(|role| cluster.active(role));
     let before = nodes();
     // One value of a gigabyte, in a row of the second bundle.
-    let hoard = "length(repeat('0123456789', case when n = 15 then 100000000 else 0 end))";
+    let hoard = "length(replace(repeat('x', if(n = 15, 100000, 0)), 'x', repeat('y', 10000)))";
     cluster.write("row.sql", format!("select block_number, n + {hoard} as n from numbers"));
     cluster.run("run row.sql --into t").exits(1).says("256.0 MiB of memory").says("1000:2000");
     assert_eq!(cluster.numbers("t"), numbers([0, 2], |n| n));
 
     // Planning evaluates a constant, so this one is met in the check at submit.
-    let constant = "length(repeat('0123456789', 100000000))";
+    let constant = "length(replace(replace(repeat('x', 1000), 'x', repeat('y', 1000)), 'y', repeat('z', 1000)))";
     cluster.write("constant.sql", format!("select block_number, {constant} as n from numbers"));
     cluster.run("run constant.sql --into u").exits(2).says("256.0 MiB of memory");
     cluster.run("table u").exits(2);
