@@ -88,13 +88,12 @@ pub(crate) fn is_stamp(name: &str) -> bool {
 
 /// A loader's own, or the time, ID or file of an extraction: `synced_at`, but not `sync_reserve`.
 pub fn is_surely_stamp(column: &SourceColumn) -> bool {
-    let ends = ["at", "time", "timestamp", "ts", "date", "id", "modified", "file", "filename"];
-    let name = column.name.to_lowercase();
-    is_stamp(&name)
-        && (is_temporal(column)
-            || name.starts_with('_')
-            || name == "file_name"
-            || name.rsplit('_').next().is_some_and(|it| ends.contains(&it)))
+    static END: LazyLock<Regex> = LazyLock::new(|| {
+        let ends =
+            "(ed|_)at|time|timestamp|_ts|(ed|_)date|_id|modified|updated|batch|file|file_?name";
+        Regex::new(&format!("(?i)^_|({ends})$")).expect("it is valid")
+    });
+    is_stamp(&column.name.to_lowercase()) && (is_temporal(column) || END.is_match(&column.name))
 }
 
 pub fn may_be_stamp(column: &SourceColumn) -> bool {
@@ -306,4 +305,18 @@ fn shape(schema: &Schema) -> Shape {
     let mut shape = Shape::new();
     add_fields(&mut shape, "", schema.fields());
     shape
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stamp_is_known_in_any_usual_spelling() {
+        let is_stamp = |name| is_surely_stamp(&SourceColumn::new(name, "Utf8View".to_owned()));
+        assert!(
+            ["synced_at", "extractedAt", "last_updated", "etl_batch"].into_iter().all(is_stamp)
+        );
+        assert!(!["sync_reserve", "sync_paid"].into_iter().any(is_stamp));
+    }
 }

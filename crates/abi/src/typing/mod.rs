@@ -318,9 +318,9 @@ fn unite(union: &mut Union, inputs: &[Relation]) -> Result<Vec<Kind>> {
             Some(signed) if column.clone().all(|(kind, ty)| is_number(kind) || ty.is_numeric()) => {
                 Kind::Number { signed }
             }
-            // The digits of the other arms may be decimal.
+            // The digits of another arm are decimal.
             _ if column.clone().any(|it| *it.0 == Kind::BareHex)
-                && !column.clone().all(|it| matches!(it.0, Kind::BareHex | Kind::Null)) =>
+                && column.clone().any(|it| *it.0 == Kind::DecimalText) =>
             {
                 Kind::Unknown
             }

@@ -51,12 +51,7 @@ pub(crate) fn refuse_to_lose_a_change(
 ) -> Result<()> {
     let ancestry = ancestry::of(records, new)?;
     refuse_if_behind(records, &ancestry, [new, old], "redo those `--blocks` of")?;
-    let mut totalled = read_whole(records, ancestry, [new, old])?;
-    if !totalled.is_empty() {
-        // A list that both were made with takes nothing from the old one.
-        let shared = read_whole(records, ancestry::of(records, old)?, [old, new])?;
-        totalled.retain(|it| !shared.contains(it) || !it.made_from(old.id).is_empty());
-    }
+    let totalled = read_whole(records, ancestry, [new, old])?;
     totalled.iter().try_for_each(|it| refuse_if_behind(records, it, [new, old], "redo all of"))
 }
 

@@ -110,6 +110,9 @@ impl<'a> Successions<'a> {
                 {
                     return Ok(None);
                 }
+                // A table that only passed through the name may be unrelated. It is never read,
+                // but it casts doubt on a later bearer.
+                (_, Some(_)) if load::find_table(records, read_as)?.is_none() => return Ok(None),
                 (Some(Successor::Table(next)), _) | (_, Some(next)) => line.push(*next),
                 (Some(Successor::Name(name, _)), None) => return load::find_table(records, name),
                 (None, None) => return load::table_with_id(records, id),

@@ -26,17 +26,20 @@ fn a_reader_follows_a_purged_tables_successor_also_after_an_upgrade() {
 }
 
 #[test]
-fn a_reader_follows_the_next_bearer_of_a_dropped_name_also_after_an_upgrade() {
+fn a_reader_doubts_a_later_bearer_of_a_dropped_name_also_after_an_upgrade() {
     let mut catalog = decoded();
     catalog.derive("sums", "swaps", "volume", 0..3);
     catalog.edit(Edit::Drop(id("swaps"))).unwrap();
     catalog.derive("second", "logs", "swaps", 0..3);
     catalog.publish("swaps", "trades").unwrap();
     catalog.purge();
-    assert_eq!(lineage(&catalog, "volume").sources, [id("trades")]);
+    catalog.derive("draft", "logs", "swaps", 0..3);
+    let doubts =
+        |catalog: &Harness| format!("{:?}", lineage(catalog, "volume")).contains("is `trades` now");
+    assert!(doubts(&catalog), "{:?}", lineage(&catalog, "volume"));
     for prefix in ["dropped/", "departure/"] {
         catalog.make_anew("successors", prefix);
-        assert_eq!(lineage(&catalog, "volume").sources, [id("trades")]);
+        assert!(doubts(&catalog));
     }
 }
 

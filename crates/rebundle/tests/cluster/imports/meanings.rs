@@ -211,6 +211,8 @@ fn short_digits_among_bare_hex_are_not_read_as_decimal() {
     cluster.ok("run copy.sql --into copy");
     let both = "(select block_number + 1 as block_number, x from t union all select 0, 12::text)";
     assert_eq!(first("to_uint256(x)::bigint", both).stdout, "x\n12\n");
+    let hex = "(select block_number, x from t union all select 0, '0x10')";
+    first("to_uint256(x)", hex).exits(2).says("a decimal or a hex number");
     for table in ["t", "copy"] {
         for value in ["to_uint256(x)", "to_int256(coalesce(x, '0'))", "x > 15"] {
             first(value, table).exits(2).says("a decimal or a hex number");

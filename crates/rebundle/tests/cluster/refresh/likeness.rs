@@ -75,7 +75,7 @@ fn runs_of_one_text_are_alike_only_if_its_name_leads_them_to_one_table() {
 }
 
 #[test]
-fn a_reader_follows_the_publish_of_a_source_that_was_dropped_and_made_again() {
+fn a_reader_takes_no_draft_for_a_source_that_was_dropped_made_again_and_published() {
     let cluster = with_numbers("", 1);
     cluster.ok("run double.sql --into staging");
     run(&cluster, "select * from staging", "t");
@@ -95,8 +95,40 @@ fn a_reader_follows_the_publish_of_a_source_that_was_dropped_and_made_again() {
     );
     cluster.run(DAILY).exits(1).says("is `swaps` now, and another table has its name");
     cluster.import_numbers("numbers", [1]);
-    all_ok(&cluster, &["drop staging", DAILY]);
+    cluster.ok("drop staging");
+    run(&cluster, "select * from swaps", "t");
+    cluster.ok(DAILY);
     assert_eq!(cluster.numbers("t"), numbers(0..2, |n| n * 3));
+}
+
+#[test]
+fn a_reader_does_not_follow_another_table_that_passed_through_its_sources_name() {
+    let cluster = with_numbers("", 1);
+    cluster.ok("run double.sql --into staging");
+    run(&cluster, "select * from staging", "t");
+    all_ok(
+        &cluster,
+        &["drop staging", "run triple.sql --into staging", "publish staging --as fees"],
+    );
+    cluster.run(DAILY).exits(1);
+    assert_eq!(cluster.numbers("t"), numbers([0], |n| n * 2));
+}
+
+#[test]
+fn a_redo_passes_though_its_function_has_made_more_of_a_table_that_is_read_whole() {
+    let cluster = with_numbers(&format!("--python {}", rebundle_testkit::python()), 1);
+    cluster.import_numbers("prices", 0..1);
+    cluster.write(
+        "f.py",
+        "import pyarrow.compute as pc\ndef transform(b):
+    return b.select(['block_number']).append_column('n', pc.add(b['n'], 1))",
+    );
+    cluster.ok("run f.py --from prices --into p");
+    run(&cluster, "select *, (select max(n) from p) as top from numbers", "j");
+    cluster.ok("run f.py --from j --into t --id x");
+    cluster.import_numbers("prices", 0..2);
+    all_ok(&cluster, &["refresh j", "redo x"]);
+    assert_eq!(cluster.numbers("t"), numbers([0], |n| n + 1));
 }
 
 #[test]
