@@ -89,8 +89,7 @@ pub(crate) fn is_stamp(name: &str) -> bool {
 /// A loader's own, or the time, ID or file of an extraction: `synced_at`, but not `sync_reserve`.
 pub fn is_surely_stamp(column: &SourceColumn) -> bool {
     static END: LazyLock<Regex> = LazyLock::new(|| {
-        let ends =
-            "(ed|_)at|time|timestamp|_ts|(ed|_)date|_id|modified|updated|batch|file|file_?name";
+        let ends = "(ed|_)at(_[mun]s)?|_on|_dt|version|time|timestamp|_ts|(ed|_)date|_id|modified|updated|batch|file|file_?name";
         Regex::new(&format!("(?i)^_|({ends})$")).expect("it is valid")
     });
     is_stamp(&column.name.to_lowercase()) && (is_temporal(column) || END.is_match(&column.name))
@@ -316,6 +315,11 @@ mod tests {
         let is_stamp = |name| is_surely_stamp(&SourceColumn::new(name, "Utf8View".to_owned()));
         assert!(
             ["synced_at", "extractedAt", "last_updated", "etl_batch"].into_iter().all(is_stamp)
+        );
+        assert!(
+            ["extracted_on", "ingested_at_ms", "load_dt", "exporter_version"]
+                .into_iter()
+                .all(is_stamp)
         );
         assert!(!["sync_reserve", "sync_paid"].into_iter().any(is_stamp));
     }

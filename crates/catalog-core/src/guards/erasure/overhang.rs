@@ -104,7 +104,10 @@ fn of_own_total(
         let changed = BundleSet::covering(changed).difference(&unchanged);
         // The table was never meant to have the rows before its `--blocks`.
         let asked = recipe.asked.as_ref().and_then(|it| it.blocks.ranges().first());
-        let changed = changed.intersection(&onwards(asked.map_or(0, |it| it.start)));
+        let mut changed = changed.intersection(&onwards(asked.map_or(0, |it| it.start)));
+        if let (Drift::Falls, Some(last)) = (recipe.drift, run.bundles.ranges().last()) {
+            changed = changed.difference(&onwards(last.end));
+        }
         let mut bundles = lacking(records, target, &changed)?;
         if let Some(terms) = run.remakes.as_ref().filter(|_| !bundles.is_empty()) {
             bundles = bundles.difference(&of_other_passes(records, target, &terms.remade.recipe)?);
@@ -300,9 +303,9 @@ fn of_other_passes(records: &dyn Records, table: &Table, own: &[RunSeq]) -> Resu
     Ok(all)
 }
 
-/// The tables that give a function its blocks, and that it reads whole too, if that can move rows to later ones.
+/// The tables that give a function its blocks, and that it reads whole too, if that can move rows.
 fn moving_inputs(recipe: &Recipe) -> impl Iterator<Item = &Input> + Clone {
-    let whole = recipe.whole.iter().filter(|_| recipe.drift > Drift::Falls);
+    let whole = recipe.whole.iter().filter(|_| recipe.drift >= Drift::Falls);
     whole.filter(|it| recipe.inputs.iter().any(|own| own.id == it.id))
 }
 

@@ -213,3 +213,16 @@ fn known_issue_an_undo_leaves_no_rows_that_fail_the_checks_which_a_table_has_inh
     let is_kept = cluster.ok("table t").stdout.contains("n % 2 = 0");
     assert!(!is_kept || cluster.numbers("t").iter().all(|it| it.1 % 2 == 0), "known issue");
 }
+
+#[test]
+#[should_panic(expected = "another table has its name")]
+fn known_issue_a_reader_takes_its_remade_source_though_another_table_had_the_name() {
+    let cluster = with_numbers("", 1);
+    cluster.ok("run double.sql --into staging");
+    run(&cluster, "select * from staging", "t");
+    all_ok(
+        &cluster,
+        &["drop staging", "run triple.sql --into staging", "publish staging --as fees"],
+    );
+    all_ok(&cluster, &["run double.sql --into staging", DAILY]);
+}

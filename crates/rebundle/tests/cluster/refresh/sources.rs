@@ -288,3 +288,19 @@ fn known_issue_a_running_sum_inherits_no_unique_hash() {
     let sql = "select block_number, sum(n) over (order by n) as n, tx_hash from logs";
     assert_eq!(inherit_a_hash(sql).1, 0, "known issue");
 }
+
+#[test]
+fn first_sightings_are_kept_while_only_one_source_has_earlier_history() {
+    let cluster = with_numbers("", 1);
+    cluster.import_numbers("a", 2..4);
+    cluster.import_numbers("b", 2..4);
+    let firsts = "select min(block_number) as block_number, n % 20 as n
+        from (select * from a union all select * from b) group by 2";
+    run_sql(&cluster, firsts, "t");
+    cluster.import_numbers("a", 1..4);
+    cluster.run("refresh t").exits(1).says("may have moved to blocks 1000:2000");
+    assert_eq!(cluster.numbers("t").len(), 20);
+    cluster.import_numbers("b", 1..4);
+    cluster.ok("refresh t");
+    assert_eq!(cluster.numbers("t"), numbers(1..3, |n| n % 20));
+}
