@@ -3,7 +3,7 @@
 //! It reads `/proc`, since a worker cannot count on a control group or a disk quota. Resource
 //! limits would not do: they bound one file, or all the threads of a user.
 
-use std::fs::{self, Metadata};
+use std::fs;
 use std::io::{BufRead, BufReader, ErrorKind};
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use procfs::FromBufRead;
-use procfs::process::{MMapPath, MemoryMaps, Process, StatFlags};
+use procfs::process::{MMapPath, MemoryMap, MemoryMaps, Process, StatFlags};
 use rebundle_footprint::Footprint;
 use rebundle_settings::host::is_in_ram;
 use tokio::task::spawn_blocking;
@@ -174,6 +174,8 @@ impl Disk {
 /// What is under `folder`, and the files that have no name, as temporary ones often don't.
 pub(crate) fn file_bytes(pid: i32, folder: &Path, disk: Disk) -> u64 {
     let (family, mut files) = (family(pid), Vec::new());
+    // A file that is mapped after this may be missed below, without being hidden.
+    let mapped = Vec::from_iter(family.iter().flat_map(deleted_maps).map(|map| map.inode));
     for entry in WalkDir::new(folder).min_depth(1).into_iter().flatten() {
         match fs::symlink_metadata(entry.path()) {
             Ok(file) => files.push(file),
@@ -189,21 +191,21 @@ pub(crate) fn file_bytes(pid: i32, folder: &Path, disk: Disk) -> u64 {
     files.sort_by_key(|file| (file.dev(), file.ino()));
     files.dedup_by_key(|file| (file.dev(), file.ino()));
     let seen: u64 = files.iter().map(|file| (file.blocks() * 512).max(LEAST_FILE_BYTES)).sum();
-    let guesses = family.iter().map(|process| mapped_bytes(process, folder, &files));
+    let hidden =
+        Vec::from_iter(mapped.into_iter().filter(|it| files.iter().all(|file| file.ino() != *it)));
+    let guesses = family.iter().map(|process| mapped_bytes(process, folder, &hidden));
     guesses.map(|guess| guess.min(disk.taken())).fold(seen, u64::max)
 }
 
 /// A file that only a mapping holds cannot be measured, unless the slot has kept a handle on it. So a
 /// process that has one is charged with all that it has ever written, or with what it maps if more.
-fn mapped_bytes(process: &Process, folder: &Path, seen: &[Metadata]) -> u64 {
-    // An interpreter has a thousand mappings, and to parse one costs more than to read it.
-    let lines = process.open_relative("maps").map(|it| BufReader::new(it).split(b'\n'));
-    let deleted =
-        lines.into_iter().flatten().map_while(Result::ok).filter(|it| it.ends_with(b" (deleted)"));
-    let maps = deleted.flat_map(|line| MemoryMaps::from_buf_read(line.as_slice())).flatten();
-    let hidden = maps.filter(|map| {
+fn mapped_bytes(process: &Process, folder: &Path, inodes: &[u64]) -> u64 {
+    if inodes.is_empty() {
+        return 0;
+    }
+    let hidden = deleted_maps(process).filter(|map| {
         let MMapPath::Path(path) = &map.pathname else { return false };
-        path.starts_with(folder) && !seen.iter().any(|file| file.ino() == map.inode)
+        path.starts_with(folder) && inodes.contains(&map.inode)
     });
     let mapped = hidden.map(|map| map.address.1 - map.address.0).sum();
     if mapped == 0 {
@@ -211,6 +213,14 @@ fn mapped_bytes(process: &Process, folder: &Path, seen: &[Metadata]) -> u64 {
     }
     let written = process.io().map_or(0, |io| io.wchar.max(io.write_bytes));
     (written + touched_in_ram(process, folder)).max(mapped)
+}
+
+fn deleted_maps(process: &Process) -> impl Iterator<Item = MemoryMap> {
+    // An interpreter has a thousand mappings, and to parse one costs more than to read it.
+    let lines = process.open_relative("maps").map(|it| BufReader::new(it).split(b'\n'));
+    let deleted =
+        lines.into_iter().flatten().map_while(Result::ok).filter(|it| it.ends_with(b" (deleted)"));
+    deleted.flat_map(|line| MemoryMaps::from_buf_read(line.as_slice())).flatten()
 }
 
 /// On a RAM disk, Linux counts no write through a mapping. But each new page took a fault.
