@@ -16,3 +16,6 @@ counts for all blocks. Only an arm that is known to be decimal lifts the doubt o
 `short_digits_among_bare_hex_are_not_read_as_decimal`, and `a_stamp_is_known_in_any_usual_spelling`.
 
 **Cost:** None.
+
+**Undone:** Counting a run behind a whole table for all blocks let a `redo` apply its function twice, as an independent test found.
+Counting it so on both sides refused another sound redo. So that redo is refused again, and its test is a known issue.

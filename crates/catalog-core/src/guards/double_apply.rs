@@ -57,12 +57,8 @@ impl Change<'_> {
         for table in tables {
             let (mut now, mut then) =
                 (ancestry.runs_of(table, bundles), earlier.runs_of(table, bundles));
-            let wholes = |read: &[Ancestry]| {
-                Vec::from_iter(read.iter().flat_map(|it| it.runs_of(table, all)))
-            };
-            now.extend(wholes(&whole_now));
-            // Every row had that run's change, however far its table has grown since.
-            then.extend(wholes(&whole_then).into_iter().map(|(run, _)| (run, all.clone())));
+            now.extend(whole_now.iter().flat_map(|it| it.runs_of(table, all)));
+            then.extend(whole_then.iter().flat_map(|it| it.runs_of(table, all)));
             let read = then.iter().fold(bundles.clone(), |read, (_, its)| read.union(its));
             if now.is_empty() && then.is_empty() {
                 continue;

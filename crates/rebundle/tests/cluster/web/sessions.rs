@@ -82,6 +82,7 @@ fn a_browser_says_that_a_shortened_token_is_none() {
     let cluster = Cluster::start("");
     let browser = signed_in(&cluster);
     browser.click("#user a");
+    browser.until_it_shows("The session has ended at every scheduler");
     browser.type_into("input", "rb_12…");
     browser.click("button");
     browser.until_it_shows("That is not a whole token");
