@@ -10,9 +10,9 @@ catalog fence the run's undos before it looked whether it would obey.
 
 **Fix:** The client repeats a resume, as it does a cancel. The scheduler asks for the fence only if the resume would act now.
 An undo can still be recorded between that look and the order. The resume then waits for the catalog's answer to that undo,
-so that one of the two acts.
+so that one of the two acts. The look also keeps the run's place in the queue, which another could take meanwhile.
 
 **Test:** Both tests in `resuming.rs`, and `of_a_rollback_and_a_resume_that_cross_exactly_one_acts`. They failed without the fix.
+`a_resume_that_has_begun_keeps_the_queues_last_place_but_not_for_good` forces the race for that place.
 
-**Cost:** With no catalog at all, `resume` tries for 45 s. If another run takes the queue's last place while the fence is
-written, the resume is still refused after it, and a rollback on its way must be repeated.
+**Cost:** With no catalog at all, `resume` tries for 45 s. One that then fails keeps its place for a minute.

@@ -76,6 +76,8 @@ pub struct Scheduler {
     /// Those that may be given work: they hold one of the `max_active` places, or borrow idle slots.
     active: BTreeSet<RunId>,
     queue_changed: bool,
+    /// Ended runs for which a place in the queue is kept, and until when by `awake`.
+    resuming: BTreeMap<RunId, Tick>,
     /// Runs that have ended but are not closed yet. They keep nothing for each bundle.
     ended: BTreeMap<RunId, Header>,
     recent_writes: RecentWrites,
@@ -175,6 +177,8 @@ impl Scheduler {
             self.sweep_inspections();
             self.expire_ended_runs();
             self.expire_describes();
+            self.expire_panics();
+            self.resuming.retain(|_, until| self.awake < *until);
             self.save_costs();
         }
         self.wake = self.next_sweep;

@@ -38,7 +38,7 @@ const MAX_WAITING_REQUESTS: usize = 32;
 /// How long a call may wait for the catalog and the store.
 const CALL_DEADLINE: Duration = Duration::from_secs(60);
 
-type Query = Box<dyn FnOnce(&Scheduler, Now) + Send>;
+type Query = Box<dyn FnOnce(&mut Scheduler, Now) + Send>;
 
 pub enum Input {
     Event(Event),
@@ -133,8 +133,21 @@ impl Core {
         &self,
         query: impl FnOnce(&Scheduler, Now) -> T + Send + 'static,
     ) -> Result<T, Problem> {
+        self.between_steps(|scheduler, now| query(scheduler, now)).await
+    }
+
+    /// See [`Scheduler::expect_resume`].
+    pub async fn expect_resume(&self, run: RunId, revision: u64) -> Result<bool, Problem> {
+        self.between_steps(move |scheduler, _| scheduler.expect_resume(&run, revision)).await?
+    }
+
+    /// The term outlives a panic of `query`, so that must leave nothing half changed.
+    async fn between_steps<T: Send + 'static>(
+        &self,
+        query: impl FnOnce(&mut Scheduler, Now) -> T + Send + 'static,
+    ) -> Result<T, Problem> {
         let (reply, answer) = oneshot::channel();
-        let query = move |scheduler: &Scheduler, now| drop(reply.send(query(scheduler, now)));
+        let query = move |scheduler: &mut Scheduler, now| drop(reply.send(query(scheduler, now)));
         self.post(Input::Query(Box::new(query))).await;
         answer.await.map_err(stopping)
     }
@@ -193,8 +206,8 @@ impl Driver {
             }
             // Only now has every change that a query can see been handed to the store.
             for query in queries.drain(..) {
-                // It changes nothing, so only its caller goes without an answer.
-                let _logged = catch_unwind(AssertUnwindSafe(|| query(&self.scheduler, at)));
+                // Only its caller goes without an answer.
+                let _logged = catch_unwind(AssertUnwindSafe(|| query(&mut self.scheduler, at)));
             }
             self.core.step_seconds.observe(began.elapsed().as_secs_f64());
 

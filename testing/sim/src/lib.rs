@@ -18,6 +18,7 @@ mod histories;
 mod nemesis;
 mod nodes;
 mod oracle;
+mod panics;
 mod refreshes;
 mod scenario;
 mod stages;
@@ -48,6 +49,8 @@ pub struct Outcome {
     pub inspections: Vec<InspectionEvent>,
     pub stages: Vec<StageEvent>,
     pub refreshes: Vec<RefreshEvent>,
+    /// Those of the scheduler.
+    pub panics: usize,
     /// Empty, unless the scenario was [`replay`]ed.
     pub trace: Vec<String>,
 }
@@ -77,8 +80,8 @@ pub struct Failure {
 }
 
 impl Failure {
-    pub fn with_trace(&self) -> String {
-        let trace = replay(&Scenario::new(self.seed)).trace;
+    pub fn with_trace(&self, scenario: &Scenario) -> String {
+        let trace = replay(scenario).trace;
         format!("{}\n{self}", trace[trace.len().saturating_sub(LINES_SHOWN)..].join("\n"))
     }
 }
@@ -98,9 +101,12 @@ pub struct Survey {
 }
 
 /// Simulates these seeds on the current thread pool.
-pub fn survey(seeds: impl IntoParallelIterator<Item = u64>) -> Survey {
+pub fn survey(
+    seeds: impl IntoParallelIterator<Item = u64>,
+    scenario: impl Fn(u64) -> Scenario + Sync,
+) -> Survey {
     let one = |seed| {
-        let Outcome { violation, coverage, .. } = simulate(&Scenario::new(seed));
+        let Outcome { violation, coverage, .. } = simulate(&scenario(seed));
         let failures = Vec::from_iter(violation.map(|violation| Failure { seed, violation }));
         Survey { failures, coverage }
     };

@@ -18,34 +18,52 @@ enum Command {
         /// [default: one for each core]
         #[arg(long)]
         threads: Option<usize>,
+        #[command(flatten)]
+        kind: Kind,
     },
     /// Print one seed's scenario, and every event in it
     Replay {
         seed: u64,
-        /// Give most of its functions stages
-        #[arg(long)]
-        stages: bool,
+        #[command(flatten)]
+        kind: Kind,
     },
+}
+
+#[derive(clap::Args)]
+struct Kind {
+    /// Give most functions stages
+    #[arg(long)]
+    stages: bool,
+    /// Make the scheduler panic too, and not only the catalog
+    #[arg(long)]
+    panics: bool,
+}
+
+impl Kind {
+    fn scenario(&self, seed: u64) -> Scenario {
+        let scenario = if self.stages { Scenario::with_stages(seed) } else { Scenario::new(seed) };
+        if self.panics { scenario.and_panics() } else { scenario }
+    }
 }
 
 fn main() -> Result<ExitCode, Box<dyn std::error::Error>> {
     let mut out = io::stdout().lock();
     let failures = match Command::parse() {
-        Command::Run { first, seeds, threads } => {
+        Command::Run { first, seeds, threads, kind } => {
             let pool = rayon::ThreadPoolBuilder::new().num_threads(threads.unwrap_or(0)).build()?;
             let Survey { failures, coverage } =
-                pool.install(|| survey(first..first.saturating_add(seeds)));
+                pool.install(|| survey(first..first.saturating_add(seeds), |it| kind.scenario(it)));
             for path in Path::all() {
                 writeln!(out, "{:>12}  {path}", coverage.count(path))?;
             }
             if let Some(first) = failures.first() {
-                writeln!(out, "\n{}\n", first.with_trace())?;
+                writeln!(out, "\n{}\n", first.with_trace(&kind.scenario(first.seed)))?;
             }
             writeln!(out, "{seeds} seeds, {} violations", failures.len())?;
             failures
         }
-        Command::Replay { seed, stages } => {
-            let scenario = if stages { Scenario::with_stages(seed) } else { Scenario::new(seed) };
+        Command::Replay { seed, kind } => {
+            let scenario = kind.scenario(seed);
             let outcome = replay(&scenario);
             writeln!(out, "{scenario:#?}\n{}", outcome.trace.join("\n"))?;
             Vec::from_iter(outcome.violation.map(|violation| Failure { seed, violation }))

@@ -39,6 +39,8 @@ pub struct Scenario {
     /// Whether the catalogs also ask workers questions throughout the storm.
     pub has_inspections: bool,
     pub(crate) has_stages: bool,
+    /// How many steps the scheduler takes before each panic, the last one first.
+    pub(crate) panics: Vec<u64>,
     pub(crate) workers: u64,
     pub(crate) slots: u32,
     pub(crate) bundles: u64,
@@ -170,6 +172,7 @@ impl Scenario {
             collect_ms: dice.pick(&[200, 1000, 5000]),
             storm_ms,
             has_inspections: false,
+            panics: Vec::new(),
             has_stages: false,
             resumes_all: dice.chance(0.5),
             rates: Rates { refuses_lookups: seed % 16 == 5, ..Rates::choose(dice) },

@@ -83,6 +83,7 @@ impl<'s> World<'s> {
             inspections,
             stages,
             refreshes,
+            panics: self.env.scenario.panics.len() - self.env.panics.len(),
             trace,
         }
     }
@@ -202,8 +203,9 @@ impl<'s> World<'s> {
                 self.nodes.insert(pid, Node::Catalog(Box::new(server)));
             }
             Event::TakeOver(..) => {
-                let (pid, server) = scheduler::Server::take_over(env)?;
-                self.nodes.insert(pid, Node::Scheduler(Box::new(server)));
+                if let Some((pid, server)) = scheduler::Server::take_over(env)? {
+                    self.nodes.insert(pid, Node::Scheduler(Box::new(server)));
+                }
             }
             Event::StartWorker => {
                 let (pid, server) = worker::Server::start(env);

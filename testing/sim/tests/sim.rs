@@ -23,7 +23,7 @@ fn assert_every_promise_held(survey: &Survey) {
     if let Some(first) = survey.failures.first() {
         panic!(
             "{}\nSee it all with `cargo run -p rebundle-sim -- replay {}`",
-            first.with_trace(),
+            first.with_trace(&Scenario::new(first.seed)),
             first.seed
         );
     }
@@ -31,7 +31,7 @@ fn assert_every_promise_held(survey: &Survey) {
 
 #[test]
 fn every_promise_holds_and_every_rare_path_is_taken() {
-    let survey = survey(SHARE);
+    let survey = survey(SHARE, Scenario::new);
     assert_every_promise_held(&survey);
     let never_taken = Path::all().filter(|path| survey.coverage.count(*path) == 0).collect_vec();
     assert_eq!(never_taken, UNREACHABLE);
@@ -41,7 +41,7 @@ fn every_promise_holds_and_every_rare_path_is_taken() {
 #[test]
 fn every_promise_holds_while_long_runs_give_way_to_small_ones() {
     let crowds = (SHARE.end..).filter(|seed| Scenario::new(*seed).is_crowd());
-    let survey = survey(crowds.take(30).collect_vec());
+    let survey = survey(crowds.take(30).collect_vec(), Scenario::new);
     assert_every_promise_held(&survey);
     let gave_way = survey.coverage.count(Path::Scheduler(scheduler::Rare::GaveWayToSmallRun));
     assert!(gave_way >= 20, "only {gave_way} runs gave way");
@@ -84,6 +84,15 @@ fn every_promise_holds_for_runs_with_stages() {
     assert_eq!(violations(&outcomes), "");
     let events = outcomes.into_iter().flat_map(|(_, it)| it.stages);
     assert_eq!(events.collect::<BTreeSet<_>>(), StageEvent::iter().collect());
+}
+
+#[test]
+fn every_promise_holds_though_the_scheduler_panics() {
+    let seeds = (SHARE.start..SHARE.end / 2).into_par_iter();
+    let outcomes: Vec<_> =
+        seeds.map(|it| (it, simulate(&Scenario::new(it).and_panics()))).collect();
+    assert_eq!(violations(&outcomes), "");
+    assert!(outcomes.iter().map(|(_, it)| it.panics).sum::<usize>() > outcomes.len());
 }
 
 #[test]

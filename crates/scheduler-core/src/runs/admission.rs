@@ -9,11 +9,13 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::mem;
+use std::time::Duration;
 
 use itertools::Itertools;
 use rebundle_model::{Problem, ProblemKind, RunId, UserName};
 
 use crate::run::Run;
+use crate::stored::Header;
 use crate::{Rare, Scheduler};
 
 /// A run with this many bundles to go hardly notices stepping aside for a small one.
@@ -28,6 +30,8 @@ const FUNCTION_BYTES_PER_USER: usize = 128 << 20;
 /// For everybody's. Past it, only users who have under [`FEW_FUNCTION_BYTES`] get in.
 const FUNCTION_BYTES: usize = 256 << 20;
 const FEW_FUNCTION_BYTES: usize = 1 << 20;
+/// For a resume, whose order follows once the catalog has answered.
+const PLACE_KEPT: Duration = Duration::from_mins(1);
 
 impl Scheduler {
     /// Whether there is room for one more run of this user's.
@@ -35,7 +39,11 @@ impl Scheduler {
         let config = &self.config;
         let own = self.runs.values().filter(|run| run.header.user == *user);
         let (own_bytes, own) = (own.clone().map(function_bytes).sum::<usize>(), own.count());
-        let reason = if self.runs.len() >= config.max_active.saturating_add(config.max_queued) {
+        let kept = self.resuming.keys().filter_map(|id| self.ended.get(id));
+        let kept = kept.filter(|header| !header.closing);
+        let own = own + kept.clone().filter(|header| header.user == *user).count();
+        let all = self.runs.len() + kept.count();
+        let reason = if all >= config.max_active.saturating_add(config.max_queued) {
             format!(
                 "the cluster is full: it takes {} active and {} queued runs",
                 config.max_active, config.max_queued
@@ -61,11 +69,20 @@ impl Scheduler {
             .hint("nothing was started; submit it again when a run has ended"))
     }
 
+    /// Likewise for a run that has ended.
+    pub(super) fn readmits(&self, header: &Header) -> Result<(), Problem> {
+        if self.resuming.contains_key(&header.run) { Ok(()) } else { self.admits(&header.user) }
+    }
+
+    pub(super) fn keep_place_for(&mut self, id: &RunId) {
+        self.resuming.insert(id.clone(), self.awake + PLACE_KEPT);
+    }
+
     pub(crate) fn review_queue(&mut self) {
         while mem::take(&mut self.queue_changed) {
-            let queue = self.queue();
+            let (queue, suspects) = self.queue();
             let room = self.config.max_active.saturating_sub(self.placed_runs().count());
-            for (place, id) in (1..).zip(queue.iter().skip(room)) {
+            for (place, id) in (1..).zip(queue.iter().skip(room).chain(&suspects)) {
                 let run = self.runs.get_mut(id).expect("the queue is made of runs");
                 if run.queue_position.replace(place).is_none() {
                     self.out.count(Rare::Queued);
@@ -103,7 +120,7 @@ impl Scheduler {
         let could_borrow =
             |id: &RunId| !self.active.contains(id) && self.runs[id].function().is_some();
         let mut bundles = 0;
-        for id in self.queue().into_iter().filter(could_borrow).take(room).collect_vec() {
+        for id in self.queue().0.into_iter().filter(could_borrow).take(room).collect_vec() {
             if bundles >= BUNDLES_STARTED_AT_ONCE {
                 break;
             }
@@ -116,7 +133,9 @@ impl Scheduler {
         }
     }
 
-    fn queue(&self) -> Vec<RunId> {
+    /// Those that may have a place, and those that wait for another that is suspected of panics.
+    fn queue(&self) -> (Vec<RunId>, Vec<RunId>) {
+        let mut suspect = self.active.iter().find(|id| self.panics.is_suspect(id)).cloned();
         let mut turns = BTreeMap::<&UserName, usize>::new();
         let mut take_turn = |user| {
             let turn = turns.entry(user).or_default();
@@ -136,7 +155,9 @@ impl Scheduler {
             .map(|run| (!run.started, take_turn(&run.user), run.submit, run.run.clone()))
             .sorted()
             .map(|(.., id)| id)
-            .collect()
+            .partition(|id| {
+                !self.panics.is_suspect(id) || suspect.get_or_insert_with(|| id.clone()) == id
+            })
     }
 
     fn admit(&mut self, id: &RunId) {

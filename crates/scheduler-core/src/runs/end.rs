@@ -184,13 +184,15 @@ impl Scheduler {
     }
 
     /// Whether a resume that names `revision` would take effect now, or else why it would be refused.
-    pub fn would_resume(&self, id: &RunId, revision: u64) -> Result<bool, Problem> {
+    /// If so, no other run takes its place in the queue meanwhile.
+    pub fn expect_resume(&mut self, id: &RunId, revision: u64) -> Result<bool, Problem> {
         let Some(header) = self.header(id).filter(|it| it.revision == revision && !it.closing)
         else {
             return Ok(false);
         };
         if self.ended.contains_key(id) {
             self.may_reopen(header)?;
+            self.keep_place_for(id);
         }
         Ok(true)
     }
@@ -201,7 +203,7 @@ impl Scheduler {
         } else if let Some(undo) = self.undo_of(header).map(Run::id) {
             Err(Problem::conflict(format!("run `{undo}` is rolling `{}` back", header.run)))
         } else {
-            self.admits(&header.user)
+            self.readmits(header)
         }
     }
 
@@ -226,7 +228,7 @@ impl Scheduler {
         mut jobs: BTreeMap<BundleId, Job>,
     ) {
         // Other runs may have been accepted during the read.
-        if let Err(problem) = self.admits(&self.ended[id].user) {
+        if let Err(problem) = self.readmits(&self.ended[id]) {
             return self.out.answer(call, Err(problem));
         }
         // Their bundles are those that it had committed when they were opened.
@@ -238,6 +240,7 @@ impl Scheduler {
             return self.out.answer(call, Err(busy));
         }
         undos.iter().for_each(|it| self.begin_closing(it));
+        self.resuming.remove(id);
         let mut header = self.ended.remove(id).expect("a held run stays");
         assert!(!header.closing, "{id} began closing while it was being resumed");
         (header.summary, header.stop, header.started) = (None, None, false);

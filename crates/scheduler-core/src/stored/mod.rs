@@ -88,17 +88,30 @@ pub(crate) fn heat_key(table: TableId) -> String {
     format!("{HEAT}{table}")
 }
 
+/// The kind of step that has panicked.
+#[derive(Clone, Copy)]
+pub(crate) enum Step {
+    Own,
+    Shared,
+}
+
 /// Another release may not have the bug.
-fn panics_prefix() -> String {
-    format!("{LIVE}panics/{RELEASE}/")
+fn panics_prefix(step: Step) -> String {
+    match step {
+        Step::Own => format!("{LIVE}panics/{RELEASE}/"),
+        Step::Shared => format!("{LIVE}shared-panics/{RELEASE}/"),
+    }
 }
 
-pub(crate) fn panics_key(run: &RunId) -> String {
-    format!("{}{run}", panics_prefix())
+pub(crate) fn panics_key(step: Step, run: &RunId) -> String {
+    format!("{}{run}", panics_prefix(step))
 }
 
-pub(crate) fn decode_panics(records: &[Record]) -> Result<BTreeMap<RunId, u64>, Corrupt> {
-    let prefix = panics_prefix();
+pub(crate) fn decode_panics(
+    step: Step,
+    records: &[Record],
+) -> Result<BTreeMap<RunId, u64>, Corrupt> {
+    let prefix = panics_prefix(step);
     let counts = records.iter().filter_map(|(key, value)| {
         let run = key.strip_prefix(&prefix)?.parse().ok()?;
         Some(decode(key, value).map(|count| (run, count)))

@@ -55,7 +55,9 @@ impl Scheduler {
             ToScheduler::Report(Report::Ended { attempt, ending }) => {
                 self.for_run(attempt.job.run.clone(), |it| it.on_ended(id, &attempt, ending));
             }
-            ToScheduler::Report(Report::Output { job, text }) => self.on_output(job, text),
+            ToScheduler::Report(Report::Output { job, text }) => {
+                self.for_run(job.run.clone(), |it| it.on_output(job, text))
+            }
         }
     }
 
@@ -113,7 +115,9 @@ impl Scheduler {
         self.hear_from(id);
         self.tell(id, ToWorker::Welcome { epoch: self.epoch, lease: self.config.lease });
 
-        results.into_iter().for_each(|result| self.on_result(id, result));
+        for result in results {
+            self.for_run(result.attempt.job.run.clone(), |it| it.on_result(id, result));
+        }
         for task in self.fleet.workers[&id].tasks.clone() {
             let kept = holding.iter().any(|held| held.task == task);
             if kept { self.forget_task(task) } else { self.lose_task(task) }

@@ -5,7 +5,7 @@ use rebundle_model::plan::Splitting;
 use rebundle_scheduler_core::{Config, Rare};
 
 use crate::harness::scenes::{dozen_names, uneven};
-use crate::harness::{Ask, ROW_BYTES, World};
+use crate::harness::{Ask, ROW_BYTES, World, id};
 
 fn positions<const N: usize>(world: &World, runs: [&str; N]) -> [Option<u64>; N] {
     runs.map(|run| world.status(run).queue_position)
@@ -27,6 +27,24 @@ fn a_run_is_running_queued_or_refused_and_the_queue_survives_a_takeover() {
     world.finish("c");
     assert_eq!(positions(&world, ["b", "a"]), [None, Some(1)]);
     world.finish("a");
+}
+
+#[test]
+fn a_resume_that_has_begun_keeps_the_queues_last_place_but_not_for_good() {
+    let config = Config { max_active: 1, max_queued: 1, ..Config::default() };
+    let mut world = World::new(config, 0, 1, vec![100_000; 5]);
+    ["a", "b"].into_iter().for_each(|run| _ = world.submit(Ask::new(run)));
+    for is_ordered in [true, false] {
+        let revision = world.cancel("b").unwrap().revision;
+        world.wait("b");
+        assert_eq!(world.scheduler.expect_resume(&id("b"), revision), Ok(true));
+        assert_eq!(world.try_submit(&Ask::new("c")).unwrap_err().kind, ProblemKind::Overloaded);
+        if is_ordered {
+            assert_eq!(world.resume("b").unwrap().state, RunState::Queued);
+        }
+    }
+    world.pass(61_000);
+    world.submit(Ask::new("d"));
 }
 
 #[test]

@@ -64,3 +64,24 @@ fn a_run_that_panics_at_any_of_its_steps_fails_or_is_parked_and_others_go_on() {
     }
     assert!(failed > 0 && parked > 0, "{failed} and {parked}");
 }
+
+#[test]
+fn a_run_that_panics_in_dispatch_fails_and_those_that_share_its_tasks_are_done() {
+    play(None);
+    let leasing = TAKEN.take().into_iter().find(|it| it.file().ends_with("leases.rs")).unwrap();
+    for runs in [["bad", "a", "b"], ["a", "bad", "b"], ["a", "b", "bad"]] {
+        POISONED.set(Some(leasing));
+        let config = Config { poison: Some(poison), ..Config::default() };
+        let mut world = World::new(config, 0, 2, vec![100_000; 20]);
+        world.panics_left = 4;
+        for run in runs {
+            world.submit(Ask::new(run).table(run));
+        }
+        world.add_worker(4);
+        let ended = ["a", "b", "bad"].map(|run| world.wait(run).state);
+        assert_eq!(ended, [RunState::Done, RunState::Done, RunState::Failed]);
+        POISONED.set(None);
+        world.resume("bad").unwrap();
+        assert_eq!(world.wait("bad").state, RunState::Done);
+    }
+}

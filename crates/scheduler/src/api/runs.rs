@@ -335,8 +335,7 @@ async fn give(
     let revision = revision.require(&format!("GET /api/v1/runs/{run}"))?;
     if order == Order::Resume {
         // One that is refused, or a late copy, must not get in the way of an undo.
-        let id = run.clone();
-        if app.core.query(move |core, _| core.would_resume(&id, revision)).await?? {
+        if app.core.expect_resume(run.clone(), revision).await? {
             let fenced = app.catalogs.before_resume(&run, &app.token).await;
             fenced.inspect_err(|problem| tracing::info!(%run, %problem, "cannot resume a run"))?;
         }

@@ -97,6 +97,8 @@ pub struct Env<'s> {
     pub now: u64,
     /// Time that passed on all wall clocks at once, so that days cost nothing.
     pub skipped_ms: u64,
+    /// What is left of the scenario's.
+    pub panics: Vec<u64>,
     pub dice: Dice,
     pub rates: Rates,
     pub processes: BTreeMap<Pid, Process>,
@@ -120,6 +122,7 @@ impl<'s> Env<'s> {
             scenario,
             now: 0,
             skipped_ms: 0,
+            panics: scenario.panics.clone(),
             dice: Dice::new(scenario.seed, 1),
             rates: scenario.rates,
             processes: BTreeMap::new(),

@@ -51,7 +51,8 @@ pub struct Server {
 const INTACT: &str = "the records are intact";
 
 impl Server {
-    pub fn take_over(env: &mut Env) -> Verdict<(Pid, Self)> {
+    /// None if its recovery has panicked.
+    pub fn take_over(env: &mut Env) -> Verdict<Option<(Pid, Self)>> {
         let pid = env.begin_term(Role::Scheduler);
         let state = &env.scheduler_state;
         let mut records = scan(&state.records, stored::LIVE);
@@ -59,7 +60,9 @@ impl Server {
             records.extend(scan(&state.records, &prefix));
         }
         let config = env.scenario.scheduler.clone();
-        let core = Scheduler::recover(config, state.epoch, env.clock(pid), records).expect(INTACT);
+        let (epoch, now) = (state.epoch, env.clock(pid));
+        let recover = || Scheduler::try_recover(config, epoch, now, records).expect(INTACT);
+        let Some(core) = env.unless_it_panics(pid, recover)? else { return Ok(None) };
 
         env.post(1, pid, nodes::Input::Dial);
         if env.scenario.has_inspections {
@@ -86,7 +89,7 @@ impl Server {
         }
         server.step(env)?;
         server.show(env)?;
-        Ok((pid, server))
+        Ok(Some((pid, server)))
     }
 
     pub fn take(&mut self, env: &mut Env, input: nodes::Input) -> Verdict {
@@ -169,7 +172,9 @@ impl Server {
     fn step(&mut self, env: &mut Env) -> Verdict {
         let is_news = self.inbox.iter().any(|it| matches!(it, Event::FromCatalog(_)));
         let events = self.inbox.drain(..).chain([Event::Tick]);
-        let actions = self.core.step_all(env.clock(self.pid), events);
+        let now = env.clock(self.pid);
+        let step = || self.core.catching(|core| core.step_all(now, events));
+        let Some(actions) = env.unless_it_panics(self.pid, step)? else { return Ok(()) };
         let has_ended = actions.iter().any(|action| matches!(action, Action::Ended(_)));
         for action in actions {
             self.perform(env, action)?;
@@ -248,7 +253,7 @@ impl Server {
 
     /// Shows a user every run that is in memory. The server first confirms its term.
     pub fn show(&self, env: &mut Env) -> Verdict {
-        if !env.holds_term(self.pid) {
+        if !env.holds_term(self.pid) || !env.processes.contains_key(&self.pid) {
             return Ok(());
         }
         let runs = self.core.runs(env.clock(self.pid));

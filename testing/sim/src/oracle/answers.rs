@@ -226,6 +226,7 @@ impl Oracle {
                         && matches!(outcome, Some(Outcome::Failed { .. })))
                     || matches!(outcome, Some(Outcome::Unverified { .. }))
                     || self.excused.contains(&(job.run.clone(), job.bundle))
+                    || self.panicked_twice.contains(&job.run)
                     || self.may_be_refused_for_shrinking(&job.run),
                 Promise::Progress,
             ),

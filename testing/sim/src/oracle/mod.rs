@@ -113,6 +113,8 @@ pub struct Oracle {
     pub coverage: Coverage,
     pub stages: stages::Stages,
     pub refresh_events: BTreeSet<RefreshEvent>,
+    /// Their bundles may fail, until they are resumed.
+    pub panicked_twice: BTreeSet<RunId>,
     /// None where clocks jump, since retention is a time on the catalog's clock.
     retention: Option<Duration>,
     limits: rebundle_scheduler_core::Config,

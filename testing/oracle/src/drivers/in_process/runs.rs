@@ -167,7 +167,7 @@ impl Cluster {
 
     pub fn order(&mut self, run: &RunId, order: Order) -> Result<(), Problem> {
         let revision = self.status(run)?.revision;
-        if order == Order::Resume && self.scheduler.would_resume(run, revision)? {
+        if order == Order::Resume && self.scheduler.expect_resume(run, revision)? {
             self.command(catalog::Command::Resume(run.clone()))?;
         }
         self.call(Command::Order { run: run.clone(), order, revision }).map(drop)
