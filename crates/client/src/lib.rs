@@ -89,6 +89,11 @@ impl Client {
         Self { down: Some(cause), ..self }
     }
 
+    /// How the store has failed the workers, if a request has had to wait for it since the last call.
+    pub fn take_outage(&self) -> Option<String> {
+        self.catalogs.outage.lock().take()
+    }
+
     fn require_up(&self, role: Role) -> Result<()> {
         self.down.clone().map_or(Ok(()), |cause| Err(Error::Unreachable { role, cause }))
     }
@@ -449,6 +454,6 @@ impl Client {
 
     async fn catalog<T: DeserializeOwned>(&self, request: Request) -> Result<T> {
         self.require_up(Role::Catalog)?;
-        self.catalogs.call(request, self.patience).await
+        self.catalogs.call(request.outwaiting_the_store(), self.patience).await
     }
 }

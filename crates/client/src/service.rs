@@ -61,6 +61,7 @@ pub(crate) struct Request {
     effect: Effect,
     timeout: Duration,
     key: Option<Uuid>,
+    outwaits_store: bool,
 }
 
 impl Request {
@@ -73,6 +74,7 @@ impl Request {
             effect,
             timeout: Duration::from_secs(60),
             key,
+            outwaits_store: false,
         }
     }
 
@@ -82,6 +84,11 @@ impl Request {
 
     pub fn json(self, body: &impl Serialize) -> Self {
         Self { body: Some(serde_json::to_vec(body).expect("API bodies serialise")), ..self }
+    }
+
+    /// It is sent again for as long as the store fails the workers that check its files.
+    pub fn outwaiting_the_store(self) -> Self {
+        Self { outwaits_store: true, ..self }
     }
 
     /// Allows the server this much more time for each try.
@@ -156,6 +163,9 @@ impl Node {
         let (status, is_final) = (response.status(), response.headers().contains_key(FINAL_HEADER));
         let body = response.bytes().await.map_err(failed)?;
         match read_answer(status, &body) {
+            Err(problem) if problem.is_outage() && request.outwaits_store => {
+                Ok(Answer { result: Err(problem), is_final })
+            }
             Err(Problem { kind: ProblemKind::Unavailable, message, .. }) if !is_final => {
                 Err(Miss { cause: format!("{}: {message}", self.url), listening: true })
             }
@@ -187,6 +197,8 @@ pub(crate) struct Service {
     pub nodes: Vec<Node>,
     /// The node that answered last.
     active: Mutex<Option<usize>>,
+    /// The latest that a request has begun to outwait.
+    pub outage: Mutex<Option<String>>,
 }
 
 impl Service {
@@ -195,7 +207,7 @@ impl Service {
             return Err(Problem::invalid(format!("the connection file names no {role}")).into());
         }
         let nodes = urls.iter().map(|url| Node::new(url, connection)).collect::<Result<_>>()?;
-        Ok(Self { role, nodes, active: Mutex::new(None) })
+        Ok(Self { role, nodes, active: Mutex::new(None), outage: Mutex::new(None) })
     }
 
     pub fn last_answered(&self) -> Option<&Node> {
@@ -232,6 +244,14 @@ impl Service {
                                 (request.key, may_have_acted) = (Some(Uuid::new_v4()), false);
                             }
                             (failing_since, down_since) = (None, None);
+                            continue;
+                        }
+                        Ok(Answer { result: Err(problem), is_final: false })
+                            if problem.is_outage() =>
+                        {
+                            *self.outage.lock() = Some(problem.message);
+                            (failing_since, down_since) = (None, None);
+                            sleep(LONGEST_PAUSE).await;
                             continue;
                         }
                         Ok(Answer { result: Err(problem), is_final }) => {

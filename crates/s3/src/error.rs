@@ -7,7 +7,7 @@ pub enum ErrorKind {
     /// A store of several machines can say so for a moment while one of them restarts, so read
     /// with [`crate::get`] before doing anything final.
     Missing(Missing),
-    /// The store lists the object and gives others, but has denied this one for long. It may be back
+    /// The store lists the object and gives others, but has denied or failed this one for long. It may be back
     /// later, or never, so fail in a way that can be resumed.
     Denied,
     /// The object is not the version that the request's condition asked for.
@@ -61,6 +61,9 @@ impl Refusal {
 /// The codes of a 400 to a body that was damaged or held up on its way. It can be sent again as it is.
 const SPOILED_IN_TRANSIT: [&str; 4] =
     ["BadDigest", "XAmzContentChecksumMismatch", "IncompleteBody", "RequestTimeout"];
+
+/// The codes of a 503 for too many requests. MinIO's `SlowDownRead` is for too few drives.
+const BUSY: [&str; 4] = ["SlowDown", "RequestTimeout", "ServerBusy", "TooManyRequests"];
 
 const OVER_QUOTA: &str = "XMinioAdminBucketQuotaExceeded";
 
@@ -130,7 +133,18 @@ pub(crate) fn is_definite(status: u16, body: &str) -> bool {
         || matches!(code, "SlowDown" | "XMinioServerNotInitialized")
 }
 
-pub(crate) fn says_full(error: &Error) -> bool {
+/// Whether the store answered that it has failed. Throttling is no failure, and may be of one prefix.
+pub(crate) fn says_it_failed(error: &Error) -> bool {
+    find_answer(error).is_some_and(|answer| {
+        let code = answer.body().and_then(error_code).unwrap_or_default();
+        answer.status().is_some_and(|status| match status.as_u16() {
+            503 => !BUSY.contains(&code) && !code.contains("Throttl"),
+            _ => status.is_server_error() && ErrorKind::of(error) == ErrorKind::Transient,
+        })
+    })
+}
+
+pub fn says_full(error: &Error) -> bool {
     find_answer(error).is_some_and(|answer| {
         answer.status().is_some_and(|status| status.as_u16() == 507)
             || answer.body().and_then(error_code) == Some(OVER_QUOTA)

@@ -37,7 +37,7 @@ pub use self::create::{Creation, create, create_anew, create_marked};
 pub use self::credentials::{
     BRIEF_KEYS_LAST, Lender, borrow_keys, brief_keys, current_keys, for_borrower, lend_keys,
 };
-pub use self::error::{ErrorKind, Missing, Refusal, cause, cause_of_answer};
+pub use self::error::{ErrorKind, Missing, Refusal, cause, cause_of_answer, says_full};
 pub use self::etags::belies_etag;
 pub use self::missing::{WITNESS, get, is_listed};
 pub use self::place::Place;

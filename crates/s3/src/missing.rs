@@ -4,15 +4,18 @@
 //! what was written while it was away, and a gateway may answer 404 while its store is down.
 //! A store that has too few drives up denies an object for as long as that lasts. A listing is right
 //! or fails.
+//!
+//! An object that the store has lost may also get a 5xx for good. That is no outage while it gives others.
 
 use std::fmt;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, future, stream};
 use object_store::path::Path;
-use object_store::{Error, GetOptions, GetResult, ObjectStore, ObjectStoreExt, Result};
-use tokio::time::{Instant, sleep};
+use object_store::{Error, GetOptions, GetResult, ObjectStore, Result};
+use tokio::time::{Instant, sleep, timeout};
 
+use crate::error::says_it_failed;
 use crate::{ErrorKind, Missing};
 
 /// Every data bucket has it. While it cannot be read either, no file is to blame.
@@ -21,6 +24,10 @@ pub const WITNESS: &str = "identity.json";
 const NEIGHBOURS: usize = 3;
 /// After this a denial of what is listed is given up on. Twice what a restart of MinIO has taken.
 const DENIED_FOR: Duration = Duration::from_secs(30);
+/// Likewise for a 5xx, which one machine's outage can cause. The client asks about 200 times by then.
+const FAILS_FOR: Duration = Duration::from_secs(100);
+/// For another object. In an outage each would be asked for as long as the first was.
+const WITNESS_PATIENCE: Duration = Duration::from_secs(5);
 const PAUSE: Duration = Duration::from_millis(500);
 
 #[derive(Debug)]
@@ -41,24 +48,36 @@ pub(crate) fn is_denied(error: &Error) -> bool {
 
 /// As [`ObjectStore::get_opts`], except that `NotFound` can be believed.
 pub async fn get(store: &dyn ObjectStore, path: &Path, options: GetOptions) -> Result<GetResult> {
-    confirmed(store, path, || store.get_opts(path, options.clone())).await
+    confirmed(store, path, options.head, || store.get_opts(path, options.clone())).await
 }
 
 async fn confirmed<T, Read: Future<Output = Result<T>>>(
     store: &dyn ObjectStore,
     path: &Path,
+    head: bool,
     read: impl Fn() -> Read,
 ) -> Result<T> {
     let outage = |source| Error::Generic { store: "S3", source };
-    let began = Instant::now();
+    let (began, mut was_up) = (Instant::now(), false);
     loop {
         let denial = match read().await {
             Err(denial @ Error::NotFound { .. }) => denial,
+            Err(error) if says_it_failed(&error) => {
+                if timeout(WITNESS_PATIENCE, gives_another(store, path, head)).await != Ok(true) {
+                    return Err(error);
+                }
+                // An outage may have ended just now, so only a failure between two answers counts.
+                if std::mem::replace(&mut was_up, true) && began.elapsed() >= FAILS_FOR {
+                    return Err(outage(Denied(path.clone()).into()));
+                }
+                sleep(PAUSE).await;
+                continue;
+            }
             other => return other,
         };
         match is_listed(store, path).await {
             Ok(true) if began.elapsed() < DENIED_FOR => sleep(PAUSE).await,
-            Ok(true) if gives_another(store, path).await => {
+            Ok(true) if gives_another(store, path, head).await => {
                 return Err(outage(Denied(path.clone()).into()));
             }
             Ok(true) => return Err(outage(Denied(path.clone()).to_string().into())),
@@ -75,11 +94,14 @@ async fn confirmed<T, Read: Future<Output = Result<T>>>(
     }
 }
 
-async fn gives_another(store: &dyn ObjectStore, path: &Path) -> bool {
+async fn gives_another(store: &dyn ObjectStore, path: &Path, head: bool) -> bool {
     let neighbours = store.list(path.parent().as_ref()).take(NEIGHBOURS);
     let neighbours = neighbours.filter_map(|it| future::ready(it.ok().map(|it| it.location)));
     let others = stream::iter([Path::from(WITNESS)]).chain(neighbours).boxed();
-    others.any(|other| async move { other != *path && store.head(&other).await.is_ok() }).await
+    let is_given = |other: Path| async move {
+        other != *path && store.get_opts(&other, GetOptions::new().with_head(head)).await.is_ok()
+    };
+    others.map(is_given).buffer_unordered(NEIGHBOURS + 1).any(future::ready).await
 }
 
 pub async fn is_listed(store: &dyn ObjectStore, path: &Path) -> Result<bool> {
@@ -97,6 +119,7 @@ pub async fn is_listed(store: &dyn ObjectStore, path: &Path) -> Result<bool> {
 
 #[cfg(test)]
 mod tests {
+    use object_store::ObjectStoreExt;
     use object_store::memory::InMemory;
 
     use super::*;
@@ -106,7 +129,8 @@ mod tests {
         let (store, path) = (InMemory::new(), Path::from("folder/key"));
         let deny =
             || async { Err::<(), _>(Error::NotFound { path: "".into(), source: "404".into() }) };
-        let verdict = async || ErrorKind::of(&confirmed(&store, &path, deny).await.unwrap_err());
+        let verdict =
+            async || ErrorKind::of(&confirmed(&store, &path, false, deny).await.unwrap_err());
         assert_eq!(verdict().await, ErrorKind::Missing(Missing::Object));
         store.put(&path, "rows".into()).await.unwrap();
         assert_eq!(verdict().await, ErrorKind::Transient);

@@ -112,6 +112,8 @@ pub async fn answer_once(
         entry.write(Receipt::Begun).await?;
     }
 
+    // Workers check a table's files before anything is changed.
+    let checks_first = head.uri.path().starts_with("/api/v1/tables/");
     let (head, answer) = next.run(Request::from_parts(head, body)).await.into_parts();
     let answer = to_bytes(answer, usize::MAX).await.map_err(lost)?;
     if head.status.is_success() && keeps == Keeps::All && answer.len() <= MAX_KEPT_BYTES {
@@ -132,7 +134,9 @@ pub async fn answer_once(
         entry.write(Receipt::Failed(head.status.as_u16(), refusal)).await?;
     } else {
         let problem = serde_json::from_slice::<Problem>(&answer);
-        if entry.exists && !may_have_acted && problem.is_ok_and(|it| it == Problem::no_catalog()) {
+        let has_not_acted =
+            |it: Problem| it == Problem::no_catalog() || checks_first && it.is_outage();
+        if entry.exists && !may_have_acted && problem.is_ok_and(has_not_acted) {
             entry.write(Receipt::Postponed).await?;
         }
         return Ok(Response::from_parts(head, answer.into()));

@@ -42,10 +42,14 @@ pub async fn on_submit<T>(client: &Client, submit: impl Future<Output = T>) -> T
 async fn explaining<T>(client: &Client, after: Duration, command: impl Future<Output = T>) -> T {
     let watch = async {
         sleep(after).await;
-        let ((mut pause, longest), mut said) = (PAUSES, None);
+        let ((mut pause, longest), mut said, mut has_named_outage) = (PAUSES, None, false);
         loop {
             sleep(pause).await;
             pause = longest.min(pause * 2);
+            if let Some(cause) = client.take_outage().filter(|_| !has_named_outage) {
+                has_named_outage = true;
+                note(format_args!("Waiting until workers can read the files, since {cause}"));
+            }
             let lacking = match client.workers().await {
                 Ok(workers) if !workers.iter().any(|worker| worker.active) => {
                     Some("Waiting for a worker to check the files: none is connected")

@@ -3,6 +3,7 @@
 use object_store::ObjectStoreExt;
 use object_store::multipart::MultipartStore;
 use object_store::path::Path;
+use rebundle_model::connection::StoreAccess;
 use rebundle_model::layout;
 use rebundle_testkit::{Condition, Deployment, Proxy, eventually, numbers};
 use serde_json::Value;
@@ -62,6 +63,29 @@ fn a_source_file_that_stays_denied_fails_its_bundle_by_name_and_the_run_can_be_r
     cluster.ok("resume r");
     cluster.ok("wait r");
     assert_eq!(cluster.numbers("t"), numbers(0..3, |n| n));
+}
+
+#[test]
+fn a_file_that_gets_a_5xx_for_good_is_given_up_on_but_not_in_an_outage_or_for_throttling() {
+    use rebundle_s3::ErrorKind::{self, Denied, Throttled, Transient};
+    let cluster = start();
+    let key = &*keys(&cluster, "uploads/").remove(0).leak();
+    let access = cluster.client().connection().store.clone();
+    let verdict = async |failing, answer| {
+        let proxy = Proxy::start(access.endpoint["http://".len()..].parse().unwrap()).await;
+        proxy.set(Condition::Refuses(("GET", failing), answer));
+        let endpoint = proxy.url();
+        let store = rebundle_s3::connect(&StoreAccess { endpoint, ..access.clone() }).unwrap();
+        let read = rebundle_s3::get(&store, &key.into(), Default::default()).await;
+        ErrorKind::of(&read.unwrap_err())
+    };
+    let verdicts = cluster.block_on(futures::future::join_all([
+        verdict(key, ("500 Internal Server Error", "InternalError")),
+        verdict(key, ("503 Service Unavailable", "SlowDownRead")),
+        verdict("", ("500 Internal Server Error", "InternalError")),
+        verdict(key, ("503 Slow Down", "SlowDown")),
+    ]));
+    assert_eq!(verdicts, [Denied, Denied, Transient, Throttled]);
 }
 
 #[test]
@@ -189,10 +213,10 @@ fn verify_names_a_file_that_cannot_be_read_but_blames_no_file_for_an_outage() {
     assert_eq!(damage["first_block"], 1000);
 
     proxy.set(Condition::Refuses(("GET", ""), FAILS));
-    assert_eq!(
-        cluster.run("verify t --json").says("the store failed").stdout.find("damaged"),
-        None
-    );
+    let verify = cluster.spawn("verify t --json");
+    verify.until_it_says("the store failed");
+    proxy.set(Condition::Healthy);
+    assert_eq!(verify.finish().exits(0).json::<Value>()["damaged"], Value::Array(Vec::new()));
 }
 
 #[test]
@@ -230,17 +254,28 @@ fn a_catalog_that_is_still_checking_its_store_gives_errors_in_icebergs_shape() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_an_outage_only_delays_verify() {
+fn an_outage_only_delays_verify_an_import_a_publish_and_a_refusal() {
     let cluster = start();
     cluster.ok("run f.sql --into t");
+    cluster.ok("run f.sql --into next");
+    cluster.ok("export t files");
+    cluster.ok("run f.sql --into short --blocks 0:1000");
+    cluster.ok("export short fewer");
+    cluster.ok("import whole files");
     let proxy = &link(&cluster, "worker-1").proxy;
     proxy.set(Condition::Refuses(("GET", ""), FAILS));
-    let verify = cluster.spawn("verify t");
-    let verify = std::thread::spawn(|| verify.finish().code);
-    eventually("it ends, or has asked many times", || {
-        (verify.is_finished() || proxy.spoiled() > 5000).then_some(()).ok_or("neither")
-    });
+    let lines = ["verify t", "import copy files", "publish next --as live", "import whole fewer"];
+    let mut commands = lines.map(|line| cluster.spawn(line));
+    commands[..2].iter().for_each(|it| it.until_it_says("the store failed"));
+    while proxy.spoiled() < 1000 {
+        let before = proxy.spoiled();
+        assert!(!commands[..2].iter_mut().any(|it| it.has_ended()));
+        eventually("they ask again", || (proxy.spoiled() > before).then_some(()).ok_or(before));
+    }
     proxy.set(Condition::Healthy);
-    assert_eq!(verify.join().unwrap(), 0, "known issue: a user's inspection gives up");
+    for (command, code) in commands.into_iter().zip([0, 0, 0, 2]) {
+        command.finish().exits(code);
+    }
+    let count = cluster.ok("query 'select count(*) = (select count(*) from t) as same from copy'");
+    assert!(count.stdout.contains("true"));
 }
