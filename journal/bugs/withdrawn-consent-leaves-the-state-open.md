@@ -6,10 +6,12 @@
 
 **Cause:** Only a cluster that had never had the consent halted.
 
-**Fix:** A node on one bucket halts if its settings say nothing, as when it lacks its `[state_store]` after a move. With
-`allow_shared_state = false` it still only warns, and adds no analyst. Halting on that too was tried and taken back, since such a
-cluster is meant to run.
+**Fix:** A catalog or scheduler halts whenever other keys reach the state and its settings lack the consent, as the manual always
+said. A cluster of two buckets never needs the setting, and `init --allow-shared-state` has always written it into every node's file.
 
-**Test:** `a_state_halts_without_its_tokens_or_if_unasked_it_is_open_to_other_keys`.
+**Test:** `a_state_that_is_open_to_workers_halts_once_consent_is_withdrawn`, and
+`a_cluster_whose_state_is_in_the_data_bucket_halts_until_it_has_consent_again`. That replaces a test which required such a cluster to run.
 
 **Cost:** A cluster that has run with the warning needs the setting.
+
+**Tried:** At first only an absent setting halted, and `false` still warned.

@@ -12,11 +12,12 @@ use object_store::buffered::BufWriter;
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectStore};
 use rebundle_catalog_core::{Result, collect};
+use rebundle_model::ProblemKind::{Overloaded, Unavailable};
 use rebundle_model::layout::{self, UploadKey};
 use rebundle_model::state::Change;
-use rebundle_model::{TableName, UnixMillis};
+use rebundle_model::{Problem, TableName, UnixMillis};
 use rebundle_node::{Node, State};
-use rebundle_sources::stores::Content;
+use rebundle_sources::stores::{Content, store_problem};
 use serde::{Deserialize, Serialize};
 
 use crate::bucket::{Bucket, failed};
@@ -24,6 +25,7 @@ use crate::bucket::{Bucket, failed};
 const KEY: &str = "spares";
 /// A day, and an hour for clocks and for a PUT that is under way.
 const ADDRESS_LIFE: Duration = Duration::from_hours(25);
+const OUTAGE_PAUSE: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_secs(30);
 
 #[derive(Serialize, Deserialize)]
@@ -53,26 +55,51 @@ pub async fn exposed(node: &Node, state: &State) -> Result<Option<Exposed>> {
     Ok(Some(exposed))
 }
 
-/// Returns once the spares are made, unless the store fails. The rest is done in the background.
+/// Returns once every spare is made that the store takes. It outwaits an outage, but not a full
+/// bucket, which only a catalog that serves can free. The rest is done in the background.
 pub async fn guard(mut exposed: Exposed, state: State, bucket: Arc<Bucket>) {
-    let _tried_again = make_spares(&mut exposed, &state, &bucket).await;
+    while let Err(problem) = make_spares(&mut exposed, &state, &bucket).await
+        && problem.kind == Unavailable
+    {
+        tracing::warn!(%problem, "cannot serve before the spare copies are made; trying again");
+        tokio::time::sleep(OUTAGE_PAUSE).await;
+    }
     tokio::spawn(keep(exposed, state, bucket));
 }
 
+/// An upload that cannot be copied keeps no other from its spare.
 async fn make_spares(exposed: &mut Exposed, state: &State, bucket: &Bucket) -> Result<()> {
     if exposed.has_spares || rebundle_node::now().wall >= exposed.until {
         return Ok(());
     }
+    let mut refusal = None;
     for source in &exposed.sources {
         tracing::info!(%source, "making spare copies of its uploads");
         let mut uploads = bucket.list(format!("{}/", layout::uploads(source)));
         while let Some(upload) = uploads.try_next().await? {
             let (spare, upload) = (layout::spare(upload.location.as_ref()).into(), upload.location);
-            make_sound(bucket, &spare, &upload, &upload).await.map_err(failed)?;
+            match make_sound(bucket, &spare, &upload, &upload).await.map_err(why_not_copied) {
+                Ok(()) => {}
+                Err(of_all @ Problem { kind: Unavailable | Overloaded, .. }) => return Err(of_all),
+                Err(problem) => refusal = Some(problem),
+            }
         }
     }
+    refusal.map_or(Ok(()), Err)?;
     exposed.has_spares = true;
     Ok(state.commit(vec![Change::put(KEY.into(), exposed)]).await?)
+}
+
+fn why_not_copied(error: anyhow::Error) -> Problem {
+    // A writer gives the store's error inside one of I/O.
+    let inner = error.downcast_ref::<std::io::Error>().and_then(|it| it.get_ref()?.downcast_ref());
+    match inner.or(error.downcast_ref::<object_store::Error>()) {
+        Some(full) if rebundle_s3::says_full(full) => {
+            Problem::new(Overloaded, "the data bucket is full")
+        }
+        Some(other) => store_problem(other),
+        None => error.downcast().unwrap_or_else(failed),
+    }
 }
 
 async fn keep(mut exposed: Exposed, state: State, bucket: Arc<Bucket>) {
@@ -104,7 +131,7 @@ async fn make_sound(bucket: &Bucket, to: &Path, from: &Path, upload: &Path) -> a
     let Some(UploadKey { digest, .. }) = UploadKey::parse(upload.as_ref()) else { return Ok(()) };
     let is_sound = async |path: &Path| {
         anyhow::Ok(
-            bucket.has(path.as_ref()).await?
+            rebundle_s3::is_listed(&bucket.store, path).await?
                 && Content::read(&bucket.store, path.as_ref(), None, |_| Ok(()))
                     .await?
                     .hash

@@ -25,7 +25,7 @@ async fn main() -> Result<()> {
     let new = NewCluster { store: store.access(), state_store: None, read_only_store: None };
     let cluster = init::create(new).await?;
     let mut settings = cluster.settings(Role::Scheduler, &[], &[]);
-    settings.allow_shared_state = Some(true);
+    settings.allow_shared_state = true;
     let start = || Node::start(Role::Scheduler, settings.clone());
     let (first, second) = (start().await?, start().await?);
     let state = first.take_over().await?;

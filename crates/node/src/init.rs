@@ -269,7 +269,7 @@ pub async fn run(args: Args) -> anyhow::Result<Created> {
 
     let mut cluster = Cluster::new(new, secrets);
     let settings_of = |cluster: &Cluster, role, schedulers, catalogs| Settings {
-        allow_shared_state: allow_shared_state.then_some(true),
+        allow_shared_state,
         tls: tls.clone(),
         ..cluster.settings(role, schedulers, catalogs)
     };

@@ -38,7 +38,7 @@ impl Isolation {
         };
         let analysts = settings.read_only_store.as_ref().map(|keys| keys.to(&settings.store));
         let with = |access: Option<StoreAccess>| {
-            let access = access.filter(|_| settings.allow_shared_state != Some(true));
+            let access = access.filter(|_| !settings.allow_shared_state);
             access.as_ref().map(rebundle_s3::connect).transpose()
         };
         Ok(Self {
@@ -87,13 +87,13 @@ impl StatePlace {
     /// None if workers may reach it, or share its bucket.
     pub(crate) fn of(settings: &Settings) -> Option<Self> {
         let state = settings.state_store.as_ref();
-        let state = state.filter(|_| settings.allow_shared_state != Some(true))?;
+        let state = state.filter(|_| !settings.allow_shared_state)?;
         Some(Self(KeyPair::default().to(state)))
     }
 
     /// What this machine's role can do there. A store that it cannot reach is as good as closed.
     pub async fn breach_by_role(&self, worker: &Settings) -> Option<Problem> {
-        if worker.store.credentials.is_none() || worker.allow_shared_state == Some(true) {
+        if worker.store.credentials.is_none() || worker.allow_shared_state {
             return None;
         }
         let client = rebundle_s3::connect(&KeyPair::from(worker.store.clone()).to(&self.0)).ok()?;

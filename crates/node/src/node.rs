@@ -45,8 +45,6 @@ use crate::{ApiError, ApiResult, Caller, Ended, FairSemaphore, Halt, Mirror, Set
 /// workers would redial it 16,000 times a second just as it recovers.
 const LINK_HELD: Duration = Duration::from_secs(4);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
-/// A cluster of one bucket reaches this format only with the operator's consent.
-const CONSENT_SINCE: u32 = 3;
 
 type Step = Shared<BoxFuture<'static, Result<(), Halt>>>;
 
@@ -152,17 +150,9 @@ impl Node {
             node.directory().share_notes().await;
             let isolation = Isolation::of(settings)?;
             if let Some(breach) = state_bucket.patiently(|| isolation.breach()).await? {
-                // If consent has been withdrawn, the cluster gives out no more keys, and runs until
-                // the state is moved. A node whose settings say nothing may just lack `state_store`.
-                if settings.state_store.is_some()
-                    || settings.allow_shared_state.is_none()
-                    || !state_bucket.has_reached_format(CONSENT_SINCE).await?
-                {
-                    return Err(breach.into());
-                }
-                tracing::warn!(hint = breach.hint, "{}", breach.message);
-            } else if let Some(keys) =
-                settings.read_only_store.as_ref().filter(|_| role == Role::Catalog)
+                return Err(breach.into());
+            }
+            if let Some(keys) = settings.read_only_store.as_ref().filter(|_| role == Role::Catalog)
             {
                 let gateway = Gateway::new(&node, keys)?;
                 node.0.gateway.get_or_init(|| gateway);

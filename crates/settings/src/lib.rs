@@ -54,10 +54,8 @@ pub struct Settings {
     /// Lets workers' and analysts' keys reach the state, which saves a bucket and a key. It is off
     /// because they could then forge tokens and commits, so turn it on only where all are trusted
     /// as the operator is. See `journal/integrity.md`.
-    ///
-    /// A cluster of one bucket halts unless this is set. `false` lets it run without analysts' keys.
     #[serde(default, skip_serializing_if = "is_default")]
-    pub allow_shared_state: Option<bool>,
+    pub allow_shared_state: bool,
     /// Accepts one state that is older than the data bucket has seen, as after a restore. Each
     /// number works once, so it is safe to leave in a file. See `journal/restores.md`.
     #[serde(default, skip_serializing_if = "is_default")]
@@ -251,7 +249,7 @@ impl Settings {
             catalogs: Vec::new(),
             store,
             state_store: None,
-            allow_shared_state: None,
+            allow_shared_state: false,
             accept_older_state: 0,
             notes_dir: None,
             read_only_store: None,

@@ -67,7 +67,7 @@ impl Cluster {
         let identity = init::create(new).await.unwrap();
         let unused = ["http://127.0.0.1:1".to_owned()];
         let mut settings = identity.settings(Role::Catalog, &unused, &unused);
-        settings.allow_shared_state = Some(true);
+        settings.allow_shared_state = true;
         settings.listen = ([127, 0, 0, 1], 0).into();
         settings.catalog.testing = true;
         settings.catalog.retention = Duration::ZERO;

@@ -314,7 +314,7 @@ async fn an_analyst_reads_everything_and_changes_only_their_own_tables() {
     let (store, (server, _dir)) = stand_in().await;
     let keys = server.read_only_access().into();
     let for_analysts = |settings: &mut Settings| {
-        (settings.read_only_store, settings.allow_shared_state) = (Some(keys), Some(true));
+        (settings.read_only_store, settings.allow_shared_state) = (Some(keys), true);
     };
     let mut cluster = Cluster::start_with(store, for_analysts).await;
     cluster.write("theirs", "swaps").await;
@@ -460,7 +460,7 @@ async fn restore_without_the_last_run(store: StoreAccess) -> (init::Cluster, Set
     let restored = Settings {
         state_store: Some(backup),
         accept_older_state: 1,
-        allow_shared_state: Some(true),
+        allow_shared_state: true,
         ..cluster.node.settings().clone()
     };
     (cluster.identity, restored)

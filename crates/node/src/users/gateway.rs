@@ -7,7 +7,7 @@
 use std::collections::HashMap;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::Extension;
 use axum::body::Body;
@@ -36,6 +36,7 @@ use s3s::{S3, S3Error, S3Request, S3Response, S3Result, s3_error};
 use uuid::Uuid;
 
 use super::Directory;
+use super::expiry::{ALL_HAVE_ENDED, StoreClocks};
 use crate::http::peer::only;
 use crate::settings::KeyPair;
 use crate::{FairSemaphore, Node};
@@ -45,8 +46,8 @@ const READS_AT_ONCE: (u32, u32) = (1024, 256);
 const KEPT_SIGNERS: NonZeroUsize = NonZeroUsize::new(64).unwrap();
 /// For a turn, and then for the store to begin its answer.
 const PATIENCE: Duration = Duration::from_secs(30);
-/// It is used at once. The rest allows for the store's clock, and is how long it outlasts a revocation.
-const SIGNED_URL_LIFE: Duration = Duration::from_mins(2);
+/// Of an address that ends with its analyst's keys. It allows for the store's clock.
+const OWN_URL_LIFE: Duration = Duration::from_mins(2);
 /// An analyst's clock and this one may each be 15 minutes from the store's.
 const MAX_SKEW_SECONDS: u32 = 30 * 60;
 
@@ -58,6 +59,7 @@ pub(crate) struct Gateway {
     /// By bucket and access key, for those that have been used lately.
     signers: Mutex<LruCache<(String, String), AmazonS3>>,
     store_knows_analysts: bool,
+    clocks: StoreClocks,
     /// By bucket. The data bucket's serves any that is not listed.
     http: HashMap<String, reqwest::Client>,
     reads: FairSemaphore,
@@ -92,6 +94,7 @@ impl Gateway {
             bucket: rebundle_s3::connect(&store)?,
             signers: Mutex::new(LruCache::new(KEPT_SIGNERS)),
             store_knows_analysts: node.settings().store_knows_analysts,
+            clocks: StoreClocks::default(),
             store,
             reads: FairSemaphore::new("the store", READS_AT_ONCE.0, READS_AT_ONCE.1),
         })
@@ -113,7 +116,15 @@ impl Gateway {
         })
     }
 
+    /// Returns once no address works that any catalog has signed for an analyst who is revoked by now.
+    pub async fn outlast_addresses(&self) {
+        if !self.store_knows_analysts || !self.store.source_buckets.is_empty() {
+            tokio::time::sleep(ALL_HAVE_ENDED).await;
+        }
+    }
+
     async fn serve(&self, head: Parts) -> S3Result<Response> {
+        let asked = Instant::now();
         if !matches!(head.method, Method::GET | Method::HEAD) {
             return Err(s3_error!(AccessDenied, "an analyst's keys can only read"));
         }
@@ -126,7 +137,7 @@ impl Gateway {
         let place = Place::of(&self.store, bucket);
         let place = place.map_err(|problem| s3_error!(InvalidBucketName, "{problem}"))?;
         place.url(rest).map_err(|problem| s3_error!(InvalidURI, "{problem}"))?;
-        if let Some(url) = self.signed_url(&place, &head, keys).await {
+        if let Some(url) = self.signed_url(&place, &head, keys, asked).await {
             let headers = [(LOCATION, &*url), (CACHE_CONTROL, "no-store")];
             return Ok((StatusCode::NO_CONTENT, headers).into_response());
         }
@@ -149,7 +160,13 @@ impl Gateway {
 
     /// For the GET of an object, if its sender accepts one. Whatever prevents that, passing the
     /// request on will report.
-    async fn signed_url(&self, place: &Place, head: &Parts, own: &KeyPair) -> Option<String> {
+    async fn signed_url(
+        &self,
+        place: &Place,
+        head: &Parts,
+        own: &KeyPair,
+        asked: Instant,
+    ) -> Option<String> {
         let (bucket, rest) = bucket_and_rest(head);
         let is_wanted = head.method == Method::GET && head.headers.contains_key(ACCEPTS_SIGNED_URL);
         if !is_wanted || head.uri.query().is_some() || rest.len() < 2 {
@@ -165,7 +182,17 @@ impl Gateway {
         let connect = || rebundle_s3::connect_bucket(access, bucket);
         let signer = self.signers.lock().try_get_or_insert(key, connect).ok()?.clone();
         let path = Path::from_url_path(rest).ok()?;
-        Some(signer.signed_url(Method::GET, &path, SIGNED_URL_LIFE).await.ok()?.into())
+        // A role's keys may take long to come, and the life counts from the signature.
+        signer.credentials().get_credential().await.ok()?;
+        let life = match is_hers {
+            true => OWN_URL_LIFE,
+            false => self.clocks.life(place, self.http_for(bucket), asked).await?,
+        };
+        Some(signer.signed_url(Method::GET, &path, life).await.ok()?.into())
+    }
+
+    fn http_for(&self, bucket: &str) -> &reqwest::Client {
+        self.http.get(bucket).unwrap_or(&self.http[&self.store.bucket])
     }
 
     /// Other engines believe one 404, which a store can give for a while after a restart.
@@ -191,9 +218,8 @@ impl Gateway {
     async fn ask_store(&self, place: &Place, head: &Parts) -> anyhow::Result<reqwest::Response> {
         let (bucket, rest) = bucket_and_rest(head);
         let (url, signed) = place.request(&head.method, rest).await?;
-        let http = self.http.get(bucket).unwrap_or(&self.http[&self.store.bucket]);
         let conditions = READ_CONDITIONS.map(HeaderName::from_static);
-        let request = (http.request(head.method.clone(), url))
+        let request = (self.http_for(bucket).request(head.method.clone(), url))
             .headers(signed)
             .headers(only(&head.headers, &conditions));
         Ok(tokio::time::timeout(PATIENCE, request.send()).await??)

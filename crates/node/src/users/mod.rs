@@ -1,6 +1,7 @@
 //! Who is calling, and what they may do.
 
 mod directory;
+mod expiry;
 mod gateway;
 pub mod rotation;
 mod routes;

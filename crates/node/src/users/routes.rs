@@ -112,6 +112,9 @@ async fn revoke(
     let seen = revision.require(&Collection::Users.source())?;
     let user = node.directory().revoke(&name, seen).await?;
     tracing::info!(user = %name, "revoked an analyst");
+    if let Some(gateway) = node.gateway() {
+        gateway.outlast_addresses().await;
+    }
     let shared_key = user.shared_key && !has_shared_key_ended(&node).await;
     let unrecorded = !node.directory().has_recorded_revocations().await?;
     Ok(Json(User { shared_key, unrecorded, ..user }))

@@ -160,7 +160,7 @@ async fn a_state_halts_without_its_tokens_or_if_unasked_it_is_open_to_other_keys
     };
     let (store, shared) =
         (rebundle_s3::connect(&fixture.store.access()).unwrap(), "can write the cluster's state");
-    let unasked = Settings { allow_shared_state: None, ..fixture.settings(Role::Catalog) };
+    let unasked = Settings { allow_shared_state: false, ..fixture.settings(Role::Catalog) };
     let state_store = Some(fixture.store.access());
     assert!(halt(Settings { state_store, ..unasked.clone() }).await.contains(shared));
 
@@ -169,12 +169,10 @@ async fn a_state_halts_without_its_tokens_or_if_unasked_it_is_open_to_other_keys
     store.put(&"identity.json".into(), identity.to_string().into()).await.unwrap();
     assert!(halt(unasked.clone()).await.contains(shared));
 
-    // Consent that was once given does not last, though it may be withdrawn in so many words.
+    // Consent that was once given does not last.
     let identity = serde_json::json!({"format": 3, "cluster": fixture.cluster.id});
     store.put(&"identity.json".into(), identity.to_string().into()).await.unwrap();
     assert!(halt(unasked.clone()).await.contains(shared));
-    let withdrawn = Settings { allow_shared_state: Some(false), ..unasked };
-    soon(Node::start(Role::Catalog, withdrawn)).await.unwrap().stop();
 
     for (key, _) in back_up(&fixture.store.access()).await {
         if key.as_ref().contains("/tokens/") {
@@ -185,10 +183,14 @@ async fn a_state_halts_without_its_tokens_or_if_unasked_it_is_open_to_other_keys
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_a_state_that_is_open_to_workers_halts_once_consent_is_withdrawn() {
+async fn a_state_that_is_open_to_workers_halts_once_consent_is_withdrawn() {
     let fixture = Fixture::new().await;
-    let withdrawn = Settings { allow_shared_state: Some(false), ..fixture.settings(Role::Catalog) };
-    let started = soon(Node::start(Role::Catalog, withdrawn)).await;
-    assert!(started.is_err(), "known issue: it only warns");
+    for role in [Role::Catalog, Role::Scheduler] {
+        fixture.active(role).await.0.stop();
+        let withdrawn = Settings { allow_shared_state: false, ..fixture.settings(role) };
+        let error = soon(Node::start(role, withdrawn)).await.err().expect("it started");
+        let hint = error.downcast::<Halt>().unwrap().0.hint.unwrap();
+        assert!(hint.contains("[state_store]") && hint.contains("allow_shared_state = true"));
+        fixture.active(role).await.0.stop();
+    }
 }

@@ -36,7 +36,7 @@ impl Fixture {
     }
 
     pub fn settings(&self, role: Role) -> Settings {
-        Settings { allow_shared_state: Some(true), ..self.cluster.settings(role, &[], &[]) }
+        Settings { allow_shared_state: true, ..self.cluster.settings(role, &[], &[]) }
     }
 
     /// Settings that reach the state directly, and the data bucket through the proxy.

@@ -110,7 +110,7 @@ async fn a_worker_remembers_enough_to_halt_a_catalog_whose_store_went_back() {
     let standby_pair = async || {
         let catalog = fixture.standby(Role::Catalog).await;
         let settings = fixture.cluster.settings(Role::Scheduler, &[], &[catalog.url().into()]);
-        let settings = rebundle_node::Settings { allow_shared_state: Some(true), ..settings };
+        let settings = rebundle_node::Settings { allow_shared_state: true, ..settings };
         (catalog, Node::start(Role::Scheduler, settings).await.unwrap())
     };
     let ((catalog, scheduler), (next_catalog, next_scheduler)) =

@@ -89,7 +89,7 @@ fn the_environment_overrides_the_file() {
     let settings = load(&format!("{MINIMAL}worker.slots = 3"), NodeArgs::default()).unwrap();
     assert_eq!(settings.store.secret_key.expose(), "00123");
     assert_eq!((settings.worker.slots, settings.worker.slot_memory), (7, ByteSize::gib(1)));
-    assert!(settings.catalog.testing && settings.allow_shared_state == Some(true));
+    assert!(settings.catalog.testing && settings.allow_shared_state);
     assert_eq!(settings.catalog.glue.unwrap().namespaces, ["shared"]);
     assert_eq!(settings.catalog.rest.unwrap().namespaces, ["ours", "theirs"]);
     assert_eq!(settings.schedulers, ["http://127.0.0.1:1", "http://127.0.0.1:2"]);

@@ -81,17 +81,27 @@ fn init_can_be_run_again_after_a_key_that_cannot_write_or_an_interruption() {
 }
 
 #[test]
-fn a_cluster_whose_state_is_in_the_data_bucket_runs_but_adds_no_analyst() {
+fn a_cluster_whose_state_is_in_the_data_bucket_halts_until_it_has_consent_again() {
     let shell = Shell::default();
     let store_file = shell.path("store.toml");
     let layout = Layout { schedulers: 1, catalogs: 1, workers: 1, ..Layout::default() };
     let cluster = Deployment::start(shell, layout, |settings| {
         let store: Config = toml::from_str(&fs::read_to_string(&store_file).unwrap()).unwrap();
         settings.read_only_store = Some(store.read_only_access().into());
-        settings.allow_shared_state = Some(false);
     });
-    assert!(cluster.node("catalog-1").log().contains("can write the cluster's state"));
-    cluster.run("user add ada").exits(2).says("`read_only_store`, can read the cluster's state");
+    for node in ["catalog-1", "scheduler-1"].map(|it| cluster.node(it)) {
+        let settings = Settings::read(&node.config).unwrap();
+        let listen = ([127, 0, 0, 1], 0).into();
+        let withdrawn = Settings { allow_shared_state: false, listen, ..settings };
+        withdrawn.save(&cluster.path("withdrawn.toml")).unwrap();
+        let unset = fs::read_to_string(cluster.path("withdrawn.toml")).unwrap();
+        for line in ["", "allow_shared_state = false"] {
+            cluster.write("withdrawn.toml", format!("{line}\n{unset}"));
+            let started = cluster.spawn(&format!("{} --config withdrawn.toml", node.role));
+            assert_ne!(started.finish().says("can write the cluster's state").code, 0);
+        }
+    }
+    cluster.ok("user add ada");
 }
 
 fn workers_key_is_refused_the_state(cluster: &Cluster) {

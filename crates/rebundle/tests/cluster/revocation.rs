@@ -388,8 +388,7 @@ fn an_address_that_a_local_cluster_has_signed_ends_with_its_analyst() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_an_address_at_an_outside_store_ends_with_its_analyst() {
+fn an_address_at_an_outside_store_ends_with_its_analyst() {
     let shell = Shell::default();
     let store_file = shell.path("store.toml");
     let layout =
@@ -407,7 +406,7 @@ fn known_issue_an_address_at_an_outside_store_ends_with_its_analyst() {
     let status = || cluster.block_on(async { http.get(&address).send().await }).unwrap().status();
     assert_eq!(status(), 200);
     cluster.ok("user revoke ann");
-    assert_eq!(status(), 403, "known issue: the store is not told");
+    assert_eq!(status(), 403);
 }
 
 async fn signed_address(http: &reqwest::Client, keys: &StoreAccess, key: &str) -> String {

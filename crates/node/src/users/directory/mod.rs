@@ -34,7 +34,7 @@ use crate::register::{self, Register};
 use crate::settings::KeyPair;
 
 /// How long an analyst's revoked token can go on working.
-const FRESH_FOR: Duration = Duration::from_secs(1);
+pub(super) const FRESH_FOR: Duration = Duration::from_secs(1);
 /// How long anyone else's can, while the store is up.
 const READ_EVERY: Duration = Duration::from_secs(5);
 /// How long a request waits for the store before it is told to try again.

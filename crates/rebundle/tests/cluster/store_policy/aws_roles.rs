@@ -147,7 +147,7 @@ fn a_worker_whose_role_reaches_the_state_halts_on_minio() {
     let store = Some(by_role(minio.access(0)));
     let layout = Layout { schedulers: 1, catalogs: 1, workers: 1, store, ..Layout::default() };
     let cluster = Deployment::set_up(shell, layout, |settings| {
-        (settings.state_store, settings.allow_shared_state) = (Some(minio.access(0)), None);
+        (settings.state_store, settings.allow_shared_state) = (Some(minio.access(0)), false);
     });
     let worker = cluster.node("worker-1");
     cluster.node("scheduler-1").start();
