@@ -9,7 +9,7 @@ use rebundle_catalog_core as catalog;
 use rebundle_scheduler_core as scheduler;
 use rebundle_sim::{
     Crowd, InspectionEvent, Outcome, Path, Promise, RefreshEvent, Scenario, StageEvent, Survey,
-    replay, simulate, survey,
+    Violation, replay, simulate, survey,
 };
 use strum::IntoEnumIterator;
 
@@ -141,12 +141,16 @@ fn assert_breaks(promise: Promise, switch_on: impl Fn(&mut Scenario)) {
 
 /// The first promise that each seed of the share breaks, if any, once the bug is switched on.
 fn broken(switch_on: impl Fn(&mut Scenario)) -> impl Iterator<Item = Promise> {
+    first_violations(switch_on).map(|it| it.promise)
+}
+
+fn first_violations(switch_on: impl Fn(&mut Scenario)) -> impl Iterator<Item = Violation> {
     SHARE.filter_map(move |seed| {
         let mut scenario = Scenario::new(seed);
         switch_on(&mut scenario);
         let violation = simulate(&scenario).violation?;
         println!("seed {seed} broke {violation}");
-        Some(violation.promise)
+        Some(violation)
     })
 }
 
@@ -198,8 +202,9 @@ fn a_commit_sent_before_its_manifest_is_durable_is_caught() {
 #[test]
 fn accepting_overlapping_results_is_caught() {
     // A result that overlaps a waiting span has that span leased though it is stored, which breaks P4 first.
-    let mut broken = broken(in_scheduler(scheduler::Sabotage::AcceptOverlaps));
-    assert_eq!(broken.find(|promise| *promise != Promise::P4), Some(Promise::P1));
+    let mut found = first_violations(in_scheduler(scheduler::Sabotage::AcceptOverlaps));
+    let first = found.find(|it| !it.detail.contains("is redone, though"));
+    assert_eq!(first.map(|it| it.promise), Some(Promise::P1));
 }
 
 #[test]
