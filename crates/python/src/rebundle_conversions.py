@@ -12,7 +12,6 @@ import inspect
 import numbers
 import re
 import sys
-from collections import deque
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from importlib.machinery import ModuleSpec, PathFinder
 from itertools import compress, islice
@@ -22,20 +21,17 @@ from typing import Any
 
 import pyarrow as pa
 import pyarrow.compute as pc
+import rebundle_decimals
 
 AS_TEXT = "cast it to text"
 # DuckDB gives Arrow these in a form of its own, or without a part of them.
 DUCKDB_TYPES = ("bignum", "bit", "time with time zone", "uhugeint", "variant", "varint")
 # Each release has some of these, on relations, on connections and in the module.
+DUCKDB_FRAMES = ("df", "fetch_df", "fetch_df_chunk", "fetchdf", "fetchnumpy", "to_df")
 DUCKDB_CONVERSIONS = (
     "__arrow_c_stream__",
     "arrow",
-    "df",
-    "fetch_df",
-    "fetch_df_chunk",
-    "fetchdf",
-    "fetchnumpy",
-    "to_df",
+    *DUCKDB_FRAMES,
     "fetch_arrow_reader",
     "fetch_arrow_table",
     "fetch_record_batch",
@@ -49,8 +45,6 @@ POLARS_CONVERSIONS = ("__arrow_c_stream__", "to_arrow")
 FLOAT_BITS = {2: 11, 4: 24, 8: 53, 16: 53}
 TIMES = (datetime.date, datetime.time)
 UNNAMED = "(unnamed)"
-# The floats that cannot be their decimals for certain, of the latest columns that DuckDB converted.
-ROUNDED_DECIMALS: deque[pa.Array] = deque(maxlen=32)
 
 Conversion = Callable[..., Any]
 
@@ -121,7 +115,7 @@ def adapt_duckdb(duckdb: Any) -> None:
         return from_duckdb(connection.description, lambda: convert(connection, *args, **options))
 
     def of_module(convert: Conversion, *args: Any, **options: Any) -> Any:
-        if args and not isinstance(args[0], int):  # `arrow(table)` goes the other way.
+        if is_inward(args):
             return convert(*args, **options)
         columns = duckdb.description(connection=options.get("connection"))
         return from_duckdb(columns, lambda: convert(*args, **options))
@@ -140,11 +134,26 @@ def adapt_duckdb(duckdb: Any) -> None:
         frame = importlib.import_module("polars").from_arrow(rows)
         return frame.lazy() if options.get("lazy") else frame
 
+    def to_frame(name: str, convert: Conversion, *args: Any, **options: Any) -> Any:
+        if is_inward(args):
+            return convert(*args, **options)
+        connection = options.pop("connection", None) or duckdb.connect(":default:")
+        return getattr(connection, name)(*args, **options)
+
+    for name in DUCKDB_FRAMES:
+        wrap(duckdb, [name], functools.partial(to_frame, name))
+        for owner in (duckdb.DuckDBPyRelation, duckdb.DuckDBPyConnection):
+            wrap(owner, [name], functools.partial(rebundle_decimals.to_frame, name))
     wrap(duckdb.DuckDBPyRelation, ["pl"], to_polars)
     wrap(duckdb.DuckDBPyConnection, ["pl"], to_polars)
     wrap(duckdb.DuckDBPyRelation, DUCKDB_CONVERSIONS, of_relation)
     wrap(duckdb.DuckDBPyConnection, DUCKDB_CONVERSIONS, of_connection)
     wrap(duckdb, DUCKDB_CONVERSIONS, of_module)
+
+
+def is_inward(args: Sequence[Any]) -> bool:
+    """`duckdb.arrow(table)` and `duckdb.df(frame)` go the other way."""
+    return bool(args) and not isinstance(args[0], int)
 
 
 def from_duckdb(columns: Sequence[Sequence[Any]] | None, convert: Callable[[], Any]) -> Any:
@@ -174,38 +183,19 @@ def from_duckdb(columns: Sequence[Sequence[Any]] | None, convert: Callable[[], A
                 raise unstorable(name, "a UHUGEINT of 39 digits", AS_TEXT)
         return rows
 
-    rows = checked(convert()) if unsigned else convert()
-    if isinstance(rows, dict) or hasattr(rows, "iloc"):
-        note_rounded_decimals(columns or (), rows)
-    return rows
-
-
-def note_rounded_decimals(columns: Sequence[Sequence[Any]], frame: Any) -> None:
-    """pandas and numpy get decimals as doubles. A short decimal gives a double that is as short."""
-    for (_, kind, *_), name in zip(columns, frame, strict=False):
-        width = re.fullmatch(r"DECIMAL\((\d+), ?(\d+)\)", str(kind))
-        if width and int(width[1]) > sys.float_info.dig and frame[name].dtype == "float64":
-            floats, scale = pa.array(frame[name]), int(width[2])
-            distinct_below = 2**52 / 10**scale if scale else 2.0**53
-            floats = floats.filter(pc.greater_equal(pc.abs(floats), distinct_below))
-            long = rf"[1-9](\.?\d){{{sys.float_info.dig}}}"
-            is_long = pc.match_substring_regex(floats.cast(pa.string()), long)
-            if len(found := floats.filter(is_long)):
-                ROUNDED_DECIMALS.append(found)
+    return checked(convert()) if unsigned else convert()
 
 
 def check_declared_decimals(batch: pa.RecordBatch, schema: pa.Schema | None) -> None:
-    for field in schema if ROUNDED_DECIMALS and schema is not None else ():
+    for field in schema or ():
         place = batch.schema.get_field_index(field.name)
-        if pa.types.is_decimal(field.type) and place >= 0 and batch[place].type == pa.float64():
-            found = (pc.is_in(it, batch[place]) for it in ROUNDED_DECIMALS)
-            if any(it.true_count for it in found):
-                raise Misuse(
-                    f"column `{field.name}` holds a decimal that DuckDB has made a float, which "
-                    "may be rounded",
-                    "take DuckDB's rows with `.arrow()`, or round the floats to the places that "
-                    "you need",
-                )
+        if place >= 0 and rebundle_decimals.has_rounded(batch[place], field.type):
+            raise Misuse(
+                f"column `{field.name}` holds a decimal that DuckDB has made a float, which "
+                "may be rounded",
+                "take DuckDB's rows with `.arrow()`, or round the floats to the places that "
+                "you need",
+            )
 
 
 def check_duckdb_type(name: str, kind: Any) -> None:

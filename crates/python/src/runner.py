@@ -48,6 +48,7 @@ start()
 
 import pyarrow as pa
 import rebundle_conversions
+import rebundle_decimals
 import rebundle_output
 from rebundle_conversions import Misuse, check_conversions
 from rebundle_output import SLICE_BYTES, SLICE_ROWS, batches_of, no_rows, slices_of
@@ -67,7 +68,7 @@ QUERY = re.compile(r"(?is)(\s|\(|--[^\n]*\n|/\*((?!\*/).)*\*/)*(select|with|from
 SECOND_CLAUSE = re.compile(
     r"(?i)\b(select|from|where|join|qualify)\b|\b(group|order|limit)\b\s*(by\b|all\b|[-/\d$(])"
 )
-OWN_MODULES = (rebundle_conversions, rebundle_output, rebundle_template)
+OWN_MODULES = (rebundle_conversions, rebundle_decimals, rebundle_output, rebundle_template)
 OWN_FILES = (__file__, *(str(module.__file__) for module in OWN_MODULES))
 
 
@@ -256,6 +257,7 @@ class Function:
         self.module, self.sources = module, ["rows"] if self.query else sources
         self.entry = entry_of(module, self.sources, by_name=not self.query)
         self.schema = schema_of(module)
+        rebundle_decimals.declare(self.schema)
         self.facts = {
             "entry": self.entry,
             "columns": columns_of(module),

@@ -27,10 +27,11 @@ use crate::shared::Shared;
 
 const RUNNER: &str = "rebundle_runner.py";
 const OUTPUT: &str = "rebundle_output.py";
-const SCRIPTS: [(&str, &str); 4] = [
+const SCRIPTS: [(&str, &str); 5] = [
     (RUNNER, include_str!("runner.py")),
     (OUTPUT, include_str!("rebundle_output.py")),
     ("rebundle_conversions.py", include_str!("rebundle_conversions.py")),
+    ("rebundle_decimals.py", include_str!("rebundle_decimals.py")),
     ("rebundle_template.py", include_str!("rebundle_template.py")),
 ];
 /// The bytes that either side may be ahead of the other. The kernel may grant fewer.

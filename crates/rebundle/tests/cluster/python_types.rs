@@ -255,9 +255,26 @@ fn a_decimal_that_duckdb_rounded_to_a_float_is_not_stored_as_a_decimal() {
 }
 
 #[test]
-#[should_panic(expected = "exit code 0")]
-fn known_issue_a_decimal_that_duckdb_rounded_to_a_short_float_is_refused() {
-    let (value, frame) = ("1.000000000000000001", "duckdb.sql(query).df()");
-    let code = through_duckdbs_floats(value, frame, "decimal128(38, 18)");
-    run(&with_python("", 1), "t", &code, "").exits(1);
+fn a_rounded_decimal_is_refused_though_its_float_is_short_or_in_a_list() {
+    let cluster = with_python("", 1);
+    let frames = [
+        "duckdb.sql(query).df()",
+        "duckdb.execute(query).df()",
+        "duckdb.execute(query) and duckdb.fetchdf()",
+    ];
+    for (depth, frame) in frames.into_iter().enumerate() {
+        let nested =
+            |open: &str, it: &str, close: &str| open.repeat(depth) + it + &close.repeat(depth);
+        let code = |value: &str| {
+            let typed = format!("'{value}'::DECIMAL(38, 18)");
+            through_duckdbs_floats(value, frame, &nested("list_(pa.", "decimal128(38, 18)", ")"))
+                .replace(&typed, &nested("[", &typed, "]"))
+        };
+        let (table, exact) = (format!("t{depth}"), "1.500000000000000000");
+        run(&cluster, &format!("u{depth}"), &code("1.000000000000000001"), "")
+            .exits(1)
+            .says("has made a float");
+        run(&cluster, &table, &code(exact), "").exits(0);
+        assert_eq!(cluster.rows(&table, &["x"]), [[nested("[", exact, "]")]]);
+    }
 }
