@@ -4,4 +4,4 @@
 - **How it showed:** Each sum of the lookup was doubled.
 - **Cause:** Nothing looked for it.
 - **Fix:** A last row is refused if it has a label such as `Total`, and a number that is the sum of at least two above it. A total in another language, or of rounded numbers, still passes.
-- **Test:** `a_last_row_that_adds_up_the_others_is_refused`.
+- **Test:** `a_row_that_adds_up_those_above_is_refused`.

@@ -310,16 +310,26 @@ fn a_line_is_not_split_into_more_fields_than_a_table_may_have() {
 }
 
 #[test]
-fn a_last_row_that_adds_up_the_others_is_refused() {
+fn a_row_that_adds_up_those_above_is_refused() {
     let cluster = Cluster::start("");
     let import = |rows: &str| {
         cluster.write("k.csv", format!("name,n,share\n{rows}"));
         cluster.run("import k k.csv --lookup --replace")
     };
-    for total in ["Total,3,", "Grand Total,,0.3", "TOTAL:,3,0.15\n,,"] {
+    for total in [
+        "Total,3,",
+        "Grand Total,,0.3",
+        "TOTAL:,3,0.15\n,,",
+        "Summe,3,",
+        "Итого,3,",
+        "Total,,0.4",
+        "Total,3,\nAs of May,,",
+        "Subtotal,3,\nc,4,\nSubtotal,4,\nGrand Total,7,",
+    ] {
         let refused = import(&format!("a,1,0.1\nb,2,0.2\n{total}\n")).exits(2);
-        refused.says("line 4: the last row seems to be a total");
+        refused.says("line 4: the row seems to be a total");
     }
+    import("a,1,\nSubtotal,1,\nb,2,\nSubtotal,2,\nTotal,3,\n").exits(2).says("line 6");
     for sound in [
         "Total,3,\na,1,\nb,2,\n",
         "a,1,\nb,2,\nc,3,\n",
@@ -340,15 +350,45 @@ fn a_number_beyond_a_floats_range_does_not_become_infinite() {
     cluster.run("import k k.csv --append").exits(2).says("cannot hold `1e60`");
 }
 
+#[test]
+fn a_bare_decimal_comma_is_refused_with_both_ways_on() {
+    let cluster = Cluster::start("");
+    let import = |table: &str, value: &str| {
+        cluster.write("k.csv", format!("id;places\n1;9\n2;{value}\n3;18\n4;NA\n"));
+        cluster.run(&format!("import {table} k.csv --lookup"))
+    };
+    for value in ["1,5", "-1.234,50", "9,5E-06"] {
+        import("k", value).exits(2).says("`places` has values like `1,5`");
+    }
+    for (table, value, most) in [
+        ("numbers", "1.5", "18.0"),
+        ("lists", "\"1,5\"", "NA"),
+        ("longer", "1,5,7", "NA"),
+        ("lists", "1,5", "NA"),
+    ] {
+        import(table, value).exits(0);
+        let found = cluster.ok(&format!("query --csv 'select max(places) m from {table}'"));
+        assert_eq!(found.stdout, format!("m\n{most}\n"));
+    }
+}
+
 /// The same bytes are lists of numbers, and `1,500` is a thousand times more in another country.
 #[test]
 #[should_panic(expected = "known issue")]
-fn known_issue_numbers_with_a_decimal_comma_are_ordered_as_numbers() {
+fn known_issue_numbers_with_a_comma_in_quotes_are_ordered_as_numbers() {
     let cluster = Cluster::start("");
-    cluster.write("k.csv", "id;places\n1;9\n2;18\n3;1,5\n");
+    cluster.write("k.csv", "id,places\n1,9\n2,18\n3,\"1,5\"\n");
     cluster.ok("import k k.csv --lookup");
     let most = cluster.ok("query --csv 'select max(places) m from k'").stdout;
     assert!(most.starts_with("m\n18"), "known issue: the column is text");
+}
+
+#[test]
+fn a_pivot_may_have_a_column_named_null() {
+    let cluster = Cluster::start("");
+    cluster.write("k.csv", "day,NULL,usdc\na,1,\nb,3,4\n");
+    cluster.ok("import k k.csv --lookup");
+    assert_eq!(rows(&cluster, "k")[1], serde_json::json!({ "day": "b", "NULL": 3, "usdc": 4 }));
 }
 
 #[test]

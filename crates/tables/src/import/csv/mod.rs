@@ -5,11 +5,12 @@ mod records;
 mod totals;
 mod types;
 
+use std::cell::LazyCell;
 use std::fs::File;
 use std::sync::Arc;
 
 use arrow::array::{RecordBatch, StringArray};
-use arrow::datatypes::{Field, Schema, SchemaRef};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use itertools::Itertools;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
@@ -66,9 +67,16 @@ pub async fn convert(
     let earlier = rebundle_columnar::scan_schema(&Columns::Imported(earlier.to_vec()))?;
     let field = |(name, guess): &(String, Guess)| {
         let earlier = earlier.field_with_name(name).ok().map(Field::data_type);
-        Field::new(name, guess.data_type(earlier), true)
+        if matches!(guess, Guess::DecimalCommas) && earlier.is_none_or(DataType::is_null) {
+            let message = format!(
+                "`{name:.MAX_SHOWN_CHARS$}` has values like `1,5`, which may be numbers or lists"
+            );
+            let hint = "write a number with a point, as `1.5`, and a list in quotes, as `\"1,5\"`";
+            return Err(Problem::invalid(message).hint(hint));
+        }
+        Ok(Field::new(name, guess.data_type(earlier), true))
     };
-    let all = Schema::new(guesses.iter().map(field).collect_vec());
+    let all = Schema::new(guesses.iter().map(field).collect::<Result<Vec<_>, _>>()?);
     let store: Arc<dyn ObjectStore> = Arc::new(LocalFileSystem::new());
     for (at, (table, file)) in tables.iter().zip(files).enumerate() {
         let path = folder.join(format!("{at}.parquet"));
@@ -123,11 +131,13 @@ impl<'a> Table<'a> {
 
     fn flaw_of_header(&self) -> Option<String> {
         let names = || self.columns().map(|(_, name)| name);
+        let is_header = LazyCell::new(|| self.shows_its_header());
+        let is_value = |name| types::is_value(name) || types::NULLS.contains(&name) && !*is_header;
         let shown =
             |name: &str, what| Some(format!("the column name `{name:.MAX_SHOWN_CHARS$}` {what}"));
         if names().next().is_none() {
             Some("its first row has no column names".into())
-        } else if let Some(value) = names().find(|it| types::is_value(it.trim())) {
+        } else if let Some(value) = names().find(|it| is_value(it.trim())) {
             Some(format!(
                 "its first row seems to have no column names: `{value:.MAX_SHOWN_CHARS$}` is a value"
             ))
@@ -170,9 +180,17 @@ impl<'a> Table<'a> {
                     _ => {}
                 }
             }
-            totals.add(at, row);
+            totals.add(at, &row).map_err(|it| self.refuse(it))?;
         }
-        totals.flaw().map_or(Ok(()), |it| Err(self.refuse(it)))
+        Ok(())
+    }
+
+    /// Whether a word stands above a number or a time, as no value of that column would.
+    fn shows_its_header(&self) -> bool {
+        let words = self.columns().filter(|(_, name)| !types::is_null(name, &DataType::Null));
+        let words = words.map(|(at, _)| at).collect_vec();
+        let mut rows = self.sheet.rows().map_while(Result::ok);
+        rows.any(|(_, row)| words.iter().any(|at| row[*at].as_deref().is_some_and(types::is_value)))
     }
 
     /// `all` has the types of its columns.

@@ -1,56 +1,68 @@
-//! Finds the row of totals that a spreadsheet puts under a table, which would double each sum.
+//! Finds the rows of totals that a spreadsheet puts in a table, which would double each sum.
 
-use std::borrow::Cow;
+use super::records::{Cell, Flaw, Record};
 
-use super::records::{Flaw, Record};
-
-const LABELS: [&str; 5] = ["grand total", "subtotal", "sum", "total", "totals"];
+/// As spreadsheets write them, in the commonest languages.
+const LABELS: &str = "grand total|subtotal|sub-total|sum|total|totals|gesamt|gesamtergebnis|\
+    summe|zwischensumme|somme|sous-total|total général|suma|total general|soma|total geral|totale|\
+    totale complessivo|totaal|eindtotaal|итого|общий итог|合计|总计|小计|合計|総計|小計|합계|총합계";
 /// Of a sum, for the rounding of doubles.
 const TOLERANCE: f64 = 1e-9;
 
 #[derive(Default)]
-pub struct Totals<'a> {
-    /// Of each column, without the last row.
+pub struct Totals {
+    /// Of each column.
     sums: Vec<Sum>,
-    last: Option<(usize, Record<'a>)>,
 }
 
 #[derive(Clone, Default)]
 struct Sum {
     value: f64,
+    /// The most by which its terms may have been rounded.
+    rounding: f64,
     /// Those that are not zero.
     terms: usize,
 }
 
-impl<'a> Totals<'a> {
-    pub fn add(&mut self, at: usize, row: Record<'a>) {
+impl Totals {
+    /// Refuses a total of the rows so far. A label alone could be a token's name, so a number must add up too.
+    pub fn add(&mut self, at: usize, row: &Record) -> Result<(), Flaw> {
         self.sums.resize(row.len(), Sum::default());
-        let Some((_, earlier)) = self.last.replace((at, row)) else { return };
-        for (sum, field) in self.sums.iter_mut().zip(&earlier) {
-            if let Some(term) = number(field) {
-                *sum = Sum { value: sum.value + term, terms: sum.terms + 1 };
-            }
-        }
-    }
-
-    /// A label alone could be a token's name, so a number must add up too.
-    pub fn flaw(self) -> Option<Flaw> {
-        let (at, row) = self.last?;
-        let label = row.iter().flatten().next()?.trim_matches([' ', ':']);
         let adds_up = |(sum, field): (&Sum, _)| {
             sum.terms > 1
-                && number(field).is_some_and(|it| (sum.value / it - 1.0).abs() < TOLERANCE)
+                && number(field).is_some_and(|(value, rounding)| {
+                    (sum.value - value).abs() < sum.rounding + rounding + value.abs() * TOLERANCE
+                })
         };
-        let is_total = LABELS.iter().any(|it| label.eq_ignore_ascii_case(it))
-            && self.sums.iter().zip(&row).any(adds_up);
-        is_total.then(|| Flaw {
-            at,
-            cause: "the last row seems to be a total of the others, so sums would double".into(),
-            hint: "delete that row. If it is meant to be one of the lookup's, move it up",
-        })
+        if !is_labelled(row) {
+            for (sum, field) in self.sums.iter_mut().zip(row) {
+                let Some((value, rounding)) = number(field) else { continue };
+                sum.value += value;
+                sum.rounding += rounding;
+                sum.terms += 1;
+            }
+        } else if self.sums.iter().zip(row).any(adds_up) {
+            return Err(Flaw {
+                at,
+                cause: "the row seems to be a total of those above, so sums would double".into(),
+                hint: "delete each row of totals. If it is meant to be one of the lookup's, move it to the top",
+            });
+        }
+        Ok(())
     }
 }
 
-fn number(field: &Option<Cow<str>>) -> Option<f64> {
-    field.as_ref()?.parse().ok().filter(|it: &f64| it.is_normal())
+fn is_labelled(row: &Record) -> bool {
+    row.iter().flatten().next().is_some_and(|label| {
+        let label = label.trim_matches([' ', ':']).to_lowercase();
+        LABELS.split('|').any(|it| it == label)
+    })
+}
+
+/// With the most by which it may have been rounded. An integer is taken to be exact.
+fn number(field: &Option<Cell>) -> Option<(f64, f64)> {
+    let text = field.as_deref()?;
+    let value = text.parse().ok().filter(|it: &f64| it.is_normal())?;
+    let fraction = text.split_once('.').filter(|_| !text.contains(['e', 'E']));
+    Some((value, fraction.map_or(0.0, |(_, it)| 0.5 / 10_f64.powi(it.len() as i32))))
 }

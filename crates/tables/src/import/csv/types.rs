@@ -11,9 +11,10 @@ use chrono::{DateTime, NaiveDate, NaiveDateTime, NaiveTime, TimeDelta};
 use regex::Regex;
 
 use super::numbers::{Number, Numbers, is_not_finite};
+use super::records::Cell;
 
 /// How databases, R and spreadsheets write a missing value. Only a column of text keeps them.
-const NULLS: [&str; 5] = ["NULL", "null", "\\N", "#N/A", "<nil>"];
+pub const NULLS: [&str; 5] = ["NULL", "null", "\\N", "#N/A", "<nil>"];
 /// The same, but a column of nothing else is text: `NA` is also a country.
 const LIKELY_NULLS: [&str; 4] = ["NA", "N/A", "n/a", "None"];
 
@@ -25,6 +26,8 @@ pub enum Guess {
     /// Each is one of [`LIKELY_NULLS`], or null.
     Nulls,
     Numbers(Numbers),
+    /// Numbers, if a comma that is not in quotes is a decimal point.
+    DecimalCommas,
     Times(Form),
     Text,
 }
@@ -37,7 +40,8 @@ pub struct Form {
 }
 
 impl Guess {
-    pub fn add(&mut self, value: &str) {
+    pub fn add(&mut self, cell: &Cell) {
+        let value = &**cell;
         let times = |a: Form| {
             time(value).map(|(_, b)| {
                 Self::Times(Form {
@@ -50,6 +54,12 @@ impl Guess {
         let guess = match *self {
             Self::Nothing if LIKELY_NULLS.contains(&value) => Some(Self::Nulls),
             so_far if is_null(value, &DataType::Null) => Some(so_far),
+            Self::Nothing | Self::Nulls | Self::Numbers(_) | Self::DecimalCommas
+                if !cell.is_quoted && has_decimal_comma(value) =>
+            {
+                Some(Self::DecimalCommas)
+            }
+            Self::DecimalCommas => Numbers::of(value).map(|_| Self::DecimalCommas),
             Self::Nothing | Self::Nulls => {
                 Numbers::of(value).map(Self::Numbers).or_else(|| Some(Self::Times(time(value)?.1)))
             }
@@ -68,7 +78,8 @@ impl Guess {
                 Self::Numbers(new),
             ) if new.scale > *old as usize => new.decimal(),
             (None, Self::Nothing) => DataType::Null,
-            (Some(DataType::Utf8View), _) | (None, Self::Text | Self::Nulls) => DataType::Utf8,
+            (Some(DataType::Utf8View), _)
+            | (None, Self::Text | Self::Nulls | Self::DecimalCommas) => DataType::Utf8,
             (Some(DataType::BinaryView), _) => DataType::Binary,
             (Some(earlier), _) => earlier.clone(),
             (None, Self::Numbers(it)) => it.data_type(),
@@ -79,6 +90,13 @@ impl Guess {
             ),
         }
     }
+}
+
+fn has_decimal_comma(text: &str) -> bool {
+    static NUMBER: LazyLock<Regex> = LazyLock::new(|| {
+        Regex::new(r"(?i-u)^-?(0|[1-9]\d*(\.\d{3})*),\d+(e[-+]?\d+)?$").expect("it is valid")
+    });
+    text.contains(',') && NUMBER.is_match(text)
 }
 
 pub fn is_null(text: &str, ty: &DataType) -> bool {
@@ -92,7 +110,7 @@ pub fn is_value(text: &str) -> bool {
         let hex = r"[0\\]x[[:xdigit:]]+";
         Regex::new(&format!("(?i-u)^({figures}|{hex}|true|false)$")).expect("it is valid")
     });
-    VALUE.is_match(text) || NULLS.contains(&text)
+    VALUE.is_match(text)
 }
 
 /// In UTC, as a time without a zone is taken to be.
