@@ -238,7 +238,9 @@ async fn dispatch(command: Command, global: &Global) -> anyhow::Result<()> {
         }
         Command::Catalog(args) => rebundle_catalog::run(args).await,
         Command::Slot => unreachable!("a slot has a runtime of its own"),
-        Command::Scheduler(args) => rebundle_scheduler::run(args).await,
+        Command::Scheduler(args) => {
+            rebundle_scheduler::run(args, rebundle_engine::bind_checks).await
+        }
         Command::Worker(args) => rebundle_worker::run(args).await,
 
         Command::Completions { shell } => {

@@ -16,5 +16,5 @@ mod server;
 mod submit;
 mod web;
 
-pub use server::{Args, run};
+pub use server::{Args, BindChecks, run};
 pub use web::sessions::Sessions;

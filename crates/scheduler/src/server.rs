@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use anyhow::anyhow;
+use rebundle_model::Problem;
 use rebundle_model::api::nodes::Role;
+use rebundle_model::plan::Function;
 use rebundle_node::http::{Catalogs, Probes};
 use rebundle_node::{Halt, Mirror, Node, NodeArgs, Settings, State, logs, now};
 use rebundle_scheduler_core::{Config, Panicked, Scheduler, stored};
@@ -27,8 +29,11 @@ pub struct Args {
     node: NodeArgs,
 }
 
+/// Writes parameters into checks. It is passed in, so that this crate is built without a SQL engine.
+pub type BindChecks = fn(&mut [String], &mut Function) -> Result<(), Problem>;
+
 /// Returns only with the reason that the term ended. A new process starts again as a standby.
-pub async fn run(args: Args) -> anyhow::Result<()> {
+pub async fn run(args: Args, bind_checks: BindChecks) -> anyhow::Result<()> {
     let settings = args.node.load()?;
     logs::init(&settings.log);
     let node = Node::start(Role::Scheduler, settings).await?;
@@ -59,6 +64,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let refreshes = refreshes.await.map_err(|error| state.explain(error))?;
     tokio::spawn(metrics::keep_current(node.clone(), core.clone()));
     let app = Arc::new(App {
+        bind_checks,
         core: core.clone(),
         state: state.clone(),
         runs,

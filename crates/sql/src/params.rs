@@ -29,11 +29,8 @@ pub fn bind(query: &mut Statement, params: &BTreeMap<String, String>) -> Result<
             return ControlFlow::Break(problem.suggest(name, params.keys().cloned()));
         };
         unused.retain(|it| *it != name);
-        bytes += value.len();
-        if bytes > MAX_BOUND_BYTES {
-            let limit = MAX_BOUND_BYTES >> 20;
-            let message = format!("the values of the parameters are over the limit of {limit} MiB");
-            return ControlFlow::Break(Problem::invalid(message).hint("import them as a lookup"));
+        if let Err(problem) = count(value, &mut bytes) {
+            return ControlFlow::Break(problem);
         }
         *expr = literal(value);
         ControlFlow::Continue(())
@@ -43,6 +40,17 @@ pub fn bind(query: &mut Statement, params: &BTreeMap<String, String>) -> Result<
         Err(Problem::invalid(format!("the SQL does not use the parameter `{name:.40}`"))
             .hint(format!("write `${name:.40}` in the place of a value, outside any quotes")))
     })
+}
+
+/// Adds a use of `value` to the `bytes` of those so far.
+fn count(value: &str, bytes: &mut usize) -> Result<(), Problem> {
+    *bytes += value.len();
+    if *bytes <= MAX_BOUND_BYTES {
+        return Ok(());
+    }
+    let limit = MAX_BOUND_BYTES >> 20;
+    let message = format!("the values of the parameters are over the limit of {limit} MiB");
+    Err(Problem::invalid(message).hint("import them as a lookup"))
 }
 
 /// Puts a call around each parameter that is a whole key, where a bare number is a column's position.
@@ -82,12 +90,13 @@ fn enclose(key: &mut Expr) {
 /// Writes the `function`'s parameters into `checks` as constants, since a table keeps its checks for runs that
 /// have other parameters. Takes from the function those that only the checks name.
 pub fn bind_checks(checks: &mut [String], function: &mut Function) -> Result<(), Problem> {
-    let mut used = BTreeSet::new();
+    let (mut used, mut bytes) = (BTreeSet::new(), 0);
     for check in checks.iter_mut().filter(|it| it.contains('$')) {
         *check = as_shown(check);
         for token in rebundle_abi::tokenize(check).map_err(problem)?.into_iter().rev() {
             let Token::Placeholder(written) = token.token else { continue };
             if let Some(value) = written.strip_prefix('$').and_then(|it| function.params.get(it)) {
+                count(value, &mut bytes)?;
                 let start = offset(check, token.span.start);
                 check.replace_range(start..start + written.len(), &constant(value));
                 used.insert(written);
@@ -112,7 +121,12 @@ fn offset(text: &str, Location { line, column }: Location) -> usize {
 fn constant(value: &str) -> String {
     match literal(value) {
         Expr::Value(it) if matches!(it.value, Value::SingleQuotedString(_)) => {
-            format!("'{}'", value.replace('\'', "''"))
+            let quoted = format!("'{}'", value.replace('\'', "''"));
+            // In the text of SQL, a lone CR is read as a line feed.
+            if value.contains('\r') {
+                return format!("concat({})", quoted.replace('\r', "', chr(13), '"));
+            }
+            quoted
         }
         Expr::Value(it) => it.to_string(),
         negative => format!("({negative})"),

@@ -195,8 +195,6 @@ pub async fn run(global: &Global, args: RunArgs) -> anyhow::Result<()> {
             return Err(Problem::invalid(format!("`--param` gives `{name}` twice")).into());
         }
     }
-    let mut check = args.check;
-    rebundle_engine::bind_checks(&mut check, &mut function)?;
     let key = |columns: &String| columns.split(',').map(|it| it.trim().to_owned()).collect();
     let run = FunctionRun {
         function,
@@ -215,7 +213,7 @@ pub async fn run(global: &Global, args: RunArgs) -> anyhow::Result<()> {
         task_timeout: args.task_timeout,
         redo: None,
         unique: args.unique.iter().map(key).collect(),
-        check,
+        check: args.check,
         drop_checks: args.drop_checks,
         diff: args.diff,
     };

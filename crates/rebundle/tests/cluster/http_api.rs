@@ -283,13 +283,21 @@ fn replies_fit_their_description() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_check_takes_the_functions_parameters() {
+fn a_check_takes_the_functions_parameters() {
     let cluster = crate::with_numbers("", 1);
     let text = "select * from numbers where n > $min";
     let function = json!({ "language": "sql", "text": text, "params": { "min": "0" } });
     let run = json!({ "function": { "function": function, "into": "t", "check": ["n > $min"] } });
     let (status, body) = ask(&cluster, Method::PUT, "/api/v1/runs/r", &run);
-    assert!(!body.contains("has no value"), "known issue: only the command binds it");
-    assert_eq!(status, StatusCode::OK);
+    assert_eq!(status, StatusCode::OK, "{body}");
+    cluster.ok("wait r");
+    assert!(cluster.ok("table t").stdout.contains("n > 0"));
+}
+
+#[test]
+fn a_check_keeps_the_carriage_return_of_a_parameter() {
+    let cluster = crate::with_numbers("", 1);
+    cluster.write("f.sql", "select block_number, $chain as chain from numbers");
+    cluster.ok("run f.sql --into t --param 'chain=base\r' --check 'chain = $chain'");
+    assert_eq!(cluster.rows("t", &["chain"])[0], ["base\r"]);
 }

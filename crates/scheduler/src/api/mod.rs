@@ -58,6 +58,7 @@ const CATALOG_COLLECTIONS: [&str; 14] = [
 ];
 
 pub struct App {
+    pub bind_checks: crate::BindChecks,
     pub core: Core,
     pub state: rebundle_node::State,
     pub runs: Runs,

@@ -13,7 +13,6 @@ use rebundle_model::api::runs::{
     BundleDetail, BundleState, BundleStatus, Cancelled, DryRun, FunctionRun, ListQuery,
     MAX_FUNCTION_BYTES, RunLogs, RunStatus, StatusQuery, Stretch, Submit,
 };
-use rebundle_model::plan::Function;
 use rebundle_model::schema::Column;
 use rebundle_model::{BUNDLE_BLOCKS, BundleId, Problem, ProblemKind, RunId, TableName, UserName};
 use rebundle_node::http::{
@@ -74,7 +73,7 @@ async fn submit(
 ) -> ApiResult<RunStatus> {
     let table = match &mut submit {
         Submit::Function(request) => {
-            respell(&mut request.function)?;
+            respell(&app, request)?;
             request.into.clone()
         }
         Submit::Rollback(earlier) => named(&app, earlier).await?.table,
@@ -92,7 +91,10 @@ async fn submit(
 }
 
 /// Guards know a function by its digest, so it must have one spelling.
-fn respell(function: &mut Function) -> Result<(), Problem> {
+fn respell(app: &super::App, request: &mut FunctionRun) -> Result<(), Problem> {
+    request.checks(&Default::default()).refuse_too_many()?;
+    let function = &mut request.function;
+    (app.bind_checks)(&mut request.check, function)?;
     let namespace = function.namespace.as_deref().map(TableName::checked_namespace).transpose()?;
     function.namespace =
         namespace.as_deref().filter(|it| *it != TableName::DEFAULT_NAMESPACE).map(Into::into);
@@ -108,7 +110,7 @@ async fn dry_run(
     bearer: Bearer,
     Json(mut request): Json<FunctionRun>,
 ) -> ApiResult<DryRun> {
-    respell(&mut request.function)?;
+    respell(&app, &mut request)?;
     caller.require_write(&request.into)?;
     let dry_run = app.submitter.dry_run(&caller.name(), &request).await;
     // Even a refusal may quote rows.
