@@ -12,5 +12,4 @@
 
 **Cost:** An update in Python waits for that refresh too.
 
-Open, from an independent review: a `FULL JOIN` with `coalesce(t.n, l.n)` still counts as an upsert, since no flow records which value is
-preferred. `known_issue_an_upsert_that_prefers_its_targets_values_waits_for_the_refresh`.
+A `FULL JOIN` was [mended later](upsert-keeps-orphaned-values.md).

@@ -14,4 +14,4 @@ the table.
 **Cost:** A correction that takes rows from such blocks needs `--replace`.
 
 An independent review found that whole blocks could still go. One that nothing vouches for is now missed too, if a later block keeps its
-hash and none changes. Open: values that become null, `known_issue_blocks_that_keep_their_hashes_keep_their_values`.
+hash and none changes. Values that become null were [mended later](overlap-with-nulls-erases-values.md).

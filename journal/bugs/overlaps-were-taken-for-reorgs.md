@@ -22,7 +22,5 @@ An independent review of the fix found three more cases:
 
 - A change only in `sync_reserve` was missed, since its name looks like a stamp's. Now only an extraction's time, ID or file is passed over:
   `a_reorg_shows_in_a_column_that_is_only_named_like_a_stamp`.
-- A source without hashes that takes a reorg first, and has the same rows on both forks, has to repeat its import. That stays: an
-  extraction from just before the reorg is the same bytes and commands, and its join would be wrong.
-- Open: a sparse source without hashes is not doubted if all its orphans lie beyond the other's old end. One that was appended on the
-  new fork looks the same. `known_issue_a_reorg_reaches_a_sparse_source_that_was_ahead`.
+- A source with the same rows on both forks that takes a reorg first, and a sparse one that was ahead. Both were
+  [mended later](sparse-source-ahead-on-the-old-fork.md).

@@ -4,6 +4,7 @@
 //! import's revision is out of date, and the core refuses it.
 
 mod forks;
+mod lost_values;
 mod other_chains;
 pub mod pages;
 mod retraction;
@@ -113,23 +114,36 @@ pub async fn check(
         if let Some(start) = flags.from_block {
             if !may_lose_blocks {
                 retraction::refuse_repeat_in_other_files(shared, caller, &versions, start).await?;
+                let previous = table.clone();
+                let find = move |it: &dyn Records| {
+                    Ok((
+                        block_hashes::refuse_short_overlap(it, &previous, &changed, flags)?,
+                        changed,
+                    ))
+                };
+                let overlap;
+                (overlap, changed) = stored::read(&shared.state, find).await?;
+                lost_values::refuse(shared, caller, &versions, overlap).await?;
             }
             again = BlockRange { start, end: u64::MAX }.into();
         }
-        let (witnesses, divergence) = versions.hear(shared, caller, &again).await?;
+        let (witnesses, divergence) =
+            versions.hear(shared, caller, &again, retraction.is_some()).await?;
+        if let Some(it) = &mut retraction {
+            it.same_until = divergence.same_until(&again, &old.listing.coverage().known);
+        }
         let previous = table.clone();
         let covered = import.listing.coverage().blocks;
         let find = move |it: &dyn Records| {
             if retraction.is_none() {
                 retraction = block_hashes::find_reorg(it, &previous, (&covered, &mut changed))?;
-            } else if !may_lose_blocks {
-                block_hashes::refuse_short_overlap(it, &previous, &changed, flags)?;
             }
             let renewal = Renewal {
                 retraction: retraction.as_ref(),
                 replaced,
                 declared,
                 divergence,
+                end: covered.end(),
                 counts: changed.iter().map(|it| (it.bundle, &it.census.rows)).collect(),
             };
             let testimony = witnesses.testimony(it, &previous, renewal)?;

@@ -154,6 +154,14 @@ pub struct Divergence {
     pub unread: BlockSet,
 }
 
+impl Divergence {
+    /// The first of these `blocks` that may differ, if it is of those that are `known`.
+    pub fn same_until(&self, blocks: &BlockSet, known: &BlockSet) -> Option<u64> {
+        let uncompared = blocks.difference(known).union(&self.unread).hull();
+        uncompared.map(|it| it.start).into_iter().chain(self.first_change).min()
+    }
+}
+
 /// Whose parent a column has the hash of, as far as the names of an import's columns show.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ParentOf {

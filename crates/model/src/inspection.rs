@@ -52,6 +52,8 @@ pub enum Inspection {
     CompareRows(CompareRows),
     #[from(CompareCopies)]
     CompareCopies(Box<CompareCopies>),
+    #[from(FindLostValues)]
+    FindLostValues(Box<FindLostValues>),
     #[from(CountImport)]
     CountImport(Box<CountImport>),
     #[from]
@@ -112,6 +114,22 @@ pub struct CompareCopies {
 
 impl Question for CompareCopies {
     type Facts = crate::chains::Divergence;
+}
+
+/// Compares them column by column.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindLostValues(pub CompareCopies);
+
+impl Question for FindLostValues {
+    type Facts = Vec<LostValues>;
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LostValues {
+    pub column: String,
+    /// Those in which the copies have fewer values that are not null.
+    pub blocks: BlockSet,
+    pub first_other_change: Option<u64>,
 }
 
 /// Reads imported files that have no checksums.

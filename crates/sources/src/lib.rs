@@ -16,6 +16,7 @@ pub mod earlier_rows;
 mod listed;
 pub mod lookups;
 mod losses;
+pub mod lost_values;
 mod meanings;
 pub mod names;
 mod passes;

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::iter::zip;
 
-use itertools::Itertools;
+use itertools::{Itertools, izip};
 use rebundle_model::api::tables::{Import, ImportFlags};
 use rebundle_model::chains::{BundleChains, ChainName, ChainsByBundle};
 use rebundle_model::inspection::ReadChains;
@@ -187,6 +187,16 @@ pub fn find_reorg(
     Ok(Some(Retraction { rehashed: Some(rehashed), former, ..Retraction::of(blocks) }))
 }
 
+/// The retracted blocks that both versions have rows in.
+pub struct Overlap {
+    /// Without those that are meant to lack columns.
+    pub blocks: BlockSet,
+    /// Those that keep their hashes.
+    pub confirmed: BlockSet,
+    /// The first block that has more or fewer rows.
+    pub first_recount: Option<u64>,
+}
+
 /// For a retraction, which lifts every guard. A block that comes again with its old hash has had no
 /// reorg, and so no cause to lose rows or columns.
 pub fn refuse_short_overlap(
@@ -194,17 +204,25 @@ pub fn refuse_short_overlap(
     previous: &Table,
     changed: &[NewCensus],
     flags: ImportFlags,
-) -> Result<()> {
+) -> Result<Overlap> {
     let (id, former) = (previous.id, Stamps::load(records, previous.id, previous.version)?);
     let (mut short, mut narrow, mut absent) = (Vec::new(), Vec::new(), Vec::new());
-    let (mut last_confirmed, mut is_forked) = (0, false);
+    let (mut confirmed, mut shared, mut is_forked) = (Vec::new(), Vec::new(), false);
+    let mut first_recount = None;
     for NewCensus { id: next, bundle, census: new } in changed {
         let Some(stamp) = former.at(*bundle) else { continue };
         let Some(old) = records.find(&keys::census(id, stamp.census, *bundle))? else { continue };
         let hashes = records
             .find_many([stamp.census, *next].map(|it| keys::block_hashes(id, it, *bundle)))?;
-        let [Some(was), Some(now)] = &hashes[..] else { continue };
         let (had, has) = (old.rows.unpack(), new.rows.unpack());
+        let recounted = izip!(bundle.first_block().., &had, &has).find(|it| it.1 != it.2);
+        first_recount = first_recount.or(recounted.map(|it| it.0));
+        let both = izip!(bundle.first_block().., &had, &has).filter(|it| *it.1 > 0 && *it.2 > 0);
+        shared.extend(both.map(|it| it.0).filter(|it| {
+            Some(*it) >= flags.from_block
+                && !(flags.allow_missing_columns && new.narrow.contains(*it))
+        }));
+        let [Some(was), Some(now)] = &hashes[..] else { continue };
         let vouched = new.vouching.whole.union(&new.vouching.named);
         let emptied = zip(bundle.first_block().., zip(&had, &has))
             .filter(|(_, (had, has))| **had > 0 && **has == 0);
@@ -212,19 +230,20 @@ pub fn refuse_short_overlap(
         is_forked |= was.0.len() > 1 || !was.orphaned_by(now).is_empty();
         for at in was.confirmed_by(now) {
             let block = bundle.first_block() + at as u64;
-            last_confirmed = last_confirmed.max(block);
+            confirmed.push(block);
             short.extend((has[at] < had[at]).then_some(block));
             narrow.extend(
                 (new.narrow.contains(block) && !old.narrow.contains(block)).then_some(block),
             );
         }
     }
-    short.extend(absent.into_iter().filter(|it| *it < last_confirmed && !is_forked));
+    let confirmed = BlockSet::of_blocks(confirmed);
+    short.extend(absent.into_iter().filter(|it| *it < confirmed.end() && !is_forked));
     short.sort_unstable();
     let (blocks, what) = match [short, narrow].map(|it| BlockSet::of_blocks(it).hull()) {
         [Some(blocks), _] => (blocks, "rows"),
         [_, Some(blocks)] if !flags.allow_missing_columns => (blocks, "columns"),
-        _ => return Ok(()),
+        _ => return Ok(Overlap { blocks: BlockSet::of_blocks(shared), confirmed, first_recount }),
     };
     Err(Problem::conflict(format!(
         "the files have fewer {what} in blocks {blocks} than `{}`, though their hashes show no reorg", previous.name

@@ -11,7 +11,7 @@ use crate::lineage::{coverage, ingredients};
 use crate::state::censuses::Stamps;
 use crate::state::provenance::{Imports, Provenance};
 use crate::state::records::TableKind;
-use crate::state::retractions::Retractions;
+use crate::state::retractions::{Retraction, Retractions};
 use crate::state::store::Typed;
 use crate::state::{keys, summaries};
 use crate::{Records, Result};
@@ -216,14 +216,32 @@ pub(crate) fn since<'a>(
 /// Those of `blocks` that no reorg has taken from an import since it had those stamps, declared or not.
 pub(crate) fn unforked(
     records: &dyn Records,
+    read: (TableId, &Stamps),
+    blocks: &BlockSet,
+) -> Result<BlockSet> {
+    without(records, read, blocks, Retraction::taken)
+}
+
+/// With those that came again as they were.
+pub(crate) fn unchanged(
+    records: &dyn Records,
+    read: (TableId, &Stamps),
+    blocks: &BlockSet,
+) -> Result<BlockSet> {
+    without(records, read, blocks, Retraction::changed)
+}
+
+fn without(
+    records: &dyn Records,
     read @ (import, stamps): (TableId, &Stamps),
     blocks: &BlockSet,
+    gone: fn(&Retraction) -> BlockSet,
 ) -> Result<BlockSet> {
     let (retractions, mut left) = (Retractions::load(records, import)?, blocks.clone());
     let reached = retractions.bundles().intersection(&blocks.bundles());
     for bundle in stamps.within(&reached).bundles().iter() {
         for (_, it) in retractions.after(bundle, census(records, read, bundle)?.as_ref()) {
-            left = left.difference(&it.taken().intersection(&bundle.blocks().into()));
+            left = left.difference(&gone(it).intersection(&bundle.blocks().into()));
         }
     }
     Ok(left)

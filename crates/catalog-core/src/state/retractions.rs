@@ -48,16 +48,34 @@ pub struct Retraction {
     /// Earlier rows of these are in new files, and could not be compared with the old ones.
     #[serde(default, skip_serializing_if = "BundleSet::is_empty")]
     pub uncompared: BundleSet,
+    /// Its blocks before this one came again with the same hashes, or else with the same rows.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub same_until: Option<u64>,
 }
 
 impl Retraction {
     pub(crate) fn of(blocks: BlockRange) -> Self {
         let (rehashed, files, brought, vacated, alone, former, uncompared) = Default::default();
-        Self { blocks, rehashed, files, brought, vacated, alone, former, uncompared }
+        Self {
+            blocks,
+            rehashed,
+            files,
+            brought,
+            vacated,
+            alone,
+            former,
+            uncompared,
+            same_until: None,
+        }
     }
 
     pub(crate) fn taken(&self) -> BlockSet {
         self.rehashed.clone().unwrap_or_else(|| self.blocks.into())
+    }
+
+    /// Those that it took, and is not known to have brought back as they were.
+    pub(crate) fn changed(&self) -> BlockSet {
+        self.taken().difference(&BlockRange { start: 0, end: self.same_until.unwrap_or(0) }.into())
     }
 
     /// By `--from-block`.

@@ -15,12 +15,15 @@ use crate::{Records, Result};
 /// Of the reorgs that left none of a witness's rows in doubt. Older ones are forgotten.
 const MAX_HARMLESS_REORGS: usize = 64;
 
-/// Another import of the chain on which one has changed its fork. See [`WitnessedReorg`].
+/// Another import of the chain on which one has renewed blocks. See [`WitnessedReorg`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Witness {
     pub import: TableId,
     pub blocks: BlockSet,
     pub signs: BlockSet,
+    pub overlapped: BlockSet,
+    /// Its own version that has had those blocks from the same round of extractions.
+    pub cleared: Option<(TableVersion, BlockSet)>,
 }
 
 /// What one version of an import says of its chain's forks.
@@ -31,6 +34,8 @@ pub struct Testimony {
     pub witnesses: Vec<Witness>,
     /// The blocks that it has from a new extraction, or names in `--blocks`.
     pub renewed: BlockSet,
+    /// Where its blocks end.
+    pub end: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -42,11 +47,17 @@ pub struct WitnessedReorg {
     pub taken_by: (TableId, TableVersion),
     /// That version's [`Testimony::renewed`].
     pub renewed: BlockSet,
+    /// And its [`Testimony::end`].
+    #[serde(default)]
+    pub end: u64,
     /// If the witness changes its fork in any of these, it only follows.
     pub signs: BlockSet,
     /// Those in which the witness's rows were in doubt.
     pub blocks: BlockSet,
-    /// The witness's own versions that have renewed any of either.
+    /// If that version changed no rows, the witness's blocks that it renewed. It may be on a new fork all the same.
+    #[serde(default, skip_serializing_if = "BlockSet::is_empty")]
+    pub overlapped: BlockSet,
+    /// The witness's own versions that have renewed any of those.
     pub cleared: Vec<(TableVersion, BlockSet)>,
 }
 
@@ -72,7 +83,7 @@ impl Witnessed {
                     if *id == import {
                         it.cleared.retain(|it| it.0 <= version);
                     } else if it.taken_by.0 == import && it.taken_by.1 > version {
-                        it.signs = BlockSet::default();
+                        (it.signs, it.overlapped) = Default::default();
                     }
                 }
             })?;
@@ -100,7 +111,9 @@ impl Testimony {
     pub(crate) fn clear(&self, txn: &mut Txn, import: &Table) -> Result<()> {
         Witnessed::edit(txn, import.id, |all| {
             for it in all {
-                let blocks = it.uncleared(&it.blocks.union(&it.signs)).intersection(&self.renewed);
+                let blocks = it
+                    .uncleared(&it.blocks.union(&it.signs).union(&it.overlapped))
+                    .intersection(&self.renewed);
                 if !blocks.is_empty() {
                     it.cleared.push((import.version, blocks));
                 }
@@ -113,13 +126,15 @@ impl Testimony {
         let Witnessed(mut followed) = Witnessed::load(txn, import.id)?;
         followed.retain(|it| !it.uncleared(&it.signs).intersection(&self.forked).is_empty());
         self.clear(txn, import)?;
-        for Witness { import: id, blocks, signs } in &self.witnesses {
+        for Witness { import: id, blocks, signs, overlapped, cleared } in &self.witnesses {
             let mut reorg = WitnessedReorg {
                 taken_by: (import.id, import.version),
                 renewed: self.renewed.clone(),
+                end: self.end,
                 signs: signs.clone(),
                 blocks: blocks.clone(),
-                cleared: Vec::new(),
+                overlapped: overlapped.clone(),
+                cleared: Vec::from_iter(cleared.clone()),
             };
             for it in followed.iter().filter(|it| it.taken_by.0 == *id) {
                 if it.blocks.is_empty() && !it.signs.difference(&self.renewed).is_empty() {

@@ -34,13 +34,14 @@ impl Versions<'_> {
         shared: &Shared,
         caller: &Caller,
         again: &BlockSet,
+        is_retraction: bool,
     ) -> Result<(Witnesses, Divergence)> {
         let Some(BlockRange { start, .. }) = again.hull() else { return Ok(Default::default()) };
         let (table, blocks) =
             (self.table.clone(), again.intersection(&self.old.listing.coverage().known));
         let witnesses =
             stored::read(&shared.state, move |it| Witnesses::find(it, &table, start)).await?;
-        if witnesses.is_empty() {
+        if witnesses.is_empty() && !is_retraction {
             return Ok(Default::default());
         }
         Ok((witnesses, self.compare(shared, caller, &blocks, is_surely_stamp).await?))
@@ -58,6 +59,15 @@ impl Versions<'_> {
             Some(found) => Ok(found),
             None => self.compare_rows(shared, caller, blocks, is_stamp).await,
         }
+    }
+
+    pub fn comparison(&self, blocks: BlockSet, columns: Vec<SourceColumn>) -> CompareCopies {
+        let [originals, copies] = self.old.unshared(Some(self.new)).map(|files| {
+            let has_rows = |it: &&SourceFile| it.rows > 0 && blocks.overlaps(it.blocks);
+            files.iter().filter(has_rows).cloned().collect()
+        });
+        let block_column = self.old.block_column.clone();
+        CompareCopies { originals, copies, columns, block_column, blocks }
     }
 
     async fn compare_hashes(
@@ -80,10 +90,6 @@ impl Versions<'_> {
         let Self { old, new, .. } = self;
         let last = BlockRange { start: all.end().saturating_sub(MAX_BLOCKS_READ), end: u64::MAX };
         let blocks = all.intersection(&last.into());
-        let [originals, copies] = old.unshared(Some(new)).map(|files| {
-            let has_rows = |it: &&SourceFile| it.rows > 0 && blocks.overlaps(it.blocks);
-            files.iter().filter(has_rows).cloned().collect()
-        });
         let block_column = old.block_column.clone();
         let columns = old.columns.iter().filter(|it| new.columns.contains(it));
         let columns =
@@ -92,7 +98,7 @@ impl Versions<'_> {
             return Ok(Divergence { unread: all.clone(), ..Divergence::default() });
         }
         let earlier = all.difference(&blocks);
-        let question = CompareCopies { originals, copies, columns, block_column, blocks };
+        let question = self.comparison(blocks, columns);
         let keys = super::keys_of(caller, shared.node.settings())?;
         let found = shared.inspector.ask_with(keys, Asker::User(caller.name()), question).await?;
         Ok(Divergence { unread: found.unread.union(&earlier), ..found })

@@ -78,6 +78,9 @@ pub(crate) async fn inspect_with(
         Inspection::CompareCopies(it) => {
             answer(*it, |it| rebundle_sources::earlier_rows::compare(&store, it)).await
         }
+        Inspection::FindLostValues(it) => {
+            answer(*it, |it| rebundle_sources::lost_values::find(&store, it)).await
+        }
         Inspection::CompareRows(it) => {
             answer(it, |it| comparisons::of_bundles(&store, room.budget().operators(), it)).await
         }

@@ -4,7 +4,7 @@
 
 use itertools::{Itertools, iproduct};
 use rebundle_model::chains::{ChainQuestion, Evidence, Fork, InputName};
-use rebundle_model::flow::Flow;
+use rebundle_model::flow::{ColumnFlow, Flow};
 use rebundle_model::table::TableVersion;
 use rebundle_model::{BlockRange, BlockSet, BundleSet, TableId};
 
@@ -84,7 +84,9 @@ impl Check<'_> {
             iproduct!(ahead.iter(), lagging.iter().collect_vec())
         {
             let mut blocks = orphans.of(&[other]);
-            if own != other {
+            if own == other {
+                blocks = blocks.difference(&retracted::unchanged(records, (other, its), &blocks)?);
+            } else {
                 let Witnessed(mut reorgs) = Witnessed::load(records, other)?;
                 let retractions = Retractions::load(records, own)?;
                 reorgs.retain(|it| it.taken_by.0 == own && retractions.stands(it.taken_by.1));
@@ -120,12 +122,15 @@ impl Check<'_> {
 }
 
 /// Whether other sources' rows take the place of that `target`'s, which is how it takes a reorg. They
-/// do not if a join gives them a column that only the target has.
+/// do not if a join may give them any of its values, as `coalesce` does in either order.
 fn is_upsert(flow: &Flow, target: usize) -> bool {
-    let mut own = flow
-        .columns
-        .values()
-        .filter(|it| it.from.iter().map(|it| it.source).all_equal_value() == Ok(target));
+    let is_joined = |it: &ColumnFlow| {
+        let keys = || it.keyed_by.iter().map(|it| it.source == target);
+        let values = || it.from.iter().map(|it| it.source == target);
+        values().contains(&true)
+            && keys().contains(&false)
+            && (keys().contains(&true) || !values().contains(&false))
+    };
     !flow.bases.iter().map(|it| it.contains(&target)).all_equal()
-        && own.all(|it| it.keyed_by.iter().all(|it| it.source == target))
+        && !flow.columns.values().any(is_joined)
 }

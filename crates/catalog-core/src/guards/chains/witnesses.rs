@@ -17,7 +17,7 @@ use crate::state::provenance::Imports;
 use crate::state::records::{Table, TableKind};
 use crate::state::retractions::Retraction;
 use crate::state::store::Typed;
-use crate::state::witnesses::{Testimony, Witness};
+use crate::state::witnesses::{Testimony, Witness, Witnessed, WitnessedReorg};
 use crate::{Records, Result};
 
 /// About 2 MB of censuses, for a busy chain.
@@ -31,6 +31,8 @@ pub struct Renewal<'a> {
     /// Those that the user names in `--blocks`, or replaces by `--replace`.
     pub declared: BlockSet,
     pub divergence: Divergence,
+    /// Where its blocks end.
+    pub end: u64,
     /// Of the bundles that it changes.
     pub counts: Vec<(BundleId, &'a BlockCounts)>,
 }
@@ -67,10 +69,21 @@ impl Witnesses {
         previous: &Table,
         renewal: Renewal,
     ) -> Result<Testimony> {
-        let Renewal { retraction, replaced, declared: mut renewed, divergence, counts } = renewal;
+        let Renewal { retraction, mut replaced, declared: mut renewed, divergence, end, counts } =
+            renewal;
         let Divergence { last_same, first_change, unread } = divergence;
         let from = retraction.filter(|it| it.is_declared()).map(|it| it.blocks.start);
         renewed = renewed.union(&from.map(onwards).into_iter().collect());
+        if let Some(([own, _], last)) = self.0.first().zip(replaced.ranges().last().copied())
+            && with_rows(records, own, &onwards(last.end).into())?.is_empty()
+        {
+            // Its last rows were replaced, so all later ones are as new.
+            let later = onwards(last.end).into();
+            replaced = replaced.union(&later);
+            if renewed.contains(last.end - 1) {
+                renewed = renewed.union(&later);
+            }
+        }
         // Where rows cannot be compared, the user's word stands.
         let unread = unread.intersection(&renewed);
         let rehashed = retraction.and_then(|it| it.rehashed.clone()).unwrap_or_default();
@@ -79,33 +92,74 @@ impl Witnesses {
         let changes = BlockSet::of_blocks(first_change).union(&unread).union(&rehashed);
         let first = changes.hull().map(|it| it.start);
         let same_until = last_same.map(|it| (it + 1).min(first.unwrap_or(u64::MAX)));
-        let Some(start) = first.or(unshown) else {
+        if first.or(from).is_none() && renewed.intersection(&replaced).is_empty() {
             return Ok(Testimony { renewed, ..Testimony::default() });
-        };
+        }
         let had = BlockRange { start: 0, end: coverage::of(records, previous)?.known.end() };
         let orphaned = match from {
             Some(_) => BlockSet::from_iter(first.map(onwards)).intersection(&had.into()),
-            None => rehashed,
+            None => rehashed.clone(),
         };
         let new = counts.iter().filter(|it| orphaned.overlaps(it.0.blocks()));
         let new = BlockSet::of_blocks(new.flat_map(|it| filled(it.0, it.1)).sorted());
+        let Witnessed(heard) = Witnessed::load(records, previous.id)?;
         let mut witnesses = Vec::new();
         for [own, its] in &self.0 {
+            let table = records.require(&keys::table(its.import))?;
+            let has = BlockRange { start: 0, end: coverage::of(records, &table)?.known.end() };
             let changed = with_rows(records, own, &orphaned)?.union(&new);
-            let mut blocks = with_rows(records, its, &orphaned)?.intersection(&changed);
-            // What follows an orphan is one too.
-            if let Some(both) = blocks.hull().filter(|_| from.is_some()) {
-                let later = with_rows(records, its, &onwards(both.start).into())?;
-                blocks = later.hull().into_iter().collect();
-            }
-            let signs = BlockSet::of_blocks(unshown).union(&changes).union(&orphaned);
-            witnesses.push(Witness { import: its.import, signs: signs.union(&blocks), blocks });
+            let both = with_rows(records, its, &orphaned)?.intersection(&changed);
+            // What follows an orphan is one too, unless a later block has kept its hash.
+            let start = match (from, rehashed.hull()) {
+                (Some(_), _) => first_change
+                    .filter(|it| orphaned.contains(*it))
+                    .into_iter()
+                    .chain(both.hull().map(|it| it.start))
+                    .min(),
+                (None, Some(it)) => with_rows(records, own, &onwards(it.end).into())?
+                    .is_empty()
+                    .then(|| rehashed.ranges().last().map_or(it.start, |last| last.start)),
+                (None, None) => None,
+            };
+            let later = with_rows(records, its, &start.map(onwards).into_iter().collect())?;
+            let blocks = both.union(&later.hull().into_iter().collect());
+            // The witness may have come first, with rows that are the same on both forks. It has then
+            // renewed the fork's blocks since this import did, and ends nearer its new end than its old.
+            let is_same_round = |it: &&WitnessedReorg| {
+                let was = it.overlapped.end();
+                let has_same_start = from.is_some() && it.renewed.hull().map(|it| it.start) == from;
+                it.taken_by.0 == its.import
+                    && first.is_some_and(|block| it.uncleared(&it.overlapped).contains(block))
+                    && it.end > was.max(was.midpoint(end))
+                    && (has_same_start || both.intersection(&it.overlapped).is_empty())
+            };
+            let cleared =
+                heard.iter().rfind(is_same_round).map(|it| (it.taken_by.1, it.renewed.clone()));
+            // One that only gets shorter has surely had a reorg.
+            let sign = |start| BlockRange {
+                start,
+                end: if end <= start { had.end.max(start + 1) } else { start + 1 },
+            };
+            let signs = BlockSet::from_iter(unshown.map(sign))
+                .union(&changes)
+                .union(&orphaned)
+                .union(&blocks);
+            let overlapped = if first.is_none() {
+                renewed.intersection(&has.into())
+            } else {
+                BlockSet::default()
+            };
+            witnesses.push(Witness { import: its.import, signs, blocks, overlapped, cleared });
         }
+        let Some(start) = first.or(unshown) else {
+            return Ok(Testimony { renewed, witnesses, end, ..Testimony::default() });
+        };
         let earliest = same_until.or(from).or(replaced.hull().map(|it| it.start));
         let forked = BlockSet::from(onwards(earliest.unwrap_or(start)));
         Ok(Testimony {
             forked: forked.union(&BlockSet::of_blocks(from)),
             witnesses,
+            end,
             renewed: renewed.union(&replaced),
         })
     }

@@ -301,25 +301,76 @@ fn a_reorg_shows_in_a_column_that_is_only_named_like_a_stamp() {
     cluster.run("refresh t").exits(1).says("different forks");
 }
 
+/// Imports a row for every so many blocks, which is the same on all forks.
+fn load_pools(cluster: &Cluster, (start, end): (i64, i64), step: i64, options: &str) {
+    let query = format!(
+        "select b as block_number, 1 as chain_id from range({start}, {end}) r(b) where b % {step} = 0"
+    );
+    write_query(cluster, &format!("pools{start}-{end}/x__{start}_to_{}", end - 1), &query);
+    cluster.ok(&format!("import pools pools{start}-{end} {options}"));
+}
+
+const POOLED: &str = "select block_number, n from blocks join pools using (block_number)";
+
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_reorg_reaches_a_sparse_source_that_was_ahead() {
-    let cluster = Cluster::start("");
-    load(&cluster, "logs", (0, 1792), 9000, "");
-    export(&cluster, "pools", (0, 300), 0);
-    cluster.ok("import pools pools");
-    load(&cluster, "logs", (1790, 2000), 1790, "--from-block 1790");
-    cluster.write("f.sql", join("pools"));
-    assert_eq!(cluster.run("run f.sql --into t").code, 2, "known issue");
+fn a_reorg_reaches_a_sparse_source_that_was_ahead() {
+    for (start, options) in [(1790, "--from-block 1790"), (0, "--replace")] {
+        let cluster = Cluster::start("");
+        load(&cluster, "blocks", (0, 1792), 9000, "");
+        load_pools(&cluster, (0, 2000), 300, "");
+        load(&cluster, "blocks", (start, 2000), 1790, options);
+        cluster.write("f.sql", POOLED);
+        cluster.run("run f.sql --into t").exits(2).says("--from-block 1800");
+        load_pools(&cluster, (1800, 2000), 950, "--from-block 1800");
+        cluster.ok("run f.sql --into t");
+        assert_eq!(cluster.numbers("t"), [rows(0..1800, 300, 0), rows(1900..1901, 1, 1)].concat());
+    }
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_an_upsert_that_prefers_its_targets_values_waits_for_the_refresh() {
-    let cluster = with_a_join();
-    cluster.ok("import logs fork --from-block 1990");
-    let sql = "select coalesce(l.block_number, t.block_number) as block_number, coalesce(t.n, l.n) as n \
-               from logs l full join t on l.block_number = t.block_number";
-    cluster.write("f.sql", sql);
-    assert_eq!(cluster.run("run f.sql --into t").code, 2, "known issue");
+fn a_source_whose_rows_stay_may_take_a_reorg_first() {
+    for (step, from) in [(1, 1790), (50, 1736)] {
+        let cluster = Cluster::start("");
+        load(&cluster, "blocks", (0, 1800), 9000, "");
+        load_pools(&cluster, (0, 1800), step, "");
+        runs(&cluster, POOLED, "t");
+        load_pools(&cluster, (from, 2000), step, &format!("--from-block {from}"));
+        load(&cluster, "blocks", (1790, 2000), 1790, "--from-block 1790");
+        cluster.ok("refresh t");
+        assert_eq!(cluster.numbers("t").len() as i64, 2000 / step);
+        load(&cluster, "blocks", (1790, 2000), 1795, "--from-block 1790");
+        cluster.run("refresh t").exits(1).says("different forks");
+    }
+}
+
+#[test]
+fn the_overlap_of_an_earlier_round_takes_no_reorg() {
+    let cluster = Cluster::start("");
+    load(&cluster, "blocks", (0, 1792), 9000, "");
+    load_pools(&cluster, (0, 1500), 50, "");
+    load_pools(&cluster, (1436, 1802), 50, "--from-block 1436");
+    load(&cluster, "blocks", (1728, 2000), 1790, "--from-block 1728");
+    load_pools(&cluster, (1802, 2000), 50, "--append");
+    cluster.write("f.sql", POOLED);
+    cluster.run("run f.sql --into t").exits(2).says("--from-block 1800");
+}
+
+#[test]
+fn an_upsert_that_may_keep_its_targets_values_waits_for_the_refresh_only_after_a_reorg() {
+    for values in ["t.n, l.n", "l.n, t.n"] {
+        let cluster = Cluster::start("");
+        load(&cluster, "logs", (0, 2000), 9000, "");
+        runs(&cluster, "select block_number, n from logs", "t");
+        let sql = format!(
+            "select coalesce(l.block_number, t.block_number) as block_number, coalesce({values}) as n \
+             from logs l full join t on l.block_number = t.block_number"
+        );
+        load(&cluster, "logs", (1836, 2000), 9000, "--from-block 1836");
+        runs(&cluster, &sql, "t");
+        load(&cluster, "logs", (1936, 2000), 1990, "--from-block 1936");
+        cluster.run("run f.sql --into t").exits(2).says("1990:2000").says("rebundle refresh t");
+        cluster.ok("refresh t");
+        cluster.ok("run f.sql --into t");
+        assert!(cluster.numbers("t") == reorged());
+    }
 }

@@ -38,7 +38,8 @@ fn a_reorg_does_not_excuse_what_an_appended_null_takes() {
     spam("spam/0_to_3199", "0, 3200", "5");
     spam("fork/3195_to_3209", "3195, 3210", "null");
     cluster.write("t.sql", "select block_number, n from logs where n not in (select n from spam)");
-    for command in ["import spam spam", "run t.sql --into t", "import spam fork --from-block 3195"]
+    for command in
+        ["import spam spam", "run t.sql --into t", "import spam fork --from-block 3195 --replace"]
     {
         cluster.ok(command);
     }
@@ -328,18 +329,31 @@ fn the_rows_before_a_reorg_keep_their_folders_chain() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_blocks_that_keep_their_hashes_keep_their_values() {
+fn blocks_that_show_no_reorg_keep_their_values() {
     let cluster = Cluster::start("");
-    for (folder, n) in [("old", "5"), ("day", "nullif(b > 299, false)::bigint")] {
-        let columns = format!("b as block_number, sha256(b::text) as block_hash, {n} as n");
-        let blocks = if folder == "old" { "0, 300" } else { "236, 400" };
-        write_query(
-            &cluster,
-            &format!("{folder}/x"),
-            &format!("select {columns} from range({blocks}) r(b)"),
+    // Another column may change in a block that keeps its hash.
+    for (name, more) in
+        [("hashed", ", sha256(x::text) as block_hash, tip - b as age"), ("plain", "")]
+    {
+        let import = |(start, end): (u32, u32), fork: u32, nulls: &str, options: &str| {
+            let query = format!(
+                "select b as block_number, case when not {nulls} then 5 end as n, x{more} from \
+                 (select b, b * 10 + (b >= {fork})::int as x, {end} as tip from range({start}, {end}) r(b))"
+            );
+            write_query(&cluster, &format!("{name}{start}/x"), &query);
+            cluster.run(&format!("import {name} {name}{start} {options}"))
+        };
+        import((0, 300), 900, "b = 240", "").exits(0);
+        for (fork, lost) in [(900, "250:300"), (290, "250:290")] {
+            let day = import((236, 400), fork, "(b = 240 or b >= 250)", "--from-block 236");
+            day.exits(2).says("fewer values of `n`").says(lost).says("--replace");
+        }
+        import((236, 400), 290, "(b = 240 or b between 290 and 299)", "--from-block 236").exits(0);
+        import((390, 400), 290, "b = 395", "--from-block 390").exits(2);
+        import((390, 400), 290, "b = 395", "--from-block 390 --replace").exits(0);
+        assert_eq!(
+            cluster.ok(&format!("query --csv 'select count(n) n from {name}'")).stdout,
+            "n\n388\n"
         );
     }
-    cluster.ok("import logs old");
-    assert_eq!(cluster.run("import logs day --from-block 236").code, 2, "known issue");
 }

@@ -1,0 +1,16 @@
+# An overlap with nulls erased values
+
+**Found by:** An independent review of the fixes for reorgs.
+
+**How it showed:** A `--from-block` overlap had equal counts and a null column. The refresh took those values from the table.
+
+**Cause:** A retraction lifts every guard, and the import compared only counts and column names.
+
+**Fix:** Workers count each column's values in the blocks that both versions have. The import is refused if a block loses any, and
+keeps its hash or comes before the first that changes in another way.
+
+**Test:** `blocks_that_show_no_reorg_keep_their_values`. The setup of `a_reorg_does_not_excuse_what_an_appended_null_takes` is
+such an overlap, and now passes `--replace`.
+
+**Cost:** The overlap is read again. Without hashes, a fork whose first block differs only by nulls needs `--replace`: it is the
+same bytes as a spoilt export. The old values of a file that was overwritten in place are gone, and cannot be counted.
