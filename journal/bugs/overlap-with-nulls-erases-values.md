@@ -9,8 +9,10 @@
 **Fix:** Workers count each column's values in the blocks that both versions have. The import is refused if a block loses any, and
 keeps its hash or comes before the first that changes in another way.
 
-**Test:** `blocks_that_show_no_reorg_keep_their_values`. The setup of `a_reorg_does_not_excuse_what_an_appended_null_takes` is
-such an overlap, and now passes `--replace`.
+**Tried:** Refusing also where all other columns are constant. Nothing then shows that the rows are the same, and a fork of a
+one-column list was refused.
+
+**Test:** `blocks_that_show_no_reorg_keep_their_values`.
 
 **Cost:** The overlap is read again. Without hashes, a fork whose first block differs only by nulls needs `--replace`: it is the
 same bytes as a spoilt export. The old values of a file that was overwritten in place are gone, and cannot be counted.

@@ -130,6 +130,8 @@ pub struct LostValues {
     /// Those in which the copies have fewer values that are not null.
     pub blocks: BlockSet,
     pub first_other_change: Option<u64>,
+    /// Not all blocks of the originals have the same values.
+    pub varies: bool,
 }
 
 /// Reads imported files that have no checksums.

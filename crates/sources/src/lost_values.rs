@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::iter::zip;
 
 use arrow::array::RecordBatch;
+use itertools::Itertools;
 use rebundle_columnar::Input;
 use rebundle_model::connection::StoreAccess;
 use rebundle_model::inspection::{CompareCopies, FindLostValues, LostValues};
@@ -27,7 +28,7 @@ pub async fn find(
     FindLostValues(question): FindLostValues,
 ) -> anyhow::Result<Vec<LostValues>> {
     let (mut gains, mut unread) = (ByBlock::new(), Vec::new());
-    let mut add = |found: ByBlock, sign| {
+    let add = |gains: &mut ByBlock, found: ByBlock, sign| {
         for (block, its) in found {
             let all = gains.entry(block).or_insert_with(|| vec![Values::default(); its.len()]);
             zip(all, its).for_each(|(all, it)| all.add(it, sign));
@@ -35,12 +36,14 @@ pub async fn find(
     };
     for input in inputs(access, question.originals.clone())? {
         match unless_unreadable(access, &input, || values(&question, &input)).await? {
-            Some(found) => add(found, -1),
+            Some(found) => add(&mut gains, found, -1),
             None => unread.push(input.file.blocks),
         }
     }
+    let varies = |at: usize| !gains.values().map(|it| it[at]).all_equal();
+    let varies = (0..question.columns.len()).map(varies).collect_vec();
     for input in inputs(access, question.copies.clone())? {
-        add(values(&question, &input).await?, 1);
+        add(&mut gains, values(&question, &input).await?, 1);
     }
     // More old values could only add to a loss, but may explain any other difference.
     let unread = BlockSet::from(unread);
@@ -50,6 +53,7 @@ pub async fn find(
             gains.iter().filter(|it| it.1[at].count >= 0 && it.1[at] != Values::default());
         LostValues {
             column,
+            varies: varies[at],
             blocks: BlockSet::of_blocks(lost.map(|it| *it.0)),
             first_other_change: changed.find(|it| !unread.contains(*it.0)).map(|it| *it.0),
         }

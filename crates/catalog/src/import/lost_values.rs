@@ -1,6 +1,7 @@
 //! A retraction lifts every guard, so the import sees to it that blocks without a reorg keep their values.
 //!
 //! Those are the blocks that keep their hashes, and all before the first that changes in any other way.
+//! The latter takes a column that tells blocks apart and keeps its values, or any fork would look like that.
 
 use itertools::Itertools;
 use rebundle_catalog_core::Result;
@@ -44,6 +45,9 @@ pub async fn refuse(
         .chain(first_recount)
         .min()
         .unwrap_or(u64::MAX);
+    let sound = found.iter().filter(|it| it.blocks.hull().is_none_or(|it| it.start >= end));
+    let is_shown = sound.filter(|it| it.column != new.block_column).any(|it| it.varies);
+    let end = if is_shown { end } else { 0 };
     let unforked = confirmed.union(&BlockRange { start: 0, end }.into());
     let (mut lost, mut names) = (BlockSet::default(), Vec::new());
     for LostValues { column, blocks, .. } in found {

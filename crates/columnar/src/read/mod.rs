@@ -6,6 +6,7 @@
 //! are left, and say which routes each row takes. The other columns are decoded only where a row
 //! takes one, and are copied straight into that route's arrays.
 
+mod as_stored;
 mod checksums;
 mod chunk;
 mod column;
@@ -46,6 +47,7 @@ use rebundle_model::table::SourceFile;
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
+pub use self::as_stored::rows_as_stored;
 pub use self::checksums::chunk_crcs;
 pub use self::file::Footers;
 pub use self::file::belies_etag;

@@ -9,10 +9,8 @@ use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 use parquet::arrow::ArrowWriter;
-use parquet::arrow::arrow_reader::{
-    ArrowReaderOptions, ParquetRecordBatchReaderBuilder, RowSelection,
-};
-use rebundle_columnar::scan_schema;
+use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions, RowSelection};
+use rebundle_columnar::{rows_as_stored, scan_schema};
 use rebundle_model::schema::{Column, Columns};
 use rebundle_model::table::{NO_BLOCK_COLUMN, Projection};
 use rebundle_sources::Survey;
@@ -35,9 +33,9 @@ pub async fn copy_rows(
     let whole = whole.into_file();
     // An Arrow schema in the file may lack the field IDs by which a projection goes.
     let with_ids = ArrowReaderOptions::new().with_skip_arrow_metadata(projection.is_some());
-    let reader = ParquetRecordBatchReaderBuilder::try_new_with_options(whole, with_ids)?;
-    let properties = properties_of_copy(reader.metadata());
-    let rows = reader.with_row_selection(RowSelection::from_filters(&[kept])).build()?;
+    let footer = ArrowReaderMetadata::load(&whole, with_ids)?;
+    let properties = properties_of_copy(footer.metadata());
+    let rows = rows_as_stored(whole, &footer, RowSelection::from_filters(&[kept]))?;
     let (out, path) = tempfile::NamedTempFile::new_in(folder)?.keep()?;
     let mut writer = ArrowWriter::try_new(out, rows.schema(), Some(properties))?;
     for batch in rows {

@@ -31,9 +31,9 @@ fn a_page_of_several_chunks_is_read() {
 }
 
 #[test]
-#[should_panic(expected = "--from-block 5")]
-fn known_issue_a_reorg_cuts_a_file_with_a_page_of_several_chunks() {
+fn a_reorg_cuts_a_file_with_a_page_of_several_chunks() {
     let cluster = imported();
     std::fs::create_dir(cluster.path("nothing")).unwrap();
     cluster.ok("import t nothing --from-block 5");
+    assert_eq!(cluster.ok("query --csv 'select * from t'").stdout, "block_number\n0\n0\n0\n");
 }

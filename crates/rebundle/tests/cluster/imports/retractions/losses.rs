@@ -38,8 +38,7 @@ fn a_reorg_does_not_excuse_what_an_appended_null_takes() {
     spam("spam/0_to_3199", "0, 3200", "5");
     spam("fork/3195_to_3209", "3195, 3210", "null");
     cluster.write("t.sql", "select block_number, n from logs where n not in (select n from spam)");
-    for command in
-        ["import spam spam", "run t.sql --into t", "import spam fork --from-block 3195 --replace"]
+    for command in ["import spam spam", "run t.sql --into t", "import spam fork --from-block 3195"]
     {
         cluster.ok(command);
     }
