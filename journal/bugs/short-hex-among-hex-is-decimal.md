@@ -4,8 +4,10 @@
 - **How it showed:** In a column with `ff`, `to_uint256` read `12` as twelve.
 - **Cause:** An import records that a column is decimal, but not that it is hex.
 - **Fix:** It records the kind `bare_hex`, which targets keep. There, digits fail in `to_uint256` and comparisons. A `CAST` stays decimal, as in other SQL.
-- **Cost:** An import reads such a column whole.
-- **What is left:** Earlier imports get the kind at their next append. A column gets none if its first values that are not decimal
-  are all addresses, words or zero-padded digits, since every column of hashes would otherwise be read at each append.
-  Nor does a union with other text have the kind. At first it did, and an independent review found its decimal arm refused.
-- **Test:** `short_digits_among_bare_hex_are_not_read_as_decimal`.
+- **At first:** A column got no kind if it began with addresses, words or padded digits, and earlier imports got none. Now each column of
+  hex digits is read to its end, and the upgrade reads earlier imports again.
+- **Unions:** One with decimal text has no kind. When it had, an independent review found its decimal arm refused. Now a hidden column tells
+  the arms' rows apart, through filters, joins, sorts and windows.
+- **Cost:** An import reads every column of bare hex in its new files whole, also one of hashes. So does the upgrade, once.
+- **What is left:** The hidden column does not pass a group, a `DISTINCT`, a list or a table.
+- **Tests:** `short_digits_among_bare_hex_are_not_read_as_decimal`, `bare_hex_is_known_whatever_its_first_values_are`, `each_arm_of_a_union_keeps_its_base`.

@@ -105,6 +105,13 @@ impl Arithmetic {
         Self { form, ..self }
     }
 
+    /// The same for text that stands among bare hex, if it reads text of no known form.
+    pub fn among_hex(&self) -> Option<Self> {
+        let reads = matches!(self.operation, Operation::Read | Operation::SortKey);
+        let same = || Self::new(self.operation, self.operands, self.signed);
+        (reads && self.form == Form::Unknown).then(|| same().with_form(Form::AmongHex))
+    }
+
     pub fn read(signed: bool) -> Self {
         Self::new(Operation::Read, [signed; 2], signed)
     }

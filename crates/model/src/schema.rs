@@ -93,6 +93,8 @@ pub enum Base {
     /// They are decimal digits, and as long as a word in hex.
     Open,
     Decimal,
+    /// They are hex digits, but no quantities with a letter: hashes, addresses or padded numbers.
+    Unclear,
     Hex,
 }
 
@@ -111,7 +113,7 @@ impl Digits {
     /// Once all of a table's files have been read.
     pub fn kind(&self, column: &str) -> Option<ColumnKind> {
         match self.0.get(column)? {
-            Base::Open => None,
+            Base::Open | Base::Unclear => None,
             Base::Decimal => Some(ColumnKind::DecimalText),
             Base::Hex => Some(ColumnKind::BareHex),
         }

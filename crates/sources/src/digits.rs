@@ -66,7 +66,7 @@ pub async fn mark(
     let new: HashSet<_> = new.into_iter().map(identity).collect();
     let is_due = |it: &&SourceFile| !open.0.is_empty() && !new.contains(&identity(it));
     let kept = import.listing.files.iter().filter(is_due).cloned().collect();
-    let found = read(access, kept, open).await?;
+    let found = read_stored(access, kept, open, !before.is_empty()).await?;
     for column in &mut import.columns {
         column.kind = still.kind(&column.name).or(found.kind(&column.name));
     }
@@ -80,10 +80,21 @@ pub async fn read(
     files: Vec<SourceFile>,
     known: Digits,
 ) -> anyhow::Result<Digits> {
+    read_stored(access, files, known, false).await
+}
+
+/// If each column of these files `was_read` and got no kind, they alone cannot make it hex.
+async fn read_stored(
+    access: &StoreAccess,
+    files: Vec<SourceFile>,
+    mut known: Digits,
+    was_read: bool,
+) -> anyhow::Result<Digits> {
+    known.0.retain(|_, base| *base != Base::Unclear || !was_read);
     let of_file = |input: Input, known: Digits| {
         let access = access.clone();
         async move {
-            let read = || of_file(input.clone(), known.clone());
+            let read = || of_file(input.clone(), known.clone(), was_read);
             Ok(unless_unreadable(&access, &input, read).await?.unwrap_or_default())
         }
     };
@@ -96,7 +107,10 @@ pub(crate) async fn read_new(
     files: Vec<SourceFile>,
     known: Digits,
 ) -> anyhow::Result<Digits> {
-    read_each(access, files, known, |input, known| async { Ok(of_file(input, known).await?) }).await
+    read_each(access, files, known, |input, known| async {
+        Ok(of_file(input, known, false).await?)
+    })
+    .await
 }
 
 async fn read_each<F: Future<Output = anyhow::Result<Digits>> + Send + 'static>(
@@ -118,7 +132,7 @@ async fn read_each<F: Future<Output = anyhow::Result<Digits>> + Send + 'static>(
     Ok(known)
 }
 
-async fn of_file(input: Input, mut known: Digits) -> Result<Digits, Problem> {
+async fn of_file(input: Input, mut known: Digits, was_read: bool) -> Result<Digits, Problem> {
     let fields = known.0.keys().map(|name| Field::new(name, DataType::Utf8View, true));
     let mut scan =
         Scan::start(vec![input], ScanOptions::new(Arc::new(Schema::new(fields.collect_vec()))));
@@ -134,9 +148,10 @@ async fn of_file(input: Input, mut known: Digits) -> Result<Digits, Problem> {
                 }
                 return true;
             }
-            let was_hex = std::mem::replace(base, Base::Hex) == Base::Hex;
-            texts().all(|it| it.bytes().all(|it| it.is_ascii_hexdigit()))
-                && (was_hex || texts().any(is_hex_quantity))
+            *base =
+                (*base).max(if texts().any(is_hex_quantity) { Base::Hex } else { Base::Unclear });
+            (*base != Base::Unclear || !was_read)
+                && texts().all(|it| it.bytes().all(|it| it.is_ascii_hexdigit()))
         });
     }
     Ok(known)
@@ -145,7 +160,7 @@ async fn of_file(input: Input, mut known: Digits) -> Result<Digits, Problem> {
 const WORD_DIGITS: usize = 64;
 const ADDRESS_DIGITS: usize = 40;
 
-/// Takes hex digits. Columns of addresses and hashes are not worth reading to their ends.
+/// Takes hex digits. An address or a hash may well stand among decimal numbers.
 fn is_hex_quantity(digits: &str) -> bool {
     digits.len() < ADDRESS_DIGITS && digits.parse::<f64>().is_err()
 }

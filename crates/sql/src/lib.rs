@@ -19,7 +19,7 @@ mod walk;
 
 pub use errors::{duplicate, problem};
 pub use exact::{
-    LISTING, Length, canonical, canonical_keys, holds_all, key_at, settle, try_calls,
+    LISTING, Length, PICKING, canonical, canonical_keys, holds_all, key_at, settle, try_calls,
     with_plain_keys,
 };
 pub use params::bind_checks;

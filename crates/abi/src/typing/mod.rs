@@ -5,6 +5,7 @@
 
 mod comparison;
 mod expression;
+mod hex_arms;
 mod hex_text;
 mod kind;
 mod operand;
@@ -31,6 +32,7 @@ use datafusion::logical_expr::{
 use rebundle_model::schema::Columns;
 
 use self::comparison::{Test, compare};
+use self::hex_arms::HexArms;
 use self::kind::Kind;
 use self::operand::{Operand, shown};
 pub use self::order_guard::ORDER_GUARD;
@@ -45,8 +47,9 @@ pub type TableColumns<'a> = HashMap<&'a TableReference, &'a Columns>;
 
 /// Takes a plan that has not been analysed.
 pub fn resolve(plan: LogicalPlan, tables: TableColumns) -> Result<(LogicalPlan, OutputKinds)> {
-    let (materialized, recursive) = Default::default();
-    let (plan, kinds) = Resolver { tables, materialized, recursive, ties: 0.. }.plan(plan, &[])?;
+    let (materialized, recursive, hex_arms) = Default::default();
+    let (plan, kinds) =
+        Resolver { tables, materialized, recursive, hex_arms, ties: 0.. }.plan(plan, &[])?;
     let names = plan.schema().fields().iter().map(|field| field.name().clone());
     let output = OutputKinds(Kind::Struct(names.zip(kinds).collect()));
     Ok((plan, output))
@@ -57,6 +60,7 @@ struct Resolver<'a> {
     materialized: HashMap<MaterializedCteId, Vec<Kind>>,
     /// The recursive queries that are being resolved, and the kinds of their first terms.
     recursive: Vec<(String, Vec<Kind>)>,
+    hex_arms: HexArms,
     ties: RangeFrom<usize>,
 }
 
@@ -70,6 +74,10 @@ impl Resolver<'_> {
         let mut plan = plan.map_expressions(|expr| self.named(expr, &names, &mut scope))?.data;
         resolve_keys(&mut plan, &scope)?;
         let mut kinds = self.kinds(&mut plan, &scope)?;
+        if let LogicalPlan::Union(union) = &plan {
+            self.hex_arms.note(union, &inputs, &kinds);
+        }
+        plan = self.hex_arms.tell_apart(plan)?;
         if kinds.contains(&Kind::SortKey) {
             plan = Arc::unwrap_or_clone(project(Arc::new(plan), &kinds, |mut column| {
                 if column.kind == Kind::SortKey {

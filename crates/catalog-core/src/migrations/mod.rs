@@ -8,6 +8,7 @@ mod clocks;
 mod due;
 mod heirs;
 mod indexes;
+mod kinds;
 mod lineage;
 mod listings;
 mod per_bundle;
@@ -49,4 +50,5 @@ pub const MIGRATIONS: &[Migration] = &[
     Migration::new("per-bundle", "writer/", per_bundle::of_writer),
     Migration::new("due", "table/", due::present_version),
     Migration::new("clocks", "run/", clocks::of_run),
+    Migration::new("bare-hex", "table/", kinds::read_again),
 ];

@@ -180,3 +180,22 @@ fn a_window_shares_one_long_value_among_its_rows() {
         qualify input = max(input) over (partition by block_number, n / 300)";
     assert_total(&cluster, sql, rows / 300);
 }
+
+#[test]
+fn a_frame_to_the_end_of_a_long_partition_holds_only_its_own_columns() {
+    let (rows, bytes) = (100_000, 1024);
+    let rest = "order by n rows between current row and unbounded following";
+    let sql = format!(
+        "select block_number, length(data) + count(n) over ({rest}) + lag(0, 1, 1) over (order by n) as x from t"
+    );
+    assert_total(&with_rows(rows, bytes), &sql, rows * bytes + rows * (rows + 1) / 2 + 1);
+}
+
+#[test]
+fn distinct_counts_of_one_group_spill() {
+    let rows = 100_000;
+    let counts =
+        "count(distinct data) + count(distinct n / 4) filter (where n % 8 > 4) + avg(n % 1)::int";
+    let sql = format!("select block_number, {counts} as x from t group by 1");
+    assert_total(&with_rows(rows, 1024), &sql, rows + rows / 8);
+}

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use datafusion::common::JoinType::{Full, Inner, Left, Right};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, DFSchema};
+use datafusion::common::{Column, DFSchema, TableReference};
 use datafusion::error::Result;
 use datafusion::functions_aggregate::min_max::min;
 use datafusion::logical_expr::expr::Alias;
@@ -20,6 +20,7 @@ use itertools::Itertools;
 use rebundle_abi::{CANONICAL_HEX, canonical_hex};
 
 use super::rule::Rule;
+use super::with_names;
 
 /// Must follow the rules that make groups of `DISTINCT`, and move conditions below groups.
 pub const MERGE_SPELLINGS: Rule =
@@ -82,8 +83,8 @@ fn has_spellings(key: &Expr, schema: &DFSchema) -> bool {
     respelt(key).is_none() && key.get_type(schema).is_ok_and(|ty| ty.is_string() || ty.is_binary())
 }
 
-/// For each subquery, by its name and its columns, the places of those whose spellings are merged.
-type Merged = HashMap<Vec<Column>, BTreeSet<usize>>;
+/// For each `WITH` that is read twice, the columns whose spellings are merged.
+type Merged = HashMap<TableReference, BTreeSet<Column>>;
 
 /// A `WITH` has the same groups in each use, even if only one is joined.
 fn of_plan(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
@@ -91,10 +92,11 @@ fn of_plan(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     let mut plan = plan.transform_down_with_subqueries(|node| of_join(node, &mut merged))?;
     if !merged.is_empty() {
         let in_each_use = |node: LogicalPlan| match &node {
-            LogicalPlan::SubqueryAlias(it)
-                if let Some(places) = merged.get(&it.schema.columns()) =>
-            {
-                merge(node, places, &mut Merged::new())
+            LogicalPlan::SubqueryAlias(it) if let Some(columns) = merged.get(&it.alias) => {
+                let places =
+                    columns.iter().filter_map(|column| it.schema.maybe_index_of_column(column));
+                let places = places.collect();
+                merge(node, &places, &mut Merged::new())
             }
             _ => Ok(Transformed::no(node)),
         };
@@ -155,10 +157,10 @@ fn merge(
             windows.transform_data(|node| in_inputs(node, &compared, merged))
         }
         Plan::SubqueryAlias(it) => {
-            let columns = it.schema.columns();
+            let name = it.alias.clone();
             let node = node.map_children(|input| merge(input, places, merged))?;
-            if node.transformed {
-                merged.entry(columns).or_default().extend(places);
+            if node.transformed && with_names::as_written(&name).is_some() {
+                merged.entry(name).or_default().extend(compared);
             }
             Ok(node)
         }

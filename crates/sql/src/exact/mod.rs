@@ -33,6 +33,7 @@ mod long_values;
 mod lookups;
 mod merges;
 mod null_keys;
+mod numbered_frames;
 mod odd_values;
 mod order;
 mod overflow;
@@ -54,6 +55,7 @@ mod twins;
 mod unnest_names;
 mod unordered;
 mod unrounded;
+mod with_names;
 mod wrapped;
 
 use std::sync::Arc;
@@ -102,7 +104,7 @@ use self::overflow::{CheckedOperators, WideSums};
 use self::percentiles::ExactPercentile;
 use self::products::DecimalProducts;
 use self::ranges::WideRanges;
-pub use self::repeats::settle;
+pub use self::repeats::{PICKING, settle};
 use self::rule::{Instead, StandIn};
 use self::subqueries::{
     drop_unused_sorts, name_lists, refuse_lossy_recursion, refuse_second_draws,
@@ -142,6 +144,9 @@ pub fn text(query: &mut ast::Statement, patches: &Patches) -> Result<(), Problem
     }
     if patches.has(Patch::Survey) {
         survey::survey(query)?;
+    }
+    if patches.has(Patch::JoinedKeys) {
+        with_names::name_repeated(query);
     }
     Ok(())
 }

@@ -14,7 +14,7 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, Tr
 use datafusion::error::Result;
 use datafusion::functions_aggregate::first_last::first_value_udaf;
 use datafusion::functions_window::nth_value::last_value_udwf;
-use datafusion::functions_window::row_number::row_number;
+use datafusion::functions_window::row_number::{row_number, row_number_udwf};
 use datafusion::logical_expr::expr::{AggregateFunction, NullTreatment, WindowFunction};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{
@@ -24,12 +24,13 @@ use datafusion::logical_expr::{
 };
 use itertools::Itertools;
 
+use super::numbered_frames::numbered;
 use super::places::{has_one_order, places, with_places};
 use super::{LISTING, estimates, float_sums};
 use crate::any_node;
 
 /// The aggregates that give the value of one of their rows, by its place.
-const PICKING: [&str; 4] = ["any_value", "first_value", "last_value", "nth_value"];
+pub const PICKING: [&str; 4] = ["any_value", "first_value", "last_value", "nth_value"];
 
 /// Takes a plan that has not been analysed.
 pub fn settle_repeats(plan: LogicalPlan) -> Result<LogicalPlan> {
@@ -197,6 +198,27 @@ fn picks(call: &AggregateFunction) -> bool {
     PICKING.iter().chain(&LISTING).contains(&call.func.name())
 }
 
+/// Has `named` go by its rows' numbers in this `order`, and gives the call that makes those.
+fn number_frame(
+    named: &mut Expr,
+    call: &WindowFunction,
+    order: &[SortExpr],
+    input: &DFSchema,
+) -> Option<Expr> {
+    // A run may settle a plan again.
+    if call.params.args.len() > if call.fun.name() == "array_agg" { 1 } else { 2 } {
+        return None;
+    }
+    let name = format!("number of the row in {}", named.schema_name());
+    let numbered = numbered(call, ident(&name), input)?;
+    *named = NamePreserver::new_for_projection().save(named).restore(numbered.into());
+    let mut number = WindowFunction::new(row_number_udwf(), Vec::new());
+    number.params.partition_by.clone_from(&call.params.partition_by);
+    (number.params.order_by, number.params.window_frame) =
+        (order.to_vec(), WindowFrame::new(Some(true)));
+    Some(Expr::from(number).alias(name))
+}
+
 /// How one node breaks its ties.
 struct Ties {
     places: Vec<Expr>,
@@ -223,7 +245,7 @@ impl Ties {
         match &mut call {
             Expr::AggregateFunction(call) if picks(call) => self.settle_pick(call),
             Expr::AggregateFunction(call) => {
-                estimates::make_steady(call);
+                estimates::make_steady(&mut call.func);
                 float_sums::make_exact(&mut call.func, &mut call.params.args, input);
             }
             Expr::WindowFunction(call) => self.settle_window(call, input),
@@ -234,6 +256,7 @@ impl Ties {
 
     /// A frame of whole groups of peers takes no more keys. So another window gives all peers one
     /// value: before a call that picks at an end of its frame, or after one that runs row by row.
+    /// For any other frame, it numbers the rows.
     fn settle_peers(&self, named: &mut Expr, input: LogicalPlan) -> Result<LogicalPlan> {
         let Expr::WindowFunction(mut call) = named.clone().unalias() else { return Ok(input) };
         let mut order = call.params.order_by.clone();
@@ -245,6 +268,10 @@ impl Ties {
         (params.order_by, params.window_frame) = (ties.to_vec(), WindowFrame::new(None));
         let WindowFrame { start_bound: start, end_bound: end, .. } = &call.params.window_frame;
         let is_running = start.is_unbounded() && *end == WindowFrameBound::CurrentRow;
+        let is_listed = !is_running && !ties.is_empty() || call.params.distinct;
+        if is_listed && let Some(number) = number_frame(named, &call, &order, input.schema()) {
+            return Window::try_new(vec![number], Arc::new(input)).map(LogicalPlan::Window);
+        }
         let (first, mut second) = match call.fun.name() {
             _ if ties.is_empty() => return Ok(input),
             "first_value" | "last_value" => (among_peers, call),
@@ -300,6 +327,7 @@ impl Ties {
             self.break_in(&mut params.order_by);
         }
         if let WindowFunctionDefinition::AggregateUDF(function) = fun {
+            estimates::make_steady(function);
             float_sums::make_exact(function, &mut params.args, input);
         }
     }

@@ -12,6 +12,7 @@ use datafusion::logical_expr::expr::{InSubquery, SetComparison};
 use datafusion::logical_expr::{Distinct, Expr, LogicalPlan, Projection, WindowFunctionDefinition};
 use rebundle_model::Problem;
 
+use super::with_names::as_written;
 use super::{LISTING, refuse};
 use crate::any_node;
 
@@ -129,7 +130,7 @@ pub fn refuse_second_draws(plan: &LogicalPlan) -> Result<(), Problem> {
     let is_repeated = any_node(plan, draws)
         && any_node(plan, |node| match node {
             LogicalPlan::SubqueryAlias(alias) if any_node(node, draws) => {
-                name = alias.alias.to_string();
+                name = as_written(&alias.alias).unwrap_or(alias.alias.table()).to_owned();
                 !seen.insert(alias.clone())
             }
             _ => false,

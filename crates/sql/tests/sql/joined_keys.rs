@@ -52,3 +52,35 @@ async fn each_use_of_a_with_has_the_groups_of_the_one_that_is_joined() {
     ])
     .await;
 }
+
+#[tokio::test]
+async fn a_namesake_of_a_joined_subquery_keeps_its_spellings_apart() {
+    let list = "(SELECT DISTINCT token FROM v)";
+    let joined = "(SELECT count(*) FROM w JOIN t USING (token))";
+    let twice = |first| format!("(WITH w AS {list} SELECT {first} + count(*) FROM w)");
+    for (select, counts) in [
+        (format!("(SELECT count(*) FROM {list} w) FROM {list} w JOIN t USING (token)"), "5 5"),
+        (format!("{} a, {} b", twice(joined), twice("(SELECT count(*) FROM w)")), "6|10"),
+        (format!("{} a, (SELECT count(*) FROM {list} w) b", twice(joined)), "6|5"),
+    ] {
+        expect(&[(&format!("{TABLES} SELECT {select}"), counts)]).await;
+    }
+}
+
+#[tokio::test]
+async fn a_with_that_is_read_twice_hides_a_table_only_where_it_is_in_scope() {
+    expect(&[
+        (
+            "WITH a AS (SELECT count(*) n FROM blocks), Blocks AS (SELECT * FROM blocks WHERE gas > 100) \
+             SELECT n, blocks.gas, (SELECT count(*) FROM BLOCKS), s.gas FROM a, blocks, staging.blocks s",
+            "3|200|2|1 3|300|2|1",
+        ),
+        (
+            "WITH RECURSIVE s AS (SELECT 1 n), r AS (SELECT n FROM s UNION ALL \
+             SELECT r.n + s.n FROM r, s WHERE r.n < 3) SELECT count(*) FROM r, r other",
+            "9",
+        ),
+        ("WITH w AS (SELECT 1), w AS (SELECT 2) SELECT 1 FROM w, w b", "error: WITH query name"),
+    ])
+    .await;
+}

@@ -89,13 +89,17 @@ async fn a_limit_over_a_lateral_join_keeps_the_same_rows_in_each_use() {
 async fn approximate_percentiles_are_the_same_in_any_order() {
     for (call, near) in [
         ("approx_median(x)", 50_000.0),
+        ("approx_median(x) OVER ()", 50_000.0),
+        ("approx_percentile_cont(x, 0.25 + 0.25) OVER (ORDER BY x < 0)", 50_000.0),
+        ("approx_percentile_cont_with_weight(x, x / 7.0, 0.25)", 50_000.0),
         ("approx_percentile_cont(x::FLOAT, 0.9, 200)", 90_000.0),
         ("approx_percentile_cont(0.9) WITHIN GROUP (ORDER BY x::DECIMAL(9, 2) DESC)", 10_000.0),
     ] {
-        let mut all = Vec::new();
+        let (mut all, groups) =
+            (Vec::new(), if call.contains("OVER") { "" } else { "GROUP BY x < 0" });
         for (stride, partitions) in [(1, 1), (7919, 1), (31, 4)] {
             let sql = twice(&format!(
-                "SELECT {call} FROM (SELECT value * {stride} % 100003 AS x FROM range(100003)) GROUP BY x < 0"
+                "SELECT {call} FROM (SELECT value * {stride} % 100003 AS x FROM range(100003)) {groups}"
             ));
             all.push(rows_of(Select::parse(&sql).unwrap(), partitions).await.unwrap());
         }
@@ -110,8 +114,44 @@ async fn approximate_percentiles_are_the_same_in_any_order() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_a_moving_frame_lists_its_peers_in_one_order() {
-    let select = "SELECT array_agg(x) OVER (ORDER BY k RANGE 1 PRECEDING) FROM TABLE";
-    assert_eq!(answers(select).await.len(), 1, "known issue");
+async fn a_moving_frame_lists_its_peers_in_one_order() {
+    for call in [
+        "array_agg(x) OVER (ORDER BY k RANGE 1 PRECEDING)",
+        "array_agg(x) FILTER (WHERE x < 1) OVER (ORDER BY k GROUPS 1 PRECEDING)",
+        "array_agg(DISTINCT x) OVER ()",
+        "array_agg(DISTINCT x) OVER (ORDER BY k)",
+        "nth_value(x, 2) OVER (ORDER BY k RANGE BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING)",
+        "string_agg(x::TEXT, ',') OVER (ORDER BY k RANGE BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING)",
+    ] {
+        let all = answers(&format!("SELECT {call} FROM TABLE")).await;
+        assert_eq!(all.len(), 1, "{call}: {all:?}");
+    }
+}
+
+#[tokio::test]
+async fn frames_and_estimates_without_ties_are_those_of_a_single_read() {
+    let moving = [
+        "array_agg(x)",
+        "array_agg(x) IGNORE NULLS",
+        "array_agg([x]) FILTER (WHERE k > 1)",
+        "nth_value(x, 2)",
+        "nth_value(x::TEXT, -1)",
+        "nth_value(x, 2) IGNORE NULLS",
+    ];
+    let frames = ["RANGE 2 PRECEDING", "GROUPS BETWEEN 1 FOLLOWING AND 3 FOLLOWING"];
+    let moving = moving.iter().cartesian_product(frames);
+    let moving = moving.map(|(call, frame)| format!("k, {call} OVER (ORDER BY k DESC {frame})"));
+    let estimates = [
+        "k, approx_median(x) OVER (ORDER BY k)",
+        "approx_percentile_cont(x, k * 0 + 0.5)",
+        "approx_percentile_cont_with_weight(x, k, 0.3)",
+        "approx_percentile_cont_with_weight(k, 0.3, 50) WITHIN GROUP (ORDER BY x DESC)",
+    ];
+    for calls in moving.chain(estimates.map(String::from)) {
+        let select = format!(
+            "SELECT {calls} FROM (VALUES (1, 7), (2, NULL), (3, 5), (4, 9), (8, 1)) t(k, x)"
+        );
+        let once = crate::harness::rows(&select).await.unwrap();
+        assert_eq!(answer(&twice(&select)).await, once, "{calls}");
+    }
 }

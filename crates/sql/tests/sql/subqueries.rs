@@ -287,10 +287,14 @@ async fn groups_by_two_namesakes_may_be_joined_in_either_order() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: error: Divide by zero")]
-async fn known_issue_a_condition_of_on_does_not_fail_on_a_row_without_a_match() {
-    let sql =
-        "SELECT count(t.tx) FROM blocks b LEFT JOIN txs t ON t.tx = b.gas / 100 AND 10 / t.tx > 1";
-    let count = answer(sql).await;
-    assert!(count == "1", "known issue: {count}");
+async fn a_condition_of_on_does_not_fail_on_a_row_without_a_match() {
+    for from in ["blocks b LEFT JOIN txs t", "txs t RIGHT JOIN blocks b", "blocks b JOIN txs t"] {
+        for rest in ["", "WHERE b.gas > 0", "WHERE coalesce(t.tx, b.gas) >= 0"] {
+            let on = |key| {
+                format!("SELECT count(t.tx) FROM {from} ON t.tx = {key} AND 10 / t.tx > 1 {rest}")
+            };
+            expect(&[(&on("b.gas / 100"), "1"), (&on("b.gas / 200"), "error: Divide by zero")])
+                .await;
+        }
+    }
 }

@@ -3,6 +3,7 @@
 
 mod as_of;
 mod bounded;
+mod distinct_counts;
 mod few_rows;
 mod frugal;
 mod in_memory;
@@ -137,6 +138,7 @@ impl Operators {
                 let mut session = self.frugal.clone();
                 *session.config_mut() = config.with_batch_size(self.wide_rows.frugal_batch_rows());
                 let plan = without_null_aware_joins(self.plan.clone())?;
+                let plan = distinct_counts::without_distinct_counts(plan)?;
                 (physical(&plan, &session).await?, session.config().clone())
             }
             false => {

@@ -7,6 +7,7 @@ use xxhash_rust::xxh3::xxh3_64;
 const BITS_PER_KEY: u64 = 12;
 /// Enough for five million keys.
 const MAX_WORDS: u64 = 1 << 20;
+const WORD_BYTES: usize = size_of::<u64>();
 
 /// All bits of a key are in one word, so a test touches one cache line.
 pub struct Bloom {
@@ -20,8 +21,13 @@ fn words_for(keys: u64) -> usize {
 }
 
 impl Bloom {
-    pub fn new(likely_keys: u64) -> Self {
-        Self { words: vec![0; words_for(likely_keys)], keys: 0 }
+    pub fn bytes_for(likely_keys: u64, room: usize) -> usize {
+        (words_for(likely_keys) * WORD_BYTES).min(1 << room.max(WORD_BYTES).ilog2())
+    }
+
+    /// Takes what [`Self::bytes_for`] gave.
+    pub fn new(bytes: usize) -> Self {
+        Self { words: vec![0; bytes / WORD_BYTES], keys: 0 }
     }
 
     pub fn add(&mut self, key: &[u8]) {
@@ -61,7 +67,7 @@ mod tests {
 
     #[test]
     fn a_folded_filter_has_every_key_and_few_others() {
-        let mut bloom = Bloom::new(u64::MAX);
+        let mut bloom = Bloom::new(Bloom::bytes_for(u64::MAX, usize::MAX));
         (0..10_000_u32).for_each(|key| bloom.add(&key.to_be_bytes()));
         bloom.shrink();
         let passing = |keys: std::ops::Range<u32>| {

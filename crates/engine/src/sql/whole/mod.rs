@@ -14,6 +14,7 @@ mod per_bundle;
 mod probe;
 mod reach;
 mod side;
+mod sought;
 mod spans;
 mod table;
 mod witness;

@@ -17,7 +17,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 use super::bloom::Bloom;
 use super::index::{Index, Writer};
-use super::witness::{KeyRange, SoughtKeys};
+use super::sought::{KeyRange, SoughtKeys};
 use super::{Sides, WholeTable};
 use crate::Fault;
 
@@ -113,9 +113,14 @@ impl Side {
             values: converter(sorted..fields.len(), false)?,
         };
         let rows = WholeTable::all_in(&plan).iter().map(|it| it.version.rows).sum();
+        // Filters take less as the pool fills, so any number of them leave half of it.
+        let room = (sides.memory() / 2).saturating_sub(sides.pool().reserved()) / 4;
+        let memory = MemoryConsumer::new("an index").register(sides.pool());
+        memory.grow(Bloom::bytes_for(rows, room));
         let write = async |frugal| {
             let writer = Writer::new(&sides.scratch, is_distinct);
-            let (mut writer, mut bloom) = (writer.map_err(Fault::scratch)?, Bloom::new(rows));
+            let (mut writer, mut bloom) =
+                (writer.map_err(Fault::scratch)?, Bloom::new(memory.size()));
             let (mut batches, mut key) = (sides.run_alone(plan.clone(), frugal).await?, Vec::new());
             while let Some(batch) = batches.try_next().await? {
                 let (keys, values) = batch.columns().split_at(sorted);
@@ -138,17 +143,20 @@ impl Side {
         };
         Ok(written?.map(|(mut index, bloom)| {
             // All runs together leave most of the pool to their caches and operators.
-            let room = (sides.memory() / 4).saturating_sub(sides.pool().reserved()) / 4;
+            let of_others = sides.pool().reserved().saturating_sub(memory.size());
+            let room = (sides.memory() / 4).saturating_sub(of_others) / 4;
             if op.is_none() && index.file_bytes <= room as u64 {
                 index.load();
             }
-            let memory = MemoryConsumer::new("an index").register(sides.pool());
-            memory.grow(index.memory + bloom.bytes());
+            memory.resize(index.memory + bloom.bytes());
             let field = |it: &Arc<Field>| Field::new(it.name(), it.data_type().clone(), true);
             let time =
                 Some(fields[equal - 1].data_type()).filter(|it| it.is_temporal() && op.is_none());
             let time_bytes = time.and_then(|it| it.primitive_width()).map_or(0, |it| it + 1);
-            let sought = sides.witness.as_ref().map(|_| Mutex::default());
+            let sought = sides
+                .witness
+                .as_ref()
+                .map(|_| Mutex::new(SoughtKeys::new(sides.pool(), sides.memory())));
             let fields = fields[sorted..].iter().map(field).collect();
             Self { index, fields, sought, time_bytes, codec, bloom, _memory: memory }
         }))
@@ -214,7 +222,7 @@ impl Side {
 
     pub fn digest_of_all(&self) -> std::io::Result<u128> {
         // A key begins with a small number, which says whether it is null.
-        self.digest(&[KeyRange { key: Vec::new(), times: [Vec::new(), vec![u8::MAX]] }])
+        self.digest(&[KeyRange { key: [].into(), times: [[].into(), [u8::MAX].into()] }])
     }
 
     /// For each row of `keys`, at least the bytes that its matches take.

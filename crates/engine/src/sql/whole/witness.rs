@@ -5,26 +5,18 @@
 
 use std::iter::zip;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use arrow::array::RecordBatch;
 use arrow::ipc::writer::StreamWriter;
-use datafusion::common::{HashMap, ScalarValue};
+use datafusion::common::ScalarValue;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use serde_with::{Bytes, serde_as};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::side::Side;
+use super::sought::{Charge, KeyRange};
 use super::spans::{Grains, Spanned};
 use crate::Fault;
-
-/// Of one side. With more, checking the keys would cost much of what computing the rows does.
-const MAX_SOUGHT_BYTES: usize = 16 << 20;
-/// Of all sides in the slot. Their tables' spare room about doubles it.
-const MAX_SOUGHT_IN_SLOT: usize = 2 * MAX_SOUGHT_BYTES;
-
-static SOUGHT_IN_SLOT: AtomicUsize = AtomicUsize::new(0);
 
 #[derive(Default)]
 pub struct Witness(Mutex<Parts>);
@@ -43,74 +35,8 @@ pub struct Sought {
     /// For each side, in order.
     keys: Vec<Vec<KeyRange>>,
     grains: Vec<Option<Grains>>,
-}
-
-/// A key as an index has it, with the first and last time that followed it. Without a time, those are empty.
-#[serde_as]
-#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct KeyRange {
-    #[serde_as(as = "Bytes")]
-    pub key: Vec<u8>,
-    #[serde_as(as = "[Bytes; 2]")]
-    pub times: [Vec<u8>; 2],
-}
-
-/// What has been looked for in one side, misses included.
-#[derive(Default)]
-pub struct SoughtKeys {
-    /// How often they have been taken.
-    pub round: u32,
-    times: HashMap<Vec<u8>, [Vec<u8>; 2]>,
-    bytes: usize,
-    /// It had too many, and has forgotten them.
-    is_full: bool,
-}
-
-impl Drop for SoughtKeys {
-    fn drop(&mut self) {
-        self.empty();
-    }
-}
-
-impl SoughtKeys {
-    pub fn is_full(&self) -> bool {
-        self.is_full
-    }
-
-    pub fn add(&mut self, key: &[u8], time: &[u8]) {
-        match self.times.get_mut(key) {
-            Some([first, _]) if time < &first[..] => time.clone_into(first),
-            Some([_, last]) if time > &last[..] => time.clone_into(last),
-            Some(_) => {}
-            None if self.is_full => {}
-            None => {
-                let bytes = size_of::<KeyRange>() + key.len() + 2 * time.len();
-                self.bytes += bytes;
-                self.times.insert(key.into(), [time.into(), time.into()]);
-                self.is_full = SOUGHT_IN_SLOT.fetch_add(bytes, Relaxed) > MAX_SOUGHT_IN_SLOT
-                    || self.bytes > MAX_SOUGHT_BYTES;
-                if self.is_full {
-                    self.empty();
-                }
-            }
-        }
-    }
-
-    fn empty(&mut self) -> HashMap<Vec<u8>, [Vec<u8>; 2]> {
-        SOUGHT_IN_SLOT.fetch_sub(std::mem::take(&mut self.bytes), Relaxed);
-        std::mem::take(&mut self.times)
-    }
-
-    fn take(&mut self) -> Option<Vec<KeyRange>> {
-        self.round += 1;
-        if std::mem::take(&mut self.is_full) {
-            return None;
-        }
-        let mut all =
-            Vec::from_iter(self.empty().into_iter().map(|(key, times)| KeyRange { key, times }));
-        all.sort_unstable();
-        Some(all)
-    }
+    #[serde(skip)]
+    _memory: Vec<Charge>,
 }
 
 impl Witness {
@@ -154,7 +80,8 @@ impl Witness {
         let Parts { sides, spanned, .. } = &mut *self.0.lock();
         let keys = Vec::from_iter(sides.iter().map(|it| it.sought.as_ref()?.lock().take()));
         let grains = spanned.iter_mut().map(|(_, it)| it.take()).collect();
-        Some(Sought { keys: keys.into_iter().collect::<Option<_>>()?, grains })
+        let (keys, _memory) = keys.into_iter().collect::<Option<_>>()?;
+        Some(Sought { keys, grains, _memory })
     }
 
     pub async fn digest(&self, sought: &Sought) -> Result<u128, Fault> {

@@ -223,11 +223,55 @@ fn short_digits_among_bare_hex_are_not_read_as_decimal() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_bare_hex_is_known_though_its_first_file_has_only_padded_digits() {
+fn bare_hex_is_known_whatever_its_first_values_are() {
     let cluster = with_files();
-    cluster.ok("import t padded");
-    let first = "query --csv 'select to_uint256(x)::bigint from t where block_number = 0'";
-    let read = cluster.run(first).stdout;
+    let first = |table: &str| {
+        let sql = format!("select to_uint256(x)::bigint as x from {table} where block_number = 0");
+        cluster.run(&format!("query --csv '{sql}'"))
+    };
+    for table in ["padded", "worded"] {
+        cluster.ok(&format!("import {table} {table}"));
+        first(table).exits(2).says("a decimal or a hex number");
+    }
+    cluster.ok("import t worded/a.parquet");
+    assert_eq!(first("t").stdout, "x\n12\n");
+    cluster.ok("import t worded/b.parquet --append");
+    first("t").exits(2).says("a decimal or a hex number");
+}
+
+#[test]
+fn each_arm_of_a_union_keeps_its_base() {
+    let cluster = with_files();
+    cluster.ok("import t quantities");
+    let both = "(select block_number as b, x from t union all select 5, 12::text union all select 6, '0x10')";
+    let query = |sql: String| cluster.run(&format!("query --csv \"{sql}\""));
+    for from in
+        [both.into(), format!("(select * from {both} u join range(9) on value = u.b limit 9)")]
+    {
+        for (select, rest) in [
+            ("to_uint256(x)::bigint", ""),
+            ("sum(to_int256(coalesce(x, '0'))::bigint)", ""),
+            ("x", "and x > 11"),
+        ] {
+            let of = |b| {
+                query(format!(
+                    "select {select} as n from (select * from {from} where b = {b} limit 1) where true {rest}"
+                ))
+            };
+            of(0).exits(2).says("a decimal or a hex number");
+            assert_eq!(of(5).stdout, "n\n12\n", "{select} from {from}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_an_arm_of_hex_keeps_its_base_through_a_distinct() {
+    let cluster = with_files();
+    cluster.ok("import t quantities");
+    let both = "(select block_number as b, x from t union select 5, 12::text)";
+    let read = cluster
+        .run(&format!("query --csv 'select to_uint256(x)::bigint from {both} where b = 0'"))
+        .stdout;
     assert!(read.lines().all(|it| it != "12"), "known issue: {read}");
 }

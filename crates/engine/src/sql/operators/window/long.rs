@@ -7,6 +7,7 @@ use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, NullArray, RecordBatch};
+use arrow::compute::concat_batches;
 use datafusion::error::Result;
 use datafusion::logical_expr::WindowFrameUnits;
 use datafusion::logical_expr::window_state::{PartitionBatchState, WindowAggState};
@@ -19,7 +20,7 @@ use itertools::Itertools;
 use rebundle_columnar::unpinned;
 
 use super::kernels::{condition, standard};
-use super::totals::Total;
+use super::totals::{Total, lists};
 use super::{Pass, Windows, run_on};
 use crate::batches::{assemble, unpin, visible_bytes};
 use crate::sql::operators::bounded::{Rows, scratch};
@@ -27,8 +28,9 @@ use crate::sql::operators::bounded::{Rows, scratch};
 pub struct Long {
     first_row: RecordBatch,
     functions: Vec<Function>,
-    /// The columns that moving functions use.
+    /// The columns that moving functions use, and those that must be held whole.
     used: HashSet<usize>,
+    held: HashSet<usize>,
     /// One partition: the rows of those functions' frames. Columns that they do not use are null.
     frames: PartitionBatches,
     /// For each batch that they have seen and that awaits their values, its rows.
@@ -40,6 +42,8 @@ enum Function {
     Total(Total),
     /// DataFusion's state of a function that needs only rows nearby, for that one partition.
     Moving(PartitionWindowAggStates),
+    /// The values that are yet to be given, of one that needs all rows of its columns at once.
+    AtOnce(ArrayRef),
 }
 
 enum Source {
@@ -50,38 +54,47 @@ enum Source {
 }
 
 impl Long {
-    /// `None` if a function needs all rows at once.
+    /// `None` if a function lists rows to the end of the partition, which would be too large too.
     pub fn new(windows: &Windows, first_row: RecordBatch) -> Result<Option<Self>> {
-        let (mut functions, mut used) = (Vec::new(), HashSet::new());
+        let (mut functions, mut used, mut held) = (Vec::new(), HashSet::new(), HashSet::new());
         for function in &windows.functions {
             functions.push(match Total::new(function)? {
                 Some(total) => Function::Total(total),
                 None if function.uses_bounded_memory() => {
-                    let order = function.order_by().iter().map(|key| &key.expr);
-                    let arguments = function.expressions();
-                    let exprs = arguments.iter().chain(order).chain(condition(function.as_ref()));
-                    used.extend(exprs.flat_map(collect_columns).map(|column| column.index()));
+                    used.extend(columns_of(function.as_ref()));
                     Function::Moving(Default::default())
                 }
-                None => return Ok(None),
+                None if lists(function.as_ref()) => return Ok(None),
+                None => {
+                    held.extend(columns_of(function.as_ref()));
+                    Function::AtOnce(Arc::new(NullArray::new(0)))
+                }
             });
         }
         let none = PartitionBatchState::new(narrowed(&first_row, &used)?.schema());
         let frames = [(PartitionKey::new(), none)].into_iter().collect();
         let source = Source::Input(VecDeque::new());
-        Ok(Some(Self { first_row, functions, used, frames, awaited: VecDeque::new(), source }))
+        Ok(Some(Self {
+            first_row,
+            functions,
+            used,
+            held,
+            frames,
+            awaited: VecDeque::new(),
+            source,
+        }))
     }
 
     fn totals(&mut self) -> impl Iterator<Item = &mut Total> {
         self.functions.iter_mut().filter_map(|function| match function {
             Function::Total(total) => Some(total),
-            Function::Moving(_) => None,
+            Function::Moving(_) | Function::AtOnce(_) => None,
         })
     }
 
     fn moving(&mut self) -> impl Iterator<Item = &mut WindowAggState> {
         self.functions.iter_mut().filter_map(|function| match function {
-            Function::Total(_) => None,
+            Function::Total(_) | Function::AtOnce(_) => None,
             Function::Moving(states) => Some(&mut states[0].state),
         })
     }
@@ -130,10 +143,18 @@ impl Long {
         let values = self.functions.iter_mut().map(|function| match function {
             Function::Total(total) => total.values(&rows),
             Function::Moving(states) => Ok(take_front(&mut states[0].state.out_col, count)),
+            Function::AtOnce(values) => Ok(take_front(values, count)),
         });
         let columns = rows.columns().iter().cloned().map(Ok).chain(values).try_collect()?;
         Ok(Some(assemble(&windows.output, columns, count)?))
     }
+}
+
+fn columns_of(function: &dyn WindowExpr) -> Vec<usize> {
+    let (arguments, order) =
+        (function.expressions(), function.order_by().iter().map(|key| &key.expr));
+    let exprs = arguments.iter().chain(order).chain(condition(function));
+    exprs.flat_map(collect_columns).map(|column| column.index()).collect()
 }
 
 /// The same columns in the same places, but only those that are `used` take any memory.
@@ -165,15 +186,30 @@ impl Pass {
     /// Makes the open partition a long one, and shows it to the totals.
     pub(super) async fn begin(&mut self, mut long: Long) -> Result<Long> {
         self.open.drain(..).rev().for_each(|batch| self.unread.push_front(batch));
-        if long.totals().next().is_none() && !self.windows.functions.iter().any(reads_ties) {
+        let all_move = long.functions.iter().all(|it| matches!(it, Function::Moving(_)));
+        if all_move && !self.windows.functions.iter().any(reads_ties) {
             return Ok(long);
         }
         let scratch = scratch(&self.context, long.first_row.schema());
         let mut file = scratch.create_in_progress_file("a window's partition")?;
+        let (mut held, mut held_bytes) = (Vec::new(), 0);
         while let Some(rows) = self.read_partition(&long.first_row).await? {
             long.totals().try_for_each(|total| total.add(&rows))?;
-            self.memory.try_resize(long.totals().map(|total| total.size()).sum())?;
+            let kept = narrowed(&rows, &long.held)?;
+            // Joining the batches copies them.
+            if !long.held.is_empty() {
+                held_bytes += 2 * visible_bytes(&kept);
+            }
+            self.memory
+                .try_resize(long.totals().fold(held_bytes, |all, total| all + total.size()))?;
+            held.push(unpin(kept)?);
             file.append_batch(&unpin(rows)?)?;
+        }
+        let held = concat_batches(held[0].schema_ref(), &held)?;
+        for (function, expr) in long.functions.iter_mut().zip(&self.windows.functions) {
+            if let Function::AtOnce(values) = function {
+                *values = expr.evaluate(&held)?;
+            }
         }
         let file = file.finish()?.expect("a partition has a row");
         let read = || scratch.read_spill_as_stream_unbuffered(Arc::clone(&file), None);

@@ -14,7 +14,8 @@ use datafusion::error::Result;
 use datafusion::logical_expr::{Accumulator, PartitionEvaluator};
 use datafusion::physical_expr::expressions::Literal;
 use datafusion::physical_expr::window::{
-    AggregateWindowExpr, PlainAggregateWindowExpr, StandardWindowFunctionExpr,
+    AggregateWindowExpr, PlainAggregateWindowExpr, SlidingAggregateWindowExpr,
+    StandardWindowFunctionExpr,
 };
 use datafusion::physical_plan::windows::WindowExpr;
 use itertools::Itertools;
@@ -118,11 +119,18 @@ impl Total {
     }
 }
 
+pub fn lists(function: &dyn WindowExpr) -> bool {
+    let growing =
+        function.as_any().downcast_ref().map(PlainAggregateWindowExpr::get_aggregate_expr);
+    let moving =
+        function.as_any().downcast_ref().map(SlidingAggregateWindowExpr::get_aggregate_expr);
+    growing.or(moving).is_some_and(|it| LISTING.contains(&it.fun().name()))
+}
+
 impl State {
     fn new(function: &dyn WindowExpr) -> Result<Option<Self>> {
         if let Some(total) = function.as_any().downcast_ref::<PlainAggregateWindowExpr>() {
-            let lists = LISTING.contains(&total.get_aggregate_expr().fun().name());
-            let is_small = total.is_constant_in_partition() && !lists;
+            let is_small = total.is_constant_in_partition() && !lists(function);
             return is_small.then(|| total.get_accumulator().map(Self::Aggregate)).transpose();
         }
         let Some(call) = standard(function) else { return Ok(None) };
