@@ -321,7 +321,7 @@ fn set_operations_anti_joins_and_several_windows_spill() {
 fn a_window_partition_that_cannot_fit_fails_before_it_is_held() {
     let world = World::new();
     let (logs, mut slot) = cramped(&world, Shape::default());
-    let text = "SELECT block_number, data, nth_value(id, 2) OVER () AS n FROM logs";
+    let text = "SELECT block_number, data, nth_value(data, 2) OVER () AS n FROM logs";
     let run = slot.submit(text, &[&logs]);
     let Ending::Failed(failure) = slot.attempt(&run, run.all()).ending else { panic!() };
     assert!(failure.detail.unwrap().contains("a window's partition"));
