@@ -18,4 +18,4 @@ counts for all blocks. Only an arm that is known to be decimal lifts the doubt o
 **Cost:** None.
 
 **Undone:** Counting a run behind a whole table for all blocks let a `redo` apply its function twice, as an independent test found.
-Counting it so on both sides refused another sound redo. So that redo is refused again, and its test is a known issue.
+Counting it so on both sides refused another sound redo. [Another fix](redo-refused-after-a-whole-table-grows.md) followed.

@@ -5,4 +5,4 @@
 - **Cause:** Its run had recorded no clock, and that counted as not reading one.
 - **Fix:** The upgrade marks such a run if its SQL names a clock. The first refresh makes its bundles again, and records what its check found.
 - **Test:** `a_run_of_format_5_that_reads_the_clock_goes_stale`
-- **Cost:** A table that only has a stamp is stamped again once, or at each refresh if an update of such a release gives the stamp.
+- **Cost:** `stale` lists a table that only has a stamp, until a refresh has [checked it](upgrade-restamps-all-history.md).

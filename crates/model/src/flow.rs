@@ -1,10 +1,13 @@
 //! What a function's rows and columns are made from, as its plan shows.
 
+pub mod picks;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use self::picks::Picks;
 use crate::schema::Column;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -27,9 +30,9 @@ pub struct Flow {
     /// It is known that further input takes none of its rows away, though it may change their totals.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub only_grows: bool,
-    /// It asks that a row's block or time equals a value of a table that it reads whole.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_placed_by_whole: bool,
+    /// None if they are not known.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub picks: Option<Box<Picks>>,
     /// The tables of which one new row is known to be able to take any others away, as under a `NOT IN`.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub subtracted: BTreeSet<String>,
@@ -166,7 +169,7 @@ impl Flow {
         let (meetings, required) = (self.meetings.clone(), self.required.clone());
         let mut flow = Self { meetings, required, ..Self::unknown(columns, sources) };
         flow.only_grows = self.only_grows;
-        flow.is_placed_by_whole = self.is_placed_by_whole;
+        flow.picks.clone_from(&self.picks);
         flow.subtracted.clone_from(&self.subtracted);
         for (name, column) in &mut flow.columns {
             column.drift = self.drift(name);
@@ -187,7 +190,7 @@ impl Flow {
             bases: BTreeSet::new(),
             required: None,
             only_grows: false,
-            is_placed_by_whole: false,
+            picks: None,
             subtracted: BTreeSet::new(),
             meetings: (0..sources).flat_map(|b| (0..=b).map(move |a| (a, b))).collect(),
             columns: columns.iter().map(|it| (it.name.clone(), column())).collect(),

@@ -77,6 +77,10 @@ pub struct Remaking {
     pub at: UnixMillis,
     /// Oldest first.
     pub steps: Vec<RemakingStep>,
+    /// No refresh has found its table fresh since its plan. So it may read its planned sources, though
+    /// runs have changed them during its check.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_trail: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -149,6 +153,7 @@ pub struct RefreshPlan {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TablePlan {
+    pub id: TableId,
     pub name: TableName,
     /// The targets that it reads. None if it is in a cycle.
     pub inputs: Vec<TableName>,
@@ -176,6 +181,8 @@ pub enum Amendment {
         turn: u64,
         choice: Choice,
     },
+    /// A check has found that `now()` only stamps the rows of this run.
+    OnlyStamps(RunId),
 }
 
 /// What `refresh --using` has decided for blocks whose function was unknown.
@@ -232,4 +239,6 @@ pub struct PassStep {
     pub tables: Vec<TablePin>,
     /// Those that the run was opened with.
     pub columns: Vec<Column>,
+    /// Its rows count as stale until a check shows that `now()` has no say in them.
+    pub may_read_clock: bool,
 }

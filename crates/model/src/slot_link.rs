@@ -205,6 +205,8 @@ pub struct PythonFacts {
     pub ties_by_hash: bool,
     /// The versions of its packages, as text.
     pub packages: Option<String>,
+    /// Its lock with only the packages that it lists, as in stored format 6, if it needs others too.
+    pub listed_lock: Option<String>,
 }
 
 /// What `signal` did to a slot or to its child, to follow "the function's process".

@@ -158,16 +158,15 @@ impl Environment {
             .map_or_else(|| self.interpreter.is_unchanged(), Installation::is_intact)
     }
 
-    /// What a prepared interpreter has of the packages that a function asks for or imports.
-    pub(crate) fn versions_for(&self, function: &str) -> Result<Versions, Problem> {
-        match self.installation {
-            Some(_) => Ok(Versions::new()),
-            None => {
-                let mut versions = self.interpreter.versions_for(&Metadata::parse(function)?)?;
-                versions.extend(self.interpreter.imported_by(function));
-                Ok(self.interpreter.with_dependencies(versions))
-            }
+    /// What a prepared interpreter has of the packages that a function lists, and of all that it needs.
+    pub(crate) fn versions_for(&self, function: &str) -> Result<[Versions; 2], Problem> {
+        if self.installation.is_some() {
+            return Ok(Default::default());
         }
+        let listed = self.interpreter.versions_for(&Metadata::parse(function)?)?;
+        let mut versions = listed.clone();
+        versions.extend(self.interpreter.imported_by(function));
+        Ok([listed, self.interpreter.with_dependencies(versions)])
     }
 
     pub(crate) fn describe(&self) -> String {

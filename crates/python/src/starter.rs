@@ -200,7 +200,12 @@ impl Starter {
     /// What a prepared interpreter has of the packages that the function asks for. It is an error
     /// if the function rules one of those versions out.
     pub fn versions(&self) -> Result<Versions, Problem> {
-        self.common.environment.versions_for(&self.text)
+        self.common.environment.versions_for(&self.text).map(|[_, all]| all)
+    }
+
+    /// Those of them that the function lists.
+    pub fn listed_versions(&self) -> Result<Versions, Problem> {
+        self.common.environment.versions_for(&self.text).map(|[listed, _]| listed)
     }
 
     /// Such as `Python 3.12, sandboxed`.

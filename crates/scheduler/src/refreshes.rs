@@ -3,6 +3,8 @@
 //! A task of this term does that, so neither a client nor an earlier term is needed. Every change to a
 //! machine is durable before anything acts on it or shows it.
 
+mod verdicts;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -12,16 +14,17 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use rebundle_model::api::refresh::{RefreshStatus, Refreshed};
-use rebundle_model::api::runs::RunState;
+use rebundle_model::api::runs::{RunState, RunStatus};
 use rebundle_model::refresh::{Pass, PlanQuestion};
 use rebundle_model::state::Change;
 use rebundle_model::{Problem, ProblemKind, RunId, TableName, UserName};
 use rebundle_node::{State, Turns, now};
-use rebundle_scheduler_core::Command;
 use rebundle_scheduler_core::refresh::{self, Refresh, Steps};
+use rebundle_scheduler_core::{Command, Submission, Submitted};
 use tokio::sync::{Mutex, watch};
 use tokio::time::{sleep, timeout};
 
+use self::verdicts::{Listener, Verdicts};
 use crate::driver::Core;
 use crate::runs::Runs;
 use crate::submit::Submitter;
@@ -45,6 +48,7 @@ pub struct Refreshes {
     submitter: Arc<Submitter>,
     /// From the look at a reservation until its refresh is recorded.
     accepting: Turns<RunId>,
+    verdicts: Verdicts,
     unfinished: parking_lot::Mutex<BTreeMap<RunId, Arc<Machine>>>,
 }
 
@@ -53,6 +57,7 @@ struct Machine {
     changing: Mutex<()>,
     /// How often each run's check has found its input gone.
     misses: parking_lot::Mutex<BTreeMap<RunId, u32>>,
+    listener: Listener,
 }
 
 impl Machine {
@@ -99,6 +104,7 @@ impl Refreshes {
             runs,
             submitter,
             accepting: Turns::default(),
+            verdicts: Verdicts::default(),
             unfinished,
         });
         for record in &records {
@@ -207,6 +213,7 @@ impl Refreshes {
             durable: watch::Sender::new(refresh),
             changing: Mutex::new(()),
             misses: Default::default(),
+            listener: self.verdicts.listen(),
         };
         let machine = Arc::new(machine);
         self.unfinished.lock().insert(id.clone(), machine.clone());
@@ -245,14 +252,17 @@ impl Refreshes {
         let mut waits_for = BTreeSet::new();
         loop {
             endings = endings.resubscribe();
+            let planning = self.verdicts.planning().await;
             let mut writers = self.core.query(|core, _| core.writers_by_run()).await?;
             self.observe(machine).await?;
             let refresh = machine.durable.borrow().clone();
             if refresh.is_stopping() {
+                drop(planning);
                 self.change(machine, |it| it.wind_up(now().wall)).await?;
             } else if waits_for.is_empty() || waits_for.iter().any(|it| !writers.contains_key(it)) {
                 let plan = self.submitter.plan_refresh(refresh.question()).await;
                 writers.extend(self.core.query(|core, _| core.writers_by_run()).await?);
+                planning.announce(&machine.listener, plan.as_ref().map_or(&[], |it| &it.tables));
                 let covered = plan.iter().flat_map(|it| &it.tables).map(|it| &it.name);
                 let covered: BTreeSet<&TableName> = covered.collect();
                 writers.retain(|_, table| covered.contains(table));
@@ -270,6 +280,8 @@ impl Refreshes {
                     waits_for.clear();
                     continue;
                 }
+            } else {
+                drop(planning);
             }
             if machine.durable.borrow().status().state.has_ended() {
                 return Ok(());
@@ -306,6 +318,24 @@ impl Refreshes {
         Ok(())
     }
 
+    /// Sources that change during each check would keep a refresh from ever starting its run.
+    async fn submit(
+        &self,
+        machine: &Machine,
+        mut submission: Submission,
+    ) -> Result<RunStatus, Problem> {
+        let submit = |it| self.core.call_on_run(Command::Submit(Box::new(it)));
+        let outcome = submit(submission.clone()).await;
+        if outcome.as_ref().is_err_and(|it| it.kind == ProblemKind::Outdated)
+            && let Submitted::Pass(_, pass) = &mut submission.work
+            && let Some(_pause) = self.verdicts.unless_fresh(&machine.listener, pass.table()).await
+        {
+            pass.let_trail();
+            return submit(submission).await;
+        }
+        outcome
+    }
+
     async fn start(&self, machine: &Machine, starts: Vec<(RunId, Pass)>) -> Result<(), Problem> {
         let refresh = &machine.durable.borrow().clone();
         let each = stream::iter(starts).map(|(run, pass)| async move {
@@ -317,7 +347,7 @@ impl Refreshes {
             };
             let submit = async {
                 let (submission, _turn) = checked?;
-                self.core.call_on_run(Command::Submit(Box::new(submission))).await
+                self.submit(machine, submission).await
             };
             let problem = machine.judge_refusal(&run, submit.await.err()?);
             tracing::info!(%run, problem = problem.message, "did not accept a refresh's run");

@@ -30,6 +30,10 @@ impl Gate {
         files.filter(|file| file.file_name() == "at-the-gate").map(|file| file.into_path())
     }
 
+    pub fn has_one_waiting(&self) -> bool {
+        self.waiting().next().is_some()
+    }
+
     pub fn until_one_waits(&self) {
         eventually("a function is at the gate", || self.waiting().next().ok_or("none is"));
     }

@@ -56,12 +56,17 @@ pub(crate) fn refuse_if_outdated(
 }
 
 /// A later refresh may have found the table fresh without the rows that this one would bring.
-pub(crate) fn refuse_if_input_is_gone(records: &dyn Records, recipe: &Recipe) -> Result<()> {
+pub(crate) fn refuse_if_input_is_gone(
+    records: &dyn Records,
+    remaking: &Remaking,
+    recipe: &Recipe,
+) -> Result<()> {
     let present = records.find_many(recipe.tables().map(|it| keys::table(it.id)))?;
     let both = recipe.tables().zip(present.iter().flatten());
     for (read, now) in both.filter(|(read, now)| read.version < now.version) {
         let is_gone = match now.kind {
             TableKind::Imported(_) => inputs::is_withdrawn(records, read.id, read.version)?,
+            TableKind::Target(_) if remaking.may_trail => false,
             TableKind::Target(_) => {
                 let had = read.marks.map();
                 let each = had.iter().map(|(it, _)| BlockRange { start: it.start, end: it.end });
@@ -93,13 +98,12 @@ pub(crate) fn record(
         };
         let (inputs, whole) = (own(&read.inputs), own(&read.whole));
         // Its origin may be of a release that did not record these.
-        let Recipe { drift, is_placed_by_whole, .. } =
-            *if remaking.steps.len() == 1 { read } else { &origin };
-        let meaning = *meaning;
+        let planned = if remaking.steps.len() == 1 { read } else { &origin };
+        let (drift, picks, meaning) = (planned.drift, planned.picks.clone(), *meaning);
         let may_read_clock = reads_clock.filter(|_| origin.asked.is_none());
         steps.push((
             *run,
-            Recipe { inputs, whole, drift, is_placed_by_whole, meaning, may_read_clock, ..origin },
+            Recipe { inputs, whole, drift, picks, meaning, may_read_clock, ..origin },
         ));
     }
     let remake = Remake { run: run.clone(), at: remaking.at, steps };

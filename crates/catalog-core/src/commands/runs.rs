@@ -181,7 +181,10 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
                 edges: Some(edges),
                 is_at_tip,
                 drift: flow.as_ref().map(|it| it.drift(block_column)).unwrap_or_default(),
-                is_placed_by_whole: flow.as_ref().is_some_and(|it| it.is_placed_by_whole),
+                picks: flow.as_ref().and_then(|it| it.picks.as_ref()).map(|all| {
+                    all.only_of(|name| whole_pins.iter().any(|it| it.name.to_string() == name))
+                        .into()
+                }),
                 gone: gone.transpose()?.unwrap_or_default(),
                 builds_on: remake::read_by(txn, sources, existing.as_ref(), &request.bundles)?,
             };
@@ -196,8 +199,8 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
                         *evolve_schema,
                     )?);
                     // A remake only gives bundles the rows that users' runs have decided on.
-                    if request.remaking().is_some() {
-                        remake::refuse_if_input_is_gone(txn, &recipe)?;
+                    if let Some(remaking) = request.remaking() {
+                        remake::refuse_if_input_is_gone(txn, remaking, &recipe)?;
                     } else {
                         remake::refuse_if_overtaken(txn, &table, &recipe, &request.bundles)?;
                         Newcomer {

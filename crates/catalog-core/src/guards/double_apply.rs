@@ -57,8 +57,11 @@ impl Change<'_> {
         for table in tables {
             let (mut now, mut then) =
                 (ancestry.runs_of(table, bundles), earlier.runs_of(table, bundles));
-            now.extend(whole_now.iter().flat_map(|it| it.runs_of(table, all)));
-            then.extend(whole_then.iter().flat_map(|it| it.runs_of(table, all)));
+            let [grown, had] = [&whole_now, &whole_then]
+                .map(|read| Vec::from_iter(read.iter().flat_map(|it| it.runs_of(table, all))));
+            let bundled = now.clone();
+            now.extend(grown);
+            then.extend(had.clone());
             let read = then.iter().fold(bundles.clone(), |read, (_, its)| read.union(its));
             if now.is_empty() && then.is_empty() {
                 continue;
@@ -71,10 +74,22 @@ impl Change<'_> {
             then.extend(is_own.then(|| (opened.seq, self.origin.bundles.clone())));
             let now = ancestry::runs_behind(records, history, now)?;
             let then = ancestry::runs_behind(records, history, then)?;
-            for (run, new) in beyond(history, &now, &then) {
+            let bundled = ancestry::runs_behind(records, history, bundled)?;
+            let mut changed_whole = BundleSet::default();
+            for (run, its) in ancestry::runs_behind(records, history, had)? {
+                if is_alike(run) {
+                    changed_whole = changed_whole.union(&self.changed_by(history, run, &its)?);
+                }
+            }
+            for (run, mut new) in beyond(history, &now, &then) {
                 if is_own && !is_origin(run) && self.is_earlier_text(history, run, &new)? {
                     return Ok(true);
                 } else if is_alike(run) {
+                    // A table that was read whole with the change has it no more often for having grown.
+                    if !changed_whole.is_empty() && !history.recipe(run).is_update {
+                        let bundled = bundled.get(&run).cloned().unwrap_or_default();
+                        new = new.intersection(&changed_whole.union(&bundled));
+                    }
                     gained.push(self.changed_by(history, run, &new)?);
                 }
             }

@@ -4,13 +4,15 @@ use std::collections::BTreeSet;
 
 use rebundle_model::{BundleSet, Problem, RunSeq, TableId, list_ranges};
 
+use crate::lineage::applied::Applied;
 use crate::lineage::history::{Bases, History};
-use crate::lineage::{ancestry, applied, inputs, makers, names};
+use crate::lineage::{ancestry, applied, inputs, makers, names, stale};
 use crate::state::ancestry::Ancestry;
-use crate::state::marks::MarkMap;
+use crate::state::marks::{Input, MarkMap};
 use crate::state::records::{Table, TableKind};
 use crate::state::store::Typed;
-use crate::state::{keys, load, marks, summaries};
+use crate::state::writers::Recipe;
+use crate::state::{keys, load, marks, succession, summaries};
 use crate::{Records, Result};
 
 /// The bundles of `new` that were made from a table which had `old`'s name before it, other than by
@@ -28,8 +30,8 @@ fn made_from_earlier(
     for (id, names, bundles) in ancestry.tables().filter(|it| ![new.id, old.id].contains(&it.0)) {
         let turn = names::last_borne(records, id, &old.name, names)?;
         // Its successor may have been renamed since.
-        let was_before = names.contains(&old.name)
-            || crate::state::succession::line(records, id)?.contains(&old.id);
+        let was_before =
+            names.contains(&old.name) || succession::line(records, id)?.contains(&old.id);
         if turn.or(was_before.then_some(0)) > own_turn {
             let by_way_of_old =
                 ancestry.by_way_of(old.id, id).intersection(&behind_old.made_from(id));
@@ -63,10 +65,24 @@ fn read_whole(
 ) -> Result<Vec<Ancestry>> {
     let TableKind::Target(target) = &new.kind else { return Ok(Vec::new()) };
     let newest = records.require(&keys::run(&target.newest_run))?;
+    let present = stale::direct_of(records, old)?;
+    // A list that has filtered the present table too makes a rebuild no copy of what it was totalled from.
+    let is_shared_list = |recipe: &Recipe, list: &Input| -> Result<bool> {
+        Ok(recipe.picks.as_ref().is_some_and(|it| it.filters.contains(&list.name.to_string()))
+            && present.iter().any(|it| it.input.id == list.id && it.input.marks == list.marks)
+            && list.name != old.name
+            && !succession::line(records, list.id)?.contains(&old.id))
+    };
     let of = |history: &History, bases: &Bases| -> Result<Vec<Ancestry>> {
-        let whole =
-            applied::of(records, history, bases)?.into_iter().flat_map(|it| it.recipe.whole);
-        Ok(whole.map(|it| it.ancestry).collect())
+        let mut read = Vec::new();
+        for Applied { recipe, .. } in applied::of(records, history, bases)? {
+            for input in &recipe.whole {
+                if !is_shared_list(&recipe, input)? {
+                    read.push(input.ancestry.clone());
+                }
+            }
+        }
+        Ok(read)
     };
     let history = History::load(records, new.id)?;
     let mut found = of(&history, &history.bases(&summaries::current(records, new)?))?;

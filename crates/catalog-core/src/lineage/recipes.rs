@@ -366,7 +366,7 @@ pub(super) fn is_alike(likeness: &Likeness, a: &Recipe, b: &Recipe) -> bool {
 /// the refreshes that it made.
 fn is_one_program(digest: &str, other: &str) -> bool {
     match [digest, other].map(|it| Vec::from_iter(hashes(it))).each_ref().map(Vec::as_slice) {
-        [[_, _, own], [_, _, its]] => own == its,
+        [[_, _, own, ..], [_, _, its, ..]] => own == its,
         [[_], _] | [_, [_]] | [[_, _], [_, _]] => is_one_function(digest, other),
         _ => is_one_build(digest, other),
     }
@@ -381,5 +381,12 @@ mod tests {
         assert!(is_one_program("narrow+text", "wide+text"));
         assert!(!is_one_program("narrow+text", "wide+edited"));
         assert!(!is_one_program("narrow+text", "wide+text+packages"));
+    }
+
+    #[test]
+    fn a_run_that_pinned_only_its_listed_packages_is_compared_by_those() {
+        assert!(is_one_program("listed+text", "full+text+packages+listed"));
+        assert!(!is_one_program("older+text", "full+text+packages+listed"));
+        assert!(!is_one_program("older+text+others+listed", "full+text+packages+listed"));
     }
 }

@@ -1,6 +1,7 @@
 //! The record of each run that has written a target. [`crate::lineage::history`] says what they add up to.
 
 use rebundle_model::flow::Drift;
+use rebundle_model::flow::picks::Picks;
 use rebundle_model::refresh::Ask;
 use rebundle_model::{BundleSet, RunId, RunSeq, TableId};
 use serde::{Deserialize, Serialize};
@@ -69,9 +70,9 @@ pub struct Recipe {
     /// Of its rows' blocks.
     #[serde(default, skip_serializing_if = "Drift::is_unknown")]
     pub drift: Drift,
-    /// Its plan has shown [this](rebundle_model::flow::Flow::is_placed_by_whole).
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_placed_by_whole: bool,
+    /// Of the tables that it read whole. None if they are not known.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub picks: Option<Box<Picks>>,
     /// None if they were not recorded.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub edges: Option<Edges>,
@@ -113,7 +114,8 @@ impl Application {
 }
 
 /// The parts of a run's digest. The first covers its function and all that the check fixed for it.
-/// If the check fixed anything, a second may cover its function alone.
+/// If the check fixed anything, a second may cover its function alone, a third its packages, and a fourth
+/// what the first would have in stored format 6.
 pub(crate) fn hashes(digest: &str) -> impl Iterator<Item = &str> {
     digest.split('+')
 }
@@ -125,13 +127,23 @@ pub(crate) fn is_one_function(digest: &str, other: &str) -> bool {
 
 /// Whether they also got the same columns and packages, and so make the same rows.
 pub(crate) fn is_one_build(digest: &str, other: &str) -> bool {
-    hashes(digest).next() == hashes(other).next()
+    let was = |new, old| hashes(old).count() == 2 && hashes(new).nth(3) == hashes(old).next();
+    hashes(digest).next() == hashes(other).next() || was(digest, other) || was(other, digest)
 }
 
 impl Recipe {
-    /// Whether just one of the two took each bundle by itself.
+    /// Whether just one of the two took each bundle by itself. Where that was not recorded, it shows in
+    /// the tables that they read whole.
     pub(crate) fn has_another_scope(&self, other: &Self) -> bool {
-        self.per_bundle.zip(other.per_bundle).is_some_and(|(own, its)| own != its)
+        let reads_more = |a: &Self, b: &Self| {
+            let has = |all: &[Input], own: &Input| all.iter().any(|it| it.name == own.name);
+            b.per_bundle != Some(false)
+                && a.whole.iter().any(|it| has(&b.inputs, it) && !has(&b.whole, it))
+        };
+        match self.per_bundle.zip(other.per_bundle) {
+            Some((own, its)) => own != its,
+            None => reads_more(self, other) || reads_more(other, self),
+        }
     }
 
     /// However it read them. A table that it read in both ways comes twice.

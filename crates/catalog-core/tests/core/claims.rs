@@ -7,7 +7,7 @@ use rebundle_catalog_core::migrations::SCHEDULERS;
 use rebundle_catalog_core::{Command, read, refresh};
 use rebundle_model::api::refresh::RefreshRequest;
 use rebundle_model::catalog_link::OpenKind;
-use rebundle_model::refresh::{Ask, Mandate, PlanQuestion, Work};
+use rebundle_model::refresh::{Amendment, Ask, Mandate, PlanQuestion, Work};
 use rebundle_model::{BlockRange, BundleSet, Problem};
 use serde_json::json;
 
@@ -89,15 +89,32 @@ fn an_old_run_that_went_beyond_all_others_may_have_reached_the_end() {
     assert!(problem.message.contains("blocks 3000:4000 of `t` is unknown"), "{problem}");
 }
 
-#[test]
-fn a_run_of_format_5_that_reads_the_clock_goes_stale() {
+/// The run `old` has made `t`.
+fn with_a_run_of_format_5(sql: &str) -> Harness {
     let mut catalog = Harness::new();
     catalog.import("logs", &[0]).unwrap();
     catalog.derive("old", "logs", "t", 0..1);
-    let function = json!({ "language": "sql", "text": "select * from logs where due_at <= now()" });
+    let function = json!({ "language": "sql", "text": sql });
     let spec = json!({ "purpose": { "function": { "function": function, "sources": [catalog.table("logs").pin()] } } });
     catalog.state.records.insert(format!("{SCHEDULERS}run/old/spec"), spec.to_string().into());
     catalog.as_in_format(5);
+    catalog
+}
+
+fn is_stale_tomorrow(catalog: &Harness) -> bool {
     let tomorrow = rebundle_model::UnixMillis::default() + Duration::from_hours(24);
-    assert!(!refresh::stale(&catalog.state, &id("t"), tomorrow).unwrap().is_empty());
+    !refresh::stale(&catalog.state, &id("t"), tomorrow).unwrap().is_empty()
+}
+
+#[test]
+fn a_run_of_format_5_that_reads_the_clock_goes_stale() {
+    assert!(is_stale_tomorrow(&with_a_run_of_format_5("select * from logs where due_at <= now()")));
+}
+
+#[test]
+fn a_stamp_of_format_5_is_stale_only_until_its_check() {
+    let mut catalog = with_a_run_of_format_5("select *, now() as made_at from logs");
+    assert!(is_stale_tomorrow(&catalog));
+    catalog.command(Command::Amend(Amendment::OnlyStamps(id("old")))).unwrap();
+    assert!(!is_stale_tomorrow(&catalog));
 }

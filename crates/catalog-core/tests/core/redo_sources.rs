@@ -380,3 +380,32 @@ fn a_redo_knows_its_function_by_its_own_digest_and_by_its_origins() {
         assert!(refusal.is_err_and(|it| it.message.contains("twice")), "{into} {like}");
     }
 }
+
+#[test]
+fn a_redo_spares_a_run_across_bundles_though_that_has_no_record_of_its_options() {
+    for is_fixed in [true, false] {
+        let mut catalog = crate::marks::decoded();
+        let like_bug = |mut open: Open, is_across: bool| {
+            let OpenKind::Function { sources, whole, per_bundle, .. } = &mut open.kind else {
+                unreachable!()
+            };
+            whole.extend(sources.iter().filter(|_| is_across).cloned());
+            *per_bundle = !is_across;
+            Open { digest: "digest of bug".into(), ..open }
+        };
+        let newer = catalog.submit("newer", "swaps", 0..3, columns(), &["logs"]);
+        let opened = catalog.try_open(&like_bug(newer, is_fixed)).unwrap();
+        (0..3).for_each(|it| _ = catalog.land("newer", it));
+        catalog.close("newer");
+        let key = format!("writer/{}/{:020}", opened.table, opened.seq.0);
+        let mut writer: serde_json::Value =
+            serde_json::from_slice(&catalog.state.records[&key]).unwrap();
+        writer["act"]["function"]["per_bundle"].take();
+        catalog.state.records.insert(key, writer.to_string().into());
+
+        let how = Redo { spare_newer: true, ..Redo::of(id("bug")) };
+        let redo = catalog.submit_redo("again", how, ["logs", "swaps"], 0..3).unwrap();
+        let refusal = catalog.try_open(&like_bug(redo, false)).err();
+        assert_eq!(refusal.map(|it| it.message.contains("newer runs")), is_fixed.then_some(true));
+    }
+}

@@ -11,8 +11,8 @@ fn lineage(catalog: &Harness, table: &str) -> Lineage {
     all.into_iter().find(|it| it.table == id(table)).unwrap()
 }
 
-#[test]
-fn a_reader_follows_a_purged_tables_successor_also_after_an_upgrade() {
+/// `volume` has read `v2`, which was published as `swaps`, replaced and purged.
+fn with_a_purged_source() -> Harness {
     let mut catalog = decoded();
     catalog.derive("second", "logs", "v2", 0..3);
     catalog.derive("sums", "v2", "volume", 0..3);
@@ -20,6 +20,12 @@ fn a_reader_follows_a_purged_tables_successor_also_after_an_upgrade() {
     catalog.derive("third", "logs", "v3", 0..3);
     catalog.publish("v3", "swaps").unwrap();
     catalog.purge();
+    catalog
+}
+
+#[test]
+fn a_reader_follows_a_purged_tables_successor_also_after_an_upgrade() {
+    let mut catalog = with_a_purged_source();
     assert_eq!(lineage(&catalog, "volume").sources, [id("swaps")]);
     catalog.make_anew("successors", "successor/");
     assert_eq!(lineage(&catalog, "volume").sources, [id("swaps")]);
@@ -46,13 +52,7 @@ fn a_reader_doubts_a_later_bearer_of_a_dropped_name_also_after_an_upgrade() {
 #[test]
 #[should_panic(expected = "known issue")]
 fn known_issue_a_reader_follows_the_successor_of_a_table_that_format_1_purged() {
-    let mut catalog = decoded();
-    catalog.derive("second", "logs", "v2", 0..3);
-    catalog.derive("sums", "v2", "volume", 0..3);
-    catalog.publish("v2", "swaps").unwrap();
-    catalog.derive("third", "logs", "v3", 0..3);
-    catalog.publish("v3", "swaps").unwrap();
-    catalog.purge();
+    let mut catalog = with_a_purged_source();
     catalog.make_anew("edits", "edit/");
     for prefix in ["departure/", "successor/"] {
         catalog.make_anew("successors", prefix);

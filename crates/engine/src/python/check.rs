@@ -82,7 +82,7 @@ pub async fn check(
     let terms = Terms { keywords: sources::keywords(&check.sources)?, may_query };
     // Its hold is never taken, so a sample that hoards memory is evicted, and the check goes on.
     let program = Program { starter, terms };
-    let prepared = program.starter.versions()?;
+    let (prepared, listed) = (program.starter.versions()?, program.starter.listed_versions()?);
     let (session, description) = load(&program).await?;
     let (entry, text) = (description.entry, earlier_query.unwrap_or(description.query));
     let query = match &text {
@@ -195,17 +195,23 @@ pub async fn check(
     let prepared =
         lock.prepared.iter().flatten().map(|(name, version)| format!("{name}=={version}"));
     let packages = Some(Vec::from_iter(pins.chain(prepared)).join(" "));
+    let as_text = |lock: &Lock| toml::to_string(lock).expect("a lock is only text");
+    let full_lock = as_text(&lock);
+    let listed_lock = lock.prepared.as_ref().is_some_and(|all| *all != listed).then(|| {
+        lock.prepared = Some(listed);
+        as_text(&lock)
+    });
     Ok(Checked {
         reads_clock: select.is_some_and(|it| it.calls_clock()),
         preview: found.preview.iter().map(in_order).collect(),
         columns,
         splitting,
-        lock: Some(toml::to_string(&lock).expect("a lock is only text")),
+        lock: Some(full_lock),
         explain: explain.join("\n"),
         extends: Vec::new(),
         flow: None,
         hashes: Default::default(),
-        python: Box::new(PythonFacts { query: lock.query, ties_by_hash, packages }),
+        python: Box::new(PythonFacts { query: lock.query, ties_by_hash, packages, listed_lock }),
         read_share: share.ok().and_then(Result::ok).unwrap_or(1.0),
     })
 }

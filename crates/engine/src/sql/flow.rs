@@ -6,6 +6,7 @@
 mod bases;
 mod drift;
 mod kept;
+mod picks;
 mod strict;
 mod subtracted;
 
@@ -14,13 +15,15 @@ use std::iter::zip;
 
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, JoinType, ScalarValue};
-use datafusion::logical_expr::{Expr, Join, LogicalPlan};
+use datafusion::logical_expr::{Expr, Join, LogicalPlan, TableScan};
 use itertools::{Itertools, izip};
 use rebundle_model::flow::{Aggregation, ColumnFlow, Drift, Flow, Origin, Part};
+use rebundle_model::table::NO_BLOCK_COLUMN;
 use rebundle_sql::{any_node, subquery};
 
 use self::drift::Drifts;
 use super::table::SourceTable;
+use super::whole::WholeTable;
 
 /// A flow is stored with its run. One with more counts as unknown.
 const MAX_ORIGINS: usize = 20_000;
@@ -75,12 +78,15 @@ pub fn of(plan: &LogicalPlan) -> Option<Flow> {
             )
         },
     );
+    let subtracted = subtracted::of(plan);
+    let picks = picks::of(plan, !subtracted.is_empty());
+    let leads = picks.columns.values().map(BTreeSet::len).sum::<usize>();
     Some(Flow {
         bases: bases::of(plan),
         meetings: bases::meetings(plan),
         only_grows: drifts.rows == Drift::Fixed,
-        is_placed_by_whole: drifts.is_placed_by_whole,
-        subtracted: subtracted::of(plan),
+        picks: (leads <= MAX_ORIGINS).then(|| picks.into()),
+        subtracted,
         required: Some(bases::required(plan).into_iter().collect()),
         rows,
         repeats,
@@ -325,6 +331,19 @@ fn combined(operands: &[Aggregation]) -> Aggregation {
 
 fn column(expr: &Expr, schema: &DFSchema) -> Option<usize> {
     schema.maybe_index_of_column(expr.try_as_col()?)
+}
+
+/// The name of the table that a `node` scans, its block column, and whether it is a bundled source.
+fn table_of(node: &LogicalPlan, scan: &TableScan) -> (String, String, bool) {
+    match (WholeTable::of(node), SourceTable::of(scan)) {
+        (Some(it), _) => {
+            (it.version.pin.name.to_string(), it.version.pin.block_column.clone(), false)
+        }
+        (None, Some(SourceTable { name: Some(name), block_column, .. })) => {
+            (name.to_string(), block_column, true)
+        }
+        (None, _) => (scan.table_name.to_string(), NO_BLOCK_COLUMN.into(), false),
+    }
 }
 
 fn sources_of(plan: &LogicalPlan) -> Origins {

@@ -140,7 +140,8 @@ impl Planned {
         for (index, pin) in sources.iter().enumerate() {
             let schema = rebundle_columnar::scan_schema(&pin.columns)?;
             schemas.push(Arc::clone(&schema));
-            let table = SourceTable::new(index, schema, &pin.block_column);
+            let mut table = SourceTable::new(index, schema, &pin.block_column);
+            table.name = Some(pin.name.clone());
             tables.insert(
                 pin.name.clone(),
                 Table { rows: Arc::new(table), columns: pin.columns.clone() },

@@ -10,6 +10,7 @@ use datafusion::datasource::{TableType, source_as_provider};
 use datafusion::error::Result;
 use datafusion::logical_expr::{Expr, TableScan};
 use datafusion::physical_plan::ExecutionPlan;
+use rebundle_model::TableName;
 
 #[derive(Clone, Debug)]
 pub struct SourceTable {
@@ -19,11 +20,19 @@ pub struct SourceTable {
     pub block_column: String,
     /// It is a stage of which every task gets all rows.
     pub is_broadcast: bool,
+    /// None unless it is a stored table.
+    pub name: Option<TableName>,
 }
 
 impl SourceTable {
     pub fn new(index: usize, schema: SchemaRef, block_column: &str) -> Self {
-        Self { index, schema, block_column: block_column.to_owned(), is_broadcast: false }
+        Self {
+            index,
+            schema,
+            block_column: block_column.to_owned(),
+            is_broadcast: false,
+            name: None,
+        }
     }
 
     /// The source that `scan` reads, unless it reads generated rows.

@@ -83,6 +83,25 @@ impl PreparedPass {
         self.specs[step].per_bundle
     }
 
+    /// A step's run, if it [may read the clock](PassStep::may_read_clock).
+    pub fn with_doubted_clock(&self, step: usize) -> Option<&RunId> {
+        let PassStep { run, may_read_clock, .. } = &self.pass.steps[step];
+        may_read_clock.then_some(run)
+    }
+
+    pub fn table(&self) -> TableId {
+        self.pass.target.id
+    }
+
+    /// As in [`Remaking`](rebundle_model::refresh::Remaking::may_trail).
+    pub fn let_trail(&mut self) {
+        self.pass.remaking.may_trail = true;
+    }
+
+    pub fn may_trail(&self) -> bool {
+        self.pass.remaking.may_trail
+    }
+
     /// Whether only hashes keep the rows of some update's SQL within their bundles.
     pub fn has_keyed_update(&self) -> bool {
         self.updates.iter().any(|it| it.function.language == Language::Sql && it.lock.is_some())
@@ -194,7 +213,7 @@ fn lacking(target: &TablePin, made: &[Column]) -> impl Iterator<Item = Column> {
 /// It can read only the planned versions, and of its own table only the output of the step before.
 fn step(
     pass: &Pass,
-    PassStep { run, tables, columns }: &PassStep,
+    PassStep { run, tables, columns, .. }: &PassStep,
     spec: &FunctionSpec,
     at: UnixMillis,
 ) -> Result<ReplayStep, Problem> {

@@ -70,7 +70,7 @@ impl Scheduler {
         let repairs =
             if let Submitted::Repair(it) = &work { Some(it.request.run.clone()) } else { None };
         let Particulars { target, digest, priority, skipped, spec } = match work {
-            Submitted::Function(checked) => self.check_function(*checked, submitted_at)?,
+            Submitted::Function(checked) => self.check_function(*checked, false, submitted_at)?,
             Submitted::Pass(checked, pass) => self.check_pass(*checked, *pass, submitted_at)?,
             Submitted::Repair(checked) => {
                 let CheckedRepair { request, digest, bundles, function } = *checked;
@@ -133,7 +133,8 @@ impl Scheduler {
     fn check_function(
         &mut self,
         run: CheckedRun,
-        at: rebundle_model::UnixMillis,
+        may_trail: bool,
+        at: UnixMillis,
     ) -> Result<Particulars, Problem> {
         let CheckedRun {
             request,
@@ -159,7 +160,9 @@ impl Scheduler {
         let all = BundleSet::covering([BlockRange { start: 0, end: u64::MAX }]);
         let whole = described.whole.iter().map(|pin| (pin, &all));
         let own = if described.staging.is_some() { &all } else { &bundles };
-        for (source, read) in described.sources.iter().map(|pin| (pin, own)).chain(whole) {
+        for (source, read) in
+            described.sources.iter().map(|pin| (pin, own)).chain(whole).filter(|_| !may_trail)
+        {
             self.check_source(source, read, described.asked_at)
                 .inspect_err(|_| self.out.count(Rare::RefusedForRewrite))?;
         }
@@ -230,12 +233,14 @@ impl Scheduler {
                 other.table().map_or(other.header.target == pin.name, |it| it == pin.id)
             };
             let is_rival = target.iter().any(writes) && other.spec.bundles.intersects(&run.bundles);
-            other.header.changes_rows() && (is_rival || sources.iter().chain(whole).any(writes))
+            // Its plan has found its sources at rest.
+            let is_ahead = !pass.may_trail() && sources.iter().chain(whole).any(writes);
+            other.header.changes_rows() && (is_rival || is_ahead)
         };
         if self.runs.values().any(is_in_the_way) {
             return Err(Problem::outdated(&run.request.into));
         }
-        let mut particulars = self.check_function(run, at)?;
+        let mut particulars = self.check_function(run, pass.may_trail(), at)?;
         if let Purpose::Function(spec) = &mut particulars.spec.purpose {
             pass.apply_to(spec, at)?;
         }

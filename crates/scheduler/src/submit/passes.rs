@@ -29,6 +29,22 @@ impl Submitter {
         self.targets.ask(AMENDMENTS_PATH, amendment).await
     }
 
+    /// Puts off a pass that may be due only to a clock which this step turns out not to read.
+    async fn settle_clock(
+        &self,
+        pass: &PreparedPass,
+        step: usize,
+        checked: &Checked,
+    ) -> Result<(), Problem> {
+        let Some(run) = pass.with_doubted_clock(step).filter(|_| !checked.reads_clock) else {
+            return Ok(());
+        };
+        self.amend(&Amendment::OnlyStamps(run.clone())).await?;
+        Err(Problem::unavailable(format!(
+            "run `{run}` reads no clock, so its table is planned again"
+        )))
+    }
+
     /// Runs and refreshes take their IDs in turn.
     pub fn turns(&self) -> &Turns<RunId> {
         &self.turns
@@ -54,7 +70,8 @@ impl Submitter {
         let follows_hashes = has_hash_key || pass.has_keyed_update();
         for place in pass.updates() {
             let (step, has_changed) = pass.show_present(place);
-            if step.function.language != Language::Sql || !(has_changed || follows_hashes) {
+            let is_due = has_changed || follows_hashes || pass.with_doubted_clock(place).is_some();
+            if step.function.language != Language::Sql || !is_due {
                 (copied, passed_on) = Default::default();
                 continue;
             }
@@ -84,6 +101,7 @@ impl Submitter {
                 ..problem
             };
             let checked = self.checker.check(user, &check).await.map_err(of_update)?;
+            self.settle_clock(pass, place, &checked).await?;
             let own = step.sources.iter().position(|it| it.is_own);
             if let Some(function) = check.hashes(&checked) {
                 self.check_keys(
@@ -217,6 +235,7 @@ impl Submitter {
         let runs = self.runs.specs(pass.steps.iter().map(|it| it.run.clone()).collect()).await?;
         let mut pass = PreparedPass::new(pass, &runs, request.allow_shrink, *at)?;
         let mut examined = self.examine(user, &pass.request, Some(&pass), *at, 0).await?;
+        self.settle_clock(&pass, 0, &examined.checked).await?;
         let turn = if pass.has_updates() {
             let (hashes, sources) = &self.check_updates(user, &mut pass, &examined).await?;
             let (request, checks) = (&pass.request, pass.checks());

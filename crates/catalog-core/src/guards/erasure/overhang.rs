@@ -2,6 +2,8 @@
 //! Where that source has changed beyond them, a row that leaves a block may have nowhere to go.
 //! So it is where another table moves the rows, and a source that lags ends the run before their new blocks.
 
+mod picks;
+
 use std::collections::BTreeSet;
 use std::iter::repeat;
 
@@ -12,13 +14,14 @@ use rebundle_model::{
     BlockRange, BlockSet, BundleSet, RunId, RunSeq, TableId, TableName, list_ranges,
 };
 
+use self::picks::{End, Read};
 use crate::lineage::half_rewritten::moved::can_move_rows;
 use crate::lineage::history::History;
 use crate::lineage::recipes::{self, onwards};
-use crate::lineage::{applied, coverage, retracted, stale};
+use crate::lineage::{coverage, retracted};
 use crate::state::marks::{self, Input};
 use crate::state::provenance::Provenance;
-use crate::state::records::{Dependence, Run, Table, TableKind};
+use crate::state::records::{Run, Table, TableKind};
 use crate::state::store::Typed;
 use crate::state::writers::{Recipe, is_one_function};
 use crate::state::{keys, load, summaries};
@@ -30,7 +33,7 @@ pub struct Overhang {
     source: TableName,
     blocks: BlockSet,
     /// The table may lose its rows of these all the same.
-    retracted: BlockSet,
+    excused: BlockSet,
 }
 
 impl Overhang {
@@ -41,7 +44,7 @@ impl Overhang {
         run: &Run,
         maker: &RunId,
     ) -> Result<Option<Self>> {
-        if run.repairs.is_some() {
+        if run.repairs.is_some() || target.pin().is_lookup() {
             return Ok(None);
         }
         let (new, old) =
@@ -51,20 +54,19 @@ impl Overhang {
             return Ok(Some(Self {
                 source,
                 blocks: (&bundles).into(),
-                retracted: BlockSet::default(),
+                excused: BlockSet::default(),
             }));
         }
-        let Some((source, blocks)) = of_lag(records, run, [&old, &new])? else {
-            return Ok(None);
-        };
+        let Some(mut found) = of_lag(records, run, [&old, &new])? else { return Ok(None) };
         let retracted =
             retracted::behind(records, &Provenance::of_run(records, maker)?, &run.bundles)?;
-        Ok(Some(Self { source, blocks, retracted }))
+        found.excused = found.excused.union(&retracted);
+        Ok(Some(found))
     }
 
     /// Why the `target` may not have `fewer_rows` of those blocks.
     pub fn reason(&self, target: &TableName, fewer_rows: &BlockSet) -> Option<String> {
-        let blocks = fewer_rows.difference(&self.retracted).hull()?;
+        let blocks = fewer_rows.difference(&self.excused).hull()?;
         let (source, beyond) = (&self.source, list_ranges(self.blocks.ranges()));
         Some(format!(
             "`{target}` would lose rows of blocks {blocks}, which may have moved to blocks {beyond}: \
@@ -120,97 +122,84 @@ fn of_own_total(
 }
 
 /// The blocks that a function's rows may have followed another table to, while a source lags.
-fn of_lag(
-    records: &dyn Records,
-    run: &Run,
-    [old, new]: Functions,
-) -> Result<Option<(TableName, BlockSet)>> {
+fn of_lag(records: &dyn Records, run: &Run, [old, new]: Functions) -> Result<Option<Overhang>> {
     let Some(first) = new.first().filter(|it| !it.is_update) else { return Ok(None) };
     let pin = |it: &Input| (it.id, it.version);
     let read = Vec::from_iter(old.iter().flat_map(Recipe::tables).map(pin));
     let sources = Vec::from_iter(new.iter().flat_map(|it| &it.inputs).map(pin));
-    let placing = new.iter().filter(|it| it.is_placed_by_whole).flat_map(|it| &it.whole);
     let is_edit = is_edit(run, old, first);
     // An edit that brings in such a table is meant to choose other rows.
     let has_changed =
         |it: &Pin| !read.contains(it) && (!is_edit || read.iter().any(|own| own.0 == it.0));
-    let placing = Vec::from_iter(placing.map(pin));
-    let Some((source, blocks)) = ahead(records, &sources, &placing, has_changed)? else {
-        return Ok(None);
-    };
+    let (mut known, mut possible) = (None, None);
+    for recipe in new {
+        let whole = pinned(records, recipe.whole.iter().map(|it| (&it.name, pin(it))))?;
+        let counts = |it: &Read| has_changed(&(it.table.id, it.version));
+        let reach = if recipe.picks.is_some() { &mut known } else { &mut possible };
+        *reach = reach.take().max(picks::reach(records, recipe.picks.as_deref(), &whole, counts)?);
+    }
+    let mut found = ahead(records, &sources, known, has_changed)?;
+    if found.is_none() && possible.is_some() && !is_edit {
+        // Without a plan, only rows that go though their own input stays are blamed on a total.
+        let excused = (&with_other_input(&run.bundles, [old, new])).into();
+        found = ahead(records, &sources, possible, |_| false)?.map(|it| Overhang { excused, ..it });
+    }
+    let Some(found) = found else { return Ok(None) };
     // A table whose `--blocks` end earlier was never meant to have those rows.
     let mut asks = old.first().into_iter().chain([first]).map(|it| it.asked.as_ref());
-    let is_due = asks.any(|it| it.is_none_or(|it| it.blocks.intersects(&blocks.bundles())));
-    Ok((is_due && !(is_edit && may_shrink(records, run)?)).then_some((source, blocks)))
+    let is_due = asks.any(|it| it.is_none_or(|it| it.blocks.intersects(&found.blocks.bundles())));
+    Ok((is_due && !(is_edit && may_shrink(records, run)?)).then_some(found))
+}
+
+/// Those of `bundles` in which a bundled source has changed.
+fn with_other_input(bundles: &BundleSet, [old, new]: Functions) -> BundleSet {
+    let same = new.iter().flat_map(|it| &it.inputs).fold(bundles.clone(), |same, now| {
+        let then = old.iter().flat_map(|it| &it.inputs).find(|it| it.id == now.id);
+        then.map(|it| it.shared_with(now, &same)).unwrap_or_default()
+    });
+    bundles.difference(&same)
 }
 
 type Pin = (TableId, TableVersion);
 
-/// What one of the `sources` has beyond the end of another, if its rows move, or the `placing` tables move them.
+fn pinned<'a>(
+    records: &dyn Records,
+    all: impl Iterator<Item = (&'a TableName, Pin)>,
+) -> Result<Vec<Read>> {
+    let each = all.map(|(name, (id, version))| {
+        Ok(Read { name: name.clone(), table: coverage::retained(records, id, version)?, version })
+    });
+    each.collect()
+}
+
+/// What lies beyond the end of one of the `sources`, and within the `reach` of the totals that their rows
+/// follow, or in another whose own rows move.
 fn ahead(
     records: &dyn Records,
     sources: &[Pin],
-    placing: &[Pin],
+    reach: Option<End>,
     has_changed: impl Fn(&Pin) -> bool,
-) -> Result<Option<(TableName, BlockSet)>> {
+) -> Result<Option<Overhang>> {
     let mut all = Vec::new();
-    for pin @ &(id, version) in sources.iter().filter(|_| sources.len() > 1) {
+    for pin @ &(id, version) in sources.iter().filter(|_| sources.len() > 1 || reach.is_some()) {
         let table = coverage::retained(records, id, version)?;
         let blocks = coverage::at(records, &table, version, &summaries::every_bundle())?.blocks;
-        all.push((pin, table, blocks));
+        all.extend((!table.pin().is_lookup()).then_some((pin, table, blocks)));
     }
     let Some(start) = all.iter().map(|it| it.2.end()).min() else { return Ok(None) };
-    let beyond = BlockSet::from(BlockRange { start, end: u64::MAX });
-    // A total can name only blocks of the tables that it was made from.
-    let mut totalled = Vec::new();
-    for pin in placing.iter().filter(|it| has_changed(it)) {
-        let table = coverage::retained(records, pin.0, pin.1)?;
-        if sources.contains(pin) || matches!(table.kind, TableKind::Target(_)) {
-            totalled.push(end_behind(records, &table, pin.1, &mut BTreeSet::new())?);
-        }
+    let until = |(end, source)| {
+        let blocks = BlockRange { start, end }.into();
+        Ok(Some(Overhang { source, blocks, excused: BlockSet::default() }))
+    };
+    if let Some(reach) = reach.filter(|it| it.0 > start) {
+        return until(reach);
     }
-    let is_placed = totalled.iter().any(|end| *end > start);
     for (pin, table, blocks) in all.into_iter().filter(|it| it.2.end() > start) {
-        if is_placed || has_changed(pin) && has_moving_rows(records, &table, &mut BTreeSet::new())?
-        {
-            return Ok(Some((table.name, blocks.intersection(&beyond))));
+        if has_changed(pin) && has_moving_rows(records, &table, &mut BTreeSet::new())? {
+            return until((blocks.end(), table.name));
         }
     }
     Ok(None)
-}
-
-/// Where a table's blocks end or, if it has none, those of the tables behind it.
-fn end_behind(
-    records: &dyn Records,
-    table: &Table,
-    version: TableVersion,
-    seen: &mut BTreeSet<TableId>,
-) -> Result<u64> {
-    if !table.pin().is_lookup() {
-        let version = if table.retains(version) { version } else { table.version };
-        return Ok(coverage::at(records, table, version, &summaries::every_bundle())?.blocks.end());
-    }
-    let mut end = 0;
-    for Dependence { input, .. } in stale::direct_of(records, table)? {
-        if let Some(source) = input.table_now(records)?.filter(|it| seen.insert(it.id)) {
-            let version = if source.id == input.id { input.version } else { source.version };
-            end = end.max(end_behind(records, &source, version, seen)?);
-        }
-    }
-    Ok(end)
-}
-
-/// Of the tables that a function reads `whole`. It may total one itself, if that `is_source` too.
-fn any_is_a_total(
-    records: &dyn Records,
-    whole: impl Iterator<Item = TableId>,
-    is_source: impl Fn(TableId) -> bool,
-) -> Result<bool> {
-    let tables = records.find_many(whole.map(keys::table))?;
-    Ok(tables
-        .iter()
-        .flatten()
-        .any(|it| is_source(it.id) || matches!(it.kind, TableKind::Target(_))))
 }
 
 /// Whether the plan of one of its functions, or of one behind it, has shown that.
@@ -222,20 +211,17 @@ fn has_moving_rows(
     if !matches!(table.kind, TableKind::Target(_)) || !seen.insert(table.id) {
         return Ok(false);
     }
-    let history = History::load(records, table.id)?;
-    for it in applied::of(records, &history, &history.bases(&summaries::current(records, table)?))?
-    {
-        let Recipe { inputs, whole, drift, is_placed_by_whole, .. } = &it.recipe;
-        let placing = whole.iter().filter(|_| *is_placed_by_whole).map(|it| it.id);
+    for it in picks::functions(records, table)? {
+        let Recipe { inputs, whole, drift, picks, .. } = &it.recipe;
         if can_move_rows(&it.recipe) && *drift == Drift::Moves
-            || any_is_a_total(records, placing, |id| inputs.iter().any(|it| it.id == id))?
+            || picks.is_some()
+                && picks::reach(records, picks.as_deref(), &Read::all(records, whole)?, |_| true)?
+                    .is_some()
         {
             return Ok(true);
         }
-        for input in inputs {
-            if let Some(source) = input.table_now(records)?
-                && has_moving_rows(records, &source, seen)?
-            {
+        for source in Read::all(records, inputs)? {
+            if has_moving_rows(records, &source.table, seen)? {
                 return Ok(true);
             }
         }
@@ -262,9 +248,10 @@ pub(super) fn watched(
     target: &Table,
 ) -> Result<BundleSet> {
     let replaced = || Ok(reads.bundles.difference(&lacking(records, target, &reads.bundles)?));
-    let placing = whole.iter().filter(|_| flow.is_placed_by_whole).map(|it| (it.id, it.version));
+    let read = pinned(records, whole.iter().map(|it| (&it.name, (it.id, it.version))))?;
+    let reach = picks::reach(records, flow.picks.as_deref(), &read, |_| true)?;
     if reads.sources.iter().all(|it| it.0 != target.id)
-        && ahead(records, &reads.sources, &Vec::from_iter(placing), |_| true)?.is_some()
+        && ahead(records, &reads.sources, reach, |_| true)?.is_some()
     {
         return replaced();
     }

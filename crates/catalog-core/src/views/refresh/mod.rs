@@ -45,6 +45,7 @@ fn plan_over(records: &dyn Records, graph: Graph, question: &PlanQuestion) -> Re
     for node in &graph.nodes {
         let found = assessor.assess(node)?;
         tables.push(TablePlan {
+            id: node.table.id,
             name: node.table.name.clone(),
             inputs: node.inputs().map(|it| it.name.clone()).collect(),
             stale: found.stale.len(),

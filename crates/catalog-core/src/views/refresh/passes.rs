@@ -79,7 +79,8 @@ pub(super) fn of(
             }
         };
         let steps = recipe.iter().rev().map(step).collect();
-        let remaking = Remaking { table: table.id, premise, at: question.at, steps };
+        let remaking =
+            Remaking { table: table.id, premise, at: question.at, steps, may_trail: false };
         passes.push(planner.pass(
             recipe,
             [bundles.intersection(stale), fresh.difference(bundles)],
@@ -144,7 +145,8 @@ impl Planner<'_> {
         let step = |&seq: &RunSeq| -> Result<_> {
             let run = self.node.history.get(seq).run.clone();
             let columns = load::run(self.records, &run)?.opened.columns;
-            Ok(PassStep { run, tables: self.tables(seq).collect(), columns })
+            let may_read_clock = self.node.history.recipe(seq).may_read_clock == Some(true);
+            Ok(PassStep { run, tables: self.tables(seq).collect(), columns, may_read_clock })
         };
         let target = self.node.table.pin();
         let skip_gaps = self.node.skips_gaps(recipe) && !bundles.intersects(self.gaps);

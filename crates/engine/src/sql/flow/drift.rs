@@ -2,10 +2,12 @@
 
 use std::iter::zip;
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, Field};
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, JoinType};
-use datafusion::logical_expr::{BinaryExpr, Expr, Join, LogicalPlan, Operator, TableScan};
+use datafusion::logical_expr::{
+    Expr, Join, LogicalPlan, SortExpr, TableScan, WindowFrameBound, WindowFunctionDefinition,
+};
 use itertools::Itertools;
 use rebundle_model::flow::Drift;
 use rebundle_sql::subquery;
@@ -17,7 +19,6 @@ use crate::sql::table::SourceTable;
 pub struct Drifts {
     /// Of what decides which rows it has.
     pub rows: Drift,
-    pub is_placed_by_whole: bool,
     columns: Vec<Value>,
 }
 
@@ -26,14 +27,14 @@ struct Value {
     drift: Drift,
     /// It is made from a source's block or time.
     is_place: bool,
-    /// It is that very block or time, and not its day, say.
-    is_exact: bool,
-    /// It is made from a table that is read whole.
-    is_whole: bool,
+    /// It is that very block, or the block's time.
+    is_block: bool,
+    /// Later blocks cannot change it.
+    is_settled: bool,
 }
 
 const CONSTANT: Value =
-    Value { drift: Drift::Fixed, is_place: false, is_exact: false, is_whole: false };
+    Value { drift: Drift::Fixed, is_place: false, is_block: false, is_settled: true };
 
 /// The columns that an expression can name.
 type Scope<'a> = [(&'a [Value], &'a DFSchema)];
@@ -45,7 +46,6 @@ impl Drifts {
         let scope = &scope.collect_vec()[..];
         let mut node = Self {
             rows: inputs.iter().map(|it| it.rows).fold(Drift::Fixed, Ord::max),
-            is_placed_by_whole: inputs.iter().any(|it| it.is_placed_by_whole),
             columns: inputs.iter().flat_map(|it| &it.columns).copied().collect(),
         };
         let any = node.columns.iter().copied().fold(CONSTANT, Value::and).loose();
@@ -61,10 +61,11 @@ impl Drifts {
             LogicalPlan::Aggregate(it) => {
                 it.group_expr.iter().for_each(|key| node.choose_by(key, scope));
                 node.columns = it.group_expr.iter().map(|it| value(it, scope)).collect();
-                node.columns.extend(it.aggr_expr.iter().map(|it| total(it, scope)));
+                node.columns
+                    .extend(it.aggr_expr.iter().map(|own| total(own, &it.group_expr, scope)));
             }
             LogicalPlan::Window(it) => {
-                node.columns.extend(it.window_expr.iter().map(|it| total(it, scope)));
+                node.columns.extend(it.window_expr.iter().map(|it| total(it, &[], scope)));
             }
             LogicalPlan::Unnest(it) => {
                 let lists = it.list_type_columns.iter().map(|(at, _)| node.columns[*at].drift);
@@ -72,7 +73,9 @@ impl Drifts {
                 node.columns = it.dependency_indices.iter().map(|at| node.columns[*at]).collect();
             }
             LogicalPlan::Union(it) => {
-                let column = |at| inputs.iter().map(|it| it.columns[at]).fold(CONSTANT, Value::and);
+                let column = |at| {
+                    inputs.iter().map(|it| it.columns[at]).reduce(Value::and).unwrap_or(CONSTANT)
+                };
                 node.columns = (0..it.schema.fields().len()).map(column).collect();
             }
             LogicalPlan::Join(it) => node.join(it, scope),
@@ -116,16 +119,10 @@ impl Drifts {
         let own = value(condition, scope);
         self.rows = self.rows.max(match own.drift {
             Drift::Fixed => Drift::Fixed,
+            _ if own.is_settled => Drift::Falls,
             Drift::Moves if own.is_place => Drift::Moves,
             Drift::Falls | Drift::Unknown | Drift::Moves => Drift::Unknown,
         });
-        let places = |expr: &Expr| {
-            let Expr::BinaryExpr(BinaryExpr { left, op, right }) = expr else { return Ok(false) };
-            let (a, b) = (value(left, scope), value(right, scope));
-            Ok(matches!(op, Operator::Eq | Operator::IsNotDistinctFrom)
-                && (a.is_exact && b.is_whole || b.is_exact && a.is_whole))
-        };
-        self.is_placed_by_whole |= condition.exists(places).unwrap_or(true);
     }
 }
 
@@ -134,26 +131,32 @@ impl Value {
         Self {
             drift: self.drift.max(other.drift),
             is_place: self.is_place || other.is_place,
-            is_exact: self.is_exact || other.is_exact,
-            is_whole: self.is_whole || other.is_whole,
+            is_block: self.is_block && other.is_block,
+            is_settled: self.is_settled && other.is_settled,
         }
     }
 
     fn loose(self) -> Self {
-        Self { drift: self.drift.max(Drift::Unknown), ..self }
+        Self { drift: self.drift.max(Drift::Unknown), is_block: false, is_settled: false, ..self }
     }
 }
 
 fn scanned(scan: &TableScan) -> Vec<Value> {
     let source = SourceTable::of(scan);
     let each = scan.projected_schema.fields().iter().map(|field| {
-        let is_time = matches!(field.data_type(), DataType::Timestamp(..))
-            || field.name().ends_with("timestamp");
-        let is_place =
-            source.as_ref().is_some_and(|it| is_time || it.block_column == *field.name());
-        Value { is_place, is_exact: is_place, is_whole: source.is_none(), ..CONSTANT }
+        let is_place = source.as_ref().is_some_and(|it| is_place(field, &it.block_column));
+        let is_block = source.as_ref().is_some_and(|it| it.block_column == *field.name())
+            || is_place && field.name().starts_with("block_time");
+        Value { is_place, is_block, ..CONSTANT }
     });
     each.collect()
+}
+
+/// Whether it has a row's block or time.
+pub fn is_place(field: &Field, block_column: &str) -> bool {
+    matches!(field.data_type(), DataType::Timestamp(..))
+        || field.name().ends_with("timestamp")
+        || field.name() == block_column
 }
 
 fn value(expr: &Expr, scope: &Scope) -> Value {
@@ -174,15 +177,37 @@ fn value(expr: &Expr, scope: &Scope) -> Value {
                 all = all.and(value(it, scope));
                 Ok(TreeNodeRecursion::Continue)
             });
-            all.is_exact = false;
             if all.drift == Drift::Falls { all.loose() } else { all }
         }
     }
 }
 
-fn total(expr: &Expr, scope: &Scope) -> Value {
+fn total(expr: &Expr, groups: &[Expr], scope: &Scope) -> Value {
+    let is_by_block = |order: &[SortExpr], groups: &[Expr]| {
+        let first = order.iter().find(|it| !groups.contains(&it.expr));
+        first.is_some_and(|it| it.asc && value(&it.expr, scope).is_block)
+    };
+    let (is_first, looks_back) = match expr.clone().unalias() {
+        Expr::AggregateFunction(it) => match it.func.name() {
+            "first_value" => (is_by_block(&it.params.order_by, groups), false),
+            name => (name == "min", false),
+        },
+        Expr::WindowFunction(it) => {
+            let stops_at_its_row = match it.fun.name() {
+                "row_number" | "rank" | "dense_rank" => true,
+                _ => {
+                    matches!(it.fun, WindowFunctionDefinition::AggregateUDF(_))
+                        && !matches!(
+                            it.params.window_frame.end_bound,
+                            WindowFrameBound::Following(_)
+                        )
+                }
+            };
+            (false, stops_at_its_row && is_by_block(&it.params.order_by, &it.params.partition_by))
+        }
+        _ => (false, false),
+    };
     let read = value(expr, scope);
-    let is_min =
-        matches!(expr.clone().unalias(), Expr::AggregateFunction(it) if it.func.name() == "min");
-    Value { drift: if is_min { read.drift.max(Drift::Falls) } else { Drift::Moves }, ..read }
+    let drift = if is_first { read.drift.max(Drift::Falls) } else { Drift::Moves };
+    Value { drift, is_settled: read.is_settled && looks_back, ..read }
 }

@@ -7,7 +7,7 @@ use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use rebundle_sql::any_node;
 
-use crate::sql::whole::WholeTable;
+use super::table_of;
 
 /// [`Flow::subtracted`](rebundle_model::flow::Flow::subtracted). An outer join subtracts too, if a filter
 /// may keep only the rows without a match.
@@ -16,8 +16,7 @@ pub fn of(plan: &LogicalPlan) -> BTreeSet<String> {
     let mut add = |side: &LogicalPlan| {
         any_node(side, |node| {
             if let LogicalPlan::TableScan(scan) = node {
-                let whole = WholeTable::of(node).map(|it| it.version.pin.name.to_string());
-                all.insert(whole.unwrap_or_else(|| scan.table_name.to_string()));
+                all.insert(table_of(node, scan).0);
             }
             false
         })

@@ -1,5 +1,7 @@
 //! Which runs count as one function, and which tables as one source, to a refresh and a redo.
 
+use std::ops::Range;
+
 use object_store::ObjectStoreExt;
 use rebundle_testkit::{Cluster, numbers};
 
@@ -13,6 +15,24 @@ fn all_ok(cluster: &Cluster, commands: &[&str]) {
 fn run(cluster: &Cluster, sql: &str, into: &str) {
     cluster.write("f.sql", sql);
     cluster.ok(&format!("run f.sql --into {into}"));
+}
+
+/// `t` is a copy of this `source`.
+fn with_a_reader_of(source: &str) -> Cluster {
+    let cluster = with_numbers("", 1);
+    cluster.ok(&format!("run double.sql --into {source}"));
+    run(&cluster, &format!("select * from {source}"), "t");
+    cluster
+}
+
+/// The source of `t` has been dropped, and another table has passed through its name.
+fn with_a_passer() -> Cluster {
+    let cluster = with_a_reader_of("staging");
+    all_ok(
+        &cluster,
+        &["drop staging", "run triple.sql --into staging", "publish staging --as fees"],
+    );
+    cluster
 }
 
 /// Has a run fail in the last of two bundles, whose input is away meanwhile.
@@ -76,9 +96,7 @@ fn runs_of_one_text_are_alike_only_if_its_name_leads_them_to_one_table() {
 
 #[test]
 fn a_reader_takes_no_draft_for_a_source_that_was_dropped_made_again_and_published() {
-    let cluster = with_numbers("", 1);
-    cluster.ok("run double.sql --into staging");
-    run(&cluster, "select * from staging", "t");
+    let cluster = with_a_reader_of("staging");
     all_ok(
         &cluster,
         &[
@@ -103,40 +121,60 @@ fn a_reader_takes_no_draft_for_a_source_that_was_dropped_made_again_and_publishe
 
 #[test]
 fn a_reader_does_not_follow_another_table_that_passed_through_its_sources_name() {
-    let cluster = with_numbers("", 1);
-    cluster.ok("run double.sql --into staging");
-    run(&cluster, "select * from staging", "t");
-    all_ok(
-        &cluster,
-        &["drop staging", "run triple.sql --into staging", "publish staging --as fees"],
-    );
+    let cluster = with_a_passer();
     cluster.run(DAILY).exits(1);
     assert_eq!(cluster.numbers("t"), numbers([0], |n| n * 2));
 }
 
-#[test]
-#[should_panic(expected = "apply its function twice")]
-fn known_issue_a_redo_passes_though_its_function_has_made_more_of_a_table_that_is_read_whole() {
+fn join_to_p(cluster: &Cluster, source: &str) {
+    run(
+        cluster,
+        &format!("select block_number, n, (select max(n) from p) as top from {source}"),
+        "j",
+    );
+}
+
+/// One function has made `p` from these bundles of `prices` and, as the run `x`, `t` from a join to `p`.
+fn applied_beside_a_whole_table(prices: Range<u64>) -> Cluster {
     let cluster = with_numbers(&format!("--python {}", rebundle_testkit::python()), 1);
-    cluster.import_numbers("prices", 0..1);
+    cluster.import_numbers("prices", prices);
     cluster.write(
         "f.py",
         "import pyarrow.compute as pc\ndef transform(b):
     return b.select(['block_number']).append_column('n', pc.add(b['n'], 1))",
     );
     cluster.ok("run f.py --from prices --into p");
-    run(&cluster, "select *, (select max(n) from p) as top from numbers", "j");
+    join_to_p(&cluster, "numbers");
     cluster.ok("run f.py --from j --into t --id x");
-    cluster.import_numbers("prices", 0..2);
-    all_ok(&cluster, &["refresh j", "redo x"]);
-    assert_eq!(cluster.numbers("t"), numbers([0], |n| n + 1));
+    cluster
+}
+
+#[test]
+fn a_redo_passes_though_its_function_has_made_more_of_a_table_that_is_read_whole() {
+    let cluster = applied_beside_a_whole_table(0..1);
+    for (end, growth) in [(2, "refresh p"), (3, "run f.py --from prices --into p")] {
+        cluster.import_numbers("prices", 0..end);
+        all_ok(&cluster, &[growth, "refresh j", "redo x"]);
+        assert_eq!(cluster.numbers("t"), numbers([0], |n| n + 1));
+    }
+}
+
+#[test]
+fn a_table_that_is_read_whole_hides_no_change_in_the_blocks_that_it_lacks() {
+    let cluster = applied_beside_a_whole_table(5..6);
+    cluster.ok("run f.py --from numbers --into u");
+    join_to_p(&cluster, "u");
+    cluster.run("redo x").exits(2).says("twice");
+
+    cluster.import_numbers("prices", 0..6);
+    cluster.ok("run f.py --from prices --into p");
+    join_to_p(&cluster, "p");
+    cluster.run("redo x").exits(2).says("twice");
 }
 
 #[test]
 fn a_reader_stays_with_the_name_once_a_remade_source_has_made_way() {
-    let cluster = with_numbers("", 1);
-    cluster.ok("run double.sql --into a");
-    run(&cluster, "select * from a", "t");
+    let cluster = with_a_reader_of("a");
     all_ok(
         &cluster,
         &[
@@ -218,12 +256,6 @@ fn known_issue_an_undo_leaves_no_rows_that_fail_the_checks_which_a_table_has_inh
 #[test]
 #[should_panic(expected = "another table has its name")]
 fn known_issue_a_reader_takes_its_remade_source_though_another_table_had_the_name() {
-    let cluster = with_numbers("", 1);
-    cluster.ok("run double.sql --into staging");
-    run(&cluster, "select * from staging", "t");
-    all_ok(
-        &cluster,
-        &["drop staging", "run triple.sql --into staging", "publish staging --as fees"],
-    );
+    let cluster = with_a_passer();
     all_ok(&cluster, &["run double.sql --into staging", DAILY]);
 }

@@ -1,8 +1,7 @@
 //! Refreshes among users' other commands.
 
-use rebundle_testkit::{GATE, Gate};
-
-use rebundle_testkit::numbers;
+use rebundle_model::api::refresh::RefreshStatus;
+use rebundle_testkit::{Cluster, GATE, Gate, eventually, numbers};
 
 use super::{DAILY, three_levels};
 
@@ -33,7 +32,7 @@ fn a_resumed_run_does_not_go_back_to_a_source_that_was_published_over() {
 #[test]
 fn an_undo_is_not_resumed_once_a_refresh_has_made_more_of_its_rows() {
     let shell = rebundle_testkit::Shell::default().env("REBUNDLE_SCHEDULER__MAX_ACTIVE", "1");
-    let cluster = rebundle_testkit::Cluster::start_in(shell, "");
+    let cluster = Cluster::start_in(shell, "");
     cluster.import_numbers("numbers", [0]);
     cluster.write("f.sql", "select block_number, n * $by as n from numbers");
     cluster.ok("run f.sql --into t --param by=2");
@@ -113,23 +112,86 @@ fn a_refresh_that_was_cancelled_before_it_arrived_starts_nothing() {
     cluster.ok("cancel late");
 }
 
-#[test]
-fn a_fix_is_checked_again_if_a_refresh_has_overtaken_its_check() {
-    let cluster = rebundle_testkit::Cluster::start("--workers 1");
-    let append = |start: u64, end: u64, options| {
-        let sql =
-            format!("select value as block_number, 1 as n from generate_series({start}, {end})");
-        cluster.ok(&format!("query '{sql}' --out logs__{start}_to_{end}.parquet"));
-        cluster.ok(&format!("import logs logs__{start}_to_{end}.parquet {options}"));
-    };
-    append(0, 1299, "");
+fn append(cluster: &Cluster, start: u64, end: u64) {
+    let sql = format!("select value as block_number, 1 as n from generate_series({start}, {end})");
+    let options = if start > 0 { "--append" } else { "" };
+    cluster.ok(&format!("query '{sql}' --out logs__{start}_to_{end}.parquet"));
+    cluster.ok(&format!("import logs logs__{start}_to_{end}.parquet {options}"));
+}
+
+/// `t` is a copy of `logs`, which ends within a bundle.
+fn with_a_copy() -> Cluster {
+    let cluster = Cluster::start("--workers 1");
+    append(&cluster, 0, 1299);
     cluster.write("f.sql", "select * from logs");
     cluster.ok("run f.sql --into t");
+    cluster
+}
+
+/// Whether a run or refresh next comes to the `gate`, or else to its end.
+fn comes_to(gate: &Gate, cluster: &Cluster, run: &str) -> bool {
+    eventually("it is at the gate, or done", || {
+        let status = cluster.run(&format!("status {run} --json")).stdout;
+        let status = serde_json::from_str::<serde_json::Value>(&status);
+        let is_done = status.is_ok_and(|it| it["state"] == "done");
+        (is_done || gate.has_one_waiting()).then_some(!is_done).ok_or("it is at work")
+    })
+}
+
+fn see_through(gate: &Gate, cluster: &Cluster, run: &str) {
+    while comes_to(gate, cluster, run) {
+        gate.admit();
+    }
+}
+
+/// `slow` is a copy of `t`, by a function that waits whenever it is loaded.
+fn with_a_slow_copy() -> (Cluster, Gate) {
+    let cluster = with_a_copy();
+    cluster.write("slow.py", format!("{GATE}gate()\n\ndef transform(batch):\n    return batch\n"));
+    let gate = Gate::under(&cluster.path("cluster/scratch"));
+    let first = cluster.spawn("run slow.py --from t --into slow --id first");
+    see_through(&gate, &cluster, "first");
+    first.finish().exits(0);
+    (cluster, gate)
+}
+
+#[test]
+fn a_refresh_ends_though_another_changes_its_source_during_each_check() {
+    let (cluster, gate) = with_a_slow_copy();
+    append(&cluster, 1300, 1300);
+    cluster.ok("refresh slow --id nightly --detach");
+    for block in (1301..).take_while(|_| comes_to(&gate, &cluster, "nightly")) {
+        assert!(block < 1331, "the refresh is outrun");
+        append(&cluster, block, block);
+        cluster.ok("refresh t");
+        gate.admit();
+    }
+    assert!(cluster.numbers("slow").len() > 1300);
+}
+
+#[test]
+fn a_checked_run_is_dropped_once_a_later_refresh_has_found_its_table_fresh() {
+    let (cluster, gate) = with_a_slow_copy();
+    cluster.write("bad.sql", "select block_number, 666 as n from logs");
+    cluster.ok("run bad.sql --into t --id bad");
+    cluster.ok("refresh slow --id earlier --detach");
+    gate.until_one_waits();
+    cluster.ok("rollback bad");
+    cluster.ok("refresh slow");
+    see_through(&gate, &cluster, "earlier");
+    let status: RefreshStatus =
+        serde_json::from_str(&cluster.ok("status earlier --json").stdout).unwrap();
+    assert!(status.progress.tables.iter().all(|it| it.bundles == 0), "{status:?}");
+}
+
+#[test]
+fn a_fix_is_checked_again_if_a_refresh_has_overtaken_its_check() {
+    let cluster = with_a_copy();
     cluster.write("fix.py", format!("{GATE}gate()\n\ndef transform(batch):\n    return batch\n"));
     let fix = cluster.spawn("run fix.py --from logs --into t");
     let gate = Gate::under(&cluster.path("cluster/scratch"));
     gate.until_one_waits();
-    append(1300, 1399, "--append");
+    append(&cluster, 1300, 1399);
     cluster.ok("refresh t");
     let _open = gate.open();
     fix.finish().exits(0);

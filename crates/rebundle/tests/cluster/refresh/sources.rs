@@ -211,15 +211,16 @@ fn a_second_copy_of_a_total_is_not_published_over_the_first() {
 }
 
 #[test]
-#[should_panic(expected = "was made from an earlier `t`")]
-fn known_issue_a_table_is_rebuilt_twice_with_a_list_that_was_once_totalled_from_it() {
+fn a_table_is_rebuilt_twice_with_a_list_that_was_once_totalled_from_it() {
     let cluster = with_numbers("", 1);
     run_sql(&cluster, "select * from numbers", "t");
     run_sql(&cluster, "select distinct n from t", "list");
-    for _ in 0..2 {
-        run_sql(&cluster, "select * from numbers where n in (select n from list)", "next");
+    for filter in ["where n in (select n from list)", "join list on list.n = numbers.n"].repeat(2) {
+        run_sql(&cluster, &format!("select numbers.* from numbers {filter}"), "next");
         cluster.ok("publish next --as t");
     }
+    run_sql(&cluster, "select block_number, (select max(n) from list) as n from numbers", "next");
+    cluster.run("publish next --as t").exits(2).says("was made from an earlier `t`");
 }
 
 /// The exit code of a refresh, and the rows of a join to a `total` while one of its sources lags.
@@ -247,11 +248,10 @@ fn a_join_waits_for_a_lag_if_it_is_by_a_latest_time_but_not_if_by_a_period() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_join_to_latest_blocks_by_an_inequality_waits_for_a_lag() {
+fn a_join_to_latest_blocks_by_an_inequality_waits_for_a_lag() {
     let latest = "select n % 25 as k, max(block_number) as last from a group by 1";
     let (_, keys) = join_under_a_lag(latest, "a.n % 25 = k and a.block_number >= last", "true");
-    assert_eq!(keys, 25, "known issue");
+    assert_eq!(keys, 25);
 }
 
 #[test]

@@ -355,26 +355,24 @@ fn a_half_refreshed_copy_of_a_total_is_not_read_whole() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_join_by_a_latest_serial_number_waits_for_a_lagging_source() {
-    let cluster = with_numbers("", 3);
-    cluster.import_numbers("late", 0..3);
-    run(&cluster, "select max(n) as last from numbers group by n % 25", "--into m").exits(0);
-    let sql = "select x.* from numbers x join late on x.block_number = late.block_number join m on x.n = last";
-    run(&cluster, sql, "--into t").exits(0);
-    cluster.import_numbers("numbers", 0..4);
-    cluster.run("refresh t");
-    assert_eq!(cluster.numbers("t").len(), 25, "known issue");
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_fix_that_drops_rows_reaches_first_sightings_by_a_window() {
+fn a_fix_that_drops_rows_reaches_first_sightings_by_an_order() {
     let cluster = with_numbers("", 3);
     run(&cluster, "select * from numbers", "--into m").exits(0);
-    let first =
-        "select * from m qualify row_number() over (partition by n order by block_number) = 1";
-    run(&cluster, first, "--into t --blocks :2k").exits(0);
+    let forms = [
+        ("ranked", "select * from m qualify row_number() over (partition by n order by KEY) = 1"),
+        ("thinned", "select distinct on (n) * from m order by n, KEY"),
+    ];
+    let keys = ["block_number", "block_number desc", "block_number % 1000"];
+    for ((name, sql), (at, key)) in forms.iter().cartesian_product(keys.iter().enumerate()) {
+        run(&cluster, &sql.replace("KEY", key), &format!("--into {name}{at} --blocks :2k"))
+            .exits(0);
+    }
     run(&cluster, "select * from numbers where n % 10 <> 0", "--into m").exits(0);
-    assert_eq!(cluster.run("refresh t").code, 0, "known issue");
+    for (name, _) in forms {
+        cluster.ok(&format!("refresh {name}0"));
+        assert_eq!(cluster.numbers(&format!("{name}0")), cluster.numbers("m")[..18]);
+        for at in [1, 2] {
+            cluster.run(&format!("refresh {name}{at}")).exits(1).says("may have moved");
+        }
+    }
 }

@@ -1,0 +1,145 @@
+//! Reads a function's [`Picks`] from its plan.
+
+mod conditions;
+mod values;
+
+use std::collections::BTreeSet;
+use std::iter::zip;
+
+use datafusion::common::JoinType;
+use datafusion::logical_expr::utils::split_conjunction;
+use datafusion::logical_expr::{Expr, Join, LogicalPlan};
+use itertools::Itertools;
+use rebundle_model::flow::picks::{Matched, Picks, Way};
+
+use self::values::{Ranking, Scope, Value};
+
+/// `subtracts` says that it may keep only the rows for which an outer join finds no match.
+pub fn of(plan: &LogicalPlan, subtracts: bool) -> Picks {
+    let Node { tables, matched, columns } = Node::of(plan, subtracts);
+    let only_filters = |name: &String| columns.iter().all(|it| !it.givers.contains(name));
+    let filters = tables.into_iter().map(|it| it.0).filter(only_filters).collect();
+    let names = plan.schema().fields().iter().map(|it| it.name().clone());
+    Picks { matched, filters, columns: zip(names, columns.iter().map(Value::leads)).collect() }
+}
+
+/// The output of one node.
+struct Node {
+    tables: BTreeSet<(String, bool)>,
+    matched: BTreeSet<Matched>,
+    columns: Vec<Value>,
+}
+
+impl Node {
+    fn of(plan: &LogicalPlan, subtracts: bool) -> Self {
+        let inputs = plan.inputs().into_iter().map(|it| Self::of(it, subtracts)).collect_vec();
+        let mut node = Self {
+            tables: inputs.iter().flat_map(|it| it.tables.clone()).collect(),
+            matched: inputs.iter().flat_map(|it| it.matched.clone()).collect(),
+            columns: inputs.into_iter().flat_map(|it| it.columns).collect(),
+        };
+        let scope = &Scope {
+            schemas: plan.inputs().into_iter().map(|it| &**it.schema()).collect(),
+            columns: node.columns.clone(),
+            tables: node.tables.clone(),
+        };
+        let each = |all: &[Expr]| all.iter().map(|it| scope.value(it)).collect_vec();
+        match plan {
+            LogicalPlan::TableScan(scan) => {
+                let (table, columns) = values::scanned(plan, scan);
+                (node.tables, node.columns) = ([table].into(), columns);
+            }
+            LogicalPlan::Projection(it) => node.columns = each(&it.expr),
+            LogicalPlan::Aggregate(it) => {
+                node.columns = match &it.group_expr[..] {
+                    [Expr::GroupingSet(sets)] => {
+                        let keys = sets.distinct_expr().into_iter().map(|it| scope.value(it));
+                        keys.chain([Value::default()]).collect()
+                    }
+                    keys => each(keys),
+                };
+                node.columns.extend(each(&it.aggr_expr));
+            }
+            LogicalPlan::Window(it) => node.columns.extend(each(&it.window_expr)),
+            LogicalPlan::Sort(it) => {
+                let ranking = it.fetch.and_then(|rows| scope.ranking(&[], &it.expr, rows == 1));
+                ranking.iter().for_each(|it| node.keep_first(it));
+            }
+            LogicalPlan::Filter(it) => node.choose_by(&split_conjunction(&it.predicate), scope),
+            LogicalPlan::Join(it) => node.join(it, scope, subtracts),
+            LogicalPlan::Unnest(it) => {
+                node.columns =
+                    it.dependency_indices.iter().map(|at| scope.columns[*at].clone()).collect();
+            }
+            LogicalPlan::Union(it) => {
+                let width = it.schema.fields().len();
+                let column = |at| Value::any_of(scope.columns[at..].iter().step_by(width).cloned());
+                node.columns = (0..width).map(column).collect();
+            }
+            _ => {}
+        }
+        let width = plan.schema().fields().len();
+        if node.columns.len() != width {
+            node.columns = vec![Value::any_of(node.columns).computed(); width];
+        }
+        node
+    }
+
+    /// It has the columns of both sides so far.
+    fn join(&mut self, join: &Join, scope: &Scope, subtracts: bool) {
+        use JoinType::*;
+        let keys = join.on.iter().map(|(a, b)| a.clone().eq(b.clone())).collect_vec();
+        let all = keys.iter().chain(join.filter.iter().flat_map(split_conjunction)).collect_vec();
+        if matches!(join.join_type, Inner | LeftSemi | RightSemi) {
+            self.choose_by(&all, scope);
+        } else {
+            let is_anti = matches!(join.join_type, LeftAnti | RightAnti);
+            for (holds, counts) in [(true, !is_anti), (false, subtracts)] {
+                all.iter().filter(|_| counts).for_each(|it| _ = self.note(it, holds, scope));
+            }
+        }
+        let (left, right) = self.columns.split_at(join.left.schema().fields().len());
+        let mark = [Value::given_by(&self.tables)];
+        self.columns = match join.join_type {
+            Inner | Left | Right | Full => return,
+            LeftSemi | LeftAnti => left.to_vec(),
+            RightSemi | RightAnti => right.to_vec(),
+            LeftMark => [left, &mark].concat(),
+            RightMark => [right, &mark].concat(),
+        };
+    }
+
+    /// A row that follows a pick has picked values itself, but for the other keys that it is found by.
+    fn choose_by(&mut self, conditions: &[&Expr], scope: &Scope) {
+        let keys = conditions.iter().map(|it| scope.equated(it)).collect_vec();
+        for (condition, own) in zip(conditions, &keys) {
+            let matched = self.note(condition, true, scope);
+            for (column, was) in zip(&mut self.columns, &scope.columns) {
+                if own.contains(was) || !keys.iter().flatten().contains(was) {
+                    column.chosen_by.extend(matched.traces.clone());
+                }
+            }
+        }
+        for ranking in conditions.iter().filter_map(|it| scope.value(it).ranking) {
+            self.keep_first(&ranking);
+        }
+        for (table, ends) in conditions.iter().flat_map(|it| scope.bounds(it)) {
+            self.columns.iter_mut().for_each(|it| it.end_with(&table, &ends));
+        }
+    }
+
+    /// Returns what a row has to match, if it stays where that `condition` `holds`, or where it does not.
+    fn note(&mut self, condition: &Expr, holds: bool, scope: &Scope) -> Value {
+        let found = scope.matched(condition, holds);
+        // A function's own totals of its bundled sources show in its drift.
+        let others = found
+            .iter()
+            .filter(|(it, _)| !(it.is_bundled && matches!(it.lead.way, Way::Picked(_))));
+        self.matched.extend(others.map(|(it, by)| Matched { lead: it.lead.clone(), by: *by }));
+        Value::flag(found)
+    }
+
+    fn keep_first(&mut self, ranking: &Ranking) {
+        self.columns.iter_mut().for_each(|it| *it = ranking.first(it));
+    }
+}

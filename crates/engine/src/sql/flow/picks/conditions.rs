@@ -1,0 +1,88 @@
+//! What a condition asks of the rows that it keeps.
+
+use std::collections::BTreeSet;
+
+use datafusion::logical_expr::Operator::{self, *};
+use datafusion::logical_expr::{BinaryExpr, Expr};
+use itertools::{Itertools, chain};
+use rebundle_model::flow::picks::{Lead, Match, Pick, Way};
+
+use super::values::{Scope, Trace, Value};
+
+pub fn comparison(expr: &Expr) -> Option<(&Expr, Operator, &Expr)> {
+    let Expr::BinaryExpr(BinaryExpr { left, op, right }) = expr else { return None };
+    let op = match op {
+        IsNotDistinctFrom => Eq,
+        IsDistinctFrom => NotEq,
+        Eq | NotEq | Lt | LtEq | Gt | GtEq => *op,
+        _ => return None,
+    };
+    Some((left, op, right))
+}
+
+pub fn compared(a: &Value, op: Operator, b: &Value) -> Vec<(Trace, Match)> {
+    let (of_a, of_b) = match op {
+        // It filters one column by a constant.
+        _ if (&a.traces | &b.traces).len() < 2 => return Vec::new(),
+        Eq => (Match::Equal, Match::Equal),
+        GtEq => (Match::AtMost, Match::AtLeast),
+        LtEq => (Match::AtLeast, Match::AtMost),
+        _ => return Vec::new(),
+    };
+    let may_follow = |(it, by): &(Trace, Match)| match it.lead.way {
+        Way::Copied(_) => true,
+        Way::Computed(_) => by.follows(Pick::Other),
+        Way::Picked(pick) => by.follows(pick),
+    };
+    let each = [(a, of_a), (b, of_b)].into_iter();
+    let each = each.flat_map(|(side, by)| side.all_traces().map(move |it| (it.clone(), by)));
+    each.filter(may_follow).collect()
+}
+
+impl Scope<'_> {
+    /// For the rows where that `condition` `holds`, or where it does not.
+    pub fn matched(&self, condition: &Expr, holds: bool) -> Vec<(Trace, Match)> {
+        if let Some((a, op, b)) = comparison(condition) {
+            let op = op.negate().filter(|_| !holds).unwrap_or(op);
+            return compared(&self.value(a), op, &self.value(b));
+        }
+        match condition {
+            Expr::BinaryExpr(BinaryExpr { left, op: And | Or, right }) => {
+                [left, right].map(|it| self.matched(it, holds)).concat()
+            }
+            Expr::Alias(it) => self.matched(&it.expr, holds),
+            Expr::Not(it) => self.matched(it, !holds),
+            Expr::IsNull(_) | Expr::IsNotNull(_) => Vec::new(),
+            _ => compared(&self.value(condition), Eq, &Value::default()),
+        }
+    }
+
+    /// The two sides of an equality.
+    pub fn equated(&self, condition: &Expr) -> Vec<Value> {
+        let sides = comparison(condition).filter(|it| it.1 == Eq);
+        sides.into_iter().flat_map(|(a, _, b)| [self.value(a), self.value(b)]).collect()
+    }
+
+    /// Each table of which a `condition` keeps no rows beyond the end of some others, with those.
+    pub fn bounds(&self, condition: &Expr) -> Vec<(String, BTreeSet<String>)> {
+        let Some((a, op, b)) = comparison(condition) else { return Vec::new() };
+        let (a, b) = (&self.value(a), &self.value(b));
+        let bound = |own: &Value, other: &Value| {
+            let [own, other] = [own, other].map(|value| {
+                let Trace { lead, is_bundled } = value.traces.iter().exactly_one().ok()?;
+                let tells_its_block = match &lead.way {
+                    Way::Copied(name) => {
+                        value.is_place || op == Eq && *is_bundled && name.ends_with("hash")
+                    }
+                    Way::Picked(pick) => value.is_place && *pick == Pick::Greatest,
+                    Way::Computed(_) => false,
+                };
+                tells_its_block.then(|| lead.clone())
+            });
+            let Lead { table, within, .. } = other?;
+            Some((own?.table, chain!(within, [table]).collect()))
+        };
+        let of_a = bound(a, b).filter(|_| matches!(op, Eq | Lt | LtEq));
+        chain!(of_a, bound(b, a).filter(|_| matches!(op, Eq | Gt | GtEq))).collect()
+    }
+}

@@ -1,0 +1,236 @@
+//! Where an expression's values come from, and whether a total picks them.
+
+use std::collections::BTreeSet;
+use std::mem::take;
+use std::rc::Rc;
+
+use datafusion::common::DFSchema;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::logical_expr::{Expr, LogicalPlan, SortExpr, TableScan};
+use rebundle_model::flow::picks::{Lead, Match, Pick, Way};
+use rebundle_model::table::NO_BLOCK_COLUMN;
+use rebundle_sql::subquery;
+
+use super::Node;
+use super::conditions::{compared, comparison};
+use crate::sql::flow::{drift, table_of};
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Trace {
+    pub lead: Lead,
+    pub is_bundled: bool,
+}
+
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct Value {
+    pub traces: BTreeSet<Trace>,
+    /// Every table that has a say in it.
+    pub givers: BTreeSet<String>,
+    /// What its row had to match.
+    pub chosen_by: BTreeSet<Trace>,
+    /// It is made from a block or a time.
+    pub is_place: bool,
+    /// It is of a single row that has a block.
+    is_of_a_row: bool,
+    /// It is made from its row's rank in this.
+    pub ranking: Option<Rc<Ranking>>,
+}
+
+/// An order in which a later block's row can come first.
+#[derive(PartialEq, Eq)]
+pub struct Ranking {
+    groups: Vec<Value>,
+    key: Value,
+    first: Pick,
+}
+
+/// What an expression can name.
+pub struct Scope<'a> {
+    pub schemas: Vec<&'a DFSchema>,
+    pub columns: Vec<Value>,
+    /// With whether each is bundled.
+    pub tables: BTreeSet<(String, bool)>,
+}
+
+pub fn scanned(plan: &LogicalPlan, scan: &TableScan) -> ((String, bool), Vec<Value>) {
+    let (name, block_column, is_bundled) = table_of(plan, scan);
+    let table = (name, is_bundled);
+    let each = scan.projected_schema.fields().iter().map(|field| Value {
+        traces: [Trace::new(&table, Way::Copied(field.name().clone()))].into(),
+        givers: [table.0.clone()].into(),
+        is_place: drift::is_place(field, &block_column),
+        is_of_a_row: block_column != NO_BLOCK_COLUMN,
+        ..Value::default()
+    });
+    let columns = each.collect();
+    (table, columns)
+}
+
+impl Trace {
+    fn new((table, is_bundled): &(String, bool), way: Way) -> Self {
+        let lead = Lead { table: table.clone(), way, within: BTreeSet::new() };
+        Self { lead, is_bundled: *is_bundled }
+    }
+}
+
+impl Value {
+    pub fn any_of(all: impl IntoIterator<Item = Self>) -> Self {
+        all.into_iter().fold(Self::default(), |a, b| Self {
+            traces: &a.traces | &b.traces,
+            givers: &a.givers | &b.givers,
+            chosen_by: &a.chosen_by | &b.chosen_by,
+            is_place: a.is_place || b.is_place,
+            is_of_a_row: a.is_of_a_row || b.is_of_a_row,
+            ranking: a.ranking.or(b.ranking),
+        })
+    }
+
+    pub fn given_by(tables: &BTreeSet<(String, bool)>) -> Self {
+        Self { givers: tables.iter().map(|it| it.0.clone()).collect(), ..Self::default() }
+    }
+
+    /// Whether a row matches these.
+    pub fn flag(matched: Vec<(Trace, Match)>) -> Self {
+        // Only the catalog can tell whether a bound by a stored column is a plain filter.
+        let is_sure = |(it, by): &(Trace, Match)| {
+            *by == Match::Equal || matches!(it.lead.way, Way::Picked(_))
+        };
+        let traces = matched.into_iter().filter(is_sure).map(|it| it.0).collect();
+        Self { traces, ..Self::default() }.computed()
+    }
+
+    pub fn all_traces(&self) -> impl Iterator<Item = &Trace> {
+        self.traces.union(&self.chosen_by)
+    }
+
+    pub fn leads(&self) -> BTreeSet<Lead> {
+        self.all_traces().map(|it| it.lead.clone()).collect()
+    }
+
+    pub fn computed(mut self) -> Self {
+        self.change(|lead| match &mut lead.way {
+            Way::Copied(column) => lead.way = Way::Computed(take(column)),
+            Way::Picked(pick @ (Pick::Greatest | Pick::Least)) => *pick = Pick::Other,
+            Way::Computed(_) | Way::Picked(_) => {}
+        });
+        self
+    }
+
+    /// The rows of that `table` end where any of these `others` does.
+    pub fn end_with(&mut self, table: &str, others: &BTreeSet<String>) {
+        self.change(|it| it.within.extend(others.iter().filter(|_| it.table == table).cloned()));
+    }
+
+    fn picked(mut self, pick: Pick) -> Self {
+        self.change(|it| it.way = Way::Picked(pick));
+        Self { is_of_a_row: false, ranking: None, ..self }
+    }
+
+    fn change(&mut self, change: impl Fn(&mut Lead)) {
+        for mut trace in take(&mut self.traces) {
+            change(&mut trace.lead);
+            self.traces.insert(trace);
+        }
+    }
+}
+
+impl Ranking {
+    /// A `value` of the rows that come first.
+    pub fn first(&self, value: &Value) -> Value {
+        if self.groups.iter().any(|it| it.traces == value.traces) {
+            return value.clone();
+        }
+        let is_key = value.traces == self.key.traces || value.is_place && self.key.is_place;
+        value.clone().picked(if is_key { self.first } else { Pick::Other })
+    }
+}
+
+impl Scope<'_> {
+    pub fn value(&self, expr: &Expr) -> Value {
+        if let Some((a, op, b)) = comparison(expr) {
+            let (a, b) = (self.value(a), self.value(b));
+            let flag = Value::flag(compared(&a, op, &b));
+            return Value {
+                givers: &a.givers | &b.givers,
+                ranking: a.ranking.or(b.ranking),
+                ..flag
+            };
+        }
+        match expr {
+            Expr::Column(column) => {
+                let mut start = 0;
+                for schema in &self.schemas {
+                    if let Some(at) = schema.maybe_index_of_column(column) {
+                        return self.columns[start + at].clone();
+                    }
+                    start += schema.fields().len();
+                }
+                Value::default()
+            }
+            Expr::Alias(_) | Expr::Cast(_) | Expr::TryCast(_) | Expr::ScalarSubquery(_) => {
+                self.operands(expr)
+            }
+            Expr::Case(it) => {
+                let results = it.when_then_expr.iter().map(|it| &it.1).chain(&it.else_expr);
+                let results = results.map(|it| self.value(it));
+                Value::any_of(results.chain([self.operands(expr).computed()]))
+            }
+            Expr::AggregateFunction(it) => {
+                self.total(it.func.name(), &it.params.args, &[], &it.params.order_by)
+            }
+            Expr::WindowFunction(it) => {
+                let (name, it) = (it.fun.name(), &it.params);
+                self.total(name, &it.args, &it.partition_by, &it.order_by)
+            }
+            Expr::Negative(_) => Value { is_place: false, ..self.operands(expr).computed() },
+            _ => self.operands(expr).computed(),
+        }
+    }
+
+    fn operands(&self, expr: &Expr) -> Value {
+        let mut all = subquery(expr).map_or(Vec::new(), |it| Node::of(&it.subquery, false).columns);
+        let _cannot_fail = expr.apply_children(|it| {
+            all.push(self.value(it));
+            Ok(TreeNodeRecursion::Continue)
+        });
+        Value::any_of(all)
+    }
+
+    fn total(&self, name: &str, arguments: &[Expr], groups: &[Expr], order: &[SortExpr]) -> Value {
+        let mut read = arguments.first().map(|it| self.value(it)).unwrap_or_default();
+        read.givers.extend(Value::given_by(&self.tables).givers);
+        let backwards = Vec::from_iter(order.iter().map(SortExpr::reverse));
+        let first = |order: &[SortExpr], read: Value| match self.ranking(&[], order, true) {
+            Some(ranking) => ranking.first(&read),
+            None => Value { is_of_a_row: false, ..read },
+        };
+        let rank = |order| self.ranking(groups, order, !groups.is_empty()).map(Rc::new);
+        match name {
+            "row_number" | "rank" | "dense_rank" => Value { ranking: rank(order), ..read },
+            "lead" | "lag" => read,
+            "first_value" | "nth_value" | "array_agg" => first(order, read),
+            "last_value" => first(&backwards, read),
+            "min" if read.is_place => Value { is_of_a_row: false, ..read },
+            "min" => read.picked(Pick::Least),
+            "max" => read.picked(Pick::Greatest),
+            _ => {
+                if read.traces.is_empty() {
+                    let each = self.tables.iter();
+                    read.traces.extend(each.map(|it| Trace::new(it, Way::Picked(Pick::Summary))));
+                }
+                read.picked(Pick::Summary)
+            }
+        }
+    }
+
+    /// The earliest rows stay where they are, and an order of totals names no row. Nor does one of other
+    /// values than blocks or times, unless it `is_narrow`: by groups, or for one row.
+    pub fn ranking(&self, groups: &[Expr], order: &[SortExpr], is_narrow: bool) -> Option<Ranking> {
+        let SortExpr { expr, asc, .. } = order.first()?;
+        let key = self.value(expr);
+        let can_move = if key.is_place { !asc } else { is_narrow && key.is_of_a_row };
+        let groups = groups.iter().map(|it| self.value(it)).collect();
+        let first = if *asc { Pick::Least } else { Pick::Greatest };
+        can_move.then_some(Ranking { groups, key, first })
+    }
+}
