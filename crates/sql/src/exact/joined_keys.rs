@@ -4,6 +4,8 @@
 //! distinct for a join would match a row once for each. So such a key is grouped in its one spelling,
 //! and gives the least of those that its rows have.
 
+mod windows;
+
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
@@ -14,7 +16,10 @@ use datafusion::error::Result;
 use datafusion::functions_aggregate::min_max::min;
 use datafusion::logical_expr::expr::Alias;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
-use datafusion::logical_expr::{Aggregate, Cast, Expr, ExprSchemable, LogicalPlan, Projection};
+use datafusion::logical_expr::utils::grouping_set_to_exprlist;
+use datafusion::logical_expr::{
+    Aggregate, Cast, Expr, ExprSchemable, LogicalPlan, Projection, ident, when,
+};
 use datafusion::optimizer::ApplyOrder;
 use itertools::Itertools;
 use rebundle_abi::{CANONICAL_HEX, canonical_hex};
@@ -84,7 +89,13 @@ fn has_spellings(key: &Expr, schema: &DFSchema) -> bool {
 }
 
 /// For each `WITH` that is read twice, the columns whose spellings are merged.
-type Merged = HashMap<TableReference, BTreeSet<Column>>;
+type Merged = HashMap<TableReference, Keys>;
+
+#[derive(Default)]
+struct Keys {
+    of_groups: BTreeSet<Column>,
+    of_windows: Vec<windows::Uses>,
+}
 
 /// A `WITH` has the same groups in each use, even if only one is joined.
 fn of_plan(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
@@ -92,11 +103,14 @@ fn of_plan(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     let mut plan = plan.transform_down_with_subqueries(|node| of_join(node, &mut merged))?;
     if !merged.is_empty() {
         let in_each_use = |node: LogicalPlan| match &node {
-            LogicalPlan::SubqueryAlias(it) if let Some(columns) = merged.get(&it.alias) => {
+            LogicalPlan::SubqueryAlias(it) if let Some(keys) = merged.get(&it.alias) => {
                 let places =
-                    columns.iter().filter_map(|column| it.schema.maybe_index_of_column(column));
+                    keys.of_groups.iter().filter_map(|key| it.schema.maybe_index_of_column(key));
                 let places = places.collect();
-                merge(node, &places, &mut Merged::new())
+                let node = keys.of_windows.iter().try_fold(node, |node, uses| {
+                    windows::merge(node, uses.clone(), &mut Merged::new()).map(|it| it.data)
+                })?;
+                merge(node, &places, &mut Merged::new()).map(|it| Transformed::yes(it.data))
             }
             _ => Ok(Transformed::no(node)),
         };
@@ -106,18 +120,25 @@ fn of_plan(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
 }
 
 fn of_join(node: LogicalPlan, merged: &mut Merged) -> Result<Transformed<LogicalPlan>> {
-    match &node {
-        LogicalPlan::Join(it) if matches!(it.join_type, Inner | Left | Right | Full) => {}
-        _ => return Ok(Transformed::no(node)),
-    }
+    let compared = compared_by(&node)?;
+    windows::merge_tested(node, merged)?.transform_data(|node| in_inputs(node, &compared, merged))
+}
+
+/// The columns that `node` compares in their one spelling, if it is a join that pairs rows.
+fn compared_by(node: &LogicalPlan) -> Result<Vec<Column>> {
     let mut compared = Vec::new();
+    match node {
+        LogicalPlan::Join(it) if matches!(it.join_type, Inner | Left | Right | Full) => {}
+        LogicalPlan::AsOfJoin(_) => {}
+        _ => return Ok(compared),
+    }
     node.apply_expressions(|condition| {
         condition.apply(|part| {
             compared.extend(respelt(part).and_then(passed));
             Ok(TreeNodeRecursion::Continue)
         })
     })?;
-    in_inputs(node, &compared, merged)
+    Ok(compared)
 }
 
 fn in_inputs(
@@ -143,9 +164,10 @@ fn merge(
     let compared = places.iter().map(named).collect_vec();
     match &mut node {
         _ if places.is_empty() => Ok(Transformed::no(node)),
-        Plan::Aggregate(groups) if !matches!(groups.group_expr[..], [Expr::GroupingSet(_)]) => {
-            Ok(merge_groups(groups, places, merged)?
-                .map_or(Transformed::no(node), Transformed::yes))
+        Plan::Aggregate(groups) => {
+            let has_sets = matches!(groups.group_expr[..], [Expr::GroupingSet(_)]);
+            let merge = if has_sets { merge_sets } else { merge_groups };
+            Ok(merge(groups, places, merged)?.map_or(Transformed::no(node), Transformed::yes))
         }
         Plan::Projection(it) => {
             let compared = places.iter().filter_map(|at| passed(&it.expr[*at])).collect_vec();
@@ -153,14 +175,15 @@ fn merge(
         }
         Plan::Filter(filter) => {
             let tested = filter.predicate.column_refs().into_iter().cloned().collect_vec();
-            let windows = node.map_children(|it| merge_partitions(it, &tested, &compared))?;
+            let windows =
+                node.map_children(|it| windows::merge_partitions(it, &tested, &compared))?;
             windows.transform_data(|node| in_inputs(node, &compared, merged))
         }
         Plan::SubqueryAlias(it) => {
             let name = it.alias.clone();
             let node = node.map_children(|input| merge(input, places, merged))?;
             if node.transformed && with_names::as_written(&name).is_some() {
-                merged.entry(name).or_default().extend(compared);
+                merged.entry(name).or_default().of_groups.extend(compared);
             }
             Ok(node)
         }
@@ -203,36 +226,55 @@ fn merge_groups(
         output[at] =
             Expr::from(Column::from_name(least)).alias_qualified(table.cloned(), field.name());
     }
-    let groups =
-        LogicalPlan::Aggregate(Aggregate::try_new(Arc::clone(&groups.input), keys, calls)?);
-    let groups = Arc::new(in_inputs(groups, &compared, merged)?.data);
-    Ok(Some(LogicalPlan::Projection(Projection::try_new(output, groups)?)))
+    regrouped(
+        Aggregate::try_new(Arc::clone(&groups.input), keys, calls)?,
+        output,
+        &compared,
+        merged,
+    )
 }
 
-/// For the windows by whose outputs a filter chooses some rows of each key.
-fn merge_partitions(
-    mut node: LogicalPlan,
-    tested: &[Column],
-    compared: &[Column],
-) -> Result<Transformed<LogicalPlan>> {
-    let LogicalPlan::Window(window) = &mut node else { return Ok(Transformed::no(node)) };
-    let (schema, mut changed) = (window.input.schema(), false);
-    let outputs = window.schema.columns().split_off(schema.fields().len());
-    // The calls of one node must have the same keys.
-    let is_tested = outputs.iter().any(|it| tested.contains(it));
-    for named in window.window_expr.iter_mut().filter(|_| is_tested) {
-        let Expr::WindowFunction(mut call) = bare(named).clone() else { continue };
-        for key in &mut call.params.partition_by {
-            if passed(key).is_some_and(|it| compared.contains(&it)) && has_spellings(key, schema) {
-                *key = canonical_hex(std::mem::take(key));
-            }
-        }
-        let call = Expr::WindowFunction(call);
-        if call != *bare(named) {
-            (*named, changed) =
-                (NamePreserver::new_for_projection().save(named).restore(call), true);
-        }
+/// As [`merge_groups`]. The least spelling is null in the sets that leave its key out.
+fn merge_sets(
+    groups: &Aggregate,
+    places: &BTreeSet<usize>,
+    merged: &mut Merged,
+) -> Result<Option<LogicalPlan>> {
+    let keys = grouping_set_to_exprlist(&groups.group_expr)?;
+    let joined = places.iter().filter_map(|at| Some((*at, *keys.get(*at)?)));
+    let joined = joined.filter(|(_, key)| has_spellings(key, groups.input.schema())).collect_vec();
+    if joined.is_empty() {
+        return Ok(None);
     }
-    Transformed::new_transformed(node, changed)
-        .transform_data(|node| node.map_children(|it| merge_partitions(it, tested, compared)))
+    let compared = joined.iter().filter_map(|(_, key)| passed(key)).collect_vec();
+    let (mut sets, mut calls) = (groups.group_expr[0].clone(), groups.aggr_expr.clone());
+    let mut output = groups.schema.iter().map(Expr::from).collect_vec();
+    for (at, key) in joined {
+        let [one, least] = ["one", "least"].map(|it| format!("{it} spelling of {}", output[at]));
+        let respelt = canonical_hex(bare(key).clone()).alias(&one);
+        sets = sets
+            .map_children(|it| Ok(Transformed::yes(if it == *key { respelt.clone() } else { it })))?
+            .data;
+        calls.push(min(bare(key).clone()).alias(&least));
+        let (table, field) = groups.schema.qualified_field(at);
+        output[at] = when(ident(one).is_not_null(), ident(least))
+            .end()?
+            .alias_qualified(table.cloned(), field.name());
+    }
+    regrouped(
+        Aggregate::try_new(Arc::clone(&groups.input), vec![sets], calls)?,
+        output,
+        &compared,
+        merged,
+    )
+}
+
+fn regrouped(
+    groups: Aggregate,
+    output: Vec<Expr>,
+    compared: &[Column],
+    merged: &mut Merged,
+) -> Result<Option<LogicalPlan>> {
+    let groups = Arc::new(in_inputs(LogicalPlan::Aggregate(groups), compared, merged)?.data);
+    Ok(Some(LogicalPlan::Projection(Projection::try_new(output, groups)?)))
 }

@@ -4,6 +4,7 @@
 //! or on its first [`plan`]. Each has a [`Patch`], and a test that DataFusion still needs it.
 
 mod arguments;
+mod call_orders;
 mod calls;
 mod cast_names;
 mod casts;
@@ -12,6 +13,7 @@ mod comparisons;
 mod correlated;
 mod decimals;
 mod dependencies;
+mod distinct_orders;
 mod division;
 mod doubles;
 mod edges;
@@ -104,7 +106,7 @@ use self::overflow::{CheckedOperators, WideSums};
 use self::percentiles::ExactPercentile;
 use self::products::DecimalProducts;
 use self::ranges::WideRanges;
-pub use self::repeats::{PICKING, settle};
+pub use self::repeats::{PICKING, settle, with_as_of_ties};
 use self::rule::{Instead, StandIn};
 use self::subqueries::{
     drop_unused_sorts, name_lists, refuse_lossy_recursion, refuse_second_draws,
@@ -293,6 +295,7 @@ pub fn plan(plan: LogicalPlan, patches: &Patches) -> Result<LogicalPlan, Problem
         widened_columns(&plan, &[]).map_err(problem)?;
     }
     let rewrites = patches.keep::<fn(LogicalPlan) -> Result<LogicalPlan>>([
+        (Patch::SubquerySorts, distinct_orders::hand_on as _),
         (Patch::Repeats, repeats::settle_repeats as _),
         (Patch::SubquerySorts, drop_unused_sorts as _),
         (Patch::Lookups, lookups::restate as _),

@@ -26,11 +26,15 @@ use itertools::Itertools;
 
 use super::numbered_frames::numbered;
 use super::places::{has_one_order, places, with_places};
-use super::{LISTING, estimates, float_sums};
+use super::{LISTING, call_orders, distinct_orders, estimates, float_sums};
 use crate::any_node;
 
 /// The aggregates that give the value of one of their rows, by its place.
 pub const PICKING: [&str; 4] = ["any_value", "first_value", "last_value", "nth_value"];
+/// The window functions that give all peers one value, whatever their frame.
+pub const RANKING: [&str; 4] = ["cume_dist", "dense_rank", "percent_rank", "rank"];
+/// A column of an as-of join's right side.
+const PLACE: &str = "place among rows of one time";
 
 /// Takes a plan that has not been analysed.
 pub fn settle_repeats(plan: LogicalPlan) -> Result<LogicalPlan> {
@@ -93,7 +97,6 @@ fn used_names(plan: &LogicalPlan) -> HashSet<String> {
 
 /// Leaves its right side one row for each key and time.
 fn settle_as_of(mut join: AsOfJoin, is_used: &dyn Fn(&str) -> bool) -> Result<LogicalPlan> {
-    const PLACE: &str = "place among rows of one time";
     let keys = join.on.iter().map(|(_, right)| right).chain([&join.match_condition.right]);
     let place = row_number().partition_by(keys.unique().cloned().collect());
     let time = join.match_condition.right.clone().sort(true, false);
@@ -104,6 +107,22 @@ fn settle_as_of(mut join: AsOfJoin, is_used: &dyn Fn(&str) -> bool) -> Result<Lo
     let (first, output) = (Arc::new(LogicalPlan::Filter(first)), Arc::clone(join.right.schema()));
     join.right = Arc::new(LogicalPlan::Projection(Projection::new_from_schema(first, output)));
     Ok(LogicalPlan::AsOfJoin(join))
+}
+
+/// Such a right `side` with all of its rows again, for whatever needs only its keys and times.
+pub fn with_as_of_ties(side: LogicalPlan) -> Result<LogicalPlan> {
+    match side {
+        LogicalPlan::Window(it)
+            if it.window_expr.iter().all(|it| it.qualified_name().1 == PLACE) =>
+        {
+            let columns = it.input.schema().iter().map(Expr::from).chain([lit(1_u64).alias(PLACE)]);
+            Projection::try_new(columns.collect(), it.input).map(LogicalPlan::Projection)
+        }
+        LogicalPlan::Filter(_) | LogicalPlan::Projection(_) => {
+            side.map_children(|it| with_as_of_ties(it).map(Transformed::yes)).data()
+        }
+        other => Ok(other),
+    }
 }
 
 /// Makes the rows of one node depend on which rows its input has, and not on their order.
@@ -131,11 +150,15 @@ fn break_ties(mut node: LogicalPlan, is_used: &dyn Fn(&str) -> bool) -> Result<L
         is_used(it.name())
             && RowConverter::supports_fields(&[SortField::new(it.data_type().clone())])
     });
-    let mut ties =
-        Ties { places: places(input), columns: columns.map(Expr::from).collect(), is_in_order };
+    let mut ties = Ties {
+        places: places(input),
+        columns: columns.map(Expr::from).collect(),
+        is_in_order,
+        shared: Vec::new(),
+    };
     match &mut node {
         LogicalPlan::Sort(sort) => ties.break_in(&mut sort.expr),
-        LogicalPlan::Limit(limit) => {
+        LogicalPlan::Limit(limit) if distinct_orders::of(&limit.input).is_none() => {
             // Only the limit may end a recursion, and no join can be made of a sort in `EXISTS`.
             let stays = |it: &LogicalPlan| {
                 matches!(it, LogicalPlan::RecursiveQuery(_)) || it.contains_outer_reference()
@@ -157,6 +180,9 @@ fn break_ties(mut node: LogicalPlan, is_used: &dyn Fn(&str) -> bool) -> Result<L
             });
             let picked: HashSet<_> = picking.flat_map(Expr::column_refs).collect();
             ties.columns.retain(|it| it.try_as_col().is_some_and(|it| picked.contains(it)));
+            let mut shared = call_orders::longest(&aggregate.aggr_expr);
+            ties.break_in(&mut shared);
+            ties.shared = shared;
             aggregate.aggr_expr.iter_mut().for_each(|it| ties.settle_call(it, &schema));
         }
         LogicalPlan::Window(window) => {
@@ -225,6 +251,8 @@ struct Ties {
     columns: Vec<Expr>,
     /// Then whatever names no order takes that of its input.
     is_in_order: bool,
+    /// The order of a group's input.
+    shared: Vec<SortExpr>,
 }
 
 impl Ties {
@@ -293,7 +321,11 @@ impl Ties {
         Window::try_new(vec![first], Arc::new(input)).map(LogicalPlan::Window)
     }
 
-    fn settle_pick(&self, AggregateFunction { func, params }: &mut AggregateFunction) {
+    fn settle_pick(&self, call: &mut AggregateFunction) {
+        if call_orders::follow(call, &self.shared) {
+            return;
+        }
+        let AggregateFunction { func, params } = call;
         if func.name() == "any_value" {
             (*func, params.null_treatment) = (first_value_udaf(), Some(NullTreatment::IgnoreNulls));
         }
@@ -309,7 +341,7 @@ impl Ties {
         let is_whole = start.is_unbounded() && end.is_unbounded();
         // More keys would tell peers apart, so they may be added only where peers do not count.
         let counts_rows = match fun.name() {
-            "cume_dist" | "dense_rank" | "percent_rank" | "rank" => false,
+            name if RANKING.contains(&name) => false,
             "lag" | "lead" | "ntile" | "row_number" => {
                 params.window_frame = WindowFrame::new(Some(true));
                 true
@@ -324,6 +356,10 @@ impl Ties {
             _ => false,
         };
         if counts_rows {
+            // It is the same frame to this call, and `RANGE` takes no list or struct as a key.
+            if params.window_frame.units != WindowFrameUnits::Rows {
+                params.window_frame = WindowFrame::new((!is_whole).then_some(true));
+            }
             self.break_in(&mut params.order_by);
         }
         if let WindowFunctionDefinition::AggregateUDF(function) = fun {

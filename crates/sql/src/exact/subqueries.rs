@@ -75,7 +75,7 @@ fn is_keyless(exprs: &[Expr]) -> bool {
 }
 
 /// Whether its value depends on an order of rows that it does not name.
-fn assumes_order(expr: &Expr) -> bool {
+pub fn assumes_order(expr: &Expr) -> bool {
     match expr {
         Expr::Alias(alias) => assumes_order(&alias.expr),
         Expr::AggregateFunction(call)

@@ -84,3 +84,22 @@ async fn a_with_that_is_read_twice_hides_a_table_only_where_it_is_in_scope() {
     ])
     .await;
 }
+
+#[tokio::test]
+async fn spellings_are_merged_for_as_of_joins_rollups_and_later_conditions() {
+    let of = |rest: &str| {
+        format!(
+            "{TABLES}, w AS (SELECT token, row_number() OVER (PARTITION BY token ORDER BY n) AS s FROM v) SELECT t.token, s {rest}"
+        )
+    };
+    expect(&[
+        (&of("FROM (SELECT *, 2 AS m FROM t) t ASOF JOIN (SELECT token, n, sum(n) AS s FROM v GROUP BY 1, 2) g \
+              MATCH_CONDITION (m >= n) ON g.token = t.token"), "0xab|2 usdc|1"),
+        (&of("FROM t RIGHT JOIN (SELECT token, sum(n) + grouping(token) AS s FROM v GROUP BY ROLLUP (token)) g \
+              ON g.token = t.token"), "0xab|2 null|1 null|1 null|6 usdc|1"),
+        (&of("FROM t LEFT JOIN w USING (token) WHERE s = 1 OR s IS NULL"), "0xab|1 usdc|1"),
+        (&of("FROM t JOIN w ON w.token = t.token AND s + 3 <= length(t.token)"), "0xab|1 usdc|1"),
+        (&of(", (SELECT max(s) FROM w) FROM t LEFT JOIN w USING (token) WHERE s = 1 OR s IS NULL"), "0xab|1|2 usdc|1|2"),
+    ])
+    .await;
+}

@@ -155,3 +155,53 @@ async fn frames_and_estimates_without_ties_are_those_of_a_single_read() {
         assert_eq!(answer(&twice(&select)).await, once, "{calls}");
     }
 }
+
+#[tokio::test]
+async fn orders_that_agree_still_do_once_their_ties_are_broken() {
+    for calls in [
+        "(array_agg(x ORDER BY k))[1], (array_agg(x ORDER BY k DESC))[2]",
+        "(array_agg(x ORDER BY k))[1], string_agg(x::TEXT, ',' ORDER BY k, x DESC)",
+        "string_agg(x::TEXT, ',' ORDER BY k), string_agg(DISTINCT x::TEXT, ','), string_agg(DISTINCT k::TEXT, '')",
+        "string_agg(x::TEXT, ','), nth_value(x, 2 ORDER BY k DESC), array_agg(x ORDER BY k)",
+    ] {
+        for groups in ["", "GROUP BY k > 0"] {
+            let all = answers(&format!("SELECT {calls} FROM TABLE {groups}")).await;
+            assert_eq!(all.len(), 1, "{calls}: {all:?}");
+        }
+    }
+    let ends = "SELECT (array_agg(gas ORDER BY block_number))[1], (array_agg(gas ORDER BY block_number DESC))[1] FROM blocks";
+    expect(&[(&twice(ends), "100|300")]).await;
+}
+
+#[tokio::test]
+async fn a_list_may_break_the_ties_of_a_range_frame() {
+    for frame in ["", "RANGE BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING"] {
+        let select = format!(
+            "SELECT l, first_value(x) OVER (ORDER BY k {frame}) FROM (SELECT *, [x] AS l FROM TABLE)"
+        );
+        assert_eq!(answers(&select).await.len(), 1);
+    }
+}
+
+#[tokio::test]
+async fn the_order_of_a_distinct_on_reaches_its_limit_and_the_calls_above_it() {
+    let last = "SELECT DISTINCT ON (value / 2) value AS n FROM range(12) ORDER BY value / 2 DESC, value DESC";
+    for (sql, rows) in [
+        (format!("{last} LIMIT 2"), "11 9"),
+        (
+            format!(
+                "SELECT array_agg(n), string_agg(n::TEXT, ''), count(*) FROM ({last}) c WHERE n > 1"
+            ),
+            "[11, 9, 7, 5, 3]|119753|5",
+        ),
+        (format!("SELECT array_agg(n) FROM ({last}) GROUP BY n % 4"), "[11, 7, 3] [9, 5, 1]"),
+        (
+            format!("SELECT n, lag(n) OVER (), count(*) OVER () FROM ({last} LIMIT 3)"),
+            "11|null|3 7|9|3 9|11|3",
+        ),
+    ] {
+        for sql in [twice(&sql), sql] {
+            assert_eq!(rows_of(Select::parse(&sql).unwrap(), 4).await.unwrap(), rows, "{sql}");
+        }
+    }
+}

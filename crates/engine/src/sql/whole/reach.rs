@@ -87,8 +87,9 @@ impl Reach {
         let groups = keys.chain([((time.clone() - floor) / lit(length)).alias("period")]);
         let last = if looks_back(op) { max(time) } else { min(time) }.alias("time");
         let mut summary = join.clone();
-        summary.side =
-            LogicalPlanBuilder::from(join.side.clone()).aggregate(groups, [last])?.build()?;
+        summary.side = LogicalPlanBuilder::from(rebundle_sql::with_as_of_ties(join.side.clone())?)
+            .aggregate(groups, [last])?
+            .build()?;
         summary.on.iter_mut().zip(names).for_each(|((_, key), name)| *key = ident(name));
         summary.as_of = Some((whole_number(own), op, ident("time")));
         Ok(Some(summary.value_in(Column::new_unqualified("time"), sides).await?))
