@@ -1,6 +1,6 @@
 # Idle slots overwhelm one slow store machine
 
-Partly fixed. Seen twice at f5b7d2e7 [on 800 slots](../scale.md#what-f5b7d2e7-did-on-800-slots), the second time with no other work.
+Seen twice at f5b7d2e7 [on 800 slots](../scale.md#what-f5b7d2e7-did-on-800-slots), the second time with no other work.
 
 Twelve runs had 20 to 60 bundles left each, and committed a few in a minute. All 800 slots were busy, after thousands of splits. One MinIO machine of 150, which lost up to half
 of its CPU time to its host, held 14,000 sockets, 6,000 of them abandoned, and sent 200 to 500 MB/s. In the first case it recovered within 10 s of the load's end.
@@ -15,8 +15,9 @@ come in time. Readers are bounded for each bundle, but 25 bundles with 32 reader
 | Its drive moved to another machine, and MinIO restarted | The next run, a full rerun, had no tail |
 
 **Fix:** While half of a bundle's readers wait for the store, it gets more than two only as they gain. While they wait on several workers, none is backed up.
-With one slow file and 48 slots, the bundle then had 7 attempts, but the machine still sent the file over four times. It has not been tried on 800 slots.
+Nor does it get more than two before any has got on, unless its pieces have 64 MB each, since each reads its row group from the start.
+With one slow file and 48 slots, the machine then sent the file under twice, where it had sent it over four times. It has not been tried on 800 slots.
 
-**Test:** `readers_that_all_wait_for_the_store_are_not_backed_up`.
+**Test:** `readers_that_all_wait_for_the_store_are_not_backed_up`, `a_large_file_on_a_slow_machine_gets_few_readers`.
 
-**Open:** A large bundle is split by its size before any piece has waited, and each piece reads its row group from the start.
+**Cost:** A bundle's third reader may wait for one heartbeat.

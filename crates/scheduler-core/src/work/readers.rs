@@ -12,12 +12,13 @@ use super::fleet::Task;
 
 /// A bundle may have this many without any evidence.
 const FREE_READERS: usize = 32;
-/// And this many while they mostly wait for the store.
+/// And this many while they mostly wait for the store, or none is known to have got on.
 const FREE_WAITING_READERS: usize = 2;
 /// Twice the readers must be this much faster together, for there to be more.
 const LEAST_GAIN: f64 = 1.25;
+/// Before this, a task may not have asked for its input yet.
+const LEAST_TELLING_MS: u64 = 100;
 
-/// Of the bundles that have many, or whose readers wait.
 #[derive(Default)]
 pub(super) struct Readers(BTreeMap<(BundleId, RunId), Crowd>);
 
@@ -25,6 +26,8 @@ pub(super) struct Readers(BTreeMap<(BundleId, RunId), Crowd>);
 struct Crowd {
     now: usize,
     waits: bool,
+    /// One has got past its first steps, or has computed for a while.
+    has_got_on: bool,
     /// Those on which one waits.
     workers: usize,
     /// Their positions a millisecond together, and how many they were, when that last gained.
@@ -39,15 +42,22 @@ impl Readers {
         let wait = |tasks: &[&Task]| {
             2 * tasks.iter().filter(|it| it.waits_for_store).count() >= tasks.len()
         };
-        let many =
-            groups.into_iter().filter(|(_, tasks)| tasks.len() >= FREE_READERS / 2 || wait(tasks));
-        let crowds = many.map(|((bundle, run), tasks)| {
-            let (key, now) = ((bundle, run.clone()), tasks.len());
-            let mut best = self.0.get(&key).copied().unwrap_or_default().best;
+        let gets_on = |task: &&Task| {
+            task.latest.is_some_and(|it| {
+                !task.is_at_start(it.position)
+                    || !task.waits_for_store && it.running_ms >= LEAST_TELLING_MS
+            })
+        };
+        let crowds = groups.into_iter().map(|((bundle, run), tasks)| {
+            let (key, now, waits) = ((bundle, run.clone()), tasks.len(), wait(&tasks));
+            let Crowd { mut best, has_got_on, .. } = self.0.get(&key).copied().unwrap_or_default();
+            let has_got_on = has_got_on || tasks.iter().any(gets_on);
             let speeds = tasks.iter().filter_map(|it| Some(1.0 / it.ms_per_position()?));
             let speeds = speeds.filter(|it| it.is_finite()).sorted_by(f64::total_cmp).collect_vec();
-            // An older task's average still has the times when it had less company.
-            if speeds.len() >= (now * 3 / 4).max(1) {
+            if now < FREE_READERS / 2 && !waits {
+                best = Default::default();
+            } else if speeds.len() >= (now * 3 / 4).max(1) {
+                // An older task's average still has the times when it had less company.
                 let together = speeds[speeds.len() / 4] * now as f64;
                 if together > best.0 * LEAST_GAIN {
                     best = (together, now);
@@ -55,7 +65,8 @@ impl Readers {
             }
             let workers =
                 tasks.iter().filter(|it| it.waits_for_store).unique_by(|it| it.worker).count();
-            (key, Crowd { now, waits: wait(&tasks), workers, best })
+            let now = now + tasks.iter().filter(|it| it.halvings > 0).count();
+            (key, Crowd { now, waits, has_got_on, workers, best })
         });
         self.0 = crowds.collect();
     }
@@ -68,12 +79,16 @@ impl Readers {
             && crowd.is_some_and(|it| it.waits && it.workers > 1)
     }
 
-    /// Whether this task may be split, which then counts.
-    pub fn admit(&mut self, task: &Task) -> bool {
+    /// Whether this task may be split, which then counts. One that `is_large` has many row groups.
+    pub fn admit(&mut self, task: &Task, is_large: bool) -> bool {
         let crowd = task.first_run().and_then(|run| self.0.get_mut(&(task.bundle, run.clone())));
         crowd.is_none_or(|it| {
             it.now += 1;
-            let free = if it.waits { FREE_WAITING_READERS } else { FREE_READERS };
+            let free = if it.waits || !(it.has_got_on || is_large) {
+                FREE_WAITING_READERS
+            } else {
+                FREE_READERS
+            };
             it.now <= free.max(2 * it.best.1)
         })
     }

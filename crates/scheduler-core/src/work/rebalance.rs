@@ -142,7 +142,12 @@ impl Scheduler {
             outlooks.iter().filter(|(id, task, outlook)| self.should_split(*id, task, outlook));
         let mut long = long.map(|(id, ..)| *id).collect_vec();
         self.fleet.readers.count(self.fleet.tasks.values());
-        long.retain(|id| self.fleet.readers.admit(&self.fleet.tasks[id]));
+        long.retain(|id| {
+            let task = &self.fleet.tasks[id];
+            let inputs = self.leased_runs(*id, task).find_map(|run| run.inputs.as_ref());
+            let is_large = inputs.is_some_and(|it| it.weight_of(task.part()) >= LARGE_PIECE_WEIGHT);
+            self.fleet.readers.admit(task, is_large)
+        });
         long.truncate(idle - taken_back.len());
         let spare = idle - taken_back.len() - long.len();
 

@@ -121,8 +121,7 @@ fn readers_that_all_wait_for_the_store_are_not_backed_up() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_large_file_on_a_slow_machine_gets_few_readers() {
+fn a_large_file_on_a_slow_machine_gets_few_readers() {
     let (most, _) = readers_of_a_slow_machine();
-    assert!(most <= 4, "known issue: {most} are made by its size, before any has waited");
+    assert!(most <= 4, "{most}");
 }
