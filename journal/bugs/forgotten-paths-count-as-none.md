@@ -10,4 +10,4 @@
 
 **Test:** `a_path_past_a_table_counts_though_that_had_no_name_when_it_was_taken`.
 
-**Cost:** A sound join of two targets that was copied in that time is refused too, until it is made again. Copies that 0.6.0 made have no such record.
+**Cost:** A sound join of two targets that was copied in that time is refused too, until it is made again.

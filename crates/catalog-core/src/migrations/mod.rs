@@ -11,8 +11,10 @@ mod indexes;
 mod kinds;
 mod lineage;
 mod listings;
+mod paths;
 mod per_bundle;
 mod provenance;
+mod replacements;
 mod runner;
 mod specs;
 mod successors;
@@ -51,4 +53,7 @@ pub const MIGRATIONS: &[Migration] = &[
     Migration::new("due", "table/", due::present_version),
     Migration::new("clocks", "run/", clocks::of_run),
     Migration::new("bare-hex", "table/", kinds::read_again),
+    Migration::new("replacements", "table/", replacements::of_restore),
+    Migration::new("runs-in-order", "run/", paths::line_up),
+    Migration::new("paths", paths::IN_ORDER, paths::trace_again),
 ];

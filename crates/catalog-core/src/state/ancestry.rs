@@ -185,6 +185,17 @@ impl Ancestry {
         draft.finish()
     }
 
+    /// Those that `traced` has past a `table`. Returns whether any was new.
+    pub(crate) fn add_paths_past(&mut self, table: TableId, traced: &Self) -> bool {
+        let before = self.clone();
+        for ancestor in &mut self.0 {
+            if let Some(its) = traced.find(ancestor.id).and_then(|it| it.beside.get(&table)) {
+                unite(&mut ancestor.beside, table, its);
+            }
+        }
+        *self != before
+    }
+
     /// Each table, with the names that it was read under and the bundles that were made from it.
     pub(crate) fn tables(
         &self,

@@ -276,6 +276,30 @@ fn a_table_that_had_the_name_is_between_only_for_what_it_got_from_the_present_on
 
 #[test]
 fn a_path_past_a_table_counts_though_that_had_no_name_when_it_was_taken() {
+    path_past_a_nameless_table(|_| {});
+}
+
+#[test]
+fn a_path_that_format_6_forgot_is_traced_again() {
+    path_past_a_nameless_table(|catalog| {
+        for (_, record) in catalog.state.records.iter_mut().filter(|it| it.0.starts_with("writer/"))
+        {
+            let mut writer: serde_json::Value = serde_json::from_slice(record).unwrap();
+            for input in writer["act"]["function"]["inputs"].as_array_mut().unwrap() {
+                for it in
+                    input.get_mut("ancestry").and_then(|it| it.as_array_mut()).into_iter().flatten()
+                {
+                    let own = it["id"].as_str().unwrap().to_owned();
+                    it.get_mut("beside").map(|it| it.as_object_mut().unwrap().remove(&own));
+                }
+            }
+            *record = writer.to_string().into();
+        }
+        ["runs-in-order", "paths"].into_iter().for_each(|it| catalog.migrate(it));
+    });
+}
+
+fn path_past_a_nameless_table(after_the_restore: fn(&mut Harness)) {
     let mut catalog = staged();
     catalog.derive("fix", "swaps", "fixed", 0..3);
     catalog.publish("fixed", "swaps").unwrap();
@@ -288,6 +312,7 @@ fn a_path_past_a_table_counts_though_that_had_no_name_when_it_was_taken() {
         .edit(Edit::Restore { name: id("swaps"), other: None, data_bucket: DATA_BUCKET.into() })
         .unwrap();
     catalog.derive("further", "next", "last", 0..3);
+    after_the_restore(&mut catalog);
     for copy in ["next", "last"] {
         catalog.refuses_to_publish(copy, "an earlier `swaps` in blocks 0:3000");
     }

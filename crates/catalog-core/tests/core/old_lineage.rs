@@ -259,3 +259,27 @@ fn the_repair_of_an_update_of_format_1_finds_its_table_renamed_and_its_rows_befo
     let repair = Repair { run: id("add"), table: id("swaps"), blocks: Vec::new() };
     assert_eq!(repairs::plan(&catalog.state, &repair).unwrap().steps.len(), 2);
 }
+
+#[test]
+fn a_restore_of_format_6_counts_as_a_replacement_if_it_undid_one() {
+    for (restores, appends) in [(0, 1), (1, 0), (1, 1), (2, 0), (2, 2)] {
+        let mut catalog = decoded();
+        let append = |catalog: &mut Harness| {
+            catalog.import_again(|it| {
+                let mut file = it.listing.files[0].clone();
+                (file.bucket, file.key) = ("chain".into(), it.listing.files.len().to_string());
+                it.listing.files.push(file);
+            });
+        };
+        catalog.import_again(|it| it.listing.files[2].etag = "new".into());
+        let of_replacement = catalog.state.records.iter().find(|it| it.0.contains("replacement"));
+        let (key, old) = of_replacement.map(|(key, it)| (key.clone(), it.clone())).unwrap();
+        append(&mut catalog);
+        (0..restores).for_each(|_| catalog.restore_name("logs").unwrap());
+        (0..appends).for_each(|_| append(&mut catalog));
+        let right = catalog.state.records.insert(key.clone(), old.clone()).unwrap();
+        assert_eq!(right != old, restores == 2);
+        catalog.migrate("replacements");
+        assert_eq!(catalog.state.records[&key], right, "{restores} and {appends}");
+    }
+}
