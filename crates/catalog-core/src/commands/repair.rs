@@ -9,12 +9,15 @@
 use itertools::Itertools;
 use rebundle_model::catalog_link::{Open, Opened};
 use rebundle_model::digest::RowDigest;
+use rebundle_model::flow::Drift;
 use rebundle_model::job::{Manifest, Outcome};
+use rebundle_model::table::NO_BLOCK_COLUMN;
 use rebundle_model::table::TablePin;
 use rebundle_model::{BundleId, BundleSet, JobId, Problem, RunId, RunSeq, TableName};
 
 use crate::commands::{collect, reservations, runs, unchanged};
 use crate::guards::staged;
+use crate::lineage::half_rewritten::moved::can_move_rows;
 use crate::lineage::history::History;
 use crate::state::records::{
     Area, Content, Held, Jobs, Replacement, Run, StepKind, Table, TableKind,
@@ -22,6 +25,7 @@ use crate::state::records::{
 use crate::state::sabotage::Sabotage;
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
+use crate::state::writers::Recipe;
 use crate::state::{keys, load, marks};
 use crate::{Config, Records, Result, Sabotaged};
 
@@ -105,15 +109,18 @@ pub(crate) fn way_on(
         None => bases.of(bundle).iter().rev().copied().collect(),
     };
     let runs = || steps.iter().map(|it| &history.get(*it).run);
-    let TableKind::Target(target) = records.require(&keys::table(history.table))?.kind else {
-        panic!("a run wrote to a source")
-    };
+    let table = records.require(&keys::table(history.table))?;
+    let moves_rows = |it: &Recipe| can_move_rows(it) && it.drift != Drift::Fixed;
+    let is_one_piece = table.block_column == NO_BLOCK_COLUMN
+        || steps.iter().any(|it| moves_rows(history.recipe(*it)));
+    let blocks = if is_one_piece { String::new() } else { format!(" {blocks}") };
+    let TableKind::Target(target) = table.kind else { panic!("a run wrote to a source") };
     let has_every_column = |(run, _): &(Run, _)| {
         target.columns().iter().all(|column| run.opened.columns.iter().any(|it| it.id == column.id))
     };
     let redos = match load::runs(records, runs())?.values().all(has_every_column) {
         true => {
-            runs().map(|run| format!("`rebundle redo {run} {blocks}`")).join(", then ") + ", or "
+            runs().map(|run| format!("`rebundle redo {run}{blocks}`")).join(", then ") + ", or "
         }
         false => String::new(),
     };

@@ -13,6 +13,7 @@ use std::time::Duration;
 use rebundle_catalog_core::{Result, read};
 use rebundle_model::{Problem, ProblemKind, TableId, TableName};
 use rebundle_node::Settings;
+use rebundle_node::checks::unless_full;
 use serde_json::Value;
 use tokio::sync::Mutex;
 use tokio::time::Instant;
@@ -119,7 +120,10 @@ impl ExternalCatalogs {
                         "nothing is deleted until it is current, or is taken out of the settings",
                     ))
             }
-            Pass { named, .. } => self.warehouse.tidy(&named).await,
+            // Each table's new metadata would wait for the room that only the sweep can make.
+            Pass { named, .. } => unless_full(&self.settings.store, self.warehouse.tidy(&named))
+                .await
+                .unwrap_or(Ok(())),
         }
     }
 

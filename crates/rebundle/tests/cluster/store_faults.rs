@@ -176,8 +176,12 @@ fn a_store_that_keeps_losing_replies_to_puts_only_delays_a_run() {
 
 /// The catalog and the scheduler reach the data bucket, and not their state, through the proxy.
 fn with_a_proxy_to_the_data() -> (Deployment, Proxy) {
+    with_such_a_proxy_and(|_| {})
+}
+
+fn with_such_a_proxy_and(adjust: fn(&mut Settings)) -> (Deployment, Proxy) {
     let layout = Layout { private_state: true, ..one_of_each() };
-    let cluster = Deployment::set_up(Shell::default(), layout, |_| {});
+    let cluster = Deployment::set_up(Shell::default(), layout, adjust);
     let store = &cluster.client().connection().store.endpoint;
     let to_data = cluster.block_on(Proxy::start(store["http://".len()..].parse().unwrap()));
     for config in NODES[..2].iter().map(|name| &cluster.node(name).config) {
@@ -234,4 +238,17 @@ fn while_the_data_bucket_is_full_only_what_frees_it_is_confirmed() {
     to_data.set(Condition::Healthy);
     cluster.ok("faults --clear");
     assert_eq!(cluster.numbers("t"), numbers([0], |n| n * 2));
+}
+
+#[test]
+fn gc_frees_a_full_data_bucket_without_trying_to_write_each_tables_metadata() {
+    let (cluster, to_data) = with_such_a_proxy_and(|it| it.catalog.retention = Default::default());
+    for (table, by) in itertools::iproduct!(0..20, 1..3) {
+        cluster.ok(&format!("run f.sql --into t{table} --param by={by}"));
+    }
+    to_data.set(Condition::Full);
+    let collected: serde_json::Value = cluster.json("gc");
+    assert_eq!(collected["files"], 20, "{collected}");
+    // The store's client tries each write about 60 times.
+    assert!(to_data.spoiled() < 20 * 30, "{}", to_data.spoiled());
 }
