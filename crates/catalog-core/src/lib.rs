@@ -40,7 +40,7 @@ pub use state::retractions::{PresentFiles, Retraction};
 pub use state::sabotage::Sabotage;
 pub use state::sabotage::Sabotaged;
 pub use state::store::Records;
-pub use state::{records, summaries, writers};
+pub use state::{records, summaries, thresholds, writers};
 pub use views::{fates, read, refresh, repairs};
 
 /// A refusal, or with [`ProblemKind::Unavailable`] a failure to read the records.

@@ -30,6 +30,7 @@ use crate::state::load;
 use crate::state::long_reads::{LongReads, RECORDS_PER_TURN};
 use crate::state::records::Table;
 use crate::state::sabotage::Sabotage;
+use crate::state::thresholds::lowered;
 use crate::state::txn::{Batch, Txn};
 use crate::{
     Action, Answer, CheckId, Command, Edit, Event, Note, Peer, Rare, Records, Result, Sabotaged,
@@ -226,7 +227,8 @@ impl Catalog {
     fn control(&mut self, at: Moment, peer: Peer, id: RequestId, calls: &[Call]) {
         let (config, mut long_reads) = (self.config, std::mem::take(&mut self.long_reads));
         let mut trials = std::mem::take(&mut self.trials);
-        long_reads.begin_turn(at.now.tick, config.records_per_turn.unwrap_or(RECORDS_PER_TURN));
+        long_reads
+            .begin_turn(at.now.tick, config.records_per_turn.unwrap_or(lowered(RECORDS_PER_TURN)));
         self.reply_after(at, peer, id, 0, |txn, panics| {
             let mut bytes = 0;
             let answers = calls.iter().map(|call| {

@@ -23,6 +23,8 @@ pub struct Config {
     /// Whether runs over the same source read it together.
     pub share_scans: bool,
     pub comparing: Comparing,
+    /// In place of the bundles that one step files or seals, so that a test needs no large run.
+    pub bundles_per_step: Option<usize>,
     #[cfg(feature = "sabotage")]
     pub sabotage: Option<Sabotage>,
     /// Called after each step of a run, with the place of that step, so that a test can panic there.
@@ -43,6 +45,7 @@ impl Default for Config {
             max_backlog: 250_000,
             share_scans: true,
             comparing: Comparing::default(),
+            bundles_per_step: None,
             #[cfg(feature = "sabotage")]
             sabotage: None,
             #[cfg(feature = "sabotage")]

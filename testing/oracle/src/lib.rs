@@ -106,6 +106,16 @@ impl fmt::Display for History {
     }
 }
 
+/// Whatever `play` plays in this process treats every table as a large one.
+pub fn with_low_thresholds<T: Send>(play: impl FnOnce() -> T + Send) -> T {
+    let lower = |_| rebundle_catalog_core::thresholds::lower();
+    rayon::ThreadPoolBuilder::new()
+        .start_handler(lower)
+        .build()
+        .expect("threads start")
+        .install(play)
+}
+
 #[derive(Debug, Default)]
 pub struct Survey {
     /// With their seeds, in order.

@@ -18,6 +18,9 @@ struct Args {
     /// Play in this process too, and require the same outcomes
     #[arg(long, global = true, requires = "binary")]
     compare: bool,
+    /// Treat every table as a large one
+    #[arg(long, global = true, conflicts_with = "binary")]
+    low_thresholds: bool,
     #[command(subcommand)]
     command: Command,
 }
@@ -53,15 +56,25 @@ fn script(text: &str) -> Result<Script, &'static str> {
 }
 
 fn main() -> Result<ExitCode, Box<dyn std::error::Error>> {
-    let (Args { binary, compare, command }, mut out) = (Args::parse(), io::stdout());
+    let (Args { binary, compare, low_thresholds, command }, mut out) =
+        (Args::parse(), io::stdout());
     let product = match binary.map(std::fs::canonicalize).transpose()? {
         Some(binary) if compare => Product::Compared(binary),
         Some(binary) => Product::Binary(binary),
         None => Product::InProcess(Default::default()),
     };
+    let prepare_thread = move |_| {
+        if low_thresholds {
+            rebundle_catalog_core::thresholds::lower();
+        }
+    };
+    prepare_thread(0);
     let has_held = match command {
         Command::Run { first, seeds, threads } => {
-            let pool = rayon::ThreadPoolBuilder::new().num_threads(threads.unwrap_or(0)).build()?;
+            let pool = rayon::ThreadPoolBuilder::new()
+                .num_threads(threads.unwrap_or(0))
+                .start_handler(prepare_thread)
+                .build()?;
             let tell = |seed, it: &_| drop(writeln!(io::stdout(), "seed {seed}: {it}"));
             let Survey { violations, scenes } =
                 pool.install(|| survey(&product, first..first.saturating_add(seeds), tell));

@@ -19,6 +19,12 @@ fn no_row_is_lost_or_doubled_and_no_plain_work_refused_in_any_scene() {
 }
 
 #[test]
+fn the_code_for_large_tables_loses_doubles_and_refuses_nothing_either() {
+    let survey = rebundle_oracle::with_low_thresholds(|| survey(SOUND, 0..200, |_, _| {}));
+    assert!(survey.violations.is_empty(), "{:?}", survey.violations);
+}
+
+#[test]
 fn histories_that_once_broke_a_promise_keep_it() {
     for (name, script) in Script::named() {
         let history = play(SOUND, script);

@@ -36,6 +36,13 @@ fn a_refresh_leaves_each_recipes_rows_from_scratch_after_any_history() {
 }
 
 #[test]
+fn a_refresh_does_so_with_the_code_for_large_tables_too() {
+    rebundle_oracle::with_low_thresholds(
+        a_refresh_leaves_each_recipes_rows_from_scratch_after_any_history,
+    );
+}
+
+#[test]
 fn a_refresh_that_commits_over_a_users_command_is_caught() {
     let bug = Sabotaged(Some(Sabotage::RemakeOverAnyRows));
     assert!(seeds().par_bridge().any(|seed| play(seed, bug).violation.is_some()));

@@ -22,6 +22,7 @@ use crate::state::keys;
 use crate::state::records::Table;
 use crate::state::retractions::Retraction;
 use crate::state::store::Typed;
+use crate::state::thresholds::lowered;
 use crate::state::txn::Txn;
 use crate::{Command, Records, Result};
 
@@ -48,7 +49,7 @@ pub fn with_other_files(versions: [&Import; 2]) -> BundleSet {
 pub fn pages(import: &Import, stamps: &Stamps) -> Vec<BundleSet> {
     let spanned = BundleSet::covering(with_rows(&import.listing.files).map(|it| it.blocks));
     let bundles = stamps.bundles().intersection(&spanned);
-    bundles.iter().chunks(BUNDLES_PER_PAGE).into_iter().map(Iterator::collect).collect()
+    bundles.iter().chunks(lowered(BUNDLES_PER_PAGE)).into_iter().map(Iterator::collect).collect()
 }
 
 pub fn question(import: &Import, bundles: BundleSet, required: &BlockSet) -> ReadChains {
@@ -79,7 +80,7 @@ pub fn parent_questions(import: &Import, blocks: &BlockSet) -> Vec<ReadChains> {
         start: it.start.saturating_sub(BUNDLE_BLOCKS),
         end: it.end + BUNDLE_BLOCKS,
     }));
-    let pages = around.iter().chunks(BUNDLES_PER_PAGE);
+    let pages = around.iter().chunks(lowered(BUNDLES_PER_PAGE));
     let ask = |bundles: BundleSet| {
         let children = bundles.ranges().iter().map(|it| BlockRange { end: it.end + 1, ..*it });
         ReadChains { as_parents: true, ..question(import, BundleSet::covering(children), blocks) }
@@ -98,7 +99,7 @@ fn with_rows(files: &[SourceFile]) -> impl Iterator<Item = &SourceFile> {
 /// The commands that store what one page has `found`.
 pub fn batches(import: TableId, stamps: &Stamps, found: ChainsByBundle) -> Vec<Command> {
     let stamped = |(bundle, chains)| Some((stamps.at(bundle)?.census, bundle, chains));
-    let batches = found.into_iter().filter_map(stamped).chunks(BUNDLES_PER_CHANGE);
+    let batches = found.into_iter().filter_map(stamped).chunks(lowered(BUNDLES_PER_CHANGE));
     let batches = batches.into_iter().map(|it| NewHashes { import, bundles: it.collect() });
     batches.map(Command::RecordHashes).collect()
 }
@@ -162,7 +163,7 @@ pub fn find_reorg(
     let (mut stretches, mut tally) = (Vec::new(), Tally::default());
     let both =
         changed.iter().filter_map(|it| Some((it.bundle, former.at(it.bundle)?.census, it.id)));
-    for page in both.collect_vec().chunks(BUNDLES_PER_CHANGE) {
+    for page in both.collect_vec().chunks(lowered(BUNDLES_PER_CHANGE)) {
         let keys =
             page.iter().flat_map(|it| [it.1, it.2].map(|of| keys::block_hashes(id, of, it.0)));
         for (&(bundle, ..), (was, now)) in zip(page, records.find_many(keys)?.into_iter().tuples())

@@ -16,6 +16,7 @@ use crate::state::keys;
 use crate::state::records::Table;
 use crate::state::retractions::Retractions;
 use crate::state::store::Typed;
+use crate::state::thresholds::lowered;
 use crate::state::txn::Txn;
 use crate::{Command, Records, Result};
 
@@ -77,7 +78,7 @@ pub fn plan(
     let touched = if replaces { covered } else { covered.difference(&untouched) };
 
     let (mut changed, mut uncounted, mut lost) = (Vec::new(), Vec::new(), LostRows::default());
-    for bundles in &touched.iter().chunks(CENSUSES_PER_CHANGE) {
+    for bundles in &touched.iter().chunks(lowered(CENSUSES_PER_CHANGE)) {
         let key = |it| Some(keys::census(previous?.id, stamps.at(it)?.census, it));
         let bundles = bundles.collect_vec();
         let mut found = records.find_many(bundles.iter().filter_map(|it| key(*it)))?.into_iter();
@@ -197,7 +198,7 @@ pub fn refuse_other_rows(
 
 /// The commands that store an import's censuses.
 pub fn batches(import: TableId, censuses: Vec<NewCensus>) -> Vec<Command> {
-    let batches = censuses.into_iter().chunks(CENSUSES_PER_CHANGE);
+    let batches = censuses.into_iter().chunks(lowered(CENSUSES_PER_CHANGE));
     batches.into_iter().map(|it| Command::RecordCensuses(import, it.collect())).collect()
 }
 

@@ -13,6 +13,7 @@ use crate::state::keys;
 use crate::state::records::{Area, Content, Step, StepKind, Table, TableKind};
 use crate::state::store::Typed;
 use crate::state::succession;
+use crate::state::thresholds::lowered;
 use crate::state::txn::Txn;
 use crate::{Answer, Rare, Result};
 
@@ -35,7 +36,8 @@ pub fn expire(txn: &mut Txn, id: TableId, retention: Duration) -> Result<Answer>
     }
 
     // One version of a source can hold a record for each of its files.
-    let at_once = if matches!(table.kind, TableKind::Imported(_)) { 1 } else { RECORDS_AT_ONCE };
+    let at_once =
+        if matches!(table.kind, TableKind::Imported(_)) { 1 } else { lowered(RECORDS_AT_ONCE) };
     let mut steps = txn.first(keys::steps_after(id, table.oldest), at_once + 1)?;
     steps.truncate(steps.iter().take_while(|step| step.at + retention <= txn.now).count());
     if let Some(pinned) = uses.iter().filter_map(|using| using.pins).min()
@@ -132,7 +134,7 @@ fn purge(txn: &mut Txn, mut table: Table) -> Result<Answer> {
 fn delete_contents(txn: &mut Txn, table: TableId, from: Option<String>) -> Result<bool> {
     let cursor = keys::purge_cursor(table);
     let rest = keys::contents(table).starting_at(from);
-    let last = txn.delete_first(rest, RECORDS_AT_ONCE)?;
+    let last = txn.delete_first(rest, lowered(RECORDS_AT_ONCE))?;
     match &last {
         Some(last) => txn.put(cursor, last),
         None => txn.delete(cursor),

@@ -16,6 +16,7 @@ use crate::state::long_reads::long_read;
 use crate::state::records::{Content, Job};
 use crate::state::sabotage::Sabotage;
 use crate::state::store::Typed;
+use crate::state::thresholds::lowered;
 use crate::state::txn::Txn;
 use crate::state::{keys, load};
 use crate::{Result, Sabotaged};
@@ -45,7 +46,7 @@ pub fn page(txn: &Txn, id: &RunId, from: BundleId) -> Result<DigestPage> {
         run.bundles.intersection(&BundleSet::covering([blocks]))
     };
     let Some(first) = onwards(from).iter().next() else { return Ok(DigestPage::default()) };
-    let rest = onwards(BundleId(first.0 + BUNDLES_PER_SCAN));
+    let rest = onwards(BundleId(first.0 + lowered(BUNDLES_PER_SCAN)));
     let wanted = onwards(first).difference(&rest);
     let end = BundleId(wanted.iter().next_back().unwrap_or(first).0 + 1);
     let (size, table) = (table.totals.bundles.min(end.0 - first.0), table.id);

@@ -24,6 +24,7 @@ use crate::state::long_reads::long_read;
 use crate::state::records::{Content, Held, Jobs, Progress, Run, Table};
 use crate::state::store::Typed;
 use crate::state::summaries::Extent;
+use crate::state::thresholds::lowered;
 use crate::state::txn::Txn;
 use crate::state::writers::{Act, Writer};
 use crate::state::{keys, load};
@@ -128,7 +129,7 @@ impl Plan {
         let history = History::load(records, self.table.id)?.with(own.clone());
         let (mut first, mut stuck, in_flight) = (None, Vec::new(), VecDeque::new());
         let makers = Makers::default();
-        for bundles in &self.concerns.iter().chunks(BUNDLES_PER_SCAN as usize) {
+        for bundles in &self.concerns.iter().chunks(lowered(BUNDLES_PER_SCAN) as usize) {
             // What it reads goes with it, so that memory does not grow with the run.
             let mut reads = Txn::new(UnixMillis::default(), records, &in_flight);
             let bundles = bundles.collect_vec();

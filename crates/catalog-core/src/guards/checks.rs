@@ -16,12 +16,17 @@ use crate::state::{load, summaries};
 use crate::{Records, Result};
 
 pub fn kept(records: &dyn Records, table: &Table) -> Result<Checks> {
+    kept_up_to(records, table, RunSeq(u64::MAX))
+}
+
+/// Without those that runs after the `last` one have added.
+pub(crate) fn kept_up_to(records: &dyn Records, table: &Table, last: RunSeq) -> Result<Checks> {
     let TableKind::Target(target) = &table.kind else { return Ok(Checks::default()) };
     let history = History::load(records, table.id)?;
     let (done, _) = askers(records, &history)?;
     let since = last_drop(&done);
     let inherited = target.inherited_checks.iter().filter(|it| Some(it.after) >= since);
-    let own = done.iter().rev().filter(|(run, _)| Some(*run) >= since);
+    let own = done.iter().rev().filter(|(run, _)| Some(*run) >= since && *run <= last);
     let all = inherited.map(|it| &it.checks).chain(own.map(|(_, asked)| &*asked.checks));
     Ok(all.fold(Checks::default(), Checks::and))
 }

@@ -17,6 +17,7 @@ use crate::Result;
 use crate::lineage::retracted;
 use crate::state::records::{Content, Guard, Held, Table};
 use crate::state::store::Typed;
+use crate::state::thresholds::lowered;
 use crate::state::txn::Txn;
 use crate::state::{keys, load, summaries};
 
@@ -30,7 +31,7 @@ pub fn draw(
     table: &Table,
     key: Option<DigestKey>,
 ) -> Result<Option<SpotCheck>> {
-    let is_due = open.guarded && open.bundles.len() >= LEAST_SPOT_CHECKED_BUNDLES;
+    let is_due = open.guarded && open.bundles.len() >= lowered(LEAST_SPOT_CHECKED_BUNDLES);
     let Some(DigestKey(key)) = key.filter(|_| is_due) else { return Ok(None) };
     let extents = summaries::split_after(txn, table.id, &open.bundles, table.version)?;
     let rows: u64 = extents.iter().map(|it| it.rows).sum();

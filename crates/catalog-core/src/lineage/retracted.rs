@@ -1,14 +1,17 @@
 //! The blocks of a target that were made from retracted blocks, through any tables. No guard keeps them.
 
+use std::collections::BTreeSet;
 use std::iter::{once, zip};
 
 use rebundle_model::census::Census;
 use rebundle_model::flow::Flow;
 use rebundle_model::table::TablePin;
 use rebundle_model::{BlockSet, BundleId, BundleSet, RunId, TableId};
+use xxhash_rust::xxh3::xxh3_128;
 
 use crate::lineage::{coverage, ingredients};
 use crate::state::censuses::Stamps;
+use crate::state::long_reads::long_read;
 use crate::state::provenance::{Imports, Provenance};
 use crate::state::records::TableKind;
 use crate::state::retractions::{Retraction, Retractions};
@@ -18,6 +21,35 @@ use crate::{Records, Result};
 
 /// How many rows of these `bundles` retractions account for, once `run` has `made` others in their place.
 pub(crate) fn rows(
+    records: &dyn Records,
+    (table, bundles): (TableId, &BundleSet),
+    (run, made): (&RunId, &[(BundleId, u64)]),
+) -> Result<u64> {
+    let (held, mut size, mut imports) =
+        (summaries::held(records, table, bundles)?, 0, BTreeSet::new());
+    for (maker, its) in summaries::by_maker(&held) {
+        let old = Provenance::of_run(records, maker)?;
+        let whole = || stamps(&old.spanned).map(|it| it.1.bundles().len()).sum::<u64>();
+        let is_local = since(records, stamps(&old.spanned), &summaries::every_bundle())?.is_empty();
+        size += behind(records, &old, &its)?.bundles().len() + if is_local { 0 } else { whole() };
+        imports.extend(old.imports().chain(old.spanned.iter()).map(|it| it.0));
+    }
+    if size == 0 {
+        return Ok(0);
+    }
+    let count = |import| Ok(Retractions::load(records, import)?.count());
+    let retractions = imports.into_iter().map(count).sum::<Result<usize>>()?;
+    let digest = xxh3_128(format!("{held:?} {made:?}").as_bytes());
+    let (subject, owned) = (
+        ("retracted rows", run, digest, retractions),
+        (bundles.clone(), run.clone(), made.to_vec()),
+    );
+    long_read(records, size, subject, move |it| {
+        count_rows(it, (table, &owned.0), (&owned.1, &owned.2))
+    })
+}
+
+fn count_rows(
     records: &dyn Records,
     (table, bundles): (TableId, &BundleSet),
     (run, made): (&RunId, &[(BundleId, u64)]),
@@ -205,10 +237,18 @@ pub(crate) fn since<'a>(
     for (import, stamps) in imports.filter(|_| !bundles.is_empty()) {
         let retractions = Retractions::load(records, import)?;
         // A retraction reaches as far as any stray block did.
-        for bundle in stamps.within(&retractions.bundles().intersection(bundles)).bundles().iter() {
-            let census = census(records, (import, stamps), bundle)?;
-            found.extend(retractions.since(bundle, census.as_ref()).unwrap_or_default().ranges());
-        }
+        let reached = stamps.within(&retractions.bundles().intersection(bundles));
+        let subject = ("retracted since", import, reached.clone(), retractions.count());
+        found.extend(long_read(records, reached.bundles().len(), subject, move |records| {
+            let mut found = Vec::new();
+            for bundle in reached.bundles().iter() {
+                let census = census(records, (import, &reached), bundle)?;
+                found.extend_from_slice(
+                    retractions.since(bundle, census.as_ref()).unwrap_or_default().ranges(),
+                );
+            }
+            Ok(found)
+        })?);
     }
     Ok(found.into())
 }

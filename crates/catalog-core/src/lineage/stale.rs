@@ -172,6 +172,15 @@ pub(crate) fn stale(
 
 const OTHER_MEANING: &str = "the same function may give other rows in this one";
 
+/// The bundles that have no other cause than [`other_meanings`].
+pub(crate) fn only_for_meaning(causes: &Causes) -> BundleSet {
+    let of = |meaning| {
+        let its = causes.iter().filter(move |it| it.0.ends_with(OTHER_MEANING) == meaning);
+        BundleSet::covering(its.flat_map(|it| it.1.ranges()).copied())
+    };
+    of(true).difference(&of(false))
+}
+
 /// The bundles that will keep an older meaning of their function, once the `due` runs' have been replayed.
 pub(crate) fn other_meanings(history: &History, applied: &[Applied], due: &[RunSeq]) -> Causes {
     let cause = |run| {

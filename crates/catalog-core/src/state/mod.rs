@@ -19,6 +19,7 @@ pub mod sabotage;
 pub mod store;
 pub mod succession;
 pub mod summaries;
+pub mod thresholds;
 pub mod txn;
 pub mod versioned;
 pub mod versions;

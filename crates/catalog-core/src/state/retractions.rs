@@ -216,6 +216,11 @@ impl Retractions {
             .collect()
     }
 
+    /// It rises with every change to them.
+    pub(crate) fn count(&self) -> usize {
+        self.0.len()
+    }
+
     pub(crate) fn count_in(&self, bundle: BundleId) -> usize {
         self.reaching(bundle).count()
     }

@@ -18,7 +18,7 @@ use crate::state::records::{Content, Held, Table};
 use crate::state::remakes::Remade;
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
-use crate::state::versions;
+use crate::state::{thresholds, versions};
 use crate::{Records, Result};
 
 /// The bundles beneath one node of each level, from the leaves to the root. A leaf has an entry for
@@ -28,6 +28,10 @@ const ROOT: usize = WIDTHS.len() - 1;
 /// A run commits its costliest bundles first, all over the table. So most children soon have more
 /// extents than this, and until the run nears its end a swap rewrites only its leaf.
 const MAX_EXTENTS_PER_CHILD: usize = 4;
+
+fn width(level: usize) -> u64 {
+    (if thresholds::are_low() { [1, 2, u64::MAX] } else { WIDTHS })[level]
+}
 
 /// Neighbouring bundles with one authorship.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -174,7 +178,7 @@ impl RangeSummary {
 }
 
 fn child_width(level: usize) -> u64 {
-    level.checked_sub(1).map_or(1, |below| WIDTHS[below])
+    level.checked_sub(1).map_or(1, width)
 }
 
 /// The nodes that swaps of these bundles would update.
@@ -182,7 +186,7 @@ pub(crate) fn keys_above(
     bundles: impl Iterator<Item = (TableId, BundleId)>,
 ) -> impl Iterator<Item = Key<RangeSummary>> {
     let nodes = bundles.cartesian_product(0..WIDTHS.len());
-    let nodes = nodes.map(|((table, bundle), level)| (table, level, bundle.0 / WIDTHS[level]));
+    let nodes = nodes.map(|((table, bundle), level)| (table, level, bundle.0 / width(level)));
     BTreeSet::from_iter(nodes).into_iter().map(|(table, level, at)| keys::summary(table, level, at))
 }
 
@@ -200,7 +204,7 @@ pub(crate) fn update(
 }
 
 fn update_level(txn: &mut Txn, table: TableId, level: usize, parts: &[Part]) -> Result<()> {
-    let place = |part: &Part| part.bundles.start / WIDTHS[level];
+    let place = |part: &Part| part.bundles.start / width(level);
     let by_node = || parts.chunk_by(|a, b| place(a) == place(b));
     let key = |parts: &[Part]| keys::summary(table, level, place(&parts[0]));
     let mut nodes = Vec::new();
@@ -303,7 +307,7 @@ pub(crate) fn locate(
     let whole = || extents.iter().map(|it| (it.blocks, it.rows));
     let mut found = rows.map(|row| part_with(row, whole())).collect_vec();
     for level in (0..ROOT).rev() {
-        let above = |blocks: BlockRange| BundleId::of_block(blocks.start).0 / WIDTHS[level];
+        let above = |blocks: BlockRange| BundleId::of_block(blocks.start).0 / width(level);
         let nodes =
             found.iter().map(|((blocks, _), _)| keys::summary(table, level, above(*blocks)));
         let nodes = records.find_many(nodes)?;

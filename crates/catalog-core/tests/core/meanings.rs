@@ -3,8 +3,9 @@
 use rebundle_catalog_core::refresh;
 use rebundle_model::api::refresh::RefreshRequest;
 use rebundle_model::catalog_link::{Call, CallAnswer, Open, OpenKind};
+use rebundle_model::checks::Checks;
 use rebundle_model::plan::Language;
-use rebundle_model::refresh::{Mandate, PlanQuestion, Work};
+use rebundle_model::refresh::{Ask, Mandate, PlanQuestion, Work};
 
 use crate::harness::{Harness, columns, committed, id};
 use crate::lineage::NONE;
@@ -132,4 +133,29 @@ fn stale_lists_the_blocks_that_a_refresh_would_leave_with_an_old_meaning() {
         catalog.import_again(|it| it.listing.files[2].etag = "new".into());
         assert_eq!(first(&catalog), Some(start));
     }
+}
+
+#[test]
+fn a_bundle_that_is_stale_only_for_its_meaning_is_held_to_no_later_check() {
+    let mut catalog = decoded();
+    let mut open = catalog.submit("checked", "swaps", 1..2, columns(), &["logs"]);
+    let OpenKind::Function { mandate, meaning, .. } = &mut open.kind else { unreachable!() };
+    let checks = Box::new(Checks { check: vec!["amount is not null".into()], unique: Vec::new() });
+    let ask = Ask { blocks: open.bundles.clone(), checks, ..Ask::default() };
+    (*mandate, *meaning) = (Some(Mandate::User(ask).into()), 0);
+    let mut catalog = upgraded(catalog, 5);
+    catalog.try_open(&Open { digest: "digest of bug".into(), ..open }).unwrap();
+    assert_eq!(catalog.land("checked", 1), committed(7));
+    catalog.close("checked");
+    catalog.import_again(|it| it.listing.files[2].etag = "new".into());
+    let request = RefreshRequest { tables: vec![id("swaps")], ..Default::default() };
+    let plan =
+        refresh::plan(&catalog.state, &PlanQuestion { request, ..Default::default() }).unwrap();
+    let mut held = Vec::new();
+    for work in plan.tables[0].work.as_deref().unwrap() {
+        let Work::Pass(pass) = work else { panic!("{plan:?}") };
+        held.extend(pass.bundles.iter().map(|it| (it.0, !pass.checks.is_empty())));
+    }
+    held.sort();
+    assert_eq!(held, [(0, false), (1, true), (2, true)]);
 }

@@ -78,10 +78,11 @@ impl Scheduler {
     /// An undo's jobs need no worker. They are sealed as the catalog settles them, so that neither
     /// one step nor the backlog, which holds up other runs, grows with the undo.
     pub(crate) fn seal_restores(&mut self) {
-        let has_room = |run: &&mut Run| run.is_working() && run.sealed <= RESTORES_AT_ONCE as u64;
+        let at_once = self.config.bundles_per_step.unwrap_or(RESTORES_AT_ONCE);
+        let has_room = |run: &&mut Run| run.is_working() && run.sealed <= at_once as u64;
         let next_slice = |run: &mut Run| {
             let rest = run.to_restore.as_mut().filter(|rest| !rest.is_empty())?;
-            Some((run.header.run.clone(), rest.take_first(RESTORES_AT_ONCE)))
+            Some((run.header.run.clone(), rest.take_first(at_once)))
         };
         while let Some((id, slice)) = self.runs.values_mut().filter(has_room).find_map(next_slice) {
             for bundle in slice.iter() {

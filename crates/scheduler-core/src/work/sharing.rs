@@ -234,7 +234,9 @@ impl Scheduler {
         let run = self.runs.get_mut(id).expect("a run leaves its scan before it ends");
         let (seat, inputs) = run.seat.zip(run.inputs.clone()).expect("it has joined a scan");
         let is_first = filing.weights.is_empty();
-        for bundle in filing.rest.take_first(FILED_AT_ONCE).iter() {
+        for bundle in
+            filing.rest.take_first(self.config.bundles_per_step.unwrap_or(FILED_AT_ONCE)).iter()
+        {
             if run.has_work_in(bundle) {
                 self.scans.update(run, bundle, &self.heat);
                 let weight = inputs.weight(bundle);

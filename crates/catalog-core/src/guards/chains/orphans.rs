@@ -15,6 +15,7 @@ use crate::lineage::{ancestry, provenance, retracted};
 use crate::state::records::Table;
 use crate::state::store::Typed;
 use crate::state::summaries::every_bundle;
+use crate::state::thresholds::lowered;
 use crate::state::{keys, load};
 
 /// About 2 MB of hashes.
@@ -149,7 +150,7 @@ impl Check<'_> {
     /// A reorg can take a sparse source's row without giving any other a new hash.
     fn dropped(&self, pair @ [now, _]: [&Input; 2], bundles: &BundleSet) -> Result<BlockSet> {
         let mut blocks = Vec::new();
-        for bundles in &bundles.iter().chunks(BUNDLES_AT_ONCE) {
+        for bundles in &bundles.iter().chunks(lowered(BUNDLES_AT_ONCE)) {
             let bundles = bundles.collect_vec();
             let keys = bundles.iter().cartesian_product(pair).map(|(bundle, it)| {
                 let stamp = it.stamps.at(*bundle).expect("it has hashes");

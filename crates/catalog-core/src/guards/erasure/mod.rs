@@ -36,6 +36,7 @@ use crate::state::retractions::Retractions;
 use crate::state::roles::{self, Cast};
 use crate::state::store::Typed;
 use crate::state::summaries;
+use crate::state::thresholds::lowered;
 use crate::{Records, Result};
 
 /// Their censuses are in memory together.
@@ -165,7 +166,7 @@ fn examine(
     let authors = held.iter().map(|it| ((it.maker(), it.changed_by()), it.blocks));
     for ((maker, changed_by), blocks) in BTreeMap::from_iter(authors.into_group_map()) {
         let (maker, bundles) = (Behind::load(records, maker)?, BundleSet::covering(blocks));
-        for bundles in &bundles.iter().chunks(BUNDLES_PER_READ) {
+        for bundles in &bundles.iter().chunks(lowered(BUNDLES_PER_READ)) {
             let each =
                 bundles.map(|it| maker.replaced_by(new, is_update, (it, changed_by))).collect_vec();
             let mut findings = judge(records, &each, &mut found.uncounted)?;

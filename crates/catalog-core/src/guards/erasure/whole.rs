@@ -19,6 +19,7 @@ use crate::state::long_reads::long_read;
 use crate::state::provenance::{Dataset, Imports, Provenance};
 use crate::state::retractions::Retractions;
 use crate::state::store::Typed;
+use crate::state::thresholds::lowered;
 use crate::state::{keys, summaries};
 use crate::{Records, Result};
 
@@ -225,7 +226,7 @@ fn shortfall(records: &dyn Records, old: &Imports, new: &Imports) -> Result<Opti
         let (heirs, open) = succession(old, new, import);
         let Some(&(_, first, ..)) = heirs.first() else { continue };
         let retractions = Retractions::load(records, id)?;
-        for bundles in open.iter().collect_vec().chunks(BUNDLES_PER_READ) {
+        for bundles in open.iter().collect_vec().chunks(lowered(BUNDLES_PER_READ)) {
             let with_rows = zip(bundles, censuses(records, id, was, bundles)?)
                 .filter(|(_, had)| had.rows.unpack().iter().any(|rows| *rows > 0));
             let (bundles, olds): (Vec<BundleId>, Vec<_>) = with_rows.unzip();

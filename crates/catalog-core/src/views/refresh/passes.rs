@@ -2,6 +2,7 @@
 
 use itertools::Itertools;
 use rebundle_model::catalog_link::RowCount;
+use rebundle_model::checks::Checks;
 use rebundle_model::refresh::{
     Amendment, Choice, Pass, PassStep, PlanQuestion, Premise, Remaking, RemakingStep, Removal, Work,
 };
@@ -12,9 +13,12 @@ use super::Imports;
 use super::assess::Assessment;
 use super::graph::Node;
 use crate::guards::checks;
+use crate::lineage::half_rewritten::moved::can_move_rows;
 use crate::lineage::recipes::Unknown;
+use crate::lineage::stale::only_for_meaning;
 use crate::state::marks::Input;
 use crate::state::records::TableKind;
+use crate::state::thresholds::lowered;
 use crate::state::{load, summaries};
 use crate::{Records, Result};
 
@@ -33,7 +37,7 @@ pub(super) fn of(
     (question, after): (&PlanQuestion, RunSeq),
     imports: &Imports,
     node: &Node,
-    Assessment { stale, has_stale_input, surplus, gaps, .. }: &Assessment,
+    Assessment { causes, stale, has_stale_input, surplus, gaps, .. }: &Assessment,
 ) -> Result<Vec<Work>> {
     let (Node { table, recipes, .. }, planner) = (node, Planner { records, imports, node, gaps });
     if let Some(obstacle) = &node.obstacle {
@@ -59,7 +63,7 @@ pub(super) fn of(
     } else if !surplus.is_empty() {
         let tables = [table].into_iter().chain(node.inputs()).chain(node.imports());
         let (name, tables) = (table.name.clone(), tables.map(|it| (it.id, it.version)).collect());
-        let bundles = surplus.iter().rev().take(BUNDLES_PER_REMOVAL).collect();
+        let bundles = surplus.iter().rev().take(lowered(BUNDLES_PER_REMOVAL)).collect();
         let removal = Removal { name, tables, turn: target.turn, bundles };
         return Ok(vec![Work::Amendment(Amendment::Removal(removal))]);
     }
@@ -67,7 +71,7 @@ pub(super) fn of(
     let rows = RowCount { before: table.totals.rows, after: table.totals.rows - replaced };
     let premise = Premise { version: table.version, turn: target.turn, rows };
     let fresh = node.bases.bundles(&summaries::every_bundle(), |_| true).difference(stale);
-    let mut passes = Vec::new();
+    let (mut passes, for_meaning) = (Vec::new(), only_for_meaning(causes));
     for (recipe, bundles) in recipes.bundles.iter().filter(|(_, its)| its.intersects(stale)) {
         let step = |&run| {
             let tables = planner.tables(run).filter(|it| it.id != table.id);
@@ -81,11 +85,14 @@ pub(super) fn of(
         let steps = recipe.iter().rev().map(step).collect();
         let remaking =
             Remaking { table: table.id, premise, at: question.at, steps, may_trail: false };
-        passes.push(planner.pass(
-            recipe,
-            [bundles.intersection(stale), fresh.difference(bundles)],
-            remaking,
-        )?);
+        for (checks, its) in planner.by_checks(recipe, bundles.intersection(stale), &for_meaning)? {
+            passes.push(planner.pass(
+                recipe,
+                [its, fresh.difference(bundles)],
+                checks,
+                remaking.clone(),
+            )?);
+        }
     }
     Ok(passes)
 }
@@ -136,10 +143,49 @@ fn unknown_function(node: &Node, unknown: &Unknown, due: &BundleSet) -> Problem 
 }
 
 impl Planner<'_> {
+    /// The checks that a recipe's stale `bundles` are held to. Those that only an upgrade has made
+    /// stale are held to none that was added after they were made.
+    fn by_checks(
+        &self,
+        recipe: &[RunSeq],
+        bundles: BundleSet,
+        for_meaning: &BundleSet,
+    ) -> Result<Vec<(Checks, BundleSet)>> {
+        let Node { table, history, .. } = self.node;
+        let all = checks::kept(self.records, table)?;
+        let (old, rest) = (bundles.intersection(for_meaning), bundles.difference(for_meaning));
+        // One run must make all bundles between which rows can move, or whose hashes must differ.
+        let is_one_piece = recipe.iter().any(|it| can_move_rows(history.recipe(*it)))
+            || all.hash_keys(&table.block_column).next().is_some();
+        if all.is_empty() || old.is_empty() || is_one_piece && !rest.is_empty() {
+            return Ok(vec![(all, bundles)]);
+        }
+        let held = summaries::held(self.records, table.id, &old)?.into_iter().map(|it| {
+            let remade = it.by.made.and_then(|it| it.remade);
+            (remade.map_or(it.by.seq, |it| it.by), it.blocks)
+        });
+        let mut groups = vec![(all, bundles)];
+        for (made, blocks) in held.into_group_map().into_iter().sorted() {
+            let (own, its) =
+                (checks::kept_up_to(self.records, table, made)?, BundleSet::covering(blocks));
+            groups[0].1 = groups[0].1.difference(&its);
+            match groups.iter_mut().find(|it| it.0 == own) {
+                Some((_, same)) => *same = same.union(&its),
+                None => groups.push((own, its)),
+            }
+        }
+        if is_one_piece && groups.iter().filter(|it| !it.1.is_empty()).count() > 1 {
+            return Ok(vec![(groups.swap_remove(0).0, old)]);
+        }
+        groups.retain(|it| !it.1.is_empty());
+        Ok(groups)
+    }
+
     fn pass(
         &self,
         recipe: &[RunSeq],
         [bundles, others]: [BundleSet; 2],
+        checks: Checks,
         remaking: Remaking,
     ) -> Result<Work> {
         let step = |&seq: &RunSeq| -> Result<_> {
@@ -154,7 +200,7 @@ impl Planner<'_> {
         let unfinished = recipe.iter().filter(|it| self.node.recipes.unfinished.contains(it));
         let pending =
             checks::pending(self.records, &self.node.history, &unfinished.copied().collect_vec())?;
-        let checks = checks::kept(self.records, &self.node.table)?.and(&pending);
+        let checks = checks.and(&pending);
         Ok(Work::Pass(Box::new(Pass {
             target,
             bundles,

@@ -1,5 +1,8 @@
 //! Work that changes nothing about its input pays nothing for the rule.
 
+use rebundle_catalog_core::Config;
+use rebundle_model::catalog_link::{Call, CallAnswer, Open};
+
 use super::*;
 
 impl Harness {
@@ -48,4 +51,55 @@ fn an_append_stores_only_the_censuses_that_it_adds_rows_to() {
         Recount { rows: RowCounts::of((1500..2000).map(|block| (block, 8))), ..Recount::default() };
     assert_eq!(catalog.import_counted("logs", import, added), 1);
     catalog.accepts(COPY, &["logs"], "t");
+}
+
+/// The records that the loop reads for a rerun, after nearly all blocks of its source were retracted
+/// and have come back with far fewer rows.
+fn costs_after_a_retraction_of(bundles: u64) -> [usize; 4] {
+    let config = Config { records_per_turn: Some(100), ..Config::default() };
+    let mut catalog = Harness::with(Config { retention: RETENTION, ..config });
+    let blocks = BlockRange { start: 0, end: bundles * 1000 };
+    let import = |catalog: &mut Harness, rows: u64, retracted| {
+        let file = serde_json::json!({
+            "bucket": "chain", "key": rows.to_string(), "bytes": 1, "etag": "etag",
+            "rows": rows * bundles, "blocks": blocks,
+        });
+        let files = vec![serde_json::from_value(file).unwrap()];
+        let import = Import {
+            columns: vec![SourceColumn::new("block_number", "UInt32")],
+            block_column: "block_number".into(),
+            listing: Listing::new(&Coverage::exactly(blocks.into()), files),
+        };
+        let rows = RowCounts::of(blocks.bundles().map(|it| (it.first_block(), rows)));
+        let recount = Recount { rows, retracted, ..Recount::default() };
+        catalog.import_counted("logs", import, recount);
+    };
+    let open = |catalog: &mut Harness, run| {
+        let open = catalog.submit(run, "t", 0..bundles, columns(), &["logs"]);
+        catalog.try_open(&Open { guarded: true, digest: "one function".into(), ..open }).unwrap();
+    };
+    import(&mut catalog, 50, None);
+    open(&mut catalog, "first");
+    catalog.call(Call::Release { run: id("first"), made: Vec::new() }).unwrap();
+    catalog.commit_each("first", &Vec::from_iter(0..bundles), Some(50));
+    catalog.close("first");
+    import(&mut catalog, 1, Some(BlockRange { start: 1000, ..blocks }));
+    let made = Vec::from_iter(blocks.bundles().map(|it| (it, 1)));
+    [
+        catalog.records_read_by(|it| open(it, "again")),
+        catalog.records_read_by(|it| {
+            let counted = it.call(Call::Release { run: id("again"), made });
+            assert!(matches!(counted, Ok(CallAnswer::Counted(it)) if !it.shrinks()), "{counted:?}");
+        }),
+        catalog.records_read_by(|it| it.commit_each("again", &[7], Some(1))),
+        catalog.records_read_by(|it| {
+            let reader = it.submit("reader", "copy", 0..bundles, columns(), &["logs"]);
+            it.try_open(&reader).unwrap();
+        }),
+    ]
+}
+
+#[test]
+fn a_deep_retraction_costs_the_loop_no_more_than_a_shallow_one() {
+    assert_eq!(costs_after_a_retraction_of(1200), costs_after_a_retraction_of(300));
 }

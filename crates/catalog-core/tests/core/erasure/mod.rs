@@ -125,6 +125,11 @@ impl Harness {
         let previous = read::find_table(&self.state, &id(name)).unwrap();
         let (request, new_table) = self.fresh();
         let (coverage, mark) = (import.listing.coverage(), CensusId(request.serial << 32));
+        let mut import = Box::new(PagedImport::new(import).unwrap());
+        import.retraction = recount.retracted.map(|blocks| {
+            let bare = serde_json::json!({"blocks": blocks, "files": [], "vacated": []});
+            serde_json::from_value(bare).unwrap()
+        });
         let (new, stamps) =
             censuses::plan(&self.state, previous.as_ref(), &coverage, recount, mark).unwrap();
         let stored = new.len();
@@ -133,7 +138,7 @@ impl Harness {
         }
         self.edit(Edit::Import {
             name: id(name),
-            import: PagedImport::new(import).unwrap().into(),
+            import,
             stamps,
             new_table,
             data_bucket: DATA_BUCKET.into(),

@@ -54,6 +54,11 @@ fn store(records: &mut Records, changes: Vec<Change>) {
     }
 }
 
+fn scheduler_config() -> scheduler::Config {
+    let bundles_per_step = catalog::thresholds::are_low().then_some(1);
+    scheduler::Config { lease: LEASE, bundles_per_step, ..Default::default() }
+}
+
 impl Cluster {
     pub fn start(sabotaged: Sabotaged) -> Self {
         let (now, records, fresh_key) =
@@ -66,7 +71,7 @@ impl Cluster {
             sabotaged,
             testing: false,
         };
-        let settings = scheduler::Config { lease: LEASE, ..Default::default() };
+        let settings = scheduler_config();
         let mut cluster = Self {
             now,
             config,
@@ -92,10 +97,7 @@ impl Cluster {
         for prefix in scheduler::stored::unfinished_prefixes(&records).unwrap() {
             records.extend(self.look_up(&Lookup::Prefix(prefix)));
         }
-        let (settings, epoch) = (
-            scheduler::Config { lease: LEASE, ..Default::default() },
-            Epoch(1 + self.next_serial()),
-        );
+        let (settings, epoch) = (scheduler_config(), Epoch(1 + self.next_serial()));
         self.scheduler = Scheduler::recover(settings, epoch, self.now, records).unwrap();
         self.catalog = Catalog::recover(self.config, &self.records).unwrap();
         self.worker.forget_tasks();
