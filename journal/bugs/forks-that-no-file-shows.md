@@ -3,8 +3,8 @@
 **Found by:** Independent tests and reviews of reorgs.
 
 In each case below, two histories of the chain give the same files, byte for byte, and the same commands. One is sound and the other
-harmful, so no rule can treat both rightly. `crates/rebundle/tests/cluster/imports/retractions/twins.rs` exports each pair, compares the
-bytes, and plays the commands.
+harmful, so no rule can treat both rightly. `crates/rebundle/tests/cluster/imports/retractions/twins.rs` exports the pairs whose
+files come from two chains, compares the bytes, and plays the commands. The other two have one export, or none, and a `known_issue` test.
 
 | Case | Sound history | Harmful history | What happens |
 |---|---|---|---|

@@ -14,12 +14,13 @@ use parking_lot::Mutex;
 use rebundle_catalog_core::hash_keys::{self, HashRecord};
 use rebundle_catalog_core::{Command, Result, read};
 use rebundle_model::hash_keys::{
-    HashCheck, HashColumn, HashFact, HashQuestion, IndexPart, Repeats, Segment, SharedHashes,
+    HashCheck, HashColumn, HashFact, HashQuestion, IndexPart, Makers, Repeats, Segment,
+    SharedHashes,
 };
 use rebundle_model::inspection::Question;
 use rebundle_model::inspection_link::Asker;
 use rebundle_model::table::{SourceFile, TablePin};
-use rebundle_model::{BundleId, BundleSet, Problem, ProblemKind, TableId, UserName, layout};
+use rebundle_model::{BundleSet, Problem, ProblemKind, TableId, UserName, layout};
 use rebundle_node::http::Json;
 use rebundle_node::{ApiResult, Caller, Turns};
 
@@ -59,14 +60,28 @@ pub async fn of_columns(
     Ok(Json(shared(&state, &question).await?))
 }
 
+pub async fn makers(
+    State(shared): State<Shared>,
+    caller: Caller,
+    Json(target): Json<TableId>,
+) -> ApiResult<Makers> {
+    caller.require_scheduler()?;
+    Ok(Json(shared.read(move |it| hash_keys::makers(it, target)).await?))
+}
+
 pub async fn shared(
     shared: &Shared,
-    SharedHashes { user, columns, replaced }: &SharedHashes,
+    SharedHashes { user, columns, within }: &SharedHashes,
 ) -> Result<Repeats> {
     let mut desk = Desk::new(shared, user, columns.iter().map(|(pin, _)| pin));
-    desk.replaced = replaced.as_ref();
-    let pinned =
-        columns.iter().map(|(pin, name)| (HashColumn { table: pin.id, name: name.clone() }, pin));
+    if let Some((((last, _), others), bundles)) = columns.split_last().zip(within.as_ref()) {
+        let adds_files = others.iter().any(|it| it.0.id == last.id && it.0.version != last.version);
+        desk.part = Some(Part { pin: last, bundles, adds_files });
+    }
+    let pinned = columns
+        .iter()
+        .rev()
+        .map(|(pin, name)| (HashColumn { table: pin.id, name: name.clone() }, pin));
     let pinned = Vec::from_iter(BTreeMap::from_iter(pinned));
     desk.repeats(&pinned).await
 }
@@ -89,9 +104,18 @@ struct Desk<'a> {
     /// It is listed for as long as this lasts.
     check: Arc<(UserName, HashCheck)>,
     tables: Vec<TableId>,
-    /// What is found without these bundles is no fact of their table.
-    replaced: Option<&'a (TableId, BundleSet)>,
+    /// What is found with one is no fact of its table.
+    part: Option<Part<'a>>,
     has_asked: AtomicBool,
+}
+
+/// The files of a table that have blocks of some bundles.
+#[derive(Clone, Copy)]
+struct Part<'a> {
+    pin: &'a TablePin,
+    bundles: &'a BundleSet,
+    /// To those of another version. A column has one index, so they are indexed as one table.
+    adds_files: bool,
 }
 
 impl Drop for Desk<'_> {
@@ -113,7 +137,7 @@ impl<'a> Desk<'a> {
         let mut under_way = shared.hash_checks.under_way.lock();
         under_way.retain(|it| it.strong_count() > 0);
         under_way.push(Arc::downgrade(&check));
-        Self { shared, check, tables, replaced: None, has_asked: AtomicBool::new(false) }
+        Self { shared, check, tables, part: None, has_asked: AtomicBool::new(false) }
     }
 
     /// Each try takes its columns' turns anew, so that a lost file holds up no other check.
@@ -133,7 +157,7 @@ impl<'a> Desk<'a> {
                 Ok(hash_keys::fact(records, &columns)?.filter(|fact| fact.versions == versions))
             })
         };
-        if self.replaced.is_none()
+        if self.part.is_none()
             && let Some(fact) = recorded().await?
         {
             return Ok(fact.repeats);
@@ -143,18 +167,31 @@ impl<'a> Desk<'a> {
         for column in &columns {
             turns.push(self.shared.hash_checks.columns.take(column).await);
         }
-        if self.replaced.is_none()
+        if self.part.is_none()
             && let Some(fact) = recorded().await?
         {
             return Ok(fact.repeats);
         }
         let repeats = rebundle_hashes::compare_columns(self, pinned).await?;
-        if self.replaced.is_some() {
+        if self.part.is_some() {
             return Ok(repeats);
         }
         let fact = HashFact { versions, repeats: repeats.clone() };
         self.record(HashRecord::Fact(columns, fact)).await?;
         Ok(repeats)
+    }
+
+    async fn listed(&self, source: &TablePin) -> Result<Vec<SourceFile>> {
+        let _credit = listings::credit(self.shared, &self.check.0, &source.name).await?;
+        let (id, version, bucket) = (source.id, source.version, self.shared.bucket.name.clone());
+        let listing = move |records: &dyn rebundle_catalog_core::Records| {
+            read::listing(records, id, version, &bucket)
+        };
+        match stored::read(&self.shared.state, listing).await {
+            Ok(listing) => Ok(listing.files),
+            Err(gone) if gone.kind == ProblemKind::Conflict => Err(Problem::outdated(&source.name)),
+            Err(problem) => Err(problem),
+        }
     }
 
     async fn record(&self, record: HashRecord) -> Result<()> {
@@ -175,23 +212,18 @@ impl rebundle_hashes::Desk for Desk<'_> {
     }
 
     async fn files(&self, source: &TablePin) -> Result<Vec<SourceFile>> {
-        let _credit = listings::credit(self.shared, &self.check.0, &source.name).await?;
-        let (id, version, bucket) = (source.id, source.version, self.shared.bucket.name.clone());
-        let listing = move |records: &dyn rebundle_catalog_core::Records| {
-            read::listing(records, id, version, &bucket)
+        let Some(Part { pin, bundles, adds_files }) = self.part.filter(|it| it.pin.id == source.id)
+        else {
+            return self.listed(source).await;
         };
-        match stored::read(&self.shared.state, listing).await {
-            Ok(mut listing) => {
-                if let Some((_, bundles)) = self.replaced.filter(|it| it.0 == id) {
-                    listing
-                        .files
-                        .retain(|it| !bundles.contains(BundleId::of_block(it.blocks.start)));
-                }
-                Ok(listing.files)
-            }
-            Err(gone) if gone.kind == ProblemKind::Conflict => Err(Problem::outdated(&source.name)),
-            Err(problem) => Err(problem),
+        let mut files = self.listed(pin).await?;
+        files.retain(|it| bundles.overlaps(it.blocks));
+        if adds_files {
+            let both = self.listed(source).await?.into_iter().chain(files);
+            let each = both.unique_by(|it| format!("{}/{} {}", it.bucket, it.key, it.version()));
+            files = each.sorted_by_key(|it| it.blocks.start).collect();
         }
+        Ok(files)
     }
 
     async fn index(&self, column: &HashColumn) -> Result<Vec<IndexPart>> {

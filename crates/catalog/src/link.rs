@@ -41,6 +41,7 @@ pub fn routes(shared: Shared) -> Router {
             link::REFRESHES_PATH,
             post(crate::api::refresh::plan).layer(DefaultBodyLimit::disable()),
         )
+        .route(link::MAKERS_PATH, post(crate::hash_keys::makers))
         .route(link::AMENDMENTS_PATH, post(crate::api::refresh::amend))
         .route(link::REPAIRS_PATH, post(crate::verify::plan_repair))
         .with_state(shared)

@@ -37,7 +37,10 @@ pub async fn sql(sql: SqlFunction, check: &Check, stores: &Stores) -> Result<Che
     let (splitting, flow, mut explain) = (sql.splitting, sql.flow(), sql.explain());
     let extends = check.sources.iter().enumerate().filter(|(at, pin)| sql.extends(*at, pin));
     let extends = extends.map(|(_, pin)| pin.name.clone()).collect();
-    let hashes = sql.copied_hashes().into();
+    let hashes = match check.stages.is_empty() {
+        true => sql.copied_hashes().into(),
+        false => sql.hashes_beside(&check.block_column).into(),
+    };
     let function = Arc::new(sql);
 
     let deadline = Instant::now() + check.sample_time;
@@ -82,7 +85,7 @@ pub fn in_stages(checked: Checked, sources: usize, stages: &str) -> Checked {
     let caveat = "The sample's totals and windows cover only its own blocks.";
     let explain = iter::once(stages).chain(notes).chain([caveat]).collect::<Vec<_>>().join("\n");
     let flow = checked.flow.map(|it| it.across_bundles(&checked.columns, sources));
-    Checked { explain, extends: Vec::new(), hashes: Default::default(), flow, ..checked }
+    Checked { explain, extends: Vec::new(), flow, ..checked }
 }
 
 /// The columns that a function with this output would write.

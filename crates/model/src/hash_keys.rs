@@ -4,7 +4,7 @@
 //! These inspections alone write to the store. What they write can be computed again, so it may be
 //! deleted at any time.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -16,7 +16,7 @@ use crate::inspection::{Inspection, Question};
 use crate::layout::Digest;
 use crate::plan::{Function, Splitting};
 use crate::table::{SourceFile, TablePin, TableVersion, WholeInput};
-use crate::{BundleId, BundleSet, TableId, TableName, UnixMillis, UserName};
+use crate::{BundleId, BundleSet, RunId, TableId, TableName, UnixMillis, UserName};
 
 /// Fingerprints fall evenly into this many buckets, which can be compared apart.
 pub const BUCKETS: u64 = 256;
@@ -63,8 +63,17 @@ pub struct HashQuestion {
 pub struct SharedHashes {
     pub user: UserName,
     pub columns: Vec<(TablePin, String)>,
-    /// Bundles of a target among them that do not count, since a run is to replace them.
-    pub replaced: Option<(TableId, BundleSet)>,
+    /// Of the last column, only the files with blocks of these bundles count. That one may be of another
+    /// version of a table before it.
+    pub within: Option<BundleSet>,
+}
+
+/// Whose rows a target has in its bundles, and whose it will not get.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Makers {
+    pub made: BTreeMap<RunId, BundleSet>,
+    /// For its unfinished runs, the bundles that they or newer runs hold.
+    pub past: BTreeMap<RunId, BundleSet>,
 }
 
 /// A check that one of the caller's submits waits for.

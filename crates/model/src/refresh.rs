@@ -223,7 +223,7 @@ pub struct Pass {
     pub target: TablePin,
     pub bundles: BundleSet,
     pub skip_gaps: bool,
-    /// The fresh bundles of its table that have other recipes.
+    /// The bundles of its table that have rows of other recipes or of earlier input.
     pub others: BundleSet,
     /// The table's, and those of its unfinished runs.
     pub checks: Checks,

@@ -1,11 +1,11 @@
 //! Records the indexes of hash columns, and what they show. All of it goes when its table is purged.
 
-use rebundle_model::TableId;
-use rebundle_model::hash_keys::{HashColumn, HashFact, IndexPart};
+use rebundle_model::hash_keys::{HashColumn, HashFact, IndexPart, Makers};
+use rebundle_model::{BundleSet, TableId};
 
-use crate::state::keys;
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
+use crate::state::{keys, load, summaries};
 use crate::{Records, Result};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -27,6 +27,20 @@ pub fn index(records: &dyn Records, column: &HashColumn) -> Result<Vec<IndexPart
 /// Of all its columns.
 pub fn indexes(records: &dyn Records, table: TableId) -> Result<Vec<IndexPart>> {
     records.all(keys::hash_indexes(table))
+}
+
+pub fn makers(records: &dyn Records, target: TableId) -> Result<Makers> {
+    let mut held = summaries::held(records, target, &summaries::every_bundle())?;
+    let uses = records.all(keys::uses(target))?;
+    let runs = load::runs(records, uses.iter().map(|it| &it.run))?.into_iter();
+    let past = runs.filter(|(_, (run, _))| run.opened.table == target).map(|(id, (run, _))| {
+        let taken = held.iter().filter(|it| it.by.seq >= run.opened.seq);
+        (id, BundleSet::covering(taken.map(|it| it.blocks)))
+    });
+    let past = past.collect();
+    held.retain(|it| it.rows > 0);
+    let made = summaries::by_maker(&held).into_iter().map(|(run, its)| (run.clone(), its));
+    Ok(Makers { made: made.collect(), past })
 }
 
 pub(crate) fn record(txn: &mut Txn, record: &HashRecord) -> Result<()> {

@@ -35,7 +35,7 @@ pub async fn refuse_to_publish(
 
     // Bundles that share a hash may share a key, so they are read together.
     let hashes = checks.hash_keys(&pin.block_column).map(|key| (pin.clone(), key[0].clone()));
-    let hashes = SharedHashes { user: user.clone(), columns: hashes.collect(), replaced: None };
+    let hashes = SharedHashes { user: user.clone(), columns: hashes.collect(), within: None };
     let linked = hash_keys::shared(shared, &hashes).await?.bundles;
     let group = |file: &SourceFile| {
         Some(BundleId::of_block(file.blocks.start)).filter(|it| !linked.contains(*it))

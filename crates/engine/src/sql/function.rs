@@ -247,8 +247,17 @@ impl SqlFunction {
         rebundle_sql::with_plain_keys(&self.plan).ok().and_then(|it| flow::of(&it))
     }
 
-    /// Each may be any of the hashes that the function reads.
     pub fn copied_hashes(&self) -> CopiedHashes {
+        self.with_origins(&self.hashes)
+    }
+
+    /// For stages, which place each row by its `block_column`.
+    pub fn hashes_beside(&self, block_column: &str) -> CopiedHashes {
+        self.with_origins(&cross_bundle::hashes_beside(&self.plan, block_column))
+    }
+
+    /// Each may be any of the hashes that the function reads.
+    fn with_origins(&self, hashes: &[String]) -> CopiedHashes {
         let mut read = Vec::new();
         for (at, (table, schema)) in self.sources.iter().zip(&self.reads).enumerate() {
             let names = schema.fields().iter().map(|it| it.name().clone());
@@ -256,7 +265,7 @@ impl SqlFunction {
                 names.filter(|it| cross_bundle::is_hash(table.name(), it)).map(|it| (at, it)),
             );
         }
-        self.hashes.iter().map(|it| (it.clone(), read.clone())).collect()
+        hashes.iter().map(|it| (it.clone(), read.clone())).collect()
     }
 
     /// The plan, and then what each route tests and reads.

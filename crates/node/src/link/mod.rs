@@ -35,6 +35,7 @@ pub const RESUMES_PATH: &str = "/link/v1/resumes";
 /// Whether hashes can serve as a function's keys.
 pub const HASHES_PATH: &str = "/link/v1/hashes";
 pub const SHARED_HASHES_PATH: &str = "/link/v1/shared-hashes";
+pub const MAKERS_PATH: &str = "/link/v1/makers";
 pub const REPAIRS_PATH: &str = "/link/v1/repairs";
 pub const REFRESHES_PATH: &str = "/link/v1/refreshes";
 pub const AMENDMENTS_PATH: &str = "/link/v1/amendments";

@@ -331,28 +331,92 @@ fn a_unique_hash_may_be_in_rows_that_the_run_leaves_out() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_two_bundles_may_share_a_hash_that_is_only_part_of_a_key() {
+fn two_bundles_may_share_a_hash_that_is_only_part_of_a_key() {
     let cluster = with_hashes(&[("a", "value", 1000), ("b", "value - 1", 2000)]);
-    cluster.write("a.sql", "select *, 1 as part from a");
-    cluster.write("b.sql", "select *, 2 as part from b");
-    cluster.ok("run a.sql --into t --unique tx_hash,part");
-    assert_eq!(cluster.run("run b.sql --into t --blocks 1000:").code, 0, "known issue");
+    for (table, [own, other]) in [("t", ["1", "2"]), ("u", ["unhex('ff01')", "unhex('ff02')"])] {
+        cluster.write("a.sql", format!("select *, {own} as part from a"));
+        cluster.ok(&format!("run a.sql --into {table} --unique tx_hash,part"));
+        for (part, code) in [(own, 2), (other, 0)] {
+            cluster.write("b.sql", format!("select *, {part} as part from b"));
+            cluster.run(&format!("run b.sql --into {table} --blocks 1000:")).exits(code);
+        }
+    }
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_two_unfinished_runs_of_one_source_are_compared_across_a_reorg() {
+fn two_unfinished_runs_of_one_source_are_compared_across_a_reorg() {
+    for (first, second) in [(":1000", "1000:"), ("1000:", ":1000")] {
+        let cluster = with_hashes(&[("a", "value", 2000)]);
+        let run = |blocks, more| {
+            cluster.run(&format!("run a.sql --into t --unique tx_hash --blocks {blocks} {more}"))
+        };
+        run(first, "--check 'block_number % 1000 <> 999' --id first").exits(1);
+        import_hashes(&cluster, ("a", "1999 - value", 2000), "--replace");
+        run(second, "").exits(2).says("`rebundle close first`");
+        import_hashes(&cluster, ("a", "value + value % 2 * 5000", 2000), "--replace");
+        run(second, "").exits(0);
+    }
+}
+
+/// A reorg of `a` that gives blocks 999 and 1000 these transactions.
+fn reorg(cluster: &Cluster, [before, after]: [u32; 2]) {
+    let tx = format!("case value when 999 then {before} when 1000 then {after} else value end");
+    import_hashes(cluster, ("a", &tx, 2000), "--replace");
+}
+
+fn assert_unique(cluster: &Cluster, rows: u32) {
+    let counts = cluster.ok("query --csv 'select count(*) n, count(distinct tx_hash) d from t'");
+    assert_eq!(counts.stdout, format!("n,d\n{rows},{rows}\n"));
+}
+
+#[test]
+fn a_refresh_that_fails_where_a_hash_was_does_not_double_it() {
+    for (function, options) in [("a", "--skip-gaps"), ("patch", "--blocks 0:1000")] {
+        let cluster = with_hashes(&[("a", "value", 2000)]);
+        cluster.write("patch.sql", "select * from a where block_number < 5000");
+        cluster.ok(r#"run a.sql --into t --unique tx_hash --check "tx_hash <> sha256('7000')""#);
+        cluster.ok(&format!("run {function}.sql --into t {options}"));
+        reorg(&cluster, [7000, 999]);
+        cluster.run("refresh t").exits(1);
+        assert_unique(&cluster, 2000);
+        reorg(&cluster, [8000, 999]);
+        cluster.ok("refresh t");
+        assert_unique(&cluster, 2000);
+    }
+}
+
+#[test]
+#[should_panic(expected = "in another bundle")]
+fn known_issue_two_functions_bundles_may_exchange_hashes() {
     let cluster = with_hashes(&[("a", "value", 2000)]);
+    cluster.write("patch.sql", "select * from a where block_number < 5000");
+    cluster.ok("run a.sql --into t --unique tx_hash");
+    cluster.ok("run patch.sql --into t --blocks 0:1000");
+    reorg(&cluster, [1000, 999]);
+    cluster.ok("refresh t");
+}
+
+#[test]
+fn a_failed_run_is_not_compared_where_a_newer_one_has_written() {
+    let cluster = with_hashes(&[("a", "value", 2000), ("b", "1999 - value", 2000)]);
     cluster
-        .run("run a.sql --into t --unique tx_hash --blocks :1000 --check 'block_number <> 999'")
+        .run("run b.sql --into t --unique tx_hash --blocks :1000 --check 'block_number <> 5'")
         .exits(1);
-    import_hashes(&cluster, ("a", "1999 - value", 2000), "--replace");
-    assert_eq!(
-        cluster.run("run a.sql --into t --unique tx_hash --blocks 1000:").code,
-        2,
-        "known issue"
-    );
+    cluster.ok("run a.sql --into t --unique tx_hash");
+    cluster.ok("run a.sql --into t --blocks 1000:");
+    assert_unique(&cluster, 2000);
+}
+
+#[test]
+fn the_input_of_a_lost_file_shows_which_hashes_it_had() {
+    let cluster = with_hashes(&[("a", "value", 2000), ("b", "1999 - value", 2000)]);
+    cluster.ok("run a.sql --into t --unique tx_hash");
+    (0..2).for_each(|bundle| crate::repairs::lose(&cluster, "t", bundle));
+    assert_ne!(cluster.run("run b.sql --into t --blocks 1000:").code, 0);
+    for blocks in ["1000:", ":1000"] {
+        cluster.ok(&format!("run a.sql --into t --rewrite --blocks {blocks}"));
+    }
+    assert_unique(&cluster, 2000);
 }
 
 #[test]

@@ -65,8 +65,7 @@ impl Scheduler {
         let Submission { run: id, seq, user, submitted_at, work } = submission;
         let is_diff = matches!(&work, Submitted::Function(run) if run.request.diff);
         let guarded = matches!(&work, Submitted::Function(run) | Submitted::Pass(run, _) if !run.request.allow_shrink);
-        // With `--skip-gaps`, the user has asked for whichever bundles can be written.
-        let awaits_trial = matches!(&work, Submitted::Function(run) | Submitted::Pass(run, _) if !run.request.skip_gaps && run.watched.intersects(&run.bundles));
+        let awaits_trial = matches!(&work, Submitted::Function(run) | Submitted::Pass(run, _) if run.watched.intersects(&run.bundles));
         let repairs =
             if let Submitted::Repair(it) = &work { Some(it.request.run.clone()) } else { None };
         let Particulars { target, digest, priority, skipped, spec } = match work {

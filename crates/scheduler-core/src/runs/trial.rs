@@ -78,7 +78,7 @@ impl Scheduler {
             return self.ask_for_release(id);
         }
         let mandate = run.function().and_then(|it| it.mandate.as_ref());
-        let option = match mandate.is_some_and(|it| it.ask().is_none()) {
+        let option = match mandate.is_some_and(|it| it.ask().is_none_or(|it| it.skip_gaps)) {
             true => "",
             false => "; `--skip-gaps` would write its other bundles",
         };

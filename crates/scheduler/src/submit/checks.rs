@@ -29,7 +29,7 @@ pub async fn refuse_repeated_hashes(
     for key in Vec::from_iter(checks.hash_keys(block_column)) {
         let columns = hashes[&key[0]].iter().map(|(at, it)| (sources[*at].clone(), it.clone()));
         let question =
-            SharedHashes { user: user.clone(), columns: columns.collect(), replaced: None };
+            SharedHashes { user: user.clone(), columns: columns.collect(), within: None };
         if let Some(repeat) = targets.shared_hashes(&question).await?.example {
             let [first, second] = repeat.bundles.map(BundleId::blocks);
             let why = format!("the sources have a hash both in blocks {first} and in {second}");

@@ -306,7 +306,8 @@ impl Submitter {
             described: Described { staging: staging.map(Box::new), ..described },
             listings,
             chosen,
-            watched,
+            // With `--skip-gaps`, the user has asked for whichever bundles can be written.
+            watched: if request.skip_gaps { BundleSet::default() } else { watched },
             block_column,
             checked,
             other_digests,

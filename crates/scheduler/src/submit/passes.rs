@@ -156,7 +156,7 @@ impl Submitter {
         }
         let repeats = self
             .targets
-            .shared_hashes(&SharedHashes { user: user.clone(), columns, replaced: None })
+            .shared_hashes(&SharedHashes { user: user.clone(), columns, within: None })
             .await?;
         if !repeats.bundles.intersects(&first.chosen.bundles) {
             return Ok(());
@@ -165,7 +165,15 @@ impl Submitter {
         if let Ok((table, column)) =
             nearest.iter().map(|(pin, name)| (pin.id, name)).all_equal_value()
             && first.described.target.as_ref().is_some_and(|it| it.id == table)
-            && self.keeps_apart(user, (beneath, first), None, column, function.submitted_at).await?
+            && self
+                .keeps_apart(
+                    user,
+                    (beneath, first),
+                    None,
+                    std::slice::from_ref(column),
+                    function.submitted_at,
+                )
+                .await?
         {
             return Ok(());
         }
@@ -175,19 +183,26 @@ impl Submitter {
         )))
     }
 
-    /// Whether no two bundles of a first step's output share a hash in this `column`.
+    /// Whether no two bundles of a first step's output share a value of this `key`, which begins with a hash.
     pub(super) async fn keeps_apart(
         &self,
         user: &UserName,
         (function, first): (&Function, &Examined),
         also_read: Option<&TablePin>,
-        column: &str,
+        key: &[String],
         submitted_at: UnixMillis,
     ) -> Result<bool, Problem> {
-        let (block, hash) = (quoted(&first.block_column), quoted(column));
+        let (block, hash) = (quoted(&first.block_column), quoted(&key[0]));
+        // Only a hash is indexed, so the other columns are made a part of its spelling.
+        let rest =
+            key[1..].iter().map(|it| format!("coalesce(CAST({} AS VARCHAR), '')", quoted(it)));
+        let spelt = match key.len() {
+            1 => hash.clone(),
+            _ => [format!("hex({hash})")].into_iter().chain(rest).join(" || ' ' || "),
+        };
         let query = unterminated(&function.text);
         let sql = format!(
-            "SELECT {block}, count(*) OVER (PARTITION BY {hash}) AS {hash} FROM ({query}\n) AS made"
+            "SELECT {block}, count(*) OVER (PARTITION BY {spelt}) AS {hash} FROM ({query}\n) AS made"
         );
         let function = KeyedFunction {
             function: function.with_sql(&sql),

@@ -70,7 +70,7 @@ pub(super) fn of(
     let replaced: u64 = summaries::held(records, table.id, stale)?.iter().map(|it| it.rows).sum();
     let rows = RowCount { before: table.totals.rows, after: table.totals.rows - replaced };
     let premise = Premise { version: table.version, turn: target.turn, rows };
-    let fresh = node.bases.bundles(&summaries::every_bundle(), |_| true).difference(stale);
+    let held = node.bases.bundles(&summaries::every_bundle(), |_| true);
     let (mut passes, for_meaning) = (Vec::new(), only_for_meaning(causes));
     for (recipe, bundles) in recipes.bundles.iter().filter(|(_, its)| its.intersects(stale)) {
         let step = |&run| {
@@ -88,7 +88,7 @@ pub(super) fn of(
         for (checks, its) in planner.by_checks(recipe, bundles.intersection(stale), &for_meaning)? {
             passes.push(planner.pass(
                 recipe,
-                [its, fresh.difference(bundles)],
+                [its, held.difference(&bundles.difference(stale))],
                 checks,
                 remaking.clone(),
             )?);

@@ -47,9 +47,25 @@ pub fn is_key(plan: &LogicalPlan, expr: &Expr) -> bool {
 pub fn hash_columns(plan: &LogicalPlan) -> Vec<String> {
     let mut proof = Proof::of(plan);
     let keys = proof.rows(plan).ok().flatten().filter(|_| !proof.is_respelt);
-    let columns = keys.into_iter().flat_map(|it| it.columns).zip(plan.schema().fields());
-    let hashes = columns.filter(|(key, _)| key.is_some_and(|it| it.kind == Kind::Hash));
-    hashes.map(|(_, field)| field.name().clone()).collect()
+    named(plan, keys.as_ref(), |it| it == Kind::Hash)
+}
+
+/// The output columns that are hashes from the bundle of their row's `block_column`, though windows and
+/// limits look at other bundles.
+pub fn hashes_beside(plan: &LogicalPlan, block_column: &str) -> Vec<String> {
+    let mut proof = Proof { may_look_across: true, ..Proof::of(plan) };
+    let keys = proof.rows(plan).ok().flatten().filter(|keys| {
+        !proof.is_respelt
+            && proof.needs.is_empty()
+            && named(plan, Some(keys), is_in_bundle).iter().any(|it| it == block_column)
+    });
+    named(plan, keys.as_ref(), |it| it == Kind::Hash)
+}
+
+fn named(plan: &LogicalPlan, keys: Option<&Keys>, is_wanted: fn(Kind) -> bool) -> Vec<String> {
+    let columns = keys.into_iter().flat_map(|it| &it.columns).zip(plan.schema().fields());
+    let wanted = columns.filter(|(key, _)| key.is_some_and(|it| is_wanted(it.kind)));
+    wanted.map(|(_, field)| field.name().clone()).collect()
 }
 
 /// Whether `expr` is a block of the bundle that its row comes from.
@@ -91,11 +107,19 @@ struct Proof<'a> {
     work_tables: Vec<(String, Rows)>,
     /// Whether a node so far [respells](Keys::respells) a hash.
     is_respelt: bool,
+    /// Windows and limits need no tie, since they leave each row its keys.
+    may_look_across: bool,
 }
 
 impl<'a> Proof<'a> {
     fn of(whole: &'a LogicalPlan) -> Self {
-        Self { whole, needs: Vec::new(), work_tables: Vec::new(), is_respelt: false }
+        Self {
+            whole,
+            needs: Vec::new(),
+            work_tables: Vec::new(),
+            is_respelt: false,
+            may_look_across: false,
+        }
     }
 
     fn rows(&mut self, plan: &LogicalPlan) -> Result<Rows, Problem> {
@@ -160,6 +184,11 @@ impl<'a> Proof<'a> {
                 return Ok(input);
             }
             LogicalPlan::Sort(sort) if sort.fetch.is_none() => return Ok(input),
+            LogicalPlan::Sort(_) | LogicalPlan::Limit(_) | LogicalPlan::Window(_)
+                if self.may_look_across =>
+            {
+                input.columns
+            }
             LogicalPlan::Aggregate(aggregate) => return self.aggregate(plan, aggregate, &input),
             LogicalPlan::Projection(select) => {
                 select.expr.iter().map(|it| input.of(it, schema)).collect()

@@ -5,6 +5,7 @@ mod joins;
 mod losses;
 mod older_tables;
 mod races;
+mod twins;
 mod undeclared;
 mod unions;
 

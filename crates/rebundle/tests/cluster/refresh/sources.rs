@@ -283,10 +283,12 @@ fn a_table_of_final_blocks_inherits_a_unique_hash() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_running_sum_inherits_no_unique_hash() {
-    let sql = "select block_number, sum(n) over (order by n) as n, tx_hash from logs";
-    assert_eq!(inherit_a_hash(sql).1, 0, "known issue");
+fn a_running_sum_or_a_limit_inherits_a_unique_hash() {
+    let sum = "select block_number, sum(n) over (order by n) as n, tx_hash from logs";
+    assert_eq!(inherit_a_hash(sum), (0, 0));
+    assert_eq!(inherit_a_hash("select * from logs order by n limit 1500"), (0, 0));
+    let doubled = "(select * from logs union all select * from logs where n >= 1000)";
+    assert_eq!(inherit_a_hash(&sum.replace("logs", doubled)), (0, 1));
 }
 
 #[test]

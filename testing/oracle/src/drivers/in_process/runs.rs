@@ -122,6 +122,7 @@ impl Cluster {
             python: Default::default(),
             preview: Vec::new(),
         };
+        let watched = if request.skip_gaps { Default::default() } else { found.watched };
         Ok(Box::new(CheckedRun {
             digest: format!("{:064x}", xxh3_128(request.function.text.as_bytes())),
             other_digests: Vec::new(),
@@ -130,7 +131,7 @@ impl Cluster {
             described,
             bundles: chosen.bundles,
             skipped: chosen.skipped_gaps.len(),
-            watched: found.watched,
+            watched,
             clearance: None,
             kept_until,
             block_column: DEFAULT_BLOCK_COLUMN.into(),

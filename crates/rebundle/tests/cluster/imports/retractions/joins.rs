@@ -374,3 +374,35 @@ fn an_upsert_that_may_keep_its_targets_values_waits_for_the_refresh_only_after_a
         assert!(cluster.numbers("t") == reorged());
     }
 }
+
+/// A pool's `origin` may be the node that it was extracted from, or its owner, whom a reorg has changed.
+fn refresh_after_another_origin() -> i32 {
+    let cluster = Cluster::start("");
+    load(&cluster, "blocks", (0, 2000), 9000, "");
+    for (start, options) in [(0, ""), (1990, "--from-block 1990")] {
+        let query = format!(
+            "select b as block_number, 'x{start}' as origin, 1 as chain_id from range({start}, 2000) r(b)"
+        );
+        write_query(&cluster, &format!("pools{start}/x"), &query);
+        cluster.ok(&format!("import pools pools{start} {options}"));
+        if start == 0 {
+            runs(
+                &cluster,
+                "select block_number, n, origin from blocks join pools using (block_number)",
+                "t",
+            );
+        }
+    }
+    cluster.run("refresh t").code
+}
+
+#[test]
+fn a_reorg_shows_in_one_column_of_text() {
+    assert_eq!(refresh_after_another_origin(), 1);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_stamp_in_text_may_have_any_name() {
+    assert_eq!(refresh_after_another_origin(), 0, "known issue");
+}

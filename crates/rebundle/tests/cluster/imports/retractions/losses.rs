@@ -356,3 +356,23 @@ fn blocks_that_show_no_reorg_keep_their_values() {
         );
     }
 }
+
+/// The last command may be for a second reorg, or be the first one's job again.
+fn retract_twice() -> i32 {
+    let cluster = with_a_fix();
+    write(&cluster, "later/logs__3100_to_3299.parquet", &rows(3100..3300, 1, 1), true);
+    cluster.ok("import logs none --from-block 3100");
+    cluster.ok("import logs later --append");
+    cluster.run("import logs none --from-block 3100").code
+}
+
+#[test]
+fn a_repeated_reorg_without_files_keeps_later_blocks() {
+    assert_eq!(retract_twice(), 2);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_second_reorg_may_begin_at_the_same_block_without_files() {
+    assert_eq!(retract_twice(), 0, "known issue");
+}

@@ -1,0 +1,83 @@
+//! Pairs of histories, one sound and one harmful, that give the same files and the same commands.
+
+use rebundle_testkit::Cluster;
+
+use crate::imports::chains::runs;
+use crate::imports::write_query;
+
+/// The blocks at which it has had its reorgs so far.
+type Chain = &'static [u32];
+
+/// Exports the `columns` of these `blocks` from each history's chain, and finds that the bytes are equal.
+fn export(cluster: &Cluster, folder: &str, columns: &str, twins: [(Chain, &str); 2]) {
+    let [sound, harmful] = twins.map(|(chain, blocks)| {
+        let fork = |block| {
+            let each = chain.iter().zip(1..);
+            each.fold("0".into(), |old: String, (at, n)| {
+                format!("case when {block} >= {at} then {n} else {old} end")
+            })
+        };
+        let (own, parent) = (fork("b"), fork("b - 1"));
+        let all = format!("select b, {own} as fork, {parent} as parent from range(1000) r(b)");
+        let query = format!(
+            "select b as block_number, 1 as chain_id, {columns} from ({all}) where {blocks}"
+        );
+        write_query(cluster, &format!("{folder}/x"), &query);
+        std::fs::read(cluster.path(&format!("{folder}/x.parquet"))).unwrap()
+    });
+    assert!(sound == harmful, "`{folder}` tells the histories apart");
+}
+
+/// The second chain's reorg has also orphaned blocks 490:500.
+#[test]
+fn an_append_does_not_show_where_its_fork_began() {
+    let (cluster, columns) = (Cluster::start(""), "sha256(b || '/' || fork) as block_hash");
+    export(&cluster, "old", columns, [(&[], "b < 500"); 2]);
+    export(&cluster, "new", columns, [(&[500], "b >= 500"), (&[490], "b >= 500")]);
+    cluster.ok("import logs old");
+    cluster.ok("import logs new --append");
+}
+
+/// In the first history, both sources are of one fork. In the second, the fork's transactions have changed again.
+#[test]
+fn two_extractions_do_not_show_a_reorg_between_them() {
+    let cluster = Cluster::start("");
+    export(&cluster, "old", "0 as n", [(&[], "true"); 2]);
+    export(&cluster, "logs", "fork as n", [(&[990], "b >= 990"); 2]);
+    export(
+        &cluster,
+        "txs",
+        "least(fork, 1) * 7 as n",
+        [(&[990], "b >= 990"), (&[990, 990], "b >= 990")],
+    );
+    for name in ["logs", "txs"] {
+        cluster.ok(&format!("import {name} old"));
+    }
+    for name in ["logs", "txs"] {
+        cluster.ok(&format!("import {name} {name} --from-block 990"));
+    }
+    runs(
+        &cluster,
+        "select block_number, logs.n + txs.n as n from logs join txs using (block_number)",
+        "t",
+    );
+}
+
+/// In the first history, the fork's first block is empty. In the second, block 490 stands, and the export lacks it.
+#[test]
+fn an_empty_block_before_a_fork_may_be_a_hole() {
+    let (cluster, columns) = (Cluster::start(""), "sha256(b || '/' || fork) as block_hash");
+    export(&cluster, "old", columns, [(&[], "b < 500"); 2]);
+    export(
+        &cluster,
+        "new",
+        columns,
+        [(&[490], "b < 500 and fork = parent"), (&[491], "b < 500 and b <> 490")],
+    );
+    cluster.ok("import logs old");
+    runs(&cluster, "select * from logs", "t");
+    cluster.ok("import logs new --replace");
+    cluster.run("run f.sql --into t").exits(2).says("490:491");
+    cluster.ok("import logs new --replace --blocks 0:500");
+    cluster.ok("run f.sql --into t");
+}
