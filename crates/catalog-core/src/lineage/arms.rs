@@ -13,6 +13,7 @@ use crate::lineage::recipes::onwards;
 use crate::lineage::{coverage, provenance, retracted};
 use crate::state::provenance::{Provenance, Voids};
 use crate::state::records::Table;
+use crate::state::retractions::Retractions;
 use crate::state::{load, summaries};
 use crate::{Records, Result};
 
@@ -51,17 +52,21 @@ pub(crate) fn among(
     sources: &[(Source, u64)],
     blocks: &BlockSet,
 ) -> Result<Shortening> {
-    let (by_import, gone) = trace(records, table, blocks)?;
+    let mut read = Vec::new();
+    for &(source, _) in sources.iter().filter(|_| !blocks.is_empty()) {
+        let behind = provenance::of_run(records, &[source], table, &summaries::every_bundle())?;
+        read.push(behind.imports().map(|it| it.0).unique().collect_vec());
+    }
+    let (by_import, gone) = trace(records, table, blocks, &read.concat())?;
     if by_import.is_empty() {
         return Ok(Shortening::default());
     }
     let (mut voids, mut in_all, mut unexcused) =
         (Voids::default(), blocks.clone(), BlockSet::default());
-    for &(source, end) in sources {
+    for (&(_, end), imports) in sources.iter().zip(read) {
         let lacking = blocks.intersection(&from(end));
-        let behind = provenance::of_run(records, &[source], table, &summaries::every_bundle())?;
         let mut excused = BlockSet::default();
-        for (import, ..) in behind.imports() {
+        for import in imports {
             let its = by_import.of(&[import]).intersection(&lacking);
             excused = excused.union(&its);
             voids.add(import, &its);
@@ -78,7 +83,7 @@ pub(crate) fn among(
 
 /// Those of `blocks` in which all of a table's rows were made from retracted blocks.
 pub(crate) fn gone(records: &dyn Records, table: TableId, blocks: &BlockSet) -> Result<BlockSet> {
-    Ok(trace(records, table, blocks)?.1)
+    Ok(trace(records, table, blocks, &[])?.1)
 }
 
 /// The bundles after these that a target has had, and of which it has no block but retracted ones.
@@ -98,8 +103,13 @@ pub(crate) fn gone_after(
 }
 
 /// Where each import behind these `blocks` has been retracted, and where that leaves no arm. It reads
-/// a census for each bundle that was ever retracted, so ask about few.
-fn trace(records: &dyn Records, table: TableId, blocks: &BlockSet) -> Result<(Voids, BlockSet)> {
+/// a census for each bundle that was ever retracted, so ask about few. The imports that are `now` read may be heirs of its own.
+fn trace(
+    records: &dyn Records,
+    table: TableId,
+    blocks: &BlockSet,
+    now: &[TableId],
+) -> Result<(Voids, BlockSet)> {
     let (mut all, mut gone) = (Voids::default(), Vec::new());
     if blocks.is_empty() {
         return Ok(Default::default());
@@ -110,6 +120,19 @@ fn trace(records: &dyn Records, table: TableId, blocks: &BlockSet) -> Result<(Vo
         for (import, .., stamps) in run.imports() {
             let since = retracted::since(records, std::iter::once((import, stamps)), &its)?;
             voids.add(import, &since.intersection(blocks));
+            let heirs = now
+                .iter()
+                .filter(|heir| !now.contains(&import) && run.imports().all(|it| it.0 != **heir));
+            for &heir in heirs {
+                let reached = Retractions::load(records, heir)?.bundles().intersection(&its);
+                for (bundle, stamp) in reached.iter().filter_map(|it| Some((it, stamps.at(it)?))) {
+                    let since =
+                        retracted::from_heirs(records, [heir], (import, stamp.census), bundle)?;
+                    [import, heir]
+                        .into_iter()
+                        .for_each(|it| voids.add(it, &since.intersection(blocks)));
+                }
+            }
         }
         let since = voids.all();
         voids.extend(&run.voids.within(&blocks.intersection(&(&its).into())));

@@ -10,7 +10,7 @@ use rebundle_model::{BlockSet, BundleId, BundleSet, RunId, TableId};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::lineage::{coverage, ingredients};
-use crate::state::censuses::Stamps;
+use crate::state::censuses::{CensusId, Stamps};
 use crate::state::long_reads::long_read;
 use crate::state::provenance::{Imports, Provenance};
 use crate::state::records::TableKind;
@@ -251,6 +251,40 @@ pub(crate) fn since<'a>(
         })?);
     }
     Ok(found.into())
+}
+
+/// The blocks of a bundle that were retracted from any of the `heirs` of an import since they had the rows
+/// of its `census`. A table is not made again when its source moves to an equal export, and so still names the old one.
+pub(crate) fn from_heirs(
+    records: &dyn Records,
+    heirs: impl IntoIterator<Item = TableId>,
+    (import, census): (TableId, CensusId),
+    bundle: BundleId,
+) -> Result<BlockSet> {
+    let mut found = BlockSet::default();
+    for heir in heirs {
+        let retractions = Retractions::load(records, heir)?;
+        for former in retractions.standing().filter_map(|it| it.former.at(bundle)) {
+            let both = [(import, census), (heir, former.census)];
+            let censuses = records.find_many(both.map(|it| keys::census(it.0, it.1, bundle)))?;
+            let [Some(own), Some(its)] = &censuses[..] else { continue };
+            let mut rows = own.rows.unpack();
+            rows.truncate(rows.iter().rposition(|it| *it > 0).map_or(rows.len(), |it| it + 1));
+            let is_same = match &records
+                .find_many(both.map(|it| keys::block_hashes(it.0, it.1, bundle)))?[..]
+            {
+                [Some(own), Some(its)] => {
+                    own.orphaned_by(its).is_empty() && !own.confirmed_by(its).is_empty()
+                }
+                // Many datasets have one row in every block.
+                _ => rows.iter().any(|it| *it != 1),
+            };
+            if is_same && its.rows.unpack().starts_with(&rows) {
+                found = found.union(&retractions.since(bundle, Some(its)).unwrap_or_default());
+            }
+        }
+    }
+    Ok(found)
 }
 
 /// Those of `blocks` that no reorg has taken from an import since it had those stamps, declared or not.

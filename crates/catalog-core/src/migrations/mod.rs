@@ -15,10 +15,12 @@ mod paths;
 mod per_bundle;
 mod provenance;
 mod replacements;
+mod replayed_arms;
 mod runner;
 mod specs;
 mod successors;
 mod summaries;
+mod witnesses;
 mod writers;
 
 pub use runner::Migration;
@@ -56,4 +58,6 @@ pub const MIGRATIONS: &[Migration] = &[
     Migration::new("replacements", "table/", replacements::of_restore),
     Migration::new("runs-in-order", "run/", paths::line_up),
     Migration::new("paths", paths::IN_ORDER, paths::trace_again),
+    Migration::new("witnesses", "table/", witnesses::of_import),
+    Migration::new("replayed-arms", "run/", replayed_arms::of_run),
 ];

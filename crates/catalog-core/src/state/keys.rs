@@ -254,6 +254,10 @@ pub fn chain_index(import: TableId, id: CensusId) -> Key<ChainIndex> {
     key(format!("chains/{import}/{:x}", id.0))
 }
 
+pub fn chain_indexes(import: TableId) -> Keys<ChainIndex> {
+    under(&format!("chains/{import}"))
+}
+
 /// Outside [`contents`], so that it is not purged.
 pub fn retractions(import: TableId) -> Key<Retractions> {
     key(format!("retractions/{import}"))

@@ -174,7 +174,11 @@ impl Retractions {
 
     /// Whether the one that this version made has not been undone.
     pub(crate) fn stands(&self, version: TableVersion) -> bool {
-        self.0.iter().any(|it| it.version == Some(version))
+        self.made_by(version).is_some()
+    }
+
+    pub(crate) fn made_by(&self, version: TableVersion) -> Option<&Retraction> {
+        self.0.iter().find(|it| it.version == Some(version)).map(|it| &it.retraction)
     }
 
     pub fn files(&self) -> Vec<FileMark> {

@@ -9,7 +9,7 @@ use rebundle_model::api::runs::{RunState, RunStatus};
 use rebundle_model::connection::Connection;
 use rebundle_model::state::Change;
 use rebundle_node::register::Register;
-use rebundle_node::{Node, Settings};
+use rebundle_node::{Node, Settings, State};
 use rebundle_testkit::{Cluster, Shell, Signal, numbers, python};
 use serde_json::Value;
 
@@ -226,23 +226,31 @@ fn a_half_done_run_of_format_5_stops_if_its_sql_has_a_new_meaning() {
     assert_eq!((cluster.status("ranked").counts.committed, swaps(&cluster, "ranked")), (3, 3));
 }
 
+/// Changes a role's records between two of its terms.
+pub fn edit_state(cluster: &Cluster, role: Role, edit: impl AsyncFnOnce(&State) -> Vec<Change>) {
+    let settings = Settings::read(&cluster.path(format!("cluster/nodes/{role}-1.toml"))).unwrap();
+    let settings = Settings { listen: ([127, 0, 0, 1], 0).into(), advertise: None, ..settings };
+    let active = cluster.active(role);
+    cluster.signal(active, Signal::STOP);
+    cluster.block_on(async {
+        let node = Node::start(role, settings).await.unwrap();
+        let state = node.take_over().await.unwrap();
+        state.commit(edit(&state).await).await.unwrap();
+        node.stop();
+    });
+    cluster.signal(active, Signal::KILL);
+}
+
 /// Changes a stopped run's stored SQL, as if its release had been sent that.
 fn edit_sql(cluster: &Cluster, run: &str, edit: impl FnOnce(&str) -> String) {
-    let settings = Settings::read(&cluster.path("cluster/nodes/scheduler-1.toml")).unwrap();
-    let settings = Settings { listen: ([127, 0, 0, 1], 0).into(), advertise: None, ..settings };
-    let (scheduler, key) = (cluster.active(Role::Scheduler), format!("run/{run}/spec"));
-    cluster.signal(scheduler, Signal::STOP);
-    cluster.block_on(async {
-        let node = Node::start(Role::Scheduler, settings).await.unwrap();
-        let state = node.take_over().await.unwrap();
+    edit_state(cluster, Role::Scheduler, async |state| {
+        let key = format!("run/{run}/spec");
         let mut spec: Value =
             serde_json::from_slice(&state.get(&key).await.unwrap().unwrap()).unwrap();
         let text = spec.pointer_mut("/purpose/function/function/text").unwrap();
         *text = edit(text.as_str().unwrap()).into();
-        state.commit(vec![Change::put(key, &spec)]).await.unwrap();
-        node.stop();
+        vec![Change::put(key, &spec)]
     });
-    cluster.signal(scheduler, Signal::KILL);
 }
 
 #[test]

@@ -8,6 +8,7 @@ use rebundle_model::checks::CopiedHashes;
 use rebundle_model::hash_keys::{HashQuestion, KeyedFunction, SharedHashes};
 use rebundle_model::plan::{Function, Language};
 use rebundle_model::refresh::{Amendment, Pass, PlanQuestion, RefreshPlan};
+use rebundle_model::schema::ColumnType;
 use rebundle_model::slot_link::{Check, Checked};
 use rebundle_model::table::{TablePin, WholeInput};
 use rebundle_model::{Problem, ProblemKind, RunId, UnixMillis, UserName, list_ranges};
@@ -194,8 +195,15 @@ impl Submitter {
     ) -> Result<bool, Problem> {
         let (block, hash) = (quoted(&first.block_column), quoted(&key[0]));
         // Only a hash is indexed, so the other columns are made a part of its spelling.
-        let rest =
-            key[1..].iter().map(|it| format!("coalesce(CAST({} AS VARCHAR), '')", quoted(it)));
+        let rest = key[1..].iter().map(|name| {
+            let column = quoted(name);
+            match first.checked.columns.iter().find(|it| it.name == *name).map(|it| &it.ty) {
+                Some(ColumnType::Binary | ColumnType::Fixed(_)) => {
+                    format!("coalesce(hex({column}), '')")
+                }
+                _ => format!("coalesce(CAST({column} AS VARCHAR), '')"),
+            }
+        });
         let spelt = match key.len() {
             1 => hash.clone(),
             _ => [format!("hex({hash})")].into_iter().chain(rest).join(" || ' ' || "),

@@ -211,14 +211,15 @@ impl Submitter {
         }
         // The function may leave those rows out.
         if let Some(function) = function {
-            let (block, hash) = (quoted(&examined.block_column), quoted(name));
+            let block = quoted(&examined.block_column);
+            let columns = keys.iter().flatten().unique().map(|it| quoted(it)).join(", ");
             let rows = |from: String, bundles: &BundleSet| {
                 let mut each = bundles
                     .ranges()
                     .iter()
                     .map(|it| format!("{block} BETWEEN {} AND {}", it.start, it.end - 1));
                 format!(
-                    "SELECT CAST({block} AS BIGINT) AS {block}, {hash} FROM {from} WHERE {}",
+                    "SELECT CAST({block} AS BIGINT) AS {block}, {columns} FROM {from} WHERE {}",
                     each.join(" OR ")
                 )
             };

@@ -9,7 +9,8 @@ use rebundle_model::chains::{BlockHashes, ChainName, InputName};
 use rebundle_model::table::TableVersion;
 use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BundleId, BundleSet, TableId, TableName};
 
-use crate::state::censuses::{CensusId, Stamps};
+use crate::state::censuses::{CensusId, Stamp, Stamps};
+use crate::state::chains::ChainIndex;
 use crate::state::keys;
 use crate::state::provenance::{Dataset, Imports};
 use crate::state::retractions::Retractions;
@@ -180,7 +181,7 @@ impl Input {
         }
     }
 
-    /// For each retained version of the import that some of its bundles were read from, the bundles
+    /// For each version of the import that some of its bundles were read from, the bundles
     /// before the last of those. Their blocks are the ones that it follows.
     pub fn ancestors(&self, records: &dyn Records) -> Result<Vec<Self>> {
         let table = records.find(&keys::table(self.import))?;
@@ -198,7 +199,41 @@ impl Input {
             found.extend(chains.into_iter().find(|it| it.chain == self.chain));
             left = left.difference(&own);
         }
+        found.extend(self.expired_ancestors(records, &left)?);
         Ok(found)
+    }
+
+    /// Hashes outlast their versions. The first of a stretch of these `bundles` follows the last that had been
+    /// recorded of the bundle before it. That matters only where the table has read later ones there.
+    fn expired_ancestors(
+        &self,
+        records: &dyn Records,
+        bundles: &BundleSet,
+    ) -> Result<Option<Self>> {
+        let firsts = self.stamps.within(bundles);
+        let firsts = firsts.iter().filter_map(|(blocks, stamp)| {
+            let before = BundleId::of_block(blocks.start.checked_sub(1)?);
+            let order = self.orders.get(&stamp.census)?;
+            (order < self.orders.get(&self.stamps.at(before)?.census)?)
+                .then_some((before, stamp, *order))
+        });
+        let firsts = firsts.collect_vec();
+        if firsts.is_empty() {
+            return Ok(None);
+        }
+        let indexes = ChainIndex::all_of(records, self.import)?;
+        let mut stamps = Vec::new();
+        for (before, stamp, order) in firsts {
+            let spans = |it: &ChainIndex| {
+                it.chains
+                    .get(&self.chain)
+                    .is_some_and(|it| BundleSet::covering([it.blocks]).contains(before))
+            };
+            let earlier = indexes.iter().filter(|it| it.1.order <= order && spans(&it.1));
+            let last = earlier.max_by_key(|it| it.1.order);
+            stamps.extend(last.map(|it| (before.blocks(), Stamp { census: it.0, ..stamp })));
+        }
+        self.with_stamps(records, &stamps.into_iter().collect())
     }
 
     /// With the other bundles of the import's version that `these` were read from, if it is retained.

@@ -13,7 +13,7 @@ use super::{Check, Source};
 use crate::Result;
 use crate::lineage::{coverage, provenance};
 use crate::state::provenance::Imports;
-use crate::state::records::TableKind;
+use crate::state::records::{Table, TableKind};
 use crate::state::retractions::Retractions;
 use crate::state::summaries::every_bundle;
 
@@ -39,8 +39,25 @@ impl Check<'_> {
         }
     }
 
-    pub(super) fn stale_in(&self, Source { table, version, .. }: &Source) -> Result<BundleSet> {
-        let is_present = *version == table.version && table.retired.is_none();
+    pub(super) fn stale_in(&self, source: &Source) -> Result<BundleSet> {
+        self.stale_at(&source.table, source.version)
+    }
+
+    /// Each as its import is now, if it is read through a table of which nothing is stale.
+    pub(super) fn through_fresh_tables(&self, read: &[Input]) -> Result<Vec<Input>> {
+        let mut inputs = Vec::new();
+        for its in read.chunk_by(|a, b| a.name.table == b.name.table) {
+            let stale = self.read.get(&its[0].name.table).map(|it| self.stale_at(&it.0, it.1));
+            match stale.transpose()?.filter(BundleSet::is_empty) {
+                Some(none) => inputs.extend(self.as_now(its, &none)?),
+                None => inputs.extend_from_slice(its),
+            }
+        }
+        Ok(inputs)
+    }
+
+    fn stale_at(&self, table: &Table, version: TableVersion) -> Result<BundleSet> {
+        let is_present = version == table.version && table.retired.is_none();
         let stale = match table.kind {
             TableKind::Target(_) if is_present => (self.stale)(self.records, &table.name)?,
             _ => every_bundle(),

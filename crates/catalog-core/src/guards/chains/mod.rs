@@ -21,7 +21,7 @@ mod succession;
 mod whole;
 mod witnesses;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use rebundle_model::census::Reads;
@@ -86,11 +86,19 @@ pub struct Check<'a> {
     pub stale: fn(&dyn Records, &TableName) -> Result<BundleSet>,
     /// The imports that it has met whose hashes may have yet to be read.
     pub uncounted: BTreeSet<TableId>,
+    /// The tables that it has read, each with that version.
+    read: BTreeMap<TableName, (Table, TableVersion)>,
 }
 
 impl<'a> Check<'a> {
     pub fn new(records: &'a dyn Records, memo: &'a Memo) -> Self {
-        Self { records, memo, stale: |_, _| Ok(every_bundle()), uncounted: BTreeSet::new() }
+        Self {
+            records,
+            memo,
+            stale: |_, _| Ok(every_bundle()),
+            uncounted: BTreeSet::new(),
+            read: BTreeMap::new(),
+        }
     }
 
     pub fn submit(
@@ -273,6 +281,7 @@ impl<'a> Check<'a> {
     fn source(&mut self, (id, version): (TableId, TableVersion)) -> Result<Source> {
         let table = coverage::retained(self.records, id, version)?;
         let behind = provenance::of_run(self.records, &[(id, version)], id, &every_bundle())?;
+        self.read.insert(table.name.clone(), (table.clone(), version));
         let inputs = self.load(&table.name, &behind.kept)?;
         let whole = self.load(&table.name, &behind.whole)?;
         let spanned = self.load(&table.name, &behind.spanned)?;

@@ -30,6 +30,19 @@ impl Check<'_> {
         new: &[Input],
         bundles: &BundleSet,
     ) -> Result<()> {
+        // Finding what is stale takes long, and is seldom needed.
+        self.refuse_orphans_of(target, old, new, bundles).or_else(|_| {
+            self.refuse_orphans_of(target, old, &self.through_fresh_tables(new)?, bundles)
+        })
+    }
+
+    fn refuse_orphans_of(
+        &self,
+        target: &Table,
+        old: &[Input],
+        new: &[Input],
+        bundles: &BundleSet,
+    ) -> Result<()> {
         for old in old {
             let stake = at_stake(old, new, bundles).intersection(&old.with_hashes);
             if stake.is_empty() {

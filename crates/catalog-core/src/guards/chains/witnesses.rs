@@ -7,7 +7,7 @@ use std::iter::zip;
 use itertools::{Itertools, iproduct, izip};
 use rebundle_model::census::BlockCounts;
 use rebundle_model::chains::Divergence;
-use rebundle_model::{BlockRange, BlockSet, BundleId, BundleSet};
+use rebundle_model::{BlockRange, BlockSet, BundleId, BundleSet, TableId};
 
 use super::input::Input;
 use crate::lineage::coverage;
@@ -56,6 +56,10 @@ impl Witnesses {
             found.extend(undecided.map(|(own, its)| [own.clone(), its.clone()]));
         }
         Ok(Self(found))
+    }
+
+    pub(crate) fn imports(&self) -> Vec<TableId> {
+        self.0.iter().map(|[_, its]| its.import).collect()
     }
 
     pub fn is_empty(&self) -> bool {

@@ -26,8 +26,8 @@ use rebundle_model::{BundleId, BundleSet, Problem, RunId, TableId, TableName};
 pub use self::output::Comparison;
 use self::rule::{Finding, Replacement};
 pub(crate) use self::swaps::{Objection, Swaps};
-use crate::lineage::provenance;
 use crate::lineage::whole::add_spanned;
+use crate::lineage::{provenance, retracted};
 use crate::state::censuses::Trust;
 use crate::state::keys::{self, Key};
 use crate::state::provenance::{Holes, Provenance, Reading};
@@ -267,7 +267,21 @@ fn leave_out_retracted(
     let before = &mut censuses[..it.before.len()];
     for (place, reading) in it.before.iter().enumerate() {
         let retractions = Retractions::load(records, reading.import)?;
-        if let Some(blocks) = retractions.since(it.bundle, before[place].as_ref()) {
+        let is_in = |all: &[Reading], import| all.iter().any(|it| it.import == import);
+        let heirs = it
+            .now
+            .iter()
+            .map(|it| it.import)
+            .filter(|heir| !is_in(&it.before, *heir) && !is_in(&it.now, reading.import));
+        let blocks = retracted::from_heirs(
+            records,
+            heirs,
+            (reading.import, reading.stamp.census),
+            it.bundle,
+        )?;
+        let blocks =
+            blocks.union(&retractions.since(it.bundle, before[place].as_ref()).unwrap_or_default());
+        if !blocks.is_empty() {
             let is_apart = |other: &Reading| {
                 it.arms
                     .iter()

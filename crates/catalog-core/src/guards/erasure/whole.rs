@@ -226,6 +226,10 @@ fn shortfall(records: &dyn Records, old: &Imports, new: &Imports) -> Result<Opti
         let (heirs, open) = succession(old, new, import);
         let Some(&(_, first, ..)) = heirs.first() else { continue };
         let retractions = Retractions::load(records, id)?;
+        let mut reached = BundleSet::default();
+        for heir in &heirs {
+            reached = reached.union(&Retractions::load(records, heir.0)?.bundles());
+        }
         for bundles in open.iter().collect_vec().chunks(lowered(BUNDLES_PER_READ)) {
             let with_rows = zip(bundles, censuses(records, id, was, bundles)?)
                 .filter(|(_, had)| had.rows.unpack().iter().any(|rows| *rows > 0));
@@ -235,6 +239,13 @@ fn shortfall(records: &dyn Records, old: &Imports, new: &Imports) -> Result<Opti
             for (at, (bundle, mut had)) in zip(&bundles, olds).enumerate() {
                 if let Some(blocks) = retractions.since(*bundle, Some(&had)) {
                     had.retract(*bundle, &blocks);
+                }
+                let own = (id, was.at(*bundle).expect("it had rows").census);
+                let others =
+                    heirs.iter().map(|it| it.0).filter(|it| *it != id && reached.contains(*bundle));
+                let gone = retracted::from_heirs(records, others, own, *bundle)?;
+                if !gone.is_empty() {
+                    had.retract(*bundle, &gone);
                 }
                 let is_as_wide = |it: &Census| has_grown || !has_lost_a_column(*bundle, it, &had);
                 if !zip(&heirs, &now).any(|(heir, its)| {

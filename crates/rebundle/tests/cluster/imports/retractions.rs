@@ -8,6 +8,7 @@ mod races;
 mod twins;
 mod undeclared;
 mod unions;
+mod upgraded;
 
 use std::ops::Range;
 use std::sync::Arc;

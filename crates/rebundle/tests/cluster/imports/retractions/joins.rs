@@ -113,7 +113,7 @@ fn a_join_of_a_few_disputed_blocks_is_a_gap_though_no_chain_is_named() {
 }
 
 /// Imports a chain that has forked at that block. Only `blocks` has hashes.
-fn load(cluster: &Cluster, name: &str, (start, end): (i64, i64), fork: i64, options: &str) {
+pub fn load(cluster: &Cluster, name: &str, (start, end): (i64, i64), fork: i64, options: &str) {
     let n = format!("b * 10 + (b >= {fork})::int");
     let hash = format!(", '0x' || repeat(md5(({n})::text), 2) as block_hash");
     let hash = if name == "blocks" { &hash } else { "" };

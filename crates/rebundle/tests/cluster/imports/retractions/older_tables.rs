@@ -2,7 +2,7 @@
 
 use rebundle_testkit::Cluster;
 
-use super::{rows, two_levels, write};
+use super::{DAILY, rows, two_levels, write};
 
 fn make(cluster: &Cluster, tables: &[&str], sql: &str) {
     cluster.write("f.sql", sql);
@@ -59,5 +59,23 @@ fn the_blocks_before_a_retraction_may_still_be_copied() {
     cluster.ok("import logs fork --from-block 2900");
     cluster.ok("refresh t");
     cluster.ok("run b.sql --into t --blocks 0:2000");
+    assert_eq!(cluster.numbers("t"), cluster.numbers("logs"));
+}
+
+#[test]
+fn a_table_that_reorgs_leave_unchanged_is_on_the_present_fork() {
+    let cluster = two_levels("logs/logs__0_to_3199.parquet", true);
+    make(&cluster, &["pools"], "select block_number, n from logs where block_number = 0");
+    make(&cluster, &["named"], "select * from pools");
+    make(
+        &cluster,
+        &["t"],
+        "select l.block_number, l.n + p.n as n from logs l join named p on p.n = least(l.n, 0)",
+    );
+    for fork in 1..=3 {
+        write(&cluster, "fork/x.parquet", &rows(3190 + fork..3200, 1, fork), true);
+        cluster.ok(&format!("import logs fork --from-block {}", 3190 + fork));
+        cluster.ok(DAILY);
+    }
     assert_eq!(cluster.numbers("t"), cluster.numbers("logs"));
 }

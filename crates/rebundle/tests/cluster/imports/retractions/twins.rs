@@ -23,7 +23,7 @@ fn export(cluster: &Cluster, folder: &str, columns: &str, twins: [(Chain, &str);
             "select b as block_number, 1 as chain_id, {columns} from ({all}) where {blocks}"
         );
         write_query(cluster, &format!("{folder}/x"), &query);
-        std::fs::read(cluster.path(&format!("{folder}/x.parquet"))).unwrap()
+        std::fs::read(cluster.path(format!("{folder}/x.parquet"))).unwrap()
     });
     assert!(sound == harmful, "`{folder}` tells the histories apart");
 }

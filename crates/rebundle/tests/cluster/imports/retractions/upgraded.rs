@@ -1,0 +1,62 @@
+//! Reorgs meet records of format 6.
+
+use rebundle_model::api::nodes::Role;
+use rebundle_model::state::Change;
+use rebundle_testkit::Cluster;
+use serde_json::{Value, json};
+
+use super::joins::load;
+use super::rows;
+use crate::imports::chains::runs;
+use crate::upgrades::edit_state;
+
+#[test]
+fn a_join_waits_for_a_reorg_that_one_source_took_before_the_upgrade() {
+    let cluster = Cluster::start("");
+    for name in ["logs", "txs", "traces"] {
+        load(&cluster, name, (0, 1500), 9000, "");
+    }
+    load(&cluster, "logs", (1436, 2000), 9000, "--from-block 1436");
+    for name in ["txs", "traces"] {
+        load(&cluster, name, (1500, 2000), 9000, "--append");
+        let sql = format!("select block_number, n from logs join {name} using (block_number, n)");
+        runs(&cluster, &sql, &format!("with_{name}"));
+    }
+    for name in ["traces", "logs"] {
+        load(&cluster, name, (1990, 2000), 1990, "--from-block 1990");
+    }
+    edit_state(&cluster, Role::Catalog, async |state| {
+        let keys = state.scan("witnessed/").await.unwrap().into_iter().map(|it| it.0);
+        keys.chain(["migration/witnesses".into()]).map(Change::delete).collect()
+    });
+    cluster.ok("refresh with_traces");
+    cluster.run("refresh with_txs").exits(1).says("--from-block 1990");
+    load(&cluster, "txs", (1990, 2000), 1990, "--from-block 1990");
+    cluster.ok("refresh with_txs");
+    assert!(cluster.numbers("with_txs") == cluster.numbers("logs"));
+}
+
+#[test]
+fn a_join_that_was_replayed_before_the_upgrade_shortens_with_either_source() {
+    let cluster = Cluster::start("");
+    let import =
+        |blocks, options| ["logs", "txs"].map(|name| load(&cluster, name, blocks, 9000, options));
+    import((0, 1500), "");
+    runs(&cluster, "select block_number, n from logs", "t");
+    runs(&cluster, "select block_number, txs.n from t left join txs using (block_number)", "t");
+    import((1500, 1800), "--append");
+    cluster.ok("refresh t --id replay");
+    edit_state(&cluster, Role::Catalog, async |state| {
+        let (key, record) = state.scan("provenance/replay").await.unwrap().remove(0);
+        let mut record: Value = serde_json::from_slice(&record).unwrap();
+        let mut sides = Vec::<[Value; 1]>::new();
+        for name in ["name/logs", "name/txs"] {
+            sides.push([serde_json::from_slice(&state.get(name).await.unwrap().unwrap()).unwrap()]);
+        }
+        record["blends"] = json!([[{ "digest": "replay", "sides": sides }, record["bases"][0][1]]]);
+        vec![Change::put(key, &record), Change::delete("migration/replayed-arms".to_owned())]
+    });
+    load(&cluster, "txs", (1200, 1300), 9000, "--from-block 1200");
+    cluster.ok("refresh t");
+    assert!(cluster.numbers("t") == rows(0..1300, 1, 0));
+}
