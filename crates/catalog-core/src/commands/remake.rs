@@ -12,11 +12,13 @@ use rebundle_model::catalog_link::Open;
 use rebundle_model::job::Outcome;
 use rebundle_model::refresh::{Remaking, RemakingStep};
 use rebundle_model::table::TablePin;
-use rebundle_model::{BlockRange, BundleId, BundleSet, JobId, Problem, RunId, RunSeq, TableId};
+use rebundle_model::{
+    BlockRange, BundleId, BundleSet, JobId, Problem, RunId, RunSeq, TableId, UnixMillis,
+};
 
 use crate::lineage::history::History;
 use crate::lineage::stale::Sources;
-use crate::lineage::{inputs, retracted};
+use crate::lineage::{applied, inputs, retracted};
 use crate::state::marks::Input;
 use crate::state::provenance::Provenance;
 use crate::state::records::{Dependence, Held, Run, Table, TableKind};
@@ -101,9 +103,10 @@ pub(crate) fn record(
         let planned = if remaking.steps.len() == 1 { read } else { &origin };
         let (drift, picks, meaning) = (planned.drift, planned.picks.clone(), *meaning);
         let may_read_clock = reads_clock.filter(|_| origin.asked.is_none());
+        let left_behind = read.left_behind.clone();
         steps.push((
             *run,
-            Recipe { inputs, whole, drift, picks, meaning, may_read_clock, ..origin },
+            Recipe { inputs, whole, drift, picks, meaning, may_read_clock, left_behind, ..origin },
         ));
     }
     let remake = Remake { run: run.clone(), at: remaking.at, steps };
@@ -220,23 +223,25 @@ pub(crate) fn read_by(
 pub(crate) fn refuse_if_overtaken(
     records: &dyn Records,
     table: &Table,
-    recipe: &Recipe,
+    (seq, recipe): (RunSeq, &Recipe),
     bundles: &BundleSet,
 ) -> Result<()> {
     // Only a version that is no longer the present one can be earlier than a remake's.
     let present = records.find_many(recipe.tables().map(|it| keys::table(it.id)))?;
     let moved = recipe.tables().zip(present.iter().flatten());
-    let Some((source, _)) = moved.into_iter().find(|(read, now)| read.version < now.version) else {
+    let source = moved.into_iter().find(|(read, now)| read.version < now.version);
+    if source.is_none() && applied::clock(recipe, None).is_none() {
         return Ok(());
-    };
+    }
     let own = recipe.inputs.iter().find(|it| it.id == table.id);
     for extent in summaries::held(records, table.id, bundles)? {
         let Some(remade) = extent.remade() else { continue };
         let remake = records.require(&keys::remake(table.id, remade.by))?;
         if own.is_some_and(|it| it.version < extent.version)
             || !behind(recipe, &remake, &BundleSet::covering([extent.blocks])).is_empty()
+            || remade.by > seq && has_earlier_clock(recipe, &remake)
         {
-            return Err(Problem::outdated(&source.name));
+            return Err(Problem::outdated(source.map_or(&table.name, |it| &it.0.name)));
         }
     }
     Ok(())
@@ -257,6 +262,14 @@ fn behind(recipe: &Recipe, remake: &Remake, bundles: &BundleSet) -> BundleSet {
         }
     }
     found
+}
+
+/// Whether the rows of both depend on `now()`, and the run's is the earlier.
+fn has_earlier_clock(recipe: &Recipe, remake: &Remake) -> bool {
+    let later = remake.steps.iter().find_map(|it| applied::clock(&it.1, Some(remake.at)));
+    // A run that did not record its time is of a release without refreshes.
+    let unrecorded = (recipe.may_read_clock == Some(true)).then(UnixMillis::default);
+    applied::clock(recipe, None).or(unrecorded).zip(later).is_some_and(|(own, later)| own < later)
 }
 
 /// A run, a remake, and where the run is [`outdated`] by it.
@@ -336,7 +349,9 @@ impl Setbacks {
             remake.steps.iter().filter(|_| remade.by > seq).flat_map(|it| it.1.tables());
         let is_replaced = iproduct!(read_since, recipe.tables())
             .any(|(its, own)| its.name == own.name && its.id != own.id);
+        let is_earlier = remade.by > seq && has_earlier_clock(recipe, remake);
         if !is_replaced
+            && !is_earlier
             && !outdated.contains(job.bundle)
             && behind(recipe, remake, &BundleSet::from_iter([job.bundle])).is_empty()
         {

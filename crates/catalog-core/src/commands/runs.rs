@@ -19,6 +19,7 @@ use crate::guards::erasure;
 use crate::guards::redo::Newcomer;
 use crate::guards::{chains, checks, columns, overwrites, redo, redo_sources, revisions, shrink};
 use crate::lineage::whole;
+use crate::lineage::whole::unwritten::versions::left_behind;
 use crate::lineage::{arms, asks, coverage, givers, ingredients, inputs, provenance, retracted};
 use crate::state::records::{
     Area, Diffing, FinishedRun, Guard, Progress, Run, Schema, Table, TableKind, Target, Totals, Use,
@@ -166,6 +167,12 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
             let (edges, is_at_tip) = asks::edges(txn, (sources, whole_pins), &request.bundles)?;
             let ended = existing.as_ref().filter(|_| is_at_tip);
             let gone = ended.map(|it| arms::gone_after(txn, it, &request.bundles));
+            let asked = asks::of(txn, mandate.as_deref(), redo)?;
+            let stops_short = ended.map(|it| {
+                asks::stops_short(txn, it, (asked.as_ref(), is_update), &request.bundles)
+            });
+            let left_behind =
+                existing.as_ref().map(|it| left_behind(txn, it, &inputs, &request.bundles));
             let recipe = Recipe {
                 digest: request.digest.clone(),
                 is_update,
@@ -176,10 +183,11 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
                 is_repair: false,
                 meaning: *meaning,
                 per_bundle: Some(*per_bundle),
-                asked: asks::of(txn, mandate.as_deref(), redo)?,
+                asked,
                 may_read_clock: None,
                 edges: Some(edges),
-                is_at_tip,
+                is_at_tip: is_at_tip && stops_short.transpose()? != Some(true),
+                left_behind: left_behind.transpose()?.unwrap_or_default(),
                 drift: flow.as_ref().map(|it| it.drift(block_column)).unwrap_or_default(),
                 picks: flow.as_ref().and_then(|it| it.picks.as_ref()).map(|all| {
                     all.only_of(|name| whole_pins.iter().any(|it| it.name.to_string() == name))
@@ -202,7 +210,7 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
                     if let Some(remaking) = request.remaking() {
                         remake::refuse_if_input_is_gone(txn, remaking, &recipe)?;
                     } else {
-                        remake::refuse_if_overtaken(txn, &table, &recipe, &request.bundles)?;
+                        remake::refuse_if_overtaken(txn, &table, (own, &recipe), &request.bundles)?;
                         Newcomer {
                             records: txn,
                             table: &table,

@@ -18,6 +18,21 @@ pub(crate) struct Applied {
     pub remake: Option<(RunId, usize, UnixMillis)>,
 }
 
+impl Applied {
+    /// The `now()` that had a say in its rows, if any is known to.
+    pub fn clock(&self) -> Option<UnixMillis> {
+        clock(&self.recipe, self.remake.as_ref().map(|it| it.2))
+    }
+}
+
+/// Likewise, for a user's run or for a step of a remake with that time.
+pub(crate) fn clock(recipe: &Recipe, remade_at: Option<UnixMillis>) -> Option<UnixMillis> {
+    match &recipe.asked {
+        Some(asked) => asked.clock.map(|own| remade_at.unwrap_or(own)),
+        None => remade_at.filter(|_| recipe.may_read_clock == Some(true)),
+    }
+}
+
 /// In each bundle, in the order in which they were applied.
 pub(crate) fn of(records: &dyn Records, history: &History, bases: &Bases) -> Result<Vec<Applied>> {
     let (runs, remade): (Vec<_>, Vec<_>) =

@@ -6,7 +6,9 @@ use rebundle_model::table::TablePin;
 use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BlockSet, BundleSet};
 
 use crate::lineage::coverage;
-use crate::lineage::recipes::onwards;
+use crate::lineage::history::History;
+use crate::lineage::recipes::{self, onwards};
+use crate::state::records::Table;
 use crate::state::store::Typed;
 use crate::state::writers::Edges;
 use crate::state::{keys, load, summaries};
@@ -58,4 +60,34 @@ pub(crate) fn edges(
         is_held_up: sources.iter().chain(&whole).any(|it| it.end < next_end),
     };
     Ok((edges, sources.iter().any(|it| it.end <= own.end)))
+}
+
+/// Whether a run's `--blocks` name an end that the table's function so far can pass. It may then be a
+/// patch, though a source of its own ends there too.
+pub(crate) fn stops_short(
+    records: &dyn Records,
+    table: &Table,
+    (asked, is_update): (Option<&Ask>, bool),
+    bundles: &BundleSet,
+) -> Result<bool> {
+    let end = BlockSet::from(bundles).end();
+    let next = BlockRange { start: end, end: end.saturating_add(1) };
+    let goes_on = |it: &Table| Result::Ok(coverage::of(records, it)?.blocks.end() > end);
+    let is_open = |it: &Ask| it.blocks.intersects(&onwards(u64::MAX / 2));
+    if asked.is_none_or(is_open) || is_update && !goes_on(table)? {
+        return Ok(false);
+    }
+    let history = History::load(records, table.id)?;
+    let recipes = recipes::of(records, &history)?;
+    let doubted = recipes.unknown.iter().map(|it| (&it.claimed, &it.bundles));
+    let runs = recipes.bundles.iter().chain(doubted).filter(|it| it.1.overlaps(next));
+    let inputs = runs.flat_map(|it| it.0).flat_map(|it| &history.recipe(*it).inputs);
+    let mut has_source = false;
+    for input in inputs.filter(|it| it.id != table.id) {
+        match input.table_now(records)? {
+            Some(source) if goes_on(&source)? => has_source = true,
+            Some(_) | None => return Ok(false),
+        }
+    }
+    Ok(has_source)
 }

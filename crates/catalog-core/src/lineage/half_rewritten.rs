@@ -17,6 +17,7 @@ use crate::lineage::ancestry::Runs;
 use crate::lineage::applied::Applied;
 use crate::lineage::history::{Bases, History};
 use crate::lineage::reach;
+use crate::lineage::whole::unwritten;
 use crate::state::ancestry::unite;
 use crate::state::records::{Table, TableKind};
 use crate::state::writers::{hashes, is_one_build};
@@ -36,6 +37,8 @@ enum Cause {
     NotRefreshed,
     /// Rows can move, and another run has read later input.
     EarlierInput,
+    /// Rows can move with `now()`, and a later run had another.
+    AnotherClock,
     /// Rows can move, and the table lacks these of that run's bundles.
     Lacking {
         bundles: BundleSet,
@@ -58,6 +61,9 @@ impl Leftover {
             Cause::NotRefreshed => "a refresh has not replaced the older rows there".into(),
             Cause::EarlierInput => "the source had changed when some of its blocks were made, and \
                                     rows can move between them"
+                .into(),
+            Cause::AnotherClock => "its blocks were made at different times, and rows can move \
+                                    between them as `now()` changes"
                 .into(),
             Cause::Lacking { bundles, .. } => format!(
                 "its rows may have moved to blocks {}, which it lacks",
@@ -213,9 +219,10 @@ pub(crate) fn present(
 pub(crate) fn refuse_to_publish(records: &dyn Records, table: &Table) -> Result<()> {
     let history = History::load(records, table.id)?;
     let found = present(records, table, &history)?;
-    found.first().map_or(Ok(()), |it| {
-        Err(it.refusal(&history, &table.name).hint(
+    match found.first() {
+        Some(it) => Err(it.refusal(&history, &table.name).hint(
             "run a function over those `--blocks`, or pass `--allow-shrink` to publish it as it is",
-        ))
-    })
+        )),
+        None => unwritten::refuse_to_publish(records, table, &history),
+    }
 }

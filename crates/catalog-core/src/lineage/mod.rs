@@ -14,6 +14,7 @@ pub mod inputs;
 pub mod likeness;
 pub mod makers;
 pub mod names;
+pub mod picks;
 pub mod provenance;
 pub mod reach;
 pub mod recipes;

@@ -70,7 +70,7 @@ pub(crate) fn of(records: &dyn Records, history: &History) -> Result<Recipes> {
     let choices = records.all(keys::choices(history.table))?;
     let mut choices = choices.iter().sorted_by_key(|it| it.place()).peekable();
     let unrecorded = runs.iter().filter(|it| it.recipe.asked.is_none()).map(|it| it.span().end);
-    let (recipes, doubts, chosen, updates, wrote, end, reached) = Default::default();
+    let (recipes, doubts, chosen, updates, wrote, patched, end, reached) = Default::default();
     let unrecorded_end = unrecorded.max().unwrap_or(0);
     let likeness = Likeness::load(records, history, None)?;
     let mut claims = Claims {
@@ -81,6 +81,7 @@ pub(crate) fn of(records: &dyn Records, history: &History) -> Result<Recipes> {
         chosen,
         updates,
         wrote,
+        patched,
         end,
         reached,
         unrecorded_end,
@@ -136,6 +137,8 @@ struct Claims<'a> {
     /// Each with the bundles that it has written or claimed, whatever is chosen beneath it.
     updates: Vec<(RunSeq, BundleSet)>,
     wrote: BundleSet,
+    /// What the patches beyond [`Self::reached`] asked for.
+    patched: BundleSet,
     /// Where the runs have left the table's end. A refresh may have carried it as far as the sources go.
     end: u64,
     /// Likewise, but without the patches amid blocks that only a refresh can have made.
@@ -172,9 +175,26 @@ impl<'a> Claims<'a> {
         // An update has built on whatever its bundles had.
         ranges(wrote).for_each(|it| self.doubts.remove(it));
         if self.wrote.is_empty() || recipe.asked.is_none() || self.touches_the_end(run) {
+            self.join_patches(run, &asked);
             self.reached = self.reached.max(last);
+        } else {
+            self.patched = self.patched.union(&asked);
         }
         (self.wrote, self.end) = (self.wrote.union(wrote), self.end.max(last));
+    }
+
+    /// With the patches that adjoin it, a run may reach the end, as if those had come after it.
+    fn join_patches(&mut self, run: &Standing, asked: &BundleSet) {
+        let (start, end) = (run.span().end, self.end);
+        let between = BundleSet::covering([BlockRange { start, end }]);
+        if (self.reached..end).contains(&start)
+            && between.difference(asked).difference(&self.patched).is_empty()
+            && self.within(&(end..u64::MAX)).any(|(_, it)| !self.has_function(it, run))
+            && let Some(last) = self.recipes.get(&(end - 1)).map(|it| it[0])
+        {
+            self.reached = end;
+            self.compare_with_the_end(last, end);
+        }
     }
 
     /// For a run over all of the table. Only older runs have asked for the `unasked` blocks.
@@ -216,13 +236,12 @@ impl<'a> Claims<'a> {
         }
         self.give(run, &first_to_ask.union(wrote));
         if has_the_end {
-            self.compare_with_the_end(run);
+            self.compare_with_the_end(run.writer.seq, end);
         }
     }
 
     /// Later blocks are in doubt unless they have the whole recipe that a run has left at the end.
-    fn compare_with_the_end(&mut self, run: &Standing) {
-        let (seq, end) = (run.writer.seq, run.span().end);
+    fn compare_with_the_end(&mut self, seq: RunSeq, end: u64) {
         let Some(last) = self.recipes.get(&(end - 1)).filter(|it| it[0] == seq) else { return };
         let alike = |(a, b): (&RunSeq, &RunSeq)| {
             is_alike(&self.likeness, self.history.recipe(*a), self.history.recipe(*b))

@@ -64,7 +64,8 @@ pub struct Recipe {
     /// Without an ask, whether `now()` may have a say in its rows.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub may_read_clock: Option<bool>,
-    /// Its last bundle was the last that one of its sources had.
+    /// Its last bundle was the last that one of its sources had, and it did not stop short of the
+    /// table's earlier sources by choice.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_at_tip: bool,
     /// Of its rows' blocks.
@@ -79,6 +80,9 @@ pub struct Recipe {
     /// The later bundles that its table had lost by then, or had only from retracted blocks.
     #[serde(default, skip_serializing_if = "BundleSet::is_empty")]
     pub gone: BundleSet,
+    /// The table's other bundles that it found stale in a source whose rows move.
+    #[serde(default, skip_serializing_if = "BundleSet::is_empty")]
+    pub left_behind: BundleSet,
     /// For an update, the remakes whose rows it read.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub builds_on: Vec<Remade>,

@@ -1,7 +1,9 @@
 //! `stale` and `refresh`, through the commands. The oracle has the ordering rules' many cases.
 
 mod claims;
+mod clocks;
 mod likeness;
+mod moved;
 mod order;
 mod replays;
 mod sources;
@@ -313,4 +315,23 @@ fn a_bundle_whose_inputs_ended_apart_can_be_repaired() {
     let repair = lose_last_file(&cluster, 0);
     cluster.ok(&repair);
     assert_eq!(cluster.numbers("t").len(), 600);
+}
+
+#[test]
+fn earlier_blocks_that_only_one_source_has_are_reported_until_all_have_them() {
+    let cluster = with_numbers("", 1);
+    cluster.import_numbers("a", [2]);
+    cluster.import_numbers("b", [2]);
+    cluster.write("f.sql", "select * from a union all select * from b");
+    cluster.ok("run f.sql --into t");
+    cluster.ok("run f.sql --into begun --blocks 2k:");
+    let reported = |table: &str| {
+        let Refreshed { tables, .. } = cluster.json(&format!("refresh {table}"));
+        Vec::from_iter(tables[0].later.ranges().iter().map(|it| (it.start, it.end)))
+    };
+    cluster.import_numbers("a", [0, 1, 3]);
+    assert_eq!(reported("t"), [(0, 2000), (3000, 4000)]);
+    assert_eq!(reported("begun"), [(3000, 4000)]);
+    cluster.import_numbers("b", [0, 1, 3]);
+    assert_eq!((reported("t"), cluster.numbers("t").len()), (vec![], 80));
 }

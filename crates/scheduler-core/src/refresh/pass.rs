@@ -166,6 +166,7 @@ impl PreparedPass {
 
     /// Makes the run of its checked [`Self::request`] the run of the whole pass.
     pub(crate) fn apply_to(self, spec: &mut FunctionSpec, at: UnixMillis) -> Result<(), Problem> {
+        self.refuse_unseen_columns()?;
         let Self { pass, updates, mut rebound, .. } = self;
         // A source may have grown too large to do without.
         refuse_stages(&pass, spec)?;

@@ -92,19 +92,52 @@ impl PreparedPass {
         (step, has_changed)
     }
 
-    /// An update's own table, with what the step before makes otherwise than its run did.
+    /// An update's own table, as the step before makes it.
     fn own(&self, place: usize, read: &TablePin) -> TablePin {
         let mut pin = TablePin { version: self.pass.target.version, ..read.clone() };
         let Columns::Target(columns) = &mut pin.columns else { panic!("an import was updated") };
-        let is_sql = self.updates[place - 1].function.language == Language::Sql;
         let made = self.rebound.get(&(place - 1)).into_iter().flatten();
         for new in made.filter(|it| !self.pass.steps[place - 1].columns.contains(it)) {
             match columns.iter_mut().find(|it| it.name == new.name) {
                 Some(column) => column.clone_from(new),
-                None => columns.extend(is_sql.then(|| new.clone())),
+                None => columns.extend(self.is_sql(place).then(|| new.clone())),
             }
         }
+        for new in self.unseen(place).filter(|_| self.is_sql(place)) {
+            columns.extend(columns.iter().all(|it| it.name != new.name).then(|| new.clone()));
+        }
         pin
+    }
+
+    fn is_sql(&self, place: usize) -> bool {
+        self.specs[place].function.language == Language::Sql
+    }
+
+    /// The target's columns that the step before an update makes, and that its run neither found nor made.
+    fn unseen(&self, place: usize) -> impl Iterator<Item = &Column> {
+        let (before, spec) = (&self.specs[place - 1], &self.specs[place]);
+        let made = self.rebound.get(&(place - 1)).unwrap_or(&before.columns);
+        let read = spec.sources.iter().filter(|it| it.id == self.pass.target.id).flat_map(names);
+        let known = read.chain(spec.columns.iter().map(|it| &it.name)).collect_vec();
+        let is_made = |name| made.iter().any(|it| it.name == name);
+        self.target_columns()
+            .iter()
+            .filter(move |it| is_made(it.name.as_str()) && !known.contains(&&it.name))
+    }
+
+    /// Only rows show whether a Python update would pass a new column on, and those are yet to be made.
+    pub(super) fn refuse_unseen_columns(&self) -> Result<(), Problem> {
+        let mut in_python = self.updates().filter(|it| !self.is_sql(*it));
+        let Some((place, column)) = in_python.find_map(|it| Some((it, self.unseen(it).next()?)))
+        else {
+            return Ok(());
+        };
+        let (table, run) = (&self.pass.target.name, &self.pass.steps[place].run);
+        Err(Problem::conflict(format!(
+            "`{table}` has gained the column `{}`, which the Python update `{run}` never saw",
+            column.name
+        ))
+        .hint("run the table's function again with `--evolve-schema`, and then each later update"))
     }
 
     /// Takes what a step's SQL has been found to make today.

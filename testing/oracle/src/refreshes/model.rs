@@ -141,7 +141,8 @@ impl Model {
         let sources = if let Work::Function(it) = &work { &it.function.sources[..] } else { &[] };
         let held =
             || sources.iter().filter(|it| **it != Name::List).filter_map(|it| self.held.get(it));
-        let is_at_tip = held().any(|it| it.last() <= outcome.bundles.last());
+        let is_at_tip = held().any(|it| it.last() <= outcome.bundles.last())
+            && !matches!(&work, Work::Function(it) if self.stops_short(table, it, &outcome.bundles));
         let is_at_start = held().any(|it| it.first() >= outcome.bundles.first());
         let retracted = self.retracted.clone();
         let mut run = Run {
@@ -157,6 +158,20 @@ impl Model {
         };
         run.reach(outcome);
         self.runs.push(run);
+    }
+
+    /// Whether a run names an end, though the table could have gone on without it.
+    fn stops_short(&self, table: usize, recipe: &Recipe, bundles: &Bundles) -> bool {
+        let name = self.names.iter().find(|it| *it.1 == table).map(|it| *it.0);
+        let Some((name, &last)) = name.zip(bundles.last()) else { return false };
+        let goes_on = |it: &Name| self.held.get(it).is_some_and(|it| it.last() > Some(&last));
+        let before = self.recipe(name, last + 1);
+        let sources = before.iter().flat_map(|(_, Recipe { function, into, .. })| {
+            function.sources.iter().filter(move |it| ![*into, Name::List].contains(it))
+        });
+        !recipe.asked.contains(&(BUNDLES - 1))
+            && !before.is_empty()
+            && sources.chain(recipe.is_update().then_some(&name)).all(goes_on)
     }
 
     fn run(&self, id: impl ToString) -> &Run {

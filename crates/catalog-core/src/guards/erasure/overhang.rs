@@ -2,8 +2,6 @@
 //! Where that source has changed beyond them, a row that leaves a block may have nowhere to go.
 //! So it is where another table moves the rows, and a source that lags ends the run before their new blocks.
 
-mod picks;
-
 use std::collections::BTreeSet;
 use std::iter::repeat;
 
@@ -14,14 +12,13 @@ use rebundle_model::{
     BlockRange, BlockSet, BundleSet, RunId, RunSeq, TableId, TableName, list_ranges,
 };
 
-use self::picks::{End, Read};
-use crate::lineage::half_rewritten::moved::can_move_rows;
 use crate::lineage::history::History;
+use crate::lineage::picks::{self, End, Read, has_moving_rows};
 use crate::lineage::recipes::{self, onwards};
 use crate::lineage::{coverage, retracted};
 use crate::state::marks::{self, Input};
 use crate::state::provenance::Provenance;
-use crate::state::records::{Run, Table, TableKind};
+use crate::state::records::{Run, Table};
 use crate::state::store::Typed;
 use crate::state::writers::{Recipe, is_one_function};
 use crate::state::{keys, load, summaries};
@@ -200,33 +197,6 @@ fn ahead(
         }
     }
     Ok(None)
-}
-
-/// Whether the plan of one of its functions, or of one behind it, has shown that.
-fn has_moving_rows(
-    records: &dyn Records,
-    table: &Table,
-    seen: &mut BTreeSet<TableId>,
-) -> Result<bool> {
-    if !matches!(table.kind, TableKind::Target(_)) || !seen.insert(table.id) {
-        return Ok(false);
-    }
-    for it in picks::functions(records, table)? {
-        let Recipe { inputs, whole, drift, picks, .. } = &it.recipe;
-        if can_move_rows(&it.recipe) && *drift == Drift::Moves
-            || picks.is_some()
-                && picks::reach(records, picks.as_deref(), &Read::all(records, whole)?, |_| true)?
-                    .is_some()
-        {
-            return Ok(true);
-        }
-        for source in Read::all(records, inputs)? {
-            if has_moving_rows(records, &source.table, seen)? {
-                return Ok(true);
-            }
-        }
-    }
-    Ok(false)
 }
 
 fn is_edit(run: &Run, old: &[Recipe], new: &Recipe) -> bool {

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use itertools::{Itertools, iproduct};
 use rebundle_model::flow::Drift;
 use rebundle_model::table::TableVersion;
-use rebundle_model::{BundleSet, Problem, list_ranges};
+use rebundle_model::{BundleSet, Problem, UnixMillis, list_ranges};
 
 use super::{Cause, Leftover};
 use crate::lineage::applied::{self, Applied};
@@ -53,12 +53,22 @@ pub(crate) fn to_remake(
     let recipes = moving.iter().map(|it| &it.recipe);
     let recipes = recipes.unique_by(|it| (&it.digest, versions(it))).collect_vec();
     let runs = unwritten::runs(records, history, moving.iter().copied())?;
-    let leftovers = runs.into_iter().filter_map(|(it, run, progress)| {
+    let timed = runs.iter().filter(|it| moving_clock(it.0).is_some()).collect_vec();
+    let leftovers = runs.iter().filter_map(|(it, run, progress)| {
+        // By the order of runs, and not of times, so that any refresh ends this.
+        let later = timed.iter().filter(|other| other.1.opened.seq > run.opened.seq);
+        let is_of_another_time = later.map(|other| other.0).any(|other| {
+            are_comparable(&it.recipe, &other.recipe)
+                && !it.bundles.intersects(&other.bundles)
+                && has_another_clock(it, moving_clock(other))
+        });
         let lacking = run.bundles.difference(&has);
         let cause = if last.get(&it.run).is_some_and(|last| !has_same_input(last, &it.recipe)) {
             Cause::NotRefreshed
         } else if recipes.iter().any(|other| is_behind(&it.recipe, other)) {
             Cause::EarlierInput
+        } else if is_of_another_time {
+            Cause::AnotherClock
         } else if !lacking.is_empty() {
             let can_resume =
                 it.remake.is_none() && !progress.closed && progress.settled < run.bundles.len();
@@ -86,7 +96,7 @@ pub(crate) fn refuse_to_leave_behind(
     let bases = history.bases_at(records, table, table.version, &others)?;
     let mut left = BundleSet::default();
     for it in applied::of(records, &history, &bases)? {
-        if has_another_clock(&it, recipe) {
+        if recipe.drift != Drift::Fixed && has_another_clock(&it, applied::clock(recipe, None)) {
             return Err(Problem::conflict(format!(
                 "the function's rows can move between bundles as `now()` changes, so a run that leaves \
                  out blocks {} of `{}` could double or lose rows",
@@ -146,13 +156,13 @@ fn is_behind(recipe: &Recipe, other: &Recipe) -> bool {
         })
 }
 
-/// Whether a `new` run would choose its rows by another `now()` than the `old` one did.
-fn has_another_clock(old: &Applied, new: &Recipe) -> bool {
-    let clock = |it: &Recipe| {
-        it.asked.as_ref()?.clock.filter(|_| can_move_rows(it) && it.drift != Drift::Fixed)
-    };
-    let then = clock(&old.recipe).map(|own| old.remake.as_ref().map_or(own, |it| it.2));
-    then.zip(clock(new)).is_some_and(|(then, now)| then != now)
+/// The `now()` by which its rows may have moved.
+fn moving_clock(it: &Applied) -> Option<UnixMillis> {
+    it.clock().filter(|_| can_move_rows(&it.recipe) && it.recipe.drift != Drift::Fixed)
+}
+
+fn has_another_clock(old: &Applied, new: Option<UnixMillis>) -> bool {
+    moving_clock(old).zip(new).is_some_and(|(then, now)| then != now)
 }
 
 fn has_same_input(recipe: &Recipe, other: &Recipe) -> bool {

@@ -1,5 +1,7 @@
 //! What a run has left unwritten is not empty, so no table that lacks it is read whole.
 
+pub mod versions;
+
 use std::collections::BTreeMap;
 
 use itertools::Itertools;
@@ -10,8 +12,7 @@ use rebundle_model::{BundleSet, Problem, RunId, TableId, TableName, list_ranges}
 use crate::lineage::applied::{self, Applied};
 use crate::lineage::half_rewritten::moved::can_move_rows;
 use crate::lineage::history::History;
-use crate::lineage::{coverage, reach};
-use crate::state::marks::Input;
+use crate::lineage::{coverage, picks, reach};
 use crate::state::records::{Progress, Run, Table, TableKind};
 use crate::state::summaries::Extent;
 use crate::state::writers::Recipe;
@@ -70,23 +71,30 @@ fn refusal(
         }));
     }
     let gap = gaps(records, table, history, &held, &mut BTreeMap::new())?.found.into_iter().next();
-    Ok(gap.map(|Gap { bundles, table, run, is_refresh }| {
-        let blocks = list_ranges(bundles.ranges());
-        let (of, then) = match table == *name {
-            true => Default::default(),
-            false => (format!(" of `{table}`"), format!(", and then `rebundle refresh {name}`")),
-        };
+    Ok(gap.map(|it| {
         Problem::conflict(format!(
-            "the function reads `{name}` whole, and that has a gap: run `{run}` has not written \
-             blocks {blocks}{of}"
+            "the function reads `{name}` whole, and that has a gap: {}",
+            it.cause(name)
         ))
-        .hint(match is_refresh {
-            true => format!("finish it with `rebundle refresh {name}`"),
-            false => {
-                format!("finish it with `rebundle resume {run}`, or a new run of `{table}`{then}")
-            }
-        })
+        .hint(it.way_on(name))
     }))
+}
+
+/// Its blocks do not show that some of its rows are missing or doubled.
+pub(crate) fn refuse_to_publish(
+    records: &dyn Records,
+    table: &Table,
+    history: &History,
+) -> Result<()> {
+    let (name, held) = (&table.name, summaries::current(records, table)?);
+    let Gaps { found, .. } = gaps(records, table, history, &held, &mut BTreeMap::new())?;
+    found.iter().find(|it| it.has_moved_rows).map_or(Ok(()), |it| {
+        Err(Problem::conflict(format!(
+            "`{name}` is half rewritten: its rows can move between bundles, and {}",
+            it.cause(name)
+        ))
+        .hint(format!("{}. `--allow-shrink` publishes it as it is", it.way_on(name))))
+    })
 }
 
 /// The `bundles` that a `run` has left unwritten in its `table`.
@@ -96,13 +104,36 @@ struct Gap {
     table: TableName,
     run: RunId,
     is_refresh: bool,
+    /// Rows of the table's other bundles may have moved to them, or from them.
+    has_moved_rows: bool,
 }
 
-#[derive(Clone, Default)]
+impl Gap {
+    /// As it shows in the table of this `name`.
+    fn cause(&self, name: &TableName) -> String {
+        let Self { bundles, table, run, .. } = self;
+        let of = if table == name { String::new() } else { format!(" of `{table}`") };
+        format!("run `{run}` has not written blocks {}{of}", list_ranges(bundles.ranges()))
+    }
+
+    fn way_on(&self, name: &TableName) -> String {
+        let Self { table, run, is_refresh, .. } = self;
+        let refresh = format!("`rebundle refresh {name}`");
+        let then = if table == name { String::new() } else { format!(", and then {refresh}") };
+        match is_refresh {
+            true => format!("finish it with {refresh}"),
+            false => {
+                format!("finish it with `rebundle resume {run}`, or a new run of `{table}`{then}")
+            }
+        }
+    }
+}
+
+#[derive(Clone)]
 struct Gaps {
     found: Vec<Gap>,
-    /// The table's rows can move between bundles, by its own function or a source's.
-    has_moving_rows: bool,
+    /// Of the table's rows between bundles, by its own function or a source's.
+    drift: Drift,
 }
 
 /// What a table that has the `held` bundles lacks for its own runs' sake, and then for its sources'.
@@ -113,26 +144,33 @@ fn gaps(
     held: &[Extent],
     seen: &mut BTreeMap<TableId, Gaps>,
 ) -> Result<Gaps> {
-    seen.insert(table.id, Gaps::default());
+    seen.insert(table.id, Gaps { found: Vec::new(), drift: Drift::Fixed });
     let has = BundleSet::covering(held.iter().map(|it| it.blocks));
-    let (applied, mut found) = (applied::of(records, history, &history.bases(held))?, Vec::new());
+    let applied = applied::of(records, history, &history.bases(held))?;
+    let (mut missing, mut found, mut inherited) = (Vec::new(), Vec::new(), Vec::new());
     let runs = runs(records, history, applied.iter())?;
-    for (it, run, progress) in &runs {
-        let id = applier(history, it);
-        let mut lacking = still_due(records, &it.recipe, run.bundles.difference(&has))?;
-        let absent = summaries::held(records, table.id, &lacking)?;
-        let absent = absent.iter().filter(|it| it.by.made.is_none());
-        let absent = BundleSet::covering(absent.map(|it| it.blocks));
-        if !absent.is_empty() {
-            let removed = absent.intersection(&reach::of(records, id, run, progress)?);
-            lacking = lacking.difference(&removed);
+    let mut overall = Drift::Fixed;
+    for (own @ Applied { recipe, .. }, run, progress) in &runs {
+        let id = applier(history, own);
+        let gap = |bundles, is_refresh, has_moved_rows| Gap {
+            bundles,
+            table: table.name.clone(),
+            run: id.clone(),
+            is_refresh,
+            has_moved_rows,
+        };
+        let mixed = |read, bundles: &BundleSet| {
+            let older = runs.iter().filter(|it| it.1.opened.seq < run.opened.seq).map(|it| it.0);
+            Result::Ok(gap(versions::mixed(records, own, read, older, bundles)?, true, true))
+        };
+        let mut drift = if can_move_rows(recipe) { recipe.drift } else { Drift::Fixed };
+        if picks::moves_rows(records, recipe)? {
+            drift = Drift::Moves;
+            // A table that totals its own source is half rewritten instead.
+            for input in recipe.whole.iter().filter(|_| !can_move_rows(recipe)) {
+                found.push(mixed((input, true), &run.bundles)?);
+            }
         }
-        let (table, is_refresh) = (table.name.clone(), it.remake.is_some());
-        found.push(Gap { bundles: lacking, table, run: id.clone(), is_refresh });
-    }
-    let mut has_moving_rows = false;
-    for (own @ Applied { recipe, .. }, run, _) in &runs {
-        has_moving_rows |= can_move_rows(recipe) && recipe.drift != Drift::Fixed;
         let asked =
             recipe.asked.as_ref().map_or_else(summaries::every_bundle, |it| it.blocks.clone());
         for input in &recipe.inputs {
@@ -144,39 +182,38 @@ fn gaps(
                 let history = History::load(records, source.id)?;
                 gaps(records, &source, &history, &summaries::current(records, &source)?, seen)?;
             }
-            has_moving_rows |= seen[&source.id].has_moving_rows;
-            if seen[&source.id].has_moving_rows
-                && let Some((id, ..)) = &own.remake
-            {
-                // Rows that it has written elsewhere may still be in these, or have moved to them.
-                let bundles = run.bundles.intersection(&made_before(&applied, input));
-                found.push(Gap {
-                    bundles,
-                    table: table.name.clone(),
-                    run: id.clone(),
-                    is_refresh: true,
-                });
+            drift = drift.max(seen[&source.id].drift);
+            if seen[&source.id].drift != Drift::Fixed {
+                found.push(mixed((input, false), &run.bundles.union(&recipe.left_behind))?);
             }
             let mut wanted = asked.difference(&has);
-            if (input.id, input.version) == (source.id, source.version) {
+            let is_current = (input.id, input.version) == (source.id, source.version);
+            if is_current {
                 wanted = wanted.union(&own.bundles);
             }
-            let inherited =
-                |it: &Gap| Gap { bundles: it.bundles.intersection(&wanted), ..it.clone() };
-            found.extend(seen[&source.id].found.iter().map(inherited));
+            // Rows that it made before the source had that gap are whole.
+            inherited.extend(seen[&source.id].found.iter().map(|it| Gap {
+                bundles: it.bundles.intersection(&wanted),
+                has_moved_rows: it.has_moved_rows && is_current,
+                ..it.clone()
+            }));
         }
+        let mut lacking = still_due(records, recipe, run.bundles.difference(&has))?;
+        let absent = summaries::held(records, table.id, &lacking)?;
+        let absent = absent.iter().filter(|it| it.by.made.is_none());
+        let absent = BundleSet::covering(absent.map(|it| it.blocks));
+        if !absent.is_empty() {
+            let removed = absent.intersection(&reach::of(records, id, run, progress)?);
+            lacking = lacking.difference(&removed);
+        }
+        missing.push(gap(lacking, own.remake.is_some(), drift > Drift::Falls));
+        overall = overall.max(drift);
     }
+    let mut found = [missing, found, inherited].concat();
     found.retain(|it| !it.bundles.is_empty());
-    let gaps = Gaps { found, has_moving_rows };
+    let gaps = Gaps { found, drift: overall };
     seen.insert(table.id, gaps.clone());
     Ok(gaps)
-}
-
-/// The bundles that were made from an earlier version of that `input`.
-fn made_before(applied: &[Applied], input: &Input) -> BundleSet {
-    let is_earlier = |it: &Input| it.id == input.id && it.version < input.version;
-    let earlier = applied.iter().filter(|it| it.recipe.inputs.iter().any(is_earlier));
-    earlier.fold(BundleSet::default(), |all, it| all.union(&it.bundles))
 }
 
 /// Those of `bundles` that all of its sources still have.

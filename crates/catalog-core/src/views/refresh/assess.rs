@@ -41,7 +41,7 @@ pub(super) struct Assessment {
     pub gaps: BundleSet,
     /// The blocks that it will have once it is fresh.
     blocks: BlockSet,
-    /// Those beyond them that only some of its inputs have.
+    /// Those before or beyond them that only some of its inputs have.
     pub later: BlockSet,
 }
 
@@ -219,7 +219,7 @@ impl Growth {
             start = bundle.end;
         }
         let wanted = claimed.intersection(&BlockRange { start, end }.into());
-        let beyond = claimed.intersection(&BlockRange { start: end, end: u64::MAX }.into());
+        let beyond = claimed.difference(&wanted);
         let any = |part: &dyn Fn(&BlockSet) -> BlockSet| {
             inputs.iter().fold(BlockSet::default(), |all, it| all.union(&part(it)))
         };

@@ -235,3 +235,61 @@ fn a_python_file_that_has_pinned_something_else_is_another_function() {
     let rows = cluster.numbers("other");
     assert!(rows[0].1 != rows[10].1 && rows[10].1 == rows[20].1, "{rows:?}");
 }
+
+#[test]
+fn a_fix_in_parts_leaves_no_new_blocks_to_the_bug_in_any_order() {
+    for parts in [&["3k:5k", "0:3k"][..], &["4k:5k", "3k:4k", "0:3k"], &["4k:5k", "0:3k", "3k:4k"]]
+    {
+        let cluster = grown();
+        cluster.import_numbers("numbers", [4]);
+        cluster.ok(DAILY);
+        cluster.import_numbers("numbers", [5]);
+        for (at, blocks) in parts.iter().enumerate() {
+            cluster.ok(&format!("run triple.sql --into t --blocks {blocks} --id fix{at}"));
+        }
+        cluster.run(DAILY).exits(1).says("--using fix0");
+        cluster.ok("refresh t --using fix0");
+        assert_eq!(cluster.numbers("t"), numbers(0..6, |n| n * 3));
+    }
+}
+
+#[test]
+fn a_rerun_up_to_a_patch_leaves_the_end_alone() {
+    let cluster = grown();
+    cluster.import_numbers("numbers", [4]);
+    cluster.ok("run triple.sql --into t --blocks 3k:4k");
+    cluster.ok("run double.sql --into t --blocks 0:3k");
+    cluster.ok(DAILY);
+    assert_eq!(cluster.numbers("t"), numbers(0..5, |n| n * if n / 10 == 3 { 3 } else { 2 }));
+}
+
+#[test]
+fn the_end_of_a_patchs_own_source_is_not_the_tables() {
+    for from in [
+        "patch p",
+        "t join patch p using (block_number)",
+        "numbers join patch p using (block_number)",
+    ] {
+        let cluster = grown();
+        cluster.import_numbers("patch", 0..3);
+        cluster.write("f.sql", format!("select block_number, p.n from {from}"));
+        cluster.ok("run f.sql --into t --blocks 0:3k");
+        cluster.import_numbers("numbers", [4]);
+        cluster.run(DAILY).exits(1).says("--using first");
+        cluster.ok("refresh t --using first");
+        cluster.import_numbers("numbers", [5]);
+        cluster.ok(DAILY);
+        assert_eq!(cluster.numbers("t"), numbers(0..6, |n| n * if n < 30 { 1 } else { 2 }));
+    }
+}
+
+#[test]
+fn a_table_moves_to_a_source_that_goes_as_far_as_its_old_one() {
+    let cluster = grown();
+    cluster.import_numbers("other", 0..4);
+    cluster.write("f.sql", "select * from other");
+    cluster.ok("run f.sql --into t --blocks 0:4k");
+    cluster.import_numbers("other", [4]);
+    cluster.ok("refresh other --downstream");
+    assert_eq!(cluster.numbers("t"), numbers(0..5, |n| n));
+}

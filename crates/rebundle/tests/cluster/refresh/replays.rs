@@ -213,3 +213,39 @@ fn a_new_column_that_gives_a_function_another_meaning_blocks_its_table() {
         assert_eq!(cluster.numbers(table), [(1000, 1)]);
     }
 }
+
+#[test]
+fn an_update_passes_on_the_column_of_a_run_that_is_put_back_beneath_it() {
+    let cluster = with_numbers("", 1);
+    cluster.write("widen.sql", "select *, 7 as fee from t");
+    cluster.write("u.sql", "select * replace (n + 1 as n) from t");
+    cluster.ok("run double.sql --into t");
+    cluster.ok("run widen.sql --into t --evolve-schema --id widen");
+    cluster.ok("rollback widen --id undo");
+    cluster.import_numbers("numbers", 1..4);
+    for command in [DAILY, "run u.sql --into t --blocks 2k:3k", "rollback undo", DAILY] {
+        cluster.ok(command);
+    }
+    assert_eq!(cluster.ok("query --csv 'select count(fee) as n from t'").stdout, "n\n40\n");
+    assert_eq!(cluster.numbers("t"), numbers(0..4, |n| n * 2 + i64::from(n / 10 == 2)));
+}
+
+#[test]
+fn a_python_update_is_not_replayed_without_a_column_that_its_table_has_gained() {
+    let cluster = with_numbers(&format!("--python {}", rebundle_testkit::python()), 3);
+    cluster.write("f.sql", "select * from numbers");
+    cluster.write(
+        "u.py",
+        "SOURCE = 'select * replace (n + 1 as n) from t'\ndef transform(b): return b",
+    );
+    let both = ["run f.sql --into t --evolve-schema", "run u.py --into t --blocks 1k:2k"];
+    both.iter().for_each(|it| _ = cluster.ok(it));
+    cluster.ok("query 'select *, 7 as fee from numbers' --out wide.parquet");
+    cluster.ok("import numbers wide.parquet --replace --blocks 0:3k");
+    for _ in 0..2 {
+        cluster.run(DAILY).exits(1).says("the column `fee`").says("then each later update");
+    }
+    both.iter().chain([&DAILY]).for_each(|it| _ = cluster.ok(it));
+    assert_eq!(cluster.ok("query --csv 'select count(fee) as n from t'").stdout, "n\n30\n");
+    assert_eq!(cluster.numbers("t"), numbers(0..3, |n| n + i64::from(n / 10 == 1)));
+}

@@ -3,11 +3,11 @@
 
 use std::collections::BTreeSet;
 
+use rebundle_model::flow::Drift;
 use rebundle_model::flow::picks::{Lead, Match, Pick, Picks, Way};
 use rebundle_model::table::TableVersion;
 use rebundle_model::{TableId, TableName};
 
-use crate::guards::erasure::output::columns_of;
 use crate::lineage::applied::{self, Applied};
 use crate::lineage::half_rewritten::moved::can_move_rows;
 use crate::lineage::history::History;
@@ -15,17 +15,18 @@ use crate::lineage::{coverage, stale};
 use crate::state::marks::Input;
 use crate::state::records::{Dependence, Table, TableKind};
 use crate::state::summaries;
+use crate::state::writers::Recipe;
 use crate::{Records, Result};
 
 /// A table as a function has read it.
-pub(super) struct Read {
+pub(crate) struct Read {
     pub name: TableName,
     pub table: Table,
     pub version: TableVersion,
 }
 
 /// Where a table's blocks end, and its name.
-pub(super) type End = (u64, TableName);
+pub(crate) type End = (u64, TableName);
 
 impl Read {
     /// What stands for each of these now.
@@ -61,7 +62,7 @@ impl Read {
 }
 
 /// The end of the blocks to which the rows of a function may have followed the tables that it reads `whole`.
-pub(super) fn reach(
+pub(crate) fn reach(
     records: &dyn Records,
     picks: Option<&Picks>,
     whole: &[Read],
@@ -80,8 +81,38 @@ pub(super) fn reach(
     Ok(search.end)
 }
 
+/// Whether a function's plan has shown that it moves rows between bundles.
+pub(crate) fn moves_rows(records: &dyn Records, recipe: &Recipe) -> Result<bool> {
+    let Recipe { whole, drift, picks, .. } = recipe;
+    Ok(can_move_rows(recipe) && *drift == Drift::Moves
+        || picks.is_some()
+            && reach(records, picks.as_deref(), &Read::all(records, whole)?, |_| true)?.is_some())
+}
+
+/// Whether one of its functions does, or one behind it.
+pub(crate) fn has_moving_rows(
+    records: &dyn Records,
+    table: &Table,
+    seen: &mut BTreeSet<TableId>,
+) -> Result<bool> {
+    if !matches!(table.kind, TableKind::Target(_)) || !seen.insert(table.id) {
+        return Ok(false);
+    }
+    for Applied { recipe, .. } in functions(records, table)? {
+        if moves_rows(records, &recipe)? {
+            return Ok(true);
+        }
+        for source in Read::all(records, &recipe.inputs)? {
+            if has_moving_rows(records, &source.table, seen)? {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
+}
+
 /// The functions behind a target's present rows.
-pub(super) fn functions(records: &dyn Records, table: &Table) -> Result<Vec<Applied>> {
+fn functions(records: &dyn Records, table: &Table) -> Result<Vec<Applied>> {
     let history = History::load(records, table.id)?;
     applied::of(records, &history, &history.bases(&summaries::current(records, table)?))
 }
@@ -143,7 +174,8 @@ impl Search<'_> {
                 whole.iter().try_for_each(|it| self.picked_from(it, [].into_iter()))?;
             } else {
                 for Read { table, .. } in &whole {
-                    match name.filter(|name| columns_of(table).iter().any(|it| it.name == **name)) {
+                    let TableKind::Target(target) = &table.kind else { continue };
+                    match name.filter(|name| target.columns().iter().any(|it| it.name == **name)) {
                         Some(name) => self.column(table, Some(name), by)?,
                         None => self.column(table, None, Match::Unknown)?,
                     }

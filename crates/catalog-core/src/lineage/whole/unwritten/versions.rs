@@ -1,0 +1,78 @@
+//! Bundles that rest on an earlier version of some input than the table's others. Where that input moves
+//! rows, they may still have some that are now elsewhere, or lack some that have moved to them.
+
+use std::collections::BTreeMap;
+
+use rebundle_model::BundleSet;
+
+use crate::lineage::applied::{self, Applied};
+use crate::lineage::history::History;
+use crate::lineage::picks;
+use crate::lineage::stale::Sources;
+use crate::state::marks::Input;
+use crate::state::records::{Dependence, Table};
+use crate::state::summaries;
+use crate::state::writers::Recipe;
+use crate::{Records, Result};
+
+/// For a run of `bundles` that is about to open. Later, the versions that show it may have expired.
+pub(crate) fn left_behind(
+    records: &dyn Records,
+    table: &Table,
+    inputs: &[Input],
+    bundles: &BundleSet,
+) -> Result<BundleSet> {
+    let mut found = BundleSet::default();
+    for input in inputs {
+        let Some(source) = input.table_now(records)? else { continue };
+        if picks::has_moving_rows(records, &source, &mut Default::default())? {
+            let history = History::load(records, table.id)?;
+            let others = summaries::every_bundle().difference(bundles);
+            let bases = history.bases_at(records, table, table.version, &others)?;
+            let applied = applied::of(records, &history, &bases)?;
+            let earlier = earlier(applied.iter(), (input, false), &others);
+            found = found.union(&changed(records, &earlier)?);
+        }
+    }
+    Ok(found)
+}
+
+/// Those of `bundles` in which the `older` functions had other rows of an input than this one `read`.
+pub(super) fn mixed<'a>(
+    records: &dyn Records,
+    own: &Applied,
+    read @ (input, is_whole): (&Input, bool),
+    older: impl Iterator<Item = &'a Applied>,
+    bundles: &BundleSet,
+) -> Result<BundleSet> {
+    let earlier = earlier(older, read, &bundles.difference(&own.bundles));
+    let found = changed(records, &earlier)?;
+    let own = Dependence { bundles: own.bundles.clone(), input: input.clone(), is_whole };
+    // The input may have gone back to their rows since.
+    if found.is_empty() && !earlier.is_empty() && !changed(records, &[own])?.is_empty() {
+        return Ok(earlier.iter().fold(found, |all, it| all.union(&it.bundles)));
+    }
+    Ok(found)
+}
+
+fn earlier<'a>(
+    older: impl Iterator<Item = &'a Applied>,
+    (input, is_whole): (&Input, bool),
+    within: &BundleSet,
+) -> Vec<Dependence> {
+    let is_earlier = |it: &&Input| match it.id == input.id {
+        true => it.version < input.version,
+        false => it.name == input.name,
+    };
+    let dependence = |Applied { recipe: Recipe { inputs, whole, .. }, bundles, .. }: &Applied| {
+        let input = if is_whole { whole } else { inputs }.iter().find(is_earlier)?;
+        let bundles = bundles.intersection(within);
+        (!bundles.is_empty()).then(|| Dependence { bundles, input: input.clone(), is_whole })
+    };
+    older.take_while(|_| !within.is_empty()).filter_map(dependence).collect()
+}
+
+fn changed(records: &dyn Records, all: &[Dependence]) -> Result<BundleSet> {
+    let mut sources = Sources::at(records, BTreeMap::new());
+    all.iter().try_fold(BundleSet::default(), |all, it| Ok(all.union(&sources.changed_since(it)?)))
+}
