@@ -13,7 +13,6 @@ use crate::lineage::recipes::onwards;
 use crate::lineage::{coverage, provenance, retracted};
 use crate::state::provenance::{Provenance, Voids};
 use crate::state::records::Table;
-use crate::state::retractions::Retractions;
 use crate::state::{load, summaries};
 use crate::{Records, Result};
 
@@ -120,20 +119,8 @@ fn trace(
         for (import, .., stamps) in run.imports() {
             let since = retracted::since(records, std::iter::once((import, stamps)), &its)?;
             voids.add(import, &since.intersection(blocks));
-            let heirs = now
-                .iter()
-                .filter(|heir| !now.contains(&import) && run.imports().all(|it| it.0 != **heir));
-            for &heir in heirs {
-                let reached = Retractions::load(records, heir)?.bundles().intersection(&its);
-                for (bundle, stamp) in reached.iter().filter_map(|it| Some((it, stamps.at(it)?))) {
-                    let since =
-                        retracted::from_heirs(records, [heir], (import, stamp.census), bundle)?;
-                    [import, heir]
-                        .into_iter()
-                        .for_each(|it| voids.add(it, &since.intersection(blocks)));
-                }
-            }
         }
+        voids.extend(&retracted::behind_heirs(records, &run, now, &its)?.within(blocks));
         let since = voids.all();
         voids.extend(&run.voids.within(&blocks.intersection(&(&its).into())));
         for bundle in since.bundles().iter() {

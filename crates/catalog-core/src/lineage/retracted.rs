@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::xxh3_128;
 use crate::lineage::{coverage, ingredients};
 use crate::state::censuses::{CensusId, Stamps};
 use crate::state::long_reads::long_read;
-use crate::state::provenance::{Imports, Provenance};
+use crate::state::provenance::{Imports, Provenance, Voids};
 use crate::state::records::TableKind;
 use crate::state::retractions::{Retraction, Retractions};
 use crate::state::store::Typed;
@@ -281,6 +281,32 @@ pub(crate) fn from_heirs(
             };
             if is_same && its.rows.unpack().starts_with(&rows) {
                 found = found.union(&retractions.since(bundle, Some(its)).unwrap_or_default());
+            }
+        }
+    }
+    Ok(found)
+}
+
+/// [Those](from_heirs) in these `bundles` of a `run`, under each import that is no longer read `now`, and under its heir.
+pub(crate) fn behind_heirs(
+    records: &dyn Records,
+    run: &Provenance,
+    now: &[TableId],
+    bundles: &BundleSet,
+) -> Result<Voids> {
+    let mut found = Voids::default();
+    for (import, .., stamps) in
+        run.imports().filter(|it| !now.contains(&it.0) && !bundles.is_empty())
+    {
+        for &heir in now.iter().filter(|heir| run.imports().all(|it| it.0 != **heir)) {
+            let reached =
+                stamps.within(&Retractions::load(records, heir)?.bundles().intersection(bundles));
+            for (bundle, stamp) in
+                reached.bundles().iter().filter_map(|it| Some((it, stamps.at(it)?)))
+            {
+                let blocks = from_heirs(records, [heir], (import, stamp.census), bundle)?;
+                found.add(import, &blocks);
+                found.add(heir, &blocks);
             }
         }
     }

@@ -329,3 +329,20 @@ fn a_table_without_blocks_keeps_its_chain() {
     assert!(check("reorged").unwrap_err().message.contains("another fork"));
     assert!(check("other").unwrap_err().message.contains("another chain"));
 }
+
+#[test]
+fn a_table_of_two_forks_is_not_read_whole_though_no_reorg_was_recorded_and_one_has_expired() {
+    for (chain, is_mixed) in [(MAIN, false), (REORGED, true)] {
+        let mut catalog = Harness::new();
+        catalog.put_chain("logs", 0..4, MAIN);
+        catalog.make_from(&["logs"], "t", 0..4);
+        catalog.put_chain("logs", 0..4, chain);
+        catalog.make_from(&["logs"], "t", 0..3);
+        catalog.wait(RETENTION);
+        catalog.collect();
+        let (table, memo) = (catalog.table("t"), Memo::default());
+        let whole = vec![(table.id, table.version)];
+        let question = ChainQuestion { whole, ..catalog.question(&[], 0..4) };
+        assert_eq!(Check::new(&catalog.state, &memo).submit(&question, None).is_err(), is_mixed);
+    }
+}

@@ -231,7 +231,12 @@ impl Input {
             };
             let earlier = indexes.iter().filter(|it| it.1.order <= order && spans(&it.1));
             let last = earlier.max_by_key(|it| it.1.order);
-            stamps.extend(last.map(|it| (before.blocks(), Stamp { census: it.0, ..stamp })));
+            // One more reaches below any reorg, and shows that they are of one chain.
+            let blocks = BlockRange {
+                start: before.first_block().saturating_sub(BUNDLE_BLOCKS),
+                ..before.blocks()
+            };
+            stamps.extend(last.map(|it| (blocks, Stamp { census: it.0, ..stamp })));
         }
         self.with_stamps(records, &stamps.into_iter().collect())
     }

@@ -77,6 +77,10 @@ impl Swaps {
         let lacking = lacking.difference(&missing.union(&unsure));
         let lacking =
             lacking.difference(&retracted::behind(records, &old.provenance, &lacking.bundles())?);
+        let now = Vec::from_iter(behind.provenance.imports().map(|it| it.0));
+        let lacking = lacking.difference(
+            &retracted::behind_heirs(records, &old.provenance, &now, &lacking.bundles())?.all(),
+        );
         if !lacking.is_empty() {
             let blocks = list_ranges(lacking.ranges());
             let reason = format!("the input lacks blocks {blocks}, which the table has");

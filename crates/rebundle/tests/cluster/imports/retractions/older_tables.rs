@@ -79,3 +79,28 @@ fn a_table_that_reorgs_leave_unchanged_is_on_the_present_fork() {
     }
     assert_eq!(cluster.numbers("t"), cluster.numbers("logs"));
 }
+
+#[test]
+fn tables_below_a_move_to_an_equal_export_follow_its_reorg() {
+    for end in [2900, 3300] {
+        let cluster = two_levels("logs/logs__0_to_3199.parquet", true);
+        make(&cluster, &["total"], "select count(*) as n from a");
+        cluster.ok("import other logs");
+        make(&cluster, &["a"], "select block_number, n from other");
+        cluster.ok("refresh other --downstream");
+        write(
+            &cluster,
+            &format!("fork/logs__2890_to_{}.parquet", end - 1),
+            &rows(2890..end, 2, 1),
+            true,
+        );
+        cluster.ok("import other fork --from-block 2890");
+        cluster.ok("refresh other --downstream");
+        let chain = cluster.numbers("other");
+        assert_eq!(
+            cluster.ok("query --csv 'select n from total'").stdout,
+            format!("n\n{}\n", chain.len())
+        );
+        assert_eq!(cluster.numbers("b"), chain);
+    }
+}
