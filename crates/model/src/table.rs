@@ -152,6 +152,9 @@ pub struct Origin {
     /// first kind, and those before 0.3.0 none. If an import gives none, a worker reads the file.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub chunk_crcs: Vec<u32>,
+    /// A digest of the cells of the CSV that it was made from. Its own bytes depend on the lookup's types.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub csv_digest: Option<Box<str>>,
     /// A manifest, or a count in its name, showed that all the files of its export were imported.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_counted: bool,

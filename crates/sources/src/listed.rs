@@ -59,12 +59,16 @@ pub fn with_previous(mut import: Import, previous: &Import) -> Result<Import, Pr
     let places: HashMap<_, _> = previous.listing.files.iter().map(place).zip(0..).collect();
     let uploads = files.iter().zip(0..).filter_map(|(file, at)| Some((digest(file)?, at)));
     let uploads: BTreeMap<_, usize> = uploads.collect();
+    let of_csv = |(file, at): (&SourceFile, usize)| Some((file.origin.csv_digest.clone()?, at));
+    let converted: HashMap<_, _> = files.iter().zip(0..).filter_map(of_csv).collect();
     let mut taken = HashSet::new();
     for file in import.listing.files {
         let near =
             |it: u128| it.saturating_sub(UPLOAD_PLACES - 1)..it.saturating_add(UPLOAD_PLACES);
         let same = || Some(uploads.range(near(digest(&file)?)).next()?.1);
-        match places.get(&place(&file)).or_else(same).copied().filter(|at| taken.insert(*at)) {
+        let same_csv = || converted.get(file.origin.csv_digest.as_ref()?);
+        let earlier = places.get(&place(&file)).or_else(same).or_else(same_csv);
+        match earlier.copied().filter(|at| taken.insert(*at)) {
             Some(at) => files[at] = file,
             None => added.push(file),
         }

@@ -49,7 +49,12 @@ pub(crate) async fn check(
     if flags.replace {
         return Ok(());
     }
-    let files = Turnover::between(previous, version).await?;
+    let mut files = Turnover::between(previous, version).await?;
+    // A CSV that is converted with other types has other bytes.
+    let csvs: HashSet<_> = files.added.iter().copied().filter_map(csv_digest).collect();
+    files
+        .gone
+        .retain(|it| !(flags.append && csv_digest(&it.file).is_some_and(|it| csvs.contains(it))));
     if let Some(gone) = files.gone.first().filter(|_| flags.append) {
         let name = &gone.file.name;
         let message = format!("{name} has been overwritten, so the lookup would lose its rows");
@@ -68,8 +73,24 @@ pub(crate) async fn check(
     refuse_vanished_files(&files).await?;
     if flags.append && !flags.allow_duplicates {
         refuse_repeats(version.columns, &kept, &new).await?;
+        // A file that has grown by a column has its old rows too.
+        let is_old = |it: &&SourceColumn| columns::find(&previous.columns, &it.name).is_some();
+        let old = version.columns.iter().filter(is_old).cloned().collect_vec();
+        if old.len() < version.columns.len() {
+            refuse_repeats(&old, &named_as(&kept, &new), &named_as(&new, &kept)).await?;
+        }
     }
     Ok(())
+}
+
+fn csv_digest(file: &File) -> Option<&str> {
+    file.input.file.origin.csv_digest.as_deref()
+}
+
+/// Those of the `files` whose name one of the `others` has, in any folder.
+fn named_as<'a>(files: &[&'a File], others: &[&File]) -> Vec<&'a File> {
+    let names: HashSet<_> = others.iter().map(|it| it.name.rsplit('/').next()).collect();
+    files.iter().copied().filter(|it| names.contains(&it.name.rsplit('/').next())).collect()
 }
 
 pub(crate) fn repeats(what: &str) -> Problem {

@@ -1,6 +1,6 @@
 //! Passes over the files that a source already has, unless its copy of one is lost or damaged.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use itertools::Itertools;
@@ -46,22 +46,28 @@ pub async fn only_new(
     found.retain(|Found { bucket, meta, .. }| {
         !in_place.contains(&(bucket.as_deref(), meta.location.as_ref(), meta.e_tag.as_deref()))
     });
-    let uploads = listed.iter().filter_map(|input| {
-        Some((input.file.bytes, (UploadKey::parse(&input.file.key)?, input.clone())))
-    });
-    let uploads_by_size = Arc::new(uploads.into_group_map());
+    let uploads =
+        listed.iter().filter_map(|it| Some((UploadKey::parse(&it.file.key)?, it.clone())));
+    let of_csv = uploads.clone().filter_map(|it| Some((it.1.file.origin.csv_digest.clone()?, it)));
+    let uploads_by_csv: HashMap<_, _> = of_csv.collect();
+    let uploads_by_size = Arc::new(uploads.into_group_map_by(|(_, it)| it.file.bytes));
     let fates = for_each_file("hashing", found, progress, |file| {
         let (uploads_by_size, survey) = (uploads_by_size.clone(), survey.clone());
+        let converted = file.csv_digest.as_ref().and_then(|it| uploads_by_csv.get(it)).cloned();
         async move {
             let Found { bucket, store, meta, .. } = &file;
             let (key, etag) = (meta.location.as_ref(), meta.e_tag.as_deref());
-            let Some(uploads) = uploads_by_size.get(&meta.size).filter(|_| bucket.is_none()) else {
-                let place = bucket.clone().map(|bucket| (bucket, key.to_owned()));
-                return Ok(Fate::New(file, place));
-            };
-            let digest = Content::read(store, key, etag, |_| Ok(())).await?.hash.digest128();
-            match uploads.iter().find(|(it, _)| it.is_for(digest)) {
-                Some((_, upload)) if is_intact(upload, digest).await? => {
+            if let Some(bucket) = bucket.clone() {
+                let place = (bucket, key.to_owned());
+                return Ok(Fate::New(file, Some(place)));
+            }
+            let mut same = converted.as_ref();
+            if let (None, Some(uploads)) = (same, uploads_by_size.get(&meta.size)) {
+                let digest = Content::read(store, key, etag, |_| Ok(())).await?.hash.digest128();
+                same = uploads.iter().find(|(it, _)| it.is_for(digest));
+            }
+            match same {
+                Some((key, upload)) if is_intact(upload, key).await? => {
                     renamed(&file.name, upload).into_iter().for_each(|it| survey.add_empty(it));
                     Ok(Fate::Known(file, upload.clone()))
                 }
@@ -100,10 +106,10 @@ fn renamed<'a>(name: &'a str, listed: &Input) -> Option<Named<'a>> {
     Some(named).filter(|it| holds_rows && before != Some(it.blocks))
 }
 
-async fn is_intact(Input { store, file }: &Input, digest: u128) -> anyhow::Result<bool> {
+async fn is_intact(Input { store, file }: &Input, key: &UploadKey) -> anyhow::Result<bool> {
     let is_gone = |problem: &Problem| problem.kind == ProblemKind::Conflict;
     match Content::read(store, &file.key, Some(&file.etag), |_| Ok(())).await {
-        Ok(content) => Ok(content.hash.digest128() == digest),
+        Ok(content) => Ok(key.is_for(content.hash.digest128())),
         Err(error) if error.downcast_ref().is_some_and(is_gone) => Ok(false),
         Err(error) => Err(error),
     }

@@ -15,7 +15,7 @@ pub async fn inspect(
     block_column: String,
     survey: Survey,
 ) -> anyhow::Result<File> {
-    let Found { name, bucket, store, meta, projection } = found;
+    let Found { name, bucket, store, meta, projection, csv_digest } = found;
     let (key, etag) = (meta.location.to_string(), meta.e_tag.unwrap_or_default());
     // Errors name a file by its key, which for a local file is not how the user knows it.
     let naming = |problem: Problem| Problem {
@@ -41,7 +41,12 @@ pub async fn inspect(
         etag,
         blocks: BlockRange { start: 0, end: 0 },
         // A snapshot is its files' manifest.
-        origin: Origin { is_counted: projection.is_some(), projection, ..Origin::default() },
+        origin: Origin {
+            is_counted: projection.is_some(),
+            projection,
+            csv_digest,
+            ..Origin::default()
+        },
     };
     let mut input = Input { store, file };
     checksums::inherit(&mut input.file, recorded.as_ref());

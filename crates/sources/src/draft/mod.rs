@@ -37,6 +37,8 @@ pub struct Found {
     pub meta: ObjectMeta,
     /// For a file of an Iceberg or Delta snapshot.
     pub projection: Option<Box<Projection>>,
+    /// For one that was converted from a CSV.
+    pub csv_digest: Option<Box<str>>,
 }
 
 pub async fn in_place(
@@ -53,7 +55,14 @@ pub async fn in_place(
         let (e_tag, last_modified) = (Some(etag), Default::default());
         let meta = ObjectMeta { location, size: bytes, e_tag, last_modified, version: None };
         let name = format!("s3://{bucket}/{key}");
-        Ok(Found { name, bucket: Some(bucket.clone()), store: store.clone(), meta, projection })
+        Ok(Found {
+            name,
+            bucket: Some(bucket.clone()),
+            store: store.clone(),
+            meta,
+            projection,
+            csv_digest: None,
+        })
     });
     let found = found.collect::<Result<_, Problem>>()?;
     let (draft, files) = begin(access, found, previous, &options, &()).await?;

@@ -68,5 +68,5 @@ async fn local(
 ) -> anyhow::Result<Found> {
     let store = Arc::new(LocalFileSystem::new());
     let meta = store.head(&Path::from_filesystem_path(path)?).await?;
-    Ok(Found { name: String::new(), bucket: None, store, meta, projection })
+    Ok(Found { name: String::new(), bucket: None, store, meta, projection, csv_digest: None })
 }

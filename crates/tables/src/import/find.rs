@@ -175,7 +175,14 @@ async fn in_folder(root: &std::path::Path, wanted: &Wanted) -> anyhow::Result<Ve
             let meta = (head.await).map_err(|error| {
                 unreadable(error.to_string()).hint("rename the file, or leave it out with `--only`")
             })?;
-            let file = Found { name, bucket: None, store: store.clone(), meta, projection: None };
+            let file = Found {
+                name,
+                bucket: None,
+                store: store.clone(),
+                meta,
+                projection: None,
+                csv_digest: None,
+            };
             push_within_limit(&mut found, file)?;
         }
     }
@@ -214,6 +221,7 @@ async fn in_store(access: &dyn Buckets, url: &str, wanted: &Wanted) -> anyhow::R
         store: store.clone(),
         meta,
         projection: None,
+        csv_digest: None,
     };
     let unlistable = |error: object_store::Error| {
         if ErrorKind::of(&error) == ErrorKind::Missing(Missing::Bucket) {
@@ -284,7 +292,14 @@ mod tests {
         let (store, empty) = (Arc::new(InMemory::new()), Path::from("empty.parquet"));
         store.put(&empty, "".into()).await.unwrap();
         let meta = store.head(&empty).await.unwrap();
-        let mut found = Found { name: String::new(), bucket: None, store, meta, projection: None };
+        let mut found = Found {
+            name: String::new(),
+            bucket: None,
+            store,
+            meta,
+            projection: None,
+            csv_digest: None,
+        };
         assert!(is_parquet(&found, Naming::Data).await.unwrap());
         found.meta.location = Path::parse("logs.parquet/").unwrap();
         assert!(!is_parquet(&found, Naming::Data).await.unwrap());

@@ -402,3 +402,50 @@ fn a_column_of_only_nulls_takes_the_type_of_its_first_values() {
     cluster.ok("import k more.csv --append");
     assert_eq!(cluster.ok("query --csv 'select max(price) as p from k'").stdout, "p\n10\n");
 }
+
+#[test]
+fn an_append_knows_a_folders_earlier_csv_though_a_type_has_changed() {
+    let cluster = Cluster::start("");
+    for (table, first, second) in [("a", "NULL", "word"), ("b", "", "word"), ("c", "1.5", "1.25")] {
+        std::fs::create_dir(cluster.path(table)).unwrap();
+        cluster.write(&format!("{table}/1.csv"), format!("id,x\n1,{first}\n"));
+        cluster.ok(&format!("import {table} {table} --lookup"));
+        cluster.write(&format!("{table}/2.csv"), format!("id,x\n2,{second}\n"));
+        cluster.ok(&format!("import {table} {table} --append"));
+        assert_eq!(rows(&cluster, table).as_array().unwrap().len(), 2);
+    }
+}
+
+#[test]
+fn a_file_that_has_gained_a_column_is_not_appended_to_its_own_rows() {
+    let cluster = Cluster::start("");
+    cluster.write("k.csv", "id\n1\n");
+    cluster.ok("import k k.csv --lookup");
+    cluster.write("k.csv", "id,symbol\n1,WETH\n2,DAI\n");
+    cluster.run("import k k.csv --append").exits(2).says("has the row (1) already");
+    cluster.ok("import k k.csv");
+    assert_eq!(rows(&cluster, "k").as_array().unwrap().len(), 2);
+}
+
+#[test]
+fn quoted_blanks_and_bare_fractions_leave_a_column_numbers() {
+    let cluster = Cluster::start("");
+    cluster.write("k.csv", "id,price,note\n1,\"\",\"\"\n2,9.5,\"\"\n3,-.5,\"\"\n");
+    cluster.ok("import k k.csv --lookup").says("price decimal(38, 1), note string");
+    let found =
+        cluster.ok("query --csv 'select sum(price) s, count(price) p, count(note) n from k'");
+    assert_eq!(found.stdout, "s,p,n\n9.0,2,3\n");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_reader_takes_the_first_type_of_a_column_without_values() {
+    let cluster = crate::with_numbers("", 1);
+    cluster.write("k.csv", "id,note\n1,\n");
+    cluster.ok("import k k.csv --lookup");
+    cluster.write("f.sql", "select block_number, k.* from numbers left join k on n = id");
+    cluster.ok("run f.sql --into t");
+    cluster.write("k.csv", "id,note\n1,2024\n");
+    cluster.ok("import k k.csv");
+    assert_eq!(cluster.run("refresh t").code, 0, "known issue: the table has it as text");
+}

@@ -134,13 +134,13 @@ fn two_lost_files_of_one_bundle_are_sent_again() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_lost_csv_is_sent_again_after_one_with_more_places() {
+fn a_lost_csv_is_sent_again_after_one_with_more_places() {
     let cluster = Cluster::start("");
     cluster.write("monday.csv", "id,price\n1,1.5\n");
     cluster.write("tuesday.csv", "id,price\n2,1.25\n");
     cluster.ok("import prices monday.csv --lookup");
     cluster.ok("import prices tuesday.csv --append");
     lose(&cluster, "prices", 0);
-    assert_eq!(cluster.run("import prices monday.csv --append").code, 0, "known issue");
+    cluster.ok("import prices monday.csv --append");
+    assert_eq!(cluster.ok("query --csv 'select sum(price) s from prices'").stdout, "s\n2.75\n");
 }

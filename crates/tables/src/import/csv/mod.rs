@@ -21,8 +21,9 @@ use parquet::file::properties::WriterProperties;
 use rebundle_model::Problem;
 use rebundle_model::schema::{Columns, SourceColumn};
 use rebundle_sources::draft::Found;
+use xxhash_rust::xxh3::Xxh3;
 
-use self::records::{Flaw, Sheet};
+use self::records::{Flaw, Record, Sheet};
 use self::totals::Totals;
 use self::types::Guess;
 use super::find::is_csv;
@@ -80,7 +81,7 @@ pub async fn convert(
     let store: Arc<dyn ObjectStore> = Arc::new(LocalFileSystem::new());
     for (at, (table, file)) in tables.iter().zip(files).enumerate() {
         let path = folder.join(format!("{at}.parquet"));
-        table.write(&all, File::create(&path)?)?;
+        let digest = table.write(&all, File::create(&path)?)?;
         let meta = store.head(&Path::from_filesystem_path(path)?).await?;
         *file = Found {
             name: table.name.clone(),
@@ -88,6 +89,7 @@ pub async fn convert(
             store: Arc::clone(&store),
             meta,
             projection: None,
+            csv_digest: Some(format!("{digest:032x}").into()),
         };
     }
     Ok(())
@@ -193,8 +195,10 @@ impl<'a> Table<'a> {
         rows.any(|(_, row)| words.iter().any(|at| row[*at].as_deref().is_some_and(types::is_value)))
     }
 
-    /// `all` has the types of its columns.
-    fn write(&self, all: &Schema, file: File) -> anyhow::Result<()> {
+    /// `all` has the types of its columns. Returns a digest of its cells, which no type changes.
+    fn write(&self, all: &Schema, file: File) -> anyhow::Result<u128> {
+        let mut digest = Xxh3::new();
+        self.hash(&self.sheet.header, &mut digest);
         let fields = self.columns().map(|(_, name)| all.field_with_name(name).cloned());
         let schema: SchemaRef = Arc::new(Schema::new(fields.collect::<Result<Vec<_>, _>>()?));
         let properties = WriterProperties::builder()
@@ -203,6 +207,7 @@ impl<'a> Table<'a> {
         let mut writer = ArrowWriter::try_new(file, Arc::clone(&schema), Some(properties.build()))?;
         for rows in &self.sheet.rows().chunks(BATCH_ROWS) {
             let rows: Vec<_> = rows.try_collect().map_err(|it| self.refuse(it))?;
+            rows.iter().for_each(|(_, row)| self.hash(row, &mut digest));
             let column = |((column, name), field): ((usize, &str), &Arc<Field>)| {
                 let ty = field.data_type();
                 let texts = rows.iter().map(|(_, row)| row[column].as_deref());
@@ -227,6 +232,14 @@ impl<'a> Table<'a> {
             writer.write(&RecordBatch::try_new(Arc::clone(&schema), columns)?)?;
         }
         writer.close()?;
-        Ok(())
+        Ok(digest.digest128())
+    }
+
+    /// No text has the bytes that stand for a null and for a cell's end.
+    fn hash(&self, row: &Record, digest: &mut Xxh3) {
+        for (at, _) in self.columns() {
+            digest.update(row[at].as_deref().map_or(&[0xfe], str::as_bytes));
+            digest.update(&[0xff]);
+        }
     }
 }

@@ -114,7 +114,7 @@ impl<'a> Number<'a> {
         let (whole, fraction) =
             digits.split_once('.').map_or((digits, None), |(a, b)| (a, Some(b)));
         let is_digits = |part: &str| !part.is_empty() && part.bytes().all(|it| it.is_ascii_digit());
-        let is_number = is_digits(whole)
+        let is_number = (is_digits(whole) || whole.is_empty() && fraction.is_some())
             && fraction.is_none_or(is_digits)
             && (whole == "0" || !whole.starts_with('0'));
         is_number.then(|| Self { text, whole, fraction: fraction.unwrap_or_default(), exponent })

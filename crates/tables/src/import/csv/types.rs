@@ -16,7 +16,7 @@ use super::records::Cell;
 /// How databases, R and spreadsheets write a missing value. Only a column of text keeps them.
 pub const NULLS: [&str; 5] = ["NULL", "null", "\\N", "#N/A", "<nil>"];
 /// The same, but a column of nothing else is text: `NA` is also a country.
-const LIKELY_NULLS: [&str; 4] = ["NA", "N/A", "n/a", "None"];
+const LIKELY_NULLS: [&str; 5] = ["", "NA", "N/A", "n/a", "None"];
 
 /// What all values so far have been.
 #[derive(Clone, Copy, Default)]

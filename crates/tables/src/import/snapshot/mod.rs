@@ -123,7 +123,7 @@ impl LiveFile {
             parquet_to_arrow_schema(footer.metadata().file_metadata().schema_descr(), None)?;
         let projection = Some(columns::project(&name, &schema, columns, self.fills)?.into());
         if self.deleted.is_empty() {
-            return Ok(Some(Found { name, bucket, store, meta, projection }));
+            return Ok(Some(Found { name, bucket, store, meta, projection, csv_digest: None }));
         }
         let is_live = |row: usize| !self.deleted.contains(row as u64);
         let kept = BooleanArray::from(BooleanBuffer::collect_bool(footer.rows() as usize, is_live));
