@@ -15,3 +15,6 @@ quarter of the pool. A Bloom filter is charged first, and takes less as the pool
 **Test:** That one, unchanged, and `the_keys_of_all_sides_are_charged_and_fit_a_quarter_of_the_pool`.
 
 **Cost:** In a small slot, fewer bundles get a memo, so a refresh computes more of them.
+
+**What is left:** With 1.5 million rows in the block and in each lookup, that slot is still killed, at 128 MiB of data. Its budget shares out
+160 MiB, but a test build's program leaves it only 128. Returning freed pages sooner did not help, and was undone.

@@ -124,6 +124,9 @@ impl From<DataFusionError> for Fault {
             },
             DataFusionError::ResourcesExhausted(detail) => Self::Memory(detail.clone()),
             DataFusionError::IoError(error) => Self::scratch(error),
+            DataFusionError::NotImplemented(_) => {
+                Self::failed(rebundle_sql::problem(error).message)
+            }
             root => Self::failed(root.message()),
         }
     }

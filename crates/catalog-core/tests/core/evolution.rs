@@ -186,3 +186,19 @@ fn an_older_table_takes_only_the_kinds_that_its_present_rows_showed() {
     assert_eq!(kinds_of(&catalog), [Some(ColumnKind::DecimalText), None, None]);
     assert_eq!(kinds::lacking(&catalog.state).unwrap(), []);
 }
+
+#[test]
+fn an_upgrade_reads_the_text_of_earlier_imports_again() {
+    let mut catalog = Harness::new();
+    catalog.import("texts", &[0]).unwrap();
+    catalog.migrate("bare-hex");
+    assert_eq!(kinds::lacking(&catalog.state).unwrap(), []);
+    for record in catalog.state.records.values_mut() {
+        let wider = r#""type":"UInt32"},{"name":"x","type":"Utf8"}"#;
+        *record =
+            String::from_utf8_lossy(record).replace(r#""type":"UInt32"}"#, wider).into_bytes();
+    }
+    catalog.migrate("bare-hex");
+    let lacking = kinds::lacking(&catalog.state).unwrap();
+    assert!(lacking.iter().any(|it| it.name.to_string() == "texts"));
+}

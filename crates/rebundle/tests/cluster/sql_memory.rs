@@ -199,3 +199,11 @@ fn distinct_counts_of_one_group_spill() {
     let sql = format!("select block_number, {counts} as x from t group by 1");
     assert_total(&with_rows(rows, 1024), &sql, rows + rows / 8);
 }
+
+#[test]
+#[should_panic(expected = "more memory than a slot has")]
+fn known_issue_a_distinct_count_beside_a_first_value_spills() {
+    let rows = 100_000;
+    let sql = "select block_number, count(distinct data) + first_value(n order by n) as x from t group by 1";
+    assert_total(&with_rows(rows, 1024), sql, rows);
+}

@@ -371,3 +371,26 @@ fn a_pinned_lookup_outlasts_collection_and_a_takeover() {
     assert_eq!(cluster.numbers("t"), numbers(0..20, |n| n * 2));
     assert_eq!(cluster.numbers("u"), numbers(0..20, |n| n * 3));
 }
+
+#[test]
+fn a_list_of_a_lookups_unnested_items_keeps_their_order() {
+    let cluster = crate::with_numbers("--workers 1 --slots 1", 1);
+    cluster
+        .ok("query --out l.parquet 'select value as k, [3, 1, 2 + value] as path from range(2)'");
+    cluster.ok("import l l.parquet --lookup");
+    for (table, side) in [
+        ("lists", "select k, string_agg(i::text, '') as x from l, unnest(path) u(i) group by k"),
+        (
+            "windows",
+            "select k, string_agg(i::text, '') over (partition by k) as x from (select k, unnest(path) as i from l)",
+        ),
+    ] {
+        cluster.write(
+            "f.sql",
+            format!("select block_number, x from numbers, ({side}) s where k >= n % 1"),
+        );
+        cluster.ok(&format!("run f.sql --into {table}"));
+        let lists = cluster.ok(&format!("query --csv 'select distinct x from {table} order by 1'"));
+        assert_eq!(lists.stdout, "x\n312\n313\n", "{side}");
+    }
+}

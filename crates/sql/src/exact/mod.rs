@@ -106,7 +106,7 @@ use self::overflow::{CheckedOperators, WideSums};
 use self::percentiles::ExactPercentile;
 use self::products::DecimalProducts;
 use self::ranges::WideRanges;
-pub use self::repeats::{PICKING, settle, with_as_of_ties};
+pub use self::repeats::{PICKING, keep_places, settle, with_as_of_ties};
 use self::rule::{Instead, StandIn};
 use self::subqueries::{
     drop_unused_sorts, name_lists, refuse_lossy_recursion, refuse_second_draws,

@@ -26,6 +26,7 @@ use itertools::Itertools;
 
 use super::numbered_frames::numbered;
 use super::places::{has_one_order, places, with_places};
+use super::subqueries::assumes_order;
 use super::{LISTING, call_orders, distinct_orders, estimates, float_sums};
 use crate::any_node;
 
@@ -130,6 +131,16 @@ pub fn settle(node: LogicalPlan) -> Result<LogicalPlan> {
     settle_by(node, &|_| true)
 }
 
+/// Has a call that names no order keep that of unnested items, however its input is sorted.
+pub fn keep_places(node: LogicalPlan) -> Result<LogicalPlan> {
+    if node.expressions().iter().any(assumes_order)
+        && let Some(input) = with_places(node.inputs()[0])?
+    {
+        return break_ties_over(node, &input, &|_| false);
+    }
+    Ok(node)
+}
+
 fn settle_by(node: LogicalPlan, is_used: &dyn Fn(&str) -> bool) -> Result<LogicalPlan> {
     let [input] = node.inputs()[..] else { return Ok(node) };
     let by_values = break_ties(node.clone(), is_used)?;
@@ -137,6 +148,15 @@ fn settle_by(node: LogicalPlan, is_used: &dyn Fn(&str) -> bool) -> Result<Logica
         return Ok(by_values);
     }
     let Some(input) = with_places(input)? else { return Ok(by_values) };
+    break_ties_over(node, &input, is_used)
+}
+
+/// Takes the node's input with more columns.
+fn break_ties_over(
+    node: LogicalPlan,
+    input: &LogicalPlan,
+    is_used: &dyn Fn(&str) -> bool,
+) -> Result<LogicalPlan> {
     let output = Arc::clone(node.schema());
     let node = node.map_children(|_| Ok(Transformed::yes(input.clone())))?.data;
     let settled = Arc::new(break_ties(node.recompute_schema()?, is_used)?);

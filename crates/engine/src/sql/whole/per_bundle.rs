@@ -140,7 +140,9 @@ impl Sides {
         if self.needs_steadying(&plan) {
             session.config_mut().set_extension(Arc::new(Steady));
             plan = plan
-                .transform_up_with_subqueries(|it| Steady::limit(it).map(Transformed::yes))?
+                .transform_up_with_subqueries(|it| {
+                    Steady::limit(rebundle_sql::keep_places(it)?).map(Transformed::yes)
+                })?
                 .data;
         }
         let mut scans = Vec::new();
