@@ -37,7 +37,7 @@ pub fn target(records: &dyn Records, id: &RunId) -> Result<TableName> {
     })
 }
 
-/// Each hash that a redo's function is known by. Its own may not be its origin's, since a later
+/// Each hash that a function is known by. A redo's own may not be its origin's, since a later
 /// release may give one text another lock.
 pub(crate) fn digests(
     records: &dyn Records,
@@ -45,7 +45,7 @@ pub(crate) fn digests(
     request: &Open,
     others: &[String],
 ) -> Result<Vec<String>> {
-    let Some(redo) = redo else { return Ok(Vec::new()) };
+    let Some(redo) = redo else { return Ok(others.to_vec()) };
     let origin = load::run(records, &redo.run)?.digest;
     let own = hashes(&origin).chain(hashes(&request.digest)).map(String::from);
     Ok(own.chain(others.iter().cloned()).collect())
@@ -253,8 +253,7 @@ impl Newcomer<'_> {
             let (run, progress) = &loaded[id];
             let has_stopped = progress.settled < run.bundles.len();
             let is_redone = recipe.redo_of.is_some_and(|it| history.have_one_origin(it, *seq));
-            let is_same = is_one_function(&run.digest, &recipe.digest)
-                || hashes(&run.digest).any(|hash| self.other_digests.iter().any(|it| it == hash));
+            let is_same = self.has_function(&run.digest);
             // Where its origin came on top of that very run, twice was meant.
             let is_more_often = |origin| {
                 let then = history.bases_of(marks::marked(bundles, origin));
@@ -292,8 +291,7 @@ impl Newcomer<'_> {
     /// texts. Of any that this function was a part of, these are the first part and its own. Another
     /// function's part may be an unrelated update, under which the first has yet to be applied.
     fn parts_of_stopped_updates(&self, history: &History) -> Result<BTreeSet<RunSeq>> {
-        let is_own =
-            |it: &&Writer| is_one_function(&history.recipe(it.seq).digest, &self.recipe.digest);
+        let is_own = |it: &&Writer| self.has_function(&history.recipe(it.seq).digest);
         let mut found = BTreeSet::new();
         if !history.updates().any(|it| is_own(&it)) {
             return Ok(found);
@@ -318,6 +316,11 @@ impl Newcomer<'_> {
             }
         }
         Ok(found)
+    }
+
+    /// Of a run with this `digest`, which an earlier release may have given it.
+    fn has_function(&self, digest: &str) -> bool {
+        self.other_digests.iter().chain([&self.recipe.digest]).any(|it| is_one_function(digest, it))
     }
 
     /// Tells which runs of the table make its rows as this one would.

@@ -283,3 +283,20 @@ fn a_restore_of_format_6_counts_as_a_replacement_if_it_undid_one() {
         assert_eq!(catalog.state.records[&key], right, "{restores} and {appends}");
     }
 }
+
+#[test]
+fn neither_part_of_a_stopped_update_is_repeated_under_a_later_digest() {
+    for (earlier, is_refused) in [("stopped", true), ("mended", true), ("another", false)] {
+        let mut catalog = decoded();
+        for (run, asked, written) in [("stopped", 0..3, 0..2), ("mended", 2..3, 2..3)] {
+            let open = catalog.submit(run, "swaps", asked, columns(), &["swaps"]);
+            catalog.try_open(&open).unwrap();
+            written.for_each(|bundle| assert_eq!(catalog.land(run, bundle), committed(7)));
+            catalog.close(run);
+        }
+        catalog.other_digests = vec![format!("digest of {earlier}")];
+        let again = catalog.submit("again", "swaps", 0..3, columns(), &["swaps"]);
+        let refusal = catalog.try_open(&again).err();
+        assert_eq!(refusal.map(|it| it.message.contains("twice")), is_refused.then_some(true));
+    }
+}

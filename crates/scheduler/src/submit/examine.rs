@@ -15,7 +15,7 @@ use rebundle_model::plan::{Function, Language};
 use rebundle_model::slot_link::{Check, Checked, FootprintQuestion, PythonFacts, QueryQuestion};
 use rebundle_model::table::{Listing, NO_BLOCK_COLUMN, TablePin};
 use rebundle_model::{
-    BundleSet, DEFAULT_BLOCK_COLUMN, Problem, ProblemKind, TableId, UnixMillis, UserName,
+    BundleSet, DEFAULT_BLOCK_COLUMN, Problem, ProblemKind, TableId, TableName, UnixMillis, UserName,
 };
 
 use rebundle_scheduler_core::bundles::{self, Chosen};
@@ -105,7 +105,7 @@ impl Submitter {
             None => limits::python_sources(request)?,
         };
         let other_digests =
-            if pass.is_none() { self.other_digests(request).await? } else { Vec::new() };
+            if pass.is_none() { self.other_digests(request, &sources).await? } else { Vec::new() };
         let mut described = self.core.describe(sources, request).await?;
         pass.iter().try_for_each(|it| it.pin(&mut described))?;
         request.own_checks().refuse_too_many()?;
@@ -355,8 +355,13 @@ impl Submitter {
     }
 
     /// Before 0.4.0, a Python run had no hash of its function alone.
-    async fn other_digests(&self, request: &FunctionRun) -> Result<Vec<String>, Problem> {
-        if request.redo.is_none() || request.function.language == Language::Sql {
+    async fn other_digests(
+        &self,
+        request: &FunctionRun,
+        sources: &[TableName],
+    ) -> Result<Vec<String>, Problem> {
+        let may_repeat = request.redo.is_some() || sources.contains(&request.into);
+        if !may_repeat || request.function.language == Language::Sql {
             return Ok(Vec::new());
         }
         let mut digests = self.runs.single_hashes(&request.function).await?;
