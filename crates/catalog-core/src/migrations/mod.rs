@@ -60,4 +60,5 @@ pub const MIGRATIONS: &[Migration] = &[
     Migration::new("paths", paths::IN_ORDER, paths::trace_again),
     Migration::new("witnesses", "table/", witnesses::of_import),
     Migration::new("replayed-arms", "run/", replayed_arms::of_run),
+    Migration::new("path-notes", paths::FORGOTTEN, runner::delete),
 ];

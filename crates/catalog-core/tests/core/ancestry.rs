@@ -295,7 +295,8 @@ fn a_path_that_format_6_forgot_is_traced_again() {
             }
             *record = writer.to_string().into();
         }
-        ["runs-in-order", "paths"].into_iter().for_each(|it| catalog.migrate(it));
+        ["runs-in-order", "paths", "path-notes"].into_iter().for_each(|it| catalog.migrate(it));
+        assert!(!catalog.state.records.keys().any(|it| it.starts_with("upgrade")));
     });
 }
 

@@ -88,6 +88,34 @@ async fn a_copy_that_lacks_nothing_leaves_a_running_original_alone() {
     real.commit(change("unharmed")).await.unwrap();
 }
 
+/// Whether a catalog takes over a full data bucket with a copy of the state that lacks nothing.
+async fn takes_over_a_full_bucket(original_runs: bool) -> bool {
+    let fixture = Fixture::new().await;
+    let (settings, to_data) = fixture.with_a_link_to_data(Role::Catalog).await;
+    let original = Node::start(Role::Catalog, settings.clone()).await.unwrap();
+    let state = soon(original.take_over()).await.unwrap();
+    state.commit(change("shared")).await.unwrap();
+    to_data.set(Condition::Full);
+    if !original_runs {
+        original.stop();
+    }
+    let (copy, _store) =
+        crate::notes::restored(&fixture, &back_up(&fixture.store.access()).await).await;
+    let settings = Settings { state_store: Some(copy.store), ..settings };
+    soon(Node::start(Role::Catalog, settings).await.unwrap().take_over()).await.is_ok()
+}
+
+#[tokio::test]
+async fn a_state_that_was_moved_takes_over_a_full_data_bucket() {
+    assert!(takes_over_a_full_bucket(false).await);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn known_issue_a_copy_does_not_start_beside_its_original_on_a_full_data_bucket() {
+    assert!(!takes_over_a_full_bucket(true).await, "known issue: it cannot knock");
+}
+
 #[tokio::test]
 async fn of_two_equal_copies_only_one_goes_on() {
     let fixture = Fixture::new().await;

@@ -17,7 +17,7 @@ const FREE_WAITING_READERS: usize = 2;
 /// Twice the readers must be this much faster together, for there to be more.
 const LEAST_GAIN: f64 = 1.25;
 /// Before this, a task may not have asked for its input yet.
-const LEAST_TELLING_MS: u64 = 100;
+const LEAST_TELLING_MS: u64 = 1000;
 
 #[derive(Default)]
 pub(super) struct Readers(BTreeMap<(BundleId, RunId), Crowd>);
@@ -26,7 +26,7 @@ pub(super) struct Readers(BTreeMap<(BundleId, RunId), Crowd>);
 struct Crowd {
     now: usize,
     waits: bool,
-    /// One has got past its first steps, or has computed for a while.
+    /// One has mostly computed, past its first steps or for a while.
     has_got_on: bool,
     /// Those on which one waits.
     workers: usize,
@@ -40,18 +40,13 @@ impl Readers {
         let groups =
             running.filter_map(|it| Some(((it.bundle, it.first_run()?), it))).into_group_map();
         let wait = |tasks: &[&Task]| {
-            2 * tasks.iter().filter(|it| it.waits_for_store).count() >= tasks.len()
-        };
-        let gets_on = |task: &&Task| {
-            task.latest.is_some_and(|it| {
-                !task.is_at_start(it.position)
-                    || !task.waits_for_store && it.running_ms >= LEAST_TELLING_MS
-            })
+            let heard = tasks.iter().filter(|it| it.latest.is_some()).count();
+            2 * tasks.iter().filter(|it| mostly_waits(it)).count() >= heard.max(1)
         };
         let crowds = groups.into_iter().map(|((bundle, run), tasks)| {
             let (key, now, waits) = ((bundle, run.clone()), tasks.len(), wait(&tasks));
             let Crowd { mut best, has_got_on, .. } = self.0.get(&key).copied().unwrap_or_default();
-            let has_got_on = has_got_on || tasks.iter().any(gets_on);
+            let has_got_on = has_got_on || tasks.iter().any(|it| gets_on(it));
             let speeds = tasks.iter().filter_map(|it| Some(1.0 / it.ms_per_position()?));
             let speeds = speeds.filter(|it| it.is_finite()).sorted_by(f64::total_cmp).collect_vec();
             if now < FREE_READERS / 2 && !waits {
@@ -92,4 +87,16 @@ impl Readers {
             it.now <= free.max(2 * it.best.1)
         })
     }
+}
+
+/// Lately or all along, since a slow read has moments in which it does not count as a wait.
+fn mostly_waits(task: &Task) -> bool {
+    task.waits_for_store || task.latest.is_some_and(|it| 2 * it.store_wait_ms > it.running_ms)
+}
+
+fn gets_on(task: &Task) -> bool {
+    !mostly_waits(task)
+        && task
+            .latest
+            .is_some_and(|it| !task.is_at_start(it.position) || it.running_ms >= LEAST_TELLING_MS)
 }

@@ -17,6 +17,7 @@ use crate::state::provenance::Imports;
 use crate::state::records::{Table, TableKind};
 use crate::state::retractions::Retraction;
 use crate::state::store::Typed;
+use crate::state::thresholds::lowered;
 use crate::state::witnesses::{Testimony, Witness, Witnessed, WitnessedReorg};
 use crate::{Records, Result};
 
@@ -190,7 +191,7 @@ pub fn divergence(
     }
     let mut found = Divergence::default();
     let bundles = bundles.intersection(&old.with_hashes.union(&new.with_hashes));
-    for page in &bundles.iter().chunks(BUNDLES_AT_ONCE) {
+    for page in &bundles.iter().chunks(lowered(BUNDLES_AT_ONCE)) {
         let page = BundleSet::from_iter(page);
         let (was, now) = (old.hashes(records, &page)?, new.hashes(records, &page)?);
         for bundle in page.iter() {
@@ -231,7 +232,7 @@ fn chains_in(records: &dyn Records, import: &Table, stamps: Stamps) -> Result<Ve
 /// Those of `blocks` in which an `input` has rows.
 fn with_rows(records: &dyn Records, input: &Input, blocks: &BlockSet) -> Result<BlockSet> {
     let (bundles, mut found) = (blocks.bundles().intersection(&input.with_rows), Vec::new());
-    for page in bundles.iter().collect_vec().chunks(BUNDLES_AT_ONCE) {
+    for page in bundles.iter().collect_vec().chunks(lowered(BUNDLES_AT_ONCE)) {
         let keys = page.iter().map(|it| {
             keys::census(input.import, input.stamps.at(*it).expect("it has rows").census, *it)
         });
