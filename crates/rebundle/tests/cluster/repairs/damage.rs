@@ -69,6 +69,32 @@ fn a_total_is_repaired_with_its_own_time() {
 }
 
 #[test]
+fn a_total_whose_input_has_expired_is_made_anew_by_the_redo_that_is_advised() {
+    let cluster = with_numbers("--retention 0s", 2);
+    let latest = "select max(block_number) as block_number, sum(n) as n from numbers";
+    run(&cluster, "sum", "select sum(n) as n from numbers", "total");
+    run(&cluster, "last", latest, "latest");
+    write_query(
+        &cluster,
+        "more/x__0_to_1999",
+        "select b as block_number, 1::bigint as n from range(2000) r(b)",
+    );
+    cluster.ok("import numbers more --replace");
+    cluster.ok("gc");
+    for (table, bundle) in [("total", 0), ("latest", 1)] {
+        lose(&cluster, table, bundle);
+        let said = cluster.run(&printed(&cluster, table)).exits(1).stderr;
+        cluster.ok(said.split('`').find_map(|it| it.strip_prefix("rebundle ")).unwrap());
+        assert!(
+            cluster
+                .ok(&format!("query 'select n = 2000 as is_right from {table}'"))
+                .stdout
+                .contains("true")
+        );
+    }
+}
+
+#[test]
 fn a_repair_reads_the_mended_files_of_what_was_read_whole() {
     let cluster = with_numbers("", 3);
     import_names(&cluster, "1,one\n");
