@@ -24,6 +24,7 @@ pub use commands::config::Config;
 pub use commands::requests::{Answer, Command, Edit};
 pub use commands::reservations::newest as newest_seq;
 pub use commands::tables::{PagedImport, left_by, refuse_if_written};
+pub use commands::undo::{Unchecked, unchecked as unchecked_by_undo};
 pub use commands::{
     backup_eras, block_hashes, censuses, checksums, collect, faults, hash_keys, kinds, late_counts,
     restore,

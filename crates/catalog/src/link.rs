@@ -43,6 +43,7 @@ pub fn routes(shared: Shared) -> Router {
         )
         .route(link::MAKERS_PATH, post(crate::hash_keys::makers))
         .route(link::AMENDMENTS_PATH, post(crate::api::refresh::amend))
+        .route(link::UNDOS_PATH, post(crate::publish::checks::before_undo))
         .route(link::REPAIRS_PATH, post(crate::verify::plan_repair))
         .with_state(shared)
 }

@@ -101,7 +101,7 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
         OpenKind::Repair { of, sources } => return repair::open(txn, request, of, sources, config),
         OpenKind::Diff(it) => return diff::open(txn, request, it, config),
         OpenKind::Rollback(run) => Some(undo::plan_rollback(txn, run, &request.target)?),
-        OpenKind::Restore(to) => Some(undo::plan_restore(txn, to, request, own)?),
+        OpenKind::Restore(to) => Some(undo::plan_restore(txn, to, &request.target, own)?),
     };
     let bundles = plan.as_ref().map_or(&request.bundles, |plan| &plan.undoing.bundles).clone();
     let request = &Open { bundles, ..request.clone() };

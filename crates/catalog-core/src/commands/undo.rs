@@ -7,8 +7,10 @@
 use std::collections::VecDeque;
 
 use itertools::Itertools;
-use rebundle_model::catalog_link::{Open, Undoing};
-use rebundle_model::job::{APPLIED_BY_A_TWIN, Outcome};
+use rebundle_model::api::runs::Submit;
+use rebundle_model::catalog_link::Undoing;
+use rebundle_model::checks::Checks;
+use rebundle_model::job::{APPLIED_BY_A_TWIN, DataFile, Outcome};
 use rebundle_model::table::TableVersion;
 use rebundle_model::{
     BundleId, BundleSet, JobId, Problem, RunId, RunSeq, TableName, UnixMillis, list_ranges,
@@ -16,6 +18,7 @@ use rebundle_model::{
 
 use crate::commands::evolution::Makers;
 use crate::commands::{remake, restore, unchanged};
+use crate::guards::checks;
 use crate::guards::overwrites::BUNDLES_PER_SCAN;
 use crate::lineage::half_rewritten;
 use crate::lineage::history::History;
@@ -27,7 +30,7 @@ use crate::state::summaries::Extent;
 use crate::state::thresholds::lowered;
 use crate::state::txn::Txn;
 use crate::state::writers::{Act, Writer};
-use crate::state::{keys, load};
+use crate::state::{keys, load, summaries};
 use crate::{Records, Result};
 
 /// Of a bundle's standing runs, the newest few are all that an undo mostly has to look at.
@@ -168,6 +171,59 @@ impl Plan {
     }
 }
 
+/// Rows that have to pass some checks before they are a table's.
+pub struct Unchecked {
+    pub table: Table,
+    pub checks: Checks,
+    /// A key must be unique within each.
+    pub groups: Vec<Vec<DataFile>>,
+}
+
+/// What an undo would bring back from before a publish that handed checks on. None also for one that
+/// its open will refuse.
+pub fn unchecked(
+    records: &dyn Records,
+    undo: &Submit,
+    seq: Option<RunSeq>,
+) -> Result<Option<Unchecked>> {
+    let (Submit::Rollback(subject) | Submit::Restore { to: subject, .. }) = undo else {
+        return Ok(None);
+    };
+    let Some(run) = records.find(&keys::run(subject))? else { return Ok(None) };
+    let Some(table) = load::table_with_id(records, run.opened.table)? else { return Ok(None) };
+    let (is_rollback, seq) = (matches!(undo, Submit::Rollback(_)), seq.unwrap_or(RunSeq(u64::MAX)));
+    let first_undone = RunSeq(run.opened.seq.0 + u64::from(!is_rollback));
+    if checks::inherited_since(&table, first_undone).is_empty() {
+        return Ok(None);
+    }
+    let plan = match is_rollback {
+        true => plan_rollback(records, subject, &table.name),
+        false => plan_restore(records, subject, &table.name, seq),
+    };
+    let Ok(Plan { act, undoing: Undoing { bundles, .. }, .. }) = crate::unless_unreadable(plan)?
+    else {
+        return Ok(None);
+    };
+    let own = Writer { run: subject.clone(), seq, bundles: bundles.clone(), act };
+    let history = History::load(records, table.id)?.with(own);
+    let checks =
+        checks::inherited_since(&table, first_undone.max(checks::dropped_by(records, &history)?));
+    let mut groups = Vec::new();
+    for bundle in bundles.iter().filter(|_| !checks.is_empty()) {
+        let Ok(rows) = due(records, &history, bundle)? else { return Ok(None) };
+        groups.extend(rows.map(|it| it.files));
+    }
+    if checks.hash_keys(&table.block_column).next().is_some() && !groups.is_empty() {
+        let held =
+            BundleSet::covering(summaries::current(records, &table)?.iter().map(|it| it.blocks));
+        let left = held.difference(&bundles);
+        let left = records.find_many(left.iter().map(|it| keys::partition(table.id, it)))?;
+        groups.extend(left.into_iter().filter_map(|it| Some(it?.content?.files)));
+        groups = vec![groups.concat()];
+    }
+    Ok((!groups.is_empty()).then_some(Unchecked { table, checks, groups }))
+}
+
 /// Reads together most of the jobs that [`due`] will want.
 pub(crate) fn preload<'h>(
     txn: &mut Txn,
@@ -219,7 +275,7 @@ pub(crate) fn plan_rollback(records: &dyn Records, id: &RunId, name: &TableName)
 pub(crate) fn plan_restore(
     records: &dyn Records,
     to: &RunId,
-    Open { target: name, .. }: &Open,
+    name: &TableName,
     own: RunSeq,
 ) -> Result<Plan> {
     let cannot = format!("`{name}` cannot be put back as run `{to}` left it");

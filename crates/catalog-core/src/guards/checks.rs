@@ -21,14 +21,12 @@ pub fn kept(records: &dyn Records, table: &Table) -> Result<Checks> {
 
 /// Without those that runs after the `last` one have added.
 pub(crate) fn kept_up_to(records: &dyn Records, table: &Table, last: RunSeq) -> Result<Checks> {
-    let TableKind::Target(target) = &table.kind else { return Ok(Checks::default()) };
     let history = History::load(records, table.id)?;
     let (done, _) = askers(records, &history)?;
     let since = last_drop(&done);
-    let inherited = target.inherited_checks.iter().filter(|it| Some(it.after) >= since);
+    let inherited = inherited_since(table, since.unwrap_or(RunSeq(0)));
     let own = done.iter().rev().filter(|(run, _)| Some(*run) >= since && *run <= last);
-    let all = inherited.map(|it| &it.checks).chain(own.map(|(_, asked)| &*asked.checks));
-    Ok(all.fold(Checks::default(), Checks::and))
+    Ok(own.map(|(_, asked)| &*asked.checks).fold(inherited, Checks::and))
 }
 
 /// Those of these runs that are not done. They bind only what is made under those runs' names.
@@ -37,6 +35,18 @@ pub(crate) fn pending(records: &dyn Records, history: &History, runs: &[RunSeq])
     let since = last_drop(&done);
     let own = others.iter().rev().filter(|(run, _)| runs.contains(run) && Some(*run) >= since);
     Ok(own.map(|(_, asked)| &*asked.checks).fold(Checks::default(), Checks::and))
+}
+
+/// Those that it was given by publishes after that run.
+pub(crate) fn inherited_since(table: &Table, run: RunSeq) -> Checks {
+    let TableKind::Target(target) = &table.kind else { return Checks::default() };
+    let later = target.inherited_checks.iter().filter(|it| it.after >= run);
+    later.map(|it| &it.checks).fold(Checks::default(), Checks::and)
+}
+
+/// The last run that has dropped a table's checks, or zero.
+pub(crate) fn dropped_by(records: &dyn Records, history: &History) -> Result<RunSeq> {
+    Ok(last_drop(&askers(records, history)?.0).unwrap_or(RunSeq(0)))
 }
 
 type Askers<'a> = Vec<(RunSeq, &'a Ask)>;

@@ -37,6 +37,8 @@ pub const HASHES_PATH: &str = "/link/v1/hashes";
 pub const SHARED_HASHES_PATH: &str = "/link/v1/shared-hashes";
 pub const MAKERS_PATH: &str = "/link/v1/makers";
 pub const REPAIRS_PATH: &str = "/link/v1/repairs";
+/// Where the scheduler has the rows checked that an undo would bring back.
+pub const UNDOS_PATH: &str = "/link/v1/undos";
 pub const REFRESHES_PATH: &str = "/link/v1/refreshes";
 pub const AMENDMENTS_PATH: &str = "/link/v1/amendments";
 /// Where the scheduler accepts workers.

@@ -195,6 +195,9 @@ impl Submitter {
         let applicant = user.clone();
         self.core.query(move |core, _| core.admits(&applicant)).await??;
 
+        if matches!(submit, Submit::Rollback(_) | Submit::Restore { .. }) {
+            self.targets.check_undo(user, seq, &submit).await?;
+        }
         let submitted_at = now().wall;
         let mut _turn = None;
         let work = match submit {

@@ -1,7 +1,7 @@
 //! Asks the catalog which blocks a run's target has now, and in which it could lose rows.
 
 use rebundle_model::api::repair::Repair;
-use rebundle_model::api::runs::FunctionRun;
+use rebundle_model::api::runs::{FunctionRun, Submit};
 use rebundle_model::census::{Forecast, Reads, ShortfallQuestion};
 use rebundle_model::chains::{ChainCheck, ChainQuestion};
 use rebundle_model::connection::Secret;
@@ -11,10 +11,10 @@ use rebundle_model::hash_keys::{HashQuestion, Repeats, SharedHashes};
 use rebundle_model::replay::ReplayPlan;
 use rebundle_model::slot_link::Checked;
 use rebundle_model::table::TablePin;
-use rebundle_model::{BundleSet, Coverage, Problem, TableId};
+use rebundle_model::{BundleSet, Coverage, Problem, RunSeq, TableId, UserName};
 use rebundle_node::Settings;
 use rebundle_node::http::Catalogs;
-use rebundle_node::link::{HASHES_PATH, SHARED_HASHES_PATH};
+use rebundle_node::link::{HASHES_PATH, SHARED_HASHES_PATH, UNDOS_PATH};
 use rebundle_scheduler_core::refresh::PreparedPass;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -33,6 +33,16 @@ impl Targets {
 
     pub async fn plan_repair(&self, repair: &Repair) -> Result<ReplayPlan, Problem> {
         self.catalogs.plan_repair(repair, &self.token).await
+    }
+
+    /// Refused if it would bring back rows that fail the checks which its table has inherited.
+    pub async fn check_undo(
+        &self,
+        user: &UserName,
+        seq: Option<RunSeq>,
+        undo: &Submit,
+    ) -> Result<(), Problem> {
+        self.catalogs.ask_about_hashes(UNDOS_PATH, &(user, seq, undo), &self.token).await
     }
 
     pub async fn ask<T: DeserializeOwned>(

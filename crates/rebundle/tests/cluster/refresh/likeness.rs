@@ -242,15 +242,20 @@ fn an_upgrade_finds_out_which_runs_were_per_bundle() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_an_undo_leaves_no_rows_that_fail_the_checks_which_a_table_has_inherited() {
+fn an_undo_leaves_no_rows_that_fail_the_checks_which_a_table_has_inherited() {
     let cluster = with_numbers("", 1);
     cluster.ok("run double.sql --into t --check 'n % 2 = 0'");
     cluster.ok("run triple.sql --into next --id draft");
-    all_ok(&cluster, &["run double.sql --into next", "publish next --as t"]);
-    cluster.run("restore t --to draft");
-    let is_kept = cluster.ok("table t").stdout.contains("n % 2 = 0");
-    assert!(!is_kept || cluster.numbers("t").iter().all(|it| it.1 % 2 == 0), "known issue");
+    cluster.write("four.sql", "select block_number, n * 4 as n from numbers");
+    cluster.ok("run four.sql --into next --id even");
+    all_ok(&cluster, &["run double.sql --into next --id last", "publish next --as t"]);
+    cluster.run("restore t --to draft").exits(2).says("n % 2 = 0");
+    cluster.ok("rollback last");
+    cluster.run("rollback even").exits(2).says("--drop-checks");
+    assert!(cluster.ok("table t").stdout.contains("n % 2 = 0"));
+    assert_eq!(cluster.numbers("t"), numbers(0..1, |n| n * 4));
+    cluster.ok("run triple.sql --into t --drop-checks");
+    assert_eq!(cluster.numbers("t"), numbers(0..1, |n| n * 3));
 }
 
 #[test]
