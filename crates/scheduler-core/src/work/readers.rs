@@ -17,7 +17,9 @@ const FREE_WAITING_READERS: usize = 2;
 /// Twice the readers must be this much faster together, for there to be more.
 const LEAST_GAIN: f64 = 1.25;
 /// Before this, a task may not have asked for its input yet.
-const LEAST_TELLING_MS: u64 = 1000;
+const LEAST_TELLING_MS: u64 = 250;
+/// One that has not moved by then must have waited for less than this part of its time.
+const HARDLY_WAITS_PART: u64 = 8;
 
 #[derive(Default)]
 pub(super) struct Readers(BTreeMap<(BundleId, RunId), Crowd>);
@@ -96,7 +98,8 @@ fn mostly_waits(task: &Task) -> bool {
 
 fn gets_on(task: &Task) -> bool {
     !mostly_waits(task)
-        && task
-            .latest
-            .is_some_and(|it| !task.is_at_start(it.position) || it.running_ms >= LEAST_TELLING_MS)
+        && task.latest.is_some_and(|it| {
+            !task.is_at_start(it.position)
+                || it.running_ms >= LEAST_TELLING_MS.max(HARDLY_WAITS_PART * it.store_wait_ms)
+        })
 }
