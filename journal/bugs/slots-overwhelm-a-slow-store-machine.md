@@ -16,6 +16,7 @@ come in time. Readers are bounded for each bundle, but 25 bundles with 32 reader
 
 **Fix:** While half of a bundle's readers wait for the store, it gets more than two only as they gain. While they wait on several workers, none is backed up.
 Nor does it get more than two before any has got on, unless its pieces have 64 MB each, since each reads its row group from the start.
+Once several have waited long, one still for its first input, it gets no further one while they wait.
 With one slow file and 48 slots, the machine then sent the file about twice, where it had sent it over four times. Judging a reader by its last heartbeat alone still failed in half of the runs. It has not been tried on 800 slots.
 
 **Test:** `readers_that_all_wait_for_the_store_are_not_backed_up`, `a_large_file_on_a_slow_machine_gets_few_readers`.

@@ -16,6 +16,7 @@ const FREE_READERS: usize = 32;
 const FREE_WAITING_READERS: usize = 2;
 /// Twice the readers must be this much faster together, for there to be more.
 const LEAST_GAIN: f64 = 1.25;
+const LONG_WAIT_MS: u64 = 1500;
 /// Before this, a task may not have asked for its input yet.
 const LEAST_TELLING_MS: u64 = 250;
 /// One that has not moved by then must have waited for less than this part of its time.
@@ -30,6 +31,9 @@ struct Crowd {
     waits: bool,
     /// One has mostly computed, past its first steps or for a while.
     has_got_on: bool,
+    /// The most workers on which several had waited long, one of them still for its first input.
+    /// One more reader would only wait as long, and fetch the same bytes.
+    starved_workers: usize,
     /// Those on which one waits.
     workers: usize,
     /// Their positions a millisecond together, and how many they were, when that last gained.
@@ -47,8 +51,21 @@ impl Readers {
         };
         let crowds = groups.into_iter().map(|((bundle, run), tasks)| {
             let (key, now, waits) = ((bundle, run.clone()), tasks.len(), wait(&tasks));
-            let Crowd { mut best, has_got_on, .. } = self.0.get(&key).copied().unwrap_or_default();
+            let Crowd { mut best, has_got_on, mut starved_workers, .. } =
+                self.0.get(&key).copied().unwrap_or_default();
             let has_got_on = has_got_on || tasks.iter().any(|it| gets_on(it));
+            let has_waited_long = |it: &&&Task| {
+                mostly_waits(it) && it.latest.is_some_and(|it| it.store_wait_ms >= LONG_WAIT_MS)
+            };
+            let long = tasks.iter().filter(has_waited_long).collect_vec();
+            if long.len() > 1
+                && long
+                    .iter()
+                    .any(|task| task.latest.is_some_and(|it| task.is_at_start(it.position)))
+            {
+                starved_workers =
+                    starved_workers.max(long.iter().unique_by(|it| it.worker).count());
+            }
             let speeds = tasks.iter().filter_map(|it| Some(1.0 / it.ms_per_position()?));
             let speeds = speeds.filter(|it| it.is_finite()).sorted_by(f64::total_cmp).collect_vec();
             if now < FREE_READERS / 2 && !waits {
@@ -63,7 +80,7 @@ impl Readers {
             let workers =
                 tasks.iter().filter(|it| it.waits_for_store).unique_by(|it| it.worker).count();
             let now = now + tasks.iter().filter(|it| it.halvings > 0).count();
-            (key, Crowd { now, waits, has_got_on, workers, best })
+            (key, Crowd { now, waits, has_got_on, starved_workers, workers, best })
         });
         self.0 = crowds.collect();
     }
@@ -72,8 +89,8 @@ impl Readers {
     pub fn all_wait(&self, task: &Task) -> bool {
         let crowd = task.first_run().and_then(|run| self.0.get(&(task.bundle, run.clone())));
         task.is_running()
-            && task.waits_for_store
-            && crowd.is_some_and(|it| it.waits && it.workers > 1)
+            && mostly_waits(task)
+            && crowd.is_some_and(|it| it.waits && it.workers > 1 || it.starved_workers > 1)
     }
 
     /// Whether this task may be split, which then counts. One that `is_large` has many row groups.
@@ -86,7 +103,7 @@ impl Readers {
             } else {
                 FREE_READERS
             };
-            it.now <= free.max(2 * it.best.1)
+            (it.starved_workers == 0 || !it.waits) && it.now <= free.max(2 * it.best.1)
         })
     }
 }

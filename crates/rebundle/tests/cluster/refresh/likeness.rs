@@ -250,8 +250,8 @@ fn an_undo_leaves_no_rows_that_fail_the_checks_which_a_table_has_inherited() {
     cluster.ok("run four.sql --into next --id even");
     all_ok(&cluster, &["run double.sql --into next --id last", "publish next --as t"]);
     cluster.run("restore t --to draft").exits(2).says("n % 2 = 0");
-    cluster.ok("rollback last");
-    cluster.run("rollback even").exits(2).says("--drop-checks");
+    cluster.ok("restore t --to even");
+    cluster.run("restore t --to draft").exits(2).says("--drop-checks");
     assert!(cluster.ok("table t").stdout.contains("n % 2 = 0"));
     assert_eq!(cluster.numbers("t"), numbers(0..1, |n| n * 4));
     cluster.ok("run triple.sql --into t --drop-checks");
