@@ -6,12 +6,9 @@
 
 **Cause:** A new import stood for an old one if it had that one's counts wherever that had rows.
 
-**Fix:** Before the old one's end, it may add no more blocks than they share.
+**Fix:** The two imports' [values are compared](../comparing-exports.md).
+
+**Failed attempt:** A limit on the blocks that the new one may add. It passed another dataset with one row in each block, and refused a much
+fuller export.
 
 **Test:** The history `an_edit_moves_from_a_sparse_dataset_to_a_dense_one`.
-
-**Cost:** An export under a new name that fills holes in most of a bundle is compared by its values.
-
-**Left:** An edit may move to another dataset with just the same counts, such as one row in each block. Only the imports' values
-tell that from an edit on an equal export, and they are not compared. For the same reason, an edit is refused on a much fuller export of
-a source with single rows in scattered blocks. Twenty equal counts, above one or in a row, under the same columns, clear any other.

@@ -23,3 +23,33 @@ bundle, which is untrue of a source that ends inside it.
 `rebundle/tests/cluster/imports/source_versions.rs`.
 
 **Cost:** None.
+
+## Ended since
+
+| Refused | What tells it from a loss |
+|---|---|
+| A fuller export that changes totals, or comes with an edit. A longer one with other column names | It [has the old one's values](../comparing-exports.md) |
+| An edit that drops one of two equal, joined exports | The same |
+| A smaller dataset with other columns that is read whole, if the table keeps all | The output |
+| A partial last bundle whose input had expired, if it keeps all | The output |
+| An import of less than a bundle that `--blocks` vouched for | Its censuses |
+| An empty `logs__` file beside the shards `w1_logs__` | No share has rows where the whole has none |
+
+## Proved
+
+In `imports/incomplete/twins.rs`, each sound case has the bytes and commands of the harmful one. So any rule passes both or neither.
+
+| Sound | Harmful |
+|---|---|
+| An inner join filters by a whole dataset | It joins an export that lacks a shard, and drops rows |
+| A column takes `coalesce(gas, 0)` from a whole dataset | The zeros are those of a lost shard |
+| A new arm lowers a `min` of counts | The arm lacks a shard |
+| An edit drops an import, and takes its rows from the other | The other lacks a shard |
+| A total moves to a smaller dataset | It moves to an export that lacks a shard |
+| An empty file has a new prefix | It is another contract's, and hides a gap |
+| Two shards have equal rows by chance | One is a copy |
+| A sorted export is cut between two equal rows | It began again with its last row |
+| A filter leaves out every fifth raw log | The fifth shard is lost |
+
+That proves each kind of refusal necessary, and not every instance of it. These have no twin yet, and stay open: a total of a partial last bundle whose input had expired,
+a smaller export with the same columns that is read whole and changes nothing, a partition that `--only` leaves out, and loads of two chains that skip a number.

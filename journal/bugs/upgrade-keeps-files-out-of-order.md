@@ -10,7 +10,10 @@
 swapped. The right orders are opposite. Both imports upload the same objects and record the same listing, whose entries have only a
 bucket, key, size, row count, ETag and blocks. So any later program gives both the same order, and one of them is wrong.
 
-**Not done:** To sort by `log_index` is a guess, which the swapped names defeat. A refusal is possible, but nothing shows whether a
-function minds the order. It would stop every Python function and its refreshes on any sharded source of that release.
+**Fix:** A Python function that would get such a block in the order of its files is refused. To sort by `log_index` would be a guess,
+which the swapped names defeat. An import over HTTP that gives no names now records that its order is meant.
 
-**The way on:** Import the files again.
+**Test:** `python_gets_no_rows_in_an_unknown_order`.
+
+**Cost:** Nothing shows whether a function minds the order, so all are refused in those bundles, until the files are imported again or
+`SOURCE` has an `ORDER BY`. So it goes for uploads without names that 0.3.0 to 0.6.0 took over HTTP.

@@ -15,4 +15,7 @@ damaged one gets none.
 have to be imported again.
 
 **Left:** Under KMS an ETag is no hash, so the damaged file is the same bytes and records as one that was written with that value.
-That of an upload in parts depends on their sizes, which S3 could be asked for. That is not done.
+That of an upload in parts depends on their sizes. S3 could be asked for those, but `object_store` has no such request, and a guessed size that
+does not fit proves no damage. If 0.3.0 to 0.6.0 made the upgrade, the file has checksums of its damaged bytes, and no record says that it is of 0.2.0.
+Every older file in place would have to be read again. Neither is done, and the second has the test
+`known_issue_damage_that_an_earlier_upgrade_recorded_as_sound_is_found`.

@@ -22,7 +22,8 @@ use crate::commands::config::Config;
 use crate::commands::faults::{Fate, FaultPlayer};
 use crate::commands::{
     amendments, block_hashes, censuses, checksums, collect, expire, faults, hash_keys, kinds,
-    late_counts, pending_censuses, repair, reservations, restore, runs, tables, unchanged, uploads,
+    late_counts, likeness, pending_censuses, repair, reservations, restore, runs, tables,
+    unchanged, uploads,
 };
 use crate::guards::staged::{Suspects, ToCheck};
 use crate::panics::{self, Panics};
@@ -407,6 +408,10 @@ impl Catalog {
                 Command::AbandonCensus(id) => pending_censuses::abandon(txn, id),
                 Command::RecordCensuses(import, new) => {
                     censuses::record(txn, import, &new);
+                    Ok(Answer::Done)
+                }
+                Command::RecordLikeness(verdicts) => {
+                    likeness::record(txn, &verdicts);
                     Ok(Answer::Done)
                 }
                 Command::RecordHashes(new) => {

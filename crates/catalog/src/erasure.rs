@@ -11,7 +11,7 @@ use rebundle_model::inspection_link::Asker;
 use rebundle_node::http::{Json, Path};
 use rebundle_node::{ApiResult, Caller};
 
-use crate::{Shared, late_counts, publish, stored};
+use crate::{Shared, late_counts, likeness, publish, stored};
 
 /// So many are compared before a refusal can end the work.
 const BUNDLES_AT_ONCE: usize = 2048;
@@ -25,7 +25,7 @@ pub async fn of_submit(
 ) -> ApiResult<Forecast> {
     caller.require_scheduler()?;
     let find = move |it: &dyn Records| erasure::of_submit(it, &question, &read::table(it, &name)?);
-    let Findings { shortfalls, watched, .. } = once_counted(&shared, find).await?;
+    let Findings { shortfalls, watched, .. } = once_read(&shared, find).await?;
     Ok(Json(Forecast { shortfalls, watched }))
 }
 
@@ -47,7 +47,7 @@ pub async fn refuse_to_publish(
         let (new, old) = (read::table(it, &names[0])?, read::table(it, &names[1])?);
         erasure::of_publish(it, &new, &old, allow_other_chain)
     };
-    let Findings { shortfalls, comparisons, .. } = once_counted(shared, find).await?;
+    let Findings { shortfalls, comparisons, .. } = once_read(shared, find).await?;
     let refuse = |found: Option<&Shortfall>| {
         found.map_or(Ok(()), |it| Err(erasure::publish_refusal(table, name, it)))
     };
@@ -72,16 +72,21 @@ pub async fn refuse_to_publish(
     Ok(())
 }
 
-async fn once_counted(
+/// Has workers count and compare first what the records do not show.
+async fn once_read(
     shared: &Shared,
     find: impl FnOnce(&dyn Records) -> Result<Findings> + Clone + Send + 'static,
 ) -> Result<Findings> {
-    let found = stored::read(&shared.state, find.clone()).await?;
-    if found.uncounted.is_empty() {
+    let mut found = stored::read(&shared.state, find.clone()).await?;
+    if !found.uncounted.is_empty() {
+        for import in found.uncounted {
+            late_counts::wait_for(shared, import).await?;
+        }
+        found = stored::read(&shared.state, find.clone()).await?;
+    }
+    if found.moves.is_empty() {
         return Ok(found);
     }
-    for import in found.uncounted {
-        late_counts::wait_for(shared, import).await?;
-    }
+    likeness::settle(shared, found.moves).await?;
     stored::read(&shared.state, find).await
 }

@@ -90,6 +90,10 @@ pub async fn check(
     let import = import.whole(previous.as_ref());
     let recount =
         Recount { rehashed, retracted: retraction.as_ref().map(|it| it.blocks), ..recount };
+    let reader = (keys, Asker::User(caller.name()));
+    let to_sum = rebundle_catalog_core::likeness::to_sum(&import, previous.as_ref(), &recount);
+    let recount =
+        Recount { values: crate::likeness::sum(shared, reader.clone(), to_sum).await?, ..recount };
 
     let (replaced, named) = (replaced.unwrap_or_default(), &recount.vouching.whole);
     let declared = if flags.replace { named.union(&replaced) } else { named.clone() };
@@ -104,7 +108,6 @@ pub async fn check(
     if pending.is_some() {
         shared.inbox.command(Command::BeginCensus(id, census)).await?;
     }
-    let reader = (keys, Asker::User(caller.name()));
     chains::record_hashes(shared, reader.clone(), id, &import, &new, &in_new_files).await?;
     retraction::refuse_to_pass_over(shared, (id, name), (&import, &stamps), passed_over).await?;
     let mut testimony = Default::default();

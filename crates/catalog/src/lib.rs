@@ -16,6 +16,7 @@ mod import;
 mod inspector;
 mod kinds;
 mod late_counts;
+mod likeness;
 mod link;
 mod listings;
 mod metrics;

@@ -25,7 +25,7 @@ pub use scratch::{Frame, OpenScratch, ScratchFile, ScratchReader, ScratchWriter}
 pub use types::{
     Content, LITTLE_ENDIAN, WORD, check_fits, conform, conform_keeping_layouts, dense_type,
     little_endian_columns, output_columns, output_columns_with_block, scan_schema, target_schema,
-    to_text, unify,
+    to_text, undecided_columns, unify,
 };
 pub use weight::{Scale, light_rows, unpinned, weight};
 pub use write::{FileWriter, WriteOptions};

@@ -11,11 +11,13 @@ use arrow::datatypes::{FieldRef, Schema, SchemaRef};
 use futures::TryStreamExt;
 use futures::future::try_join_all;
 use rebundle_columnar::{Footer, to_text};
+use rebundle_model::likeness::ColumnsRead;
 use rebundle_model::plan::Splitting;
 use rebundle_model::schema::Column;
 use rebundle_model::slot_link::{Check, Checked};
 use rebundle_model::stages::{Cut, make_whole_table};
 use rebundle_model::table::SourceFile;
+use rebundle_model::table::TablePin;
 use rebundle_model::{Problem, ProblemKind};
 use regex::{Captures, Regex};
 use tokio::sync::mpsc;
@@ -37,6 +39,7 @@ pub async fn sql(sql: SqlFunction, check: &Check, stores: &Stores) -> Result<Che
     let (splitting, flow, mut explain) = (sql.splitting, sql.flow(), sql.explain());
     let extends = check.sources.iter().enumerate().filter(|(at, pin)| sql.extends(*at, pin));
     let extends = extends.map(|(_, pin)| pin.name.clone()).collect();
+    let columns_read = sql.columns_read(&check.sources);
     let hashes = match check.stages.is_empty() {
         true => sql.copied_hashes().into(),
         false => sql.hashes_beside(&check.block_column).into(),
@@ -72,10 +75,20 @@ pub async fn sql(sql: SqlFunction, check: &Check, stores: &Stores) -> Result<Che
         read_share,
         extends,
         flow,
+        columns_read,
         hashes,
         preview,
         python: Box::default(),
     })
+}
+
+/// For a function that `reads` these columns of its `sources`.
+pub fn columns_read(sources: &[TablePin], reads: &[SchemaRef]) -> ColumnsRead {
+    let mut all = ColumnsRead::new();
+    for (pin, schema) in sources.iter().zip(reads) {
+        all.entry(pin.id).or_default().extend(schema.fields().iter().map(|it| it.name().clone()));
+    }
+    all
 }
 
 /// What holds of a function with `stages`, which was checked as if it had none.

@@ -56,6 +56,7 @@ impl Sample {
             let fields: Vec<_> = read.fields().iter().chain(extra).cloned().collect();
             let mut options = ScanOptions::new(Arc::new(Schema::new(fields)));
             options.little_endian = little_endian_columns(&pin.columns);
+            options.undecided = rebundle_columnar::undecided_columns(&pin.columns);
             options.memory = 2 * SAMPLE_BYTES;
             let source = Source::new(stores, files, &pin.block_column, options)?;
             Ok::<_, Problem>((pin.clone(), source, Arc::clone(read)))

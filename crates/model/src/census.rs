@@ -13,6 +13,7 @@ use serde_with::{DeserializeFromStr, SerializeDisplay};
 use utoipa::ToSchema;
 
 use crate::flow::Flow;
+use crate::likeness::{SumsByBundle, ValueSums};
 use crate::losses::Losses;
 use crate::table::{TablePin, TableVersion};
 use crate::{BUNDLE_BLOCKS, BlockSet, BundleId, BundleSet, TableId, TableName, list_ranges};
@@ -165,6 +166,9 @@ pub struct Census {
     /// How often blocks of its bundle had been retracted.
     #[serde(default)]
     pub retractions: usize,
+    /// None if they are not known.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub values: Option<ValueSums>,
 }
 
 impl Census {
@@ -172,7 +176,9 @@ impl Census {
     pub fn retract(&mut self, bundle: BundleId, blocks: &BlockSet) {
         let kept = (bundle.first_block()..).zip(self.rows.unpack());
         let kept = kept.filter(|it| it.1 > 0 && !blocks.contains(it.0));
-        self.rows = RowCounts::of(kept.collect::<Vec<_>>()).0.remove(&bundle).unwrap_or_default();
+        let rows = RowCounts::of(kept.collect::<Vec<_>>()).0.remove(&bundle).unwrap_or_default();
+        self.values.take_if(|_| rows != self.rows);
+        self.rows = rows;
         self.vouching = self.vouching.within(&BlockSet::from(bundle.blocks()).difference(blocks));
     }
 }
@@ -185,6 +191,8 @@ pub struct Recount {
     pub rows: RowCounts,
     /// In these bundles, `rows` are all the rows. In others, they are those of the new files.
     pub afresh: BundleSet,
+    /// Of the same rows, but of all in the bundles that are retracted. None if they were not read.
+    pub values: Option<SumsByBundle>,
     /// These may have other block hashes, and so get a new census whatever their counts.
     pub rehashed: BundleSet,
     pub vouching: Vouching,

@@ -24,6 +24,7 @@ use crate::diff::DiffRows;
 use crate::digest::{DigestKey, RowDigest};
 use crate::hash_keys::HashInspection;
 use crate::job::DataFile;
+use crate::likeness::{CompareExports, Excerpt};
 use crate::schema::{Column, ColumnType, Digits, SourceColumn};
 use crate::table::SourceFile;
 use crate::{BlockSet, BundleSet, Problem};
@@ -54,6 +55,10 @@ pub enum Inspection {
     CompareCopies(Box<CompareCopies>),
     #[from(FindLostValues)]
     FindLostValues(Box<FindLostValues>),
+    #[from(CompareExports)]
+    CompareExports(Box<CompareExports>),
+    #[from]
+    SumValues(Excerpt),
     #[from(CountImport)]
     CountImport(Box<CountImport>),
     #[from]

@@ -21,6 +21,7 @@ pub mod inspection;
 pub mod inspection_link;
 pub mod job;
 pub mod layout;
+pub mod likeness;
 pub mod losses;
 pub mod plan;
 pub mod refresh;

@@ -15,6 +15,7 @@ use crate::connection::StoreAccess;
 use crate::flow::Flow;
 use crate::hash_keys::{HashUse, KeyedFunction};
 use crate::inspection_link::Encoded;
+use crate::likeness::ColumnsRead;
 use crate::plan::{Function, Language, RunPlan, Splitting};
 use crate::schema::Column;
 use crate::stages::Stage;
@@ -189,6 +190,7 @@ pub struct Checked {
     pub extends: Vec<TableName>,
     /// None if no plan shows it.
     pub flow: Option<Flow>,
+    pub columns_read: ColumnsRead,
     pub hashes: Box<CopiedHashes>,
     /// Its rows go stale as `now()` moves on.
     pub reads_clock: bool,
@@ -203,6 +205,8 @@ pub struct PythonFacts {
     pub query: Option<String>,
     /// That query is right only while certain hashes lie in one bundle.
     pub ties_by_hash: bool,
+    /// Nothing sorts the rows that it gets of a block.
+    pub has_order_of_files: bool,
     /// The versions of its packages, as text.
     pub packages: Option<String>,
     /// Its lock with only the packages that it lists, as in stored format 6, if it needs others too.

@@ -144,6 +144,9 @@ pub struct Origin {
     /// An uploaded file's folder and name, which its key does not show.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub name: Option<String>,
+    /// The folders above that one which are partitions, or tell it from others of its import.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub partitions: Option<String>,
     /// The chain that one of an uploaded file's folders names, as `chain=base/` does.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub chain: Option<String>,
@@ -161,6 +164,9 @@ pub struct Origin {
     /// Imported under stored format 1 or 2, so nobody is known to have said what ClickHouse's columns hold.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_unchecked: bool,
+    /// It is among [`Listing::unordered_blocks`] by its looks, but its importer listed it in that place.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_in_order: bool,
     /// Set for each file of an Iceberg or Delta snapshot, and for no other.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub projection: Option<Box<Projection>>,
@@ -247,6 +253,16 @@ impl Listing {
             passed_over: Vec::new(),
             files,
         }
+    }
+
+    /// Those in which uploads without names begin together, and may have been sorted by their digests.
+    pub fn unordered_blocks(&self) -> impl Iterator<Item = u64> {
+        let is_unknown = |it: &&SourceFile| {
+            let Origin { name, is_in_order, .. } = &it.origin;
+            it.rows > 0 && name.is_none() && !is_in_order && UploadKey::parse(&it.key).is_some()
+        };
+        let together = self.files.chunk_by(|a, b| a.blocks.start == b.blocks.start);
+        together.filter_map(move |all| Some(all.iter().filter(is_unknown).nth(1)?.blocks.start))
     }
 
     /// Of bundles that lack no block.

@@ -13,6 +13,7 @@ mod coverage;
 pub mod digits;
 pub mod draft;
 pub mod earlier_rows;
+pub mod likeness;
 mod listed;
 pub mod lookups;
 mod losses;
@@ -97,7 +98,13 @@ impl File {
         let has_fewer = !columns.iter().all(|column| has(&column.name));
         match others.get(named.dataset) {
             Some(names_blocks) => *names_blocks && !(has_more && has_fewer),
-            None => others.is_empty() && !has_more && !has_fewer,
+            // Where `logs` has no rows, its share `w1_logs` has none.
+            None => {
+                let is_a_share = |(it, names_blocks): (&&str, &bool)| {
+                    *names_blocks && !named.dataset.is_empty() && it.ends_with(named.dataset)
+                };
+                others.iter().all(is_a_share) && !has_more && !has_fewer
+            }
         }
     }
 }

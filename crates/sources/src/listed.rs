@@ -233,7 +233,21 @@ pub async fn check_listing(
         losses: (!flags.replace).then_some(losses),
         ..Recount::default()
     };
-    Ok((Listing::new(&coverage, in_order), recount))
+    let mut listing = Listing::new(&coverage, in_order);
+    note_order(&mut listing, previous.filter(|_| flags.append));
+    Ok((listing, recount))
+}
+
+/// For uploads that come without names. An append says nothing of the order of the `earlier` ones.
+fn note_order(listing: &mut Listing, earlier: Option<&Import>) {
+    let blocks: HashSet<_> = listing.unordered_blocks().collect();
+    let is_tied =
+        |file: &SourceFile| file.origin.name.is_none() && blocks.contains(&file.blocks.start);
+    let earlier = earlier.iter().flat_map(|it| &it.listing.files).filter(|it| is_tied(it));
+    let earlier: HashSet<_> = earlier.map(place).collect();
+    for file in listing.files.iter_mut().filter(|it| is_tied(it)) {
+        file.origin.is_in_order |= !earlier.contains(&place(file));
+    }
 }
 
 /// The columns whose bytes are not read as they are stored.

@@ -74,9 +74,10 @@ pub(crate) async fn find(
     let (staying, key) = (spans(files.staying()), key_of(&files.columns));
     let is_among_others = |file: &File| {
         let BlockRange { start, end } = file.input.file.blocks;
+        let is_inside =
+            start + 2 < end && staying.overlaps(BlockRange { start: start + 1, end: end - 1 });
         !files.is_counted()
-            && start + 2 < end
-            && staying.overlaps(BlockRange { start: start + 1, end: end - 1 })
+            && (is_inside || file.schema.is_some() && files.may_be_a_small_shard(file))
     };
     let (mut sought, unread): (Vec<_>, Vec<_>) =
         files.left_out().filter(|it| is_among_others(it)).partition(|it| it.schema.is_some());
@@ -89,7 +90,7 @@ pub(crate) async fn find(
         wanted = wanted.intersection(&staying.union(&shared.into()));
     }
     let (mut unfound, mut places) = (LostRows::default(), Vec::new());
-    let count = |block, found: Found| {
+    let mut count = |block, found: Found| {
         unfound.add(block, found.lost);
         // Fewer rows speak for themselves.
         places.extend((found.lost > found.went.saturating_sub(found.came)).then_some(block));
@@ -100,7 +101,14 @@ pub(crate) async fn find(
         false => Vec::new(),
     };
     let columns = if key.is_empty() { &lasting } else { &key };
-    comparison.run(&wanted, (columns, !key.is_empty()), count).await?;
+    comparison.run(&wanted, (columns, !key.is_empty()), &mut count).await?;
+    if key.is_empty() && !files.is_counted() {
+        let (thinned, blocks) = comparison.lost_by_shares(&files, &losses.blocks).await?;
+        for (block, found) in blocks.into_iter().filter(|it| !wanted.overlaps(it.0)) {
+            count(block, found);
+        }
+        sought = sought.into_iter().chain(thinned).unique_by(|it| &it.input.file.key).collect();
+    }
     losses.rows.merge(unfound);
     losses.rows.merge(regions.shortfall(&losses.blocks));
 
@@ -186,15 +194,51 @@ impl Comparison<'_> {
         if !is_extracted_anew || files.left_out().any(|it| it.name.contains('=')) {
             return Ok(files.columns.clone());
         }
+        Comparison { went, ..*self }.lasting(wanted, files).await
+    }
+
+    /// The columns of which some value stays in the `wanted` blocks, if those tell rows apart, and otherwise all.
+    async fn lasting(
+        &self,
+        wanted: &BlockSet,
+        files: &Turnover<'_>,
+    ) -> anyhow::Result<Vec<SourceColumn>> {
         let mut lasting = Vec::new();
         for column in &files.columns {
             let (mut had, mut lost) = (0, 0);
             let count = |_, found: Found| (had, lost) = (had + found.went, lost + found.lost);
-            Comparison { went, ..*self }.run(wanted, (from_ref(column), false), count).await?;
+            self.run(wanted, (from_ref(column), false), count).await?;
             lasting.extend((had == 0 || lost < had).then(|| column.clone()));
         }
         let tells_rows = lasting.iter().any(|it| it.name != self.next.block_column);
         Ok(if tells_rows { lasting } else { files.columns.clone() })
+    }
+
+    /// The files whose [share](Turnover::shares) has fewer rows in a block that is not `named` as lost
+    /// already, and what is found there. Another share's rows make up for those only if they are the same.
+    async fn lost_by_shares<'a>(
+        &self,
+        files: &'a Turnover<'_>,
+        named: &BlockSet,
+    ) -> anyhow::Result<(Vec<&'a File>, Vec<(BlockRange, Found)>)> {
+        let (mut thinned, mut short, mut all) = (Vec::new(), Vec::new(), Vec::new());
+        for [went, came] in files.shares() {
+            let (wanted, before) = (spans(went.iter().copied()).difference(named), short.len());
+            let note = |block, found: Found| short.extend((found.lost > 0).then_some(block));
+            Comparison { went: &went, came: &came, ..*self }
+                .run(&wanted, (&[], false), note)
+                .await?;
+            thinned.extend(went.into_iter().filter(|_| short.len() > before));
+        }
+        if !short.is_empty() {
+            let succeeded = files.gone.iter().filter(|it| it.has_successor).map(|it| &it.file);
+            let went = &succeeded.filter(|it| it.schema.is_some()).collect_vec();
+            let blocks = spans(went.iter().copied());
+            let columns = Comparison { went, ..*self }.lasting(&blocks, files).await?;
+            self.run(&short.into(), (&columns, false), |block, found| all.push((block, found)))
+                .await?;
+        }
+        Ok((thinned, all))
     }
 
     /// Shows `visit` each of the `wanted` blocks that has rows, in order.

@@ -69,7 +69,7 @@ pub async fn footer(Input { store, file }: &Input) -> Result<Footer, Problem> {
 /// None if it is the file that cannot be read, and not the whole store that is down. One that is
 /// lost can seem to be an outage for good, so the store must answer before and after a failure.
 pub async fn unless_unreadable<T, F: Future<Output = Result<T, Problem>>>(
-    access: &StoreAccess,
+    access: &dyn Buckets,
     input: &Input,
     read: impl Fn() -> F,
 ) -> Result<Option<T>, Problem> {
@@ -81,7 +81,8 @@ pub async fn unless_unreadable<T, F: Future<Output = Result<T, Problem>>>(
         let bucket = &input.file.bucket;
         let answer = access.open(bucket)?.head(&WITNESS.into()).await.map_err(store_problem);
         answer.map(drop).or_else(|problem| {
-            let is_down = *bucket == access.bucket || problem.kind == ProblemKind::Unavailable;
+            let is_down =
+                bucket == access.data_bucket() || problem.kind == ProblemKind::Unavailable;
             if is_down { Err(problem) } else { Ok(()) }
         })
     };

@@ -45,22 +45,21 @@ fn seeds_that_once_broke_a_promise_keep_it() {
         50_006_222, 50_007_057, 50_024_386, 51_000_351, 51_014_106, 51_019_132, 51_021_412,
         51_041_165, 52_020_954, 52_021_702, 52_056_920, 52_072_913, 52_073_861, 52_083_330,
         52_087_640, 53_008_615, 53_012_035, 53_038_935, 53_048_767, 54_011_404, 62_010_694,
-        62_027_842, 62_034_274,
+        62_027_842, 62_034_274, 71_001_702, 80_006_595, 80_007_057, 80_013_740,
     ];
     let seeds = [&seeds.map(|it| 40_000_000 + it)[..], &later].concat();
     let broken: Vec<_> = seeds.into_par_iter().filter_map(verdict).collect();
     assert!(broken.is_empty(), "{}", broken.join("\n"));
 }
 
-/// It stops failing as soon as the `seed` holds, which a change to the generator also brings.
 #[track_caller]
 fn assert_holds(seed: u64) {
-    assert!(play(SOUND, Script::new(seed)).violation.is_none(), "known issue");
+    let history = play(SOUND, Script::new(seed));
+    assert!(history.violation.is_none(), "{history}");
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_an_append_of_empty_files_under_other_names_adds_their_blocks() {
+fn an_append_of_empty_files_under_other_names_adds_their_blocks() {
     assert_holds(51_022_289);
 }
 
@@ -80,20 +79,17 @@ fn a_filter_may_be_added_while_one_of_two_left_joins_is_dropped() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_an_edit_may_make_fewer_rows_while_it_drops_one_of_two_equal_joins() {
+fn an_edit_may_make_fewer_rows_while_it_drops_one_of_two_equal_joins() {
     assert_holds(64_005_927);
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_an_edit_does_not_move_to_another_dataset_with_the_same_counts() {
+fn an_edit_does_not_move_to_another_dataset_with_the_same_counts() {
     assert_holds(8562);
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_no_partition_makes_up_for_anothers_small_file() {
+fn no_partition_makes_up_for_anothers_small_file() {
     assert_holds(80_007_997);
 }
 

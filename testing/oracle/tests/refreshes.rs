@@ -49,8 +49,7 @@ fn a_refresh_that_commits_over_a_users_command_is_caught() {
 }
 
 #[test]
-#[should_panic(expected = "nothing vouches")]
-fn known_issue_an_import_of_part_of_a_bundle_can_vouch() {
+fn an_import_of_part_of_a_bundle_can_vouch() {
     let commands = play(FIRST_SEED_WITH_REORGS + 88, Sabotaged(None)).commands;
     assert!(!commands.contains("may have a gap"), "{commands}");
 }

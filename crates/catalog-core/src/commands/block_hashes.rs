@@ -69,9 +69,13 @@ pub fn question(import: &Import, bundles: BundleSet, required: &BlockSet) -> Rea
 
 /// The blocks of the files that the `previous` version does not have.
 pub fn in_new_files(import: &Import, previous: Option<&Import>) -> BlockSet {
+    new_files(import, previous).iter().map(|it| it.blocks).collect()
+}
+
+pub(super) fn new_files(import: &Import, previous: Option<&Import>) -> Vec<SourceFile> {
     let [new, old] = import.unshared(previous);
     let old = BTreeSet::from_iter(with_rows(old).map(identity));
-    with_rows(new).filter(|it| !old.contains(&identity(it))).map(|it| it.blocks).collect()
+    with_rows(new).filter(|it| !old.contains(&identity(it))).cloned().collect()
 }
 
 /// They ask which parents these `blocks` name, and those of the bundles on either side.

@@ -49,6 +49,7 @@ pub fn plan(
     let Recount {
         mut rows,
         afresh,
+        values,
         rehashed,
         vouching,
         withdrawn,
@@ -118,7 +119,14 @@ pub fn plan(
                 all.union(&it.narrow)
             });
             let narrow = narrow.difference(&vouching.whole);
-            let census = Census { retractions, narrow, ..census(bundle, rows, &vouching, known) };
+            let kept = old.as_ref().filter(|_| !is_afresh && !cut.contains(bundle));
+            let values =
+                values.as_ref().and_then(|it| it.of(bundle)).and_then(|added| match kept {
+                    Some(old) => Some(old.values.clone()?.plus(added)),
+                    None => Some(added),
+                });
+            let census =
+                Census { retractions, narrow, values, ..census(bundle, rows, &vouching, known) };
             if old.as_ref() != Some(&census) || rehashed.contains(bundle) {
                 changed.push(NewCensus { id, bundle, census });
             }

@@ -15,6 +15,7 @@ pub mod faults;
 pub mod hash_keys;
 pub mod kinds;
 pub mod late_counts;
+pub mod likeness;
 pub mod pending_censuses;
 pub mod recheck;
 pub mod remake;

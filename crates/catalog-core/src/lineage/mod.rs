@@ -13,6 +13,7 @@ pub mod ingredients;
 pub mod inputs;
 pub mod likeness;
 pub mod makers;
+pub mod moves;
 pub mod names;
 pub mod picks;
 pub mod provenance;

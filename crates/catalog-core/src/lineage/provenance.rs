@@ -34,6 +34,7 @@ pub fn of_run(
                 Dataset::of(&source),
                 Stamps::load(records, id, version)?.within(bundles),
             );
+            all.joined_between.insert(id, false);
             continue;
         }
         // A table without blocks has one bundle, which is made from all.
@@ -46,6 +47,7 @@ pub fn of_run(
             if id == target { &mut all.kept } else { &mut all.read }.inherit(&behind, &its);
             all.whole.extend(&behind.whole, if has_blocks { &its } else { bundles });
             all.spanned.extend(&behind.spanned, &summaries::every_bundle());
+            all.inherit_uses(&behind);
             all.sizes.extend(behind.sizes.clone());
             all.voids.extend(&behind.voids.within(&(&its).into()));
             all.whole_blends.extend(behind.whole_blends.iter().cloned());

@@ -13,7 +13,7 @@ use rebundle_model::{BundleId, BundleSet, TableId};
 
 use crate::lineage::{coverage, inputs, provenance};
 use crate::state::marks::Input;
-use crate::state::provenance::{Blend, Imports, Size};
+use crate::state::provenance::{Blend, Imports, Provenance, Size};
 use crate::state::records::TableKind;
 use crate::state::roles::Roles;
 use crate::state::store::Typed;
@@ -45,17 +45,21 @@ pub(crate) fn add_imports(
     Ok(())
 }
 
-/// Adds to `imports` all bundles of those behind these tables.
+/// Adds to a `run`'s provenance all bundles of the imports behind these tables.
 pub(crate) fn add_spanned(
     records: &dyn Records,
     pins: &[TablePin],
-    imports: &mut Imports,
+    run: &mut Provenance,
 ) -> Result<()> {
     let all = summaries::every_bundle();
     for pin in pins {
         let behind = provenance::of_run(records, &[(pin.id, pin.version)], pin.id, &all)?;
-        imports.extend(&behind.kept, &all);
-        imports.extend(&behind.spanned, &all);
+        run.spanned.extend(&behind.kept, &all);
+        run.spanned.extend(&behind.spanned, &all);
+        behind.columns_read.iter().for_each(|(id, it)| run.add_columns(*id, it.as_ref()));
+        for (id, is_joined) in behind.joined_between {
+            *run.joined_between.entry(id).or_insert(true) &= is_joined;
+        }
     }
     Ok(())
 }

@@ -59,6 +59,7 @@ fn trace(
     let writer = txn.find(&keys::writer(run.opened.table, run.opened.seq))?;
     let inputs = writer.as_ref().and_then(Writer::recipe).map_or(&[][..], |it| &it.inputs);
     let (mut all, mut kept, mut read) = <(Provenance, Imports, Imports)>::default();
+    all.allows_other_chain = true;
     let mut sources = Vec::new();
     let block_column = txn.find(&keys::table(run.opened.table))?.map(|it| it.block_column);
     // No run had its flow recorded, so any source may have fed any column that it wrote.

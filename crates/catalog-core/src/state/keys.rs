@@ -10,6 +10,7 @@ use rebundle_model::chains::BundleChains;
 use rebundle_model::digest::DigestKey;
 use rebundle_model::hash_keys::{HashColumn, HashFact, IndexPart};
 use rebundle_model::layout::Digest;
+use rebundle_model::likeness::Likeness;
 use rebundle_model::refresh::Choice;
 use rebundle_model::table::TableVersion;
 use rebundle_model::{
@@ -235,6 +236,11 @@ pub fn censuses(import: TableId, id: CensusId) -> Keys<Census> {
 
 pub fn all_block_hashes(import: TableId, id: CensusId) -> Keys<BundleChains> {
     under(&format!("hashes/{import}/{:x}", id.0))
+}
+
+/// By the ID of a move from one import to another.
+pub fn likeness(id: u128) -> Key<Likeness> {
+    key(format!("likeness/{id:032x}"))
 }
 
 pub fn pending_census(id: CensusId) -> Key<PendingCensus> {

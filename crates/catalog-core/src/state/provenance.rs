@@ -60,6 +60,16 @@ pub struct Provenance {
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub sizes: BTreeMap<TableId, Size>,
     pub roles: Roles,
+    /// Of each import, here or in a table between. With none, or no entry, all may have been.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub columns_read: BTreeMap<TableId, Option<BTreeSet<String>>>,
+    /// Of each import behind a table between, whether it was only joined to others' rows there, and so is no
+    /// arm of a union.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub joined_between: BTreeMap<TableId, bool>,
+    /// Its values may be meant to be another chain's. So may those of a run that did not record this.
+    #[serde(default = "unrecorded")]
+    pub allows_other_chain: bool,
     /// For a run whose only source is a target: the runs from whose rows its own follow, by way of
     /// such runs alone.
     pub roots: BTreeMap<RunId, BundleSet>,
@@ -88,6 +98,10 @@ pub struct Provenance {
     /// It and all tables between are known [only to grow](rebundle_model::flow::Flow::only_grows).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub only_grows: bool,
+}
+
+fn unrecorded() -> bool {
+    true
 }
 
 /// Blocks that have been retracted from each of some imports.
@@ -161,6 +175,23 @@ impl Provenance {
 
     pub fn imports(&self) -> impl Iterator<Item = (TableId, &TableName, Option<Dataset>, &Stamps)> {
         self.kept.iter().chain(self.read.iter())
+    }
+
+    /// Notes that these `columns` of an `import` are read, or else that all may be.
+    pub fn add_columns(&mut self, import: TableId, columns: Option<&BTreeSet<String>>) {
+        let known = self.columns_read.entry(import).or_insert_with(|| columns.cloned());
+        *known = known.as_ref().zip(columns).map(|(known, more)| known | more);
+    }
+
+    /// Adds how each import was read for rows with this provenance `behind` them.
+    pub fn inherit_uses(&mut self, behind: &Self) {
+        let has_one_arm = behind.bases.iter().map(|it| &it.0).all_equal_value().is_ok();
+        for (import, ..) in behind.imports().chain(behind.spanned.iter()) {
+            *self.joined_between.entry(import).or_insert(true) &=
+                behind.joined_between.get(&import) == Some(&true)
+                    || behind.roles.is_only_joined(import, has_one_arm);
+            self.add_columns(import, behind.columns_read.get(&import).and_then(Option::as_ref));
+        }
     }
 
     /// All that a bundle's rows were made from.

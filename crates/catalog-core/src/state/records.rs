@@ -13,6 +13,7 @@ use rebundle_model::census::Census;
 use rebundle_model::chains::BundleChains;
 use rebundle_model::digest::DigestKey;
 use rebundle_model::hash_keys::{HashFact, IndexPart};
+use rebundle_model::likeness::Likeness;
 use rebundle_model::refresh::Choice;
 use rebundle_model::{BundleSet, RunId, RunSeq, TableId, UnixMillis, stored_records};
 
@@ -65,6 +66,7 @@ stored_records![
     PageRef,
     PageUse,
     PendingCensus,
+    Likeness,
     Progress,
     Provenance,
     RangeSummary,

@@ -82,11 +82,11 @@ impl Role {
         self.rows.is_some_and(|it| it.paths > 0)
     }
 
-    /// Whether a row that it lacks now costs the table another import's, and did not in the role that it `had`.
+    /// Whether a row that it lacks now costs the table another import's, and may not have in the role that it `had`.
     pub fn begins_to_choose(&self, had: Option<&Self>) -> bool {
         self.is_required == Some(true)
             && self.rows.is_some_and(|it| it.is_joined)
-            && !had.is_some_and(|it| it.is_required.unwrap_or(it.shapes_rows()))
+            && had.is_none_or(|it| it.is_required != Some(true))
     }
 
     /// As if the `other` import were this one.
@@ -195,6 +195,18 @@ impl Roles {
         let own = || self.0.iter().filter_map(|(_, cast)| cast.get(&import));
         own().any(Role::shapes_rows)
             && own().flat_map(|it| it.share_in(&Part::Any)).all(|it| !it.is_joined)
+    }
+
+    /// Whether this `import` is known to give no rows of its own, to a table that `has_one_arm` or may not.
+    pub fn is_only_joined(&self, import: TableId, has_one_arm: bool) -> bool {
+        let mut own = self.0.iter().filter_map(|(_, cast)| cast.get(&import));
+        !self.0.is_empty()
+            && own.all(|it| !it.shapes_rows() || has_one_arm && it.begins_to_choose(None))
+    }
+
+    /// Whether it is somewhere not known if this `import` is [required](Role::is_required).
+    pub fn may_require(&self, import: TableId) -> bool {
+        self.0.iter().filter_map(|(_, cast)| cast.get(&import)).any(|it| it.is_required.is_none())
     }
 
     /// Whether this `import` may have a say in the rows without giving them, as under a `NOT IN`.

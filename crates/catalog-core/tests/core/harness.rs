@@ -305,6 +305,7 @@ impl Harness {
                 clearance: None,
                 kept_until: None,
                 flow: None,
+                columns_read: Default::default(),
                 form: None,
                 sources: sources.iter().map(|source| self.table(source).pin()).collect(),
                 whole: Vec::new(),

@@ -147,6 +147,7 @@ impl Cluster {
                 clearance: None,
                 kept_until: None,
                 flow: None,
+                columns_read: Default::default(),
                 form: None,
                 sources: Vec::new(),
                 whole: Vec::new(),

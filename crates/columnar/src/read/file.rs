@@ -118,11 +118,11 @@ impl OpenFile {
         }
         let footer = footer.project(&object.key, origin.projection.as_deref())?;
         let is_undecided = |name: &&String| {
-            footer.content(name).0 == Content::Ambiguous && !options.little_endian.contains(name)
+            (origin.is_unchecked || options.undecided.contains(name))
+                && footer.content(name).0 == Content::Ambiguous
+                && !options.little_endian.contains(name)
         };
-        if origin.is_unchecked
-            && let Some(name) = columns.find(is_undecided)
-        {
+        if let Some(name) = columns.find(is_undecided) {
             let reason = format!(
                 "ClickHouse wrote it, and its import did not ask whether `{name}` holds backward \
                  integers. Import it again, with `--little-endian` or `--raw-bytes`"

@@ -87,6 +87,8 @@ pub struct ScanOptions {
     pub schema: SchemaRef,
     /// Columns of fixed width whose values are to be reversed.
     pub little_endian: Vec<String>,
+    /// Columns of bytes that no import has said to be meant so. Those that may be ClickHouse's integers fail.
+    pub undecided: Vec<String>,
     pub keep: Option<Keep>,
     /// Rows of the files laid end to end, before any is filtered out.
     pub span: Option<Span>,
@@ -110,6 +112,7 @@ impl ScanOptions {
         Self {
             schema,
             little_endian: Vec::new(),
+            undecided: Vec::new(),
             keep: None,
             span: None,
             prune: None,

@@ -169,6 +169,13 @@ pub fn little_endian_columns(columns: &Columns) -> Vec<String> {
         .collect()
 }
 
+/// For [`crate::ScanOptions::undecided`].
+pub fn undecided_columns(columns: &Columns) -> Vec<String> {
+    let Columns::Imported(columns) = columns else { return Vec::new() };
+    let undecided = columns.iter().filter(|it| it.ty.contains("Binary") && !it.raw_bytes);
+    undecided.map(|it| it.name.clone()).collect()
+}
+
 /// Values of a fixed width, each with its bytes in the opposite order.
 pub(crate) fn reversed(array: ArrayRef) -> ArrayRef {
     let (width, mut bytes) = if let Some(words) = array.as_fixed_size_binary_opt() {

@@ -8,7 +8,7 @@ mod text;
 
 pub(crate) use cast::cast_exact;
 pub use cast::{conform, conform_keeping_layouts};
-pub use clickhouse::{Content, LITTLE_ENDIAN, WORD, little_endian_columns};
+pub use clickhouse::{Content, LITTLE_ENDIAN, WORD, little_endian_columns, undecided_columns};
 pub(crate) use clickhouse::{cast_stored, reversed};
 pub(crate) use source::scan_type;
 pub use source::{dense_type, scan_schema, unify};

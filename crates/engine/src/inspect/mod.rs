@@ -21,7 +21,7 @@ use rebundle_model::inspection::{Inspection, Question};
 use rebundle_model::inspection_link::Encoded;
 use rebundle_model::slot_link::SlotSetup;
 use rebundle_sources::stores::store_problem;
-use rebundle_sources::{chains, digits};
+use rebundle_sources::{chains, digits, likeness};
 use tokio::runtime::Handle;
 
 use crate::budget::Budget;
@@ -81,6 +81,8 @@ pub(crate) async fn inspect_with(
         Inspection::FindLostValues(it) => {
             answer(*it, |it| rebundle_sources::lost_values::find(&store, it)).await
         }
+        Inspection::CompareExports(it) => answer(*it, |it| likeness::compare(&store, it)).await,
+        Inspection::SumValues(it) => answer(it, |it| likeness::sums(&store, it)).await,
         Inspection::CompareRows(it) => {
             answer(it, |it| comparisons::of_bundles(&store, room.budget().operators(), it)).await
         }

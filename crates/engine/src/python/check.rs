@@ -23,7 +23,7 @@ use super::{BATCH_ROWS, Lock, Program, PythonFunction, sources};
 use crate::Printer;
 use crate::check::{Row, columns, read_share};
 use crate::query::Query;
-use crate::sql::SqlFunction;
+use crate::sql::{Order, SqlFunction};
 use crate::task::{Spool, Stores};
 
 const IMPORT_TIME: Duration = Duration::from_secs(120);
@@ -103,6 +103,7 @@ pub async fn check(
     };
     let sql = query.as_ref().map(|query| Arc::clone(&query.sql));
     let ties_by_hash = sql.as_ref().map_or(Ok(None), |sql| sql.lock.clone())?.is_some();
+    let has_order_of_files = sql.as_ref().is_none_or(|it| it.order == Order::OfFiles);
     let declared = description.schema.map(|schema| columns(&schema, check)).transpose()?;
     let reads = match query {
         Some(_) => Vec::new(),
@@ -210,8 +211,15 @@ pub async fn check(
         explain: explain.join("\n"),
         extends: Vec::new(),
         flow: None,
+        columns_read: function.columns_read(&check.sources),
         hashes: Default::default(),
-        python: Box::new(PythonFacts { query: lock.query, ties_by_hash, packages, listed_lock }),
+        python: Box::new(PythonFacts {
+            query: lock.query,
+            ties_by_hash,
+            has_order_of_files,
+            packages,
+            listed_lock,
+        }),
         read_share: share.ok().and_then(Result::ok).unwrap_or(1.0),
     })
 }

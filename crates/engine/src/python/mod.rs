@@ -17,7 +17,9 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::{Schema, SchemaRef};
 use futures::{StreamExt, TryStreamExt, future, stream};
 use parking_lot::Mutex;
+use rebundle_model::likeness::ColumnsRead;
 use rebundle_model::plan::{RunPlan, Splitting};
+use rebundle_model::table::TablePin;
 use rebundle_model::{BUNDLE_BLOCKS, Problem, ProblemKind};
 use rebundle_python::{
     Description, Entry, Event, Failure, Hold, Host, Packages, Session, Starter, Terms, Versions,
@@ -164,6 +166,13 @@ impl PythonFunction {
     /// Those that are read of each source.
     fn source_columns(&self) -> &[SchemaRef] {
         self.query.as_ref().map_or(&self.reads, |query| query.sql.reads())
+    }
+
+    fn columns_read(&self, sources: &[TablePin]) -> ColumnsRead {
+        match &self.query {
+            Some(query) => query.sql.columns_read(sources),
+            None => crate::check::columns_read(sources, &self.reads),
+        }
     }
 
     async fn take_session(&self, print: &Printer) -> Result<Session, Fault> {

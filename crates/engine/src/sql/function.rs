@@ -12,6 +12,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use rebundle_model::checks::CopiedHashes;
 use rebundle_model::flow::Flow;
+use rebundle_model::likeness::ColumnsRead;
 use rebundle_model::plan::{self, Language, Splitting};
 use rebundle_model::table::TablePin;
 use rebundle_model::{Problem, TableName, UnixMillis};
@@ -25,7 +26,7 @@ use super::operators::Operators;
 use super::order::{Order, in_order_of_input};
 use super::pipeline::Pipeline;
 use super::table::SourceTable;
-use super::whole::{PerBundle, Whole, Witness, settle_shared};
+use super::whole::{PerBundle, Whole, WholeTable, Witness, settle_shared};
 use super::{cross_bundle, extension, flow};
 use crate::{Batches, Call, Function, Route};
 
@@ -241,6 +242,20 @@ impl SqlFunction {
     /// For each source, the columns that it reads or tests, as they were planned.
     pub fn reads(&self) -> &[SchemaRef] {
         &self.reads
+    }
+
+    /// Of its `sources`, and of the tables that it reads whole.
+    pub fn columns_read(&self, sources: &[TablePin]) -> ColumnsRead {
+        let mut all = crate::check::columns_read(sources, &self.reads);
+        any_node(&self.plan, |node| {
+            if let (Some(table), LogicalPlan::TableScan(scan)) = (WholeTable::of(node), node) {
+                let tested = scan.filters.iter().flat_map(|it| it.column_refs()).map(|it| &it.name);
+                let names = node.schema().fields().iter().map(|it| it.name()).chain(tested);
+                all.entry(table.version.pin.id).or_default().extend(names.cloned());
+            }
+            false
+        });
+        all
     }
 
     pub fn flow(&self) -> Option<Flow> {

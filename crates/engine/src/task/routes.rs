@@ -78,6 +78,7 @@ impl Reads {
             let mut options = ScanOptions::new(Arc::new(Schema::new(columns)));
             options.routes = routes.iter().map(Route::in_scan).collect();
             options.little_endian = little_endian_columns(&pin.columns);
+            options.undecided = rebundle_columnar::undecided_columns(&pin.columns);
             options.memory = least + (spare * bytes(files) / all_bytes) as usize;
             options.batch_rows = runs.iter().map(|it| it.function.batch_rows()).min().unwrap_or(1);
             options.prune = prune_for_all(&wants);

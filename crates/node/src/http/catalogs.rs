@@ -94,14 +94,16 @@ impl Catalogs {
         answer.map_err(|problem| outdated_if_gone(table, problem))
     }
 
-    /// The blocks in which a run could erase the table's rows.
+    /// The blocks in which a run could erase the table's rows. Two exports may be read for that.
     pub async fn shortfalls(
         &self,
         table: &TableName,
         question: &ShortfallQuestion,
         token: &Secret,
     ) -> Result<Forecast, Problem> {
-        self.ask_about(SHORTFALLS_PATH, table, question, token).await
+        let path = format!("{SHORTFALLS_PATH}/{table}");
+        let answer = self.ask_about_hashes(&path, question, token).await;
+        answer.map_err(|problem| outdated_if_gone(table, problem))
     }
 
     /// Refused if a run would replace the table's rows with those of another chain.

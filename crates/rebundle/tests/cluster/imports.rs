@@ -20,6 +20,7 @@ mod missing_shards;
 mod mixed_folders;
 mod reorgs;
 mod retractions;
+mod shares;
 mod snapshots;
 mod source_versions;
 

@@ -64,6 +64,7 @@ mod tables;
 mod unchanged;
 mod undo;
 mod uneven_restores;
+mod unrecorded;
 mod up;
 mod upgrades;
 mod web;

@@ -25,10 +25,13 @@ pub fn left_in_format(format: u32) -> Cluster {
 }
 
 fn unpacked(format: u32) -> Shell {
+    unpack(&format!("format-{format}"))
+}
+
+pub fn unpack(name: &str) -> Shell {
     // However long ago the folder was made, its runs have not expired.
     let shell = Shell::default().env("REBUNDLE_SCHEDULER__RUN_EXPIRY", "36500d");
-    let archive =
-        format!("{}/tests/cluster/formats/format-{format}.tar.gz", env!("CARGO_MANIFEST_DIR"));
+    let archive = format!("{}/tests/cluster/formats/{name}.tar.gz", env!("CARGO_MANIFEST_DIR"));
     let mut unpack = Command::new("tar");
     assert!(
         unpack.args(["-xzf", &archive]).current_dir(shell.path("")).status().unwrap().success()

@@ -9,6 +9,7 @@ use rebundle_model::chains::Clearance;
 use rebundle_model::checks::Checks;
 use rebundle_model::diff::Diff;
 use rebundle_model::flow::Flow;
+use rebundle_model::likeness::ColumnsRead;
 use rebundle_model::plan::{Function, Splitting};
 use rebundle_model::refresh::Mandate;
 use rebundle_model::replay::{Mended, ReplayStep};
@@ -206,6 +207,9 @@ pub(crate) struct FunctionSpec {
     pub columns: Vec<Column>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub flow: Option<Flow>,
+    #[serde(default, skip_serializing_if = "ColumnsRead::is_empty")]
+    #[schema(value_type = BTreeMap<TableId, Vec<String>>)]
+    pub columns_read: ColumnsRead,
     /// The target's other columns. The run's files leave them out, so they read as null.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub left_null: Vec<Column>,

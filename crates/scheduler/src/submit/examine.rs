@@ -26,7 +26,8 @@ use sha2::{Digest, Sha256};
 use uuid::Uuid;
 
 use super::{
-    MAX_UNCHECKED, Submitter, checks, limits, sample, stages, target, target_columns, whole,
+    MAX_UNCHECKED, Submitter, checks, limits, row_order, sample, stages, target, target_columns,
+    whole,
 };
 
 /// All that the check of one request found.
@@ -261,9 +262,9 @@ impl Submitter {
             let first = Flow::or_unknown(checked.flow.as_ref(), &checked.columns, own_sources);
             checked.flow = Some(pass.flow((&first, own_sources), &checked.columns, pins));
             checked.extends.clear();
+            checked.columns_read = pass.columns_read(checked.columns_read);
         }
         let flow = Flow::or_unknown(checked.flow.as_ref(), &checked.columns, pins.len());
-        let target = target.filter(|_| !is_whole_table);
         let Forecast { shortfalls, watched } =
             self.targets.shortfalls(target, tables, wanted.clone(), flow).await?;
         let guarded = async {
@@ -284,6 +285,9 @@ impl Submitter {
             }
             chosen => chosen?,
         };
+        if checked.python.has_order_of_files {
+            row_order::refuse_unknown((&pins[..own_sources], &listings), &chosen.bundles)?;
+        }
         // Last, since it may have to wait for whole tables to be read.
         if let Some(function) = check.hashes(&checked) {
             let uses = self.checker.hash_use(user, &function).await?;

@@ -11,6 +11,7 @@ mod checks;
 mod examine;
 mod limits;
 mod passes;
+mod row_order;
 mod sample;
 mod stages;
 mod target;

@@ -28,7 +28,7 @@ pub struct Sorted {
 enum Fate {
     /// With the bucket and key of the one that it replaces.
     New(Found, Option<(String, String)>),
-    Known(Found, Input),
+    Known(Found, Box<Input>),
 }
 
 /// The `survey` learns the new name of a file that is passed over: a sparse source's longer export may
@@ -69,7 +69,7 @@ pub async fn only_new(
             match same {
                 Some((key, upload)) if is_intact(upload, key).await? => {
                     renamed(&file.name, upload).into_iter().for_each(|it| survey.add_empty(it));
-                    Ok(Fate::Known(file, upload.clone()))
+                    Ok(Fate::Known(file, upload.clone().into()))
                 }
                 Some((_, it)) => {
                     Ok(Fate::New(file, Some((it.file.bucket.clone(), it.file.key.clone()))))

@@ -217,7 +217,7 @@ fn declared(blocks: &[BlockRange], before: &Coverage, files: &[File]) -> Result<
     Ok(Coverage::exactly(blocks))
 }
 
-/// By name, with `part-9` before `part-10`. Of a local path, only the last two parts are kept.
+/// By name, with `part-9` before `part-10`. Of a local path, only the last two parts and its partitions are kept.
 fn in_order(mut files: Vec<SourceFile>) -> Vec<SourceFile> {
     files.sort_by_cached_key(|file| {
         let name = file.origin.name.as_ref().unwrap_or(&file.key).as_bytes();
@@ -228,10 +228,18 @@ fn in_order(mut files: Vec<SourceFile>) -> Vec<SourceFile> {
         });
         (padded.collect_vec(), name.to_vec(), file.key.clone())
     });
+    let paths = files.iter().filter_map(|it| it.origin.name.as_deref()).tuple_windows();
+    let shared =
+        |(a, b): (&str, &str)| a.split('/').zip(b.split('/')).take_while(|it| it.0 == it.1).count();
+    let root = paths.map(shared).min().unwrap_or(usize::MAX);
     for origin in files.iter_mut().map(|file| &mut file.origin) {
         let Some(name) = &mut origin.name else { continue };
         origin.chain = columns::chain_in(name).map(Into::into);
         let folder = name.rmatch_indices('/').nth(1).map_or(0, |(slash, _)| slash + 1);
+        let above = name[..folder].split_terminator('/').collect_vec();
+        let first =
+            above.iter().take(root).rposition(|it| !it.contains('=')).map_or(0, |it| it + 1);
+        origin.partitions = (first < above.len()).then(|| above[first..].join("/"));
         name.drain(..folder);
     }
     files

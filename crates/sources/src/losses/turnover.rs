@@ -1,20 +1,26 @@
 //! Which files of a source have gone, stayed and come between two versions.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 
 use arrow::datatypes::SchemaRef;
 use itertools::Itertools;
-use rebundle_model::ProblemKind;
 use rebundle_model::api::tables::Import;
 use rebundle_model::schema::SourceColumn;
 use rebundle_model::table::SourceFile;
+use rebundle_model::{BlockRange, ProblemKind};
 
 use super::{have_same_checksums, likeness};
 use crate::columns::{chain_in, is_stamp};
-use crate::names::path;
+use crate::names::{self, path};
+use crate::shards::exports::is_a_share;
 use crate::steps::concurrently;
 use crate::stores::{footer, inputs};
 use crate::{File, Version};
+
+/// With more, a shard all but surely spans some row of the others.
+const FEW_ROWS: u64 = 16;
+
+type Series = (String, Option<BlockRange>);
 
 pub(crate) struct Turnover<'a> {
     /// The same bytes, under any name.
@@ -24,6 +30,8 @@ pub(crate) struct Turnover<'a> {
     pub gone: Vec<Gone>,
     /// Those that all the added files have, and all the gone ones that can be read, but for stamps.
     pub columns: Vec<SourceColumn>,
+    /// Each has a name that stays, and a new one.
+    growing_series: BTreeSet<Series>,
 }
 
 pub(crate) struct Gone {
@@ -50,25 +58,37 @@ impl<'a> Turnover<'a> {
         let gone = gone.cloned().collect_vec();
 
         let is_one_folder = with_rows().map(|it| name(it, false).1).all_equal();
-        let mut names = added.iter().map(|it| name(&it.input.file, is_one_folder)).counts();
-        // Of an upload's folders only the last is recorded, so partitions may have one name.
-        kept.iter().for_each(|it| _ = names.remove(&name(&it.input.file, is_one_folder)));
+        let levels = telling_levels(with_rows(), next.files.iter().map(|it| &it.input.file));
+        let place = |file| {
+            let ((chain, folder, name), above) = (name(file, is_one_folder), above(file));
+            ((chain, levels.iter().map(|it| above.get(*it).copied()).collect_vec(), folder), name)
+        };
+        let mut names = added.iter().map(|it| place(&it.input.file)).counts();
+        // Earlier releases recorded only the last of an upload's folders, so partitions may have one name.
+        kept.iter().for_each(|it| _ = names.remove(&place(&it.input.file)));
         let takes_a_name = |file| {
-            let left = names.get_mut(&name(file, is_one_folder)).filter(|it| **it > 0);
+            let left = names.get_mut(&place(file)).filter(|it| **it > 0);
             left.map(|it| *it -= 1).is_some()
         };
         let rewritten = gone.iter().map(takes_a_name).collect_vec();
         let are_all_renamed = kept.is_empty() && !rewritten.contains(&true);
-        let partition = |file| match name(file, is_one_folder) {
-            (None, None, _) => None,
-            (chain, folder, _) => Some((chain, folder)),
-        };
-        let partitions: HashSet<_> =
-            added.iter().filter_map(|it| partition(&it.input.file)).collect();
+        let partition = |file| Some(place(file).0).filter(|it| it.0.is_some() || it.2.is_some());
+        let came = added.iter().map(|it| &it.input.file).into_group_map_by(|it| partition(*it));
+        let went = gone.iter().into_group_map_by(|it| partition(*it));
+        let untouched: HashSet<_> = kept.iter().map(|it| partition(&it.input.file)).collect();
+        let rows = |files: &[&SourceFile]| files.iter().map(|it| it.rows).sum::<u64>();
+        let succeeded = went.iter().filter(|(own, went)| {
+            // A writer that draws its names has written it again, beside others that came out the same.
+            let is_rewritten = |came: &[&SourceFile]| {
+                !untouched.contains(*own)
+                    && rows(came) >= rows(went)
+                    && went.iter().chain(came).all(|it| is_drawn(name(it, false).2))
+            };
+            own.is_some() && came.get(*own).is_some_and(|it| are_all_renamed || is_rewritten(it))
+        });
+        let succeeded: HashSet<_> = succeeded.map(|it| it.0.clone()).collect();
         let fates = gone.iter().zip(rewritten).map(|(file, is_rewritten)| {
-            let stays =
-                are_all_renamed && partition(file).is_some_and(|it| partitions.contains(&it));
-            (is_rewritten, is_rewritten || stays)
+            (is_rewritten, is_rewritten || succeeded.contains(&partition(file)))
         });
         let fates = fates.collect_vec();
         let has_same_blocks = previous.block_column == next.block_column;
@@ -91,7 +111,16 @@ impl<'a> Turnover<'a> {
                 && !is_stamp(&column.name)
         };
         let columns = next.columns.iter().filter(is_shared).cloned().collect();
-        Ok(Self { kept, added, gone, columns })
+        let known: HashSet<_> =
+            previous.listing.files.iter().map(|it| name(it, is_one_folder)).collect();
+        let [stay, come] = [true, false].map(|was_there| {
+            let own =
+                |it: &&File| known.contains(&name(&it.input.file, is_one_folder)) == was_there;
+            BTreeSet::from_iter(
+                next.files.iter().filter(|_| !gone.is_empty()).filter(own).map(series),
+            )
+        });
+        Ok(Self { kept, added, gone, columns, growing_series: &stay & &come })
     }
 
     /// The files whose bytes stay, or that have a successor.
@@ -110,10 +139,79 @@ impl<'a> Turnover<'a> {
         self.gone.iter().filter(|it| !it.is_rewritten).map(|it| &it.file)
     }
 
+    /// Whether a `file` that is left out has too few rows to show that it lay among others, and a new one
+    /// differs from it and from one that stays only in its number.
+    pub fn may_be_a_small_shard(&self, file: &File) -> bool {
+        let SourceFile { blocks, rows, .. } = file.input.file;
+        let own = (rows < FEW_ROWS || blocks.end <= blocks.start + 2).then(|| series(file));
+        own.is_some_and(|it| self.growing_series.contains(&it))
+    }
+
+    /// For each partition or shard that has lost a file's name while another has gained a file: those of its
+    /// files that went and can be read, and those that came.
+    pub fn shares(&self) -> Vec<[Vec<&File>; 2]> {
+        let readable = self.gone.iter().map(|it| &it.file).filter(|it| it.schema.is_some());
+        let went = readable.into_group_map_by(|it| share(it));
+        let came = self.added.iter().copied().into_group_map_by(|it| share(it));
+        let kept: HashSet<_> = self.kept.iter().map(|it| share(it)).collect();
+        let is_partitioned = came.keys().any(|it| it.0.is_some());
+        let thinned = self.vanished().map(share).unique().filter(|own| {
+            let stays = came.contains_key(own) || kept.contains(own);
+            came.keys().any(|it| it != own)
+                && (own.0.is_some() && is_partitioned || own.1.is_some() && stays)
+        });
+        thinned
+            .map(|own| [&went, &came].map(|it| it.get(&own).cloned().unwrap_or_default()))
+            .collect()
+    }
+
     /// Whether a snapshot or a manifest shows that no file was left out.
     pub fn is_counted(&self) -> bool {
         !self.added.is_empty() && self.added.iter().all(|it| it.input.file.origin.is_counted)
     }
+}
+
+/// The folders above a file's own that are known, the nearest first.
+fn above(file: &SourceFile) -> Vec<&str> {
+    match &file.origin.partitions {
+        Some(partitions) => partitions.rsplit('/').collect(),
+        None => path(file).rsplit('/').skip(2).collect(),
+    }
+}
+
+/// The places in [`above`] that are known of all files, and at which the two versions share a folder. Any
+/// other may be that of an export's own name.
+fn telling_levels<'a>(
+    old: impl Iterator<Item = &'a SourceFile>,
+    new: impl Iterator<Item = &'a SourceFile>,
+) -> Vec<usize> {
+    let both = [old.map(above).dedup().collect_vec(), new.map(above).dedup().collect_vec()];
+    let is_shared = |level: &usize| {
+        let [old, new] =
+            both.each_ref().map(|all| BTreeSet::from_iter(all.iter().map(|it| it[*level])));
+        !old.is_disjoint(&new)
+    };
+    (0..both.iter().flatten().map(Vec::len).min().unwrap_or(0)).filter(is_shared).collect()
+}
+
+/// Whether a name has a UUID.
+fn is_drawn(name: &str) -> bool {
+    let mut runs = name.split(|it: char| !it.is_ascii_hexdigit() && it != '-');
+    // An address has more digits in a row.
+    runs.any(|it| it.len() >= 32 && it.split('-').all(|it| it.len() <= 32))
+}
+
+/// A file's partition, if that has a share of each block's rows, and what its name has before a range.
+fn share(file: &File) -> (Option<&str>, Option<&str>) {
+    let (_, folder, name) = name(&file.input.file, false);
+    let partition = folder.filter(|it| is_a_share(&format!("{it}/data")));
+    (partition, names::parse(name).map(|it| it.dataset))
+}
+
+/// What files have in common whose names differ only in a number that is no block's.
+fn series(file: &File) -> Series {
+    let name = name(&file.input.file, false).2;
+    (name.replace(|it: char| it.is_ascii_digit(), ""), names::parse(name).map(|it| it.blocks))
 }
 
 /// A file's chain, folder and name. The folder of an export that has but one is no part of that, unless

@@ -127,6 +127,7 @@ impl TableProvider for WholeTable {
             .map(|(inputs, span)| Part {
                 schema: schema.clone(),
                 little_endian: self.little_endian.clone(),
+                undecided: rebundle_columnar::undecided_columns(&self.pin.columns),
                 inputs: inputs.to_vec(),
                 span,
             })
@@ -157,6 +158,7 @@ fn divide(inputs: &[Input], most: usize) -> impl Iterator<Item = (&[Input], Span
 #[derive(Debug)]
 struct Part {
     schema: SchemaRef,
+    undecided: Vec<String>,
     little_endian: Vec<String>,
     inputs: Vec<Input>,
     span: Span,
@@ -170,6 +172,7 @@ impl PartitionStream for Part {
     fn execute(&self, _: Arc<TaskContext>) -> SendableRecordBatchStream {
         let options = ScanOptions {
             span: Some(self.span),
+            undecided: self.undecided.clone(),
             little_endian: self.little_endian.clone(),
             ..ScanOptions::new(self.schema.clone())
         };

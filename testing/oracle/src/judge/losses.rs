@@ -108,9 +108,23 @@ impl Swap<'_> {
         let lost = whole.iter().filter(|row| has(row) < had(row).min(due(row)));
         let mut loss = Loss::None;
         // A total keeps a row under another block, where a join can lose it too.
-        for block in lost.flat_map(|row| [block_of_value(row.value), row.block]).dedup() {
-            let mut short =
-                self.reads.iter().filter(|it| it.lacks_rows(block, it.present(self.tables)));
+        let places =
+            lost.flat_map(|row| [block_of_value(row.value), row.block].map(|it| (it, row.value)));
+        for (block, value) in places.dedup() {
+            // The row came from a source that is still read, and lacks it now by the user's word.
+            let has_it = |it: &Version| {
+                in_blocks(&it.rows, block..block + 1).iter().any(|it| it.value == value)
+            };
+            let is_withdrawn = old.reads.iter().filter(|was| has_it(was)).map(|was| {
+                let now = || self.reads.iter().filter(|it| it.table == was.table);
+                now().next().is_some()
+                    && now().all(|it| !has_it(it) && it.block(block).has_users_word())
+            });
+            let is_withdrawn = is_withdrawn.dedup().eq([true]);
+            let is_blameless =
+                |it: &Version| is_withdrawn && old.reads.iter().any(|was| std::ptr::eq(&**was, it));
+            let suspects = self.reads.iter().filter(|it| !is_blameless(it));
+            let mut short = suspects.filter(|it| it.lacks_rows(block, it.present(self.tables)));
             if let Some(sign) = short.find_map(|version| self.sign(version, block)) {
                 return Loss::Evident(format!("{sign}, in block {block}"));
             }

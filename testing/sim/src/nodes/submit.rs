@@ -257,6 +257,7 @@ pub(super) fn checked_run(
             read_share: 1.0,
             extends: Vec::new(),
             flow: None,
+            columns_read: Default::default(),
             python: Default::default(),
             preview: Vec::new(),
         },

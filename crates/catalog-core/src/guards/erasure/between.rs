@@ -6,14 +6,14 @@ use itertools::Itertools;
 use rebundle_model::TableId;
 
 use super::output::{Ground, Watch};
-use super::rivals::Stake;
 use crate::state::provenance::Provenance;
 use crate::state::records::{Content, Run, TableKind};
 use crate::state::store::Typed;
 use crate::state::{keys, succession};
 use crate::{Records, Result};
 
-/// Settles the `watches` of a `run` that has the function of the `held` rows, and reads no new import itself.
+/// Settles the `watches` of a `run` that reads no new import itself. Those of a move were settled whatever
+/// its function, and the others if that is the function of the `held` rows.
 pub(super) fn review(
     records: &dyn Records,
     (run, behind): (&Run, &Provenance),
@@ -24,10 +24,8 @@ pub(super) fn review(
         return Ok(());
     }
     let job = held.made_by();
-    let maker = records.find(&keys::run(&job.run))?;
-    let Some(maker) = maker.filter(|it| run.remakes.is_some() || it.digest == run.digest) else {
-        return Ok(());
-    };
+    let Some(maker) = records.find(&keys::run(&job.run))? else { return Ok(()) };
+    let is_edit = run.remakes.is_none() && maker.digest != run.digest;
     let lines = maker.sources.iter().map(|it| succession::line(records, *it));
     let known: Vec<TableId> = lines.flatten_ok().try_collect()?;
     let mut is_made_anew = false;
@@ -46,12 +44,11 @@ pub(super) fn review(
         }
     }
     if !is_made_anew {
-        watches.retain(|it| it.ground == Ground::Other);
-        return Ok(());
+        watches.retain(|it| match it.ground {
+            Ground::Move | Ground::Exchange => false,
+            Ground::Choice | Ground::Rejoin => is_edit,
+            Ground::Other => true,
+        });
     }
-    // A filter here hides the nulls that the table between would have shown.
-    let moves = watches.iter().filter(|it| it.ground == Ground::Move).map(|it| &it.shortfall);
-    let rows = moves.map(|it| Watch::over(&it.import, Stake::Rows, &it.import, it.blocks.clone()));
-    watches.extend(rows.map(|it| it.on(Ground::Move)).dedup().collect_vec());
     Ok(())
 }

@@ -28,6 +28,12 @@ impl Input<'_> {
         self.blocks.iter().all(|it| it.rows.is_some())
     }
 
+    /// The first place of the unsure ones that follow all its rows. [`BLOCKS`] if none is known.
+    pub fn end(&self) -> usize {
+        let last = self.blocks.iter().rposition(|it| !it.is_unsure);
+        last.map_or(BLOCKS, |it| it + 1)
+    }
+
     /// What vouched for a block was wrong if the same import has had more rows in it `since`.
     pub fn outdate(&mut self, since: &Self) {
         for (own, since) in zip(&mut self.blocks, &since.blocks) {

@@ -6,6 +6,7 @@
 mod between;
 mod input;
 mod lookups;
+mod moves;
 mod names;
 mod output;
 mod overhang;
@@ -23,9 +24,11 @@ use rebundle_model::catalog_link::Open;
 use rebundle_model::census::{Census, Reads, Shortfall, ShortfallQuestion};
 use rebundle_model::{BundleId, BundleSet, Problem, RunId, TableId, TableName};
 
+use self::moves::Moves;
 pub use self::output::Comparison;
 use self::rule::{Finding, Replacement};
 pub(crate) use self::swaps::{Objection, Swaps};
+use crate::lineage::moves::Move;
 use crate::lineage::whole::add_spanned;
 use crate::lineage::{provenance, retracted};
 use crate::state::censuses::Trust;
@@ -53,6 +56,8 @@ pub struct Findings {
     pub watched: BundleSet,
     /// The imports that lack a census which it asked for.
     pub uncounted: BTreeSet<TableId>,
+    /// Until workers have [compared](crate::likeness) their exports, those count as differing.
+    pub moves: BTreeSet<Move>,
 }
 
 /// For a run into `target`.
@@ -63,8 +68,17 @@ pub fn of_submit(
 ) -> Result<Findings> {
     let ShortfallQuestion { reads: Reads { sources, bundles }, whole, flow } = question;
     let mut new = provenance::of_run(records, sources, target.id, bundles)?;
+    add_spanned(records, whole, &mut new)?;
+    // A table without blocks has one commit, which needs no forecast.
+    if sources.is_empty() {
+        let mut found = Findings::default();
+        for maker in summaries::by_maker(&summaries::current(records, target)?).into_keys() {
+            let old = Provenance::of_run(records, maker)?;
+            found.moves.extend(Moves::of_whole(records, [&old, &new])?.unsettled);
+        }
+        return Ok(found);
+    }
     new.roles = provenance::roles(records, sources, flow, &target.block_column, bundles)?;
-    add_spanned(records, whole, &mut new.spanned)?;
     let is_update = sources.iter().any(|(id, _)| *id == target.id);
     let mut found = examine(records, (target, bundles), &new, is_update, None)?;
     found.watched = found.watched.union(&overhang::watched(records, question, target)?);
@@ -84,6 +98,7 @@ pub fn of_publish(
     if allow_other_chain {
         behind.roles = behind.roles.signed(None);
     }
+    behind.allows_other_chain = allow_other_chain;
     let made = BundleSet::covering(summaries::current(records, new)?.iter().map(|it| it.blocks));
     let mut found = examine(records, (old, &made), &behind, false, Some(new))?;
     found.shortfalls.extend(of_whole_tables(records, old, &all, &behind, false)?);
@@ -169,7 +184,7 @@ fn examine(
         for bundles in &bundles.iter().chunks(lowered(BUNDLES_PER_READ)) {
             let each =
                 bundles.map(|it| maker.replaced_by(new, is_update, (it, changed_by))).collect_vec();
-            let mut findings = judge(records, &each, &mut found.uncounted)?;
+            let mut findings = judge(records, &each, &mut found)?;
             findings.retain(|(_, it)| *it != Finding::Safe);
             let bundles = || findings.iter().map(|(bundle, _)| *bundle);
             let old = contents(records, target.id, bundles())?;
@@ -212,26 +227,30 @@ fn contents(
     Ok(held.into_iter().flatten().filter_map(|it| Some((it.job.bundle, it.content?))).collect())
 }
 
-/// It adds the imports that lack a census to `uncounted`.
+/// All are of one run's rows by another's. What the records lack for that is added to `lacks`.
 fn judge(
     records: &dyn Records,
     replacements: &[Replacement],
-    uncounted: &mut BTreeSet<TableId>,
+    lacks: &mut Findings,
 ) -> Result<Vec<(BundleId, Finding)>> {
     let mut censuses = records.find_many(replacements.iter().flat_map(census_keys))?.into_iter();
+    let of_whole = replacements.first().map(|it| Moves::of_whole(records, it.behind));
+    let mut of_whole = of_whole.transpose()?.unwrap_or_default();
+    lacks.moves.append(&mut of_whole.unsettled);
     let each = replacements.iter().map(|replacement| {
         let needs = replacement.needs();
         let mut found = censuses.by_ref().take(needs.len()).collect_vec();
+        let moves = Moves::in_bundle(records, replacement, &found)?;
         names::discount(replacement, &mut found);
         let by_arm = leave_out_retracted(records, replacement, &mut found)?;
         let lacking = needs.iter().zip(&found).filter(|(_, census)| census.is_none());
-        uncounted.extend(lacking.map(|(reading, _)| reading.import));
+        lacks.uncounted.extend(lacking.map(|(reading, _)| reading.import));
         let rule = |censuses: &[Option<Census>]| -> Result<Finding> {
             let key =
                 |it: &&Reading| keys::block_hashes(it.import, it.stamp.census, replacement.bundle);
-            Ok(match replacement.judge(censuses, &[]) {
+            Ok(match replacement.judge(censuses, &moves, &[]) {
                 Finding::Short(_) => {
-                    replacement.judge(censuses, &records.find_many(needs.iter().map(key))?)
+                    replacement.judge(censuses, &moves, &records.find_many(needs.iter().map(key))?)
                 }
                 other => other,
             })
@@ -241,7 +260,10 @@ fn judge(
             Some(short @ Finding::Short(_)) => short,
             _ => rule(&found)?,
         };
-        match (&mut finding, replacement.whole.clone()) {
+        if finding != Finding::Safe {
+            lacks.moves.extend(moves.unsettled);
+        }
+        match (&mut finding, whole::watches(replacement, &of_whole)) {
             (Finding::DependsOnOutput(watches), whole) => watches.extend(whole),
             (Finding::Safe, whole) if !whole.is_empty() => {
                 finding = Finding::DependsOnOutput(whole)
@@ -343,9 +365,8 @@ impl Behind {
             is_same_work: was.is_some() && was == is && whole::is_as_large(old, new),
             casts,
             rivalries: Vec::new(),
-            whole: Vec::new(),
+            behind: [old, new],
         };
-        it.whole = whole::watches(old, new, &it);
         it.rivalries = it.rivalries_of(it.casts[1]);
         let mut moved = new.kept.at(bundle);
         moved.retain(|kept| {

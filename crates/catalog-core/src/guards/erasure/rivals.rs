@@ -87,17 +87,26 @@ fn values_of(column: &str, leeway: Leeway) -> Stake {
     Stake::Values { column: column.into(), heirs: vec![column.into()], is_exact: false, leeway }
 }
 
-/// Where the `old` import has given way to one with its counts. If nothing else has changed, the table must
-/// come out as it was, but for what the order of rows can change. Otherwise only nulls show that it is no copy.
+/// What a move asks of the output.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Scrutiny {
+    /// The table must keep all that it has, but for what the order of rows can change.
+    Values,
+    /// No nulls may take the place of values.
+    Nulls,
+}
+
+/// Where the `old` import has given way to one that stands for it.
 pub fn stakes_of_move(
     casts: [&Cast; 2],
     (old, is_alike): (TableId, bool),
-    is_all_that_changed: bool,
+    scrutiny: Scrutiny,
 ) -> Vec<Stake> {
+    let keeps_all = scrutiny == Scrutiny::Values;
     let has_fed = |column| casts[0].get(&old).is_some_and(|it| it.columns.contains_key(column));
     // Where indexes show that the rows are the same ones, other values are corrections, if nulls would show.
     let is_keyed = kept(casts).any(|it| is_index(it));
-    let columns = heirs(casts).into_iter().filter(|it| is_all_that_changed || has_fed(it.0));
+    let columns = heirs(casts).into_iter().filter(|it| keeps_all || has_fed(it.0));
     let columns = columns.map(|(column, mut heirs)| {
         // Where both imports have the same columns, a renamed one is fed by those that fed it before.
         let fed_by = |cast: &Cast, name: &str| {
@@ -106,10 +115,12 @@ pub fn stakes_of_move(
         heirs.retain(|it| {
             it == column || !is_alike || fed_by(casts[0], column) & !fed_by(casts[1], it) == 0
         });
-        let shares = || casts[1].values().filter_map(|it| it.columns.get(column));
+        let names = || heirs.iter().filter(|it| keeps_all || *it == column);
+        let shares =
+            || iproduct!(names(), casts[1].values()).filter_map(|(name, it)| it.columns.get(name));
         let leeway = match shares().map(|it| it.aggregation).max() {
             None => Leeway::Dropped,
-            Some(_) if !is_all_that_changed => Leeway::AnyButNulls,
+            Some(_) if !keeps_all => Leeway::AnyButNulls,
             Some(Aggregation::None) if is_keyed && !is_index(column) => {
                 if shares().any(|it| it.hides_nulls) { Leeway::Order } else { Leeway::AnyButNulls }
             }
@@ -119,7 +130,7 @@ pub fn stakes_of_move(
         };
         Stake::Values { column: column.clone(), heirs, is_exact: false, leeway }
     });
-    columns.chain(is_all_that_changed.then_some(Stake::Rows)).collect()
+    columns.chain(keeps_all.then_some(Stake::Rows)).collect()
 }
 
 /// Where this `import` has begun to choose among others' rows, since further rows or a total can hide

@@ -8,7 +8,7 @@
 //! 2. **Output.** Where it is unsure, the target may not get fewer rows. Where it
 //!    [may take another's place](super::rivals), the target may lose neither rows nor values. Nor may
 //!    it lose values where one begins to choose rows. One that stands for another must give the same
-//!    values through the same functions, and through edited ones no nulls in their place.
+//!    values, unless it [has that one's](super::moves) and something else has changed.
 
 use std::collections::BTreeSet;
 use std::iter::zip;
@@ -16,15 +16,17 @@ use std::iter::zip;
 use itertools::Itertools;
 use rebundle_model::census::{Census, Shortfall};
 use rebundle_model::chains::BundleChains;
+use rebundle_model::likeness::Likeness;
 use rebundle_model::{BlockSet, BundleId, TableId};
 
 use super::input::{BLOCKS, Block, Input};
+use super::moves::Moves;
 use super::output::{Ground, Watch};
-use super::rivals::{Casts, Rivalry};
+use super::rivals::{Casts, Rivalry, Scrutiny, Stake};
 use super::signs::Case;
 use super::succession::stand_ins;
 use crate::state::censuses::Trust;
-use crate::state::provenance::{Reading, Voids};
+use crate::state::provenance::{Provenance, Reading, Voids};
 use crate::state::roles::{Cast, Role};
 
 /// New rows for a bundle that has some.
@@ -50,8 +52,8 @@ pub struct Replacement<'a> {
     pub casts: [&'a Cast; 2],
     /// As if no import stood for another.
     pub rivalries: Vec<Rivalry>,
-    /// For the imports behind what is [read whole](super::whole).
-    pub whole: Vec<Watch>,
+    /// Of the held rows, and of the new ones.
+    pub behind: [&'a Provenance; 2],
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -74,6 +76,12 @@ impl Replacement<'_> {
         let [had, has] = self.casts.map(|it| it.get(&import).map(|it| it.paths));
         let mut own = self.rivalries.iter().filter(|it| it.new == import);
         own.any(|it| has > had || self.casts[1].contains_key(&it.old))
+    }
+
+    /// Whether `it` is about the rows, of which an import that is left out had chosen none.
+    pub fn only_drops_repeats(&self, it: &Rivalry) -> bool {
+        let [had, has] = self.casts.map(|cast| cast.get(&it.old));
+        it.stake == Stake::Rows && has.is_none() && had.is_some_and(|it| !it.shapes_rows())
     }
 
     /// Whether this new `cast` reads once more an import that shapes its rows.
@@ -101,6 +109,17 @@ impl Replacement<'_> {
         if is_safe { Vec::new() } else { before.iter().chain(now).chain(latest).collect() }
     }
 
+    /// For a move to an import with this `likeness`, which `is_all_that_changed` or not.
+    pub fn scrutiny(&self, likeness: Likeness, is_all_that_changed: bool) -> Scrutiny {
+        if is_all_that_changed
+            || likeness == Likeness::Differs && !self.behind[1].allows_other_chain
+        {
+            Scrutiny::Values
+        } else {
+            Scrutiny::Nulls
+        }
+    }
+
     /// Whether it reads just what the old rows were made from.
     pub fn has_same_input(&self) -> bool {
         let Self { before, now, .. } = self;
@@ -109,7 +128,12 @@ impl Replacement<'_> {
 
     /// With what was found for each of [`Self::needs`]. Their `hashes` can only excuse, and may be left
     /// out.
-    pub fn judge(&self, censuses: &[Option<Census>], hashes: &[Option<BundleChains>]) -> Finding {
+    pub fn judge(
+        &self,
+        censuses: &[Option<Census>],
+        moves: &Moves,
+        hashes: &[Option<BundleChains>],
+    ) -> Finding {
         if censuses.is_empty() {
             return Finding::Safe;
         }
@@ -129,18 +153,21 @@ impl Replacement<'_> {
             since.for_each(|it| input.outdate(it));
         }
         before.iter_mut().for_each(|it| it.orphan(now));
-        self.compare(before, now)
+        self.compare(before, now, moves)
     }
 
-    fn compare(&self, before: &[Input], now: &[Input]) -> Finding {
+    fn compare(&self, before: &[Input], now: &[Input], moves: &Moves) -> Finding {
         let was_missing = |at| self.missing.contains(self.bundle.first_block() + at as u64);
-        let stand_ins = stand_ins(before, now, self.casts, was_missing);
+        let stand_ins = stand_ins(before, now, self.casts, moves, was_missing);
         let known_as = |import: TableId| stand_ins.get(&import).copied().unwrap_or(import);
         let mut cast = Cast::new();
         self.casts[1]
             .iter()
             .for_each(|(id, role)| cast.entry(known_as(*id)).or_default().absorb(role));
-        let rivalries = self.rivalries_of(&cast);
+        let mut rivalries = self.rivalries_of(&cast);
+        rivalries.retain(|it| {
+            !self.only_drops_repeats(it) || moves.likeness(it.old, it.new) < Likeness::WhereRead
+        });
         let cases =
             now.iter().map(|it| self.case(it, known_as(it.reading.import), before, &rivalries));
         let cases = cases.collect_vec();
@@ -161,13 +188,14 @@ impl Replacement<'_> {
         let watches =
             watches.chain(cases.iter().flat_map(Case::watches_of_rivals).map(|it| it.on(ground)));
         let watches = watches.chain(cases.iter().flat_map(Case::watches_of_columns));
+        let watches = watches.chain(cases.iter().map(Case::watch_of_end));
         let watches = watches.chain(shaping.flat_map(|it| it.watches_of_choice(self)));
         let only_moves = self.is_same_work
             && cases
                 .iter()
                 .all(|it| it.input.reading.is_among(&self.before) || it.has_anothers_counts());
         let watches =
-            watches.chain(cases.iter().flat_map(|it| it.watches_of_move(self, only_moves)));
+            watches.chain(cases.iter().flat_map(|it| it.watches_of_move(self, moves, only_moves)));
         let watches = watches.filter(|it| !it.shortfall.blocks.is_empty());
         let watches = watches.sorted_by_key(|it| was_read(&it.shortfall)).collect_vec();
         if watches.is_empty() { Finding::Safe } else { Finding::DependsOnOutput(watches) }
@@ -200,7 +228,15 @@ impl Replacement<'_> {
             void = void.union(&self.missing);
         }
         let open = open.filter(|at| !void.contains(self.bundle.first_block() + *at as u64));
-        Case { bundle: self.bundle, input, formers, is_new, rivals, open: open.collect() }
+        Case {
+            bundle: self.bundle,
+            input,
+            formers,
+            is_new,
+            rivals,
+            open: open.collect(),
+            end: input.end(),
+        }
     }
 
     fn input<'a>(&self, reading: &'a Reading, census: Option<&Census>) -> Input<'a> {

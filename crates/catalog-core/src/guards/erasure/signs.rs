@@ -4,6 +4,7 @@ use rebundle_model::census::{Shortfall, Sign};
 use rebundle_model::{BlockSet, BundleId};
 
 use super::input::{BLOCKS, Block, Input};
+use super::moves::Moves;
 use super::output::{Ground, Watch};
 use super::rivals::{Rivalry, Stake, stakes_of_choice, stakes_of_move};
 use super::rule::Replacement;
@@ -19,6 +20,8 @@ pub struct Case<'a> {
     pub rivals: Vec<(&'a Input<'a>, Vec<&'a Rivalry>)>,
     /// The places that it does not vouch for, and in which the old input had rows.
     pub open: Vec<usize>,
+    /// After its rows, it is unsure of all places from here on.
+    pub end: usize,
 }
 
 impl Case<'_> {
@@ -71,6 +74,14 @@ impl Case<'_> {
         Watch::new(Stake::Rows, self.shortfall(Sign::LessOutput, blocks))
     }
 
+    /// Where no census says how far its import had reached, only the target can show that it was further.
+    pub fn watch_of_end(&self) -> Watch {
+        let blocks =
+            self.open_where(|at| self.formers.iter().any(|it| self.may_have_reached(it, at)));
+        let stake = Stake::Everything(self.input.reading.name.clone());
+        Watch::new(stake, self.shortfall(Sign::LessOutput, blocks))
+    }
+
     /// The target may lose nothing in which it may take another's place.
     pub fn watches_of_rivals(&self) -> impl Iterator<Item = Watch> {
         self.rivals.iter().flat_map(move |(was, rivalries)| {
@@ -92,6 +103,7 @@ impl Case<'_> {
     pub fn watches_of_move(
         &self,
         replacement: &Replacement,
+        moves: &Moves,
         is_all_that_changed: bool,
     ) -> Vec<Watch> {
         let own = self.input.reading;
@@ -102,8 +114,9 @@ impl Case<'_> {
             return Vec::new();
         };
         let blocks = span(&self.open_where(|at| self.at(at).may_have_rows()));
-        let stakes =
-            stakes_of_move(replacement.casts, (was.import, was.is_like(own)), is_all_that_changed);
+        let scrutiny =
+            replacement.scrutiny(moves.likeness(was.import, own.import), is_all_that_changed);
+        let stakes = stakes_of_move(replacement.casts, (was.import, was.is_like(own)), scrutiny);
         let watch =
             |stake| Watch::over(&was.name, stake, &own.name, blocks.clone()).on(Ground::Move);
         stakes.into_iter().map(watch).collect()
@@ -155,7 +168,14 @@ impl Case<'_> {
     }
 
     fn falls_below(&self, other: &Input, at: usize) -> bool {
-        self.at(at).has_fewer_than(other.blocks[at])
+        self.at(at).has_fewer_than(other.blocks[at]) && !self.may_have_reached(other, at)
+    }
+
+    /// Whether that place is beyond its end, and the `other` is an uncounted state of it.
+    fn may_have_reached(&self, other: &Input, at: usize) -> bool {
+        at >= self.end
+            && other.reading.import == self.input.reading.import
+            && other.blocks[at].rows.is_none()
     }
 
     fn unvouched(&self) -> impl Iterator<Item = usize> {

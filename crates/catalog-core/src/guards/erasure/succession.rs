@@ -1,17 +1,16 @@
 //! Which of a bundle's old imports each new one stands for. One with an old one's counts is no shorter
-//! than that was, so its counts are judged as if it were that import. Only the output shows its values.
+//! than that was, so its counts are judged as if it were that import. So are those of one that has all its rows.
 
 use std::collections::BTreeMap;
 use std::iter::zip;
 
 use itertools::{Itertools, iproduct};
 use rebundle_model::TableId;
+use rebundle_model::likeness::Likeness;
 
 use super::input::{BLOCKS, Input};
+use super::moves::Moves;
 use crate::state::roles::Cast;
-
-/// Two datasets do not agree by chance on so many counts above one, or on so many blocks in a row.
-const TELLING_BLOCKS: usize = 20;
 
 /// From each new import to its old one. No two stand for the same.
 pub type StandIns = BTreeMap<TableId, TableId>;
@@ -21,6 +20,7 @@ pub fn stand_ins(
     before: &[Input],
     now: &[Input],
     [had, cast]: [&Cast; 2],
+    moves: &Moves,
     was_missing: impl Fn(usize) -> bool,
 ) -> StandIns {
     let stays = |old: &Input| cast.contains_key(&old.reading.import);
@@ -34,36 +34,31 @@ pub fn stand_ins(
     let has_counts = |new: &Input, old: &Input| {
         let end = old.blocks.iter().rposition(|it| it.may_have_rows());
         let is_append = |at| is_alone && new.reading.is_like(old.reading) && Some(at) > end;
-        // One that fills holes has most of its blocks in common with the old one.
-        let busy = (0..end.map_or(0, |it| it + 1))
-            .filter(|at| new.blocks[*at].may_have_rows() && !was_missing(*at));
-        let (shared, added): (Vec<_>, Vec<_>) =
-            busy.partition(|at| old.blocks[*at].may_have_rows());
-        let telling = shared.iter().filter(|at| old.blocks[**at].rows > Some(1)).count();
-        let holes = added.chunk_by(|a, b| a + 1 == *b).count();
-        let is_copy = new.reading.is_like(old.reading)
-            && (telling >= TELLING_BLOCKS || shared.len() >= holes * TELLING_BLOCKS);
-        (is_copy || added.len() <= shared.len())
-            && zip(&new.blocks, &old.blocks).enumerate().all(|(at, (own, was))| {
-                own.rows.is_some() && own.rows == was.rows
-                    || !was.may_have_rows()
-                        && (was_missing(at) || !stays(old) && (may_add(at) || is_append(at)))
-            })
+        zip(&new.blocks, &old.blocks).enumerate().all(|(at, (own, was))| {
+            own.rows.is_some() && own.rows == was.rows
+                || !was.may_have_rows()
+                    && (was_missing(at) || !stays(old) && (may_add(at) || is_append(at)))
+        })
     };
     // Of two equal exports, it stands for the one whose part it plays.
     let part = |cast: &Cast, it: &Input| {
         cast.get(&it.reading.import).map(|it| (it.shapes_rows(), it.columns.len()))
     };
     let distance = |(new, old): &(&Input, &Input)| {
-        (stays(old), new.distance(old), part(cast, new) != part(had, old))
+        let least = if stays(old) { Likeness::Wholly } else { Likeness::WhereRead };
+        let may_differ = moves.likeness(old.reading.import, new.reading.import) < least;
+        (may_differ, stays(old), new.distance(old), part(cast, new) != part(had, old))
     };
     // Two datasets may have equal counts, so a new one with the old one's columns is the likelier successor.
     let is_likeliest = |new: &Input, old: &Input| {
         let is_alike = |it: &Input| it.reading.is_like(old.reading);
         is_alike(new) || !now.iter().filter(is_new).any(is_alike)
     };
+    let has_rows = |new: &Input, old: &Input| {
+        !stays(old) && moves.likeness(old.reading.import, new.reading.import) == Likeness::Wholly
+    };
     let pairs = iproduct!(now.iter().filter(is_new), before)
-        .filter(|(new, old)| is_likeliest(new, old) && has_counts(new, old));
+        .filter(|(new, old)| has_rows(new, old) || is_likeliest(new, old) && has_counts(new, old));
     let mut found = StandIns::new();
     for (new, old) in pairs.sorted_by_cached_key(distance) {
         if !found.values().contains(&old.reading.import) {

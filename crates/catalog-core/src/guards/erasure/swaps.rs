@@ -1,7 +1,7 @@
 //! The check of one swap. It reads the records of two runs, and at most that bundle's censuses.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::slice::from_ref;
 
@@ -9,7 +9,7 @@ use rebundle_model::{JobId, RunId, list_ranges};
 
 use super::overhang::Overhang;
 use super::rule::{Finding, Replacement};
-use super::{Behind, Comparison, between, census_keys, judge, reason};
+use super::{Behind, Comparison, Findings, between, census_keys, judge, reason};
 use crate::lineage::retracted;
 use crate::state::censuses::Trust;
 use crate::state::keys;
@@ -89,10 +89,10 @@ impl Swaps {
         if held.files.is_empty() {
             return Ok(None);
         }
-        let (rows, mut uncounted) = ((job.bundle, held.changed_by()), BTreeSet::new());
+        let (rows, mut lacks) = ((job.bundle, held.changed_by()), Findings::default());
         let replacement = old.replaced_by(&behind.provenance, run.builds_on_target(), rows);
-        let (_, finding) = judge(records, from_ref(&replacement), &mut uncounted)?.remove(0);
-        for import in uncounted {
+        let (_, finding) = judge(records, from_ref(&replacement), &mut lacks)?.remove(0);
+        for import in lacks.uncounted {
             if records.find(&keys::uncounted(import))?.is_some_and(|it| !it.was_tried) {
                 return Ok(Some(Objection::Uncounted));
             }

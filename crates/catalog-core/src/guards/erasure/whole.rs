@@ -1,15 +1,18 @@
 //! The rule for imports behind a table that is read whole. Each row rests on all of their bundles, so
 //! one that is short in any refuses the whole run. One that succeeds none may take nothing from the output.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::zip;
 
-use itertools::Itertools;
+use itertools::{Itertools, iproduct};
 use rebundle_model::census::{Census, Shortfall, Sign};
+use rebundle_model::likeness::Likeness;
 use rebundle_model::{BlockSet, BundleId, BundleSet, Problem, TableId, TableName, list_ranges};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::BUNDLES_PER_READ;
+use super::moves::Moves;
 use super::output::{Ground, Watch};
 use super::rivals::{Stake, stakes_of_choice, stakes_of_move};
 use super::rule::Replacement;
@@ -25,22 +28,28 @@ use crate::{Records, Result};
 
 type Import<'a> = (TableId, &'a TableName, Option<Dataset>, &'a Stamps);
 
-/// For a `replacement` of rows with the `old` provenance by ones with the `new`.
-pub(super) fn watches(old: &Provenance, new: &Provenance, replacement: &Replacement) -> Vec<Watch> {
-    let Replacement { bundle, casts, .. } = *replacement;
-    let mut all = Vec::from_iter(watch_of_number(old, new, bundle));
+/// For a `replacement`, from what is known of its [`moves`].
+pub(super) fn watches(replacement: &Replacement, known: &Moves) -> Vec<Watch> {
+    let Replacement { bundle, casts, behind: [old, new], .. } = *replacement;
+    let mut all = Vec::from_iter(watch_of_number([old, new], known, bundle));
     let only_moves = replacement.is_same_work && replacement.has_same_input();
-    for (was, is) in zip(only_behind(old, new), only_behind(new, old))
+    let likeness = |(was, is): &(Import, Import)| known.likeness(was.0, is.0);
+    for (was, is) in pairs([old, new], known)
+        .into_iter()
         .chain(partial_moves(old, new))
-        .filter(|it| !is_vouched(it.1.3))
+        .filter(|it| !known.vouched.contains(&it.1.0))
     {
-        let stakes = stakes_of_move(casts, (was.0, was.2 == is.2), only_moves).into_iter();
+        let scrutiny = replacement.scrutiny(likeness(&(was, is)), only_moves);
+        let is_other = was.2 != is.2 && likeness(&(was, is)) == Likeness::Differs;
+        let ground = if is_other { Ground::Exchange } else { Ground::Move };
+        let stakes = stakes_of_move(casts, (was.0, was.2 == is.2), scrutiny).into_iter();
         all.extend(
-            stakes
-                .map(|it| Watch::over(was.1, it, is.1, blocks(old, is.3, bundle)).on(Ground::Move)),
+            stakes.map(|it| Watch::over(was.1, it, is.1, blocks(old, is.3, bundle)).on(ground)),
         );
     }
-    for (id, name, _, stamps) in new.spanned.iter().filter(|it| has(&old.spanned, it.0)) {
+    for (id, name, _, stamps) in
+        new.spanned.iter().filter(|it| has(&old.spanned, it.0) && !known.unbroken.contains(&it.0))
+    {
         for (former, stake) in stakes_of_choice(casts, id) {
             let unsure = stamps.with_trust(Trust::Unsure);
             let was = old.spanned.iter().find(|it| it.0 == former && !unsure.is_empty());
@@ -50,6 +59,28 @@ pub(super) fn watches(old: &Provenance, new: &Provenance, replacement: &Replacem
         }
     }
     all
+}
+
+/// Each import that is no longer read, with the likeliest of the new ones. None comes twice.
+fn pairs<'a>([old, new]: [&'a Provenance; 2], known: &Moves) -> Vec<(Import<'a>, Import<'a>)> {
+    let mut pairs = Vec::<(Import, Import)>::new();
+    let each = iproduct!(only_behind(old, new), only_behind(new, old));
+    for pair in
+        each.sorted_by_key(|(was, is)| (was.2 != is.2, Reverse(known.likeness(was.0, is.0))))
+    {
+        if pairs.iter().all(|it| it.0.0 != pair.0.0 && it.1.0 != pair.1.0) {
+            pairs.push(pair);
+        }
+    }
+    pairs
+}
+
+/// Each import that the `old` rows have read whole, with each that may take its place.
+pub(super) fn moves<'a>(
+    old: &'a Provenance,
+    new: &'a Provenance,
+) -> impl Iterator<Item = (Import<'a>, Import<'a>)> {
+    iproduct!(only_behind(old, new), only_behind(new, old)).chain(partial_moves(old, new))
 }
 
 /// Whether both have read as many rows and the same bundles whole, and each import that stays in one state.
@@ -70,14 +101,22 @@ fn blocks(old: &Provenance, stamps: &Stamps, bundle: BundleId) -> BlockSet {
 }
 
 /// If the `new` one reads an import more or fewer whole. No role says what that feeds, so all is at stake.
-fn watch_of_number(old: &Provenance, new: &Provenance, bundle: BundleId) -> Option<Watch> {
+fn watch_of_number([old, new]: [&Provenance; 2], known: &Moves, bundle: BundleId) -> Option<Watch> {
     let (mut dropped, mut added) = (only_behind(old, new), only_behind(new, old));
-    for (was, is) in partial_moves(old, new) {
+    let has_its_values = |(was, is): &(Import, Import)| {
+        known.likeness(was.0, is.0)
+            >= if was.2 == is.2 { Likeness::WhereRead } else { Likeness::Wholly }
+    };
+    for (was, is) in
+        pairs([old, new], known).into_iter().filter(has_its_values).chain(partial_moves(old, new))
+    {
         dropped.retain(|it| it.0 != was.0);
         added.retain(|it| it.0 != is.0);
     }
     let successors = added.iter().filter(|it| !has(&new.read, it.0)).count();
     added.retain(|it| !new.roles.only_adds(it.0));
+    let is_join = zip([old, new], [&dropped, &added])
+        .all(|(behind, all)| all.iter().all(|it| behind.joined_between.get(&it.0) == Some(&true)));
     let (former, suspects) = if dropped.len() > successors {
         (dropped[0], new.spanned.iter().collect())
     } else if added.len() > dropped.len() {
@@ -85,9 +124,10 @@ fn watch_of_number(old: &Provenance, new: &Provenance, bundle: BundleId) -> Opti
     } else {
         return None;
     };
-    let (_, import, _, stamps) = suspects.into_iter().find(|it| !is_vouched(it.3))?;
+    let (_, import, _, stamps) = suspects.into_iter().find(|it| !known.vouched.contains(&it.0))?;
     let stake = Stake::Everything(former.1.clone());
-    Some(Watch::over(former.1, stake, import, blocks(old, stamps, bundle)))
+    let ground = if is_join { Ground::Rejoin } else { Ground::Other };
+    Some(Watch::over(former.1, stake, import, blocks(old, stamps, bundle)).on(ground))
 }
 
 /// Each import with one that [takes over](takes_over) from it, where both are or were read side by side.
@@ -104,6 +144,67 @@ fn only_behind<'a>(one: &'a Provenance, other: &Provenance) -> Vec<Import<'a>> {
     let read = [&other.spanned, &other.read, &other.kept];
     let own = one.spanned.iter().filter(|it| !read.iter().any(|all| has(all, it.0)));
     own.unique_by(|it| it.0).collect()
+}
+
+/// The imports that the `new` rows read whole and that are vouched for, unless the `old` ones read the same.
+pub(super) fn vouched(
+    records: &dyn Records,
+    [old, new]: [&Provenance; 2],
+) -> Result<BTreeSet<TableId>> {
+    let [had, mut all] = [old, new].map(|it| BTreeSet::from_iter(it.spanned.iter().map(|it| it.0)));
+    if had == all {
+        return Ok(BTreeSet::new());
+    }
+    for (id, .., stamps) in new.spanned.iter() {
+        if !is_vouched(stamps) && !is_short_and_vouched(records, id, stamps)? {
+            all.remove(&id);
+        }
+    }
+    Ok(all)
+}
+
+/// Of the imports whose part in the `old` rows is not known, those that are unsure only before and after their rows.
+pub(super) fn unbroken(
+    records: &dyn Records,
+    [old, new]: [&Provenance; 2],
+) -> Result<BTreeSet<TableId>> {
+    let mut all = BTreeSet::new();
+    let is_due = |it: &Import| old.roles.may_require(it.0) && !new.roles.may_require(it.0);
+    for (id, .., stamps) in new.spanned.iter().filter(is_due) {
+        let Some((first, last)) = stamps.bundles().iter().minmax().into_option() else { continue };
+        let ends = censuses(records, id, stamps, &[first, last])?;
+        let counts =
+            zip([first, last], &ends).flat_map(|it| zip(it.0.first_block().., it.1.rows.unpack()));
+        let span =
+            BlockSet::of_blocks(counts.filter(|it| it.1 > 0).map(|it| it.0).sorted().dedup())
+                .hull();
+        if stamps.with_trust(Trust::Unsure).iter().all(|it| it == first || it == last)
+            && span.is_some_and(|span| ends.iter().all(|it| !it.unsure.overlaps(span)))
+        {
+            all.insert(id);
+        }
+    }
+    Ok(all)
+}
+
+/// For one that may have no full bundle, whose stamp would show it.
+fn is_short_and_vouched(records: &dyn Records, import: TableId, stamps: &Stamps) -> Result<bool> {
+    let bundles = stamps.bundles().iter().take(3).collect_vec();
+    if bundles.len() > 2 {
+        return Ok(false);
+    }
+    let all = censuses(records, import, stamps, &bundles)?;
+    let blocks = zip(&bundles, &all).flat_map(|(bundle, census)| {
+        zip(bundle.first_block().., census.rows.unpack()).map(|(block, rows)| {
+            (
+                rows,
+                census.vouching.covers_without_names(block, rows) && !census.narrow.contains(block),
+            )
+        })
+    });
+    let blocks = blocks.collect_vec();
+    let stretches = blocks.split(|it| !it.1).filter(|it| !it.is_empty());
+    Ok(stretches.count() == 1 && blocks.iter().all(|&(rows, is_vouched)| is_vouched || rows == 0))
 }
 
 /// It may begin and end inside a bundle.
@@ -250,6 +351,7 @@ fn shortfall(records: &dyn Records, old: &Imports, new: &Imports) -> Result<Opti
                 let is_as_wide = |it: &Census| has_grown || !has_lost_a_column(*bundle, it, &had);
                 if !zip(&heirs, &now).any(|(heir, its)| {
                     covers(*bundle, &its[at], &had, heir.0 == id) && is_as_wide(&its[at])
+                        || heirs.len() == 1 && is_left_to_the_output(import, *heir, &its[at])
                 }) && !went_with_a_retraction(records, [old, new], *bundle)?
                 {
                     let is_by_count = stays && is_as_wide(&now[0][at]);
@@ -262,6 +364,15 @@ fn shortfall(records: &dyn Records, old: &Imports, new: &Imports) -> Result<Opti
         }
     }
     Ok(None)
+}
+
+/// Counts say nothing of another dataset. If nothing vouches for that, its [`watches`] keep all of the table.
+fn is_left_to_the_output(was: Import, is: Import, census: &Census) -> bool {
+    was.0 != is.0
+        && was.2.zip(is.2).is_some_and(|(was, is)| was != is)
+        && is.3.with_trust(Trust::Vouched).is_empty()
+        && census.vouching.whole.union(&census.vouching.where_rows).is_empty()
+        && census.rows != Census::default().rows
 }
 
 /// An empty one for each bundle that has none.

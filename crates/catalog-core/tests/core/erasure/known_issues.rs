@@ -49,18 +49,34 @@ fn a_fix_may_filter_a_sparse_join_that_has_changed() {
 
 /// 0.1.0 made `t` up to block 1500, from a version of `logs` that has expired since an append.
 fn behind_an_append() -> Harness {
+    behind_an_import(COPY, 1500)
+}
+
+fn behind_an_import(function: Function, end: u64) -> Harness {
     let mut catalog = Harness::new();
-    catalog.load("logs", logs().until(1500));
-    catalog.accepts(COPY, &["logs"], "t");
+    catalog.load("logs", logs().until(end));
+    catalog.accepts(function, &["logs"], "t");
     catalog.load("logs", logs().until(1700));
     catalog.outlast_retention();
     catalog.counted_after(1)
 }
 
 #[test]
+fn a_partial_last_bundle_whose_input_is_unknown_may_grow() {
+    assert!(behind_an_append().lets_through(COPY.keeping_values(), &["logs"], "t"));
+}
+
+#[test]
+fn a_partial_last_bundle_whose_input_is_unknown_does_not_shrink() {
+    for function in [COPY.keeping_values(), TOTAL] {
+        assert!(!behind_an_import(function, 1900).lets_through(function, &["logs"], "t"));
+    }
+}
+
+#[test]
 #[should_panic(expected = "known issue")]
-fn known_issue_a_partial_last_bundle_whose_input_is_unknown_may_grow() {
-    assert!(behind_an_append().lets_through(COPY, &["logs"], "t"), "known issue");
+fn known_issue_a_total_of_a_partial_last_bundle_whose_input_is_unknown_may_grow() {
+    assert!(behind_an_import(TOTAL, 1500).lets_through(TOTAL, &["logs"], "t"), "known issue");
 }
 
 #[test]

@@ -15,7 +15,7 @@ mod upgrades;
 use std::ops::Range;
 
 use rebundle_catalog_core::censuses::{self, CensusId};
-use rebundle_catalog_core::{Edit, PagedImport, erasure, read};
+use rebundle_catalog_core::{Edit, PagedImport, erasure, likeness, read};
 use rebundle_model::api::tables::Import;
 use rebundle_model::catalog_link::{Commit, JobAnswer, OpenKind};
 use rebundle_model::census::{BlockCounts, Reads, Recount, RowCounts, ShortfallQuestion, Vouching};
@@ -23,6 +23,7 @@ use rebundle_model::digest::RowDigest;
 use rebundle_model::inspection::Difference;
 use rebundle_model::job::{Manifest, Outcome};
 use rebundle_model::layout::Digest;
+use rebundle_model::likeness::{Likeness, Measure};
 use rebundle_model::schema::{Column, ColumnType, SourceColumn};
 use rebundle_model::table::{Listing, SourceFile};
 use rebundle_model::{BlockRange, BlockSet, BundleId, Coverage, list_ranges};
@@ -272,9 +273,17 @@ impl Harness {
     }
 
     /// The blocks that stand in the way of a publish.
-    fn unpublishable(&self, new: &str, old: &str) -> String {
-        let found =
-            erasure::of_publish(&self.state, &self.table(new), &self.table(old), false).unwrap();
+    fn unpublishable(&mut self, new: &str, old: &str) -> String {
+        let find = |it: &Self| {
+            erasure::of_publish(&it.state, &it.table(new), &it.table(old), false).unwrap()
+        };
+        // Here, exports with equal counts have the same values.
+        for (question, subjects) in likeness::questions(&self.state, &find(self).moves).unwrap() {
+            let equal = question.bundles.into_iter().filter(|it| it.1 != Measure::Rows);
+            self.command(subjects.command(equal.map(|it| (it.0, Likeness::Wholly)).collect()))
+                .unwrap();
+        }
+        let found = find(self);
         let compared = found.comparisons.iter().filter_map(|it| {
             let Difference::Found { fewer_rows, column } = self.compare(&it.sides) else {
                 panic!()

@@ -120,6 +120,7 @@ impl WholeTable {
         let skips = skips.into_iter().flatten().collect_vec();
         let prune: Prune = Arc::new(move |group| skips.iter().any(|skip| skip(group)));
         let options = ScanOptions {
+            undecided: rebundle_columnar::undecided_columns(&self.version.pin.columns),
             little_endian: little_endian_columns(&self.version.pin.columns),
             prune: Some(prune),
             routes: vec![Route { schema, predicates: predicates.concat() }],

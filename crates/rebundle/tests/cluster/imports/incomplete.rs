@@ -6,6 +6,8 @@ mod arms;
 mod between;
 mod columns;
 mod equal_counts;
+mod moves;
+mod twins;
 mod values;
 mod vouching;
 

@@ -233,6 +233,7 @@ impl World {
             read_share: 1.0,
             extends: Vec::new(),
             flow: None,
+            columns_read: Default::default(),
             python: Box::new(PythonFacts { query: ask.query.clone(), ..Default::default() }),
             preview: Vec::new(),
         };

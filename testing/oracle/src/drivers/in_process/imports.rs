@@ -5,7 +5,10 @@ use std::path::Path;
 
 use object_store::ObjectStoreExt;
 use rebundle_catalog_core::censuses::{self, CensusId};
-use rebundle_catalog_core::{Answer, Command, Edit, PagedImport, Retraction, read};
+use rebundle_catalog_core::erasure::Findings;
+use rebundle_catalog_core::{
+    Answer, Command, Edit, PagedImport, Records, Retraction, likeness, read,
+};
 use rebundle_model::api::drafts::DraftOptions;
 use rebundle_model::api::tables::{Import, ImportFlags, TableSummary};
 use rebundle_model::census::Recount;
@@ -70,6 +73,24 @@ impl Cluster {
             .map_err(|error| error.downcast::<Problem>().unwrap())?;
         let is_new_version = before != Some(imported.table.pin.version);
         Ok(Outcome { is_new_version, ..Outcome::default() })
+    }
+
+    /// What `find` gives once the exports of its moves have been compared.
+    pub fn once_compared(
+        &mut self,
+        find: impl Fn(&dyn Records) -> Result<Findings, Problem>,
+    ) -> Result<Findings, Problem> {
+        let found = find(&self.records)?;
+        if found.moves.is_empty() {
+            return Ok(found);
+        }
+        for (question, subjects) in likeness::questions(&self.records, &found.moves)? {
+            let compared = rebundle_sources::likeness::compare(&self.bucket.uploads, question);
+            let answer = RUNTIME.with(|it| it.block_on(compared)).unwrap();
+            self.command(subjects.command(answer))?;
+        }
+        self.command(likeness::conclusion(&self.records, &found.moves)?)?;
+        find(&self.records)
     }
 
     fn version(&self, name: &TableName) -> Result<Option<Import>, Problem> {
@@ -167,18 +188,28 @@ impl Destination for Importer<'_> {
         let (listing, recount) =
             rebundle_sources::check_listing(&self.uploads, &import, previous.as_ref(), flags, None)
                 .await?;
-        let recount = Recount { retracted: retraction.as_ref().map(|it| it.blocks), ..recount };
+        let mut recount = Recount { retracted: retraction.as_ref().map(|it| it.blocks), ..recount };
+        let import = Import { listing, ..import };
+        for excerpt in likeness::to_sum(&import, previous.as_ref(), &recount).into_iter().flatten()
+        {
+            let sums = rebundle_sources::likeness::sums(&self.uploads, excerpt).await?;
+            recount.values.get_or_insert_default().merge(sums);
+        }
 
         let mut cluster = self.cluster.borrow_mut();
         let (new_table, id) = (cluster.new_table(), CensusId(cluster.next_serial() << 32));
         let known = read::find_table(&cluster.records, table)?;
-        let (new, stamps) =
-            censuses::plan(&cluster.records, known.as_ref(), &listing.coverage(), recount, id)?;
+        let (new, stamps) = censuses::plan(
+            &cluster.records,
+            known.as_ref(),
+            &import.listing.coverage(),
+            recount,
+            id,
+        )?;
         for batch in censuses::batches(known.map_or(new_table, |it| it.id), new) {
             cluster.command(batch)?;
         }
-        let (name, mut import) =
-            (table.clone(), Box::new(PagedImport::new(Import { listing, ..import })?));
+        let (name, mut import) = (table.clone(), Box::new(PagedImport::new(import)?));
         import.retraction = retraction;
         let edit =
             Edit::Import { name, import, stamps, new_table, data_bucket: DATA_BUCKET.into() };

@@ -2,13 +2,15 @@
 
 use itertools::Itertools;
 use rebundle_catalog_core::arms::{self, Shortening};
+use rebundle_catalog_core::chains::{Check, Memo};
 use rebundle_catalog_core::{self as catalog, coverage, erasure, read, redo};
 use rebundle_model::api::runs::{BlockBounds, FunctionRun, Redo, RunState, RunStatus};
 use rebundle_model::census::{Reads, ShortfallQuestion};
+use rebundle_model::chains::ChainQuestion;
 use rebundle_model::plan::Splitting;
 use rebundle_model::schema::{Column, ColumnType};
 use rebundle_model::slot_link::Checked;
-use rebundle_model::table::Listing;
+use rebundle_model::table::{Listing, TablePin};
 use rebundle_model::{DEFAULT_BLOCK_COLUMN, Problem, RunId};
 use rebundle_scheduler_core::refresh::PreparedPass;
 use rebundle_scheduler_core::{
@@ -99,16 +101,30 @@ impl Cluster {
         let coverages = listings.iter().map(|it| it.coverage()).collect_vec();
         let sources = pins.iter().map(|it| &it.name).zip(&coverages).collect_vec();
         let (mut held, mut found) = (Default::default(), erasure::Findings::default());
-        if let Some(target) = read::find_table(records, &request.into)? {
+        let reads = Reads { sources: versions, bundles: bundles::wanted(&request, &sources)? };
+        let target = read::find_table(records, &request.into)?;
+        let digest = format!("{:064x}", xxh3_128(request.function.text.as_bytes()));
+        let question = ChainQuestion {
+            reads: reads.clone(),
+            whole: described.whole.iter().map(|it| (it.id, it.version)).collect(),
+            allow_other_chain: false,
+            flow: Some(flow.clone()),
+            apart: None,
+            digest: Some(digest.clone()),
+            extends: Vec::new(),
+            replayed: pass.map(PreparedPass::replayed).unwrap_or_default(),
+        };
+        let chains = Check::new(records, &Memo::default()).submit(&question, target.as_ref())?;
+        if let Some(target) = target {
             if bundles::needs_target(&request.blocks, &sources) {
                 held = coverage::of(records, &target)?.without(&gone);
             }
-            let reads = Reads { sources: versions, bundles: bundles::wanted(&request, &sources)? };
             let question =
                 ShortfallQuestion { reads, whole: described.whole.clone(), flow: flow.clone() };
-            found = erasure::of_submit(records, &question, &target)?;
+            found = self.once_compared(|it| erasure::of_submit(it, &question, &target))?;
         }
         let chosen = bundles::choose(&request, &sources, &held, &found.shortfalls, &[])?;
+        let read = |pin: &TablePin| (pin.id, ["k", "log_index", "v"].map(String::from).into());
         let checked = Checked {
             columns: columns.into(),
             splitting: Splitting::Never,
@@ -119,12 +135,13 @@ impl Cluster {
             read_share: 1.0,
             extends: Vec::new(),
             flow: Some(flow),
+            columns_read: described.sources.iter().chain(&described.whole).map(read).collect(),
             python: Default::default(),
             preview: Vec::new(),
         };
         let watched = if request.skip_gaps { Default::default() } else { found.watched };
         Ok(Box::new(CheckedRun {
-            digest: format!("{:064x}", xxh3_128(request.function.text.as_bytes())),
+            digest,
             other_digests: Vec::new(),
             request,
             checked,
@@ -132,7 +149,7 @@ impl Cluster {
             bundles: chosen.bundles,
             skipped: chosen.skipped_gaps.len(),
             watched,
-            clearance: None,
+            clearance: chains.clearance,
             kept_until,
             block_column: DEFAULT_BLOCK_COLUMN.into(),
             new_table: self.new_table(),

@@ -29,7 +29,7 @@ impl Cluster {
         }
         if let Some(old) = read::find_table(&self.records, &name)?.filter(|_| !allow_shrink) {
             let new = read::table(&self.records, &table)?;
-            let mut found = erasure::of_publish(&self.records, &new, &old, false)?;
+            let mut found = self.once_compared(|it| erasure::of_publish(it, &new, &old, false))?;
             for it in found.comparisons {
                 let Difference::Found { fewer_rows, column } = self.bucket.compare(&it.sides)
                 else {

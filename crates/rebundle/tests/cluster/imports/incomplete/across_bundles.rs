@@ -65,12 +65,12 @@ fn a_new_import_that_is_read_whole_may_add_a_column_and_takes_nothing_away() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_fuller_export_may_raise_totals() {
+fn a_fuller_export_may_raise_totals() {
     let cluster = decoded();
     import(&cluster, "fuller", &logs(0..3000, 6), "");
     cluster.write("f.sql", format!("{TOTAL} fuller group by 1"));
-    assert!(cluster.run("run f.sql --into totals").code == 0, "known issue");
+    cluster.ok("run f.sql --into totals");
+    assert_eq!(cluster.numbers("totals"), [0, 1000, 2000].map(|block| (block, 6000)));
 }
 
 /// `t` has the rows of `logs` that `sides` has too. It must keep them through a `change`, and the run of

@@ -69,6 +69,21 @@ fn a_total_does_not_hide_the_rows_that_an_edited_join_drops_in_a_hole() {
     }
 }
 
+/// Nor is it known for a table of an earlier release.
+#[test]
+fn nor_does_one_of_which_it_is_not_known_how_it_was_joined() {
+    let cluster = decoded_with(&format!("--python {}", rebundle_testkit::python()));
+    import(&cluster, "holed", &without(HOLE), "");
+    let code = "import pyarrow as pa
+def transform_bundle(logs, holed):
+    blocks = logs.read_all()['block_number'].to_pylist()
+    return pa.table(dict(block_number=[blocks[0] // 1000 * 1000], n=[len(blocks)]))";
+    cluster.write("f.py", code);
+    cluster.ok("run f.py --from logs --from holed --into joined");
+    let inner = format!("{TOTAL} logs join holed using (block_number, log_index) group by 1");
+    spares(&cluster, &inner, "joined", 1, "column `n` would get other values");
+}
+
 #[test]
 fn the_same_rows_in_another_order_may_take_over_whatever_that_order_decides() {
     let cluster = decoded();
@@ -160,26 +175,6 @@ fn a_new_name_for_a_column_hides_no_nulls_of_another_export() {
     cluster.ok("publish other --as t");
 }
 
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_longer_export_hides_no_other_values_in_a_total() {
-    let cluster = decoded();
-    write_logs(&cluster, "zeros/data", &logs(0..4000, 5), &[INDEX, ("n", |_, _| 0)]);
-    cluster.ok("import zeros zeros");
-    runs(&cluster, "select sum(n) as n from logs", "total");
-    cluster.write("f.sql", "select sum(n) as n from zeros");
-    assert_ne!(cluster.run("run f.sql --into total").code, 0, "known issue");
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_new_filter_hides_no_nulls_of_another_export() {
-    let cluster = decoded();
-    import_with_nulls(&cluster);
-    cluster.write("f.sql", format!("{COPY} nulls where n >= 0"));
-    assert_ne!(cluster.run("run f.sql --into t").code, 0, "known issue");
-}
-
 fn edit_on_a_much_fuller_export(per_block: i64) -> i32 {
     let (cluster, all) = (Cluster::start("--workers 1"), logs(0..1000, per_block));
     import(&cluster, "thin", &Vec::from_iter(all.iter().copied().filter(|it| it.0 % 3 == 0)), "");
@@ -195,7 +190,6 @@ fn an_edit_may_move_to_a_much_fuller_export() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_an_edit_may_move_to_a_much_fuller_export_of_one_row_in_a_block() {
-    assert_eq!(edit_on_a_much_fuller_export(1), 0, "known issue");
+fn an_edit_may_move_to_a_much_fuller_export_of_one_row_in_a_block() {
+    assert_eq!(edit_on_a_much_fuller_export(1), 0);
 }

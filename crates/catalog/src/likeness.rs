@@ -1,0 +1,68 @@
+//! Has workers read the values of exports, as the core's [`likeness`] plans it.
+
+use std::collections::BTreeSet;
+use std::mem::take;
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use rebundle_catalog_core::Result;
+use rebundle_catalog_core::likeness::{self, Move};
+use rebundle_model::connection::KeyPair;
+use rebundle_model::inspection_link::Asker;
+use rebundle_model::likeness::{Excerpt, SumsByBundle};
+use rebundle_model::{Problem, ProblemKind};
+
+use crate::inspector::batches;
+use crate::{Shared, stored};
+
+const QUESTIONS_AT_ONCE: usize = 128;
+
+/// For an import, which goes on without them if workers cannot make them.
+pub async fn sum(
+    shared: &Shared,
+    (keys, asker): (Option<KeyPair>, Asker),
+    excerpts: Option<[Excerpt; 2]>,
+) -> Result<Option<SumsByBundle>> {
+    let Some(excerpts) = excerpts else { return Ok(None) };
+    let mut asks = Vec::new();
+    for mut all in excerpts {
+        for files in batches(take(&mut all.files), |it| it.bytes) {
+            let blocks = all.blocks.intersection(&files.iter().map(|it| it.blocks).collect());
+            let question = Excerpt { files, blocks, ..all.clone() };
+            asks.push(shared.inspector.send(keys.clone(), asker.clone(), question));
+        }
+    }
+    let mut answers = stream::iter(asks).buffer_unordered(QUESTIONS_AT_ONCE);
+    let mut all = SumsByBundle::default();
+    while let Some(answer) = answers.next().await {
+        let Some(sums) = unless_failed(answer)? else { return Ok(None) };
+        all.merge(sums);
+    }
+    Ok(Some(all))
+}
+
+/// Records whatever can be found out about these `moves`.
+pub async fn settle(shared: &Shared, moves: BTreeSet<Move>) -> Result<()> {
+    let moves = Arc::new(moves);
+    let own = moves.clone();
+    let questions = stored::read(&shared.state, move |it| likeness::questions(it, &own)).await?;
+    let record = |(question, subjects): (_, likeness::Subjects)| async move {
+        let found = unless_failed(shared.inspector.ask(Asker::Upkeep, question).await)?;
+        shared.inbox.commands(Vec::from_iter(found.map(|it| subjects.command(it)))).await
+    };
+    stream::iter(questions).map(Ok).try_for_each_concurrent(QUESTIONS_AT_ONCE, record).await?;
+    let last = stored::read(&shared.state, move |it| likeness::conclusion(it, &moves)).await?;
+    shared.inbox.command(last).await.map(drop)
+}
+
+/// Only an outage is worth another try.
+fn unless_failed<T>(answer: Result<T>) -> Result<Option<T>> {
+    match answer {
+        Ok(facts) => Ok(Some(facts)),
+        Err(outage @ Problem { kind: ProblemKind::Unavailable, .. }) => Err(outage),
+        Err(problem) => {
+            tracing::warn!(%problem, "cannot read an export's values");
+            Ok(None)
+        }
+    }
+}

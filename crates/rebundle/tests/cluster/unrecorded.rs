@@ -1,0 +1,45 @@
+//! What 0.2.0 did not record of its imports is not guessed. `formats/make_unrecorded.py` made the folder.
+
+use rebundle_testkit::{Cluster, python};
+
+use crate::upgrades::unpack;
+
+fn upgraded_twice() -> Cluster {
+    Cluster::start_in(unpack("unrecorded"), &format!("--python {}", python()))
+}
+
+#[test]
+fn python_gets_no_rows_in_an_unknown_order() {
+    let cluster = upgraded_twice();
+    let code = "import pyarrow as pa\ndef transform(b):\n    return b.set_column(1, 'n', pa.array([n - at for at, n in enumerate(b['n'].to_pylist())]))\n";
+    cluster.write("f.py", code);
+    cluster.run("run f.py --from shards --into t").exits(2).says("block 500").says("ORDER BY");
+    cluster.write("sorted.py", format!("SOURCE = 'select * from shards order by n'\n{code}"));
+    cluster.ok("run sorted.py --into sorted");
+    cluster.write("f.sql", "select * from shards");
+    cluster.ok("run f.sql --into copy");
+    cluster.ok("import shards shards --blocks 0:1000");
+    cluster.ok("run f.py --from shards --into t");
+    assert_eq!([cluster.numbers("t"), cluster.numbers("sorted")], [[(500, 0); 40]; 2]);
+}
+
+#[test]
+fn a_column_that_may_be_backwards_is_not_read() {
+    let cluster = upgraded_twice();
+    cluster.write("f.sql", "select block_number, uint256_to_text(word)::bigint as n from words");
+    for command in ["run f.sql --into t", "query 'select word from words'"] {
+        let refused = cluster.run(command);
+        assert_ne!(refused.code, 0, "{command}");
+        refused.says("--little-endian");
+    }
+    cluster.ok("query 'select block_number from words'");
+    cluster.ok("import words words.parquet --little-endian word");
+    cluster.ok("run f.sql --into t");
+    assert_eq!(cluster.numbers("t"), [(1, 7)]);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_damage_that_an_earlier_upgrade_recorded_as_sound_is_found() {
+    assert_ne!(upgraded_twice().run("run copy.sql --into t").code, 0, "known issue");
+}

@@ -1,0 +1,25 @@
+# Comparing two exports
+
+## The problem
+
+A new import with an old one's counts stood for it, and [the output](surviving-values.md) had to show whether it was a copy. That works only while
+nothing else changes. With an edit or more blocks the output differs anyway, so [missing values passed](bugs/an-edit-or-a-longer-export-hides-missing-values.md),
+and a fuller export was refused.
+
+## The options
+
+| Design | |
+|---|---|
+| Run the old function on the new export, and compare the output | Not built. It costs a second run, and fails for Python that is not deterministic |
+| Read both exports at each move | Not enough alone. The old files are often gone by then, and an ordinary edit would be refused |
+| Record a hash for each column and block | Not built. At two bytes each, 12 columns take nine times the room of a census |
+| **Record a sum for each column and bundle, and read files where that does not decide** | Equal counts need no read. A longer export has one bundle read, and only of the new files. A fuller one has both read |
+
+Sums add up, so an append reads only its new files. A census includes them, so a corrected file makes a new one. What workers find is stored under a hash
+of the two censuses and the columns that were read, and the swap only looks it up. Whatever is not known counts as differing, and the table must then keep all that it has.
+
+Only the columns that were read count, since two extractions often differ in a column such as the node's name.
+
+## What it leaves out
+
+With equal counts, each column is summed alone. Values that change places among the rows of one block are not noticed, unless nothing else changes and the output is compared.
