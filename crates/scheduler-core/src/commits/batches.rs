@@ -167,11 +167,14 @@ impl Scheduler {
             && files < FILES_PER_REQUEST
             && let Some(job) = self.catalog.queue.pop_commit()
         {
-            if let Some((sent, sealed)) = self.sealed_mut(&job) {
-                *sent.commits += 1;
-                files += sealed.manifest.files().len();
-                commits.push(Commit { manifest: sealed.manifest.clone(), job });
-            }
+            // Failing its run would not end a panic here, since a sealed job must still be sent.
+            self.for_run(job.run.clone(), |it| {
+                if let Some((sent, sealed)) = it.sealed_mut(&job) {
+                    *sent.commits += 1;
+                    files += sealed.manifest.files().len();
+                    commits.push(Commit { manifest: sealed.manifest.clone(), job });
+                }
+            });
         }
         self.add_asks(&mut asks, MAX_CALLS_PER_REQUEST - commits.len());
         if commits.is_empty() && asks.is_empty() {
