@@ -258,9 +258,20 @@ fn an_undo_leaves_no_rows_that_fail_the_checks_which_a_table_has_inherited() {
     assert_eq!(cluster.numbers("t"), numbers(0..1, |n| n * 3));
 }
 
-#[test]
-#[should_panic(expected = "another table has its name")]
-fn known_issue_a_reader_takes_its_remade_source_though_another_table_had_the_name() {
+/// The exit code of the daily job, once a third table has the name of the source of `t`.
+fn refresh_after_a_passer() -> i32 {
     let cluster = with_a_passer();
-    all_ok(&cluster, &["run double.sql --into staging", DAILY]);
+    run(&cluster, "select block_number, n * 5 as n from numbers", "staging");
+    cluster.run(DAILY).code
+}
+
+#[test]
+fn a_reader_takes_no_draft_though_it_never_read_the_fix_that_was_published() {
+    assert_eq!(refresh_after_a_passer(), 1);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_reader_takes_its_remade_source_though_another_table_had_the_name() {
+    assert_eq!(refresh_after_a_passer(), 0, "known issue");
 }
