@@ -8,7 +8,9 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use self::picks::Picks;
+use crate::TableId;
 use crate::schema::Column;
+use crate::table::TablePin;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Flow {
@@ -157,6 +159,15 @@ impl Flow {
                 || has_column_of(2) && has_arm(&a, &b) && has_arm(&b, &a)
         };
         self.meetings.iter().copied().filter(|it| it.0 != it.1 && is_blend(it)).collect()
+    }
+
+    /// The pairs of these `sources` whose rows are known never to meet.
+    pub fn apart(flow: Option<&Self>, sources: &[TablePin]) -> Vec<[TableId; 2]> {
+        let pairs = (0..sources.len()).flat_map(|b| (0..b).map(move |a| (a, b)));
+        let is_apart = |&(a, b): &(usize, usize)| {
+            flow.is_some_and(|it| !it.meetings.contains(&(a, b)) && !it.meetings.contains(&(b, a)))
+        };
+        pairs.filter(is_apart).map(|(a, b)| [sources[a].id, sources[b].id]).collect()
     }
 
     pub fn drift(&self, column: &str) -> Drift {

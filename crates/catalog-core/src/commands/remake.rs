@@ -101,7 +101,8 @@ pub(crate) fn record(
         let (inputs, whole) = (own(&read.inputs), own(&read.whole));
         // Its origin may be of a release that did not record these.
         let planned = if remaking.steps.len() == 1 { read } else { &origin };
-        let (drift, picks, meaning) = (planned.drift, planned.picks.clone(), *meaning);
+        let (drift, picks, meaning) =
+            (planned.drift, read.picks.clone().or(origin.picks.clone()), *meaning);
         let may_read_clock = reads_clock.filter(|_| origin.asked.is_none());
         let left_behind = read.left_behind.clone();
         steps.push((

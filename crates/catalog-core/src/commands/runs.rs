@@ -254,7 +254,8 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
             behind.allows_other_chain = clearance.is_none();
             whole::add_sizes(txn, whole_pins, &mut behind.sizes)?;
             let versions = whole_pins.iter().map(|it| (it.id, it.version));
-            behind.whole_blends.extend(whole::blends(txn, versions, &request.digest)?);
+            let apart = Flow::apart(flow.as_deref().filter(|_| sources.is_empty()), whole_pins);
+            behind.whole_blends.extend(whole::blends(txn, versions, &apart, &request.digest)?);
             erasure::refuse_to_open(txn, &table, request, &behind)?;
             let (planned, has_blocks) = (flow.as_deref(), !sources.is_empty());
             let flow = Flow::or_unknown(planned.filter(|_| has_blocks), columns, sources.len());

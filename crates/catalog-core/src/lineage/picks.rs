@@ -1,8 +1,12 @@
 //! Follows the values that a function's rows have to match, through any number of tables, to the blocks
 //! that a total may have [picked](rebundle_model::flow::picks) them from.
 
-use std::collections::BTreeSet;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem::replace;
+use std::rc::Rc;
 
+use itertools::Itertools;
 use rebundle_model::flow::Drift;
 use rebundle_model::flow::picks::{Lead, Match, Pick, Picks, Way};
 use rebundle_model::table::TableVersion;
@@ -19,14 +23,30 @@ use crate::state::writers::Recipe;
 use crate::{Records, Result};
 
 /// A table as a function has read it.
+#[derive(Clone)]
 pub(crate) struct Read {
     pub name: TableName,
     pub table: Table,
     pub version: TableVersion,
 }
 
-/// Where a table's blocks end, and its name.
-pub(crate) type End = (u64, TableName);
+/// The blocks of a table. They are ordered by their ends.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Span {
+    pub end: u64,
+    pub start: u64,
+    pub table: TableName,
+}
+
+/// The blocks to which rows may have moved.
+#[derive(Default)]
+pub(crate) struct Reach {
+    pub later: Option<Span>,
+    /// As `later`, though the records do not show that the rows follow.
+    pub perhaps: Option<Span>,
+    /// For rows that only earlier blocks can take.
+    pub earlier: Option<Span>,
+}
 
 impl Read {
     /// What stands for each of these now.
@@ -43,149 +63,204 @@ impl Read {
     }
 
     /// Its own or, if it has no blocks, the last of the tables behind it.
-    fn end(&self, records: &dyn Records, seen: &mut BTreeSet<TableId>) -> Result<Option<End>> {
+    pub fn span(
+        &self,
+        records: &dyn Records,
+        seen: &mut BTreeSet<TableId>,
+    ) -> Result<Option<Span>> {
         let Self { table, version, .. } = self;
         if !table.pin().is_lookup() {
             let blocks = coverage::at(records, table, *version, &summaries::every_bundle())?.blocks;
-            return Ok(Some((blocks.end(), table.name.clone())));
+            return Ok(blocks.hull().map(|it| Span {
+                end: it.end,
+                start: it.start,
+                table: table.name.clone(),
+            }));
         }
         let inputs = stale::direct_of(records, table)?.into_iter();
         let inputs = Vec::from_iter(inputs.map(|Dependence { input, .. }| input));
         let mut end = None;
         for source in Self::all(records, &inputs)? {
             if seen.insert(source.table.id) {
-                end = end.max(source.end(records, seen)?);
+                end = end.max(source.span(records, seen)?);
             }
         }
         Ok(end)
     }
 }
 
-/// The end of the blocks to which the rows of a function may have followed the tables that it reads `whole`.
-pub(crate) fn reach(
-    records: &dyn Records,
-    picks: Option<&Picks>,
-    whole: &[Read],
-    counts: impl Fn(&Read) -> bool,
-) -> Result<Option<End>> {
-    let mut search = Search { records, seen: BTreeSet::new(), end: None };
-    for read in whole.iter().filter(|it| counts(it)) {
-        let Some(picks) = picks else {
-            search.column(&read.table, None, Match::Unknown)?;
-            continue;
-        };
-        for it in picks.matched.iter().filter(|it| it.lead.table == read.name.to_string()) {
-            search.lead(&it.lead, it.by, whole)?;
-        }
-    }
-    Ok(search.end)
-}
-
 /// Whether a function's plan has shown that it moves rows between bundles.
 pub(crate) fn moves_rows(records: &dyn Records, recipe: &Recipe) -> Result<bool> {
-    let Recipe { whole, drift, picks, .. } = recipe;
-    Ok(can_move_rows(recipe) && *drift == Drift::Moves
-        || picks.is_some()
-            && reach(records, picks.as_deref(), &Read::all(records, whole)?, |_| true)?.is_some())
+    let mut search = Search::new(records);
+    search.function(
+        recipe.picks.as_deref(),
+        [&[], &Read::all(records, &recipe.whole)?],
+        &|_| true,
+    )?;
+    Ok(can_move_rows(recipe) && recipe.drift == Drift::Moves || search.reach.later.is_some())
 }
 
-/// Whether one of its functions does, or one behind it.
-pub(crate) fn has_moving_rows(
-    records: &dyn Records,
-    table: &Table,
-    seen: &mut BTreeSet<TableId>,
-) -> Result<bool> {
-    if !matches!(table.kind, TableKind::Target(_)) || !seen.insert(table.id) {
-        return Ok(false);
+/// Whether a table's rows can move to later blocks, by one of its functions or one behind it.
+pub(crate) fn has_moving_rows(records: &dyn Records, table: &Table) -> Result<bool> {
+    let mut search = Search::new(records);
+    search.source(table)?;
+    Ok(search.reach.later.is_some())
+}
+
+pub(crate) struct Search<'a> {
+    records: &'a dyn Records,
+    columns: BTreeSet<(TableId, Option<String>, Match, bool)>,
+    tables: BTreeSet<TableId>,
+    functions: BTreeMap<TableId, Rc<[Function]>>,
+    is_in_doubt: bool,
+    pub reach: Reach,
+}
+
+/// One of those behind a target's present rows.
+struct Function {
+    recipe: Recipe,
+    sources: Vec<Read>,
+    whole: Vec<Read>,
+}
+
+impl<'a> Search<'a> {
+    pub fn new(records: &'a dyn Records) -> Self {
+        let (columns, tables, functions, reach) = Default::default();
+        Self { records, columns, tables, functions, is_in_doubt: false, reach }
     }
-    for Applied { recipe, .. } in functions(records, table)? {
-        if moves_rows(records, &recipe)? {
-            return Ok(true);
-        }
-        for source in Read::all(records, &recipe.inputs)? {
-            if has_moving_rows(records, &source.table, seen)? {
-                return Ok(true);
+
+    /// Adds where the rows of a function may have gone, for what has happened to the tables that `count`.
+    pub fn function(
+        &mut self,
+        picks: Option<&Picks>,
+        [sources, whole]: [&[Read]; 2],
+        counts: &dyn Fn(&Read) -> bool,
+    ) -> Result<()> {
+        let all = [whole, sources].concat();
+        for read in all.iter().filter(|it| counts(it)) {
+            let matched = picks.iter().flat_map(|it| &it.matched);
+            for it in matched.filter(|it| it.lead.table == read.name.to_string()) {
+                self.lead(&it.lead, it.by, &all)?;
             }
         }
+        for read in whole.iter().filter(|it| picks.is_none() && counts(it)) {
+            self.in_doubt(&read.table, None, Match::Unknown)?;
+        }
+        Ok(())
     }
-    Ok(false)
-}
 
-/// The functions behind a target's present rows.
-fn functions(records: &dyn Records, table: &Table) -> Result<Vec<Applied>> {
-    let history = History::load(records, table.id)?;
-    applied::of(records, &history, &history.bases(&summaries::current(records, table)?))
-}
+    /// Adds where the rows of a bundled source may have gone.
+    pub fn source(&mut self, table: &Table) -> Result<()> {
+        if !self.tables.insert(table.id) {
+            return Ok(());
+        }
+        self.column(table, Some(&table.block_column), Match::Equal)?;
+        for Function { recipe, sources, whole } in &*self.functions(table)? {
+            self.function(recipe.picks.as_deref(), [sources, whole], &|_| true)?;
+            for source in sources {
+                match recipe.drift {
+                    _ if !can_move_rows(recipe) => {}
+                    Drift::Moves => self.picked(Pick::Other, source, &[])?,
+                    Drift::Falls => self.picked(Pick::Earliest, source, &[])?,
+                    Drift::Fixed | Drift::Unknown => {}
+                }
+                self.source(&source.table)?;
+            }
+        }
+        Ok(())
+    }
 
-struct Search<'a> {
-    records: &'a dyn Records,
-    seen: BTreeSet<(TableId, Option<String>, Match)>,
-    end: Option<End>,
-}
-
-impl Search<'_> {
-    fn lead(&mut self, lead: &Lead, by: Match, whole: &[Read]) -> Result<()> {
-        let named = |name: &String| whole.iter().find(|it| it.name.to_string() == *name);
-        let Some(read) = named(&lead.table) else { return Ok(()) };
+    fn lead(&mut self, lead: &Lead, by: Match, tables: &[Read]) -> Result<()> {
+        let named = |name: &String| tables.iter().find(|it| it.name.to_string() == *name);
+        let Some(read @ Read { table, .. }) = named(&lead.table) else { return Ok(()) };
+        let is_bound = matches!(by, Match::AtLeast | Match::AtMost);
         match &lead.way {
-            Way::Copied(column) => self.column(&read.table, Some(column), by),
-            Way::Computed(column) if by.follows(Pick::Other) => {
-                self.column(&read.table, Some(column), by)
+            Way::Copied(column) => self.column(table, Some(column), by),
+            Way::Computed(column) if !is_bound => self.column(table, Some(column), by),
+            Way::Tested(column) if !is_bound => self.column(table, Some(column), Match::Equal),
+            // It may be a key of the rank that chose its row.
+            Way::Filtered(column) if by.follows(Pick::Other) => {
+                self.in_doubt(table, Some(column), Match::Constant)
             }
             Way::Picked(pick) if by.follows(*pick) => {
-                self.picked_from(read, lead.within.iter().filter_map(named))
+                self.picked(*pick, read, &Vec::from_iter(lead.within.iter().filter_map(named)))
             }
-            Way::Computed(_) | Way::Picked(_) => Ok(()),
+            Way::Computed(_) | Way::Tested(_) | Way::Filtered(_) | Way::Picked(_) => Ok(()),
         }
     }
 
-    fn picked_from<'a>(
-        &mut self,
-        read: &Read,
-        within: impl Iterator<Item = &'a Read>,
-    ) -> Result<()> {
-        let mut end = read.end(self.records, &mut BTreeSet::new())?;
+    fn picked(&mut self, pick: Pick, from: &Read, within: &[&Read]) -> Result<()> {
+        let mut span = from.span(self.records, &mut BTreeSet::new())?;
+        let Reach { later, perhaps, earlier } = &mut self.reach;
+        if pick == Pick::Earliest {
+            *earlier = earlier.take().into_iter().chain(span).min_by_key(|it| it.start);
+            return Ok(());
+        }
         for other in within {
-            if let bound @ Some(_) = other.end(self.records, &mut BTreeSet::new())? {
-                end = end.min(bound);
+            if let bound @ Some(_) = other.span(self.records, &mut BTreeSet::new())? {
+                span = span.min(bound);
             }
         }
-        self.end = self.end.take().max(end);
+        let known = if self.is_in_doubt { perhaps } else { later };
+        *known = known.take().max(span);
+        Ok(())
+    }
+
+    fn in_doubt(&mut self, table: &Table, name: Option<&String>, by: Match) -> Result<()> {
+        let was_in_doubt = replace(&mut self.is_in_doubt, true);
+        self.column(table, name, by)?;
+        self.is_in_doubt = was_in_doubt;
         Ok(())
     }
 
     /// With no `name`, any of them.
     fn column(&mut self, table: &Table, name: Option<&String>, by: Match) -> Result<()> {
-        if !matches!(table.kind, TableKind::Target(_))
-            || !self.seen.insert((table.id, name.cloned(), by))
-        {
+        if !self.columns.insert((table.id, name.cloned(), by, self.is_in_doubt)) {
             return Ok(());
         }
-        let mut runs = BTreeSet::new();
-        for Applied { run, recipe, .. } in functions(self.records, table)?.into_iter().rev() {
-            if !runs.insert(run) {
-                continue;
-            }
-            let whole = Read::all(self.records, &recipe.whole)?;
+        for Function { recipe, sources, whole } in &*self.functions(table)? {
             if let Some(picks) = &recipe.picks {
                 let wanted = picks.columns.iter().filter(|it| name.is_none_or(|name| it.0 == name));
-                wanted.flat_map(|it| it.1).try_for_each(|it| self.lead(it, by, &whole))?;
-            } else if can_move_rows(&recipe) {
-                whole.iter().try_for_each(|it| self.picked_from(it, [].into_iter()))?;
+                wanted.flat_map(|it| it.1).try_for_each(|it| self.lead(it, by, whole))?;
+            } else if can_move_rows(recipe) {
+                for read in whole.iter().filter(|_| by != Match::Constant) {
+                    self.picked(Pick::Other, read, &[])?;
+                }
             } else {
-                for Read { table, .. } in &whole {
+                for Read { table, .. } in whole {
                     let TableKind::Target(target) = &table.kind else { continue };
                     match name.filter(|name| target.columns().iter().any(|it| it.name == **name)) {
-                        Some(name) => self.column(table, Some(name), by)?,
-                        None => self.column(table, None, Match::Unknown)?,
+                        Some(name) => self.in_doubt(table, Some(name), by)?,
+                        None => self.in_doubt(table, None, Match::Unknown)?,
                     }
                 }
             }
-            // Records do not trace the columns of bundled sources, which mostly keep their names.
-            for source in Read::all(self.records, &recipe.inputs)? {
-                self.column(&source.table, name, by)?;
-            }
+            // Records do not trace the values of bundled sources, which mostly keep their names.
+            sources.iter().try_for_each(|it| self.column(&it.table, name, by))?;
         }
         Ok(())
+    }
+
+    /// Each as it was last applied.
+    fn functions(&mut self, table: &Table) -> Result<Rc<[Function]>> {
+        let records = self.records;
+        if let (TableKind::Target(_), Entry::Vacant(place)) =
+            (&table.kind, self.functions.entry(table.id))
+        {
+            let history = History::load(records, table.id)?;
+            let all = applied::of(
+                records,
+                &history,
+                &history.bases(&summaries::current(records, table)?),
+            )?;
+            let each =
+                all.into_iter().rev().unique_by(|it| it.run).map(|Applied { recipe, .. }| {
+                    let (sources, whole) =
+                        (Read::all(records, &recipe.inputs)?, Read::all(records, &recipe.whole)?);
+                    Ok(Function { recipe, sources, whole })
+                });
+            place.insert(each.collect::<Result<_>>()?);
+        }
+        Ok(self.functions.get(&table.id).cloned().unwrap_or_default())
     }
 }

@@ -95,21 +95,30 @@ pub(crate) fn roles(
 }
 
 /// Those behind these `tables`, and those of the function with this `digest`, which reads them whole.
+/// It blends no two whose rows stay `apart`.
 pub(crate) fn blends(
     records: &dyn Records,
     tables: impl IntoIterator<Item = (TableId, TableVersion)>,
+    apart: &[[TableId; 2]],
     digest: &str,
 ) -> Result<BTreeSet<Blend>> {
     let (mut all, mut sides) = (BTreeSet::new(), Vec::new());
     for pin in tables {
         let behind = provenance::of_run(records, &[pin], pin.0, &summaries::every_bundle())?;
-        sides.push(BTreeSet::from_iter(
-            behind.imports().chain(behind.spanned.iter()).map(|it| it.0),
-        ));
+        let imports = behind.imports().chain(behind.spanned.iter()).map(|it| it.0);
+        sides.push((pin.0, BTreeSet::from_iter(imports)));
         all.extend(behind.whole_blends);
     }
-    let pairs = sides.into_iter().filter(|it| !it.is_empty()).unique().combinations(2);
-    all.extend(pairs.map(|sides| Blend { digest: digest.into(), sides }));
+    let is_apart = |pair: &[BTreeSet<TableId>]| {
+        let [a, b] =
+            [0, 1].map(|at| sides.iter().filter(move |it| it.1 == pair[at]).map(|it| it.0));
+        a.cartesian_product(b).all(|(a, b)| apart.contains(&[a, b]) || apart.contains(&[b, a]))
+    };
+    let pairs =
+        sides.iter().map(|it| it.1.clone()).filter(|it| !it.is_empty()).unique().combinations(2);
+    all.extend(
+        pairs.filter(|it| !is_apart(it)).map(|sides| Blend { digest: digest.into(), sides }),
+    );
     Ok(all)
 }
 

@@ -71,7 +71,7 @@ pub struct Recipe {
     /// Of its rows' blocks.
     #[serde(default, skip_serializing_if = "Drift::is_unknown")]
     pub drift: Drift,
-    /// Of the tables that it read whole. None if they are not known.
+    /// With the values of only the tables that it read whole. None if they are not known.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub picks: Option<Box<Picks>>,
     /// None if they were not recorded.

@@ -40,6 +40,10 @@ pub enum Way {
     /// From this column.
     Copied(String),
     Computed(String),
+    /// It says whether this column equals another.
+    Tested(String),
+    /// Its row was kept for a constant in this column.
+    Filtered(String),
     Picked(Pick),
 }
 
@@ -49,6 +53,10 @@ pub enum Pick {
     Greatest,
     Least,
     Other,
+    /// It is of a first row, so only earlier blocks can change it.
+    Earliest,
+    /// It says whether its own row is the picked one, as a rank does.
+    Mark,
     /// It is of all rows, yet may equal that of the latest, as a count does a serial number.
     Summary,
 }
@@ -60,6 +68,8 @@ pub enum Match {
     Equal,
     AtLeast,
     AtMost,
+    /// It is compared with a constant.
+    Constant,
     /// The function has no plan.
     Unknown,
 }
@@ -70,18 +80,27 @@ impl Match {
         match self {
             Self::Equal => true,
             Self::AtLeast => pick == Pick::Greatest,
-            Self::AtMost => pick == Pick::Least,
+            Self::AtMost => matches!(pick, Pick::Least | Pick::Earliest),
+            Self::Constant => pick == Pick::Mark,
             Self::Unknown => pick != Pick::Summary,
         }
     }
 }
 
 impl Picks {
-    /// What it says of some tables.
+    #[must_use]
+    pub fn and(mut self, other: Self) -> Self {
+        self.matched.extend(other.matched);
+        for (name, leads) in other.columns {
+            self.columns.entry(name).or_default().extend(leads);
+        }
+        Self { filters: &self.filters & &other.filters, ..self }
+    }
+
+    /// Without the values of other tables than these.
     #[must_use]
     pub fn only_of(&self, is_wanted: impl Fn(&str) -> bool) -> Self {
         let mut kept = self.clone();
-        kept.matched.retain(|it| is_wanted(&it.lead.table));
         kept.filters.retain(|it| is_wanted(it));
         kept.columns.retain(|_, leads| {
             leads.retain(|it| is_wanted(&it.table));

@@ -26,8 +26,7 @@ use sha2::{Digest, Sha256};
 use uuid::Uuid;
 
 use super::{
-    MAX_UNCHECKED, Submitter, checks, limits, row_order, sample, stages, target, target_columns,
-    whole,
+    MAX_UNCHECKED, Submitter, checks, limits, row_order, sample, stages, target_columns, whole,
 };
 
 /// All that the check of one request found.
@@ -270,7 +269,7 @@ impl Submitter {
         let guarded = async {
             let mut chosen = choose(&shortfalls, &chains.forks)?;
             if chains.depends_on_plan() {
-                let apart = target::apart(pins, checked.flow.as_ref());
+                let apart = Flow::apart(checked.flow.as_ref(), pins);
                 chains = self
                     .targets
                     .check_chains(request, tables, wanted.clone(), (Some((&checked, apart)), pass))

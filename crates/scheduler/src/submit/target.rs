@@ -115,12 +115,3 @@ impl Targets {
 }
 
 type Pairs = Vec<[TableId; 2]>;
-
-/// The pairs of these `sources` whose rows are known never to meet.
-pub fn apart(sources: &[TablePin], flow: Option<&Flow>) -> Pairs {
-    let pairs = (0..sources.len()).flat_map(|b| (0..b).map(move |a| (a, b)));
-    let is_apart = |&(a, b): &(usize, usize)| {
-        flow.is_some_and(|it| !it.meetings.contains(&(a, b)) && !it.meetings.contains(&(b, a)))
-    };
-    pairs.filter(is_apart).map(|(a, b)| [sources[a].id, sources[b].id]).collect()
-}

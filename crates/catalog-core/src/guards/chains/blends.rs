@@ -99,7 +99,7 @@ impl Check<'_> {
         Ok(())
     }
 
-    /// No plan is recorded for what is read whole, so any function that reads two chains so is a blend. The
+    /// Any function that reads two chains whole is a blend, but for a total of their union. The
     /// `new` ones are among these `inputs`.
     pub(super) fn refuse_other_whole_blends(
         &mut self,

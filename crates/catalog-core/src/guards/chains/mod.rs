@@ -168,8 +168,15 @@ impl<'a> Check<'a> {
             if digest.is_some() && pins.iter().all(|it| it.0 != target.id) {
                 let same = self.replayed_alike(replayed)?;
                 self.refuse_other_blends(target, (&inputs_of(&sources), &new), &same, bundles)?;
-                let mut blends =
-                    lineage::whole::blends(self.records, question.whole.clone(), run.digest)?;
+                // Otherwise its flow is of its bundled sources.
+                let apart =
+                    question.apart.as_deref().filter(|_| sources.is_empty()).unwrap_or_default();
+                let mut blends = lineage::whole::blends(
+                    self.records,
+                    question.whole.clone(),
+                    apart,
+                    run.digest,
+                )?;
                 blends.extend(sources.iter().flat_map(|it| it.whole_blends.clone()));
                 self.refuse_other_whole_blends(target, (&spanned, blends), bundles)?;
             }

@@ -2,18 +2,15 @@
 //! Where that source has changed beyond them, a row that leaves a block may have nowhere to go.
 //! So it is where another table moves the rows, and a source that lags ends the run before their new blocks.
 
-use std::collections::BTreeSet;
+mod lag;
+
 use std::iter::repeat;
 
 use rebundle_model::census::ShortfallQuestion;
 use rebundle_model::flow::Drift;
-use rebundle_model::table::TableVersion;
-use rebundle_model::{
-    BlockRange, BlockSet, BundleSet, RunId, RunSeq, TableId, TableName, list_ranges,
-};
+use rebundle_model::{BlockSet, BundleSet, RunId, RunSeq, TableName, list_ranges};
 
 use crate::lineage::history::History;
-use crate::lineage::picks::{self, End, Read, has_moving_rows};
 use crate::lineage::recipes::{self, onwards};
 use crate::lineage::{coverage, retracted};
 use crate::state::marks::{self, Input};
@@ -54,9 +51,11 @@ impl Overhang {
                 excused: BlockSet::default(),
             }));
         }
-        let Some(mut found) = of_lag(records, run, [&old, &new])? else { return Ok(None) };
-        let retracted =
-            retracted::behind(records, &Provenance::of_run(records, maker)?, &run.bundles)?;
+        let held = Provenance::of_run(records, maker)?;
+        let Some(mut found) = lag::of_run(records, run, [&old, &new], &held)? else {
+            return Ok(None);
+        };
+        let retracted = retracted::behind(records, &held, &run.bundles)?;
         found.excused = found.excused.union(&retracted);
         Ok(Some(found))
     }
@@ -118,87 +117,6 @@ fn of_own_total(
     Ok(None)
 }
 
-/// The blocks that a function's rows may have followed another table to, while a source lags.
-fn of_lag(records: &dyn Records, run: &Run, [old, new]: Functions) -> Result<Option<Overhang>> {
-    let Some(first) = new.first().filter(|it| !it.is_update) else { return Ok(None) };
-    let pin = |it: &Input| (it.id, it.version);
-    let read = Vec::from_iter(old.iter().flat_map(Recipe::tables).map(pin));
-    let sources = Vec::from_iter(new.iter().flat_map(|it| &it.inputs).map(pin));
-    let is_edit = is_edit(run, old, first);
-    // An edit that brings in such a table is meant to choose other rows.
-    let has_changed =
-        |it: &Pin| !read.contains(it) && (!is_edit || read.iter().any(|own| own.0 == it.0));
-    let (mut known, mut possible) = (None, None);
-    for recipe in new {
-        let whole = pinned(records, recipe.whole.iter().map(|it| (&it.name, pin(it))))?;
-        let counts = |it: &Read| has_changed(&(it.table.id, it.version));
-        let reach = if recipe.picks.is_some() { &mut known } else { &mut possible };
-        *reach = reach.take().max(picks::reach(records, recipe.picks.as_deref(), &whole, counts)?);
-    }
-    let mut found = ahead(records, &sources, known, has_changed)?;
-    if found.is_none() && possible.is_some() && !is_edit {
-        // Without a plan, only rows that go though their own input stays are blamed on a total.
-        let excused = (&with_other_input(&run.bundles, [old, new])).into();
-        found = ahead(records, &sources, possible, |_| false)?.map(|it| Overhang { excused, ..it });
-    }
-    let Some(found) = found else { return Ok(None) };
-    // A table whose `--blocks` end earlier was never meant to have those rows.
-    let mut asks = old.first().into_iter().chain([first]).map(|it| it.asked.as_ref());
-    let is_due = asks.any(|it| it.is_none_or(|it| it.blocks.intersects(&found.blocks.bundles())));
-    Ok((is_due && !(is_edit && may_shrink(records, run)?)).then_some(found))
-}
-
-/// Those of `bundles` in which a bundled source has changed.
-fn with_other_input(bundles: &BundleSet, [old, new]: Functions) -> BundleSet {
-    let same = new.iter().flat_map(|it| &it.inputs).fold(bundles.clone(), |same, now| {
-        let then = old.iter().flat_map(|it| &it.inputs).find(|it| it.id == now.id);
-        then.map(|it| it.shared_with(now, &same)).unwrap_or_default()
-    });
-    bundles.difference(&same)
-}
-
-type Pin = (TableId, TableVersion);
-
-fn pinned<'a>(
-    records: &dyn Records,
-    all: impl Iterator<Item = (&'a TableName, Pin)>,
-) -> Result<Vec<Read>> {
-    let each = all.map(|(name, (id, version))| {
-        Ok(Read { name: name.clone(), table: coverage::retained(records, id, version)?, version })
-    });
-    each.collect()
-}
-
-/// What lies beyond the end of one of the `sources`, and within the `reach` of the totals that their rows
-/// follow, or in another whose own rows move.
-fn ahead(
-    records: &dyn Records,
-    sources: &[Pin],
-    reach: Option<End>,
-    has_changed: impl Fn(&Pin) -> bool,
-) -> Result<Option<Overhang>> {
-    let mut all = Vec::new();
-    for pin @ &(id, version) in sources.iter().filter(|_| sources.len() > 1 || reach.is_some()) {
-        let table = coverage::retained(records, id, version)?;
-        let blocks = coverage::at(records, &table, version, &summaries::every_bundle())?.blocks;
-        all.extend((!table.pin().is_lookup()).then_some((pin, table, blocks)));
-    }
-    let Some(start) = all.iter().map(|it| it.2.end()).min() else { return Ok(None) };
-    let until = |(end, source)| {
-        let blocks = BlockRange { start, end }.into();
-        Ok(Some(Overhang { source, blocks, excused: BlockSet::default() }))
-    };
-    if let Some(reach) = reach.filter(|it| it.0 > start) {
-        return until(reach);
-    }
-    for (pin, table, blocks) in all.into_iter().filter(|it| it.2.end() > start) {
-        if has_changed(pin) && has_moving_rows(records, &table, &mut BTreeSet::new())? {
-            return until((blocks.end(), table.name));
-        }
-    }
-    Ok(None)
-}
-
 fn is_edit(run: &Run, old: &[Recipe], new: &Recipe) -> bool {
     run.remakes.is_none()
         && new.redo_of.is_none()
@@ -214,15 +132,11 @@ fn may_shrink(records: &dyn Records, run: &Run) -> Result<bool> {
 /// The bundles that a run would replace, if it may have one.
 pub(super) fn watched(
     records: &dyn Records,
-    ShortfallQuestion { reads, whole, flow }: &ShortfallQuestion,
+    question @ ShortfallQuestion { reads, whole, .. }: &ShortfallQuestion,
     target: &Table,
 ) -> Result<BundleSet> {
     let replaced = || Ok(reads.bundles.difference(&lacking(records, target, &reads.bundles)?));
-    let read = pinned(records, whole.iter().map(|it| (&it.name, (it.id, it.version))))?;
-    let reach = picks::reach(records, flow.picks.as_deref(), &read, |_| true)?;
-    if reads.sources.iter().all(|it| it.0 != target.id)
-        && ahead(records, &reads.sources, reach, |_| true)?.is_some()
-    {
+    if reads.sources.iter().all(|it| it.0 != target.id) && lag::is_possible(records, question)? {
         return replaced();
     }
     for &(id, version) in reads.sources.iter().filter(|own| whole.iter().any(|it| it.id == own.0)) {

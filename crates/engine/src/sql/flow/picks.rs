@@ -7,12 +7,12 @@ use std::collections::BTreeSet;
 use std::iter::zip;
 
 use datafusion::common::JoinType;
-use datafusion::logical_expr::utils::split_conjunction;
-use datafusion::logical_expr::{Expr, Join, LogicalPlan};
+use datafusion::logical_expr::utils::{split_binary, split_conjunction};
+use datafusion::logical_expr::{Expr, Join, LogicalPlan, Operator};
 use itertools::Itertools;
-use rebundle_model::flow::picks::{Matched, Picks, Way};
+use rebundle_model::flow::picks::{Match, Matched, Picks, Way};
 
-use self::values::{Ranking, Scope, Value};
+use self::values::{Ranking, Scope, Trace, Value};
 
 /// `subtracts` says that it may keep only the rows for which an outer join finds no match.
 pub fn of(plan: &LogicalPlan, subtracts: bool) -> Picks {
@@ -41,6 +41,7 @@ impl Node {
         let scope = &Scope {
             schemas: plan.inputs().into_iter().map(|it| &**it.schema()).collect(),
             columns: node.columns.clone(),
+            groups: if let LogicalPlan::Aggregate(it) = plan { &it.group_expr } else { &[] },
             tables: node.tables.clone(),
         };
         let each = |all: &[Expr]| all.iter().map(|it| scope.value(it)).collect_vec();
@@ -93,6 +94,16 @@ impl Node {
         if matches!(join.join_type, Inner | LeftSemi | RightSemi) {
             self.choose_by(&all, scope);
         } else {
+            let kept = if matches!(join.join_type, Right | RightAnti | RightMark) {
+                &join.right
+            } else {
+                &join.left
+            };
+            let groups = join.on.iter().flat_map(|(a, b)| [a.clone(), b.clone()]).collect_vec();
+            let parts =
+                all.iter().filter(|_| subtracts).flat_map(|it| split_binary(it, Operator::Or));
+            let order = parts.filter_map(|it| scope.unbeaten(it, kept.schema())).collect_vec();
+            scope.ranking(&groups, &order, true).iter().for_each(|it| self.keep_first(it));
             let is_anti = matches!(join.join_type, LeftAnti | RightAnti);
             for (holds, counts) in [(true, !is_anti), (false, subtracts)] {
                 all.iter().filter(|_| counts).for_each(|it| _ = self.note(it, holds, scope));
@@ -114,9 +125,12 @@ impl Node {
         let keys = conditions.iter().map(|it| scope.equated(it)).collect_vec();
         for (condition, own) in zip(conditions, &keys) {
             let matched = self.note(condition, true, scope);
+            let groups = scope.value(condition).keys;
             for (column, was) in zip(&mut self.columns, &scope.columns) {
-                if own.contains(was) || !keys.iter().flatten().contains(was) {
-                    column.chosen_by.extend(matched.traces.clone());
+                let is_key =
+                    keys.iter().flatten().contains(was) || was.origins().is_subset(&groups);
+                if own.contains(was) || !is_key {
+                    column.chosen_by.extend(matched.clone());
                 }
             }
         }
@@ -128,15 +142,17 @@ impl Node {
         }
     }
 
-    /// Returns what a row has to match, if it stays where that `condition` `holds`, or where it does not.
-    fn note(&mut self, condition: &Expr, holds: bool, scope: &Scope) -> Value {
+    /// Returns what a row is chosen by, if it stays where that `condition` `holds`, or where it does not.
+    fn note(&mut self, condition: &Expr, holds: bool, scope: &Scope) -> Vec<Trace> {
         let found = scope.matched(condition, holds);
-        // A function's own totals of its bundled sources show in its drift.
-        let others = found
-            .iter()
-            .filter(|(it, _)| !(it.is_bundled && matches!(it.lead.way, Way::Picked(_))));
+        let others = found.iter().filter(|(it, by)| match it.is_bundled {
+            // A function's own totals of its bundled sources show in its drift.
+            true => !matches!(it.lead.way, Way::Picked(_)),
+            // That chooses the rows of the whole table, and not those that are joined to it.
+            false => *by != Match::Constant,
+        });
         self.matched.extend(others.map(|(it, by)| Matched { lead: it.lead.clone(), by: *by }));
-        Value::flag(found)
+        found.into_iter().filter_map(Trace::of_chosen_row).collect()
     }
 
     fn keep_first(&mut self, ranking: &Ranking) {

@@ -9,6 +9,10 @@ const SUMMARY: &str =
     max(block_number / 2) as period, count(*) as size, avg(n) as mean from a group by k";
 const NEWEST: &str =
     "select * from a qualify row_number() over (partition by k order by block_number desc) = 1";
+const RANKED: &str =
+    "select *, row_number() over (partition by k order by block_number desc) as place,
+    lead(block_number) over (partition by k order by block_number) as until,
+    n = max(n) over (partition by k) as is_last from a";
 
 fn decode(cluster: &Cluster, from: &str, into: &str) {
     let sql = format!("select *, n % 25 as k, md5(n::text) as hash from {from}");
@@ -87,12 +91,17 @@ fn a_latest_value_is_followed_through_other_tables() {
     wait_for_the_lag(&cluster, &join_each(&cluster, &joins));
 }
 
-#[test]
-fn a_python_function_of_latest_rows_waits_for_a_lagging_source() {
+fn with_python_of_latest_rows() -> Cluster {
     let cluster = with_totals(&format!("--python {}", rebundle_testkit::python()), &[]);
     let source = "select block_number, n from late join m on n = serial";
     cluster.write("f.py", format!("SOURCE = '{source}'\ndef transform(batch):\n    return batch"));
     cluster.ok("run f.py --into t");
+    cluster
+}
+
+#[test]
+fn a_python_function_of_latest_rows_waits_for_a_lagging_source() {
+    let cluster = with_python_of_latest_rows();
     wait_for_the_lag(&cluster, &["t".into()]);
 }
 
@@ -109,6 +118,9 @@ fn a_fix_reaches_joins_by_keys_and_plain_filters_while_a_source_lags() {
     let tables = [
         ("newest", NEWEST),
         ("found", "select a.* from a join m on a.k = m.k and block_number = last"),
+        ("ranked", RANKED),
+        ("above", "select * from a where n >= (select avg(n) - 10 from a)"),
+        ("peaks", "select * from a qualify n = max(n) over (partition by k)"),
         ("top", "select k from m order by size desc, k limit 25"),
         ("largest", "select k from a group by k order by sum(n) desc limit 25"),
     ];
@@ -123,6 +135,10 @@ fn a_fix_reaches_joins_by_keys_and_plain_filters_while_a_source_lags() {
         "BOTH join m on x.block_number = first",
         "late x join newest on x.k = newest.k",
         "late x join found on x.k = found.k",
+        "late x join ranked on x.k = ranked.k and place = 1",
+        "late x join ranked on x.block_number = ranked.block_number where ranked.k < 12",
+        "late x join above on x.block_number = above.block_number",
+        "late x join peaks on x.k = peaks.k",
         "late x join top on x.k = top.k",
         "late x where k in (select k from largest)",
     ];
@@ -152,4 +168,89 @@ fn a_total_that_ends_with_the_lagging_source_holds_no_join_up() {
         cluster.ok(&format!("refresh {table}"));
         assert_eq!(cluster.numbers(table), numbers(0..4, |n| n)[15..]);
     }
+}
+
+#[test]
+fn latest_rows_of_any_form_wait_in_a_join_by_their_block() {
+    let unbeaten = "select * from a where not exists
+        (select 1 from a b where b.k = a.k and b.block_number > a.block_number)";
+    let tables = [
+        ("ranked", RANKED),
+        ("unbeaten", unbeaten),
+        ("largest", "select * from a order by n desc limit 25"),
+        ("by_serial", &NEWEST.replace("by block_number", "by n")),
+        ("open", "select * from ranked where until is null"),
+        ("marked", "select late.*, last from late left join m on late.k = m.k"),
+    ];
+    let cluster = with_totals("", &tables);
+    let joins = [
+        "ranked x join late using (block_number) where until is null",
+        "ranked x join late using (block_number) where place = 1",
+        "ranked x join late using (block_number) where is_last",
+        "unbeaten x join late using (block_number)",
+        "largest x join late using (block_number)",
+        "by_serial x join late using (block_number)",
+        "open x join late using (block_number)",
+        "marked x where block_number = last",
+        "late x join ranked on x.n = ranked.n and place = 1",
+    ];
+    wait_for_the_lag(&cluster, &join_each(&cluster, &joins));
+}
+
+#[test]
+fn rows_wait_before_another_sources_start_and_in_its_gap() {
+    for (pick, more, beyond, options) in [("min", 1, None, ""), ("max", 4, Some(5), "--skip-gaps")]
+    {
+        let cluster = with_numbers("", 1);
+        let import = |name, more: &[Option<u64>]| {
+            cluster.import_numbers(name, (2..4).chain(more.iter().flatten().copied()));
+        };
+        import("a", &[]);
+        import("late", &[]);
+        let seen = format!(
+            "select {pick}(block_number) as block_number, n % 20 as n from a where n < 50 group by 2"
+        );
+        run(&cluster, &seen, "--into seen").exits(0);
+        run(&cluster, &seen.replace("as block_number", "as place"), "--into m").exits(0);
+        for (table, sql) in [
+            ("t", "select block_number, seen.n from seen join late using (block_number)"),
+            ("u", "select block_number, m.n from late join m on block_number = place"),
+        ] {
+            run(&cluster, sql, &format!("--into {table} {options}")).exits(0);
+        }
+        import("a", &[Some(more), beyond]);
+        import("late", &[beyond]);
+        for table in ["t", "u"] {
+            cluster
+                .run(&format!("refresh {table}"))
+                .exits(1)
+                .says(&format!("moved to blocks {more}000:"));
+            assert_eq!(cluster.numbers(table).len(), 20);
+        }
+        import("late", &[Some(more), beyond]);
+        for table in ["t", "u"] {
+            cluster.ok(&format!("refresh {table}"));
+            assert_eq!(cluster.numbers(table), cluster.numbers("seen"));
+        }
+    }
+}
+
+#[test]
+fn latest_rows_move_on_past_a_gap_that_their_table_was_made_with() {
+    let cluster = with_numbers("", 4);
+    cluster.import_numbers("late", [1, 3]);
+    run(&cluster, LATEST, "--into latest").exits(0);
+    let sql = "select block_number, latest.n from latest join late using (block_number)";
+    run(&cluster, sql, "--into t --blocks 1k: --skip-gaps").exits(0);
+    cluster.import_numbers("numbers", 0..6);
+    cluster.import_numbers("late", [1, 3, 4, 5]);
+    cluster.ok("refresh t");
+    assert_eq!(cluster.numbers("t"), numbers(3..6, |n| n)[5..]);
+}
+
+#[test]
+fn an_update_hides_no_picks_of_a_function_without_a_plan() {
+    let cluster = with_python_of_latest_rows();
+    run(&cluster, "select block_number, abs(n) as n from t", "--into t").exits(0);
+    wait_for_the_lag(&cluster, &["t".into()]);
 }

@@ -25,7 +25,7 @@ pub(crate) fn left_behind(
     let mut found = BundleSet::default();
     for input in inputs {
         let Some(source) = input.table_now(records)? else { continue };
-        if picks::has_moving_rows(records, &source, &mut Default::default())? {
+        if picks::has_moving_rows(records, &source)? {
             let history = History::load(records, table.id)?;
             let others = summaries::every_bundle().difference(bundles);
             let bases = history.bases_at(records, table, table.version, &others)?;

@@ -7,6 +7,7 @@ use std::rc::Rc;
 use datafusion::common::DFSchema;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::{Expr, LogicalPlan, SortExpr, TableScan};
+use itertools::chain;
 use rebundle_model::flow::picks::{Lead, Match, Pick, Way};
 use rebundle_model::table::NO_BLOCK_COLUMN;
 use rebundle_sql::subquery;
@@ -26,6 +27,8 @@ pub struct Value {
     pub traces: BTreeSet<Trace>,
     /// Every table that has a say in it.
     pub givers: BTreeSet<String>,
+    /// The tables and columns by whose groups it is totalled.
+    pub keys: BTreeSet<(String, Way)>,
     /// What its row had to match.
     pub chosen_by: BTreeSet<Trace>,
     /// It is made from a block or a time.
@@ -36,18 +39,22 @@ pub struct Value {
     pub ranking: Option<Rc<Ranking>>,
 }
 
-/// An order in which a later block's row can come first.
+/// An order in which a new row can come first.
 #[derive(PartialEq, Eq)]
 pub struct Ranking {
     groups: Vec<Value>,
     key: Value,
     first: Pick,
+    /// Its first rows are many, so only their blocks tell them from others.
+    is_wide: bool,
 }
 
 /// What an expression can name.
 pub struct Scope<'a> {
     pub schemas: Vec<&'a DFSchema>,
     pub columns: Vec<Value>,
+    /// The keys of its `GROUP BY`.
+    pub groups: &'a [Expr],
     /// With whether each is bundled.
     pub tables: BTreeSet<(String, bool)>,
 }
@@ -71,6 +78,20 @@ impl Trace {
         let lead = Lead { table: table.clone(), way, within: BTreeSet::new() };
         Self { lead, is_bundled: *is_bundled }
     }
+
+    /// What the other values of a row get from its match.
+    pub fn of_chosen_row((mut trace, by): (Self, Match)) -> Option<Self> {
+        trace.lead.way = match (trace.lead.way, by) {
+            (Way::Copied(it) | Way::Computed(it), Match::Equal) => Way::Computed(it),
+            (Way::Copied(it) | Way::Computed(it), Match::Constant) => Way::Filtered(it),
+            // Only the catalog can tell whether a bound by a stored column is a plain filter.
+            (Way::Copied(_) | Way::Computed(_), _) => return None,
+            (Way::Tested(it), _) => Way::Computed(it),
+            (Way::Picked(Pick::Greatest | Pick::Least | Pick::Mark), _) => Way::Picked(Pick::Other),
+            (way @ (Way::Filtered(_) | Way::Picked(_)), _) => way,
+        };
+        Some(trace)
+    }
 }
 
 impl Value {
@@ -78,6 +99,7 @@ impl Value {
         all.into_iter().fold(Self::default(), |a, b| Self {
             traces: &a.traces | &b.traces,
             givers: &a.givers | &b.givers,
+            keys: &a.keys | &b.keys,
             chosen_by: &a.chosen_by | &b.chosen_by,
             is_place: a.is_place || b.is_place,
             is_of_a_row: a.is_of_a_row || b.is_of_a_row,
@@ -91,16 +113,23 @@ impl Value {
 
     /// Whether a row matches these.
     pub fn flag(matched: Vec<(Trace, Match)>) -> Self {
-        // Only the catalog can tell whether a bound by a stored column is a plain filter.
-        let is_sure = |(it, by): &(Trace, Match)| {
-            *by == Match::Equal || matches!(it.lead.way, Way::Picked(_))
-        };
-        let traces = matched.into_iter().filter(is_sure).map(|it| it.0).collect();
-        Self { traces, ..Self::default() }.computed()
+        let traces = matched.into_iter().filter_map(Trace::of_chosen_row).collect();
+        let mut flag = Self { traces, ..Self::default() };
+        flag.change(|lead| match &mut lead.way {
+            Way::Computed(column) => lead.way = Way::Tested(take(column)),
+            Way::Filtered(column) => lead.way = Way::Computed(take(column)),
+            Way::Picked(pick @ Pick::Other) => *pick = Pick::Mark,
+            Way::Copied(_) | Way::Tested(_) | Way::Picked(_) => {}
+        });
+        flag
     }
 
     pub fn all_traces(&self) -> impl Iterator<Item = &Trace> {
         self.traces.union(&self.chosen_by)
+    }
+
+    pub fn origins(&self) -> BTreeSet<(String, Way)> {
+        self.traces.iter().map(|it| (it.lead.table.clone(), it.lead.way.clone())).collect()
     }
 
     pub fn leads(&self) -> BTreeSet<Lead> {
@@ -111,7 +140,7 @@ impl Value {
         self.change(|lead| match &mut lead.way {
             Way::Copied(column) => lead.way = Way::Computed(take(column)),
             Way::Picked(pick @ (Pick::Greatest | Pick::Least)) => *pick = Pick::Other,
-            Way::Computed(_) | Way::Picked(_) => {}
+            Way::Computed(_) | Way::Tested(_) | Way::Filtered(_) | Way::Picked(_) => {}
         });
         self
     }
@@ -137,11 +166,23 @@ impl Value {
 impl Ranking {
     /// A `value` of the rows that come first.
     pub fn first(&self, value: &Value) -> Value {
-        if self.groups.iter().any(|it| it.traces == value.traces) {
+        if self.groups.iter().any(|it| it.traces == value.traces) || self.is_wide && !value.is_place
+        {
             return value.clone();
         }
         let is_key = value.traces == self.key.traces || value.is_place && self.key.is_place;
-        value.clone().picked(if is_key { self.first } else { Pick::Other })
+        value.clone().picked(if is_key || self.first == Pick::Earliest {
+            self.first
+        } else {
+            Pick::Other
+        })
+    }
+
+    /// A value that tells the rows which come first.
+    fn mark(self) -> Value {
+        let pick = if self.first == Pick::Earliest { self.first } else { Pick::Mark };
+        let mark = self.key.clone().picked(pick);
+        Value { is_place: false, ranking: Some(Rc::new(self)), ..mark }
     }
 }
 
@@ -153,6 +194,7 @@ impl Scope<'_> {
             return Value {
                 givers: &a.givers | &b.givers,
                 ranking: a.ranking.or(b.ranking),
+                keys: &a.keys | &b.keys,
                 ..flag
             };
         }
@@ -176,7 +218,7 @@ impl Scope<'_> {
                 Value::any_of(results.chain([self.operands(expr).computed()]))
             }
             Expr::AggregateFunction(it) => {
-                self.total(it.func.name(), &it.params.args, &[], &it.params.order_by)
+                self.total(it.func.name(), &it.params.args, self.groups, &it.params.order_by)
             }
             Expr::WindowFunction(it) => {
                 let (name, it) = (it.fun.name(), &it.params);
@@ -199,18 +241,21 @@ impl Scope<'_> {
     fn total(&self, name: &str, arguments: &[Expr], groups: &[Expr], order: &[SortExpr]) -> Value {
         let mut read = arguments.first().map(|it| self.value(it)).unwrap_or_default();
         read.givers.extend(Value::given_by(&self.tables).givers);
+        read.keys.extend(groups.iter().flat_map(|it| self.value(it).origins()));
         let backwards = Vec::from_iter(order.iter().map(SortExpr::reverse));
-        let first = |order: &[SortExpr], read: Value| match self.ranking(&[], order, true) {
+        let first = |order: &[SortExpr], read: Value| match self.ranking(groups, order, true) {
             Some(ranking) => ranking.first(&read),
             None => Value { is_of_a_row: false, ..read },
         };
-        let rank = |order| self.ranking(groups, order, !groups.is_empty()).map(Rc::new);
+        let rank = |order| self.ranking(groups, order, !groups.is_empty()).map(Ranking::mark);
         match name {
-            "row_number" | "rank" | "dense_rank" => Value { ranking: rank(order), ..read },
-            "lead" | "lag" => read,
+            "row_number" | "rank" | "dense_rank" => Value::any_of(chain!([read], rank(order))),
+            // The last row has none.
+            "lead" => Value { ranking: None, ..Value::any_of(chain!([read], rank(&backwards))) },
+            "lag" => read,
             "first_value" | "nth_value" | "array_agg" => first(order, read),
             "last_value" => first(&backwards, read),
-            "min" if read.is_place => Value { is_of_a_row: false, ..read },
+            "min" if read.is_place => read.picked(Pick::Earliest),
             "min" => read.picked(Pick::Least),
             "max" => read.picked(Pick::Greatest),
             _ => {
@@ -223,14 +268,16 @@ impl Scope<'_> {
         }
     }
 
-    /// The earliest rows stay where they are, and an order of totals names no row. Nor does one of other
-    /// values than blocks or times, unless it `is_narrow`: by groups, or for one row.
+    /// An order of totals names no row. One `is_narrow` if it is by groups, or for one row.
     pub fn ranking(&self, groups: &[Expr], order: &[SortExpr], is_narrow: bool) -> Option<Ranking> {
-        let SortExpr { expr, asc, .. } = order.first()?;
-        let key = self.value(expr);
-        let can_move = if key.is_place { !asc } else { is_narrow && key.is_of_a_row };
+        let SortExpr { expr, asc, .. } = order.iter().find(|it| !groups.contains(&it.expr))?;
+        let key = Some(self.value(expr)).filter(|it| it.is_place || it.is_of_a_row)?;
+        let first = match (asc, key.is_place) {
+            (true, true) => Pick::Earliest,
+            (true, false) => Pick::Least,
+            (false, _) => Pick::Greatest,
+        };
         let groups = groups.iter().map(|it| self.value(it)).collect();
-        let first = if *asc { Pick::Least } else { Pick::Greatest };
-        can_move.then_some(Ranking { groups, key, first })
+        Some(Ranking { groups, is_wide: !is_narrow && !key.is_place, key, first })
     }
 }

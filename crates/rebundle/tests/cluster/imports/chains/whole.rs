@@ -214,15 +214,20 @@ fn a_total_of_two_chains_does_not_change_sides() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_total_may_gain_an_arm_of_a_union() {
+fn a_total_may_gain_an_arm_of_a_union() {
     let cluster = Cluster::start("");
     import(&cluster, "logs", MAIN, HEX);
     import(&cluster, "base", OTHER, HEX);
     runs(&cluster, "select max(n) as n from logs", "top");
     let both = "(select n from logs union all select n from base)";
     cluster.write("both.sql", format!("select max(n) as n from {both}"));
-    assert!(cluster.run("run both.sql --into top").code == 0, "known issue");
+    cluster.ok("run both.sql --into top");
+    runs(&cluster, &format!("select min(n) as n from {both}"), "top");
+    cluster.ok("refresh top");
+    for from in ["base", "(select base.n from base join logs using (block_number))"] {
+        cluster.write("flip.sql", format!("select min(n) as n from {from}"));
+        cluster.run("run flip.sql --into top").exits(2).says("--allow-other-chain");
+    }
 }
 
 /// `t` was made by this `sql`, before `logs` lost its last bundle to a reorg.
