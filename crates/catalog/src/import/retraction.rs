@@ -160,8 +160,12 @@ fn lost_by_a_repeat(
     let has = |all: &[&SourceFile], file: &SourceFile| all.iter().any(|it| is_same_file(it, file));
     let is_in =
         |all: &[FileMark], file: &SourceFile| file.mark().is_some_and(|it| all.contains(&it));
+    // The same rows under a name that begins earlier say that the blocks between are empty.
+    let is_listed = |file: &SourceFile| {
+        old.iter().any(|it| is_same_file(it, file) && span(it).start <= span(file).start)
+    };
     let start = match brought {
-        _ if new.iter().all(|it| has(&old, it) || is_in(brought.unwrap_or_default(), it)) => from,
+        _ if new.iter().all(|it| is_listed(it) || is_in(brought.unwrap_or_default(), it)) => from,
         Some(_) => return BlockSet::default(),
         // Nothing tells whether it is one, so it may take no more blocks than it has.
         None => new.iter().map(|it| span(it).end).fold(from, u64::max),

@@ -182,7 +182,9 @@ impl Game {
         let folder = "x".repeat(self.exports);
         self.chain.export(source, blocks.clone(), &self.cluster.path(&folder));
         let mut line = format!("import {} {folder} {options}", source.dataset);
-        if !source.has_ranged_names && !blocks.is_empty() || options == "--replace" {
+        // A name that ends with a multiple of 1,000 does not claim that block.
+        let is_named = source.has_ranged_names && blocks.end % 1000 != 1;
+        if !is_named && !blocks.is_empty() || options == "--replace" {
             write!(line, " --blocks {}:{}", blocks.start, blocks.end).unwrap();
         }
         self.must(&line)

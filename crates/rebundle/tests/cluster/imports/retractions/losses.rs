@@ -376,3 +376,19 @@ fn a_repeated_reorg_without_files_keeps_later_blocks() {
 fn known_issue_a_second_reorg_may_begin_at_the_same_block_without_files() {
     assert_eq!(retract_twice(), 0, "known issue");
 }
+
+#[test]
+fn a_deeper_reorg_that_only_empties_blocks_is_no_repeat() {
+    let cluster = with_a_fix();
+    fork(&cluster, 3100);
+    for from in [3110, 3100] {
+        write(
+            &cluster,
+            &format!("next{from}/logs__{from}_to_3199.parquet"),
+            &rows(3110..3200, 1, 2),
+            true,
+        );
+        cluster.ok(&format!("import logs next{from} --from-block {from}"));
+    }
+    assert_eq!(cluster.numbers("logs"), [rows(0..3100, 1, 0), rows(3110..3200, 1, 2)].concat());
+}
