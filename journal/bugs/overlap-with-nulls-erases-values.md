@@ -9,8 +9,9 @@
 **Fix:** Workers count each column's values in the blocks that both versions have. The import is refused if a block loses any, and
 keeps its hash or comes before the first that changes in another way.
 
-**Tried:** Refusing also where all other columns are constant. Nothing then shows that the rows are the same, and a fork of a
-one-column list was refused.
+**Tried:** Refusing also where every column is constant. Nothing then shows that the rows are the same, and a fork of a
+one-column list was refused. An independent review found that a first version missed nulls in fields and in a sole column, and
+refused a fork whose null stood beside new values: `nulls_count_in_a_sole_column_and_in_fields_but_not_beside_new_values`.
 
 **Test:** `blocks_that_show_no_reorg_keep_their_values`.
 

@@ -22,5 +22,6 @@ An independent review of the fix found three more cases:
 
 - A change only in `sync_reserve` was missed, since its name looks like a stamp's. Now only an extraction's time, ID or file is passed over:
   `a_reorg_shows_in_a_column_that_is_only_named_like_a_stamp`.
-- A source with the same rows on both forks that takes a reorg first, and a sparse one that was ahead. Both were
-  [mended later](sparse-source-ahead-on-the-old-fork.md).
+- A source with the same rows on both forks that takes a reorg first has to repeat its import. That [cannot be told](forks-that-no-file-shows.md)
+  from an extraction just before the reorg.
+- A sparse source that was ahead was [mended later](sparse-source-ahead-on-the-old-fork.md).

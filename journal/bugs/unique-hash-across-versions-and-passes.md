@@ -19,5 +19,5 @@ a row its hash.
 `the_input_of_a_lost_file_shows_which_hashes_it_had` and `two_bundles_may_share_a_hash_that_is_only_part_of_a_key`. Also
 `a_running_sum_or_a_limit_inherits_a_unique_hash`.
 
-**Cost:** If the bundles of two functions exchange hashes, each pass waits for the other, and the refresh is blocked. A lost file
+**Cost:** If the bundles of two runs exchange hashes, each pass waits for the other, and the refresh is blocked. A lost file
 still blocks once its input has expired, and Python still cannot keep such a key.

@@ -1,9 +1,9 @@
 //! Finds the blocks in which the files that take others' place have nulls for values.
 
 use std::collections::BTreeMap;
-use std::iter::zip;
+use std::iter::{repeat_n, zip};
 
-use arrow::array::RecordBatch;
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
 use itertools::Itertools;
 use rebundle_columnar::Input;
 use rebundle_model::connection::StoreAccess;
@@ -14,11 +14,13 @@ use crate::blocks;
 use crate::earlier_rows::row_hashes;
 use crate::stores::{inputs, unless_unreadable};
 
-/// One column's in one block, without its nulls.
+/// One column's in one block, with their fields and elements, and without nulls.
 #[derive(Clone, Copy, Default, PartialEq)]
 struct Values {
-    count: i64,
-    sum_of_hashes: i64,
+    count: u64,
+    sum_of_hashes: u64,
+    /// Each value sets one, so a new bit proves a new value.
+    bits: u128,
 }
 
 type ByBlock = BTreeMap<u64, Vec<Values>>;
@@ -27,35 +29,35 @@ pub async fn find(
     access: &StoreAccess,
     FindLostValues(question): FindLostValues,
 ) -> anyhow::Result<Vec<LostValues>> {
-    let (mut gains, mut unread) = (ByBlock::new(), Vec::new());
-    let add = |gains: &mut ByBlock, found: ByBlock, sign| {
+    let (mut both, mut unread) = (BTreeMap::<u64, Vec<[Values; 2]>>::new(), Vec::new());
+    let mut add = |found: ByBlock, side: usize| {
         for (block, its) in found {
-            let all = gains.entry(block).or_insert_with(|| vec![Values::default(); its.len()]);
-            zip(all, its).for_each(|(all, it)| all.add(it, sign));
+            let all = both.entry(block).or_insert_with(|| vec![Default::default(); its.len()]);
+            zip(all, its).for_each(|(all, it)| all[side].add(it));
         }
     };
     for input in inputs(access, question.originals.clone())? {
         match unless_unreadable(access, &input, || values(&question, &input)).await? {
-            Some(found) => add(&mut gains, found, -1),
+            Some(found) => add(found, 0),
             None => unread.push(input.file.blocks),
         }
     }
-    let varies = |at: usize| !gains.values().map(|it| it[at]).all_equal();
-    let varies = (0..question.columns.len()).map(varies).collect_vec();
     for input in inputs(access, question.copies.clone())? {
-        add(&mut gains, values(&question, &input).await?, 1);
+        add(values(&question, &input).await?, 1);
     }
     // More old values could only add to a loss, but may explain any other difference.
     let unread = BlockSet::from(unread);
     let of_column = |(at, column): (usize, String)| {
-        let lost = gains.iter().filter(|it| it.1[at].count < 0);
-        let mut changed =
-            gains.iter().filter(|it| it.1[at].count >= 0 && it.1[at] != Values::default());
+        let each = || both.iter().map(|(block, its)| (*block, its[at]));
+        let lost = each().filter(|(_, [old, new])| new.count < old.count);
+        let mut changed = each().filter(|(_, [old, new])| {
+            new.bits & !old.bits != 0 || new.count >= old.count && new != old
+        });
         LostValues {
             column,
-            varies: varies[at],
-            blocks: BlockSet::of_blocks(lost.map(|it| *it.0)),
-            first_other_change: changed.find(|it| !unread.contains(*it.0)).map(|it| *it.0),
+            varies: !each().map(|(_, [old, _])| old).all_equal(),
+            blocks: BlockSet::of_blocks(lost.map(|it| it.0)),
+            first_other_change: changed.find(|it| !unread.contains(it.0)).map(|it| it.0),
         }
     };
     Ok(question.columns.into_iter().map(|it| it.name).enumerate().map(of_column).collect())
@@ -65,17 +67,13 @@ async fn values(question: &CompareCopies, input: &Input) -> Result<ByBlock, Prob
     let CompareCopies { columns, block_column, blocks: wanted, .. } = question;
     let mut found = ByBlock::new();
     let add = |batch: &RecordBatch, blocks: &[i64]| {
+        let blocks = blocks.iter().map(|it| Some(*it as u64).filter(|it| wanted.contains(*it)));
         for (at, column) in batch.columns().iter().enumerate() {
-            let hashes = row_hashes(&batch.project(&[at]).expect("it has that column"))?;
-            let nulls = column.logical_nulls();
-            for (row, (block, hash)) in zip(blocks.iter().map(|it| *it as u64), hashes).enumerate()
-            {
-                if wanted.contains(block) && nulls.as_ref().is_none_or(|it| it.is_valid(row)) {
-                    let none = || vec![Values::default(); columns.len()];
-                    let value = Values { count: 1, sum_of_hashes: hash.cast_signed() };
-                    found.entry(block).or_insert_with(none)[at].add(value, 1);
-                }
-            }
+            visit(column, blocks.clone().collect(), &mut |block, hash| {
+                let none = || vec![Values::default(); columns.len()];
+                let value = Values { count: 1, sum_of_hashes: hash, bits: 1 << (hash % 128) };
+                found.entry(block).or_insert_with(none)[at].add(value);
+            })?;
         }
         Ok(())
     };
@@ -83,10 +81,35 @@ async fn values(question: &CompareCopies, input: &Input) -> Result<ByBlock, Prob
     Ok(found)
 }
 
+/// Shows the hash of each value that is not null, and that has one of these `blocks`.
+fn visit(
+    column: &ArrayRef,
+    mut blocks: Vec<Option<u64>>,
+    show: &mut dyn FnMut(u64, u64),
+) -> Result<(), Problem> {
+    for (block, is_valid) in zip(&mut blocks, column.logical_nulls().iter().flatten()) {
+        *block = block.filter(|_| is_valid);
+    }
+    let mut hashes = vec![0; blocks.len()];
+    if let Some(rows) = column.as_struct_opt() {
+        rows.columns().iter().try_for_each(|it| visit(it, blocks.clone(), show))?;
+    } else if let Some(lists) = column.as_list_opt::<i32>() {
+        let each = zip(&blocks, lists.offsets().lengths()).flat_map(|it| repeat_n(*it.0, it.1));
+        let (first, its) = (lists.offsets()[0] as usize, each.collect_vec());
+        visit(&lists.values().slice(first, its.len()), its, show)?;
+    } else {
+        hashes = row_hashes(
+            &RecordBatch::try_from_iter([("", column.clone())]).expect("it has one column"),
+        )?;
+    }
+    zip(blocks, hashes).filter_map(|it| Some((it.0?, it.1))).for_each(|it| show(it.0, it.1));
+    Ok(())
+}
+
 impl Values {
-    fn add(&mut self, other: Self, sign: i64) {
-        self.count += sign * other.count;
-        self.sum_of_hashes =
-            self.sum_of_hashes.wrapping_add(other.sum_of_hashes.wrapping_mul(sign));
+    fn add(&mut self, other: Self) {
+        self.count += other.count;
+        self.sum_of_hashes = self.sum_of_hashes.wrapping_add(other.sum_of_hashes);
+        self.bits |= other.bits;
     }
 }

@@ -1,7 +1,7 @@
 //! A retraction lifts every guard, so the import sees to it that blocks without a reorg keep their values.
 //!
 //! Those are the blocks that keep their hashes, and all before the first that changes in any other way.
-//! The latter takes a column that tells blocks apart and keeps its values, or any fork would look like that.
+//! The latter takes a column that tells blocks apart, or any fork would look like that.
 
 use itertools::Itertools;
 use rebundle_catalog_core::Result;
@@ -15,7 +15,7 @@ use rebundle_sources::columns::{find, is_surely_stamp};
 use super::forks::Versions;
 use crate::Shared;
 
-/// Blocks times columns. One worker holds 32 bytes for each.
+/// Blocks times columns. One worker holds 96 bytes for each.
 const CELLS_PER_QUESTION: usize = 200_000;
 
 pub async fn refuse(
@@ -45,8 +45,7 @@ pub async fn refuse(
         .chain(first_recount)
         .min()
         .unwrap_or(u64::MAX);
-    let sound = found.iter().filter(|it| it.blocks.hull().is_none_or(|it| it.start >= end));
-    let is_shown = sound.filter(|it| it.column != new.block_column).any(|it| it.varies);
+    let is_shown = found.iter().any(|it| it.varies && it.column != new.block_column);
     let end = if is_shown { end } else { 0 };
     let unforked = confirmed.union(&BlockRange { start: 0, end }.into());
     let (mut lost, mut names) = (BlockSet::default(), Vec::new());

@@ -385,15 +385,27 @@ fn a_refresh_that_fails_where_a_hash_was_does_not_double_it() {
     }
 }
 
+fn with_exchanged_hashes() -> Cluster {
+    let cluster = with_hashes(&[("a", "value", 2000)]);
+    cluster.ok("run a.sql --into t --unique tx_hash");
+    cluster.ok("run a.sql --into t --blocks 1000:");
+    reorg(&cluster, [1000, 999]);
+    cluster
+}
+
 #[test]
 #[should_panic(expected = "in another bundle")]
-fn known_issue_two_functions_bundles_may_exchange_hashes() {
-    let cluster = with_hashes(&[("a", "value", 2000)]);
-    cluster.write("patch.sql", "select * from a where block_number < 5000");
-    cluster.ok("run a.sql --into t --unique tx_hash");
-    cluster.ok("run patch.sql --into t --blocks 0:1000");
-    reorg(&cluster, [1000, 999]);
+fn known_issue_two_runs_bundles_may_exchange_hashes() {
+    with_exchanged_hashes().ok("refresh t");
+}
+
+#[test]
+fn one_run_exchanges_the_hashes_of_two_runs_bundles() {
+    let cluster = with_exchanged_hashes();
+    cluster.run("refresh t").exits(1).says("one function with `--blocks 0:2000`");
+    cluster.ok("run a.sql --into t --blocks 0:2000");
     cluster.ok("refresh t");
+    assert_unique(&cluster, 2000);
 }
 
 #[test]

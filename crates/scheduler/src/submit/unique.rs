@@ -241,10 +241,16 @@ impl Submitter {
                 return Ok(());
             }
         }
+        let way_on = match pass {
+            Some(_) => {
+                format!("`rebundle run` one function with `{}`", made.union(&kept).as_options())
+            }
+            None => format!("make those blocks again too: add `{}`", kept.as_options()),
+        };
         Err(Problem::invalid(format!(
             "the sources have a `{name}` that `{table}` has in another bundle, and it is to be unique"
         ))
-        .hint(format!("if it has moved, make those blocks again too: add `{}`", kept.as_options())))
+        .hint(format!("if it has moved, {way_on}")))
     }
 
     /// The bundles that share a hash of these columns and an `other`, of whose files only those `within` count.

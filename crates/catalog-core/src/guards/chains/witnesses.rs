@@ -128,15 +128,14 @@ impl Witnesses {
             };
             let later = with_rows(records, its, &start.map(onwards).into_iter().collect())?;
             let blocks = both.union(&later.hull().into_iter().collect());
-            // The witness may have come first, with rows that are the same on both forks. It has then
+            // A sparse witness may have come first, and have had no orphans to show that. It has then
             // renewed the fork's blocks since this import did, and ends nearer its new end than its old.
             let is_same_round = |it: &&WitnessedReorg| {
                 let was = it.overlapped.end();
-                let has_same_start = from.is_some() && it.renewed.hull().map(|it| it.start) == from;
                 it.taken_by.0 == its.import
                     && first.is_some_and(|block| it.uncleared(&it.overlapped).contains(block))
                     && it.end > was.max(was.midpoint(end))
-                    && (has_same_start || both.intersection(&it.overlapped).is_empty())
+                    && both.intersection(&it.overlapped).is_empty()
             };
             let cleared =
                 heard.iter().rfind(is_same_round).map(|it| (it.taken_by.1, it.renewed.clone()));

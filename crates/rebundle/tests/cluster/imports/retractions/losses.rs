@@ -392,3 +392,23 @@ fn a_deeper_reorg_that_only_empties_blocks_is_no_repeat() {
     }
     assert_eq!(cluster.numbers("logs"), [rows(0..3100, 1, 0), rows(3110..3200, 1, 2)].concat());
 }
+
+#[test]
+fn nulls_count_in_a_sole_column_and_in_fields_but_not_beside_new_values() {
+    let cluster = Cluster::start("");
+    for (name, column) in
+        [("plain", "n"), ("fields", "named_struct('n', n) as s"), ("lists", "[n] as l")]
+    {
+        let import = |start: u32, n: &str, options: &str| {
+            let rows =
+                format!("select b, i, {n} as n from range({start}, 300) r(b), range(4) s(i)");
+            let query =
+                format!("select b as block_number, i, {column} from ({rows}) order by 1, 2");
+            write_query(&cluster, &format!("{name}{start}/x"), &query);
+            cluster.run(&format!("import {name} {name}{start} {options}"))
+        };
+        import(0, "b + i", "").exits(0);
+        import(290, "case when i > 0 then b + i end", "--from-block 290").exits(2).says("290:300");
+        import(290, "case when i > 0 then -b - i end", "--from-block 290").exits(0);
+    }
+}

@@ -38,29 +38,44 @@ fn an_append_does_not_show_where_its_fork_began() {
     cluster.ok("import logs new --append");
 }
 
-/// In the first history, both sources are of one fork. In the second, the fork's transactions have changed again.
-#[test]
-fn two_extractions_do_not_show_a_reorg_between_them() {
-    let cluster = Cluster::start("");
-    export(&cluster, "old", "0 as n", [(&[], "true"); 2]);
-    export(&cluster, "logs", "fork as n", [(&[990], "b >= 990"); 2]);
-    export(
-        &cluster,
-        "txs",
-        "least(fork, 1) * 7 as n",
-        [(&[990], "b >= 990"), (&[990, 990], "b >= 990")],
-    );
-    for name in ["logs", "txs"] {
+/// Each history has a value for each of its forks, and is exported on one of them.
+fn export_forks(cluster: &Cluster, folder: &str, start: u32, twins: [(&[i64], usize); 2]) {
+    let [sound, harmful] = twins.map(|(values, fork)| values[fork]);
+    assert_eq!(sound, harmful, "`{folder}` tells the histories apart");
+    export(cluster, folder, &format!("{sound} as n"), [(&[], &*format!("b >= {start}")); 2]);
+}
+
+/// `txs` and then `logs` take the same `--from-block`. The first history has both on its last fork. The
+/// second has a reorg between their extractions, so that its true join is another. Returns the refresh's code.
+fn refresh_after(sound_txs: &[i64], harmful_txs: &[i64]) -> i32 {
+    let (cluster, [last, its_last]) =
+        (Cluster::start(""), [sound_txs, harmful_txs].map(|it| it.len() - 1));
+    assert_ne!(sound_txs[last], harmful_txs[its_last]);
+    export_forks(&cluster, "old", 0, [(sound_txs, 0), (harmful_txs, 0)]);
+    export_forks(&cluster, "txs", 990, [(sound_txs, last), (harmful_txs, its_last - 1)]);
+    export(&cluster, "logs", "100 as n", [(&[], "b >= 990"); 2]);
+    for name in ["txs", "logs"] {
         cluster.ok(&format!("import {name} old"));
-    }
-    for name in ["logs", "txs"] {
-        cluster.ok(&format!("import {name} {name} --from-block 990"));
     }
     runs(
         &cluster,
         "select block_number, logs.n + txs.n as n from logs join txs using (block_number)",
         "t",
     );
+    for name in ["txs", "logs"] {
+        cluster.ok(&format!("import {name} {name} --from-block 990"));
+    }
+    cluster.run("refresh t").code
+}
+
+#[test]
+fn two_changed_sources_do_not_show_a_second_reorg_between_them() {
+    assert_eq!(refresh_after(&[0, 7], &[0, 7, 8]), 0);
+}
+
+#[test]
+fn unchanged_rows_do_not_show_that_they_were_extracted_after_a_reorg() {
+    assert_eq!(refresh_after(&[0, 0], &[0, 7]), 1);
 }
 
 /// In the first history, the fork's first block is empty. In the second, block 490 stands, and the export lacks it.
