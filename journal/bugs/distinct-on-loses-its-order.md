@@ -13,3 +13,6 @@ would take every such query whose order only chooses the rows.
 **Test:** `the_order_of_a_distinct_on_reaches_its_limit_and_the_calls_above_it`
 
 **Cost:** Those calls sort their rows.
+
+**Again:** An independent review found the order lost beside another window, or an ordered `string_agg`. It now passes those too.
+An `array_agg(x)[n]` beside a call that sorts the group's rows otherwise is refused.

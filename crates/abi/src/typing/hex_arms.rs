@@ -3,6 +3,7 @@
 //! Such a column has no one kind. So a node that reads it as a number is given one more column, which
 //! says whether the row came from an arm of hex.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema};
@@ -25,6 +26,8 @@ pub struct HexArms {
     /// Each with the place of its column of hex.
     arms: Vec<(Arc<LogicalPlan>, usize)>,
     flags: usize,
+    /// Those of the node at hand, by their text. Calls that were equal must stay so.
+    of_node: HashMap<Expr, String>,
 }
 
 impl HexArms {
@@ -48,6 +51,7 @@ impl HexArms {
         }
         let (mut input, output) = (node.inputs()[0].clone(), Arc::clone(node.schema()));
         let names = NamePreserver::new(&node);
+        self.of_node.clear();
         let node = node.map_expressions(|expr| self.in_named(expr, &names, &mut input))?;
         if !node.transformed {
             return Ok(node.data);
@@ -76,14 +80,24 @@ impl HexArms {
         if let Expr::ScalarFunction(_) = call
             && let Some((read, [text])) = call_of::<Arithmetic>(&call)
             && let Some(strict) = read.among_hex()
-            && let flag = format!("__is_hex_{}", self.flags)
-            && let Some(flagged) = self.flag_value(text, input, &flag)?
+            && let Some(flag) = self.flag_of(text, input)?
         {
-            (*input, self.flags) = (flagged, self.flags + 1);
             let strict = strict.call(vec![text.clone()]);
             return when(column(input, &flag), strict).otherwise(call).map(Transformed::yes);
         }
         Ok(Transformed::no(call))
+    }
+
+    /// Adds it to `input`, unless an earlier call of the node has.
+    fn flag_of(&mut self, text: &Expr, input: &mut LogicalPlan) -> Result<Option<String>> {
+        let flag = format!("__is_hex_{}", self.flags);
+        if !self.of_node.contains_key(text)
+            && let Some(flagged) = self.flag_value(text, input, &flag)?
+        {
+            (*input, self.flags) = (flagged, self.flags + 1);
+            self.of_node.insert(text.clone(), flag);
+        }
+        Ok(self.of_node.get(text).cloned())
     }
 
     fn flag_value(

@@ -35,7 +35,8 @@ pub fn follow(call: &mut AggregateFunction, shared: &[SortExpr]) -> bool {
     if !needs_sorted_input(call) {
         return false;
     } else if call.params.distinct {
-        call.func = Arc::new(SortsItself(Arc::clone(&call.func)).into());
+        // It can have no order but that of its values.
+        sort_itself(call);
         return false;
     }
     let mut both = [shared.to_vec(), shared.iter().map(SortExpr::reverse).collect()].into_iter();
@@ -44,22 +45,18 @@ pub fn follow(call: &mut AggregateFunction, shared: &[SortExpr]) -> bool {
         .is_some()
 }
 
-/// A `string_agg(DISTINCT ...)` does so anyway, and can have no order but that of its values.
+/// Lets a `string_agg` have an order of its own. It sorts its rows anyway.
+pub fn sort_itself(call: &mut AggregateFunction) {
+    if call.func.name() == "string_agg" {
+        call.func = Arc::new(SortsItself(Arc::clone(&call.func)).into());
+    }
+}
+
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct SortsItself(Arc<AggregateUDF>);
 
 impl AggregateUDFImpl for SortsItself {
-    fn name(&self) -> &str {
-        self.0.name()
-    }
-
-    fn signature(&self) -> &Signature {
-        self.0.signature()
-    }
-
-    fn return_type(&self, arguments: &[DataType]) -> Result<DataType> {
-        self.0.return_type(arguments)
-    }
+    super::wrapped::same_name_and_types!();
 
     fn order_sensitivity(&self) -> AggregateOrderSensitivity {
         AggregateOrderSensitivity::SoftRequirement

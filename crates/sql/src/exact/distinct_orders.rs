@@ -8,19 +8,32 @@ use std::sync::Arc;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::error::Result;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
-use datafusion::logical_expr::{Distinct, DistinctOn, Expr, LogicalPlan, Projection, SortExpr};
+use datafusion::logical_expr::{
+    Distinct, DistinctOn, Expr, LogicalPlan, Projection, SortExpr, WindowFrameUnits,
+};
 use itertools::Itertools;
 
-use super::subqueries::assumes_order;
+use super::call_orders;
+use super::correlated::is_tied;
+use super::repeats::{RANKING, windows};
+use super::subqueries::{assumes_order, refuse_assumed_order};
 
 const KEY: &str = "__distinct_key_";
 
-/// The keys that sort the rows of `plan`, if those come from a sorted `DISTINCT ON`. They have no ties.
-pub fn of(plan: &LogicalPlan) -> Option<&[SortExpr]> {
-    use LogicalPlan::{Filter, Limit, Projection, SubqueryAlias};
+/// Whether its rows come in the order of a `DISTINCT ON`, which has no ties.
+pub fn is_sorted(plan: &LogicalPlan) -> bool {
+    of(plan, false).is_some()
+}
+
+/// The keys of the sorted `DISTINCT ON` from which the rows of `plan` come.
+fn of(plan: &LogicalPlan, through_windows: bool) -> Option<&[SortExpr]> {
+    use LogicalPlan::{Filter, Limit, Projection, SubqueryAlias, Window};
     match plan {
         LogicalPlan::Distinct(Distinct::On(on)) => on.sort_expr.as_ref()?.get(..on.on_expr.len()),
-        Filter(_) | Limit(_) | Projection(_) | SubqueryAlias(_) => of(plan.inputs()[0]),
+        Window(_) if !through_windows => None,
+        Filter(_) | Limit(_) | Projection(_) | SubqueryAlias(_) | Window(_) => {
+            of(plan.inputs()[0], through_windows)
+        }
         _ => None,
     }
 }
@@ -34,42 +47,43 @@ pub fn hand_on(plan: LogicalPlan) -> Result<LogicalPlan> {
             LogicalPlan::Window(it) => (&mut it.window_expr, &mut it.input),
             _ => return Ok(Transformed::no(node)),
         };
-        let Some(order) = of(input).map(<[_]>::to_vec) else { return Ok(Transformed::no(node)) };
-        if !calls.iter().any(assumes_order)
-            || calls.iter().any(needs_own_order)
-            || super::correlated::is_tied(input)
-        {
-            return Ok(Transformed::no(node));
-        }
+        let order = of(input, true).filter(|_| calls.iter().any(takes_order) && !is_tied(input));
+        let Some(order) = order.map(<[_]>::to_vec) else { return Ok(Transformed::no(node)) };
         *input = Arc::new(with_keys(LogicalPlan::clone(input))?);
         let order = order.iter().zip(keys(input)).map(|(it, key)| it.with_expr(key)).collect_vec();
-        for named in calls {
+        let has_other_order = !call_orders::longest(calls).is_empty();
+        for named in calls.iter_mut().filter(|it| takes_order(it)) {
             let mut call = named.clone().unalias();
             match &mut call {
-                Expr::AggregateFunction(it) if assumes_order(named) => {
-                    it.params.order_by.clone_from(&order)
+                Expr::AggregateFunction(it) => {
+                    call_orders::sort_itself(it);
+                    if has_other_order && call_orders::needs_sorted_input(it) {
+                        return refuse_assumed_order();
+                    }
+                    it.params.order_by.clone_from(&order);
                 }
-                // The calls of one node must have one order.
                 Expr::WindowFunction(it) => it.params.order_by.clone_from(&order),
                 _ => {}
             }
             *named = NamePreserver::new_for_projection().save(named).restore(call);
         }
-        let node = Arc::new(node.recompute_schema()?);
-        Ok(Transformed::yes(LogicalPlan::Projection(Projection::new_from_schema(node, output))))
+        let node = match node {
+            LogicalPlan::Window(it) => windows(&it.window_expr, Arc::unwrap_or_clone(it.input))?,
+            groups => groups.recompute_schema()?,
+        };
+        Ok(Transformed::yes(LogicalPlan::Projection(Projection::new_from_schema(
+            Arc::new(node),
+            output,
+        ))))
     })
     .data()
 }
 
-/// Whether it sorts its node's input, or takes rows without an order for peers.
-fn needs_own_order(call: &Expr) -> bool {
-    match call.clone().unalias() {
-        Expr::AggregateFunction(it) => {
-            super::call_orders::needs_sorted_input(&it) && !it.params.order_by.is_empty()
-        }
-        Expr::WindowFunction(it) => super::repeats::RANKING.contains(&it.fun.name()),
-        _ => false,
-    }
+/// To a rank, and in a frame of peers, rows without an order are all peers.
+fn takes_order(call: &Expr) -> bool {
+    assumes_order(call)
+        && !matches!(call.clone().unalias(), Expr::WindowFunction(it)
+        if RANKING.contains(&it.fun.name()) || it.params.window_frame.units != WindowFrameUnits::Rows)
 }
 
 fn keys(plan: &LogicalPlan) -> Vec<Expr> {
@@ -78,6 +92,7 @@ fn keys(plan: &LogicalPlan) -> Vec<Expr> {
 
 fn with_keys(plan: LogicalPlan) -> Result<LogicalPlan> {
     match plan {
+        _ if !keys(&plan).is_empty() => Ok(plan),
         LogicalPlan::Distinct(Distinct::On(DistinctOn {
             on_expr,
             mut select_expr,

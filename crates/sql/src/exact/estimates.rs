@@ -36,17 +36,7 @@ pub fn make_steady(function: &mut Arc<AggregateUDF>) {
 struct Steady(Arc<AggregateUDF>);
 
 impl AggregateUDFImpl for Steady {
-    fn name(&self) -> &str {
-        self.0.name()
-    }
-
-    fn signature(&self) -> &Signature {
-        self.0.signature()
-    }
-
-    fn return_type(&self, arguments: &[DataType]) -> Result<DataType> {
-        self.0.return_type(arguments)
-    }
+    super::wrapped::same_name_and_types!();
 
     fn order_sensitivity(&self) -> AggregateOrderSensitivity {
         self.0.order_sensitivity()

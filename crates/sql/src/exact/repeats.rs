@@ -178,7 +178,7 @@ fn break_ties(mut node: LogicalPlan, is_used: &dyn Fn(&str) -> bool) -> Result<L
     };
     match &mut node {
         LogicalPlan::Sort(sort) => ties.break_in(&mut sort.expr),
-        LogicalPlan::Limit(limit) if distinct_orders::of(&limit.input).is_none() => {
+        LogicalPlan::Limit(limit) if !distinct_orders::is_sorted(&limit.input) => {
             // Only the limit may end a recursion, and no join can be made of a sort in `EXISTS`.
             let stays = |it: &LogicalPlan| {
                 matches!(it, LogicalPlan::RecursiveQuery(_)) || it.contains_outer_reference()
@@ -212,15 +212,7 @@ fn break_ties(mut node: LogicalPlan, is_used: &dyn Fn(&str) -> bool) -> Result<L
                 ties.settle_call(call, &schema);
                 input = ties.settle_peers(call, input)?;
             }
-            // The calls of one node must have one order.
-            let order = |call: &Expr| match call.clone().unalias() {
-                Expr::WindowFunction(call) => call.params.order_by,
-                _ => Vec::new(),
-            };
-            let mut nodes = window.window_expr.chunk_by(|a, b| order(a) == order(b));
-            let node = nodes.try_fold(input, |input, calls| {
-                Window::try_new(calls.to_vec(), Arc::new(input)).map(LogicalPlan::Window)
-            })?;
+            let node = windows(&window.window_expr, input)?;
             if node.schema().fields().len() == output.fields().len() {
                 return Ok(node);
             }
@@ -232,6 +224,17 @@ fn break_ties(mut node: LogicalPlan, is_used: &dyn Fn(&str) -> bool) -> Result<L
         _ => {}
     }
     Ok(node)
+}
+
+/// The calls of one node must have one order.
+pub fn windows(calls: &[Expr], input: LogicalPlan) -> Result<LogicalPlan> {
+    let order = |call: &Expr| match call.clone().unalias() {
+        Expr::WindowFunction(call) => call.params.order_by,
+        _ => Vec::new(),
+    };
+    calls.chunk_by(|a, b| order(a) == order(b)).try_fold(input, |input, calls| {
+        Window::try_new(calls.to_vec(), Arc::new(input)).map(LogicalPlan::Window)
+    })
 }
 
 /// Looks in no subquery, not even a lateral one.

@@ -41,11 +41,7 @@ fn sorts(plan: LogicalPlan, order: Order) -> Result<Transformed<LogicalPlan>> {
                 .map(|input| Transformed::yes(input.data));
         }
         (Sort(_), Order::Assumed | Order::Taken) => {
-            return refuse(
-                "relying on a subquery's ORDER BY",
-                "give the order where it is used, as in `array_agg(x ORDER BY y)`, \
-                 `OVER (ORDER BY y)` or `DISTINCT ON (k) ... ORDER BY k, y`",
-            );
+            return refuse_assumed_order();
         }
         (Projection(_) | Filter(_) | SubqueryAlias(_) | Unnest(_), _) => order,
         (Limit(_), Order::Assumed) => order,
@@ -61,6 +57,14 @@ fn sorts(plan: LogicalPlan, order: Order) -> Result<Transformed<LogicalPlan>> {
     };
     plan.map_subqueries(|subquery| sorts(subquery, Order::Unused))?
         .transform_sibling(|plan| plan.map_children(|input| sorts(input, below)))
+}
+
+pub fn refuse_assumed_order<T>() -> Result<T> {
+    refuse(
+        "relying on a subquery's ORDER BY",
+        "give the order where it is used, as in `array_agg(x ORDER BY y)`, \
+         `OVER (ORDER BY y)` or `DISTINCT ON (k) ... ORDER BY k, y`",
+    )
 }
 
 /// Whether a node with these expressions has no reason to sort or group its input.

@@ -68,3 +68,21 @@ impl<A: Around> ScalarUDFImpl for Wrapped<A> {
         self.around.invoke(&self.function, call)
     }
 }
+
+/// For an aggregate whose only field is one of DataFusion's: the name and the types of that.
+macro_rules! same_name_and_types {
+    () => {
+        fn name(&self) -> &str {
+            self.0.name()
+        }
+
+        fn signature(&self) -> &Signature {
+            self.0.signature()
+        }
+
+        fn return_type(&self, arguments: &[DataType]) -> Result<DataType> {
+            self.0.return_type(arguments)
+        }
+    };
+}
+pub(super) use same_name_and_types;

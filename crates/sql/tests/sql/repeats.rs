@@ -190,6 +190,18 @@ async fn the_order_of_a_distinct_on_reaches_its_limit_and_the_calls_above_it() {
         (format!("{last} LIMIT 2"), "11 9"),
         (
             format!(
+                "SELECT n, lag(n) OVER (), rank() OVER (), sum(n) OVER (PARTITION BY n % 4 ORDER BY n % 4), lead(n) OVER (PARTITION BY n % 4) FROM ({last} LIMIT 3)"
+            ),
+            "11|null|1|18|7 7|9|1|18|null 9|11|1|9|null",
+        ),
+        (
+            format!(
+                "SELECT string_agg(n::TEXT, '') AS a, string_agg(n::TEXT, '' ORDER BY n % 4, n) AS b FROM ({last})"
+            ),
+            "1197531|1593711",
+        ),
+        (
+            format!(
                 "SELECT array_agg(n), string_agg(n::TEXT, ''), count(*) FROM ({last}) c WHERE n > 1"
             ),
             "[11, 9, 7, 5, 3]|119753|5",

@@ -245,6 +245,11 @@ fn each_arm_of_a_union_keeps_its_base() {
     cluster.ok("import t quantities");
     let both = "(select block_number as b, x from t union all select 5, 12::text union all select 6, '0x10')";
     let query = |sql: String| cluster.run(&format!("query --csv \"{sql}\""));
+    let twice = "array_agg(distinct to_uint256(x) order by to_uint256(x))";
+    assert_eq!(
+        query(format!("select cardinality({twice}) as n from {both} where b > 4")).stdout,
+        "n\n2\n"
+    );
     for from in
         [both.into(), format!("(select * from {both} u join range(9) on value = u.b limit 9)")]
     {
