@@ -169,9 +169,15 @@ With both fixed, about 26,000 seeds from 80,000,000 ran before the disk filled:
 
 | Failed | Verdict |
 |---|---|
-| 80006595, 80013740 | Open loss: an edit moves to another dataset with the same counts |
-| 80007997 | Open loss: a very sparse import without a key loses one partition's file, and gains another's |
-| 80007057 | Not settled. The rows that went were those of a vouched import, and the judge blames the one beside it |
+| 80006595, 80013740 | A loss: an edit moved to another dataset with the same counts. [Fixed](comparing-exports.md) |
+| 80007997 | A loss: a very sparse import without a key lost one partition's file, and gained another's. [Fixed](bugs/another-share-makes-up-for-a-small-file.md) |
+| 80007057 | The judge's. The row came only from an import that lacks it now by the user's word, and it blamed the unchanged, short one beside that. The whole export of a filtered table has that one's bytes. It excuses just this again |
+
+With exports compared, the driver also makes the real check of chains:
+
+| Failed | Verdict |
+|---|---|
+| 91001281 | A new refusal: partitions by contract gave way to numbered shards of another extraction. Fixed |
 
 ## Wrong guesses
 

@@ -154,11 +154,13 @@ impl<'a> Turnover<'a> {
         let went = readable.into_group_map_by(|it| share(it));
         let came = self.added.iter().copied().into_group_map_by(|it| share(it));
         let kept: HashSet<_> = self.kept.iter().map(|it| share(it)).collect();
-        let is_partitioned = came.keys().any(|it| it.0.is_some());
+        let kind =
+            |folder: &str| without_digits(folder.split_inclusive('=').next().unwrap_or(folder));
+        let kinds: HashSet<_> = came.keys().filter_map(|it| it.0).map(kind).collect();
         let thinned = self.vanished().map(share).unique().filter(|own| {
             let stays = came.contains_key(own) || kept.contains(own);
             came.keys().any(|it| it != own)
-                && (own.0.is_some() && is_partitioned || own.1.is_some() && stays)
+                && (own.0.is_some_and(|it| kinds.contains(&kind(it))) || own.1.is_some() && stays)
         });
         thinned
             .map(|own| [&went, &came].map(|it| it.get(&own).cloned().unwrap_or_default()))
@@ -201,17 +203,21 @@ fn is_drawn(name: &str) -> bool {
     runs.any(|it| it.len() >= 32 && it.split('-').all(|it| it.len() <= 32))
 }
 
-/// A file's partition, if that has a share of each block's rows, and what its name has before a range.
+/// A file's partition, if that has a share of each block's rows, or else what its name has before a range.
 fn share(file: &File) -> (Option<&str>, Option<&str>) {
     let (_, folder, name) = name(&file.input.file, false);
     let partition = folder.filter(|it| is_a_share(&format!("{it}/data")));
-    (partition, names::parse(name).map(|it| it.dataset))
+    (partition, names::parse(name).map(|it| it.dataset).filter(|_| partition.is_none()))
 }
 
 /// What files have in common whose names differ only in a number that is no block's.
 fn series(file: &File) -> Series {
     let name = name(&file.input.file, false).2;
-    (name.replace(|it: char| it.is_ascii_digit(), ""), names::parse(name).map(|it| it.blocks))
+    (without_digits(name), names::parse(name).map(|it| it.blocks))
+}
+
+fn without_digits(name: &str) -> String {
+    name.replace(|it: char| it.is_ascii_digit(), "")
 }
 
 /// A file's chain, folder and name. The folder of an export that has but one is no part of that, unless

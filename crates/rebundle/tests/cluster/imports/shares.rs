@@ -36,6 +36,14 @@ fn another_partitions_rows_make_up_for_none_unless_they_are_the_same() {
 }
 
 #[test]
+fn a_corrected_export_may_be_divided_in_another_way() {
+    let old: Files = &[("token=a/x_0_to_999", &[(7, 0)]), ("token=b/x_0_to_999", &[(8, 0)])];
+    for [a, b] in [["shard_0/x_0_to_999", "shard_1/x_0_to_999"], ["token=a/data", "token=b/data"]] {
+        assert_eq!(second_import(old, &[(a, &[(7, 0)]), (b, &[(8, 1)])]), 0);
+    }
+}
+
+#[test]
 fn nor_do_another_shards_for_those_of_a_very_small_one() {
     let stays: (_, &[_]) = ("part-1", &[(600, 0)]);
     let old: Files = &[("part-0", &[(7, 0)]), stays];
