@@ -16,3 +16,6 @@ itself, is its own result.
 
 **Cost:** Only where `SCHEMA` has a decimal: one more cast of each wide decimal, and a connection's rows pass through Arrow. It
 was not timed. `.fetch_df_chunk()` shows no decimals, so all its doubles are refused there.
+
+**Regression:** An independent test found that one 0.999999999999999999 refused every 1.0. The two are now compared at the declared
+scale, and a short double counts only under its own column's name: `a_rounded_decimal_passes_where_the_stored_number_is_right`.

@@ -189,12 +189,11 @@ def from_duckdb(columns: Sequence[Sequence[Any]] | None, convert: Callable[[], A
 def check_declared_decimals(batch: pa.RecordBatch, schema: pa.Schema | None) -> None:
     for field in schema or ():
         place = batch.schema.get_field_index(field.name)
-        if place >= 0 and rebundle_decimals.has_rounded(batch[place], field.type):
+        if place >= 0 and rebundle_decimals.has_rounded(batch[place], field):
             raise Misuse(
                 f"column `{field.name}` holds a decimal that DuckDB has made a float, which "
                 "may be rounded",
-                "take DuckDB's rows with `.arrow()`, or round the floats to the places that "
-                "you need",
+                "take DuckDB's rows with `.arrow()`, or round them in its SQL",
             )
 
 

@@ -4,13 +4,15 @@ import re
 import sys
 import warnings
 from collections import deque
+from decimal import ROUND_HALF_UP, Context, Decimal
 from typing import Any
 
 import pyarrow as pa
 import pyarrow.compute as pc
 
-# The doubles that are not their decimals, of the latest columns that DuckDB converted.
-ROUNDED: deque[pa.Array] = deque(maxlen=32)
+# Of the latest columns that DuckDB converted: the name, the rounded doubles, and their decimals as text.
+ROUNDED: deque[tuple[str, pa.Array, pa.Array]] = deque(maxlen=32)
+FORMS = ("DOUBLE", "VARCHAR")
 # In a struct or a map, a decimal stays one.
 DECIMAL = re.compile(r"(?P<type>DECIMAL\((?P<digits>\d+), ?\d+\))(?P<lists>(\[\d*\])*)")
 # The function may declare decimals. That is unknown while its file is loaded.
@@ -19,13 +21,14 @@ is_needed = True
 
 def declare(schema: pa.Schema | None) -> None:
     global is_needed
-    is_needed = any(holds_decimals(field.type) for field in schema or ())
+    is_needed = any(scale_of(field.type) is not None for field in schema or ())
 
 
-def holds_decimals(kind: pa.DataType) -> bool:
+def scale_of(kind: pa.DataType) -> int | None:
+    """Of a decimal, or of those in a list."""
     while hasattr(kind, "value_field"):
         kind = kind.value_type
-    return bool(pa.types.is_decimal(kind))
+    return getattr(kind, "scale", None)
 
 
 def items(column: pa.Array) -> pa.Array:
@@ -34,11 +37,21 @@ def items(column: pa.Array) -> pa.Array:
     return column
 
 
-def has_rounded(column: pa.Array, declared: pa.DataType) -> bool:
-    if not (ROUNDED and holds_decimals(declared)):
+def has_rounded(column: pa.Array, declared: pa.Field) -> bool:
+    if not ROUNDED or (scale := scale_of(declared.type)) is None:
         return False
-    values = items(column)
-    return values.type == pa.float64() and any(pc.is_in(it, values).true_count for it in ROUNDED)
+    if (values := items(column)).type != pa.float64():
+        return False
+    unit, stored = Decimal(1).scaleb(-scale), Context(200, ROUND_HALF_UP).quantize
+    for name, doubles, decimals in ROUNDED:
+        found = pc.is_in(doubles, values)
+        for pair in zip(doubles.filter(found), decimals.filter(found), strict=True):
+            double, decimal = (Decimal(str(it) if it.is_valid else "nan") for it in pair)
+            # Another column may have a short double by chance.
+            is_long = len(double.normalize().as_tuple().digits) > sys.float_info.dig
+            if (is_long or name == declared.name) and stored(double, unit) != stored(decimal, unit):
+                return True
+    return False
 
 
 def to_frame(name: str, convert: Any, result: Any, *args: Any, **options: Any) -> Any:
@@ -52,15 +65,21 @@ def to_frame(name: str, convert: Any, result: Any, *args: Any, **options: Any) -
         # A chunk's decimals cannot be seen, so any of them may be rounded.
         frame = convert(result, *args, **options)
         for place in wide:
-            record(frame.iloc[:, place])
+            doubles = present(frame.iloc[:, place])
+            ROUNDED.append((columns[place][0], doubles, pa.nulls(len(doubles))))
         return frame
     if hasattr(result, "from_arrow"):
         return getattr(pending_rows(result), name)(*args, **options)
-    added = {f"__rounded_{at}": rounded(f"#{at + 1}", kind) for at, kind in wide.items()}
-    both = result.project(", ".join(["*", *(f"{sql} AS {it}" for it, sql in added.items())]))
-    frame = convert(both, *args, **options)
-    for column in added:
-        record(frame.pop(column))
+    added = [
+        f"{rounded(f'#{at + 1}', kind, form)} AS __{form}_{at}"
+        for at, kind in wide.items()
+        for form in FORMS
+    ]
+    frame = convert(result.project(", ".join(["*", *added])), *args, **options)
+    for at in wide:
+        doubles, decimals = (present(frame.pop(f"__{form}_{at}")) for form in FORMS)
+        if len(doubles):
+            ROUNDED.append((columns[at][0], doubles, decimals))
     return frame
 
 
@@ -77,20 +96,19 @@ def pending_rows(connection: Any) -> Any:
     return connection.from_arrow(rows).project(", ".join(casts))
 
 
-def rounded(column: str, kind: re.Match[str]) -> str:
-    """SQL for those doubles of the column whose shortest digits are not their decimal."""
+def rounded(column: str, kind: re.Match[str], form: str) -> str:
+    """SQL for those decimals of the column that the shortest digits of their doubles are not."""
 
-    def double(it: str) -> str:
+    def shown(it: str) -> str:
         again = f"TRY_CAST({it}::DOUBLE::VARCHAR AS {kind['type']})"
-        return f"CASE WHEN {again} IS DISTINCT FROM {it} THEN {it}::DOUBLE END"
+        return f"CASE WHEN {again} IS DISTINCT FROM {it} THEN {it}::{form} END"
 
     depth = kind["lists"].count("[")
     if not depth:
-        return double(column)
+        return shown(column)
     flat = "flatten(" * (depth - 1) + f"{column}::{kind['type']}{'[]' * depth}" + ")" * (depth - 1)
-    return f"list_distinct([{double('it')} FOR it IN {flat}])"
+    return f"[{shown('it')} FOR it IN {flat} IF {shown('it')} IS NOT NULL]"
 
 
-def record(column: Any) -> None:
-    if len(found := items(pa.array(column, from_pandas=True)).drop_null()):
-        ROUNDED.append(found)
+def present(column: Any) -> pa.Array:
+    return items(pa.array(column, from_pandas=True)).drop_null()

@@ -14,7 +14,7 @@ use rebundle_model::schema::{Columns, SourceColumn};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::losses::Turnover;
-use crate::stores::read_problem;
+use crate::stores::{footer, read_problem};
 use crate::{File, Version, columns};
 
 /// The hashes that are held at once. More rows take more passes.
@@ -73,14 +73,28 @@ pub(crate) async fn check(
     refuse_vanished_files(&files).await?;
     if flags.append && !flags.allow_duplicates {
         refuse_repeats(version.columns, &kept, &new).await?;
-        // A file that has grown by a column has its old rows too.
-        let is_old = |it: &&SourceColumn| columns::find(&previous.columns, &it.name).is_some();
-        let old = version.columns.iter().filter(is_old).cloned().collect_vec();
-        if old.len() < version.columns.len() {
-            refuse_repeats(&old, &named_as(&kept, &new), &named_as(&new, &kept)).await?;
-        }
+        refuse_grown(version.columns, &named_as(&kept, &new), &named_as(&new, &kept)).await?;
     }
     Ok(())
+}
+
+/// A file that has gained a column, or the first values of one, has its old rows too.
+async fn refuse_grown(
+    columns: &[SourceColumn],
+    kept: &[&File],
+    new: &[&File],
+) -> Result<(), Problem> {
+    let mut gained = columns.iter().collect_vec();
+    for file in kept {
+        let footer = footer(&file.input).await?;
+        let field = |name| footer.schema().field_with_name(name).ok();
+        gained.retain(|it| field(&it.name).is_none_or(|it| it.data_type().is_null()));
+        if gained.is_empty() {
+            return Ok(());
+        }
+    }
+    let old = columns.iter().filter(|it| !gained.contains(it)).cloned().collect_vec();
+    if old.is_empty() { Ok(()) } else { refuse_repeats(&old, kept, new).await }
 }
 
 fn csv_digest(file: &File) -> Option<&str> {

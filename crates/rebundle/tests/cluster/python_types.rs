@@ -278,3 +278,18 @@ fn a_rounded_decimal_is_refused_though_its_float_is_short_or_in_a_list() {
         assert_eq!(cluster.rows(&table, &["x"]), [[nested("[", exact, "]")]]);
     }
 }
+
+#[test]
+fn a_rounded_decimal_passes_where_the_stored_number_is_right() {
+    let (cluster, almost, plain) =
+        (with_python("", 1), "0.999999999999999999", "duckdb.sql(query).df()");
+    let (wide, one) = ("decimal128(38, 18)", "1.000000000000000000");
+    for (table, frame, stored, found) in [
+        ("fewer_places", plain, "decimal128(38, 2)", "1.00"),
+        ("hinted", "duckdb.sql(query).project('block_number, round(x, 2) x').df()", wide, one),
+        ("other", "duckdb.sql(query + 'y, 1.0 x').df()[['block_number', 'x']]", wide, one),
+    ] {
+        run(&cluster, table, &through_duckdbs_floats(almost, frame, stored), "").exits(0);
+        assert_eq!(cluster.rows(table, &["x"]), [[found]]);
+    }
+}

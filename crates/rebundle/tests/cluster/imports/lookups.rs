@@ -321,6 +321,7 @@ fn a_row_that_adds_up_those_above_is_refused() {
         "Grand Total,,0.3",
         "TOTAL:,3,0.15\n,,",
         "Summe,3,",
+        "\"\",Total,0.3",
         "Итого,3,",
         "Total,,0.4",
         "Total,3,\nAs of May,,",
@@ -334,6 +335,7 @@ fn a_row_that_adds_up_those_above_is_refused() {
         "Total,3,\na,1,\nb,2,\n",
         "a,1,\nb,2,\nc,3,\n",
         "USDC,6,0\nDAI,18,0\nTOTAL,18,0\n",
+        "USDC,9,\nUSDT,9,\nSOMA,18,\n",
         "NFT,0,\nDAI,18,\nTOTAL,18,\n",
     ] {
         import(sound).exits(0);
@@ -419,12 +421,17 @@ fn an_append_knows_a_folders_earlier_csv_though_a_type_has_changed() {
 #[test]
 fn a_file_that_has_gained_a_column_is_not_appended_to_its_own_rows() {
     let cluster = Cluster::start("");
-    cluster.write("k.csv", "id\n1\n");
-    cluster.ok("import k k.csv --lookup");
-    cluster.write("k.csv", "id,symbol\n1,WETH\n2,DAI\n");
-    cluster.run("import k k.csv --append").exits(2).says("has the row (1) already");
-    cluster.ok("import k k.csv");
-    assert_eq!(rows(&cluster, "k").as_array().unwrap().len(), 2);
+    for (table, before) in [("a", "id\n1\n"), ("b", "id,symbol\n1,NULL\n")] {
+        cluster.write("k.csv", before);
+        cluster.ok(&format!("import {table} k.csv --lookup"));
+        cluster.write("k.csv", "id,symbol\n1,NULL\n2,DAI\n");
+        cluster
+            .run(&format!("import {table} k.csv --append"))
+            .exits(2)
+            .says("has the row (1) already");
+        cluster.ok(&format!("import {table} k.csv"));
+        assert_eq!(rows(&cluster, table).as_array().unwrap().len(), 2);
+    }
 }
 
 #[test]

@@ -4,7 +4,7 @@ use super::records::{Cell, Flaw, Record};
 
 /// As spreadsheets write them, in the commonest languages.
 const LABELS: &str = "grand total|subtotal|sub-total|sum|total|totals|gesamt|gesamtergebnis|\
-    summe|zwischensumme|somme|sous-total|total général|suma|total general|soma|total geral|totale|\
+    summe|zwischensumme|somme|sous-total|total général|total general|total geral|totale|\
     totale complessivo|totaal|eindtotaal|итого|общий итог|合计|总计|小计|合計|総計|小計|합계|총합계";
 /// Of a sum, for the rounding of doubles.
 const TOLERANCE: f64 = 1e-9;
@@ -53,7 +53,7 @@ impl Totals {
 }
 
 fn is_labelled(row: &Record) -> bool {
-    row.iter().flatten().next().is_some_and(|label| {
+    row.iter().flatten().find(|it| !it.is_empty()).is_some_and(|label| {
         let label = label.trim_matches([' ', ':']).to_lowercase();
         LABELS.split('|').any(|it| it == label)
     })
