@@ -335,3 +335,26 @@ fn earlier_blocks_that_only_one_source_has_are_reported_until_all_have_them() {
     cluster.import_numbers("b", [0, 1, 3]);
     assert_eq!((reported("t"), cluster.numbers("t").len()), (vec![], 80));
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_joined_source_may_lose_rows_that_a_table_between_never_used() {
+    let cluster = with_numbers("", 1);
+    append(&cluster, "txs", 0, 2000);
+    cluster.ok("query 'select * from txs where n not between 200 and 400' --out some.parquet");
+    cluster.ok("import logs some.parquet --blocks 0:2000");
+    let joined = |from| {
+        format!(
+            "select l.block_number, l.n + x.n as n from {from} l left join txs x using (block_number)"
+        )
+    };
+    for (table, sql) in [("s", joined("logs")), ("t", "select * from s".into()), ("u", joined("t"))]
+    {
+        cluster.write("f.sql", sql);
+        cluster.ok(&format!("run f.sql --into {table}"));
+    }
+    cluster.ok("import txs some.parquet --replace --blocks 0:2000");
+    let refresh = cluster.run("refresh u");
+    assert!(!refresh.stderr.contains("which a table between"), "known issue");
+    refresh.exits(0);
+}

@@ -116,10 +116,10 @@ impl Model {
 
     /// For `--using`. An update stands for itself and those that it builds on in its last bundle.
     pub fn choose(&mut self, name: Name, using: &str, bundles: Bundles) {
-        let mut recipes = (0..BUNDLES).rev().map(|it| self.runs_of_recipe(name, it));
-        let mut recipes =
-            recipes.by_ref().zip((0..BUNDLES).rev()).filter(|it| !bundles.contains(&it.1));
-        let with_it = recipes.find(|it| it.0.iter().any(|it| it == using)).unwrap_or_default().0;
+        // All that it wrote may have been replaced.
+        let settled_first = (0..BUNDLES).rev().sorted_by_key(|it| bundles.contains(it));
+        let mut recipes = settled_first.map(|it| self.runs_of_recipe(name, it));
+        let with_it = recipes.find(|it| it.iter().any(|it| it == using)).unwrap_or_default();
         let runs = with_it.into_iter().take_while(|it| it != using).chain([using.into()]).collect();
         let (id, wrote, has_committed, is_at_tip, is_at_start, retracted) = Default::default();
         let (table, work) = (self.names[&name], Work::Choice(runs));
