@@ -8,7 +8,10 @@ order does so wherever the new value is null.
 **Cause:** Only a column that the target alone fed counted as joined.
 
 **Fix:** Any column that a join may fill from the target counts. Each retraction records how far its blocks came again unchanged,
-so that a daily overlap blocks no update.
+so that a daily overlap blocks no upsert.
+
+**Tried:** Letting any join to an older table pass after such an overlap. An independent review found forks that the comparison
+missed, so only upserts do: `a_join_to_an_older_table_waits_for_a_fork_in_a_widened_column_or_in_a_time`.
 
 **Test:** `an_upsert_that_may_keep_its_targets_values_waits_for_the_refresh_only_after_a_reorg`.
 

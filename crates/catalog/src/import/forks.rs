@@ -1,5 +1,7 @@
 //! Whether a source's next version is on another fork: by its block hashes, or else by its rows.
 
+use std::slice::from_ref;
+
 use rebundle_catalog_core::censuses::Stamps;
 use rebundle_catalog_core::chains::Witnesses;
 use rebundle_catalog_core::records::Table;
@@ -12,7 +14,7 @@ use rebundle_model::schema::SourceColumn;
 use rebundle_model::table::SourceFile;
 use rebundle_model::{BlockRange, BlockSet};
 use rebundle_node::Caller;
-use rebundle_sources::columns::is_surely_stamp;
+use rebundle_sources::columns::{find, is_surely_stamp, merge};
 
 use crate::{Shared, stored};
 
@@ -91,7 +93,12 @@ impl Versions<'_> {
         let last = BlockRange { start: all.end().saturating_sub(MAX_BLOCKS_READ), end: u64::MAX };
         let blocks = all.intersection(&last.into());
         let block_column = old.block_column.clone();
-        let columns = old.columns.iter().filter(|it| new.columns.contains(it));
+        // The old files can be read with a type that has only been widened.
+        let merged = new.columns.iter().filter_map(|it| {
+            merge(from_ref(find(&old.columns, &it.name)?), from_ref(it)).ok()?.pop()
+        });
+        let merged = Vec::from_iter(merged);
+        let columns = new.columns.iter().filter(|it| merged.contains(it));
         let columns =
             Vec::from_iter(columns.filter(|it| it.name == block_column || !is_stamp(it)).cloned());
         if blocks.is_empty() || columns.iter().all(|it| it.name != block_column) {

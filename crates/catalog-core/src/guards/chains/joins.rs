@@ -30,10 +30,11 @@ impl Check<'_> {
         target: Option<&Table>,
     ) -> Result<Vec<Fork>> {
         let ChainQuestion { reads, whole, apart, allow_other_chain, flow, .. } = question;
-        let upserted = target.map(|it| it.id).filter(|id| {
-            let at = reads.sources.iter().position(|it| it.0 == *id);
-            apart.is_some() && flow.as_ref().zip(at).is_some_and(|(it, at)| is_upsert(it, at))
-        });
+        let upsert =
+            target.zip(flow.as_ref()).filter(|_| apart.is_some()).and_then(|(it, flow)| {
+                let at = reads.sources.iter().position(|pin| pin.0 == it.id)?;
+                Some((it.id, Upsert::of(flow, at)?))
+            });
         let pins = reads.sources.iter().chain(whole).unique().filter(|_| !allow_other_chain);
         let sources: Vec<_> = pins.map(|it| self.source(*it)).try_collect()?;
         let mut all = Vec::new();
@@ -46,8 +47,12 @@ impl Check<'_> {
             let bundles = if is_whole { &every_bundle() } else { &reads.bundles };
             let mut found = self.all_forks(pair, bundles)?;
             found.retain(|it| it.evidence == Evidence::FewHashes);
-            for pair in [[a, b], [b, a]].into_iter().filter(|it| Some(it[1].table.id) != upserted) {
-                found.extend(self.unfollowed(pair, bundles)?);
+            for pair in [[a, b], [b, a]] {
+                match upsert.filter(|it| it.0 == pair[1].table.id).map(|it| it.1) {
+                    Some(Upsert::OfRows) => {}
+                    Some(Upsert::OfValues) => found.extend(self.unfollowed(pair, bundles, true)?),
+                    None => found.extend(self.unfollowed(pair, bundles, false)?),
+                }
             }
             if let Some(fork) = found.first().filter(|_| is_whole && apart.is_some()) {
                 return Err(fork.refusal().hint(fork.way_on()));
@@ -58,24 +63,31 @@ impl Check<'_> {
     }
 
     /// The reorgs that the `first` source's rows have followed, and the `second`'s have not.
-    fn unfollowed(&self, [first, second]: [&Source; 2], bundles: &BundleSet) -> Result<Vec<Fork>> {
+    fn unfollowed(
+        &self,
+        [first, second]: [&Source; 2],
+        bundles: &BundleSet,
+        may_overlap: bool,
+    ) -> Result<Vec<Fork>> {
         let behind = |pin: (TableId, TableVersion)| {
             provenance::of_run(self.records, &[pin], pin.0, bundles).map(|it| it.kept)
         };
         let ahead = behind((first.table.id, first.version))?;
         let lagging = behind((second.table.id, second.version))?;
-        let find = |stale| self.lags([(first, &ahead), (second, &lagging)], stale);
+        let find = |stale| self.lags([(first, &ahead), (second, &lagging)], stale, may_overlap);
         match find([every_bundle(), every_bundle()])?[..] {
             [] => Ok(Vec::new()),
             _ => find([self.stale_in(first)?, self.stale_in(second)?]),
         }
     }
 
-    /// Bundles that are not `stale` have the rows of the present imports.
+    /// Bundles that are not `stale` have the rows of the present imports. If they `may_overlap`, blocks that
+    /// came again unchanged are no reorg.
     fn lags(
         &self,
         [(first, ahead), (second, lagging)]: [(&Source, &Imports); 2],
         stale: [BundleSet; 2],
+        may_overlap: bool,
     ) -> Result<Vec<Fork>> {
         let (records, mut old, mut found) = (self.records, Imports::default(), Vec::new());
         old.extend(lagging, &stale[1]);
@@ -84,9 +96,9 @@ impl Check<'_> {
             iproduct!(ahead.iter(), lagging.iter().collect_vec())
         {
             let mut blocks = orphans.of(&[other]);
-            if own == other {
+            if own == other && may_overlap {
                 blocks = blocks.difference(&retracted::unchanged(records, (other, its), &blocks)?);
-            } else {
+            } else if own != other {
                 let Witnessed(mut reorgs) = Witnessed::load(records, other)?;
                 let retractions = Retractions::load(records, own)?;
                 reorgs.retain(|it| it.taken_by.0 == own && retractions.stands(it.taken_by.1));
@@ -121,16 +133,30 @@ impl Check<'_> {
     }
 }
 
-/// Whether other sources' rows take the place of that `target`'s, which is how it takes a reorg. They
-/// do not if a join may give them any of its values, as `coalesce` does in either order.
-fn is_upsert(flow: &Flow, target: usize) -> bool {
-    let is_joined = |it: &ColumnFlow| {
-        let keys = || it.keyed_by.iter().map(|it| it.source == target);
-        let values = || it.from.iter().map(|it| it.source == target);
-        values().contains(&true)
-            && keys().contains(&false)
-            && (keys().contains(&true) || !values().contains(&false))
-    };
-    !flow.bases.iter().map(|it| it.contains(&target)).all_equal()
-        && !flow.columns.values().any(is_joined)
+/// A function in which other sources' rows take the place of its target's.
+#[derive(Clone, Copy)]
+enum Upsert {
+    /// That is how it takes a reorg.
+    OfRows,
+    /// A join may give them some of the target's values, as `coalesce` does in either order.
+    OfValues,
+}
+
+impl Upsert {
+    /// None if a join gives those rows a column that only the `target` has.
+    fn of(flow: &Flow, target: usize) -> Option<Self> {
+        let mut found = Self::OfRows;
+        for ColumnFlow { from, keyed_by, .. } in flow.columns.values() {
+            let keys = || keyed_by.iter().map(|it| it.source == target);
+            let values = || from.iter().map(|it| it.source == target);
+            if values().contains(&true) && keys().contains(&false) {
+                if !values().contains(&false) {
+                    return None;
+                } else if keys().contains(&true) {
+                    found = Self::OfValues;
+                }
+            }
+        }
+        (!flow.bases.iter().map(|it| it.contains(&target)).all_equal()).then_some(found)
+    }
 }

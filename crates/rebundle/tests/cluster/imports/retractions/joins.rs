@@ -416,3 +416,31 @@ fn a_reorg_shows_in_one_column_of_text() {
 fn known_issue_a_stamp_in_text_may_have_any_name() {
     assert_eq!(refresh_after_another_origin(), 0, "known issue");
 }
+
+#[test]
+fn a_join_to_an_older_table_waits_for_a_fork_in_a_widened_column_or_in_a_time() {
+    let cluster = Cluster::start("");
+    for (name, column, values, kind) in [
+        ("wide", "n", ["b::int", "b + 1"], "full"),
+        ("timed", "expires_at", ["to_timestamp(b * 12)", "to_timestamp(b * 12 + 86400)"], "inner"),
+    ] {
+        let import = |start: u32, value: &str, options: &str| {
+            let query = format!(
+                "select b as block_number, {value} as {column} from range({start}, 2000) r(b)"
+            );
+            write_query(&cluster, &format!("{name}{start}/x"), &query);
+            cluster.ok(&format!("import {name} {name}{start} {options}"));
+        };
+        import(0, values[0], "");
+        runs(&cluster, &format!("select * from {name}"), &format!("of_{name}"));
+        import(1990, values[1], "--from-block 1990");
+        let cast = if column == "n" { "::int" } else { "" };
+        let sql = format!(
+            "select coalesce(l.block_number, t.block_number) as block_number, \
+             coalesce(t.{column}, l.{column}){cast} as {column} \
+             from {name} l {kind} join of_{name} t on l.block_number = t.block_number"
+        );
+        cluster.write("f.sql", sql);
+        cluster.run(&format!("run f.sql --into of_{name}")).exits(2).says("different forks");
+    }
+}
