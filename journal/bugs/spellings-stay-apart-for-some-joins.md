@@ -12,3 +12,6 @@ filtered after it.
 **Test:** `spellings_are_merged_for_as_of_joins_rollups_and_later_conditions`
 
 **Cost:** None.
+
+**Again:** An independent review found rows doubled beside a running `sum`, whose rewrite puts a projection between two windows.
+The search for tested windows now passes those.

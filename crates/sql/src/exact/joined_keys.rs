@@ -175,8 +175,8 @@ fn merge(
         }
         Plan::Filter(filter) => {
             let tested = filter.predicate.column_refs().into_iter().cloned().collect_vec();
-            let windows =
-                node.map_children(|it| windows::merge_partitions(it, &tested, &compared))?;
+            let uses = windows::Uses { tested, compared: compared.clone() };
+            let windows = node.map_children(|it| windows::merge(it, uses.clone(), merged))?;
             windows.transform_data(|node| in_inputs(node, &compared, merged))
         }
         Plan::SubqueryAlias(it) => {

@@ -9,6 +9,9 @@ const TABLES: &str = "WITH t(token) AS (VALUES ('0xab'), ('usdc')), \
 async fn a_distinct_list_with_two_spellings_doubles_no_row() {
     for list in [
         "SELECT DISTINCT token FROM v",
+        "SELECT token FROM (SELECT token, row_number() OVER w AS r, sum(n::INT) OVER w AS s, \
+         count(*) OVER (PARTITION BY token) AS c FROM v WINDOW w AS (PARTITION BY token ORDER BY n) \
+         LIMIT 9) WHERE r = 1 AND s + c > 0",
         "SELECT DISTINCT ON (token) token, n FROM v",
         "SELECT token FROM v UNION SELECT token FROM t",
         "SELECT token FROM v GROUP BY n, token HAVING count(DISTINCT n) = 1 ORDER BY 1 LIMIT 9",

@@ -13,8 +13,8 @@ use super::{Merged, bare, compared_by, has_spellings, passed, with_names};
 /// The columns of a node that conditions test, and those that joins compare.
 #[derive(Clone)]
 pub struct Uses {
-    tested: Vec<Column>,
-    compared: Vec<Column>,
+    pub tested: Vec<Column>,
+    pub compared: Vec<Column>,
 }
 
 impl Uses {
@@ -45,7 +45,10 @@ pub fn merge(
     use LogicalPlan as Plan;
     match &node {
         _ if uses.tested.is_empty() => return Ok(Transformed::no(node)),
-        Plan::Window(_) => return merge_partitions(node, &uses.tested, &uses.compared),
+        Plan::Window(_) => {
+            let node = merge_partitions(node, &uses.tested, &uses.compared)?;
+            return node.transform_data(|it| it.map_children(|it| merge(it, uses.clone(), merged)));
+        }
         Plan::Projection(it) => uses = uses.below(&node, |at| passed(&it.expr[at])),
         Plan::SubqueryAlias(it) => {
             let below =
@@ -65,7 +68,7 @@ pub fn merge(
 }
 
 /// For the windows by whose outputs a filter chooses some rows of each key.
-pub fn merge_partitions(
+fn merge_partitions(
     mut node: LogicalPlan,
     tested: &[Column],
     compared: &[Column],
@@ -88,6 +91,5 @@ pub fn merge_partitions(
                 (NamePreserver::new_for_projection().save(named).restore(call), true);
         }
     }
-    Transformed::new_transformed(node, changed)
-        .transform_data(|node| node.map_children(|it| merge_partitions(it, tested, compared)))
+    Ok(Transformed::new_transformed(node, changed))
 }
