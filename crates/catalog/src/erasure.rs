@@ -25,8 +25,8 @@ pub async fn of_submit(
 ) -> ApiResult<Forecast> {
     caller.require_scheduler()?;
     let find = move |it: &dyn Records| erasure::of_submit(it, &question, &read::table(it, &name)?);
-    let Findings { shortfalls, watched, .. } = once_read(&shared, find).await?;
-    Ok(Json(Forecast { shortfalls, watched }))
+    let Findings { shortfalls, watched, rows_move, .. } = once_read(&shared, find).await?;
+    Ok(Json(Forecast { shortfalls, watched, rows_move }))
 }
 
 /// Passes whatever the edit itself will refuse for its names.

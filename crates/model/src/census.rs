@@ -231,6 +231,8 @@ pub struct Forecast {
     pub shortfalls: Vec<Shortfall>,
     /// The bundles in which only the run's output can show one.
     pub watched: BundleSet,
+    /// Rows may move between the run's bundles, so it would double some if it wrote only a part.
+    pub rows_move: bool,
 }
 
 /// What a run would read.

@@ -3,7 +3,6 @@
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
-use std::mem::replace;
 use std::rc::Rc;
 
 use itertools::Itertools;
@@ -140,7 +139,7 @@ impl<'a> Search<'a> {
         for read in all.iter().filter(|it| counts(it)) {
             let matched = picks.iter().flat_map(|it| &it.matched);
             for it in matched.filter(|it| it.lead.table == read.name.to_string()) {
-                self.lead(&it.lead, it.by, &all)?;
+                self.doubting(it.by == Match::Unknown, |own| own.lead(&it.lead, it.by, &all))?;
             }
         }
         for read in whole.iter().filter(|it| picks.is_none() && counts(it)) {
@@ -201,14 +200,24 @@ impl<'a> Search<'a> {
                 span = span.min(bound);
             }
         }
-        let known = if self.is_in_doubt { perhaps } else { later };
+        // The least of a value that rises, as a serial number does, stays where it is.
+        let known = if self.is_in_doubt || pick == Pick::Least { perhaps } else { later };
         *known = known.take().max(span);
         Ok(())
     }
 
     fn in_doubt(&mut self, table: &Table, name: Option<&String>, by: Match) -> Result<()> {
-        let was_in_doubt = replace(&mut self.is_in_doubt, true);
-        self.column(table, name, by)?;
+        self.doubting(true, |own| own.column(table, name, by))
+    }
+
+    fn doubting(
+        &mut self,
+        doubts: bool,
+        search: impl FnOnce(&mut Self) -> Result<()>,
+    ) -> Result<()> {
+        let was_in_doubt = self.is_in_doubt;
+        self.is_in_doubt |= doubts;
+        search(self)?;
         self.is_in_doubt = was_in_doubt;
         Ok(())
     }
@@ -221,7 +230,26 @@ impl<'a> Search<'a> {
         for Function { recipe, sources, whole } in &*self.functions(table)? {
             if let Some(picks) = &recipe.picks {
                 let wanted = picks.columns.iter().filter(|it| name.is_none_or(|name| it.0 == name));
-                wanted.flat_map(|it| it.1).try_for_each(|it| self.lead(it, by, whole))?;
+                for (name, leads) in wanted {
+                    // The other leads of a copy only say how its row was chosen.
+                    let is_copy = leads.iter().any(|it| matches!(it.way, Way::Copied(_)));
+                    for it in leads {
+                        // No plan shows every way in which a total can choose a row.
+                        let has_its_block = |read: &&Read| {
+                            it.table == read.name.to_string()
+                                && it.way == Way::Copied(read.table.block_column.clone())
+                        };
+                        if let Some(read) = whole
+                            .iter()
+                            .find(has_its_block)
+                            .filter(|_| by == Match::Equal && *name != table.block_column)
+                        {
+                            self.doubting(true, |own| own.picked(Pick::Other, read, &[]))?;
+                        }
+                        let doubts = is_copy && matches!(it.way, Way::Computed(_));
+                        self.doubting(doubts, |own| own.lead(it, by, whole))?;
+                    }
+                }
             } else if can_move_rows(recipe) {
                 for read in whole.iter().filter(|_| by != Match::Constant) {
                     self.picked(Pick::Other, read, &[])?;

@@ -70,7 +70,7 @@ pub enum Match {
     AtMost,
     /// It is compared with a constant.
     Constant,
-    /// The function has no plan.
+    /// The function has no plan, or the match is by way of another row.
     Unknown,
 }
 

@@ -264,7 +264,7 @@ impl Submitter {
             checked.columns_read = pass.columns_read(checked.columns_read);
         }
         let flow = Flow::or_unknown(checked.flow.as_ref(), &checked.columns, pins.len());
-        let Forecast { shortfalls, watched } =
+        let Forecast { shortfalls, watched, rows_move } =
             self.targets.shortfalls(target, tables, wanted.clone(), flow).await?;
         let guarded = async {
             let mut chosen = choose(&shortfalls, &chains.forks)?;
@@ -310,7 +310,7 @@ impl Submitter {
             listings,
             chosen,
             // With `--skip-gaps`, the user has asked for whichever bundles can be written.
-            watched: if request.skip_gaps { BundleSet::default() } else { watched },
+            watched: if request.skip_gaps && !rows_move { BundleSet::default() } else { watched },
             block_column,
             checked,
             other_digests,

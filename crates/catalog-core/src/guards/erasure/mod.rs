@@ -54,6 +54,8 @@ pub struct Findings {
     pub comparisons: Vec<Comparison>,
     /// The bundles for which a run will need one.
     pub watched: BundleSet,
+    /// As in a [`Forecast`](rebundle_model::census::Forecast).
+    pub rows_move: bool,
     /// The imports that lack a census which it asked for.
     pub uncounted: BTreeSet<TableId>,
     /// Until workers have [compared](crate::likeness) their exports, those count as differing.
@@ -81,7 +83,8 @@ pub fn of_submit(
     new.roles = provenance::roles(records, sources, flow, &target.block_column, bundles)?;
     let is_update = sources.iter().any(|(id, _)| *id == target.id);
     let mut found = examine(records, (target, bundles), &new, is_update, None)?;
-    found.watched = found.watched.union(&overhang::watched(records, question, target)?);
+    let moving = overhang::watched(records, question, target)?;
+    (found.watched, found.rows_move) = (found.watched.union(&moving), !moving.is_empty());
     Ok(found)
 }
 

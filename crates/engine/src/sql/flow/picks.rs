@@ -144,7 +144,13 @@ impl Node {
 
     /// Returns what a row is chosen by, if it stays where that `condition` `holds`, or where it does not.
     fn note(&mut self, condition: &Expr, holds: bool, scope: &Scope) -> Vec<Trace> {
-        let found = scope.matched(condition, holds);
+        let mut found = scope.matched(condition, holds);
+        // A condition among whole tables asks nothing of a bundled row.
+        let named =
+            condition.column_refs().into_iter().map(|it| scope.value(&Expr::Column(it.clone())));
+        if Value::any_of(named).traces.iter().all(|it| !it.is_bundled) {
+            found.iter_mut().filter(|it| it.1 == Match::Equal).for_each(|it| it.1 = Match::Unknown);
+        }
         let others = found.iter().filter(|(it, by)| match it.is_bundled {
             // A function's own totals of its bundled sources show in its drift.
             true => !matches!(it.lead.way, Way::Picked(_)),

@@ -121,6 +121,12 @@ fn a_fix_reaches_joins_by_keys_and_plain_filters_while_a_source_lags() {
         ("ranked", RANKED),
         ("above", "select * from a where n >= (select avg(n) - 10 from a)"),
         ("peaks", "select * from a qualify n = max(n) over (partition by k)"),
+        (
+            "pools",
+            "select k, max(n % 5) as token, count(*) as c, count(hash) as d, min(n) as least from a group by k",
+        ),
+        ("tokens", "select distinct n % 5 as token from slow"),
+        ("named", "select k, pools.token from pools join tokens on pools.token = tokens.token"),
         ("top", "select k from m order by size desc, k limit 25"),
         ("largest", "select k from a group by k order by sum(n) desc limit 25"),
     ];
@@ -139,6 +145,10 @@ fn a_fix_reaches_joins_by_keys_and_plain_filters_while_a_source_lags() {
         "late x join ranked on x.block_number = ranked.block_number where ranked.k < 12",
         "late x join above on x.block_number = above.block_number",
         "late x join peaks on x.k = peaks.k",
+        "late x join pools on x.k = pools.k join tokens on pools.token = tokens.token",
+        "late x join pools on x.k = pools.k where c = d",
+        "late x join pools on x.n = least",
+        "late x join named on x.k = named.k",
         "late x join top on x.k = top.k",
         "late x where k in (select k from largest)",
     ];
@@ -208,7 +218,7 @@ fn rows_wait_before_another_sources_start_and_in_its_gap() {
         import("a", &[]);
         import("late", &[]);
         let seen = format!(
-            "select {pick}(block_number) as block_number, n % 20 as n from a where n < 50 group by 2"
+            "select {pick}(block_number) as block_number, n % 20 as n from a where n < 51 group by 2"
         );
         run(&cluster, &seen, "--into seen").exits(0);
         run(&cluster, &seen.replace("as block_number", "as place"), "--into m").exits(0);
@@ -253,4 +263,29 @@ fn an_update_hides_no_picks_of_a_function_without_a_plan() {
     let cluster = with_python_of_latest_rows();
     run(&cluster, "select block_number, abs(n) as n from t", "--into t").exits(0);
     wait_for_the_lag(&cluster, &["t".into()]);
+}
+
+#[test]
+fn a_block_in_a_total_counts_as_picked_however_its_row_was_chosen() {
+    let tables = [
+        (
+            "listed",
+            "select array_agg(block_number order by block_number)[-1] as last from a group by k",
+        ),
+        (
+            "counted",
+            "select block_number as last from a qualify count(*) over (partition by k order by block_number desc) = 1",
+        ),
+        (
+            "nearest",
+            "select arg_min(block_number, abs(block_number - 9000)) as last from a group by k",
+        ),
+        (
+            "shared",
+            "select block_number as last from a qualify cume_dist() over (partition by k order by n) > 0.9",
+        ),
+    ];
+    let cluster = with_totals("", &tables);
+    let joins = tables.map(|(table, _)| format!("BOTH join {table} on x.block_number = last"));
+    wait_for_the_lag(&cluster, &join_each(&cluster, &joins.each_ref().map(String::as_str)));
 }

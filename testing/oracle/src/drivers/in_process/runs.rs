@@ -139,7 +139,8 @@ impl Cluster {
             python: Default::default(),
             preview: Vec::new(),
         };
-        let watched = if request.skip_gaps { Default::default() } else { found.watched };
+        let watched =
+            if request.skip_gaps && !found.rows_move { Default::default() } else { found.watched };
         Ok(Box::new(CheckedRun {
             digest,
             other_digests: Vec::new(),

@@ -37,7 +37,11 @@ pub fn compared(a: &Value, op: Operator, b: &Value) -> Vec<(Trace, Match)> {
         Way::Picked(pick) => by.follows(pick),
     };
     let each = [(a, of_a), (b, of_b)].into_iter();
-    let each = each.flat_map(|(side, by)| side.all_traces().map(move |it| (it.clone(), by)));
+    let each = each.flat_map(|(side, by)| {
+        let of_its_row = side.chosen_by.iter().filter(move |_| by == Match::Equal);
+        let own = side.traces.iter().map(move |it| (it.clone(), by));
+        own.chain(of_its_row.map(|it| (it.clone(), Match::Unknown)))
+    });
     each.filter(may_follow).collect()
 }
 

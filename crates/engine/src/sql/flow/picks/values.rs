@@ -82,7 +82,9 @@ impl Trace {
     /// What the other values of a row get from its match.
     pub fn of_chosen_row((mut trace, by): (Self, Match)) -> Option<Self> {
         trace.lead.way = match (trace.lead.way, by) {
-            (Way::Copied(it) | Way::Computed(it), Match::Equal) => Way::Computed(it),
+            (Way::Copied(it) | Way::Computed(it), Match::Equal | Match::Unknown) => {
+                Way::Computed(it)
+            }
             (Way::Copied(it) | Way::Computed(it), Match::Constant) => Way::Filtered(it),
             // Only the catalog can tell whether a bound by a stored column is a plain filter.
             (Way::Copied(_) | Way::Computed(_), _) => return None,
@@ -124,16 +126,12 @@ impl Value {
         flag
     }
 
-    pub fn all_traces(&self) -> impl Iterator<Item = &Trace> {
-        self.traces.union(&self.chosen_by)
-    }
-
     pub fn origins(&self) -> BTreeSet<(String, Way)> {
         self.traces.iter().map(|it| (it.lead.table.clone(), it.lead.way.clone())).collect()
     }
 
     pub fn leads(&self) -> BTreeSet<Lead> {
-        self.all_traces().map(|it| it.lead.clone()).collect()
+        self.traces.union(&self.chosen_by).map(|it| it.lead.clone()).collect()
     }
 
     pub fn computed(mut self) -> Self {
@@ -148,6 +146,12 @@ impl Value {
     /// The rows of that `table` end where any of these `others` does.
     pub fn end_with(&mut self, table: &str, others: &BTreeSet<String>) {
         self.change(|it| it.within.extend(others.iter().filter(|_| it.table == table).cloned()));
+    }
+
+    fn is_computed(&self) -> bool {
+        self.traces
+            .iter()
+            .any(|it| !matches!(it.lead.way, Way::Copied(_) | Way::Picked(Pick::Earliest)))
     }
 
     fn picked(mut self, pick: Pick) -> Self {
@@ -170,7 +174,8 @@ impl Ranking {
         {
             return value.clone();
         }
-        let is_key = value.traces == self.key.traces || value.is_place && self.key.is_place;
+        let is_key =
+            value.traces == self.key.traces || value.is_place && self.first == Pick::Greatest;
         value.clone().picked(if is_key || self.first == Pick::Earliest {
             self.first
         } else {
@@ -210,6 +215,9 @@ impl Scope<'_> {
                 Value::default()
             }
             Expr::Alias(_) | Expr::Cast(_) | Expr::TryCast(_) | Expr::ScalarSubquery(_) => {
+                self.operands(expr)
+            }
+            Expr::ScalarFunction(it) if matches!(it.name(), "greatest" | "least") => {
                 self.operands(expr)
             }
             Expr::Case(it) => {
@@ -253,9 +261,10 @@ impl Scope<'_> {
             // The last row has none.
             "lead" => Value { ranking: None, ..Value::any_of(chain!([read], rank(&backwards))) },
             "lag" => read,
-            "first_value" | "nth_value" | "array_agg" => first(order, read),
+            "first_value" => first(order, read),
+            "array_agg" | "nth_value" => read.picked(Pick::Other),
             "last_value" => first(&backwards, read),
-            "min" if read.is_place => read.picked(Pick::Earliest),
+            "min" if read.is_place && !read.is_computed() => read.picked(Pick::Earliest),
             "min" => read.picked(Pick::Least),
             "max" => read.picked(Pick::Greatest),
             _ => {
@@ -263,7 +272,10 @@ impl Scope<'_> {
                     let each = self.tables.iter();
                     read.traces.extend(each.map(|it| Trace::new(it, Way::Picked(Pick::Summary))));
                 }
-                read.picked(Pick::Summary)
+                // One that runs backwards is a rank too.
+                let rank = rank(order)
+                    .filter(|it| it.ranking.as_ref().is_some_and(|it| it.first == Pick::Greatest));
+                Value { ranking: None, ..Value::any_of(chain!([read.picked(Pick::Summary)], rank)) }
             }
         }
     }
@@ -272,7 +284,7 @@ impl Scope<'_> {
     pub fn ranking(&self, groups: &[Expr], order: &[SortExpr], is_narrow: bool) -> Option<Ranking> {
         let SortExpr { expr, asc, .. } = order.iter().find(|it| !groups.contains(&it.expr))?;
         let key = Some(self.value(expr)).filter(|it| it.is_place || it.is_of_a_row)?;
-        let first = match (asc, key.is_place) {
+        let first = match (asc, key.is_place && !key.is_computed()) {
             (true, true) => Pick::Earliest,
             (true, false) => Pick::Least,
             (false, _) => Pick::Greatest,
