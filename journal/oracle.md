@@ -154,7 +154,7 @@ So 100,000 seeds have not held on these rules.
 |---|---|
 | An export was short when the bundle first read it | Only if the bundle had read one that lacks as much of that block. Adding a `LEFT JOIN` and then editing reaches every function of it |
 | A new import has the old one's counts | It must have the lost row too |
-| Another source's fall was vouched for | Gone |
+| Another source's fall was vouched for | Only for a row that nothing read has any more, and whose every source lacks it by the user's word. No function could keep that |
 | `--replace` vouches for a whole bundle | Only from the first block that changed to the last |
 | An import without a key keeps its counts | It must keep its rows |
 | To add a source is never plain work | It is, if the sources are whole and without silences, and the rows stay |

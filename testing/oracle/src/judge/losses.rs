@@ -120,7 +120,8 @@ impl Swap<'_> {
                 now().next().is_some()
                     && now().all(|it| !has_it(it) && it.block(block).has_users_word())
             });
-            let is_withdrawn = is_withdrawn.dedup().eq([true]);
+            let is_withdrawn =
+                is_withdrawn.dedup().eq([true]) && !self.reads.iter().any(|it| has_it(it));
             let is_blameless =
                 |it: &Version| is_withdrawn && old.reads.iter().any(|was| std::ptr::eq(&**was, it));
             let suspects = self.reads.iter().filter(|it| !is_blameless(it));

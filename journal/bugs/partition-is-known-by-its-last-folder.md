@@ -1,0 +1,15 @@
+# A partition was known only by its last folder
+
+**Found by:** An independent test of lookups.
+
+**How it showed:** An export lacked `year=2023/month=1` and gained `year=2024/month=1`. It was imported, and a month's prices
+became nulls. Corrections in two levels of folders were refused, and so was one under a new random name.
+
+**Cause:** An upload recorded only its last folder. And a partition had a successor only if no file of the export had stayed the
+same.
+
+**Fix:** An upload records its partitions too. A partition whose files all have new UUIDs, and no fewer rows, is rewritten.
+
+**Test:** The last two in `imports/shares.rs`.
+
+**Cost:** Uploads of earlier releases are known by their last folder until their next import.
