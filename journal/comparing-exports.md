@@ -20,6 +20,16 @@ of the two censuses and the columns that were read, and the swap only looks it u
 
 Only the columns that were read count, since two extractions often differ in a column such as the node's name.
 
+## Wrong guesses
+
+An independent review found these.
+
+| We thought | But |
+|---|---|
+| The columns that the old function read are enough | An edit filtered on another, which had nulls only in the new export |
+| All values of a stamp are alike | A function read `updated_at`, and the new export had zeros there |
+| Unequal sums mean lost values | The new export may only fill nulls. The files now decide |
+
 ## What it leaves out
 
 With equal counts, each column is summed alone. Values that change places among the rows of one block are not noticed, unless nothing else changes and the output is compared.

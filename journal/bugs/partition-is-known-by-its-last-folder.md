@@ -8,7 +8,7 @@ became nulls. Corrections in two levels of folders were refused, and so was one 
 **Cause:** An upload recorded only its last folder. And a partition had a successor only if no file of the export had stayed the
 same.
 
-**Fix:** An upload records its partitions too. A partition whose files all have new UUIDs, and no fewer rows, is rewritten.
+**Fix:** An upload records its partitions too. A partition whose only file has a new UUID, and no fewer rows, is rewritten.
 
 **Test:** The last two in `imports/shares.rs`.
 

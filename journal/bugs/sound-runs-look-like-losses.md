@@ -30,10 +30,12 @@ bundle, which is untrue of a source that ends inside it.
 |---|---|
 | A fuller export that changes totals, or comes with an edit. A longer one with other column names | It [has the old one's values](../comparing-exports.md) |
 | An edit that drops one of two equal, joined exports | The same |
-| A smaller dataset with other columns that is read whole, if the table keeps all | The output |
 | A partial last bundle whose input had expired, if it keeps all | The output |
 | An import of less than a bundle that `--blocks` vouched for | Its censuses |
 | An empty `logs__` file beside the shards `w1_logs__` | No share has rows where the whole has none |
+
+**Failed attempt:** To leave a smaller dataset that is read whole to the output. The leeway for times and indexed rows presumes equal counts, so a short
+export with one more column gave stale prices.
 
 ## Proved
 
@@ -52,4 +54,4 @@ In `imports/incomplete/twins.rs`, each sound case has the bytes and commands of 
 | A filter leaves out every fifth raw log | The fifth shard is lost |
 
 That proves each kind of refusal necessary, and not every instance of it. These have no twin yet, and stay open: a total of a partial last bundle whose input had expired,
-a smaller export with the same columns that is read whole and changes nothing, a partition that `--only` leaves out, and loads of two chains that skip a number.
+a smaller export that is read whole and changes nothing, a partition that `--only` leaves out, and loads of two chains that skip a number.

@@ -13,7 +13,7 @@ use serde_with::{DeserializeFromStr, SerializeDisplay};
 use utoipa::ToSchema;
 
 use crate::flow::Flow;
-use crate::likeness::{SumsByBundle, ValueSums};
+use crate::likeness::{ColumnsRead, SumsByBundle, ValueSums};
 use crate::losses::Losses;
 use crate::table::{TablePin, TableVersion};
 use crate::{BUNDLE_BLOCKS, BlockSet, BundleId, BundleSet, TableId, TableName, list_ranges};
@@ -224,6 +224,7 @@ pub struct ShortfallQuestion {
     /// The tables that it would read whole.
     pub whole: Vec<TablePin>,
     pub flow: Flow,
+    pub columns_read: ColumnsRead,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -106,10 +106,10 @@ impl Question for Excerpt {
 /// Compares two exports in some bundles.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CompareExports {
-    /// It leaves out the bundles whose sums are recorded.
+    /// It is empty if its files are gone.
     pub old: Excerpt,
     pub new: Excerpt,
-    /// The columns of the old one that were read, if that is known.
+    /// The columns that are read of either, if that is known.
     pub read: Option<BTreeSet<String>>,
     pub bundles: BTreeMap<BundleId, Measure>,
 }

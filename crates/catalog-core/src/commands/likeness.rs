@@ -94,7 +94,7 @@ pub fn questions(
         });
         let readable = zip(dues, zip(olds?, news?)).filter_map(|(due, (old, new))| {
             let CensusId(census) = due.of.censuses[0].1[0];
-            let old = if matches!(due.measure, Measure::Recorded(_)) { None } else { Some(old?) };
+            let old = if matches!(due.measure, Measure::Recorded(_)) { old } else { Some(old?) };
             Some(((old, new?, census), due))
         });
         for ((old, new, _), mut dues) in BTreeMap::from_iter(readable.into_group_map()) {

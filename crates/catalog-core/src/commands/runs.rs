@@ -8,7 +8,6 @@ use rebundle_model::api::runs::Redo;
 use rebundle_model::catalog_link::{Call, CallAnswer, Open, OpenKind, Opened, RequestId};
 use rebundle_model::flow::Flow;
 use rebundle_model::schema::Column;
-use rebundle_model::schema::Columns;
 use rebundle_model::table::{TablePin, TableVersion};
 use rebundle_model::{Problem, RunId, RunSeq, TableId, TableName, size};
 
@@ -246,11 +245,7 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
             let shown = if sources.is_empty() { &every_bundle() } else { &request.bundles };
             whole::add_imports(txn, whole_pins, shown, &mut behind.whole)?;
             whole::add_spanned(txn, whole_pins, &mut behind)?;
-            for pin in sources.iter().chain(whole_pins) {
-                if matches!(pin.columns, Columns::Imported(_)) {
-                    behind.add_columns(pin.id, columns_read.get(&pin.id));
-                }
-            }
+            behind.add_own_columns(sources.iter().chain(whole_pins).map(|it| it.id), columns_read);
             behind.allows_other_chain = clearance.is_none();
             whole::add_sizes(txn, whole_pins, &mut behind.sizes)?;
             let versions = whole_pins.iter().map(|it| (it.id, it.version));

@@ -24,7 +24,7 @@ use crate::{Records, Result};
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 pub struct Move {
     pub(crate) imports: [TableId; 2],
-    /// The columns of the old one that were read, if that is known.
+    /// The columns that are read of either, if that is known.
     pub(crate) read: Option<BTreeSet<String>>,
     /// Those of both so far. Each leaves less to compare.
     retractions: Vec<BlockRange>,
@@ -39,10 +39,10 @@ pub(crate) enum Evidence {
 }
 
 impl Move {
-    /// For rows with that `old` provenance.
+    /// With the provenance `behind` the held rows, and the new ones.
     pub(crate) fn new(
         records: &dyn Records,
-        old: &Provenance,
+        behind: [&Provenance; 2],
         imports: [TableId; 2],
         censuses: Vec<(BlockRange, [CensusId; 2])>,
     ) -> Result<Self> {
@@ -55,7 +55,8 @@ impl Move {
             .map(|it| it.blocks)
             .filter(is_near)
             .collect();
-        let read = old.columns_read.get(&imports[0]).cloned().flatten();
+        let [was, is] = [0, 1].map(|at| behind[at].columns_read.get(&imports[at])?.as_ref());
+        let read = was.zip(is).map(|(was, is)| was | is);
         Ok(Self { imports, read, retractions, censuses })
     }
 
@@ -110,7 +111,7 @@ impl Move {
         if let Some((had, has)) = old.values.as_ref().zip(new.values.as_ref())
             && old.rows == new.rows
             && let found = has.likeness(had, self.read.as_ref())
-            && (found > Likeness::Differs || vouched.is_empty())
+            && found > Likeness::Differs
         {
             return Ok(Evidence::Known(found));
         }

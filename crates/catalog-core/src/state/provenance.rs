@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use rebundle_model::flow::Part;
+use rebundle_model::likeness::ColumnsRead;
 use rebundle_model::{BlockRange, BlockSet, BundleId, BundleSet, RunId, TableId, TableName};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -181,6 +182,15 @@ impl Provenance {
     pub fn add_columns(&mut self, import: TableId, columns: Option<&BTreeSet<String>>) {
         let known = self.columns_read.entry(import).or_insert_with(|| columns.cloned());
         *known = known.as_ref().zip(columns).map(|(known, more)| known | more);
+    }
+
+    /// Notes what a run itself has `read` of these `tables`, which it has been given already.
+    pub fn add_own_columns(&mut self, tables: impl Iterator<Item = TableId>, read: &ColumnsRead) {
+        for id in tables {
+            if self.imports().chain(self.spanned.iter()).any(|it| it.0 == id) {
+                self.add_columns(id, read.get(&id));
+            }
+        }
     }
 
     /// Adds how each import was read for rows with this provenance `behind` them.

@@ -264,8 +264,10 @@ impl Submitter {
             checked.columns_read = pass.columns_read(checked.columns_read);
         }
         let flow = Flow::or_unknown(checked.flow.as_ref(), &checked.columns, pins.len());
-        let Forecast { shortfalls, watched, rows_move } =
-            self.targets.shortfalls(target, tables, wanted.clone(), flow).await?;
+        let Forecast { shortfalls, watched, rows_move } = self
+            .targets
+            .shortfalls(target, tables, wanted.clone(), (flow, checked.columns_read.clone()))
+            .await?;
         let guarded = async {
             let mut chosen = choose(&shortfalls, &chains.forks)?;
             if chains.depends_on_plan() {

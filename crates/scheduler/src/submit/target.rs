@@ -8,6 +8,7 @@ use rebundle_model::connection::Secret;
 use rebundle_model::flow::Flow;
 use rebundle_model::hash_keys::{HashQuestion, Repeats, SharedHashes};
 
+use rebundle_model::likeness::ColumnsRead;
 use rebundle_model::replay::ReplayPlan;
 use rebundle_model::slot_link::Checked;
 use rebundle_model::table::TablePin;
@@ -75,12 +76,16 @@ impl Targets {
         target: Option<&TablePin>,
         (sources, whole): (&[TablePin], &[TablePin]),
         bundles: BundleSet,
-        flow: Flow,
+        (flow, columns_read): (Flow, ColumnsRead),
     ) -> Result<Forecast, Problem> {
         let Some(target) = target else { return Ok(Forecast::default()) };
         let sources = sources.iter().map(|it| (it.id, it.version)).collect();
-        let question =
-            ShortfallQuestion { reads: Reads { sources, bundles }, whole: whole.into(), flow };
+        let question = ShortfallQuestion {
+            reads: Reads { sources, bundles },
+            whole: whole.into(),
+            flow,
+            columns_read,
+        };
         self.catalogs.shortfalls(&target.name, &question, &self.token).await
     }
 

@@ -2,18 +2,32 @@
 
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, Decimal128Type, Float64Type, Int64Type, TimeUnit};
+use arrow::datatypes::{
+    DataType, Decimal128Type, Decimal256Type, Float64Type, Int64Type, TimeUnit, i256,
+};
 use arrow::error::ArrowError;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// None for a null. Each extraction has its own stamps, so all of those are alike.
+/// None for a null. Each extraction has its own stamps, so all of those are alike, but for a zero or an empty one.
 pub fn of(values: &ArrayRef, is_stamp: bool) -> Result<Vec<Option<u64>>, ArrowError> {
     let nulls = values.logical_nulls();
     let rows =
         (0..values.len()).map(|at| nulls.as_ref().is_none_or(|it| it.is_valid(at)).then_some(at));
     Ok(match values.data_type() {
-        _ if is_stamp => rows.map(|at| at.map(|_| 1)).collect(),
+        _ if is_stamp => {
+            let blanks = [number(0, 0), xxh3_64(&[]), xxh3_64(&0_f64.to_le_bytes())];
+            of(values, false)?
+                .into_iter()
+                .map(|it| Some(1 + u64::from(blanks.contains(&it?))))
+                .collect()
+        }
+        DataType::Decimal256(_, scale) => {
+            let hash = |it: i256| {
+                it.to_i128().map_or_else(|| xxh3_64(&it.to_be_bytes()), |it| number(it, *scale))
+            };
+            values.as_primitive::<Decimal256Type>().iter().map(|it| it.map(hash)).collect()
+        }
         DataType::Dictionary(_, ty) => of(&cast(values, ty)?, false)?,
         DataType::UInt64 => decimals(values, 0)?,
         ty if ty.is_integer() => integers(values, 0)?,
@@ -66,8 +80,11 @@ fn number(mut digits: i128, mut scale: i8) -> u64 {
     xxh3_64(&digits.to_le_bytes()).wrapping_add_signed(scale.into())
 }
 
-/// Hex is the bytes that it spells.
+/// Decimal digits are their number, and hex is the bytes that it spells.
 fn text(text: &str, bytes: &mut Vec<u8>) -> u64 {
+    if let Some(digits) = text.parse().ok().filter(|_| text == "0" || !text.starts_with('0')) {
+        return number(digits, 0);
+    }
     let digits = text.strip_prefix("0x").unwrap_or(text);
     bytes.resize(digits.len() / 2, 0);
     xxh3_64(if const_hex::decode_to_slice(digits, bytes).is_ok() { bytes } else { text.as_bytes() })

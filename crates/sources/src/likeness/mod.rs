@@ -110,6 +110,14 @@ pub async fn compare(
     let all = value_columns(old).cloned().collect_vec();
     let mut were_read = all.clone();
     were_read.retain(|column| read.as_ref().is_none_or(|it| it.contains(&column.name)));
+    // Sums differ too where the new export only fills nulls.
+    let is_readable = |it: BundleId| !old.columns.is_empty() && had.of(it).is_some();
+    let differing = found.iter().filter(|it| *it.1 == Likeness::Differs && is_readable(*it.0));
+    let mut filled = BundleSet::from_iter(differing.map(|it| *it.0));
+    for column in were_read.clone() {
+        filled = filled.difference(&lacking_rows(access, [old, new], vec![column], &filled).await?);
+    }
+    found.extend(filled.iter().map(|it| (it, Likeness::WhereRead)));
     let mut left = BundleSet::from_iter(fuller);
     let tries = [(all, Likeness::Wholly), (were_read, Likeness::WhereRead)];
     for (columns, likeness) in tries.into_iter().dedup_by(|a, b| a.0 == b.0).collect_vec() {
@@ -146,7 +154,7 @@ async fn lacking_rows(
     Ok(lacking.into_iter().collect())
 }
 
-/// How much more often each row comes in the new files than in the old, which are the first.
+/// How much more often each row comes in the new files than in the old, which are the first. A lone null is none.
 #[derive(Clone)]
 struct Surplus {
     old_files: usize,
@@ -161,7 +169,10 @@ impl Tally for Surplus {
         let mut rows = vec![(0, if file < self.old_files { -1 } else { 1 }); batch.num_rows()];
         for column in &self.columns {
             let hashes = hashes::of(&batch[&column.name], is_surely_stamp(column))?;
-            zip(&mut rows, hashes).for_each(|(row, it)| row.0 = mix(it.unwrap_or(0), row.0));
+            for (row, hash) in zip(&mut rows, hashes) {
+                row.0 = mix(hash.unwrap_or(0), row.0);
+                row.1 *= i64::from(hash.is_some() || self.columns.len() > 1);
+            }
         }
         Ok(rows)
     }

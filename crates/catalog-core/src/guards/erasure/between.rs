@@ -4,16 +4,25 @@
 
 use itertools::Itertools;
 use rebundle_model::TableId;
+use rebundle_model::inspection::Leeway;
 
 use super::output::{Ground, Watch};
+use super::rivals::Stake;
 use crate::state::provenance::Provenance;
 use crate::state::records::{Content, Run, TableKind};
 use crate::state::store::Typed;
 use crate::state::{keys, succession};
 use crate::{Records, Result};
 
-/// Settles the `watches` of a `run` that reads no new import itself. Those of a move were settled whatever
-/// its function, and the others if that is the function of the `held` rows.
+/// False if it is of no column.
+fn mind_only_nulls(stake: &mut Stake) -> bool {
+    let Stake::Values { column, heirs, leeway, .. } = stake else { return false };
+    *leeway = if heirs.contains(column) { Leeway::AnyButNulls } else { Leeway::Dropped };
+    true
+}
+
+/// Settles the `watches` of a `run` that reads no new import itself. An edit may read a column that no table
+/// between has judged, so it is spared only the comparison of a move's values.
 pub(super) fn review(
     records: &dyn Records,
     (run, behind): (&Run, &Provenance),
@@ -44,11 +53,17 @@ pub(super) fn review(
         }
     }
     if !is_made_anew {
-        watches.retain(|it| match it.ground {
-            Ground::Move | Ground::Exchange => false,
+        watches.retain_mut(|it| match it.ground {
+            Ground::Move => is_edit && mind_only_nulls(&mut it.stake),
             Ground::Choice | Ground::Rejoin => is_edit,
             Ground::Other => true,
         });
+    } else if !is_edit {
+        // A filter here hides the nulls of a column that the old export did not have.
+        let moves = watches.iter().filter(|it| it.ground == Ground::Move).map(|it| &it.shortfall);
+        let rows =
+            moves.map(|it| Watch::over(&it.import, Stake::Rows, &it.import, it.blocks.clone()));
+        watches.extend(rows.map(|it| it.on(Ground::Move)).dedup().collect_vec());
     }
     Ok(())
 }

@@ -68,9 +68,14 @@ pub fn of_submit(
     question: &ShortfallQuestion,
     target: &Table,
 ) -> Result<Findings> {
-    let ShortfallQuestion { reads: Reads { sources, bundles }, whole, flow } = question;
+    let ShortfallQuestion { reads: Reads { sources, bundles }, whole, flow, columns_read } =
+        question;
     let mut new = provenance::of_run(records, sources, target.id, bundles)?;
     add_spanned(records, whole, &mut new)?;
+    new.add_own_columns(
+        sources.iter().map(|it| it.0).chain(whole.iter().map(|it| it.id)),
+        columns_read,
+    );
     // A table without blocks has one commit, which needs no forecast.
     if sources.is_empty() {
         let mut found = Findings::default();

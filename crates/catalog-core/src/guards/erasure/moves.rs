@@ -33,7 +33,7 @@ impl Moves {
         replacement: &Replacement,
         censuses: &[Option<Census>],
     ) -> Result<Self> {
-        let Replacement { bundle, before, now, rivalries, behind: [old, _], .. } = replacement;
+        let Replacement { bundle, before, now, rivalries, behind, .. } = replacement;
         let mut all = Self::default();
         let Some((olds, news)) = censuses.split_at_checked(before.len()) else { return Ok(all) };
         let is_new = |import: &TableId| before.iter().all(|was| was.import != *import);
@@ -51,7 +51,8 @@ impl Moves {
             let rows = |it: &(_, &Census)| it.1.rows.unpack().iter().sum::<u64>();
             let Some(was) = states(before, olds, imports[0]).max_by_key(rows) else { continue };
             for is in states(now, news, imports[1]) {
-                let it = Move::new(records, old, imports, vec![(bundle.blocks(), [was.0, is.0])])?;
+                let it =
+                    Move::new(records, *behind, imports, vec![(bundle.blocks(), [was.0, is.0])])?;
                 match it.evidence(records, [was.1, is.1])? {
                     Evidence::Known(found) => all.add(it, Some(found)),
                     Evidence::Due(..) if are_rivals => all.add(it, None),
@@ -75,7 +76,7 @@ impl Moves {
                 is.3.overlapping(blocks)
                     .map(move |(blocks, has)| (blocks, [had.census, has.census]))
             });
-            let it = Move::new(records, old, [was.0, is.0], censuses.collect())?;
+            let it = Move::new(records, [old, new], [was.0, is.0], censuses.collect())?;
             let found = it.recorded(records)?;
             all.add(it, found);
         }

@@ -27,8 +27,6 @@ pub struct Watch {
 pub enum Ground {
     /// Its import has an old one's counts, which is enough if the held rows cannot be read.
     Move,
-    /// Its import takes the place of one with other columns and values.
-    Exchange,
     /// Its import chooses rows, so fewer of those are the plainer sign.
     Choice,
     /// Its import is only joined once more, or a table between has gained or lost a join.
@@ -174,9 +172,7 @@ impl Comparison {
         });
         match column.map(|at| self.of_columns[at].clone()) {
             Some((it, Ground::Choice)) => of_rows.or(Some(it)),
-            Some((it, Ground::Move | Ground::Exchange | Ground::Rejoin | Ground::Other)) => {
-                Some(it)
-            }
+            Some((it, Ground::Move | Ground::Rejoin | Ground::Other)) => Some(it),
             None => of_rows,
         }
     }

@@ -40,11 +40,10 @@ pub(super) fn watches(replacement: &Replacement, known: &Moves) -> Vec<Watch> {
         .filter(|it| !known.vouched.contains(&it.1.0))
     {
         let scrutiny = replacement.scrutiny(likeness(&(was, is)), only_moves);
-        let is_other = was.2 != is.2 && likeness(&(was, is)) == Likeness::Differs;
-        let ground = if is_other { Ground::Exchange } else { Ground::Move };
         let stakes = stakes_of_move(casts, (was.0, was.2 == is.2), scrutiny).into_iter();
         all.extend(
-            stakes.map(|it| Watch::over(was.1, it, is.1, blocks(old, is.3, bundle)).on(ground)),
+            stakes
+                .map(|it| Watch::over(was.1, it, is.1, blocks(old, is.3, bundle)).on(Ground::Move)),
         );
     }
     for (id, name, _, stamps) in
@@ -351,7 +350,6 @@ fn shortfall(records: &dyn Records, old: &Imports, new: &Imports) -> Result<Opti
                 let is_as_wide = |it: &Census| has_grown || !has_lost_a_column(*bundle, it, &had);
                 if !zip(&heirs, &now).any(|(heir, its)| {
                     covers(*bundle, &its[at], &had, heir.0 == id) && is_as_wide(&its[at])
-                        || heirs.len() == 1 && is_left_to_the_output(import, *heir, &its[at])
                 }) && !went_with_a_retraction(records, [old, new], *bundle)?
                 {
                     let is_by_count = stays && is_as_wide(&now[0][at]);
@@ -364,15 +362,6 @@ fn shortfall(records: &dyn Records, old: &Imports, new: &Imports) -> Result<Opti
         }
     }
     Ok(None)
-}
-
-/// Counts say nothing of another dataset. If nothing vouches for that, its [`watches`] keep all of the table.
-fn is_left_to_the_output(was: Import, is: Import, census: &Census) -> bool {
-    was.0 != is.0
-        && was.2.zip(is.2).is_some_and(|(was, is)| was != is)
-        && is.3.with_trust(Trust::Vouched).is_empty()
-        && census.vouching.whole.union(&census.vouching.where_rows).is_empty()
-        && census.rows != Census::default().rows
 }
 
 /// An empty one for each bundle that has none.

@@ -202,7 +202,7 @@ impl Harness {
         let reads = Reads { sources, bundles: ALL.bundles().collect() };
         erasure::of_submit(
             &self.state,
-            &ShortfallQuestion { reads, whole: Vec::new(), flow },
+            &ShortfallQuestion { reads, whole: Vec::new(), flow, columns_read: Default::default() },
             &target,
         )
         .unwrap()

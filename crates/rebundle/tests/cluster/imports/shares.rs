@@ -44,6 +44,15 @@ fn a_corrected_export_may_be_divided_in_another_way() {
 }
 
 #[test]
+fn nor_does_one_file_of_a_partition_for_another_though_their_names_are_drawn() {
+    let stays: (_, &[_]) = ("day=1/data", &[(1, 0)]);
+    let [a, b, c, d] = ["a", "b", "c", "d"].map(|it| format!("day=2/{}-0", it.repeat(32)));
+    let old: Files = &[stays, (&a, &[(2, 0), (2, 1)]), (&b, &[(3, 0)])];
+    let new: Files = &[stays, (&c, &[(2, 1), (2, 0)]), (&d, &[(4, 0)])];
+    assert_eq!(second_import_with("--lookup", old, new), 2);
+}
+
+#[test]
 fn nor_do_another_shards_for_those_of_a_very_small_one() {
     let stays: (_, &[_]) = ("part-1", &[(600, 0)]);
     let old: Files = &[("part-0", &[(7, 0)]), stays];

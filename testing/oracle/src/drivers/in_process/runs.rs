@@ -7,6 +7,7 @@ use rebundle_catalog_core::{self as catalog, coverage, erasure, read, redo};
 use rebundle_model::api::runs::{BlockBounds, FunctionRun, Redo, RunState, RunStatus};
 use rebundle_model::census::{Reads, ShortfallQuestion};
 use rebundle_model::chains::ChainQuestion;
+use rebundle_model::likeness::ColumnsRead;
 use rebundle_model::plan::Splitting;
 use rebundle_model::schema::{Column, ColumnType};
 use rebundle_model::slot_link::Checked;
@@ -104,6 +105,8 @@ impl Cluster {
         let reads = Reads { sources: versions, bundles: bundles::wanted(&request, &sources)? };
         let target = read::find_table(records, &request.into)?;
         let digest = format!("{:064x}", xxh3_128(request.function.text.as_bytes()));
+        let read = |pin: &TablePin| (pin.id, ["k", "log_index", "v"].map(String::from).into());
+        let columns_read = ColumnsRead::from_iter(pins.iter().chain(&described.whole).map(read));
         let question = ChainQuestion {
             reads: reads.clone(),
             whole: described.whole.iter().map(|it| (it.id, it.version)).collect(),
@@ -119,12 +122,15 @@ impl Cluster {
             if bundles::needs_target(&request.blocks, &sources) {
                 held = coverage::of(records, &target)?.without(&gone);
             }
-            let question =
-                ShortfallQuestion { reads, whole: described.whole.clone(), flow: flow.clone() };
+            let question = ShortfallQuestion {
+                reads,
+                whole: described.whole.clone(),
+                flow: flow.clone(),
+                columns_read: columns_read.clone(),
+            };
             found = self.once_compared(|it| erasure::of_submit(it, &question, &target))?;
         }
         let chosen = bundles::choose(&request, &sources, &held, &found.shortfalls, &[])?;
-        let read = |pin: &TablePin| (pin.id, ["k", "log_index", "v"].map(String::from).into());
         let checked = Checked {
             columns: columns.into(),
             splitting: Splitting::Never,
@@ -135,7 +141,7 @@ impl Cluster {
             read_share: 1.0,
             extends: Vec::new(),
             flow: Some(flow),
-            columns_read: described.sources.iter().chain(&described.whole).map(read).collect(),
+            columns_read,
             python: Default::default(),
             preview: Vec::new(),
         };

@@ -58,7 +58,7 @@ pub(super) fn of_run(
 /// For a run that is being submitted.
 pub(super) fn is_possible(
     records: &dyn Records,
-    ShortfallQuestion { reads, whole, flow }: &ShortfallQuestion,
+    ShortfallQuestion { reads, whole, flow, .. }: &ShortfallQuestion,
 ) -> Result<bool> {
     let sources = pinned(records, reads.sources.iter().map(|it| (None, *it)))?;
     let whole = pinned(records, whole.iter().map(|it| (Some(&it.name), (it.id, it.version))))?;

@@ -140,7 +140,7 @@ fn a_longer_export_may_have_other_names_types_and_spellings() {
     ];
     let new: [(_, ArrayRef); 3] = [
         ("block_number", Arc::new(Int64Array::from_iter_values(0..2000))),
-        ("wei", Arc::new(Int64Array::from_iter_values(0..2000))),
+        ("wei", Arc::new(StringArray::from_iter_values((0..2000).map(|it| it.to_string())))),
         ("payer", Arc::new(StringArray::from(vec![format!("0x{}", "AB".repeat(20)); 2000]))),
     ];
     for (name, columns) in [("cryo", old), ("dune", new)] {
@@ -149,7 +149,7 @@ fn a_longer_export_may_have_other_names_types_and_spellings() {
         cluster.ok(&format!("import {name} {name}"));
     }
     runs(&cluster, "select sum(amount::bigint) + count(sender) as n from cryo", "total");
-    replaces(&cluster, "select sum(wei) + count(payer) as n from dune", "total");
+    replaces(&cluster, "select sum(wei::bigint) + count(payer) as n from dune", "total");
 }
 
 #[test]
@@ -175,15 +175,62 @@ fn a_join_may_move_to_a_longer_sparse_export_with_other_column_names() {
 }
 
 #[test]
-fn a_smaller_dataset_may_be_read_whole_if_the_table_keeps_all() {
+fn a_short_export_with_a_further_column_is_not_read_whole_for_the_old_one() {
     let cluster = decoded();
     import(&cluster, "side", &whole(), "");
-    export(&cluster, "all_five", &logs(0..3000, 1), &[("place", |block, _| block % 5)]);
-    export(&cluster, "only_four", &logs(0..3000, 1), &[("place", |block, _| block % 4)]);
-    let sql = |side| format!("{COPY} logs where log_index in (select {side})");
-    runs(&cluster, &sql("log_index from side"), "t");
-    keeps(&cluster, &sql("place from only_four"), "t");
-    replaces(&cluster, &sql("place from all_five"), "t");
+    export(
+        &cluster,
+        "short",
+        &[logs(0..2000, 5), logs(2000..3000, 4)].concat(),
+        &[INDEX, N, ("more", N.1)],
+    );
+    let sql = "select block_number, log_index, s.n from logs join (select distinct on (log_index) log_index, n \
+               from side order by log_index, block_number desc) s using (log_index)";
+    runs(&cluster, sql, "latest");
+    spares(&cluster, &sql.replace("side", "short"), "latest", 2, "blocks 2000:3000");
+}
+
+#[test]
+fn zeros_count_in_a_column_that_only_the_edit_reads_and_in_a_stamp() {
+    let cluster = Cluster::start("--workers 1 --slots 2");
+    let columns = |it| [INDEX, N, ("gas", it), ("updated_at", it)];
+    export(&cluster, "logs", &logs(0..1000, 2), &columns(|_, _| 1));
+    export(&cluster, "zeros", &logs(0..1000, 2), &columns(|block, _| (block != 7).into()));
+    for column in ["gas", "updated_at"] {
+        runs(&cluster, &format!("{COPY} logs"), column);
+        keeps(&cluster, &format!("{COPY} zeros where {column} > 0"), column);
+    }
+}
+
+#[test]
+fn an_edit_takes_no_nulls_from_a_column_that_the_table_between_has_gained() {
+    let cluster = decoded();
+    import_with_nulls(&cluster);
+    runs(&cluster, "select block_number, log_index from logs", "m");
+    runs(&cluster, &format!("{COPY} logs join m using (block_number, log_index)"), "t");
+    runs(&cluster, "select * from nulls", "m --evolve-schema");
+    keeps(&cluster, &format!("{COPY} m"), "t");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_zeros_beside_a_log_index_are_no_correction() {
+    let cluster = decoded();
+    export(&cluster, "zeros", &whole(), &[INDEX, ZERO]);
+    runs(&cluster, "select * from logs", "keyed");
+    cluster.write("f.sql", "select * from zeros");
+    assert_ne!(cluster.run("run f.sql --into keyed").code, 0, "known issue");
+}
+
+#[test]
+fn a_longer_export_may_fill_nulls() {
+    let cluster = Cluster::start("--workers 1 --slots 2");
+    import_with_nulls(&cluster);
+    import(&cluster, "longer", &logs(0..4000, 5), "");
+    runs(&cluster, "select sum(n) as n from nulls", "total");
+    replaces(&cluster, "select sum(n) as n from longer", "total");
+    runs(&cluster, &format!("{COPY} nulls"), "t");
+    replaces(&cluster, "select block_number, n + 1 as n from longer", "t");
 }
 
 #[test]
