@@ -221,7 +221,8 @@ impl History {
             Act::Restore(to) => to < run,
         };
         let stands = |seq| !self.undoers.contains_key(seq) && !self.idle.contains(seq);
-        self.writers.range(run..later).any(|(seq, it)| covers(it) && stands(seq))
+        // A redo may have reserved its place before its origin did.
+        run < later && self.writers.range(run..later).any(|(seq, it)| covers(it) && stands(seq))
     }
 
     /// How new a function run's rows are. A repair's are as old as those that it made again, and a

@@ -93,3 +93,19 @@ fn a_withdrawal_holds_for_a_copy_of_its_reservation_and_for_no_later_one() {
     assert_eq!(post(&cluster, &format!("runs/r/cancel?revision=0&seq={seq}")).0, 200);
     assert_eq!(submit(&cluster, "r", &later).0, 200);
 }
+
+#[test]
+fn a_run_is_rolled_back_though_its_redo_was_reserved_before_it() {
+    let cluster = with_numbers("", 2);
+    let (_, seq) = post(&cluster, "reservations/redo");
+    cluster.ok("run double.sql --into t --id first --blocks 0:1000");
+    let (_, run) = send(&cluster, Method::GET, "runs/first/function", &Value::Null);
+    let mut run: Value = serde_json::from_str(&run).unwrap();
+    run["redo"] = json!({"run": "first"});
+    run["blocks"] = json!([{"start": 1000, "end": 2000}]);
+    send(&cluster, Method::PUT, &format!("runs/redo?seq={seq}"), &json!({"function": run}));
+    cluster.ok("wait redo");
+    cluster.ok("rollback first");
+    let rows = cluster.numbers("t");
+    assert!(rows.len() == 10 && rows.iter().all(|it| it.0 >= 1000), "{rows:?}");
+}

@@ -75,9 +75,9 @@ fn merge_partitions(
 ) -> Result<Transformed<LogicalPlan>> {
     let LogicalPlan::Window(window) = &mut node else { return Ok(Transformed::no(node)) };
     let (schema, mut changed) = (window.input.schema(), false);
-    let outputs = window.schema.columns().split_off(schema.fields().len());
+    let mut outputs = window.schema.columns().into_iter().rev().take(window.window_expr.len());
     // The calls of one node must have the same keys.
-    let is_tested = outputs.iter().any(|it| tested.contains(it));
+    let is_tested = outputs.any(|it| tested.contains(&it));
     for named in window.window_expr.iter_mut().filter(|_| is_tested) {
         let Expr::WindowFunction(mut call) = bare(named).clone() else { continue };
         for key in &mut call.params.partition_by {
