@@ -4,6 +4,7 @@
 use std::collections::BTreeSet;
 
 use datafusion::common::JoinType::*;
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::LogicalPlan;
 use itertools::Itertools;
 use rebundle_sql::any_node;
@@ -52,6 +53,12 @@ pub fn meetings(plan: &LogicalPlan) -> Box<[(usize, usize)]> {
     let whole = WholeTable::all_in(plan).into_iter().map(|it| it.version.pin.name.to_string());
     let whole = whole.collect_vec();
     any_node(plan, |node| {
+        let _cannot_fail = node.apply_subqueries(|subquery| {
+            let [own, its] = [node, subquery].map(super::sources_of);
+            let pairs = own.iter().cartesian_product(&its).map(|(a, b)| (a.source, b.source));
+            all.extend(pairs.filter(|(a, b)| a != b).map(|(a, b)| (a.min(b), a.max(b))));
+            Ok(TreeNodeRecursion::Continue)
+        });
         let inputs = node.inputs();
         let sides = match (node, &inputs[..]) {
             (LogicalPlan::Union(_), _) => return false,

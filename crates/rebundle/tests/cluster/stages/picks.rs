@@ -91,9 +91,9 @@ fn a_latest_value_is_followed_through_other_tables() {
     wait_for_the_lag(&cluster, &join_each(&cluster, &joins));
 }
 
-fn with_python_of_latest_rows() -> Cluster {
+fn with_python_of(join: &str) -> Cluster {
     let cluster = with_totals(&format!("--python {}", rebundle_testkit::python()), &[]);
-    let source = "select block_number, n from late join m on n = serial";
+    let source = format!("select block_number, n from {join}");
     cluster.write("f.py", format!("SOURCE = '{source}'\ndef transform(batch):\n    return batch"));
     cluster.ok("run f.py --into t");
     cluster
@@ -101,7 +101,7 @@ fn with_python_of_latest_rows() -> Cluster {
 
 #[test]
 fn a_python_function_of_latest_rows_waits_for_a_lagging_source() {
-    let cluster = with_python_of_latest_rows();
+    let cluster = with_python_of("late join m on n = serial");
     wait_for_the_lag(&cluster, &["t".into()]);
 }
 
@@ -260,7 +260,7 @@ fn latest_rows_move_on_past_a_gap_that_their_table_was_made_with() {
 
 #[test]
 fn an_update_hides_no_picks_of_a_function_without_a_plan() {
-    let cluster = with_python_of_latest_rows();
+    let cluster = with_python_of("late join m on n = serial");
     run(&cluster, "select block_number, abs(n) as n from t", "--into t").exits(0);
     wait_for_the_lag(&cluster, &["t".into()]);
 }
@@ -288,4 +288,47 @@ fn a_block_in_a_total_counts_as_picked_however_its_row_was_chosen() {
     let cluster = with_totals("", &tables);
     let joins = tables.map(|(table, _)| format!("BOTH join {table} on x.block_number = last"));
     wait_for_the_lag(&cluster, &join_each(&cluster, &joins.each_ref().map(String::as_str)));
+}
+
+fn keys_left_under_a_lag(join: &str) -> usize {
+    let cluster = with_totals("", &[("ranked", RANKED)]);
+    join_each(&cluster, &[join]);
+    cluster.import_numbers("numbers", 0..4);
+    cluster.run("refresh t0");
+    cluster.numbers("t0").len()
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_bound_that_is_computed_from_a_pick_waits_for_a_lagging_source() {
+    let join = "late x join m on x.k = m.k and x.block_number > last - 1";
+    assert_eq!(keys_left_under_a_lag(join), 25, "known issue");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_stored_rank_under_an_or_waits_for_a_lagging_source() {
+    let join = "ranked x join late using (block_number) where until is null or until > 9000";
+    assert_eq!(keys_left_under_a_lag(join), 25, "known issue");
+}
+
+#[test]
+#[should_panic(expected = "may have moved")]
+fn known_issue_a_rolling_window_in_python_does_not_wait_for_a_lagging_source() {
+    let cluster = with_python_of("late join m on late.k = m.k and block_number > last - 2000");
+    cluster.import_numbers("numbers", 0..4);
+    cluster.ok("refresh t");
+}
+
+#[test]
+#[should_panic(expected = "may have moved")]
+fn known_issue_a_fix_reaches_a_filter_by_a_stored_lead_while_a_source_lags() {
+    let cluster = with_totals("", &[("ranked", RANKED)]);
+    join_each(
+        &cluster,
+        &["ranked x join late using (block_number) where until - block_number <= 3000"],
+    );
+    cluster.import_numbers("numbers", 0..4);
+    decode(&cluster, "slow where n <> 1", "late");
+    cluster.ok("refresh t0");
 }

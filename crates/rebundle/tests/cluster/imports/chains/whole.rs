@@ -224,7 +224,11 @@ fn a_total_may_gain_an_arm_of_a_union() {
     cluster.ok("run both.sql --into top");
     runs(&cluster, &format!("select min(n) as n from {both}"), "top");
     cluster.ok("refresh top");
-    for from in ["base", "(select base.n from base join logs using (block_number))"] {
+    for from in [
+        "base",
+        "base where block_number <= (select max(block_number) from logs)",
+        "(select base.n from base join logs using (block_number))",
+    ] {
         cluster.write("flip.sql", format!("select min(n) as n from {from}"));
         cluster.run("run flip.sql --into top").exits(2).says("--allow-other-chain");
     }
