@@ -187,7 +187,8 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
                 asked,
                 may_read_clock: None,
                 edges: Some(edges),
-                is_at_tip: is_at_tip && stops_short.transpose()? != Some(true),
+                is_at_tip,
+                stops_short: stops_short.transpose()?.unwrap_or_default(),
                 left_behind: left_behind.transpose()?.unwrap_or_default(),
                 drift: flow.as_ref().map(|it| it.drift(block_column)).unwrap_or_default(),
                 picks: flow.as_ref().and_then(|it| it.picks.as_ref()).map(|all| {

@@ -166,7 +166,7 @@ impl<'a> Claims<'a> {
             self.give(run, &asked.union(wrote));
         } else if run.is_finished()
             && left.is_empty()
-            && (recipe.is_at_tip || !unasked.intersects(&onwards(last)))
+            && (recipe.is_at_tip && !recipe.stops_short || !unasked.intersects(&onwards(last)))
         {
             self.take_whole(run, &asked, &unasked);
         } else {

@@ -64,10 +64,12 @@ pub struct Recipe {
     /// Without an ask, whether `now()` may have a say in its rows.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub may_read_clock: Option<bool>,
-    /// Its last bundle was the last that one of its sources had, and it did not stop short of the
-    /// table's earlier sources by choice.
+    /// Its last bundle was the last that one of its sources had.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_at_tip: bool,
+    /// Though at that tip, it named an end that the table's earlier sources passed.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub stops_short: bool,
     /// Of its rows' blocks.
     #[serde(default, skip_serializing_if = "Drift::is_unknown")]
     pub drift: Drift,

@@ -293,3 +293,16 @@ fn a_table_moves_to_a_source_that_goes_as_far_as_its_old_one() {
     cluster.ok("refresh other --downstream");
     assert_eq!(cluster.numbers("t"), numbers(0..5, |n| n));
 }
+
+#[test]
+fn a_move_of_recent_blocks_leaves_no_later_ones_to_an_old_source_that_is_ahead() {
+    let cluster = grown();
+    cluster.import_numbers("numbers", [4]);
+    cluster.import_numbers("other", 0..4);
+    cluster.write("f.sql", "select * from other");
+    cluster.ok("run f.sql --into t --blocks 3k:4k --id move");
+    cluster.import_numbers("other", [4]);
+    cluster.run("refresh t").exits(1).says("--using move");
+    cluster.ok("refresh t --using move");
+    assert_eq!(cluster.numbers("t"), numbers(0..5, |n| n * if n < 30 { 2 } else { 1 }));
+}

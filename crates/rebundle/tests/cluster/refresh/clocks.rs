@@ -1,6 +1,6 @@
 //! `now()` is an input like any table.
 
-use rebundle_testkit::{GATE, Gate, numbers};
+use rebundle_testkit::{Cluster, GATE, Gate, numbers};
 
 use super::DAILY;
 use crate::with_numbers;
@@ -61,7 +61,30 @@ fn a_stopped_refresh_leaves_rows_that_move_with_the_clock_half_rewritten() {
     cluster.ok(DAILY);
     cluster.ok("run copy.sql --into copy");
 
-    // Only the last bundle fails its check, and only once that time has passed.
+    stop_a_refresh(&cluster);
+    cluster.run("run copy.sql --into copy").exits(2).says("as `now()` changes");
+    cluster.run("publish t --as final").exits(2).says("half rewritten");
+    cluster.ok("run f.sql --into t --drop-checks");
+    cluster.ok(DAILY);
+    let blocks = |rows: &[(i64, i64)]| Vec::from_iter(rows.iter().map(|it| it.0));
+    assert_eq!(blocks(&cluster.numbers("copy")), blocks(&numbers(0..3, |n| n)[5..]));
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_stopped_refresh_of_a_join_to_timed_picks_is_not_published() {
+    let cluster = with_numbers("", 3);
+    cluster.ok("run double.sql --into doubled");
+    let picks =
+        "select max(block_number) from doubled where n < cast(now() as bigint) group by n % 25";
+    cluster.write("f.sql", format!("{TIMED} where block_number in ({picks})"));
+    cluster.ok("run f.sql --into t");
+    stop_a_refresh(&cluster);
+    assert_eq!(cluster.run("publish t --as final").code, 2, "known issue");
+}
+
+/// Only the last bundle of `t` fails its check, and only once some time has passed.
+fn stop_a_refresh(cluster: &Cluster) {
     let mut wait = 1_000_000_000;
     loop {
         let until = cluster.numbers("t")[0].1 + wait;
@@ -75,10 +98,4 @@ fn a_stopped_refresh_leaves_rows_that_move_with_the_clock_half_rewritten() {
         let code = cluster.run("refresh t").code;
         (code == 1).then_some(()).ok_or(code)
     });
-    cluster.run("run copy.sql --into copy").exits(2).says("as `now()` changes");
-    cluster.run("publish t --as final").exits(2).says("half rewritten");
-    cluster.ok("run f.sql --into t --drop-checks");
-    cluster.ok(DAILY);
-    let blocks = |rows: &[(i64, i64)]| Vec::from_iter(rows.iter().map(|it| it.0));
-    assert_eq!(blocks(&cluster.numbers("copy")), blocks(&numbers(0..3, |n| n)[5..]));
 }

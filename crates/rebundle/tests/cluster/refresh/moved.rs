@@ -100,3 +100,30 @@ fn known_issue_a_run_of_only_the_new_blocks_of_a_join_doubles_no_rows_in_a_total
     cluster.ok("run f.sql --into t --blocks 3k:");
     assert_eq!(cluster.run("run count.sql --into total").code, 2, "known issue");
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_run_of_only_the_new_blocks_of_a_stored_rank_doubles_no_rows_in_a_total() {
+    let cluster = with_numbers("", 3);
+    let place = "row_number() over (partition by n % 25 order by block_number desc)";
+    cluster.write("ranked.sql", format!("select *, {place} as place from numbers"));
+    cluster.write("f.sql", "select block_number, n from ranked where place = 1");
+    cluster.write("count.sql", "select count(*) as n from t");
+    cluster.ok("run ranked.sql --into ranked");
+    cluster.ok("run f.sql --into t");
+    cluster.import_numbers("numbers", [3]);
+    cluster.ok("refresh ranked");
+    cluster.ok("run f.sql --into t --blocks 3k:");
+    assert_eq!(cluster.run("run count.sql --into total").code, 2, "known issue");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_copy_of_doubled_rows_is_not_published_once_its_source_is_mended() {
+    let cluster = moving(COPY, "");
+    cluster.write("copy.sql", "select * from t");
+    for command in ["run f.sql --into t --blocks 3k:", "run copy.sql --into copy", "refresh t"] {
+        cluster.ok(command);
+    }
+    assert_eq!(cluster.run("publish copy --as holders").code, 2, "known issue");
+}

@@ -104,3 +104,17 @@ fn tables_below_a_move_to_an_equal_export_follow_its_reorg() {
         assert_eq!(cluster.numbers("b"), chain);
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_third_table_below_a_move_follows_a_reorg_that_shortens_it() {
+    let cluster = two_levels("logs/logs__0_to_3199.parquet", true);
+    make(&cluster, &["third"], "select * from b");
+    cluster.ok("import other logs");
+    make(&cluster, &["a"], "select block_number, n from other");
+    cluster.ok("refresh other --downstream");
+    write(&cluster, "fork/logs__2890_to_2899.parquet", &rows(2890..2900, 2, 1), true);
+    cluster.ok("import other fork --from-block 2890");
+    assert_eq!(cluster.run("refresh other --downstream").code, 0, "known issue");
+    assert_eq!(cluster.numbers("third"), cluster.numbers("other"));
+}
