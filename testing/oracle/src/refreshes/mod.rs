@@ -343,7 +343,7 @@ impl Game<'_> {
             let is_anothers = self.model.ground(name, bundle) == Ground::Choice
                 && !self.model.held[&name].contains(&bundle)
                 && !self.model.runs_of_recipe(name, bundle).iter().any(|it| it == using);
-            let is_ignored = is_anothers || self.model.has_rival(name, bundle).1;
+            let is_ignored = is_anothers || self.model.is_unknown(name, bundle);
             assert!(!is_ignored, "--using {using} was ignored for bundle {bundle} of {name}");
         }
     }
@@ -362,7 +362,7 @@ impl Game<'_> {
         assert!(wrong.is_none(), "{wrong:?} lacks its recipe's rows after the refresh");
         for (&name, bundle) in iproduct!(&fresh, 0..BUNDLES) {
             let is_guessed =
-                self.model.has_rival(name, bundle).1 && !self.rows(name, bundle).is_empty();
+                self.model.is_unknown(name, bundle) && !self.rows(name, bundle).is_empty();
             assert!(!is_guessed, "the function for bundle {bundle} of {name} was guessed");
         }
         self.count(
@@ -378,12 +378,16 @@ impl Game<'_> {
                     && !self.model.runs_of_recipe(table, bundle).is_empty()
                     && self.model.rows(&self.imports, table, bundle).is_none()
             };
-            let has_rival = self.model.has_rival(table, 0).0;
+            let has_rival = self.model.has_rival(table);
+            let reached = began_with.values().chain(self.imports.values()).map(Vec::len).max();
+            let is_cut_off = (0..reached.unwrap_or(0)).any(|it| self.model.is_cut_off(table, it));
             let causes = [
                 ("is blocked", true),
                 (
                     "is unknown",
-                    has_rival || named_bundles(cause).any(|it| self.has_lost_its_claim(table, it)),
+                    has_rival
+                        || is_cut_off
+                        || named_bundles(cause).any(|it| self.has_lost_its_claim(table, it)),
                 ),
                 ("has yet to write", has_rival && self.model.has_stopped_run()),
                 ("half rewritten", self.model.has_stopped_run()),

@@ -35,6 +35,7 @@ pub struct Run {
     /// These are as it began. One of its sources had nothing beyond its bundles, or before them.
     is_at_tip: bool,
     is_at_start: bool,
+    stops_short: bool,
     retracted: Bundles,
 }
 
@@ -132,6 +133,7 @@ impl Model {
             has_committed,
             is_at_tip,
             is_at_start,
+            stops_short: false,
             retracted,
         });
     }
@@ -141,8 +143,9 @@ impl Model {
         let sources = if let Work::Function(it) = &work { &it.function.sources[..] } else { &[] };
         let held =
             || sources.iter().filter(|it| **it != Name::List).filter_map(|it| self.held.get(it));
-        let is_at_tip = held().any(|it| it.last() <= outcome.bundles.last())
-            && !matches!(&work, Work::Function(it) if self.stops_short(table, it, &outcome.bundles));
+        let is_at_tip = held().any(|it| it.last() <= outcome.bundles.last());
+        let stops_short =
+            matches!(&work, Work::Function(it) if self.stops_short(table, it, &outcome.bundles));
         let is_at_start = held().any(|it| it.first() >= outcome.bundles.first());
         let retracted = self.retracted.clone();
         let mut run = Run {
@@ -154,6 +157,7 @@ impl Model {
             has_committed,
             is_at_tip,
             is_at_start,
+            stops_short,
             retracted,
         };
         run.reach(outcome);
@@ -185,6 +189,15 @@ impl Model {
 
     /// Those that have committed, oldest first, each with the bundles that it claims.
     fn standing(&self, name: Name) -> Vec<(&Run, &Recipe, Option<Bundles>)> {
+        self.claims(name, |it| it.is_at_tip && !it.stops_short)
+    }
+
+    /// Likewise, given the runs for which the end of a source counts.
+    fn claims(
+        &self,
+        name: Name,
+        is_at_tip: impl Fn(&Run) -> bool,
+    ) -> Vec<(&Run, &Recipe, Option<Bundles>)> {
         let own = self.runs.iter().filter(|it| self.names.get(&name) == Some(&it.table));
         let runs = own.filter(|it| it.has_committed && self.stands(&it.id)).filter_map(|run| {
             if let Work::Function(recipe) = &run.work { Some((run, recipe)) } else { None }
@@ -197,7 +210,7 @@ impl Model {
                 run.wrote.contains(it) || newer.any(|(newer, _)| newer.wrote.contains(it))
             };
             let is_left = |it: &&usize| {
-                !run.is_at_tip || Some(*it) <= run.bundles.last() || !run.retracted.contains(it)
+                !is_at_tip(run) || Some(*it) <= run.bundles.last() || !run.retracted.contains(it)
             };
             let mut older = runs[..place].iter().flat_map(|(it, _)| &it.wrote).filter(is_left);
             let makers = runs[..place].iter().filter(|(_, it)| !it.is_update());
@@ -207,7 +220,7 @@ impl Model {
             let is_earlier = |it: &usize| run.is_at_start && Some(it) < run.bundles.first();
             (run.bundles.iter().all(is_replaced)
                 && older.all(|it| recipe.asked.contains(it) && is_replaced(it))
-                && (run.is_at_tip || !unasked.iter().any(is_later)))
+                && (is_at_tip(run) || !unasked.iter().any(is_later)))
             .then(|| {
                 &unasked
                     .into_iter()
@@ -303,24 +316,61 @@ impl Model {
         rows
     }
 
-    /// Whether the function for some blocks may be unknown, and whether that for `bundle` surely is.
-    pub fn has_rival(&self, name: Name, bundle: usize) -> (bool, bool) {
+    /// Whether a partial or stopped run may leave the function for some blocks unknown.
+    pub fn has_rival(&self, name: Name) -> bool {
+        self.claims(name, |it| it.is_at_tip).iter().any(|it| it.2.is_none())
+    }
+
+    /// Whether a run would have given the bundle another recipe, had it not stopped short, and nothing has
+    /// settled that since.
+    pub fn is_cut_off(&self, name: Name, bundle: usize) -> bool {
+        let (runs, claimed) = (self.standing(name), self.recipe(name, bundle));
+        let otherwise = self.claims(name, |it| it.is_at_tip);
+        let mut short =
+            (0..runs.len()).filter(|&at| runs[at].2.is_none() && otherwise[at].2.is_some());
+        short.any(|at| {
+            let (run, recipe, _) = runs[at];
+            let last = *run.bundles.last().unwrap();
+            let older = |all: &[(&Run, &Recipe)]| {
+                let all = all.iter().filter(|it| self.place(&it.0.id) < self.place(&run.id));
+                all.map(|it| it.1.function.clone()).collect_vec()
+            };
+            let mut own = older(&self.recipe(name, last));
+            own.push(recipe.function.clone());
+            let is_settled = runs[at + 1..].iter().any(|(later, its, claim)| {
+                later.wrote.contains(&bundle)
+                    || !its.is_update() && (claim.is_some() || later.bundles.last() >= Some(&last))
+            });
+            last < bundle
+                && !claimed.is_empty()
+                && older(&claimed) != own
+                && !is_settled
+                && !self.is_answered(run, recipe, bundle)
+        })
+    }
+
+    fn is_answered(&self, run: &Run, recipe: &Recipe, bundle: usize) -> bool {
+        let asked_by = recipe.redo_of.as_ref().filter(|it| self.stands(it)).unwrap_or(&run.id);
+        let mut later = self.runs[self.place(asked_by)..].iter();
+        later.any(|it| it.table == run.table && self.chosen_by(it, bundle).is_some())
+    }
+
+    /// Whether the function for a bundle is surely unknown.
+    pub fn is_unknown(&self, name: Name, bundle: usize) -> bool {
         let runs = self.standing(name);
         let (last, claimed) =
             (runs.iter().flat_map(|it| it.0.bundles.last()).max(), self.recipe(name, bundle));
         let is_sure = |(run, recipe, _): &&(&Run, &Recipe, _)| {
-            last.is_some_and(|last| *last < bundle && runs[0].0.wrote.contains(last))
-                && self.runs_of_recipe(name, *last.unwrap()).contains(&run.id)
+            let ends_at_tip =
+                run.is_at_tip && run.bundles.last() == last && recipe.redo_of.is_none();
+            last.is_some_and(|last| {
+                *last < bundle && (ends_at_tip || runs[0].0.wrote.contains(last))
+            }) && self.runs_of_recipe(name, *last.unwrap()).contains(&run.id)
                 && !claimed.is_empty()
                 && claimed.iter().all(|(_, it)| it.function != recipe.function)
         };
-        let is_answered = |(run, recipe, _): &&(&Run, &Recipe, _)| {
-            let asked_by = recipe.redo_of.as_ref().filter(|it| self.stands(it)).unwrap_or(&run.id);
-            let mut later = self.runs[self.place(asked_by)..].iter();
-            later.any(|it| it.table == run.table && self.chosen_by(it, bundle).is_some())
-        };
-        let rivals = runs.iter().filter(|it| it.2.is_none()).collect_vec();
-        (!rivals.is_empty(), rivals.iter().any(|it| is_sure(it) && !is_answered(it)))
+        let mut rivals = runs.iter().filter(|it| it.2.is_none()).filter(is_sure);
+        rivals.any(|it| !self.is_answered(it.0, it.1, bundle)) || self.is_cut_off(name, bundle)
     }
 
     /// Whether any run has left some of its bundles as they were.
