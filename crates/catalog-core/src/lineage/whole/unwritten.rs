@@ -159,9 +159,13 @@ fn gaps(
             is_refresh,
             has_moved_rows,
         };
+        let older = runs.iter().filter(|it| it.1.opened.seq < run.opened.seq).map(|it| it.0);
         let mixed = |read, bundles: &BundleSet| {
-            let older = runs.iter().filter(|it| it.1.opened.seq < run.opened.seq).map(|it| it.0);
-            Result::Ok(gap(versions::mixed(records, own, read, older, bundles)?, true, true))
+            Result::Ok(gap(
+                versions::mixed(records, own, read, older.clone(), bundles)?,
+                true,
+                true,
+            ))
         };
         let mut drift = if can_move_rows(recipe) { recipe.drift } else { Drift::Fixed };
         if picks::moves_rows(records, recipe)? {
@@ -169,6 +173,13 @@ fn gaps(
             // A table that totals its own source is half rewritten instead.
             for input in recipe.whole.iter().filter(|_| !can_move_rows(recipe)) {
                 found.push(mixed((input, true), &run.bundles)?);
+            }
+            if !can_move_rows(recipe) {
+                found.push(gap(
+                    versions::of_another_time(own, older.clone(), &run.bundles),
+                    true,
+                    true,
+                ));
             }
         }
         let asked =

@@ -71,13 +71,38 @@ fn a_stopped_refresh_leaves_rows_that_move_with_the_clock_half_rewritten() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_stopped_refresh_of_a_join_to_timed_picks_is_not_published() {
+fn a_stopped_refresh_of_a_join_to_timed_picks_is_not_published() {
     let cluster = with_numbers("", 3);
     cluster.ok("run double.sql --into doubled");
     let picks =
         "select max(block_number) from doubled where n < cast(now() as bigint) group by n % 25";
     cluster.write("f.sql", format!("{TIMED} where block_number in ({picks})"));
+    cluster.ok("run f.sql --into t");
+    stop_a_refresh(&cluster);
+    cluster.run("publish t --as final").exits(2).says("has not written blocks");
+
+    // A finished refresh mixes nothing, though it has left every row as it was.
+    cluster.write(
+        "f.sql",
+        format!("select block_number, n from numbers where block_number in ({picks})"),
+    );
+    for command in ["run f.sql --into t --drop-checks", "refresh t", "publish t --as final"] {
+        cluster.ok(command);
+    }
+    assert_eq!(cluster.numbers("final"), numbers(0..3, |n| n)[5..]);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_stopped_refresh_of_the_periods_that_hold_now_is_not_published() {
+    let cluster = with_numbers("", 3);
+    let until = "lead(n) over (partition by n % 25 order by block_number)";
+    cluster.write("periods.sql", format!("select *, {until} as until from numbers"));
+    let now = "cast(now() as bigint)";
+    let holds = format!("n <= {now} and (until is null or until > {now})");
+    cluster
+        .write("f.sql", format!("select block_number, {now} - n as n from periods where {holds}"));
+    cluster.ok("run periods.sql --into periods");
     cluster.ok("run f.sql --into t");
     stop_a_refresh(&cluster);
     assert_eq!(cluster.run("publish t --as final").code, 2, "known issue");

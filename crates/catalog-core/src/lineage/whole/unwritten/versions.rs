@@ -55,6 +55,18 @@ pub(super) fn mixed<'a>(
     Ok(found)
 }
 
+/// Those of `bundles` in which the `older` functions had another `now()` than this one.
+pub(super) fn of_another_time<'a>(
+    own: &Applied,
+    older: impl Iterator<Item = &'a Applied>,
+    bundles: &BundleSet,
+) -> BundleSet {
+    let timed =
+        older.filter(|it| it.clock().zip(own.clock()).is_some_and(|(then, now)| then != now));
+    let timed = BundleSet::covering(timed.flat_map(|it| it.bundles.ranges()).copied());
+    timed.intersection(bundles).difference(&own.bundles)
+}
+
 fn earlier<'a>(
     older: impl Iterator<Item = &'a Applied>,
     (input, is_whole): (&Input, bool),
