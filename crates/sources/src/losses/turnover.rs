@@ -78,9 +78,10 @@ impl<'a> Turnover<'a> {
         let untouched: HashSet<_> = kept.iter().map(|it| partition(&it.input.file)).collect();
         let rows = |files: &[&SourceFile]| files.iter().map(|it| it.rows).sum::<u64>();
         let succeeded = went.iter().filter(|(own, went)| {
-            // A writer that draws its names has written its only file again, beside others that came out the same.
+            // A writer that draws its names has written a lookup's only file there again, beside others that came out the same.
             let is_rewritten = |came: &[&SourceFile]| {
-                went.len() == 1
+                previous.is_lookup()
+                    && went.len() == 1
                     && !untouched.contains(*own)
                     && rows(came) >= rows(went)
                     && went.iter().chain(came).all(|it| is_drawn(name(it, false).2))

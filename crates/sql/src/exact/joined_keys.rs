@@ -100,7 +100,13 @@ struct Keys {
 /// A `WITH` has the same groups in each use, even if only one is joined.
 fn of_plan(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     let mut merged = Merged::new();
-    let mut plan = plan.transform_down_with_subqueries(|node| of_join(node, &mut merged))?;
+    let mut has_windows = false;
+    plan.apply_with_subqueries(|node| {
+        has_windows |= matches!(node, LogicalPlan::Window(_));
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    let mut plan =
+        plan.transform_down_with_subqueries(|node| of_join(node, has_windows, &mut merged))?;
     if !merged.is_empty() {
         let in_each_use = |node: LogicalPlan| match &node {
             LogicalPlan::SubqueryAlias(it) if let Some(keys) = merged.get(&it.alias) => {
@@ -119,9 +125,16 @@ fn of_plan(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     Ok(Transformed::new(plan.data, plan.transformed, TreeNodeRecursion::Jump))
 }
 
-fn of_join(node: LogicalPlan, merged: &mut Merged) -> Result<Transformed<LogicalPlan>> {
+fn of_join(
+    node: LogicalPlan,
+    has_windows: bool,
+    merged: &mut Merged,
+) -> Result<Transformed<LogicalPlan>> {
     let compared = compared_by(&node)?;
-    windows::merge_tested(node, merged)?.transform_data(|node| in_inputs(node, &compared, merged))
+    // That walks all that is below each condition.
+    let node =
+        if has_windows { windows::merge_tested(node, merged)? } else { Transformed::no(node) };
+    node.transform_data(|node| in_inputs(node, &compared, merged))
 }
 
 /// The columns that `node` compares in their one spelling, if it is a join that pairs rows.
