@@ -13,3 +13,6 @@ same.
 **Test:** The last two in `imports/shares.rs`.
 
 **Cost:** Uploads of earlier releases are known by their last folder until their next import.
+
+**Regression:** An independent test lost a source's rows to another file with a random name. That rule now holds only for
+lookups: `a_drawn_name_lets_no_other_rows_pass_for_those_of_a_source`.

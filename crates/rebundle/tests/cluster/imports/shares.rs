@@ -80,3 +80,11 @@ fn a_partition_may_be_corrected_under_a_name_that_is_drawn_anew() {
         assert_eq!(second_import_with("--lookup", old, new), code);
     }
 }
+
+#[test]
+fn a_drawn_name_lets_no_other_rows_pass_for_those_of_a_source() {
+    let stays: (_, &[_]) = ("dex=a/data", &[(1, 0), (900, 0)]);
+    let [old, new] = ["a", "b"].map(|it| format!("dex=b/{}-0", it.repeat(32)));
+    let new: Files = &[stays, (&new, &[(2, 5), (3, 5), (901, 5)])];
+    assert_eq!(second_import(&[stays, (&old, &[(2, 1), (901, 1)])], new), 2);
+}
