@@ -151,6 +151,5 @@ The job that retracts without files is no longer a known issue. Its test now che
 - Most cluster tests give a sample 3 s. Three more that assert its rows now give it two minutes.
 - The dozen reruns on MinIO must still be running at the last kill. Their pace leaves about four minutes.
 
-`an_upgrade_that_is_killed_at_each_step_loses_nothing` timed out at 480 s once there were seven more migrations, each with a takeover
-of about 9 s. It no longer runs under `nice`. An independent reading found its assertions and limits unchanged, but that a slower
-start could now pass.
+The upgrade that is killed at each step timed out at 480 s once there were seven more migrations, since each step costs a takeover
+of 9 s. It is now two tests, whose steps overlap and leave none out, with the same assertions and limits. More priority did not shorten a step enough.

@@ -1,13 +1,24 @@
 //! An upgrade from format 1 that is killed again and again, at each of its steps.
 
 use std::fs;
+use std::ops::Range;
 use std::process::Command;
 use std::time::Duration;
 
 use rebundle_testkit::{Cluster, Shell, Signal, eventually, numbers, processes};
 
 #[test]
-fn an_upgrade_that_is_killed_at_each_step_loses_nothing() {
+fn an_upgrade_that_is_killed_at_each_early_step_loses_nothing() {
+    kill_at_each_of(0..24);
+}
+
+#[test]
+fn an_upgrade_that_is_killed_at_each_late_step_loses_nothing() {
+    kill_at_each_of(22..usize::MAX);
+}
+
+/// Each kill costs a takeover, so all steps would take one test too long.
+fn kill_at_each_of(killed: Range<usize>) {
     let shell = Shell::default().env("REBUNDLE_SCHEDULER__RUN_EXPIRY", "36500d");
     let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/formats/format-1.tar.gz");
     let unpacked = Command::new("tar").args(["-xzf", archive]).current_dir(shell.path("")).status();
@@ -15,8 +26,8 @@ fn an_upgrade_that_is_killed_at_each_step_loses_nothing() {
     let log = || fs::read_to_string(shell.path("cluster/logs/catalog-1.log")).unwrap_or_default();
     let steps = || log().matches("migrating the state").count();
     let mut killed_halfway = 0;
-    loop {
-        let before = steps();
+    while steps() < killed.end {
+        let before = steps().max(killed.start);
         let up = shell.spawn("up --dir cluster --store-delay 50ms");
         let is_ready = || up.stderr().contains("Ready in");
         // `eventually` alone looks too seldom to land between two steps.
@@ -32,7 +43,7 @@ fn an_upgrade_that_is_killed_at_each_step_loses_nothing() {
         eventually("it has gone", || {
             family.iter().find(|pid| processes::is_alive(**pid)).map_or(Ok(()), Err)
         });
-        if steps() == before {
+        if steps() <= before {
             break;
         }
         killed_halfway += 1;
