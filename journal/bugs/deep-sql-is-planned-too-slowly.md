@@ -4,9 +4,10 @@
 
 **How it showed:** A query of 600 filtered steps was refused after two minutes, where it took 16 s.
 
-**Cause:** The search for tested windows rebuilt all nodes below each filter.
+**Cause:** The search for tested windows rebuilt all nodes below each filter. Besides, the rule asked the optimiser to
+skip the nodes below the root with `Jump`, which DataFusion ignores. So it walked the plan again from each of them.
 
-**Fix:** A plan without windows is not searched. One with a window still takes time with the square of its depth.
+**Fix:** [That search is gone](untested-window-keeps-spellings-apart.md), and the rule answers `Stop`. The test takes 11 s for 35.
 
 **Test:** `query_and_the_check_answer_deep_sql_or_name_the_limit`.
 

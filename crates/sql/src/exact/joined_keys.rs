@@ -2,9 +2,7 @@
 //!
 //! `=` takes all spellings of an address as one. If a group kept them apart, a list that was made
 //! distinct for a join would match a row once for each. So such a key is grouped in its one spelling,
-//! and gives the least of those that its rows have.
-
-mod windows;
+//! and gives the least of those that its rows have. A window's partitions are merged in the same way.
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
@@ -18,7 +16,7 @@ use datafusion::logical_expr::expr::Alias;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::grouping_set_to_exprlist;
 use datafusion::logical_expr::{
-    Aggregate, Cast, Expr, ExprSchemable, LogicalPlan, Projection, ident, when,
+    Aggregate, Cast, Expr, ExprSchemable, LogicalPlan, Projection, Window, ident, when,
 };
 use datafusion::optimizer::ApplyOrder;
 use itertools::Itertools;
@@ -89,52 +87,28 @@ fn has_spellings(key: &Expr, schema: &DFSchema) -> bool {
 }
 
 /// For each `WITH` that is read twice, the columns whose spellings are merged.
-type Merged = HashMap<TableReference, Keys>;
-
-#[derive(Default)]
-struct Keys {
-    of_groups: BTreeSet<Column>,
-    of_windows: Vec<windows::Uses>,
-}
+type Merged = HashMap<TableReference, BTreeSet<Column>>;
 
 /// A `WITH` has the same groups in each use, even if only one is joined.
 fn of_plan(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     let mut merged = Merged::new();
-    let mut has_windows = false;
-    plan.apply_with_subqueries(|node| {
-        has_windows |= matches!(node, LogicalPlan::Window(_));
-        Ok(TreeNodeRecursion::Continue)
+    let mut plan = plan.transform_down_with_subqueries(|node| {
+        let compared = compared_by(&node)?;
+        in_inputs(node, &compared, &mut merged)
     })?;
-    let mut plan =
-        plan.transform_down_with_subqueries(|node| of_join(node, has_windows, &mut merged))?;
     if !merged.is_empty() {
         let in_each_use = |node: LogicalPlan| match &node {
             LogicalPlan::SubqueryAlias(it) if let Some(keys) = merged.get(&it.alias) => {
-                let places =
-                    keys.of_groups.iter().filter_map(|key| it.schema.maybe_index_of_column(key));
+                let places = keys.iter().filter_map(|key| it.schema.maybe_index_of_column(key));
                 let places = places.collect();
-                let node = keys.of_windows.iter().try_fold(node, |node, uses| {
-                    windows::merge(node, uses.clone(), &mut Merged::new()).map(|it| it.data)
-                })?;
                 merge(node, &places, &mut Merged::new()).map(|it| Transformed::yes(it.data))
             }
             _ => Ok(Transformed::no(node)),
         };
         plan.data = plan.data.transform_down_with_subqueries(in_each_use)?.data;
     }
-    Ok(Transformed::new(plan.data, plan.transformed, TreeNodeRecursion::Jump))
-}
-
-fn of_join(
-    node: LogicalPlan,
-    has_windows: bool,
-    merged: &mut Merged,
-) -> Result<Transformed<LogicalPlan>> {
-    let compared = compared_by(&node)?;
-    // That walks all that is below each condition.
-    let node =
-        if has_windows { windows::merge_tested(node, merged)? } else { Transformed::no(node) };
-    node.transform_data(|node| in_inputs(node, &compared, merged))
+    // After a `Jump`, the optimiser would still bring each node below here.
+    Ok(Transformed::new(plan.data, plan.transformed, TreeNodeRecursion::Stop))
 }
 
 /// The columns that `node` compares in their one spelling, if it is a join that pairs rows.
@@ -186,28 +160,46 @@ fn merge(
             let compared = places.iter().filter_map(|at| passed(&it.expr[*at])).collect_vec();
             in_inputs(node, &compared, merged)
         }
-        Plan::Filter(filter) => {
-            let tested = filter.predicate.column_refs().into_iter().cloned().collect_vec();
-            let uses = windows::Uses { tested, compared: compared.clone() };
-            let windows = node.map_children(|it| windows::merge(it, uses.clone(), merged))?;
-            windows.transform_data(|node| in_inputs(node, &compared, merged))
+        Plan::Window(window) => {
+            let changed = merge_partitions(window, &compared);
+            Transformed::new_transformed(node, changed)
+                .transform_data(|node| in_inputs(node, &compared, merged))
         }
         Plan::SubqueryAlias(it) => {
             let name = it.alias.clone();
             let node = node.map_children(|input| merge(input, places, merged))?;
             if node.transformed && with_names::as_written(&name).is_some() {
-                merged.entry(name).or_default().of_groups.extend(compared);
+                merged.entry(name).or_default().extend(compared);
             }
             Ok(node)
         }
         Plan::Limit(_) | Plan::Sort(_) | Plan::Union(_) => {
             node.map_children(|input| merge(input, places, merged))
         }
-        Plan::AsOfJoin(_) | Plan::Join(_) | Plan::Unnest(_) | Plan::Window(_) => {
+        Plan::AsOfJoin(_) | Plan::Filter(_) | Plan::Join(_) | Plan::Unnest(_) => {
             in_inputs(node, &compared, merged)
         }
         _ => Ok(Transformed::no(node)),
     }
+}
+
+/// Returns whether a key has changed.
+fn merge_partitions(window: &mut Window, compared: &[Column]) -> bool {
+    let (schema, mut changed) = (window.input.schema(), false);
+    for named in &mut window.window_expr {
+        let Expr::WindowFunction(mut call) = bare(named).clone() else { continue };
+        for key in &mut call.params.partition_by {
+            if passed(key).is_some_and(|it| compared.contains(&it)) && has_spellings(key, schema) {
+                *key = canonical_hex(std::mem::take(key));
+            }
+        }
+        let call = Expr::WindowFunction(call);
+        if call != *bare(named) {
+            (*named, changed) =
+                (NamePreserver::new_for_projection().save(named).restore(call), true);
+        }
+    }
+    changed
 }
 
 fn merge_groups(

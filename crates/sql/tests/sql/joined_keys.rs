@@ -106,3 +106,28 @@ async fn spellings_are_merged_for_as_of_joins_rollups_and_later_conditions() {
     ])
     .await;
 }
+
+#[tokio::test]
+async fn every_window_over_a_joined_key_has_all_its_spellings() {
+    let rank = "row_number() OVER (PARTITION BY token ORDER BY n) AS r";
+    let sum = "sum(n) OVER (PARTITION BY token) AS s";
+    for w in [
+        format!("SELECT token, {rank}, {sum} FROM v"),
+        format!("SELECT token, s, {rank} FROM (SELECT *, {sum} FROM v)"),
+        format!("SELECT token, r, {sum} FROM (SELECT *, {rank} FROM v)"),
+        format!("SELECT token, {rank}, {sum} FROM v UNION ALL SELECT 'dai', 1, 1"),
+    ] {
+        for select in [
+            "s FROM t JOIN w USING (token) WHERE r = 1",
+            "s FROM t JOIN (SELECT * FROM w WHERE r = 1) k USING (token)",
+            "s FROM t LEFT JOIN w USING (token) WHERE r = 1 OR r IS NULL",
+            "sum(s) FILTER (WHERE r = 1) FROM t JOIN w USING (token) GROUP BY 1",
+        ] {
+            let sql = format!("{TABLES}, w AS ({w}) SELECT t.token, {select}");
+            expect(&[(&sql, "0xab|2 usdc|1")]).await;
+        }
+    }
+    let best = format!("SELECT token, {sum} FROM (SELECT *, {rank} FROM v) WHERE r <= 2");
+    let sql = format!("{TABLES} SELECT t.token, s FROM t JOIN ({best}) k USING (token)");
+    expect(&[(&sql, "0xab|2 0xab|2 usdc|1")]).await;
+}
