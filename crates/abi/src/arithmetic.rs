@@ -105,11 +105,11 @@ impl Arithmetic {
         Self { form, ..self }
     }
 
-    /// The same for text that stands among bare hex, if it reads text of no known form.
-    pub fn among_hex(&self) -> Option<Self> {
+    /// The same for decimal text, if it reads text that stands among bare hex.
+    pub fn of_decimal(&self) -> Option<Self> {
         let reads = matches!(self.operation, Operation::Read | Operation::SortKey);
         let same = || Self::new(self.operation, self.operands, self.signed);
-        (reads && self.form == Form::Unknown).then(|| same().with_form(Form::AmongHex))
+        (reads && self.form == Form::AmongHex).then(|| same().with_form(Form::Decimal))
     }
 
     pub fn read(signed: bool) -> Self {

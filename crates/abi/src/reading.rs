@@ -169,7 +169,8 @@ impl Form {
         if !is_words || self == Self::Decimal {
             return Ok(after_prefix(text).filter(|digits| is_hex(digits)));
         }
-        if self == Self::Unknown && text.len() == 2 * WORD && is_plain_decimal(text) {
+        let is_open = matches!(self, Self::Unknown | Self::AmongHex);
+        if is_open && text.len() == 2 * WORD && is_plain_decimal(text) {
             return two_bases(text);
         }
         Ok(Some(text))

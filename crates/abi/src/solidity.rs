@@ -10,18 +10,21 @@ const KEYWORDS: &str = "abstract constructor contract enum error event fallback 
                         interface library modifier pragma receive struct type using";
 /// Those that hold other declarations.
 const CONTAINERS: [&str; 4] = ["abstract", "contract", "interface", "library"];
+const LOCATIONS: [&str; 3] = ["calldata", "memory", "storage"];
 
 struct Declaration {
     /// The head of the contract around it, or nothing.
     container: String,
     /// Without its body, unless it is a struct.
     text: String,
+    /// With its body, but without comments and strings.
+    code: String,
 }
 
 pub fn signatures(text: &str) -> Result<Vec<Item>, String> {
     let declarations = declarations(text);
     let (mut types, mut items) = (Types::of(&declarations), Vec::new());
-    for Declaration { container, text } in &declarations {
+    for Declaration { container, text, .. } in &declarations {
         let is_variable = !container.is_empty() || text.contains(" constant ");
         let mut item = match signature(text) {
             Ok(Some(item)) => item,
@@ -41,7 +44,7 @@ pub fn signatures(text: &str) -> Result<Vec<Item>, String> {
 
 /// Each ends at its semicolon, with its body, or where the next line starts another.
 fn declarations(text: &str) -> Vec<Declaration> {
-    let mut container = String::new();
+    let (mut container, mut code) = (String::new(), String::new());
     let (mut declarations, mut pending) = (Vec::new(), String::new());
     let (mut brackets, mut braces) = (0_usize, 0_usize);
     let mut rest = text;
@@ -53,9 +56,11 @@ fn declarations(text: &str) -> Vec<Declaration> {
         if let Some(comment) = rest.strip_prefix("/*") {
             rest = comment.split_once("*/").map_or("", |(_, after)| after);
             pending.push(' ');
+            code.push(' ');
             continue;
         }
         rest = &rest[next.len_utf8()..];
+        code.push(next);
         if matches!(next, '"' | '\'') {
             rest = after_string(rest, next).unwrap_or(rest);
         }
@@ -82,13 +87,18 @@ fn declarations(text: &str) -> Vec<Declaration> {
         };
         if ends {
             let text = tidy(&std::mem::take(&mut pending));
-            declarations.push(Declaration { container: container.clone(), text: text.clone() });
+            let code = std::mem::take(&mut code);
+            declarations.push(Declaration {
+                container: container.clone(),
+                text: text.clone(),
+                code,
+            });
             if opens || closes {
                 container = if opens { text } else { String::new() };
             }
         }
     }
-    declarations.push(Declaration { container, text: tidy(&pending) });
+    declarations.push(Declaration { container, text: tidy(&pending), code });
     declarations
 }
 
@@ -159,12 +169,14 @@ struct Types<'a> {
     declared: BTreeMap<(&'a str, &'a str), String>,
     /// What each contract inherits directly.
     bases: BTreeMap<&'a str, Vec<&'a str>>,
+    /// The names that each contract uses as only a struct's can be.
+    structs: BTreeSet<(&'a str, &'a str)>,
     bytes_left: usize,
 }
 
 impl<'a> Types<'a> {
     fn of(declarations: &'a [Declaration]) -> Self {
-        let declared = declarations.iter().filter_map(|Declaration { container, text }| {
+        let declared = declarations.iter().filter_map(|Declaration { container, text, .. }| {
             let (keyword, name, rest) = introduced(text)?;
             let meaning = match keyword {
                 "enum" => "uint8".into(),
@@ -179,7 +191,16 @@ impl<'a> Types<'a> {
         });
         let heads = declarations.iter().filter_map(|it| introduced(&it.text));
         let bases = heads.filter(|it| CONTAINERS.contains(&it.0)).map(|it| (it.1, bases(it.2)));
-        Self { declared: declared.collect(), bases: bases.collect(), bytes_left: MAX_WRITTEN_BYTES }
+        let structs = declarations.iter().filter_map(|it| {
+            let contract = introduced(&it.container)?.1;
+            Some(used_as_structs(&it.code).map(move |name| (contract, name)))
+        });
+        Self {
+            declared: declared.collect(),
+            bases: bases.collect(),
+            structs: structs.flatten().collect(),
+            bytes_left: MAX_WRITTEN_BYTES,
+        }
     }
 
     /// Where `contract` or one that it inherits declares `name`, and as what.
@@ -208,6 +229,10 @@ impl<'a> Types<'a> {
                 Some((home, tuple)) if tuple.starts_with('(') => {
                     written += &self.write_out(&tuple, &home, depth + 1)?;
                 }
+                // An imported base's struct shadows the file's own type.
+                Some((home, _)) if home.is_empty() && self.structs.contains(&(contract, name)) => {
+                    written += name;
+                }
                 Some((_, plain)) => written += &plain,
                 None => written += name,
             }
@@ -216,6 +241,19 @@ impl<'a> Types<'a> {
         }
         Some(written)
     }
+}
+
+/// Those that have a data location, as in `Pool memory a`, or named members, as in `Pool({id: 1})`.
+fn used_as_structs(code: &str) -> impl Iterator<Item = &str> {
+    let (mut rest, mut before) = (code, "");
+    code.split_inclusive(|c| !is_name(c) && c != '.').filter_map(move |piece| {
+        let name = piece.trim_end_matches(|c| !is_name(c));
+        let after = &rest[name.len()..];
+        rest = &rest[piece.len()..];
+        let is_used = !name.is_empty() && std::mem::replace(&mut before, name) != "new";
+        let is_struct = || after.starts_with("({") || LOCATIONS.contains(&first_word(after));
+        (is_used && is_struct()).then_some(name)
+    })
 }
 
 /// The names in ` is A, B(1, C)`, without the arguments.

@@ -1,7 +1,7 @@
 //! Reads each row of a `UNION ALL` of bare hex and decimal text as its own arm would be read.
 //!
-//! Such a column has no one kind. So a node that reads it as a number is given one more column, which
-//! says whether the row came from an arm of hex.
+//! Such a column counts as bare hex, where digits fail. So a node that reads it as a number is given one
+//! more column, which says whether the row is known to come from an arm of decimal text.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -16,6 +16,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan, Projection, Union, ident, lit,
 use super::kind::Kind;
 use super::scope::Relation;
 use crate::arithmetic::Arithmetic;
+use crate::bytes::is_text;
 use crate::rewrite::call_of;
 
 /// The functions that give one of their arguments.
@@ -23,7 +24,7 @@ const PASSING: [&str; 2] = ["coalesce", "nullif"];
 
 #[derive(Default)]
 pub struct HexArms {
-    /// Each with the place of its column of hex.
+    /// Each with the place of its column of decimal text.
     arms: Vec<(Arc<LogicalPlan>, usize)>,
     flags: usize,
     /// Those of the node at hand, by their text. Calls that were equal must stay so.
@@ -34,7 +35,7 @@ impl HexArms {
     pub fn note(&mut self, union: &Union, inputs: &[Relation], united: &[Kind]) {
         for (arm, input) in union.inputs.iter().zip(inputs) {
             let lost = (0..united.len())
-                .filter(|at| input.kinds[*at] == Kind::BareHex && united[*at] != Kind::BareHex);
+                .filter(|at| input.kinds[*at] == Kind::DecimalText && united[*at] == Kind::BareHex);
             self.arms.extend(lost.map(|at| (Arc::clone(arm), at)));
         }
     }
@@ -79,18 +80,18 @@ impl HexArms {
     fn in_call(&mut self, call: Expr, input: &mut LogicalPlan) -> Result<Transformed<Expr>> {
         if let Expr::ScalarFunction(_) = call
             && let Some((read, [text])) = call_of::<Arithmetic>(&call)
-            && let Some(strict) = read.among_hex()
+            && let Some(decimal) = read.of_decimal()
             && let Some(flag) = self.flag_of(text, input)?
         {
-            let strict = strict.call(vec![text.clone()]);
-            return when(column(input, &flag), strict).otherwise(call).map(Transformed::yes);
+            let decimal = decimal.call(vec![text.clone()]);
+            return when(column(input, &flag), decimal).otherwise(call).map(Transformed::yes);
         }
         Ok(Transformed::no(call))
     }
 
     /// Adds it to `input`, unless an earlier call of the node has.
     fn flag_of(&mut self, text: &Expr, input: &mut LogicalPlan) -> Result<Option<String>> {
-        let flag = format!("__is_hex_{}", self.flags);
+        let flag = format!("__is_decimal_{}", self.flags);
         if !self.of_node.contains_key(text)
             && let Some(flagged) = self.flag_value(text, input, &flag)?
         {
@@ -106,14 +107,23 @@ impl HexArms {
         input: &LogicalPlan,
         flag: &str,
     ) -> Result<Option<LogicalPlan>> {
+        let of_only = |mut values: Vec<&Expr>| {
+            values.retain(|it| it.as_literal().is_none());
+            if let [only] = values[..] { self.flag_value(only, input, flag) } else { Ok(None) }
+        };
         match value {
             Expr::Column(column) => self.flag(column, input, flag),
             Expr::Alias(it) => self.flag_value(&it.expr, input, flag),
-            Expr::ScalarFunction(call) if PASSING.contains(&call.name()) => call
-                .args
-                .iter()
-                .find_map(|it| self.flag_value(it, input, flag).transpose())
-                .transpose(),
+            Expr::Cast(it) if is_text(it.field.data_type()) => {
+                self.flag_value(&it.expr, input, flag)
+            }
+            Expr::Case(case) => {
+                let results = case.when_then_expr.iter().map(|(_, result)| result);
+                of_only(results.chain(&case.else_expr).map(|it| &**it).collect())
+            }
+            Expr::ScalarFunction(call) if PASSING.contains(&call.name()) => {
+                of_only(call.args.iter().collect())
+            }
             _ => Ok(None),
         }
     }
@@ -150,16 +160,16 @@ impl HexArms {
     }
 
     fn flag_arms(&self, union: &Union, at: usize, flag: &str) -> Result<Option<LogicalPlan>> {
-        let (mut arms, mut has_hex) = (Vec::new(), false);
+        let (mut arms, mut has_decimal) = (Vec::new(), false);
         for arm in &union.inputs {
             let flagged = self.flag(&arm.schema().qualified_field(at).into(), arm, flag)?;
-            has_hex |= flagged.is_some();
+            has_decimal |= flagged.is_some();
             let (value, rows) =
                 flagged.as_ref().map_or((lit(false), &**arm), |it| (column(it, flag), it));
             let columns = arm.schema().iter().map(Expr::from).chain([value.alias(flag)]);
             arms.push(Arc::new(project(columns, rows)?));
         }
-        if !has_hex {
+        if !has_decimal {
             return Ok(None);
         }
         let added =

@@ -326,12 +326,6 @@ fn unite(union: &mut Union, inputs: &[Relation]) -> Result<Vec<Kind>> {
             Some(signed) if column.clone().all(|(kind, ty)| is_number(kind) || ty.is_numeric()) => {
                 Kind::Number { signed }
             }
-            // The digits of another arm are decimal.
-            _ if column.clone().any(|it| *it.0 == Kind::BareHex)
-                && column.clone().any(|it| *it.0 == Kind::DecimalText) =>
-            {
-                Kind::Unknown
-            }
             _ => Kind::any_of(column.map(|it| it.0.clone())),
         });
     }

@@ -228,6 +228,36 @@ async fn an_inherited_type_shadows_one_that_is_outside_any_contract() {
     assert_eq!(rows(&session, same).await, ["true"]);
 }
 
+#[tokio::test]
+async fn a_name_that_is_used_as_a_struct_is_not_taken_for_a_contract() {
+    let with = |rest: &str| {
+        with_file(&format!(
+            "import {{IBase}} from 'base.sol';
+            contract Pool {{}}
+            contract Other is IOther {{ event Seen(Pool a); }}
+            contract Factory is IBase {{ event Made(Pool a); {rest} }}"
+        ))
+    };
+    let is_address =
+        |it| format!("SELECT event_topic('token.{it}') = event_topic('{it}(address)')");
+    for rest in [
+        "function make(Pool calldata a) external;",
+        "function make() external { Pool storage a = pools[0]; emit Made(a); }",
+        "function make() external { emit Made(Pool({id: 1})); }",
+    ] {
+        let refusal = refusal(&with(rest), &is_address("Made")).await;
+        assert!(refusal.contains("write a struct as the tuple"), "{refusal}");
+        assert_eq!(rows(&with(rest), &is_address("Seen")).await, ["true"]);
+    }
+    for rest in [
+        "function make(Pool[] memory all, Pool memoryPool, Lib.Pool storage a, MyPool memory b) {}",
+        "function make() external { emit Made(new Pool({id: 1})); emit Made(Pool(a)); }",
+        "function make() external { /* Pool storage */ require(a, 'Pool storage is full'); }",
+    ] {
+        assert_eq!(rows(&with(rest), &is_address("Made")).await, ["true"], "{rest}");
+    }
+}
+
 /// `IBase` declares `struct Pool { uint32 id; }`. If it did not, this file would be the same.
 #[tokio::test]
 #[should_panic(expected = "known issue")]

@@ -256,6 +256,7 @@ fn each_arm_of_a_union_keeps_its_base() {
         for (select, rest) in [
             ("to_uint256(x)::bigint", ""),
             ("sum(to_int256(coalesce(x, '0'))::bigint)", ""),
+            ("to_uint256(case when x <> '' then x::text else '0' end)::bigint", ""),
             ("x", "and x > 11"),
         ] {
             let of = |b| {
@@ -270,13 +271,38 @@ fn each_arm_of_a_union_keeps_its_base() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_an_arm_of_hex_keeps_its_base_through_a_distinct() {
+fn digits_whose_arm_is_unknown_are_not_read_as_decimal() {
     let cluster = with_files();
     cluster.ok("import t quantities");
-    let both = "(select block_number as b, x from t union select 5, 12::text)";
-    let read = cluster
-        .run(&format!("query --csv 'select to_uint256(x)::bigint from {both} where b = 0'"))
-        .stdout;
-    assert!(read.lines().all(|it| it != "12"), "known issue: {read}");
+    let word = format!("8{}", "0".repeat(63));
+    for (table, hex) in [("bare", "x"), ("prefixed", "'0x' || x")] {
+        let both = format!(
+            "select block_number, {hex} as x from t where block_number = 0 union all \
+             select block_number, to_uint256('+{word}')::text from t where block_number = 1"
+        );
+        cluster.write("both.sql", &both);
+        cluster.ok(&format!("run both.sql --into {table}"));
+        for from in [
+            table.into(),
+            format!("(select distinct * from ({both}))"),
+            format!("(select block_number, max(x) as x from ({both}) group by 1)"),
+            format!("(select block_number, unnest([x]) as x from ({both}))"),
+            format!(
+                "(select block_number, first_value(x) over (partition by block_number) as x from ({both}))"
+            ),
+        ] {
+            let of = |block: u8| {
+                let sql = format!(
+                    "select to_uint256(x)::text as n from {from} where block_number = {block}"
+                );
+                cluster.run(&format!("query --csv \"{sql}\""))
+            };
+            if table == "bare" {
+                of(0).exits(2).says("a decimal or a hex number");
+                of(1).exits(2).says("a decimal or a hex number");
+            } else {
+                assert_eq!(of(0).stdout, "n\n18\n", "{from}");
+            }
+        }
+    }
 }
