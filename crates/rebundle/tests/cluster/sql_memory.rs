@@ -201,9 +201,23 @@ fn distinct_counts_of_one_group_spill() {
 }
 
 #[test]
-#[should_panic(expected = "more memory than a slot has")]
-fn known_issue_a_distinct_count_beside_a_first_value_spills() {
+fn a_distinct_count_beside_a_first_value_spills() {
     let rows = 100_000;
-    let sql = "select block_number, count(distinct data) + first_value(n order by n) as x from t group by 1";
+    let cluster = with_rows(rows, 1024);
+    for (first, value) in [
+        ("first_value(n order by n)", 0),
+        ("first_value(n order by n % 7 desc) + first_value(n order by n desc)", 6 + rows - 1),
+    ] {
+        let sql =
+            format!("select block_number, count(distinct data) + {first} as x from t group by 1");
+        assert_total(&cluster, &sql, rows + value);
+    }
+}
+
+#[test]
+#[should_panic(expected = "more memory than a slot has")]
+fn known_issue_a_distinct_count_beside_a_last_value_spills() {
+    let rows = 100_000;
+    let sql = "select block_number, count(distinct data) + last_value(n order by n desc) as x from t group by 1";
     assert_total(&with_rows(rows, 1024), sql, rows);
 }

@@ -18,6 +18,8 @@ use rebundle_sql::{LISTING, PICKING};
 
 /// Each takes a share of the pool.
 const MAX_SORTS: usize = 4;
+/// By this column, `first_value` picks the row that it would without the sorts.
+const PLACE: &str = "place before the sorts";
 
 pub fn without_distinct_counts(plan: LogicalPlan) -> Result<LogicalPlan> {
     plan.transform_up_with_subqueries(|node| {
@@ -44,17 +46,27 @@ fn by_sorts(groups: &Aggregate) -> Result<Option<LogicalPlan>> {
     let others = keys.iter().chain(others).flat_map(Expr::column_refs).sorted().dedup();
     let mut rows = LogicalPlanBuilder::from(Arc::clone(input))
         .project(others.cloned().map(Expr::from).chain(named))?;
+    if calls.iter().any(|it| first_value(it).is_some()) {
+        rows = rows.window([row_number().alias(PLACE)])?;
+    }
     for at in 0..values.len() {
         let equal = keys.iter().map(|it| it.clone().unalias()).chain([ident(value(at))]);
         rows =
             rows.window([row_number().partition_by(equal.collect()).build()?.alias(number(at))])?;
     }
     let plain = calls.iter().map(|named| {
+        let renamed = |call| {
+            NamePreserver::new_for_projection().save(named).restore(Expr::AggregateFunction(call))
+        };
+        if let Some(mut call) = first_value(named) {
+            call.params.order_by.push(ident(PLACE).sort(true, false));
+            return renamed(call);
+        }
         let Some((mut call, its)) = counted(named, input.schema()) else { return named.clone() };
         let at = values.iter().position(|it| *it == its).expect("all were listed");
         (call.params.args, call.params.distinct) = (vec![ident(value(at))], false);
         call.params.filter = Some(Box::new(ident(number(at)).eq(lit(1_u64))));
-        NamePreserver::new_for_projection().save(named).restore(Expr::AggregateFunction(call))
+        renamed(call)
     });
     let groups = Aggregate::try_new(Arc::new(rows.build()?), keys.clone(), plain.collect())?;
     Ok(Some(LogicalPlan::Aggregate(groups)))
@@ -76,9 +88,15 @@ fn counted(call: &Expr, input: &DFSchema) -> Option<(AggregateFunction, Expr)> {
     Some((call, value))
 }
 
+fn first_value(call: &Expr) -> Option<AggregateFunction> {
+    let Expr::AggregateFunction(call) = call.clone().unalias() else { return None };
+    (call.func.name() == "first_value" && !call.params.distinct).then_some(call)
+}
+
 /// Whether a key or a call would be changed by another order of its rows, or groups them in several ways.
 fn needs_its_input(expr: &Expr) -> bool {
     match expr.clone().unalias() {
+        _ if first_value(expr).is_some() => false,
         Expr::AggregateFunction(call) => PICKING.iter().chain(&LISTING).contains(&call.func.name()),
         key => matches!(key, Expr::GroupingSet(_)),
     }
