@@ -86,11 +86,8 @@ pub async fn import(
     };
     let converted = (is_lookup && !is_snapshot).then(tempfile::tempdir).transpose()?;
     if let Some(folder) = &converted {
-        if let Some(previous) = &mut previous {
-            draft::forget_unshown_types(cluster.buckets(), previous).await?;
-        }
-        let earlier = previous.as_ref().map_or(&[][..], |it| &it.columns);
-        csv::convert(&mut found, earlier, folder.path()).await?;
+        let (access, is_append) = (cluster.buckets(), options.flags.append);
+        csv::convert(&mut found, access, previous.as_mut(), is_append, folder.path()).await?;
     }
     // A snapshot records which files and columns its table has, so nothing is guessed from names.
     options.flags.allow_missing_shards |= is_snapshot;

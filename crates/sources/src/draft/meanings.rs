@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
+use arrow::array::AsArray;
 use arrow::datatypes::{DataType, Field, FieldRef, Fields, Schema};
 use itertools::Itertools;
-use rebundle_columnar::{Content, Footer, LITTLE_ENDIAN, WORD};
+use rebundle_columnar::{Content, Footer, LITTLE_ENDIAN, Scan, ScanOptions, WORD};
 use rebundle_model::api::drafts::DraftOptions;
 use rebundle_model::api::tables::Import;
 use rebundle_model::schema::{Columns, SourceColumn};
@@ -157,6 +158,28 @@ pub async fn forget_unshown_types(
         .into_iter()
         .for_each(|it| *it = SourceColumn::new(&it.name, DataType::Null.to_string()));
     Ok(())
+}
+
+/// Whether all `files` were made from CSV, and have only such text in `column`.
+pub async fn csvs_have_only(
+    access: &dyn Buckets,
+    files: &[SourceFile],
+    column: &str,
+    is_such: fn(&str) -> bool,
+) -> Result<bool, Problem> {
+    if files.iter().any(|it| it.origin.csv_digest.is_none()) {
+        return Ok(false);
+    }
+    let schema = Arc::new(Schema::new(vec![Field::new(column, DataType::Utf8View, true)]));
+    let mut scan = Scan::start(inputs(access, files.to_vec())?, ScanOptions::new(schema));
+    loop {
+        match scan.next().await.map_err(read_problem) {
+            Ok(None) => return Ok(true),
+            Ok(Some(it)) if it.batch[column].as_string_view().iter().flatten().all(is_such) => {}
+            Err(problem) if problem.kind == ProblemKind::Unavailable => return Err(problem),
+            Ok(Some(_)) | Err(_) => return Ok(false),
+        }
+    }
 }
 
 /// The `previous` columns, under the names that the `new` files of their snapshot now give them.

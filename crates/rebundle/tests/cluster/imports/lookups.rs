@@ -201,6 +201,33 @@ fn parquet_with_or_without_blocks_is_a_lookup_whose_export_imports_again() {
     assert_eq!(rows(&cluster, "flat"), rows(&cluster, "numbers"));
 }
 
+#[test]
+fn a_first_row_of_words_that_recur_below_it_is_no_header() {
+    let cluster = Cluster::start("");
+    let import = |table: usize, text: &str| {
+        cluster.write("k.csv", text);
+        cluster.run(&format!("import k{table} k.csv --lookup"))
+    };
+    let list = "USDC,stable\nWETH,wrapped\nDAI,stable\n";
+    import(0, list).exits(2).says("no column names: `stable` is also a value");
+    for (table, sound) in [
+        &format!("symbol,kind\n{list}"),
+        "name,type\nname,string\nsymbol,string\nowner,address\n",
+        "ISO,Country\nUS,America\nDE,Germany\nFR,France\n",
+        "address,token\n0xab,token\n0xcd,token\n0xef,pool\n",
+        "token,kind\nUSDC,token\nDAI,token\nCurve,pool\n",
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        import(table, sound).exits(0);
+        assert_eq!(rows(&cluster, &format!("k{table}")).as_array().unwrap().len(), 3);
+    }
+    import(0, &format!("symbol,kind\n{list}X,kind\n")).exits(0);
+    import(9, "ID,kind\nA,b\n").exits(0);
+    import(9, "ID,kind\nA,b\nB,kind\n").exits(0);
+}
+
 /// The same bytes are a list of one row, with the columns `USDC` and `stable`.
 #[test]
 #[should_panic(expected = "exit code 0")]
@@ -321,6 +348,8 @@ fn a_row_that_adds_up_those_above_is_refused() {
         "Grand Total,,0.3",
         "TOTAL:,3,0.15\n,,",
         "Summe,3,",
+        "Suma,3,",
+        "Soma:,3,",
         "\"\",Total,0.3",
         "Итого,3,",
         "Total,,0.4",
@@ -336,6 +365,7 @@ fn a_row_that_adds_up_those_above_is_refused() {
         "a,1,\nb,2,\nc,3,\n",
         "USDC,6,0\nDAI,18,0\nTOTAL,18,0\n",
         "USDC,9,\nUSDT,9,\nSOMA,18,\n",
+        "usdc,9,\nusdt,9,\nsoma,18,\n",
         "NFT,0,\nDAI,18,\nTOTAL,18,\n",
     ] {
         import(sound).exits(0);
@@ -374,15 +404,59 @@ fn a_bare_decimal_comma_is_refused_with_both_ways_on() {
     }
 }
 
-/// The same bytes are lists of numbers, and `1,500` is a thousand times more in another country.
+#[test]
+fn quotes_that_a_decimal_comma_needs_do_not_make_it_text() {
+    let cluster = Cluster::start("");
+    let import = |table: usize, name: &str, value: &str| {
+        cluster.write("k.csv", format!("id,{name}\n1,9\n2,\"1,125\"\n3,\"{value}\"\n4,18\n"));
+        cluster.run(&format!("import k{table} k.csv --lookup"))
+    };
+    for value in ["1,5", "0,125", "-1.234,50"] {
+        import(0, "places", value).exits(2).says("values like `1,5`").says("name in quotes");
+    }
+    for (table, name, value) in [
+        (0, "\"places\"", "1,5"),
+        (0, "places", "2,5"),
+        (1, "places", "1,500"),
+        (2, "places", "1,234.5"),
+        (3, "places", "1,10,137"),
+        (4, "places", "1, 10"),
+    ] {
+        import(table, name, value).exits(0);
+        assert_eq!(rows(&cluster, &format!("k{table}"))[2]["places"], value);
+    }
+}
+
+/// The same bytes are a list of two numbers, and a thousand times less in another country.
 #[test]
 #[should_panic(expected = "known issue")]
 fn known_issue_numbers_with_a_comma_in_quotes_are_ordered_as_numbers() {
     let cluster = Cluster::start("");
-    cluster.write("k.csv", "id,places\n1,9\n2,18\n3,\"1,5\"\n");
+    cluster.write("k.csv", "id,places\n1,9\n2,18\n3,\"1,500\"\n");
     cluster.ok("import k k.csv --lookup");
     let most = cluster.ok("query --csv 'select max(places) m from k'").stdout;
-    assert!(most.starts_with("m\n18"), "known issue: the column is text");
+    assert_ne!(most, "m\n9\n", "known issue: the column is text");
+}
+
+#[test]
+fn words_for_null_do_not_make_later_numbers_text() {
+    let cluster = Cluster::start("");
+    let import = |table: &str, rows: &str, options: &str| {
+        cluster.write("k.csv", format!("id,x\n{rows}"));
+        cluster.run(&format!("import {table} k.csv --lookup {options}"))
+    };
+    let most = |table| cluster.ok(&format!("query --csv 'select max(x) m from {table}'")).stdout;
+    for (table, first) in [("a", "1,NA\n"), ("b", "1,\"\"\n")] {
+        import(table, first, "").exits(0);
+        import(table, "2,9\n3,18\n", "--append").exits(2).says("without `--append`");
+        import(table, &format!("{first}2,9\n3,18\n"), "").exits(0);
+        assert_eq!(most(table), "m\n18\n");
+    }
+    import("codes", "1,NA\n", "").exits(0);
+    import("codes", "2,DE\n", "--append").exits(0);
+    import("codes", "3,18\n", "--append").exits(0);
+    import("codes", "1,NA\n2,9\n3,18\n", "--replace").exits(0);
+    assert_eq!(most("codes"), "m\nNA\n");
 }
 
 #[test]

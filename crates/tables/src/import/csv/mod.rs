@@ -19,15 +19,16 @@ use parquet::arrow::ArrowWriter;
 use parquet::basic::Compression;
 use parquet::file::properties::WriterProperties;
 use rebundle_model::Problem;
+use rebundle_model::api::tables::Import;
 use rebundle_model::schema::{Columns, SourceColumn};
-use rebundle_sources::draft::Found;
+use rebundle_sources::draft::{self, Found};
 use xxhash_rust::xxh3::Xxh3;
 
 use self::records::{Flaw, Record, Sheet};
 use self::totals::Totals;
 use self::types::Guess;
 use super::find::is_csv;
-use crate::stores::store_problem;
+use crate::stores::{Buckets, store_problem};
 
 /// They are held in memory.
 const MAX_BYTES: u64 = 1 << 30;
@@ -37,10 +38,13 @@ const MAX_SHOWN_CHARS: usize = 80;
 const NAMING: &str = "the first row must give each column a name of its own, which is no number, \
     time or hex. Add such a row, or rename the column";
 
-/// Puts a file in `folder` in the place of each CSV file. Columns keep their `earlier` types.
+/// Puts a file in `folder` in the place of each CSV file. Columns keep the types that they have
+/// shown in the `previous` version, which loses the others.
 pub async fn convert(
     found: &mut [Found],
-    earlier: &[SourceColumn],
+    access: &dyn Buckets,
+    mut previous: Option<&mut Import>,
+    is_append: bool,
     folder: &std::path::Path,
 ) -> anyhow::Result<()> {
     let mut files = Vec::new();
@@ -65,14 +69,21 @@ pub async fn convert(
 
     let mut guesses = Vec::new();
     tables.iter().try_for_each(|table| table.guess(&mut guesses))?;
-    let earlier = rebundle_columnar::scan_schema(&Columns::Imported(earlier.to_vec()))?;
+    if let Some(previous) = &mut previous {
+        draft::forget_unshown_types(access, previous).await?;
+        forget_text_of_nulls(access, previous, &guesses, is_append).await?;
+    }
+    let earlier = previous.map(|it| it.columns.clone()).unwrap_or_default();
+    let earlier = rebundle_columnar::scan_schema(&Columns::Imported(earlier))?;
+    tables.iter().try_for_each(|table| table.refuse_recurring_name(&earlier))?;
     let field = |(name, guess): &(String, Guess)| {
         let earlier = earlier.field_with_name(name).ok().map(Field::data_type);
         if matches!(guess, Guess::DecimalCommas) && earlier.is_none_or(DataType::is_null) {
             let message = format!(
                 "`{name:.MAX_SHOWN_CHARS$}` has values like `1,5`, which may be numbers or lists"
             );
-            let hint = "write a number with a point, as `1.5`, and a list in quotes, as `\"1,5\"`";
+            let hint = "write a number with a point, as `1.5`, and a list in quotes, as `\"1,5\"`. \
+                        If commas divide the columns, a list also needs its column's name in quotes";
             return Err(Problem::invalid(message).hint(hint));
         }
         Ok(Field::new(name, guess.data_type(earlier), true))
@@ -91,6 +102,35 @@ pub async fn convert(
             projection: None,
             csv_digest: Some(format!("{digest:032x}").into()),
         };
+    }
+    Ok(())
+}
+
+/// Lets a column that has had nothing but words such as `NA` take the type of its first numbers or times.
+async fn forget_text_of_nulls(
+    access: &dyn Buckets,
+    Import { columns, listing, .. }: &mut Import,
+    guesses: &[(String, Guess)],
+    is_append: bool,
+) -> Result<(), Problem> {
+    let is_typed =
+        |guess: &Guess| !matches!(guess.data_type(None), DataType::Null | DataType::Utf8);
+    let is_null = |text: &str| types::is_null(text, &DataType::Null);
+    for column in columns.iter_mut().filter(|it| it.ty == DataType::Utf8View.to_string()) {
+        let name = &column.name;
+        if guesses.iter().any(|(it, guess)| it == name && is_typed(guess))
+            && draft::csvs_have_only(access, &listing.files, name, is_null).await?
+        {
+            if is_append {
+                let message = format!(
+                    "`{name:.MAX_SHOWN_CHARS$}` is text, since it has had only values like `NA` or \
+                     `\"\"`, so its new numbers or times would be text too"
+                );
+                let hint = "import the earlier rows and the new ones together, without `--append`";
+                return Err(Problem::invalid(message).hint(hint));
+            }
+            *column = SourceColumn::new(name, DataType::Null.to_string());
+        }
     }
     Ok(())
 }
@@ -156,6 +196,25 @@ impl<'a> Table<'a> {
         }
     }
 
+    /// A row of words often shares a category with another row. A first column is left out, since
+    /// that of a list of fields may well have its own name.
+    fn refuse_recurring_name(&self, earlier: &Schema) -> Result<(), Problem> {
+        let is_known = |(_, name)| earlier.field_with_name(name).is_ok();
+        if self.columns().any(is_known) || self.shows_its_header() {
+            return Ok(());
+        }
+        let recurring = self.sheet.rows().map_while(Result::ok).find_map(|(_, row)| {
+            self.columns().skip(1).find(|(at, name)| row[*at].as_deref() == Some(name))
+        });
+        let Some((_, name)) = recurring else { return Ok(()) };
+        let message = format!(
+            "{}: its first row seems to have no column names: `{name:.MAX_SHOWN_CHARS$}` is also a \
+             value of its column",
+            self.name
+        );
+        Err(Problem::invalid(message).hint(NAMING))
+    }
+
     fn refuse(&self, Flaw { at, cause, hint }: Flaw) -> Problem {
         refusal(&self.name, &self.text[..at], &cause, hint)
     }
@@ -168,12 +227,18 @@ impl<'a> Table<'a> {
                 Some(guesses.len() - 1)
             });
         }
+        let quotes_show_text = |column: usize| {
+            !self.sheet.is_divided_by_commas()
+                || self.sheet.header[column].as_ref().is_some_and(|name| name.is_quoted)
+        };
         let mut totals = Totals::default();
         for row in self.sheet.rows() {
             let (at, row) = row.map_err(|it| self.refuse(it))?;
             for (column, (value, place)) in row.iter().zip(&places).enumerate() {
                 match (value, place) {
-                    (Some(value), Some(place)) => guesses[*place].1.add(value),
+                    (Some(value), Some(place)) => {
+                        guesses[*place].1.add(value, quotes_show_text(column))
+                    }
                     // A spreadsheet may add columns with neither a name nor values.
                     (Some(value), None) if !value.is_empty() => {
                         let cause = format!("column {} has a value, but no name", column + 1);

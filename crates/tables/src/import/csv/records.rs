@@ -95,6 +95,10 @@ impl<'a> Sheet<'a> {
         Ok(Self { header: rows.next().ok_or_else(empty)??.1, rows })
     }
 
+    pub fn is_divided_by_commas(&self) -> bool {
+        self.rows.delimiter == b','
+    }
+
     fn flaw(&self) -> Option<Flaw> {
         self.rows().find_map(Result::err)
     }

@@ -6,6 +6,8 @@ use super::records::{Cell, Flaw, Record};
 const LABELS: &str = "grand total|subtotal|sub-total|sum|total|totals|gesamt|gesamtergebnis|\
     summe|zwischensumme|somme|sous-total|total général|total general|total geral|totale|\
     totale complessivo|totaal|eindtotaal|итого|общий итог|合计|总计|小计|合計|総計|小計|합계|총합계";
+/// In any other case, these are as likely to be tokens' symbols.
+const CASED_LABELS: [&str; 2] = ["Soma", "Suma"];
 /// Of a sum, for the rounding of doubles.
 const TOLERANCE: f64 = 1e-9;
 
@@ -54,8 +56,9 @@ impl Totals {
 
 fn is_labelled(row: &Record) -> bool {
     row.iter().flatten().find(|it| !it.is_empty()).is_some_and(|label| {
-        let label = label.trim_matches([' ', ':']).to_lowercase();
-        LABELS.split('|').any(|it| it == label)
+        let label = label.trim_matches([' ', ':']);
+        let lower = label.to_lowercase();
+        CASED_LABELS.contains(&label) || LABELS.split('|').any(|it| it == lower)
     })
 }
 

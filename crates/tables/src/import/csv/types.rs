@@ -26,8 +26,10 @@ pub enum Guess {
     /// Each is one of [`LIKELY_NULLS`], or null.
     Nulls,
     Numbers(Numbers),
-    /// Numbers, if a comma that is not in quotes is a decimal point.
+    /// Numbers, if a comma is a decimal point.
     DecimalCommas,
+    /// The same, but each comma is in quotes and may as well mark thousands.
+    Thousands,
     Times(Form),
     Text,
 }
@@ -40,7 +42,8 @@ pub struct Form {
 }
 
 impl Guess {
-    pub fn add(&mut self, cell: &Cell) {
+    /// `quotes_show_text` is false if any value with a comma would need them.
+    pub fn add(&mut self, cell: &Cell, quotes_show_text: bool) {
         let value = &**cell;
         let times = |a: Form| {
             time(value).map(|(_, b)| {
@@ -54,12 +57,21 @@ impl Guess {
         let guess = match *self {
             Self::Nothing if LIKELY_NULLS.contains(&value) => Some(Self::Nulls),
             so_far if is_null(value, &DataType::Null) => Some(so_far),
-            Self::Nothing | Self::Nulls | Self::Numbers(_) | Self::DecimalCommas
-                if !cell.is_quoted && has_decimal_comma(value) =>
+            Self::Nothing
+            | Self::Nulls
+            | Self::Numbers(_)
+            | Self::DecimalCommas
+            | Self::Thousands
+                if !(cell.is_quoted && quotes_show_text) && has_decimal_comma(value) =>
             {
-                Some(Self::DecimalCommas)
+                let is_open = !matches!(self, Self::DecimalCommas) && cell.is_quoted;
+                Some(if is_open && may_be_thousands(value) {
+                    Self::Thousands
+                } else {
+                    Self::DecimalCommas
+                })
             }
-            Self::DecimalCommas => Numbers::of(value).map(|_| Self::DecimalCommas),
+            so_far @ (Self::DecimalCommas | Self::Thousands) => Numbers::of(value).map(|_| so_far),
             Self::Nothing | Self::Nulls => {
                 Numbers::of(value).map(Self::Numbers).or_else(|| Some(Self::Times(time(value)?.1)))
             }
@@ -79,7 +91,9 @@ impl Guess {
             ) if new.scale > *old as usize => new.decimal(),
             (None, Self::Nothing) => DataType::Null,
             (Some(DataType::Utf8View), _)
-            | (None, Self::Text | Self::Nulls | Self::DecimalCommas) => DataType::Utf8,
+            | (None, Self::Text | Self::Nulls | Self::DecimalCommas | Self::Thousands) => {
+                DataType::Utf8
+            }
             (Some(DataType::BinaryView), _) => DataType::Binary,
             (Some(earlier), _) => earlier.clone(),
             (None, Self::Numbers(it)) => it.data_type(),
@@ -97,6 +111,11 @@ fn has_decimal_comma(text: &str) -> bool {
         Regex::new(r"(?i-u)^-?(0|[1-9]\d*(\.\d{3})*),\d+(e[-+]?\d+)?$").expect("it is valid")
     });
     text.contains(',') && NUMBER.is_match(text)
+}
+
+fn may_be_thousands(number: &str) -> bool {
+    let parts = number.trim_start_matches('-').split_once(',');
+    parts.is_some_and(|(first, last)| first != "0" && first.len() <= 3 && last.len() == 3)
 }
 
 pub fn is_null(text: &str, ty: &DataType) -> bool {
