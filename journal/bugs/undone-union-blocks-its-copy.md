@@ -1,4 +1,4 @@
-# A copy does not shorten once its source has lost an arm (open)
+# A copy does not shorten once its source has lost an arm
 
 **Found by:** An independent test of refresh.
 
@@ -7,7 +7,7 @@ for the retracted blocks.
 
 **Cause:** The swap excused only blocks that were retracted since the held rows were made. These had been retracted before.
 
-**Fix:** None. A try excused the blocks that the held rows record as retracted from every import that is left. The guard on replacing
-rows then refused them instead.
+**Fix:** It also excuses the blocks that the held rows record as retracted from every arm that is left. So does the guard on replacing
+rows, where that import still has none.
 
-**Test:** `known_issue_a_copy_shortens_with_a_table_whose_other_arm_is_rolled_back`.
+**Test:** `a_copy_shortens_with_a_table_whose_other_arm_is_rolled_back`.

@@ -11,7 +11,7 @@ use rebundle_model::api::tables::{Import, ImportFlags};
 use rebundle_model::chains::{ChainCheck, ChainQuestion};
 use rebundle_model::connection::KeyPair;
 use rebundle_model::inspection_link::Asker;
-use rebundle_model::{BlockRange, BlockSet, BundleSet, TableId, TableName, UnixMillis};
+use rebundle_model::{BlockSet, TableId, TableName};
 use rebundle_node::http::{Json, Path};
 use rebundle_node::{ApiResult, Caller};
 
@@ -102,11 +102,6 @@ pub async fn refuse_to_publish(shared: &Shared, table: &TableName, name: &TableN
     checked.await
 }
 
-fn stale(records: &dyn Records, name: &TableName) -> Result<BundleSet> {
-    let ranges = refresh::stale(records, name, UnixMillis::default())?.into_iter();
-    Ok(BundleSet::covering(ranges.map(|it| BlockRange { start: it.start, end: it.end })))
-}
-
 fn target(records: &dyn Records, name: &TableName) -> Result<Option<Table>> {
     Ok(read::find_table(records, name)?.filter(|it| matches!(it.kind, TableKind::Target(_))))
 }
@@ -119,7 +114,7 @@ async fn once_counted<T: Send + 'static>(
         let (judge, memo) = (judge.clone(), shared.compared_hashes.clone());
         stored::read(&shared.state, move |records| {
             let mut check = Check::new(records, &memo);
-            check.stale = stale;
+            check.stale = refresh::stale_bundles;
             Ok((judge(records, &mut check), check.uncounted))
         })
     };

@@ -11,7 +11,7 @@ use rebundle_model::{BlockRange, BlockSet, BundleId, BundleSet, TableId};
 
 use crate::lineage::recipes::onwards;
 use crate::lineage::{coverage, provenance, retracted};
-use crate::state::provenance::{Provenance, Voids};
+use crate::state::provenance::{Imports, Provenance, Voids};
 use crate::state::records::Table;
 use crate::state::{load, summaries};
 use crate::{Records, Result};
@@ -51,12 +51,13 @@ pub(crate) fn among(
     sources: &[(Source, u64)],
     blocks: &BlockSet,
 ) -> Result<Shortening> {
-    let mut read = Vec::new();
+    let (mut read, mut now) = (Vec::new(), Imports::default());
     for &(source, _) in sources.iter().filter(|_| !blocks.is_empty()) {
         let behind = provenance::of_run(records, &[source], table, &summaries::every_bundle())?;
         read.push(behind.imports().map(|it| it.0).unique().collect_vec());
+        now.inherit(&behind, &summaries::every_bundle());
     }
-    let (by_import, gone) = trace(records, table, blocks, &read.concat())?;
+    let (by_import, gone) = trace(records, table, blocks, Some(&now))?;
     if by_import.is_empty() {
         return Ok(Shortening::default());
     }
@@ -82,7 +83,7 @@ pub(crate) fn among(
 
 /// Those of `blocks` in which all of a table's rows were made from retracted blocks.
 pub(crate) fn gone(records: &dyn Records, table: TableId, blocks: &BlockSet) -> Result<BlockSet> {
-    Ok(trace(records, table, blocks, &[])?.1)
+    Ok(trace(records, table, blocks, None)?.1)
 }
 
 /// The bundles after these that a target has had, and of which it has no block but retracted ones.
@@ -107,7 +108,7 @@ fn trace(
     records: &dyn Records,
     table: TableId,
     blocks: &BlockSet,
-    now: &[TableId],
+    now: Option<&Imports>,
 ) -> Result<(Voids, BlockSet)> {
     let (mut all, mut gone) = (Voids::default(), Vec::new());
     if blocks.is_empty() {
@@ -120,7 +121,10 @@ fn trace(
             let since = retracted::since(records, std::iter::once((import, stamps)), &its)?;
             voids.add(import, &since.intersection(blocks));
         }
-        voids.extend(&retracted::behind_heirs(records, &run, now, &its)?.within(blocks));
+        if let Some(now) = now {
+            let of_heirs = retracted::behind_heirs(records, [&run.within(&its), now], &its)?;
+            voids.extend(&of_heirs.within(blocks));
+        }
         let since = voids.all();
         voids.extend(&run.voids.within(&blocks.intersection(&(&its).into())));
         for bundle in since.bundles().iter() {
@@ -132,6 +136,17 @@ fn trace(
         all.extend(&voids);
     }
     Ok((all, gone.into()))
+}
+
+/// The retracted blocks of a bundle that a `run` had only for the sake of arms which are no longer read `now`.
+pub(crate) fn abandoned(run: &Provenance, now: &Imports, bundle: BundleId) -> BlockSet {
+    let [was, is] = [run.at(bundle), now.at(bundle)]
+        .map(|all| BTreeSet::from_iter(all.iter().map(|it| it.import)));
+    if !is.is_subset(&was) || is == was {
+        return BlockSet::default();
+    }
+    let left = arms(run, bundle).into_iter().filter(|arm| !arm.is_disjoint(&is));
+    left.fold(run.voids.of(&is), |all, arm| all.intersection(&run.voids.of(&arm)))
 }
 
 /// Where a function does not show whose rows it returns, or moves them between bundles, any import may

@@ -4,15 +4,18 @@ use itertools::Itertools;
 use rebundle_model::flow::Flow;
 use rebundle_model::table::TableVersion;
 use rebundle_model::{BundleSet, TableId};
+use xxhash_rust::xxh3::xxh3_128;
 
 use crate::lineage::coverage::{self, retained};
 use crate::lineage::recipes::onwards;
+use crate::lineage::stale;
 use crate::state::censuses::Stamps;
-use crate::state::provenance::{Dataset, Provenance};
+use crate::state::long_reads::long_read;
+use crate::state::provenance::{Dataset, Imports, Provenance};
 use crate::state::records::{Table, TableKind};
 use crate::state::roles::{Read, Roles};
 use crate::state::store::Typed;
-use crate::state::{keys, summaries};
+use crate::state::{keys, load, summaries};
 use crate::{Records, Result};
 
 /// Of a run over these `bundles` of its `sources`. It reads one record for each run that made them.
@@ -23,10 +26,10 @@ pub fn of_run(
     target: TableId,
     bundles: &BundleSet,
 ) -> Result<Provenance> {
-    let mut all = Provenance::default();
+    let (mut all, mut by_source) = (Provenance::default(), Vec::new());
     for &(id, version) in sources {
         let source = retained(records, id, version)?;
-        let imports = if id == target { &mut all.kept } else { &mut all.read };
+        let imports = &mut by_source.push_mut(((id, version), Imports::default())).1;
         if matches!(source.kind, TableKind::Imported(_)) {
             imports.add(
                 id,
@@ -44,7 +47,7 @@ pub fn of_run(
         let changers = held.iter().into_group_map_by(|it| it.maker());
         for (maker, its) in summaries::by_maker(&held) {
             let behind = Provenance::of_run(records, maker)?;
-            if id == target { &mut all.kept } else { &mut all.read }.inherit(&behind, &its);
+            imports.inherit(&behind, &its);
             all.whole.extend(&behind.whole, if has_blocks { &its } else { bundles });
             all.spanned.extend(&behind.spanned, &summaries::every_bundle());
             all.inherit_uses(&behind);
@@ -63,6 +66,10 @@ pub fn of_run(
             }
         }
     }
+    for (_, own) in by_source.extract_if(.., |it| it.0.0 == target) {
+        all.kept.extend(&own, &summaries::every_bundle());
+    }
+    all.read = reconciled(records, &by_source)?;
     for (id, name, dataset, read) in all.read.iter() {
         let load = |id| records.find(&keys::table(id));
         let (own, mut heir) = (load(id)?, None);
@@ -77,6 +84,48 @@ pub fn of_run(
         }
     }
     Ok(all)
+}
+
+/// The imports behind all these sources. A bundle is not made again while its input has the same rows, and so names
+/// an earlier state than another source may. Unless it is stale, it counts as made from the present one too.
+fn reconciled(
+    records: &dyn Records,
+    sources: &[((TableId, TableVersion), Imports)],
+) -> Result<Imports> {
+    let (mut all, mut present) = (Imports::default(), Imports::default());
+    sources.iter().for_each(|it| all.extend(&it.1, &summaries::every_bundle()));
+    for id in all.iter().map(|it| it.0).duplicates() {
+        let Some(import) = load::table_with_id(records, id)?.filter(|it| it.retired.is_none())
+        else {
+            continue;
+        };
+        let (now, states) =
+            (Stamps::load(records, id, import.version)?, || all.iter().filter(|it| it.0 == id));
+        let twice =
+            states().skip(1).fold(BundleSet::default(), |all, it| all.union(&it.3.bundles()));
+        for (_, name, dataset, its) in states() {
+            present.add(id, name, dataset, its.within(&its.shared_with(&now).intersection(&twice)));
+        }
+    }
+    if present.is_empty() {
+        return Ok(all);
+    }
+    let mut found = Imports::default();
+    for &(pin, ref imports) in sources {
+        for (id, name, dataset, stamps) in imports.iter() {
+            let now = present.iter().find(|it| it.0 == id).map(|it| it.3.within(&stamps.bundles()));
+            let mut same =
+                now.map(|it| it.bundles().difference(&it.shared_with(stamps))).unwrap_or_default();
+            if !same.is_empty() {
+                let subject = ("fresh", pin, xxh3_128(format!("{present:?} {same:?}").as_bytes()));
+                same = long_read(records, same.len(), subject, move |it| {
+                    stale::fresh(it, pin, &same)
+                })?;
+            }
+            found.add(id, name, dataset, stamps.within(&stamps.bundles().difference(&same)));
+        }
+    }
+    Ok(found)
 }
 
 /// Of a run with this `flow`, over these `bundles` of its `sources`.

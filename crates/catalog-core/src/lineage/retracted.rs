@@ -16,7 +16,7 @@ use crate::state::provenance::{Imports, Provenance, Voids};
 use crate::state::records::TableKind;
 use crate::state::retractions::{Retraction, Retractions};
 use crate::state::store::Typed;
-use crate::state::{keys, summaries};
+use crate::state::{keys, load, summaries};
 use crate::{Records, Result};
 
 /// How many rows of these `bundles` retractions account for, once `run` has `made` others in their place.
@@ -287,23 +287,34 @@ pub(crate) fn from_heirs(
     Ok(found)
 }
 
-/// [Those](from_heirs) in these `bundles` of a `run`, under each import that is no longer read `now`, and under its heir.
+/// [Those](from_heirs) in these `bundles` of the `old` imports, under each that is no longer read there `now`, and
+/// under its heir.
 pub(crate) fn behind_heirs(
     records: &dyn Records,
-    run: &Provenance,
-    now: &[TableId],
+    [old, now]: [&Imports; 2],
     bundles: &BundleSet,
 ) -> Result<Voids> {
-    let mut found = Voids::default();
-    for (import, .., stamps) in
-        run.imports().filter(|it| !now.contains(&it.0) && !bundles.is_empty())
-    {
-        for &heir in now.iter().filter(|heir| run.imports().all(|it| it.0 != **heir)) {
-            let reached =
-                stamps.within(&Retractions::load(records, heir)?.bundles().intersection(bundles));
-            for (bundle, stamp) in
-                reached.bundles().iter().filter_map(|it| Some((it, stamps.at(it)?)))
-            {
+    let (mut found, of) = (Voids::default(), Imports::bundles_of);
+    let unread = |import| bundles.intersection(&of(old, import)).difference(&of(now, import));
+    if old.iter().all(|it| unread(it.0).is_empty()) {
+        return Ok(found);
+    }
+    let mut live = load::tables(records)?;
+    live.retain(|it| matches!(it.kind, TableKind::Imported(_)));
+    let present = |import| match live.iter().find(|it| it.id == import) {
+        Some(it) => Stamps::load(records, import, it.version).map(|it| it.bundles()),
+        None => Ok(summaries::every_bundle()),
+    };
+    for heir in BTreeSet::from_iter(now.iter().map(|it| it.0).chain(live.iter().map(|it| it.id))) {
+        let retracted = Retractions::load(records, heir)?.bundles().difference(&of(old, heir));
+        for (import, stamps) in stamps(old) {
+            let mut reached = retracted.intersection(&unread(import));
+            // A table between names the heir only in the bundles that it has made since, if in any.
+            if !reached.is_empty() && (!of(now, import).is_empty() || of(now, heir).is_empty()) {
+                let unfollowed = present(heir)?.difference(&of(now, heir));
+                reached = reached.intersection(&present(import)?).difference(&unfollowed);
+            }
+            for (bundle, stamp) in reached.iter().filter_map(|it| Some((it, stamps.at(it)?))) {
                 let blocks = from_heirs(records, [heir], (import, stamp.census), bundle)?;
                 found.add(import, &blocks);
                 found.add(heir, &blocks);

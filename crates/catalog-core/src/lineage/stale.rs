@@ -270,6 +270,53 @@ pub(crate) fn outdated(
     Ok(causes)
 }
 
+/// Those of `bundles` in which that version of a target has the rows that the present imports would give it.
+pub(crate) fn fresh(
+    records: &dyn Records,
+    (id, version): (TableId, TableVersion),
+    bundles: &BundleSet,
+) -> Result<BundleSet> {
+    let is_present = |it: &Table| it.version == version && matches!(it.kind, TableKind::Target(_));
+    let Some(table) = load::table_with_id(records, id)?.filter(is_present) else {
+        return Ok(BundleSet::default());
+    };
+    Ok(bundles.difference(&outdated_through(
+        &mut Sources::new(records),
+        &table,
+        &mut BTreeMap::new(),
+    )?))
+}
+
+/// The bundles of a table that are [`outdated`], or were made from any that are.
+fn outdated_through(
+    sources: &mut Sources,
+    table: &Table,
+    known: &mut BTreeMap<TableId, BundleSet>,
+) -> Result<BundleSet> {
+    if let Some(found) = known.get(&table.id) {
+        return Ok(found.clone());
+    }
+    // Nothing in a cycle counts as fresh.
+    known.insert(table.id, summaries::every_bundle());
+    let (records, history) = (sources.records, History::load(sources.records, table.id)?);
+    let applied =
+        applied::of(records, &history, &history.bases(&summaries::current(records, table)?))?;
+    let causes = outdated(sources, table, &history, &applied)?;
+    let mut found = BundleSet::covering(causes.values().flat_map(BundleSet::ranges).copied());
+    let is_between = |it: &Table| it.id != table.id && matches!(it.kind, TableKind::Target(_));
+    for Dependence { bundles, input, is_whole } in direct(&history, &applied) {
+        let Some(source) = sources.table(&input)?.filter(is_between) else { continue };
+        let its = outdated_through(sources, &source, known)?;
+        found = found.union(&if is_whole && !its.is_empty() {
+            bundles
+        } else {
+            bundles.intersection(&its)
+        });
+    }
+    known.insert(table.id, found.clone());
+    Ok(found)
+}
+
 /// Whether a table with other rows has taken the place of one that was read whole for these `bundles`.
 pub(crate) fn is_replaced(
     records: &dyn Records,

@@ -206,9 +206,13 @@ impl Provenance {
 
     /// All that a bundle's rows were made from.
     pub fn at(&self, bundle: BundleId) -> Vec<Reading> {
+        self.within(&BundleSet::from_iter([bundle])).at(bundle)
+    }
+
+    pub fn within(&self, bundles: &BundleSet) -> Imports {
         let mut all = Imports::default();
-        all.inherit(self, &BundleSet::from_iter([bundle]));
-        all.at(bundle)
+        all.inherit(self, bundles);
+        all
     }
 
     pub fn root(&self, bundle: BundleId) -> Option<&RunId> {
@@ -289,6 +293,11 @@ impl Imports {
             })
         };
         self.0.iter().filter_map(reading).collect()
+    }
+
+    pub fn bundles_of(&self, import: TableId) -> BundleSet {
+        let own = self.0.iter().filter(|it| it.id == import);
+        BundleSet::covering(own.flat_map(|it| it.stamps.iter()).map(|it| it.0))
     }
 
     fn stamps(&self) -> impl Iterator<Item = (BlockRange, Stamp)> {

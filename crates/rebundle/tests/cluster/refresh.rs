@@ -337,8 +337,7 @@ fn earlier_blocks_that_only_one_source_has_are_reported_until_all_have_them() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_joined_source_may_lose_rows_that_a_table_between_never_used() {
+fn a_joined_source_may_lose_and_gain_rows_that_a_table_between_never_used() {
     let cluster = with_numbers("", 1);
     append(&cluster, "txs", 0, 2000);
     cluster.ok("query 'select * from txs where n not between 200 and 400' --out some.parquet");
@@ -353,8 +352,12 @@ fn known_issue_a_joined_source_may_lose_rows_that_a_table_between_never_used() {
         cluster.write("f.sql", sql);
         cluster.ok(&format!("run f.sql --into {table}"));
     }
-    cluster.ok("import txs some.parquet --replace --blocks 0:2000");
-    let refresh = cluster.run("refresh u");
-    assert!(!refresh.stderr.contains("which a table between"), "known issue");
-    refresh.exits(0);
+    cluster.ok("query 'select * from txs' --out all.parquet");
+    for (file, table) in [("some", "u"), ("some", "t"), ("all", "u"), ("some", "u")] {
+        cluster.ok(&format!("import txs {file}.parquet --replace --blocks 0:2000"));
+        cluster.ok("refresh u");
+        cluster.write("f.sql", if table == "u" { joined("t") } else { "select * from s".into() });
+        cluster.ok(&format!("run f.sql --into {table}"));
+    }
+    assert_eq!(cluster.numbers("u").len(), cluster.numbers("logs").len());
 }

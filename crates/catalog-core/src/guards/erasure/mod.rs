@@ -18,14 +18,16 @@ mod swaps;
 mod whole;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter::zip;
 
-use itertools::Itertools;
+use itertools::{Itertools, iproduct};
 use rebundle_model::catalog_link::Open;
 use rebundle_model::census::{Census, Reads, Shortfall, ShortfallQuestion};
-use rebundle_model::{BundleId, BundleSet, Problem, RunId, TableId, TableName};
+use rebundle_model::{BlockSet, BundleId, BundleSet, Problem, RunId, TableId, TableName};
 
 use self::moves::Moves;
 pub use self::output::Comparison;
+use self::rivals::Stake;
 use self::rule::{Finding, Replacement};
 pub(crate) use self::swaps::{Objection, Swaps};
 use crate::lineage::moves::Move;
@@ -268,6 +270,16 @@ fn judge(
             Some(short @ Finding::Short(_)) => short,
             _ => rule(&found)?,
         };
+        if let Finding::DependsOnOutput(watches) = &mut finding {
+            let emptied = emptied(records, replacement, &found)?;
+            for it in watches.iter_mut().filter(|it| it.stake == Stake::Rows) {
+                it.shortfall.blocks = it.shortfall.blocks.difference(&emptied);
+            }
+            watches.retain(|it| !it.shortfall.blocks.is_empty());
+            if watches.is_empty() {
+                finding = Finding::Safe;
+            }
+        }
         if finding != Finding::Safe {
             lacks.moves.extend(moves.unsettled);
         }
@@ -324,6 +336,27 @@ fn leave_out_retracted(
         }
     }
     Ok((it.arms.len() > 1).then_some(by_arm))
+}
+
+/// The blocks that have been retracted from an import which is read again, and in which that has no rows now.
+fn emptied(
+    records: &dyn Records,
+    it: &Replacement,
+    censuses: &[Option<Census>],
+) -> Result<BlockSet> {
+    let (before, now) = censuses.split_at(it.before.len());
+    let mut found = BlockSet::default();
+    for ((was, had), (is, has)) in iproduct!(zip(&it.before, before), zip(&it.now, now)) {
+        let Some(has) = has.as_ref().filter(|it| was.import == is.import && it.retractions > 0)
+        else {
+            continue;
+        };
+        let since = Retractions::load(records, is.import)?.since(it.bundle, had.as_ref());
+        let retracted = since.unwrap_or_default().union(&it.voids.of(&[is.import]));
+        let empty = zip(it.bundle.first_block().., has.rows.unpack()).filter(|it| it.1 == 0);
+        found = found.union(&retracted.intersection(&BlockSet::of_blocks(empty.map(|it| it.0))));
+    }
+    Ok(found)
 }
 
 fn census_keys(replacement: &Replacement) -> impl Iterator<Item = Key<Census>> {

@@ -10,13 +10,14 @@ use rebundle_model::{JobId, RunId, list_ranges};
 use super::overhang::Overhang;
 use super::rule::{Finding, Replacement};
 use super::{Behind, Comparison, Findings, between, census_keys, judge, reason};
-use crate::lineage::retracted;
+use crate::lineage::{arms, retracted};
 use crate::state::censuses::Trust;
 use crate::state::keys;
 use crate::state::provenance::{Holes, Provenance};
 use crate::state::records::{Content, Held, Run, Table};
 use crate::state::sabotage::Sabotage;
 use crate::state::store::Typed;
+use crate::state::summaries::every_bundle;
 use crate::state::txn::Txn;
 use crate::{Records, Result, Sabotaged};
 
@@ -75,12 +76,14 @@ impl Swaps {
         let Holes { missing, unsure } = old.holes_in(job.bundle);
         let lacking = behind.holes_in(job.bundle).missing;
         let lacking = lacking.difference(&missing.union(&unsure));
-        let lacking =
+        let mut lacking =
             lacking.difference(&retracted::behind(records, &old.provenance, &lacking.bundles())?);
-        let now = Vec::from_iter(behind.provenance.imports().map(|it| it.0));
-        let lacking = lacking.difference(
-            &retracted::behind_heirs(records, &old.provenance, &now, &lacking.bundles())?.all(),
-        );
+        if !lacking.is_empty() {
+            let [had, now] = [&old, &behind].map(|it| it.provenance.within(&every_bundle()));
+            let of_heirs = retracted::behind_heirs(records, [&had, &now], &lacking.bundles())?;
+            let abandoned = arms::abandoned(&old.provenance, &now, job.bundle);
+            lacking = lacking.difference(&of_heirs.all()).difference(&abandoned);
+        }
         if !lacking.is_empty() {
             let blocks = list_ranges(lacking.ranges());
             let reason = format!("the input lacks blocks {blocks}, which the table has");

@@ -290,7 +290,9 @@ fn went_with_a_retraction(
 ) -> Result<bool> {
     let (imports, its) = (old.iter().map(|it| (it.0, it.3)), BundleSet::from_iter([bundle]));
     Ok(new.iter().all(|it| it.3.at(bundle).is_none())
-        && retracted::since(records, imports, &its)?.contains(bundle.first_block()))
+        && retracted::since(records, imports, &its)?
+            .union(&retracted::behind_heirs(records, [old, new], &its)?.all())
+            .contains(bundle.first_block()))
 }
 
 /// The refusal of a run with this `new` provenance. A table between may be what lacks the rows.

@@ -88,6 +88,12 @@ pub fn stale(records: &dyn Records, name: &TableName, at: UnixMillis) -> Result<
     Ok(Vec::new())
 }
 
+/// Likewise, whatever the time.
+pub fn stale_bundles(records: &dyn Records, name: &TableName) -> Result<BundleSet> {
+    let ranges = stale(records, name, UnixMillis::default())?.into_iter();
+    Ok(BundleSet::covering(ranges.map(|it| BlockRange { start: it.start, end: it.end })))
+}
+
 /// Of every table that runs have written.
 pub fn lineage(records: &dyn Records, at: UnixMillis) -> Result<Vec<Lineage>> {
     let tables = load::tables(records)?.into_iter().map(|it| it.name).collect();

@@ -117,7 +117,10 @@ impl Cluster {
             extends: Vec::new(),
             replayed: pass.map(PreparedPass::replayed).unwrap_or_default(),
         };
-        let chains = Check::new(records, &Memo::default()).submit(&question, target.as_ref())?;
+        let memo = Memo::default();
+        let mut check = Check::new(records, &memo);
+        check.stale = rebundle_catalog_core::refresh::stale_bundles;
+        let chains = check.submit(&question, target.as_ref())?;
         if let Some(target) = target {
             if bundles::needs_target(&request.blocks, &sources) {
                 held = coverage::of(records, &target)?.without(&gone);

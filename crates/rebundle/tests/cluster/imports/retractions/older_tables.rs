@@ -106,15 +106,48 @@ fn tables_below_a_move_to_an_equal_export_follow_its_reorg() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_third_table_below_a_move_follows_a_reorg_that_shortens_it() {
+fn tables_far_below_a_move_follow_a_reorg_that_shortens_them() {
+    for (from, end) in [(2890, 2900), (3000, 3000), (3100, 3150)] {
+        let cluster = two_levels("logs/logs__0_to_3199.parquet", true);
+        make(&cluster, &["third"], "select * from b");
+        make(&cluster, &["fourth"], "select * from third");
+        make(&cluster, &["total"], "select count(*) as n from third");
+        cluster.ok("import other logs");
+        make(&cluster, &["a"], "select block_number, n from other");
+        cluster.ok("refresh other --downstream");
+        std::fs::create_dir(cluster.path("fork")).unwrap();
+        if from < end {
+            let file = format!("fork/logs__{from}_to_{}.parquet", end - 1);
+            write(&cluster, &file, &rows(from..end, 2, 1), true);
+        }
+        cluster.ok(&format!("import other fork --from-block {from}"));
+        cluster.ok("refresh other --downstream");
+        let chain = cluster.numbers("other");
+        assert_eq!(cluster.numbers("fourth"), chain);
+        let total = cluster.ok("query --csv 'select n from total'").stdout;
+        assert_eq!(total, format!("n\n{}\n", chain.len()));
+    }
+}
+
+#[test]
+fn the_reorg_of_an_equal_import_excuses_no_short_export_of_a_tables_own() {
     let cluster = two_levels("logs/logs__0_to_3199.parquet", true);
-    make(&cluster, &["third"], "select * from b");
-    cluster.ok("import other logs");
-    make(&cluster, &["a"], "select block_number, n from other");
-    cluster.ok("refresh other --downstream");
-    write(&cluster, "fork/logs__2890_to_2899.parquet", &rows(2890..2900, 2, 1), true);
-    cluster.ok("import other fork --from-block 2890");
-    assert_eq!(cluster.run("refresh other --downstream").code, 0, "known issue");
-    assert_eq!(cluster.numbers("third"), cluster.numbers("other"));
+    write(&cluster, "short/logs__0_to_2999.parquet", &rows(0..3000, 1, 0), true);
+    std::fs::create_dir(cluster.path("fork")).unwrap();
+    for import in ["other logs", "other fork --from-block 3000", "logs short --replace"] {
+        cluster.ok(&format!("import {import}"));
+    }
+    cluster.run("refresh b").exits(1);
+    assert_eq!(cluster.numbers("a").len(), 3200);
+}
+
+#[test]
+fn a_source_may_join_itself_after_a_reorg_that_shortens_it() {
+    let cluster = two_levels("logs/logs__0_to_3199.parquet", false);
+    std::fs::create_dir(cluster.path("fork")).unwrap();
+    cluster.ok("import logs fork --from-block 3100");
+    let joined = "select block_number, l.n from logs l left join logs r using (block_number)";
+    make(&cluster, &["a"], joined);
+    cluster.ok("refresh b");
+    assert_eq!(cluster.numbers("b"), rows(0..3100, 1, 0));
 }

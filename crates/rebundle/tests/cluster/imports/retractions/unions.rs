@@ -173,8 +173,7 @@ fn a_retracted_arm_may_grow_back_into_a_bundle_that_the_other_has_filled() {
 }
 
 #[test]
-#[should_panic(expected = "blocks 3100:3200")]
-fn known_issue_a_copy_shortens_with_a_table_whose_other_arm_is_rolled_back() {
+fn a_copy_shortens_with_a_table_whose_other_arm_is_rolled_back() {
     let cluster = super::with_a_fix();
     cluster.write("arm.sql", "select * from a union all select block_number, n from other");
     for command in [

@@ -1,0 +1,14 @@
+# A move to another export was followed only two tables deep
+
+**Found by:** An independent test of refresh.
+
+**How it showed:** After a move to an equal export, a reorg shortened the chain past a bundle's edge. The third table below was blocked, and
+kept its orphans.
+
+**Cause:** The tables between name the new export only in the bundles that they have made since. It counted as the old one's heir only
+if no bundle named that.
+
+**Fix:** Heirs are found bundle by bundle. Where no table between has the bundle, an equal import that has retracted it will do,
+unless the old one lacks it too.
+
+**Test:** `tables_far_below_a_move_follow_a_reorg_that_shortens_them`.
