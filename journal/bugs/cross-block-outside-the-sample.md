@@ -12,3 +12,6 @@ the bounds of the batches.
 **Test:** `by_default_each_block_is_a_call_whatever_the_sample_shows`.
 
 **Cost:** 1,000 calls a bundle, at 0.2 to 0.7 ms each.
+
+**What is left:** A file may set `BATCH_ROWS` wrongly: `known_issue_batches_change_no_rows_outside_the_sample`. A function can differ on
+any one batch, so only calling it for every block too would show that. Those are the calls that the line is there to save.

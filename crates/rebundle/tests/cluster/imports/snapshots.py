@@ -439,6 +439,29 @@ def delta_written_in_paris():
     return root, pa.table({})
 
 
+def delta_with_recorded_zones():
+    """Noon in UTC, as Spark logs it in each zone. With legacy dates, its footers name the zone."""
+    from deltalake import write_deltalake
+
+    data = pa.table({"block_number": [0], "at": [dt.datetime(2026, 7, 1, 12, tzinfo=dt.UTC)]})
+    write_deltalake(root, data, partition_by=["at"])
+    times = [
+        ("Europe/Paris", " 14:00:00"),
+        ("Europe/Paris", "T12:00:00.000000Z"),
+        ("GMT+08:00", " 20:00:00.000000"),
+        ("UTC-3", " 09:00:00"),
+        ("Etc/UTC", " 12:00:00"),
+        ("Z", " 12:00:00"),
+    ]
+    for block, (zone, time) in enumerate(times, 1):
+        path = Path(root, f"{block}.parquet")
+        footer = {"org.apache.spark.timeZone": zone}
+        pq.write_table(pa.table({"block_number": [block]}, metadata=footer), path)
+        add = {"path": path.name, "size": path.stat().st_size}
+        commit(block, {"add": add | {"partitionValues": {"at": f"2026-07-01{time}"}}})
+    return root, pa.table({})
+
+
 def delta_with_long_names():
     """All of its files' projections have over 128 MiB, as those of 42,000 wide files do."""
     names = ["block_number", *(f"c{it}" + "x" * 10_000 for it in range(30))]

@@ -334,6 +334,18 @@ fn a_snapshots_files_are_not_appended_over_http() {
     assert!(refusal.contains("imported whole"), "{refusal}");
 }
 
+#[test]
+fn a_delta_partitions_time_is_in_the_zone_that_its_file_records() {
+    let cluster = start();
+    write(&cluster, "delta_with_recorded_zones", "lake");
+    upload_folder(&cluster, "lake");
+    for (table, location) in [("a", "lake"), ("b", "s3://rebundle/lake")] {
+        cluster.ok(&format!("import {table} {location}"));
+        let sql = format!("query --csv 'select t.at, count(*) n from {table} t group by 1'");
+        assert_eq!(cluster.ok(&sql).stdout, "at,n\n2026-07-01T12:00:00Z,7\n");
+    }
+}
+
 /// deltalake logs 13:00 UTC with the same text.
 #[test]
 #[should_panic(expected = "known issue")]

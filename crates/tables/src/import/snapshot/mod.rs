@@ -121,7 +121,9 @@ impl LiveFile {
         }
         let schema =
             parquet_to_arrow_schema(footer.metadata().file_metadata().schema_descr(), None)?;
-        let projection = Some(columns::project(&name, &schema, columns, self.fills)?.into());
+        let mut projection = columns::project(&name, &schema, columns, self.fills)?;
+        delta::add_offsets(&mut projection.constants, &footer)?;
+        let projection = Some(projection.into());
         if self.deleted.is_empty() {
             return Ok(Some(Found { name, bucket, store, meta, projection, csv_digest: None }));
         }

@@ -3,6 +3,7 @@
 mod deletion_vector;
 mod log;
 mod schema;
+mod zones;
 
 use std::collections::HashMap;
 
@@ -13,6 +14,7 @@ use serde::Deserialize;
 use self::deletion_vector::DeletionVector;
 pub use self::log::Log;
 use self::schema::Table;
+pub use self::zones::add_offsets;
 use super::objects::{Object, Stores};
 use super::{LiveFile, Snapshot, check_count, unreadable, unsupported};
 use crate::steps::concurrently;
