@@ -13,7 +13,7 @@ use rebundle_model::slot_link::{Check, Checked};
 use rebundle_model::table::{TablePin, WholeInput};
 use rebundle_model::{Problem, ProblemKind, RunId, UnixMillis, UserName, list_ranges};
 use rebundle_node::link::{AMENDMENTS_PATH, REFRESHES_PATH};
-use rebundle_node::{Turn, Turns};
+use rebundle_node::{Turn, Turns, now};
 use rebundle_scheduler_core::refresh::{PreparedPass, Refresh};
 use rebundle_scheduler_core::{Submission, Submitted};
 
@@ -250,14 +250,17 @@ impl Submitter {
         &self,
         refresh: &Refresh,
         run: &RunId,
-        pass: Pass,
+        mut pass: Pass,
     ) -> Result<(Submission, Option<Turn>), Problem> {
         let (PlanQuestion { request, at, .. }, user) = (refresh.question(), &refresh.status().user);
+        // A time that has yet to come is that of a wrong clock, and is not handed on.
+        let at = pass.remaking.at.min(now().wall).max(*at);
+        pass.remaking.at = at;
         let applicant = user.clone();
         self.core.query(move |core, _| core.admits(&applicant)).await??;
         let runs = self.runs.specs(pass.steps.iter().map(|it| it.run.clone()).collect()).await?;
-        let mut pass = PreparedPass::new(pass, &runs, request.allow_shrink, *at)?;
-        let mut examined = self.examine(user, &pass.request, Some(&pass), *at, 0).await?;
+        let mut pass = PreparedPass::new(pass, &runs, request.allow_shrink, at)?;
+        let mut examined = self.examine(user, &pass.request, Some(&pass), at, 0).await?;
         self.settle_clock(&pass, 0, &examined.checked).await?;
         let turn = if pass.has_updates() {
             let (hashes, sources) = &self.check_updates(user, &mut pass, &examined).await?;
@@ -277,7 +280,7 @@ impl Submitter {
         };
         let work = Submitted::Pass(examined.into_run(pass.request.clone()), Box::new(pass));
         Ok((
-            Submission { run: run.clone(), seq: None, user: user.clone(), submitted_at: *at, work },
+            Submission { run: run.clone(), seq: None, user: user.clone(), submitted_at: at, work },
             turn,
         ))
     }

@@ -43,6 +43,8 @@ pub(super) struct Assessment {
     blocks: BlockSet,
     /// Those before or beyond them that only some of its inputs have.
     pub later: BlockSet,
+    /// The latest `now()` that had a say in its rows.
+    pub clock: Option<UnixMillis>,
 }
 
 impl<'a> Assessor<'a> {
@@ -81,7 +83,8 @@ impl<'a> Assessor<'a> {
             return Ok(found);
         }
         let causes = stale::outdated(&mut self.sources, table, history, &applied)?;
-        let mut found = Assessment { causes, blocks: has.clone(), ..Assessment::default() };
+        let clock = applied.iter().filter_map(Applied::clock).max();
+        let mut found = Assessment { causes, blocks: has.clone(), clock, ..Assessment::default() };
         for Applied { run, recipe, bundles, remake } in &applied {
             let may_read =
                 recipe.may_read_clock.or(history.recipe(*run).may_read_clock) == Some(true);

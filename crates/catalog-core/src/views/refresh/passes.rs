@@ -37,7 +37,7 @@ pub(super) fn of(
     (question, after): (&PlanQuestion, RunSeq),
     imports: &Imports,
     node: &Node,
-    Assessment { causes, stale, has_stale_input, surplus, gaps, .. }: &Assessment,
+    Assessment { causes, stale, has_stale_input, surplus, gaps, clock, .. }: &Assessment,
 ) -> Result<Vec<Work>> {
     let (Node { table, recipes, .. }, planner) = (node, Planner { records, imports, node, gaps });
     if let Some(obstacle) = &node.obstacle {
@@ -71,6 +71,8 @@ pub(super) fn of(
     let rows = RowCount { before: table.totals.rows, after: table.totals.rows - replaced };
     let premise = Premise { version: table.version, turn: target.turn, rows };
     let held = node.bases.bundles(&summaries::every_bundle(), |_| true);
+    // A later run or refresh may have made some rows, which must not go back to an earlier time.
+    let at = question.at.max(clock.unwrap_or_default());
     let (mut passes, for_meaning) = (Vec::new(), only_for_meaning(causes));
     for (recipe, bundles) in recipes.bundles.iter().filter(|(_, its)| its.intersects(stale)) {
         let step = |&run| {
@@ -83,8 +85,7 @@ pub(super) fn of(
             }
         };
         let steps = recipe.iter().rev().map(step).collect();
-        let remaking =
-            Remaking { table: table.id, premise, at: question.at, steps, may_trail: false };
+        let remaking = Remaking { table: table.id, premise, at, steps, may_trail: false };
         for (checks, its) in planner.by_checks(recipe, bundles.intersection(stale), &for_meaning)? {
             passes.push(planner.pass(
                 recipe,

@@ -196,3 +196,24 @@ fn a_fix_is_checked_again_if_a_refresh_has_overtaken_its_check() {
     let _open = gate.open();
     fix.finish().exits(0);
 }
+
+#[test]
+fn an_earlier_refresh_does_not_take_rows_back_to_its_own_time() {
+    let (cluster, gate) = with_a_slow_copy();
+    cluster.write("timed.sql", "select block_number, cast(now() as bigint) + n as n from other");
+    cluster.write("fix.sql", "select block_number, n + 1 as n from logs");
+    append(&cluster, 1300, 1300);
+    cluster.ok("run f.sql --into other");
+    for table in ["refreshed", "rerun"] {
+        cluster.ok(&format!("run timed.sql --into {table}"));
+    }
+    cluster.ok("refresh refreshed rerun slow --id earlier --detach");
+    gate.until_one_waits();
+    cluster.ok("refresh refreshed");
+    cluster.ok("run timed.sql --into rerun");
+    let times = || ["refreshed", "rerun"].map(|it| cluster.numbers(it)[0].1);
+    let before = times();
+    cluster.ok("run fix.sql --into other");
+    see_through(&gate, &cluster, "earlier");
+    assert_eq!(times(), before.map(|it| it + 1));
+}
