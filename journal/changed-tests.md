@@ -41,7 +41,7 @@ Playing those scenes in format 1 found a loss. If a run is unfinished at the upg
 - The lists of changed SQL, the order of repairs and going back to an old release went with their code.
 - Imports got a worker. No other change was made to the bug scripts.
 - The simulator keeps its seeds and limits. A fifth of them now take long reads, so their schedules differ.
-- A migration's crash at each batch is tested over a map, and on a real store by `an_upgrade_that_is_killed_at_each_step_loses_nothing`.
+- A migration's crash at each batch is tested over a map, and on a real store by the three `an_upgrade_that_is_killed_...`.
 - The two tests of the advice on batches burn CPU time where they slept, since the advice goes by that. One gained a function that only waits, and gets no advice.
 - `batches_are_whole_blocks_in_order_and_the_same_wherever_the_bundle_is_split` keeps its data and limits, and its slots are processes.
 
@@ -153,3 +153,4 @@ The job that retracts without files is no longer a known issue. Its test now che
 
 The upgrade that is killed at each step timed out at 480 s once there were seven more migrations, since each step costs a takeover
 of 9 s. It is now two tests, whose steps overlap and leave none out, with the same assertions and limits. More priority did not shorten a step enough.
+An independent reading found that no upgrade was then killed both early and late, so a third test kills every third step throughout.

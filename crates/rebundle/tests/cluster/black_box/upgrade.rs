@@ -9,16 +9,21 @@ use rebundle_testkit::{Cluster, Shell, Signal, eventually, numbers, processes};
 
 #[test]
 fn an_upgrade_that_is_killed_at_each_early_step_loses_nothing() {
-    kill_at_each_of(0..24);
+    kill_at(0..24, 1);
 }
 
 #[test]
 fn an_upgrade_that_is_killed_at_each_late_step_loses_nothing() {
-    kill_at_each_of(22..usize::MAX);
+    kill_at(22..usize::MAX, 1);
+}
+
+#[test]
+fn an_upgrade_that_is_killed_at_every_third_step_loses_nothing() {
+    kill_at(0..usize::MAX, 3);
 }
 
 /// Each kill costs a takeover, so all steps would take one test too long.
-fn kill_at_each_of(killed: Range<usize>) {
+fn kill_at(killed: Range<usize>, stride: usize) {
     let shell = Shell::default().env("REBUNDLE_SCHEDULER__RUN_EXPIRY", "36500d");
     let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/formats/format-1.tar.gz");
     let unpacked = Command::new("tar").args(["-xzf", archive]).current_dir(shell.path("")).status();
@@ -34,7 +39,7 @@ fn kill_at_each_of(killed: Range<usize>) {
         eventually("the upgrade takes a step, or is over", || {
             let has_moved = (0..500).any(|_| {
                 std::thread::sleep(Duration::from_millis(2));
-                steps() > before || is_ready()
+                steps() >= before + stride || is_ready()
             });
             has_moved.then_some(()).ok_or_else(|| up.stderr())
         });
