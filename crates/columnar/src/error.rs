@@ -12,6 +12,8 @@ pub enum Error {
     Store { key: String, source: Arc<object_store::Error> },
     #[error("{key} has changed since it was imported or committed: {reason}")]
     Changed { key: String, reason: String },
+    #[error("the store lists {key}, but cannot read it")]
+    Denied { key: String },
     #[error("{key} is not a readable Parquet file: {reason}")]
     Corrupt { key: String, reason: String },
     #[error("{key} is too large to stream: {reason}")]

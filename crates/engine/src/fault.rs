@@ -102,6 +102,7 @@ impl From<rebundle_columnar::Error> for Fault {
             Error::Output(problem) => return problem.into(),
             Error::Scratch { .. } => return Self::scratch(error),
             Error::Changed { .. } => "a source file has changed or gone",
+            Error::Denied { .. } => "the store cannot read a source file",
             Error::Corrupt { .. } => "a source file is damaged",
             Error::TooLarge { .. } => "a page of a source file does not fit in the slot's memory",
         };

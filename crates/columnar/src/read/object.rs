@@ -40,7 +40,7 @@ impl Object {
             }
             ErrorKind::Changed => changed("its content differs"),
             ErrorKind::Missing(_) => changed("it is gone"),
-            ErrorKind::Denied => changed("the store lists it, but cannot read it"),
+            ErrorKind::Denied => Error::Denied { key: self.key.clone() },
             ErrorKind::Refused(_) | ErrorKind::Throttled | ErrorKind::Transient => {
                 Error::store(&self.key, error)
             }

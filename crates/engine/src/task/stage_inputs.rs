@@ -245,7 +245,10 @@ impl<'a> StageInputs<'a> {
             let rows = read_partials(Arc::clone(&store), files.clone(), places, io.clone(), count);
             let lost = Arc::clone(&lost);
             let rows = rows.inspect_err(move |error| {
-                if let Error::Changed { key, .. } | Error::Corrupt { key, .. } = error {
+                if let Error::Changed { key, .. }
+                | Error::Denied { key }
+                | Error::Corrupt { key, .. } = error
+                {
                     lost.get_or_init(|| key.clone());
                 }
             });

@@ -163,7 +163,8 @@ impl Uploader {
             Placing::Placed(SourceFile { bucket, key, etag, ..file.local.file.clone() })
         };
         // The store's client retries by itself, so only the signed PUT is repeated here.
-        let etag = match self.store.head(&path).await {
+        let etag = match self.head(&path).await {
+            Err(error) if ErrorKind::of(&error) == ErrorKind::Denied => None,
             Err(object_store::Error::NotFound { .. }) => {
                 let put = (|| self.put(&file.local, &to))
                     .retry(ExponentialBuilder::new().with_jitter().with_max_times(5))
@@ -183,6 +184,14 @@ impl Uploader {
         })
     }
 
+    /// Only the denial of an object that the source lists is worth a second look.
+    async fn head(&self, path: &Path) -> object_store::Result<ObjectMeta> {
+        if !self.registered.contains(path.as_ref()) {
+            return self.store.head(path).await;
+        }
+        Ok(rebundle_s3::get(&*self.store, path, GetOptions::new().with_head(true)).await?.meta)
+    }
+
     /// Whether the source lists the object, and it still has the right bytes. Damage on a disk
     /// changes no ETag.
     async fn holds(&self, stored: &ObjectMeta, digest: Digest) -> anyhow::Result<bool> {
@@ -190,8 +199,11 @@ impl Uploader {
         if !self.registered.contains(key) {
             return Ok(false);
         }
-        let content = Content::read(&*self.store, key, etag, |_| Ok(())).await?;
-        Ok(Digest(content.hash.digest128()) == digest)
+        let is_lost = |it: &Problem| it.kind == ProblemKind::Conflict;
+        match Content::read(&*self.store, key, etag, |_| Ok(())).await {
+            Err(error) if error.downcast_ref().is_some_and(is_lost) => Ok(false),
+            content => Ok(Digest(content?.hash.digest128()) == digest),
+        }
     }
 
     /// Returns the stored object's ETag, or None if there was an object already.

@@ -5,7 +5,7 @@ use object_store::multipart::MultipartStore;
 use object_store::path::Path;
 use rebundle_model::connection::StoreAccess;
 use rebundle_model::layout;
-use rebundle_testkit::{Condition, Deployment, Proxy, eventually, numbers};
+use rebundle_testkit::{Condition, Deployment, Proxy, USERS, eventually, numbers, processes};
 use serde_json::Value;
 
 use super::cut_off::{keys, link, store};
@@ -89,6 +89,38 @@ fn a_file_that_gets_a_5xx_for_good_is_given_up_on_but_not_in_an_outage_or_for_th
 }
 
 #[test]
+fn a_file_that_the_store_cannot_read_is_not_said_to_have_changed() {
+    let cluster = start();
+    let key = &*keys(&cluster, "uploads/").remove(0).leak();
+    link(&cluster, USERS).proxy.set(Condition::Refuses(("", key), ("404 Not Found", "NoSuchKey")));
+    let failed = cluster.run("query 'select sum(n) from numbers'");
+    assert!(!failed.stderr.contains("has changed"), "{}", failed.stderr);
+    failed.says(&format!("the store lists {key}, but cannot read it"));
+}
+
+#[test]
+fn an_append_replaces_a_file_that_the_store_cannot_read() {
+    std::thread::scope(|scope| {
+        for (method, answer) in [
+            ("HEAD", ("500 Internal Server Error", "InternalError")),
+            ("GET", ("404 Not Found", "NoSuchKey")),
+        ] {
+            scope.spawn(move || {
+                let cluster = start();
+                let key = &*keys(&cluster, "uploads/").remove(0).leak();
+                cluster.spoil(Condition::Refuses((method, key), answer), |it| it.to == "store");
+                let append = cluster.spawn("import numbers numbers --append");
+                let failures = || cluster.links.iter().map(|it| it.proxy.spoiled()).sum();
+                while_it_asks(failures, 2000, || !processes::is_alive(append.pid()));
+                append.finish().exits(0);
+                cluster.ok("run f.sql --into t");
+                assert_eq!(cluster.numbers("t"), numbers(0..3, |n| n));
+            });
+        }
+    });
+}
+
+#[test]
 fn an_outage_only_delays_a_diff() {
     let cluster = start();
     cluster.ok("run f.sql --into t --id old");
@@ -142,15 +174,19 @@ fn a_check_of_hashes_that_waits_for_a_file_holds_up_no_later_one() {
     });
 }
 
-/// Waits for as long as the store is asked again, up to a number of requests.
 fn until_ended(cluster: &Deployment, run: &str, proxies: &[&Proxy]) {
-    let denials = || proxies.iter().map(|it| it.spoiled()).sum::<u64>();
+    let denials = || proxies.iter().map(|it| it.spoiled()).sum();
     let has_ended = || !cluster.json::<Value>(&format!("status {run}"))["ended_at"].is_null();
+    while_it_asks(denials, 400, has_ended);
+}
+
+/// Waits for as long as the store is asked again, up to a number of requests.
+fn while_it_asks(denials: impl Fn() -> u64, most: u64, has_ended: impl Fn() -> bool) {
     while !has_ended() {
         let before = denials();
-        assert!(before < 400, "`{run}` goes on asking");
+        assert!(before < most, "it goes on asking");
         eventually("it asks or ends", || {
-            (denials() > before || has_ended()).then_some(()).ok_or(run)
+            (denials() > before || has_ended()).then_some(()).ok_or(before)
         });
     }
 }
