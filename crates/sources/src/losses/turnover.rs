@@ -32,6 +32,7 @@ pub(crate) struct Turnover<'a> {
     pub columns: Vec<SourceColumn>,
     /// Each has a name that stays, and a new one.
     growing_series: BTreeSet<Series>,
+    levels: Vec<usize>,
 }
 
 pub(crate) struct Gone {
@@ -122,7 +123,7 @@ impl<'a> Turnover<'a> {
                 next.files.iter().filter(|_| !gone.is_empty()).filter(own).map(series),
             )
         });
-        Ok(Self { kept, added, gone, columns, growing_series: &stay & &come })
+        Ok(Self { kept, added, gone, columns, growing_series: &stay & &come, levels })
     }
 
     /// The files whose bytes stay, or that have a successor.
@@ -152,17 +153,18 @@ impl<'a> Turnover<'a> {
     /// For each partition or shard that has lost a file's name while another has gained a file: those of its
     /// files that went and can be read, and those that came.
     pub fn shares(&self) -> Vec<[Vec<&File>; 2]> {
+        let share = |file| share(file, &self.levels);
         let readable = self.gone.iter().map(|it| &it.file).filter(|it| it.schema.is_some());
         let went = readable.into_group_map_by(|it| share(it));
         let came = self.added.iter().copied().into_group_map_by(|it| share(it));
         let kept: HashSet<_> = self.kept.iter().map(|it| share(it)).collect();
         let kind =
             |folder: &str| without_digits(folder.split_inclusive('=').next().unwrap_or(folder));
-        let kinds: HashSet<_> = came.keys().filter_map(|it| it.0).map(kind).collect();
+        let kinds: HashSet<_> = came.keys().flat_map(|it| &it.0).map(|it| kind(it)).collect();
         let thinned = self.vanished().map(share).unique().filter(|own| {
             let stays = came.contains_key(own) || kept.contains(own);
             came.keys().any(|it| it != own)
-                && (own.0.is_some_and(|it| kinds.contains(&kind(it))) || own.1.is_some() && stays)
+                && (own.0.iter().any(|it| kinds.contains(&kind(it))) || own.1.is_some() && stays)
         });
         thinned
             .map(|own| [&went, &came].map(|it| it.get(&own).cloned().unwrap_or_default()))
@@ -205,11 +207,13 @@ fn is_drawn(name: &str) -> bool {
     runs.any(|it| it.len() >= 32 && it.split('-').all(|it| it.len() <= 32))
 }
 
-/// A file's partition, if that has a share of each block's rows, or else what its name has before a range.
-fn share(file: &File) -> (Option<&str>, Option<&str>) {
-    let (_, folder, name) = name(&file.input.file, false);
-    let partition = folder.filter(|it| is_a_share(&format!("{it}/data")));
-    (partition, names::parse(name).map(|it| it.dataset).filter(|_| partition.is_none()))
+/// Those of a file's partitions that have a share of each block's rows, or else what its name has before a range.
+fn share<'a>(file: &'a File, levels: &[usize]) -> (Vec<&'a str>, Option<&'a str>) {
+    let ((_, folder, name), above) = (name(&file.input.file, false), above(&file.input.file));
+    let is_share = |it: &&str| is_a_share(&format!("{it}/data"));
+    let own = folder.filter(is_share);
+    let partitions = own.into_iter().chain(levels.iter().map(|it| above[*it]).filter(is_share));
+    (partitions.collect(), names::parse(name).map(|it| it.dataset).filter(|_| own.is_none()))
 }
 
 /// What files have in common whose names differ only in a number that is no block's.

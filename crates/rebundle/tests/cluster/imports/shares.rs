@@ -88,3 +88,13 @@ fn a_drawn_name_lets_no_other_rows_pass_for_those_of_a_source() {
     let new: Files = &[stays, (&new, &[(2, 5), (3, 5), (901, 5)])];
     assert_eq!(second_import(&[stays, (&old, &[(2, 1), (901, 1)])], new), 2);
 }
+
+#[test]
+fn no_other_makes_up_for_a_partition_above_a_day() {
+    let stays: (_, &[_]) = ("token=a/day=1/x", &[(1, 0), (400, 0)]);
+    let (a, b) = ([(500, 0), (900, 0), (901, 0)], [(500, 1), (900, 1), (901, 1)]);
+    let old: Files = &[stays, ("token=a/day=2/x", &a[..2]), ("token=b/day=2/x", &b[..2])];
+    let (grown, other) = (("token=a/day=2/y", &a[..]), [(500, 2), (900, 2), (901, 2)]);
+    assert_eq!(second_import(old, &[stays, grown, ("token=c/day=2/y", &other)]), 2);
+    assert_eq!(second_import(old, &[stays, grown, ("token=b/day=2/y", &b)]), 0);
+}
