@@ -10,8 +10,9 @@ from typing import Any
 import pyarrow as pa
 import pyarrow.compute as pc
 
-# Of the latest columns that DuckDB converted: the name, the rounded doubles, and their decimals as text.
-ROUNDED: deque[tuple[str, pa.Array, pa.Array]] = deque(maxlen=32)
+# Of the latest columns that DuckDB converted: the names beside it, the rounded doubles, and their
+# decimals as text.
+ROUNDED: deque[tuple[set[str], pa.Array, pa.Array]] = deque(maxlen=32)
 FORMS = ("DOUBLE", "VARCHAR")
 # In a struct or a map, a decimal stays one.
 DECIMAL = re.compile(r"(?P<type>DECIMAL\((?P<digits>\d+), ?\d+\))(?P<lists>(\[\d*\])*)")
@@ -43,13 +44,14 @@ def has_rounded(column: pa.Array, declared: pa.Field) -> bool:
     if (values := items(column)).type != pa.float64():
         return False
     unit, stored = Decimal(1).scaleb(-scale), Context(200, ROUND_HALF_UP).quantize
-    for name, doubles, decimals in ROUNDED:
+    for others, doubles, decimals in ROUNDED:
         found = pc.is_in(doubles, values)
         for pair in zip(doubles.filter(found), decimals.filter(found), strict=True):
             double, decimal = (Decimal(str(it) if it.is_valid else "nan") for it in pair)
             # Another column may have a short double by chance.
             is_long = len(double.normalize().as_tuple().digits) > sys.float_info.dig
-            if (is_long or name == declared.name) and stored(double, unit) != stored(decimal, unit):
+            is_its_own = is_long or declared.name not in others
+            if is_its_own and stored(double, unit) != stored(decimal, unit):
                 return True
     return False
 
@@ -66,7 +68,7 @@ def to_frame(name: str, convert: Any, result: Any, *args: Any, **options: Any) -
         frame = convert(result, *args, **options)
         for place in wide:
             doubles = present(frame.iloc[:, place])
-            ROUNDED.append((columns[place][0], doubles, pa.nulls(len(doubles))))
+            ROUNDED.append((names_beside(columns, place), doubles, pa.nulls(len(doubles))))
         return frame
     if hasattr(result, "from_arrow"):
         return getattr(pending_rows(result), name)(*args, **options)
@@ -79,8 +81,12 @@ def to_frame(name: str, convert: Any, result: Any, *args: Any, **options: Any) -
     for at in wide:
         doubles, decimals = (present(frame.pop(f"__{form}_{at}")) for form in FORMS)
         if len(doubles):
-            ROUNDED.append((columns[at][0], doubles, decimals))
+            ROUNDED.append((names_beside(columns, at), doubles, decimals))
     return frame
+
+
+def names_beside(columns: Any, place: int) -> set[str]:
+    return {it[0] for it in columns} - {columns[place][0]}
 
 
 def pending_rows(connection: Any) -> Any:

@@ -280,6 +280,13 @@ fn a_rounded_decimal_is_refused_though_its_float_is_short_or_in_a_list() {
 }
 
 #[test]
+fn a_rounded_decimal_is_refused_under_another_name() {
+    let frame = "duckdb.sql(query + 'y').df().rename(columns=dict(xy='x'))";
+    let function = through_duckdbs_floats("0.999999999999999999", frame, "decimal128(38, 18)");
+    run(&with_python("", 1), "t", &function, "").says("DuckDB has made a float");
+}
+
+#[test]
 fn a_rounded_decimal_passes_where_the_stored_number_is_right() {
     let (cluster, almost, plain) =
         (with_python("", 1), "0.999999999999999999", "duckdb.sql(query).df()");
