@@ -154,3 +154,6 @@ The job that retracts without files is no longer a known issue. Its test now che
 The upgrade that is killed at each step timed out at 480 s once there were seven more migrations, since each step costs a takeover
 of 9 s. It is now two tests, whose steps overlap and leave none out, with the same assertions and limits. More priority did not shorten a step enough.
 An independent reading found that no upgrade was then killed both early and late, so a third test kills every third step throughout.
+
+With `--panics`, the simulator lets a run's bundles fail after two panics. An independent reading found that it also counted shared
+steps, and trusted the product's count. It now counts a run's own panics itself.

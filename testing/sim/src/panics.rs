@@ -53,9 +53,10 @@ impl Env<'_> {
         };
         ensure!(due.is_some() && left.is_none(), Promise::Assertion, "the scheduler has panicked");
         self.note(format_args!("{pid} panics"));
-        let repeated = changes.iter().filter(|it| it.value.as_deref() != Some(b"1"));
-        let runs = repeated.filter_map(|it| it.key.rsplit('/').next()?.parse::<RunId>().ok());
-        self.oracle.panicked_twice.extend(runs);
+        let own = changes.iter().filter_map(|it| it.key.strip_prefix("live/panics/"));
+        for run in own.filter_map(|it| it.rsplit('/').next()?.parse().ok()) {
+            *self.oracle.own_panics.entry(run).or_default() += 1;
+        }
         self.write(pid, Ticket::default(), changes);
         self.exit(pid);
         Ok(None)

@@ -226,7 +226,7 @@ impl Oracle {
                         && matches!(outcome, Some(Outcome::Failed { .. })))
                     || matches!(outcome, Some(Outcome::Unverified { .. }))
                     || self.excused.contains(&(job.run.clone(), job.bundle))
-                    || self.panicked_twice.contains(&job.run)
+                    || self.own_panics.get(&job.run).is_some_and(|it| *it >= 2)
                     || self.may_be_refused_for_shrinking(&job.run),
                 Promise::Progress,
             ),

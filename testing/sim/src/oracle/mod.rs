@@ -113,8 +113,8 @@ pub struct Oracle {
     pub coverage: Coverage,
     pub stages: stages::Stages,
     pub refresh_events: BTreeSet<RefreshEvent>,
-    /// Their bundles may fail, until they are resumed.
-    pub panicked_twice: BTreeSet<RunId>,
+    /// How often each run's own steps have panicked. After two, its bundles may fail.
+    pub own_panics: BTreeMap<RunId, u64>,
     /// None where clocks jump, since retention is a time on the catalog's clock.
     retention: Option<Duration>,
     limits: rebundle_scheduler_core::Config,
