@@ -7,16 +7,17 @@ use std::collections::BTreeMap;
 use rebundle_model::refresh::Removal;
 use rebundle_model::{BundleSet, Problem};
 
-use crate::Result;
 use crate::commands::remake;
 use crate::guards::revisions;
 use crate::lineage::history::History;
 use crate::lineage::{arms, coverage};
 use crate::state::records::{Held, Run, StepKind, Table, TableKind};
+use crate::state::remakes::Remade;
 use crate::state::store::Typed;
 use crate::state::summaries::Extent;
 use crate::state::txn::Txn;
 use crate::state::{keys, load, summaries};
+use crate::{Records, Result};
 
 /// Outdated unless the table and its sources are just as the plan found them, however late it comes.
 pub fn remove(txn: &mut Txn, Removal { name, tables, turn, bundles }: &Removal) -> Result<()> {
@@ -28,7 +29,10 @@ pub fn remove(txn: &mut Txn, Removal { name, tables, turn, bundles }: &Removal) 
             && matches!(&table.kind, TableKind::Target(it) if it.turn == *turn)
     });
     let mut table = table.ok_or_else(|| Problem::outdated(name))?;
-    take(txn, &mut table, bundles)?;
+    let history = History::load(txn, table.id)?;
+    for replaced in take(txn, &mut table, bundles)? {
+        remake::note_removal(txn, &history, &replaced)?;
+    }
     revisions::raise(txn, keys::name_revision(name))?;
     txn.make_due(&mut table);
     txn.put(keys::table(table.id), &table);
@@ -38,24 +42,46 @@ pub fn remove(txn: &mut Txn, Removal { name, tables, turn, bundles }: &Removal) 
 /// For a run that has settled every bundle. It takes those that it asked for, and in which older runs
 /// have left nothing but retracted blocks.
 pub(crate) fn remove_left_behind(txn: &mut Txn, run: &Run, table: &mut Table) -> Result<()> {
-    let writer = txn.find(&keys::writer(table.id, run.opened.seq))?;
-    let recipe = writer.as_ref().and_then(|it| it.recipe()).filter(|it| !it.is_update);
-    let due = recipe.and_then(|it| Some(it.gone.intersection(&it.asked.as_ref()?.blocks)));
-    let Some(due) = due.filter(|it| !it.is_empty()) else { return Ok(()) };
+    let due = asked_of(txn, run)?;
+    if due.is_empty() {
+        return Ok(());
+    }
     // A restore or a refresh may have given them sound rows since the run's open.
     let due = due.intersection(&arms::gone_after(txn, table, &run.bundles)?);
-    let due = due.intersection(&coverage::of(txn, table)?.blocks.bundles());
     let held = summaries::held(txn, table.id, &due)?;
-    let older = held.iter().filter(|it| it.by.seq < run.opened.seq);
-    take(txn, table, &BundleSet::covering(older.map(|it| it.blocks)))
+    let newer = held.iter().filter(|it| it.by.seq >= run.opened.seq);
+    let due = due.difference(&BundleSet::covering(newer.map(|it| it.blocks)));
+    // The absence is this run's, so it ends with an undo of that.
+    let age = History::load(txn, table.id)?.age(run.opened.seq);
+    let remade = Remade { by: run.opened.seq, recipe: vec![age] };
+    due.iter().try_for_each(|it| note(txn, (table.id, it), None, &remade))?;
+    take(txn, table, &due.intersection(&coverage::of(txn, table)?.blocks.bundles())).map(drop)
 }
 
-fn take(txn: &mut Txn, table: &mut Table, bundles: &BundleSet) -> Result<()> {
+/// The bundles that a run is to remove once it is done.
+fn asked_of(records: &dyn Records, run: &Run) -> Result<BundleSet> {
+    let writer = records.find(&keys::writer(run.opened.table, run.opened.seq))?;
+    let recipe = writer.as_ref().and_then(|it| it.recipe()).filter(|it| !it.is_update);
+    Ok(recipe
+        .and_then(|it| Some(it.gone.intersection(&it.asked.as_ref()?.blocks)))
+        .unwrap_or_default())
+}
+
+/// Those of them that its table lacks, and that its undo may have to put back.
+pub(crate) fn removed_by(records: &dyn Records, run: &Run, table: &Table) -> Result<BundleSet> {
+    let asked = asked_of(records, run)?;
+    if asked.is_empty() {
+        return Ok(asked);
+    }
+    Ok(asked.difference(&coverage::of(records, table)?.blocks.bundles()))
+}
+
+/// Returns what they held.
+fn take(txn: &mut Txn, table: &mut Table, bundles: &BundleSet) -> Result<Vec<Held>> {
     let mut swapped = BTreeMap::new();
     let held = txn.find_many(bundles.iter().map(|it| keys::partition(table.id, it)))?;
-    let history = History::load(txn, table.id)?;
-    for replaced in held.into_iter().flatten() {
-        remake::note_removal(txn, &history, &replaced)?;
+    let held = Vec::from_iter(held.into_iter().flatten());
+    for replaced in held.iter().cloned() {
         let bundle = replaced.job.bundle;
         table.totals.swap(replaced.content.as_ref(), None);
         txn.advance(table, StepKind::Swap { bundle, replaced: Some(replaced.clone()) });
@@ -63,5 +89,22 @@ fn take(txn: &mut Txn, table: &mut Table, bundles: &BundleSet) -> Result<()> {
         txn.put(keys::partition(table.id, bundle), &absent);
         swapped.insert(bundle, Extent::of(&absent));
     }
-    summaries::update(txn, table.id, &swapped)
+    summaries::update(txn, table.id, &swapped)?;
+    Ok(held)
+}
+// TEMP
+use crate::state::remakes::LastRemakes;
+use rebundle_model::{BundleId, RunId, TableId};
+fn note(
+    txn: &mut Txn,
+    (table, bundle): (TableId, BundleId),
+    run: Option<&RunId>,
+    remade: &Remade,
+) -> Result<()> {
+    let key = keys::last_remakes(table, bundle);
+    let LastRemakes(mut all) = txn.find(&key)?.unwrap_or_default();
+    all.retain(|(_, it)| it.recipe != remade.recipe);
+    all.push((run.cloned(), remade.clone()));
+    txn.put(key, &LastRemakes(all));
+    Ok(())
 }

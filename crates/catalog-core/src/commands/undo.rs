@@ -17,7 +17,7 @@ use rebundle_model::{
 };
 
 use crate::commands::evolution::Makers;
-use crate::commands::{remake, restore, unchanged};
+use crate::commands::{remake, removal, restore, unchanged};
 use crate::guards::checks;
 use crate::guards::overwrites::BUNDLES_PER_SCAN;
 use crate::lineage::half_rewritten;
@@ -265,9 +265,11 @@ pub(crate) fn plan_rollback(records: &dyn Records, id: &RunId, name: &TableName)
     if has_expired(&table, &progress) {
         return Err(refuse("the versions that it replaced have expired").hint(RERUN));
     }
+    let removed = removal::removed_by(records, &run, &table)?;
+    let (bundles, concerns) = (bundles.union(&removed), run.bundles.union(&removed));
     let (seq, undoing) = (run.opened.seq, Undoing { bundles, runs: vec![id.clone()] });
     let (subject, act) = ((id.clone(), seq), Act::Rollback(seq));
-    let plan = Plan { table, subject, act, undoing, concerns: run.bundles, cannot };
+    let plan = Plan { table, subject, act, undoing, concerns, cannot };
     plan.with_remakes(records, RunSeq(u64::MAX))
 }
 
@@ -301,6 +303,7 @@ pub(crate) fn plan_restore(
             return Err(refuse(&why).hint(RERUN));
         }
         ranges.extend_from_slice(reach::of(records, id, run, progress)?.ranges());
+        ranges.extend_from_slice(removal::removed_by(records, run, &table)?.ranges());
     }
     if ranges.is_empty() {
         return Err(refuse("no later run has changed it").hint("there is nothing to undo"));

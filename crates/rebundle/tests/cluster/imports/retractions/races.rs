@@ -84,3 +84,44 @@ fn a_refresh_does_not_start_over_for_a_new_lookup_or_a_new_tip() {
         assert_eq!(cluster.numbers("priced")[3000], (3000, (30_000 + n) * n));
     }
 }
+
+#[test]
+fn an_undo_puts_back_the_bundles_that_its_run_removed() {
+    for undo in ["rollback bad", "restore t --to good"] {
+        let cluster = crate::with_numbers("", 4);
+        let rows = |bundles, factor| rebundle_testkit::numbers(0..bundles, move |n| n * factor);
+        cluster.ok("run double.sql --into t --id good");
+        std::fs::create_dir(cluster.path("none")).unwrap();
+        cluster.ok("import numbers none --from-block 2000 --replace");
+        cluster.ok("run triple.sql --into t --id bad");
+        assert_eq!(cluster.numbers("t"), rows(2, 3));
+        cluster.ok("restore numbers");
+        cluster.ok(&format!("{undo} --id undo"));
+        assert_eq!(cluster.numbers("t"), rows(4, 2));
+        cluster.ok("rollback undo");
+        assert_eq!(cluster.numbers("t"), rows(2, 3));
+        cluster.ok("refresh t");
+        assert_eq!(cluster.numbers("t"), rows(4, 3));
+    }
+}
+
+#[test]
+fn an_undo_puts_back_no_removed_bundle_that_is_still_retracted_or_a_later_runs() {
+    let cluster = crate::with_numbers("", 4);
+    let rows = |bundles, factor| rebundle_testkit::numbers(0..bundles, move |n| n * factor);
+    cluster.ok("run double.sql --into t");
+    cluster.ok("run double.sql --into u");
+    std::fs::create_dir(cluster.path("none")).unwrap();
+    cluster.ok("import numbers none --from-block 2000 --replace");
+    for options in ["t --id first", "t --id second", "u --id only"] {
+        cluster.ok(&format!("run triple.sql --into {options}"));
+    }
+    cluster.ok("rollback only");
+    cluster.ok("refresh u");
+    assert_eq!(cluster.numbers("u"), rows(2, 2));
+    cluster.ok("restore numbers");
+    cluster.ok("rollback first");
+    assert_eq!(cluster.numbers("t"), rows(2, 3));
+    cluster.ok("rollback second");
+    assert_eq!(cluster.numbers("t"), rows(4, 2));
+}
