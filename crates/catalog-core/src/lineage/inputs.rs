@@ -8,7 +8,8 @@
 
 use std::collections::BTreeSet;
 
-use rebundle_model::schema::SourceColumn;
+use itertools::iproduct;
+use rebundle_model::schema::{ColumnKind, SourceColumn};
 use rebundle_model::table::{SourceFile, TablePin, TableVersion};
 use rebundle_model::{BUNDLE_BLOCKS, BundleSet, Problem, TableId, TableName};
 
@@ -56,9 +57,7 @@ pub(crate) fn import_marks(
 /// Whether a file gives the same values in both versions of a source. Other files may have brought a
 /// new column, a wider integer, or the first values of a column that had no type.
 fn reads_alike(old: &Table, new: &Table) -> bool {
-    let (TableKind::Imported(before), TableKind::Imported(after)) = (&old.kind, &new.kind) else {
-        panic!("a target was imported")
-    };
+    let [before, after] = [old, new].map(imported_columns);
     let is_integer = |it: &SourceColumn| {
         it.ty
             .trim_start_matches('U')
@@ -71,6 +70,19 @@ fn reads_alike(old: &Table, new: &Table) -> bool {
         })
     };
     old.block_column == new.block_column && before.iter().all(is_kept)
+}
+
+/// Whether other files have shown that digits which were read as decimal are hex.
+fn turns_out_hex(old: &Table, new: &Table) -> bool {
+    iproduct!(imported_columns(old), imported_columns(new)).any(|(old, new)| {
+        (old.kind, new.kind) == (Some(ColumnKind::DecimalText), Some(ColumnKind::BareHex))
+            && old.name == new.name
+    })
+}
+
+fn imported_columns(table: &Table) -> &[SourceColumn] {
+    let TableKind::Imported(columns) = &table.kind else { panic!("a target was imported") };
+    columns
 }
 
 /// Marks the bundles whose rows differ between a source's `old` version and its `new` one.
@@ -109,7 +121,9 @@ pub(crate) fn mark_import(txn: &mut Txn, old: &Table, new: &Table) -> Result<()>
                 .union(&BundleSet::covering([*blocks]));
         }
         changed.ranges().iter().for_each(|it| kept.remove(it.start..it.end));
-        marks.extend(kept);
+        if !turns_out_hex(old, new) {
+            marks.extend(kept);
+        }
     }
     if !follows_chain {
         ingredients::note_replacement(txn, new.id, new.version);

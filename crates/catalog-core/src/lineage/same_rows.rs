@@ -49,7 +49,8 @@ impl Digests {
             Some(
                 pairs.any(|(a, b)| a.is_identical(*b))
                     && a.kinds == b.kinds
-                    && (both[0].0 == both[1].0 || a.names == b.names)
+                    && (a.names == b.names
+                        || both[0].0 == both[1].0 && a.names_in(b).eq(b.names_in(a)))
                     && a.holes.within(&blocks) == b.holes.within(&blocks),
             )
         };
@@ -80,6 +81,10 @@ impl Digests {
 }
 
 impl Made {
+    fn names_in(&self, other: &Self) -> impl Iterator<Item = &String> {
+        self.names.iter().filter(|it| other.names.contains(it))
+    }
+
     fn by(records: &dyn Records, run: RunId) -> Result<Self> {
         let columns = load::run(records, &run)?.opened.columns;
         let kinds = columns.iter().sorted_by_key(|it| &it.name).flat_map(kinds).collect();

@@ -8,6 +8,7 @@
 //! The whole machine is one record. A run's ID follows from its pass, and is recorded before the run is
 //! submitted. So a takeover neither loses a run nor starts one twice.
 
+mod captured_names;
 mod flow;
 mod origins;
 mod pass;

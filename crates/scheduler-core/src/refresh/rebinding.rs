@@ -1,7 +1,6 @@
 //! Shows each update of a pass the columns that it would find today, where a repair wants those of its submit.
 
 use itertools::Itertools;
-use rebundle_model::flow::{Flow, Origin, Part};
 use rebundle_model::plan::{Language, Splitting};
 use rebundle_model::replay::ReplayStep;
 use rebundle_model::schema::{Column, ColumnType, Columns};
@@ -10,7 +9,6 @@ use rebundle_model::table::TablePin;
 use rebundle_model::{Problem, RunId};
 
 use super::PreparedPass;
-use crate::Described;
 
 impl PreparedPass {
     /// The places of its updates among its steps.
@@ -33,36 +31,6 @@ impl PreparedPass {
             &self.pass.steps[place].run,
             self.target_columns().iter().filter(is_made).cloned().collect(),
         )
-    }
-
-    /// Refuses a pass with this `flow` if a name in its first step has come to mean a new column, as
-    /// the key of a `NATURAL JOIN` or a bare name in a subquery can. Fresh bundles have the old meaning.
-    pub fn refuse_new_meaning(
-        &self,
-        flow: &Flow,
-        Described { sources, whole, .. }: &Described,
-    ) -> Result<(), Problem> {
-        let spec = &self.specs[0];
-        let made = spec.columns.iter().filter_map(|it| flow.columns.get(&it.name));
-        let read = made.flat_map(|it| it.from.iter().chain(&it.keyed_by));
-        for Origin { source, part } in read.chain(&flow.rows).chain(&flow.repeats) {
-            let (Part::Column(column), table) = (part, &sources[*source].name) else { continue };
-            let has_it = |pin: &TablePin| names(pin).contains(&column);
-            let is_new = spec.sources.iter().any(|it| it.name == *table && !has_it(it));
-            let met = flow.meetings.iter().flat_map(|&(a, b)| [(a, b), (b, a)]);
-            let met = met.filter(|(own, other)| own == source && other != source);
-            if is_new
-                && may_name(&spec.function.text, column)
-                && met.map(|it| &sources[it.1]).chain(whole).any(has_it)
-            {
-                let run = &self.pass.steps[0].run;
-                return Err(Problem::conflict(format!(
-                    "`{table}` has gained the column `{column}`, which gives the SQL of run `{run}` another meaning"
-                ))
-                .hint(format!("say in the SQL whose `{column}` it is to read, and run it over all blocks")));
-            }
-        }
-        Ok(())
     }
 
     /// Gives an update the present columns of its sources, and those of the step before. Returns it,
@@ -142,6 +110,11 @@ impl PreparedPass {
 
     /// Takes what a step's SQL has been found to make today.
     pub fn rebind(&mut self, place: usize, checked: &Checked) -> Result<(), Problem> {
+        if let Some(update) = place.checked_sub(1).map(|it| &self.updates[it]) {
+            let sources = update.sources.iter().map(|it| it.pin.clone()).collect_vec();
+            let flow = checked.flow.as_ref().filter(|_| self.is_sql(place));
+            self.refuse_new_meaning(place, (checked, flow), (&sources, &update.whole))?;
+        }
         let (planned, table) = (&self.pass.steps[place], &self.pass.target.name);
         let numbered = |own: &Column| {
             let mut known = self.target_columns().iter().chain(&planned.columns);
@@ -167,12 +140,6 @@ impl PreparedPass {
     }
 }
 
-/// Whether this `sql` may refer to a `column` without saying whose it is. A `*` alone does not.
-fn may_name(sql: &str, column: &str) -> bool {
-    let [sql, column] = [sql, column].map(|it| it.to_lowercase().replace('"', ""));
-    sql.contains("natural") || sql.match_indices(&column).any(|(at, _)| !sql[..at].ends_with('.'))
-}
-
 /// Without the columns that it has gained since it was `read`, so that a `*` stands for no more.
 fn narrowed(mut pin: TablePin, read: &TablePin) -> TablePin {
     let names = names(read);
@@ -183,7 +150,7 @@ fn narrowed(mut pin: TablePin, read: &TablePin) -> TablePin {
     pin
 }
 
-fn names(pin: &TablePin) -> Vec<&String> {
+pub(super) fn names(pin: &TablePin) -> Vec<&String> {
     match &pin.columns {
         Columns::Imported(columns) => columns.iter().map(|it| &it.name).collect(),
         Columns::Target(columns) => columns.iter().map(|it| &it.name).collect(),

@@ -254,8 +254,16 @@ impl Submitter {
         // A check without stages would say only that the function reaches across bundles.
         let cause = |own: Problem| uncut.filter(|it| it.kind == own.kind).unwrap_or(own);
         let mut checked = self.checker.check(user, &check).await.map_err(cause)?;
-        if let Some((pass, flow)) = pass.zip(checked.flow.as_ref()).filter(|_| staging.is_none()) {
-            pass.refuse_new_meaning(flow, &described)?;
+        if let Some(pass) = pass {
+            let flow = checked
+                .flow
+                .as_ref()
+                .filter(|_| staging.is_none() && checked.python.query.is_none());
+            pass.refuse_new_meaning(
+                0,
+                (&checked, flow),
+                (&check.sources, &described.whole[..own_whole]),
+            )?;
         }
         if let Some(pass) = pass.filter(|it| it.has_updates()) {
             let first = Flow::or_unknown(checked.flow.as_ref(), &checked.columns, own_sources);

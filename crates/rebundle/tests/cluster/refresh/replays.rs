@@ -215,6 +215,142 @@ fn a_new_column_that_gives_a_function_another_meaning_blocks_its_table() {
 }
 
 #[test]
+fn a_lookups_new_column_that_gives_a_function_another_meaning_blocks_its_table() {
+    let cluster = with_numbers("", 1);
+    cluster.write("tokens.csv", "id,symbol\n1,DAI\n");
+    cluster.ok("import tokens tokens.csv --lookup");
+    let keyed = "(select *, 1 as id from numbers) l";
+    for (table, sql) in [
+        ("joined", format!("select block_number, n from {keyed} natural join tokens")),
+        (
+            "chosen",
+            format!(
+                "select block_number, n from {keyed} where exists (select 1 from tokens t where t.id = l.id and n >= 0)"
+            ),
+        ),
+        (
+            "sound",
+            format!(
+                "select block_number, l.n from {keyed} join (select distinct * from tokens) t using (id)"
+            ),
+        ),
+    ] {
+        cluster.write(&format!("{table}.sql"), sql);
+        cluster.ok(&format!("run {table}.sql --into {table}"));
+    }
+    cluster.write("tokens.csv", "id,symbol,name\n1,DAI,Dai\n");
+    cluster.ok("import tokens tokens.csv");
+    cluster.ok("refresh tokens --downstream");
+    cluster.write("tokens.csv", "id,symbol,name,n\n1,DAI,Dai,-1\n");
+    cluster.ok("import tokens tokens.csv");
+    cluster.ok("refresh sound");
+    for table in ["joined", "chosen"] {
+        cluster
+            .run(&format!("refresh {table}"))
+            .exits(1)
+            .says("`tokens` has gained the column `n`");
+        assert_eq!(cluster.numbers(table), numbers(0..1, |n| n));
+        cluster.ok(&format!("run sound.sql --into {table}"));
+        cluster.ok(&format!("refresh {table}"));
+    }
+}
+
+#[test]
+fn a_new_column_gives_no_total_and_no_python_source_another_meaning() {
+    let cluster = with_numbers(&format!("--python {}", rebundle_testkit::python()), 1);
+    cluster.write("tokens.csv", "n,name\n1,Dai\n");
+    cluster.ok("import tokens tokens.csv --lookup");
+    for (table, join) in
+        [("natural", "natural left join tokens t"), ("sound", "left join tokens t using (n)")]
+    {
+        let source = format!("select l.*, t.name as token_name from numbers l {join}");
+        cluster.write("f.py", format!("SOURCE = '{source}'\ndef transform(b): return b.select(['block_number', 'token_name'])"));
+        cluster.write("f.sql", format!("select count(t.name) as names from numbers {join}"));
+        cluster.ok(&format!("run f.py --into {table}_python"));
+        cluster.ok(&format!("run f.sql --into {table}_total"));
+    }
+    cluster
+        .ok("query \"select 1000 as block_number, 1 as n, 'Transfer' as name\" --out more.parquet");
+    cluster.ok("import numbers more.parquet --append --blocks 1k:2k");
+    for kind in ["python", "total"] {
+        cluster.ok(&format!("refresh sound_{kind}"));
+        cluster
+            .run(&format!("refresh natural_{kind}"))
+            .exits(1)
+            .says("has gained the column `name`");
+    }
+}
+
+#[test]
+fn a_natural_join_gains_no_key_in_an_update_and_loses_none_by_a_rename() {
+    let cluster = with_numbers("", 2);
+    let run = |sql: &str, into: &str| {
+        cluster.write("f.sql", sql);
+        cluster.ok(&format!("run f.sql --into {into}"));
+    };
+    let import = |table: &str, rows: &str| {
+        cluster.write("in.csv", rows);
+        cluster.ok(&format!("import {table} in.csv --lookup --replace"));
+    };
+    import("tokens", "n,fee\n1,5\n2,6\n");
+    import("fees", "n,fee\n1,5\n2,6\n");
+    run("select block_number, numbers.n, fee from numbers natural left join tokens", "joined");
+    import("tokens", "id,fee\n1,5\n2,6\n");
+    cluster.run("refresh joined").exits(1).says("`tokens` has lost the column `n`");
+    run("select block_number, n, fee from numbers left join tokens on n = id", "joined");
+    cluster.ok("refresh joined");
+    assert_eq!(cluster.numbers("joined"), numbers(0..2, |n| n));
+
+    run("select * from numbers", "t");
+    run("select t.* from t natural join fees", "t --allow-shrink");
+    cluster.ok("query 'select 2000 as block_number, 1 as n, 7 as fee' --out more.parquet");
+    cluster.ok("import numbers more.parquet --append --blocks 2k:3k");
+    run("select * from numbers", "t --evolve-schema --blocks 0:1k");
+    cluster.run("refresh t").exits(1).says("`t` has gained the column `fee`");
+}
+
+#[test]
+fn an_append_that_shows_digits_to_be_hex_makes_earlier_bundles_stale() {
+    let cluster = with_numbers("", 1);
+    let add = |block: u64, amount: &str, mode: &str| {
+        cluster.ok(&format!(
+            "query \"select {block} as block_number, '{amount}' as amount\" --out {amount}.parquet"
+        ));
+        cluster
+            .ok(&format!("import logs {amount}.parquet --blocks {block}:{} {mode}", block + 1000));
+    };
+    let run = |amount: &str| {
+        cluster.write("f.sql", format!("select block_number, cast(to_uint256({amount}) as bigint) as n from logs where block_number = 0"));
+        cluster.ok("run f.sql --into t");
+    };
+    add(0, "12", "");
+    run("amount");
+    add(1000, "ff", "--append");
+    cluster.run("refresh t").exits(1);
+    run("'0x' || amount");
+    cluster.ok("refresh t");
+    assert_eq!(cluster.numbers("t"), [(0, 18)]);
+}
+
+#[test]
+fn columns_that_are_added_again_in_another_order_make_a_union_stale() {
+    let cluster = with_numbers("", 1);
+    let run = |columns: &str, options: &str| {
+        cluster.write("f.sql", format!("select block_number{columns} from numbers"));
+        cluster.ok(&format!("run f.sql {options}"));
+    };
+    run(", 1 as a, 2 as b", "--into one");
+    run("", "--into other");
+    run(", 2 as b, 1 as a", "--into other --evolve-schema --id swapped");
+    cluster.write("u.sql", "select * from one union all select * from other");
+    cluster.ok("run u.sql --into u");
+    cluster.ok("rollback swapped");
+    run(", 1 as a, 2 as b", "--into other --evolve-schema");
+    cluster.ok("refresh u");
+    assert_eq!(cluster.ok("query --csv 'select max(a) as a from u'").stdout, "a\n1\n");
+}
+
+#[test]
 fn an_update_passes_on_the_column_of_a_run_that_is_put_back_beneath_it() {
     let cluster = with_numbers("", 1);
     cluster.write("widen.sql", "select *, 7 as fee from t");
