@@ -98,3 +98,13 @@ fn no_other_makes_up_for_a_partition_above_a_day() {
     assert_eq!(second_import(old, &[stays, grown, ("token=c/day=2/y", &other)]), 2);
     assert_eq!(second_import(old, &[stays, grown, ("token=b/day=2/y", &b)]), 0);
 }
+
+#[test]
+#[should_panic(expected = "the correction is refused")]
+fn known_issue_a_sources_partition_may_be_corrected_under_a_drawn_name() {
+    let stays: (_, &[_]) = ("dex=a/data", &[(1, 0), (900, 0)]);
+    let [old, new] = ["a", "b"].map(|it| format!("dex=b/{}-0", it.repeat(32)));
+    let new: Files = &[stays, (&new, &[(2, 5), (901, 5)])];
+    let code = second_import(&[stays, (&old, &[(2, 1), (901, 1)])], new);
+    assert_eq!(code, 0, "the correction is refused");
+}
