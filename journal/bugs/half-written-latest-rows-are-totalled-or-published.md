@@ -5,4 +5,4 @@
 - **Cause:** Only the refresh of a bundled copy was watched, and only for runs that read it whole.
 - **Fix:** Any run counts, and a join that follows a total does too. `publish` asks the same question. A run of some blocks records the others that it found stale in a source whose rows move.
 - **Test:** `refresh::moved`
-- **Cost:** Each open follows its bundled sources back to their imports. A finished run of some blocks of a *join* is not watched, since any change to a whole table makes every bundle stale: `known_issue_a_run_of_only_the_new_blocks_of_a_join_doubles_no_rows_in_a_total`.
+- **Cost:** Each open follows its bundled sources back to their imports. Joins [came later](partial-run-of-a-join-or-rank-doubles-keys.md).

@@ -5,4 +5,4 @@
 - **Cause:** Only the reader's text was judged, and it cannot tell a group's key from its `max`. Two such rules failed: any function of a time refused joins to daily averages, and only an equal block let these through.
 - **Fix:** Each run records which of its columns a total picked, from which table, and within which others' ends. A reader records the columns that its rows must match. The catalog follows the one to the other, through any tables, and watches a run only if a pick may lie beyond its end. It fails only if a block really loses rows.
 - **Test:** `stages::picks`.
-- **Cost:** A Python reader of such a table waits too, if rows go whose own input has not changed. Still unseen: a bound that is computed from a pick, as in `block_number > last - 1`, which looks like any rolling window; a stored rank or `lead` under `OR`, `IN` or `>`; and a pick that a table in between renames, while it reads it by the bundle.
+- **Cost:** A Python reader of such a table waits too, if rows go whose own input has not changed. Further forms [came later](latest-rows-look-like-a-plain-filter.md).

@@ -104,10 +104,21 @@ pub(crate) fn record(
         let (drift, picks, meaning) =
             (planned.drift, read.picks.clone().or(origin.picks.clone()), *meaning);
         let may_read_clock = reads_clock.filter(|_| origin.asked.is_none());
-        let left_behind = read.left_behind.clone();
+        let (left_behind, unwritten_input) =
+            (read.left_behind.clone(), read.unwritten_input.clone());
         steps.push((
             *run,
-            Recipe { inputs, whole, drift, picks, meaning, may_read_clock, left_behind, ..origin },
+            Recipe {
+                inputs,
+                whole,
+                drift,
+                picks,
+                meaning,
+                may_read_clock,
+                left_behind,
+                unwritten_input,
+                ..origin
+            },
         ));
     }
     let remake = Remake { run: run.clone(), at: remaking.at, steps };

@@ -9,7 +9,7 @@ use rebundle_model::catalog_link::{Call, CallAnswer, Open, OpenKind, Opened, Req
 use rebundle_model::flow::Flow;
 use rebundle_model::schema::Column;
 use rebundle_model::table::{TablePin, TableVersion};
-use rebundle_model::{Problem, RunId, RunSeq, TableId, TableName, size};
+use rebundle_model::{BundleSet, Problem, RunId, RunSeq, TableId, TableName, size};
 
 use crate::commands::undo::Plan;
 use crate::commands::{
@@ -18,9 +18,11 @@ use crate::commands::{
 use crate::guards::erasure;
 use crate::guards::redo::Newcomer;
 use crate::guards::{chains, checks, columns, overwrites, redo, redo_sources, revisions, shrink};
-use crate::lineage::whole;
 use crate::lineage::whole::unwritten::versions::left_behind;
-use crate::lineage::{arms, asks, coverage, givers, ingredients, inputs, provenance, retracted};
+use crate::lineage::whole::{self, unwritten};
+use crate::lineage::{
+    arms, asks, coverage, givers, ingredients, inputs, picks, provenance, retracted,
+};
 use crate::state::records::{
     Area, Diffing, FinishedRun, Guard, Progress, Run, Schema, Table, TableKind, Target, Totals, Use,
 };
@@ -172,9 +174,9 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
             let stops_short = ended.map(|it| {
                 asks::stops_short(txn, it, (asked.as_ref(), is_update), &request.bundles)
             });
-            let left_behind =
-                existing.as_ref().map(|it| left_behind(txn, it, &inputs, &request.bundles));
-            let recipe = Recipe {
+            let picks = flow.as_ref().and_then(|it| it.picks.as_ref());
+            let picks = picks.map(|it| picks::to_record(txn, it, [&inputs, &whole])).transpose()?;
+            let mut recipe = Recipe {
                 digest: request.digest.clone(),
                 is_update,
                 inputs,
@@ -189,17 +191,16 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
                 edges: Some(edges),
                 is_at_tip,
                 stops_short: stops_short.transpose()?.unwrap_or_default(),
-                left_behind: left_behind.transpose()?.unwrap_or_default(),
+                left_behind: BundleSet::default(),
+                unwritten_input: unwritten::of_sources(txn, sources)?,
                 drift: flow.as_ref().map(|it| it.drift(block_column)).unwrap_or_default(),
-                picks: flow.as_ref().and_then(|it| it.picks.as_ref()).map(|all| {
-                    all.only_of(|name| whole_pins.iter().any(|it| it.name.to_string() == name))
-                        .into()
-                }),
+                picks,
                 gone: gone.transpose()?.unwrap_or_default(),
                 builds_on: remake::read_by(txn, sources, existing.as_ref(), &request.bundles)?,
             };
             let table = match existing {
                 Some(mut table) => {
+                    recipe.left_behind = left_behind(txn, &table, &recipe, &request.bundles)?;
                     written = Some(evolution::fit(
                         txn,
                         &mut table,

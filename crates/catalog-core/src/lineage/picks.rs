@@ -4,8 +4,9 @@
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
+use std::slice::from_ref;
 
-use itertools::Itertools;
+use itertools::{Itertools, iproduct};
 use rebundle_model::flow::Drift;
 use rebundle_model::flow::picks::{Lead, Match, Pick, Picks, Way};
 use rebundle_model::table::TableVersion;
@@ -38,7 +39,7 @@ pub(crate) struct Span {
 }
 
 /// The blocks to which rows may have moved.
-#[derive(Default)]
+#[derive(Default, PartialEq, Eq)]
 pub(crate) struct Reach {
     pub later: Option<Span>,
     /// As `later`, though the records do not show that the rows follow.
@@ -88,15 +89,59 @@ impl Read {
     }
 }
 
-/// Whether a function's plan has shown that it moves rows between bundles.
-pub(crate) fn moves_rows(records: &dyn Records, recipe: &Recipe) -> Result<bool> {
-    let mut search = Search::new(records);
-    search.function(
-        recipe.picks.as_deref(),
-        [&[], &Read::all(records, &recipe.whole)?],
-        &|_| true,
-    )?;
-    Ok(can_move_rows(recipe) && recipe.drift == Drift::Moves || search.reach.later.is_some())
+/// What a run records of its plan's `picks`. Few bundled sources have any to hand on.
+pub(crate) fn to_record(
+    records: &dyn Records,
+    picks: &Picks,
+    [inputs, whole]: [&[Input]; 2],
+) -> Result<Box<Picks>> {
+    let mut picking = BTreeSet::new();
+    for Read { name, table, .. } in Read::all(records, inputs)? {
+        let mut search = Search::new(records);
+        search.column(&table, None, (Match::Equal, 0))?;
+        if search.reach != Reach::default() {
+            picking.insert(name.to_string());
+        }
+    }
+    let is_whole = |name: &str| whole.iter().any(|it| it.name.to_string() == name);
+    let is_handed_on = |name: &str, lead: &Lead| match &lead.way {
+        // A total within one bundle moves nothing out of it.
+        Way::Picked(_) => false,
+        Way::Copied(own) if own == name && lead.offset == 0 => false,
+        _ => picking.contains(&lead.table),
+    };
+    Ok(picks.only(is_whole, |name, it| is_whole(&it.table) || is_handed_on(name, it)).into())
+}
+
+/// The inputs whose changes can move a function's rows between bundles, with whether each is read whole.
+pub(crate) fn movers<'a>(
+    records: &dyn Records,
+    recipe: &'a Recipe,
+) -> Result<Vec<(&'a Input, bool)>> {
+    let mut found = Vec::new();
+    let Some(picks) = recipe.picks.as_deref().filter(|it| !it.matched.is_empty()) else {
+        return Ok(found);
+    };
+    let (sources, whole) =
+        (Read::all(records, &recipe.inputs)?, Read::all(records, &recipe.whole)?);
+    for (at, input) in recipe.tables().enumerate() {
+        let mut search = Search::new(records);
+        search.function(Some(picks), [&sources, &whole], &|it| it.name == input.name)?;
+        found.extend(search.reach.later.map(|_| (input, at >= recipe.inputs.len())));
+    }
+    Ok(found)
+}
+
+/// Whether a function keeps the rows whose period holds some constant, which may be `now()`.
+pub(crate) fn filters_periods(recipe: &Recipe) -> bool {
+    let bounded = |by| {
+        let matched = recipe.picks.iter().flat_map(|it| &it.matched);
+        matched
+            .filter(move |it| it.by == by && matches!(it.lead.way, Way::Copied(_)))
+            .map(|it| &it.lead)
+    };
+    iproduct!(bounded(Match::BelowConstant), bounded(Match::AboveConstant))
+        .any(|(start, end)| start.table == end.table && start.way != end.way)
 }
 
 /// Whether a table's rows can move to later blocks, by one of its functions or one behind it.
@@ -106,9 +151,12 @@ pub(crate) fn has_moving_rows(records: &dyn Records, table: &Table) -> Result<bo
     Ok(search.reach.later.is_some())
 }
 
+/// A match, and the constant that has been added to the value on its way there.
+type Test = (Match, i64);
+
 pub(crate) struct Search<'a> {
     records: &'a dyn Records,
-    columns: BTreeSet<(TableId, Option<String>, Match, bool)>,
+    columns: BTreeSet<(TableId, Option<String>, Test, bool)>,
     tables: BTreeSet<TableId>,
     functions: BTreeMap<TableId, Rc<[Function]>>,
     is_in_doubt: bool,
@@ -139,11 +187,17 @@ impl<'a> Search<'a> {
         for read in all.iter().filter(|it| counts(it)) {
             let matched = picks.iter().flat_map(|it| &it.matched);
             for it in matched.filter(|it| it.lead.table == read.name.to_string()) {
-                self.doubting(it.by == Match::Unknown, |own| own.lead(&it.lead, it.by, &all))?;
+                self.doubting(it.by == Match::Unknown, |own| own.lead(&it.lead, (it.by, 0), &all))?;
             }
         }
-        for read in whole.iter().filter(|it| picks.is_none() && counts(it)) {
-            self.in_doubt(&read.table, None, Match::Unknown)?;
+        for read in whole.iter().filter(|it| counts(it)) {
+            let Some(picks) = picks else {
+                self.in_doubt(&read.table, None, (Match::Unknown, 0))?;
+                continue;
+            };
+            for lead in picks.columns.values().flatten().filter(|_| picks.is_partial) {
+                self.doubting(true, |own| own.lead(lead, (Match::Unknown, 0), from_ref(read)))?;
+            }
         }
         Ok(())
     }
@@ -153,7 +207,7 @@ impl<'a> Search<'a> {
         if !self.tables.insert(table.id) {
             return Ok(());
         }
-        self.column(table, Some(&table.block_column), Match::Equal)?;
+        self.column(table, Some(&table.block_column), (Match::Equal, 0))?;
         for Function { recipe, sources, whole } in &*self.functions(table)? {
             self.function(recipe.picks.as_deref(), [sources, whole], &|_| true)?;
             for source in sources {
@@ -169,22 +223,21 @@ impl<'a> Search<'a> {
         Ok(())
     }
 
-    fn lead(&mut self, lead: &Lead, by: Match, tables: &[Read]) -> Result<()> {
+    fn lead(&mut self, lead: &Lead, (by, offset): Test, tables: &[Read]) -> Result<()> {
         let named = |name: &String| tables.iter().find(|it| it.name.to_string() == *name);
-        let Some(read @ Read { table, .. }) = named(&lead.table) else { return Ok(()) };
-        let is_bound = matches!(by, Match::AtLeast | Match::AtMost);
+        let read = named(&lead.table).filter(|_| by.may_follow(&lead.way));
+        let Some(read @ Read { table, .. }) = read else { return Ok(()) };
+        let offset = offset.saturating_add(lead.offset);
         match &lead.way {
-            Way::Copied(column) => self.column(table, Some(column), by),
-            Way::Computed(column) if !is_bound => self.column(table, Some(column), by),
-            Way::Tested(column) if !is_bound => self.column(table, Some(column), Match::Equal),
+            Way::Copied(it) | Way::Computed(it) => self.column(table, Some(it), (by, offset)),
+            Way::Tested(it, by) => self.column(table, Some(it), (*by, lead.offset)),
+            Way::Distance(it) => self.column(table, Some(it), (Match::AtLeast, 0)),
             // It may be a key of the rank that chose its row.
-            Way::Filtered(column) if by.follows(Pick::Other) => {
-                self.in_doubt(table, Some(column), Match::Constant)
-            }
-            Way::Picked(pick) if by.follows(*pick) => {
+            Way::Filtered(it, by) => self.in_doubt(table, Some(it), (*by, lead.offset)),
+            Way::Picked(pick) if by.is_exact(offset) => {
                 self.picked(*pick, read, &Vec::from_iter(lead.within.iter().filter_map(named)))
             }
-            Way::Computed(_) | Way::Tested(_) | Way::Filtered(_) | Way::Picked(_) => Ok(()),
+            Way::Picked(_) => Ok(()),
         }
     }
 
@@ -206,8 +259,8 @@ impl<'a> Search<'a> {
         Ok(())
     }
 
-    fn in_doubt(&mut self, table: &Table, name: Option<&String>, by: Match) -> Result<()> {
-        self.doubting(true, |own| own.column(table, name, by))
+    fn in_doubt(&mut self, table: &Table, name: Option<&String>, test: Test) -> Result<()> {
+        self.doubting(true, |own| own.column(table, name, test))
     }
 
     fn doubting(
@@ -223,12 +276,16 @@ impl<'a> Search<'a> {
     }
 
     /// With no `name`, any of them.
-    fn column(&mut self, table: &Table, name: Option<&String>, by: Match) -> Result<()> {
-        if !self.columns.insert((table.id, name.cloned(), by, self.is_in_doubt)) {
+    fn column(&mut self, table: &Table, name: Option<&String>, test: Test) -> Result<()> {
+        let (by, offset) = test;
+        // An update that adds to its own column would give other offsets without end.
+        if !self.columns.insert((table.id, name.cloned(), (by, offset.signum()), self.is_in_doubt))
+        {
             return Ok(());
         }
         for Function { recipe, sources, whole } in &*self.functions(table)? {
-            if let Some(picks) = &recipe.picks {
+            if let Some(picks) = recipe.picks.as_ref().filter(|it| !it.is_partial) {
+                let all = [&whole[..], sources].concat();
                 let wanted = picks.columns.iter().filter(|it| name.is_none_or(|name| it.0 == name));
                 for (name, leads) in wanted {
                     // The other leads of a copy only say how its row was chosen.
@@ -247,24 +304,25 @@ impl<'a> Search<'a> {
                             self.doubting(true, |own| own.picked(Pick::Other, read, &[]))?;
                         }
                         let doubts = is_copy && matches!(it.way, Way::Computed(_));
-                        self.doubting(doubts, |own| own.lead(it, by, whole))?;
+                        self.doubting(doubts, |own| own.lead(it, test, &all))?;
                     }
                 }
             } else if can_move_rows(recipe) {
-                for read in whole.iter().filter(|_| by != Match::Constant) {
+                let follows = !by.is_by_a_constant() && by.is_exact(offset);
+                for read in whole.iter().filter(|_| follows) {
                     self.picked(Pick::Other, read, &[])?;
                 }
             } else {
                 for Read { table, .. } in whole {
                     let TableKind::Target(target) = &table.kind else { continue };
                     match name.filter(|name| target.columns().iter().any(|it| it.name == **name)) {
-                        Some(name) => self.in_doubt(table, Some(name), by)?,
-                        None => self.in_doubt(table, None, Match::Unknown)?,
+                        Some(name) => self.in_doubt(table, Some(name), test)?,
+                        None => self.in_doubt(table, None, (Match::Unknown, 0))?,
                     }
                 }
             }
-            // Records do not trace the values of bundled sources, which mostly keep their names.
-            sources.iter().try_for_each(|it| self.column(&it.table, name, by))?;
+            // No lead is recorded for a value of a bundled source that keeps its name.
+            sources.iter().try_for_each(|it| self.column(&it.table, name, test))?;
         }
         Ok(())
     }

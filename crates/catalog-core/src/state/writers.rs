@@ -82,9 +82,12 @@ pub struct Recipe {
     /// The later bundles that its table had lost by then, or had only from retracted blocks.
     #[serde(default, skip_serializing_if = "BundleSet::is_empty")]
     pub gone: BundleSet,
-    /// The table's other bundles that it found stale in a source whose rows move.
+    /// The table's other bundles that it found stale in an input that moves rows.
     #[serde(default, skip_serializing_if = "BundleSet::is_empty")]
     pub left_behind: BundleSet,
+    /// The bundles that a source whose rows move had yet to write, when it was read.
+    #[serde(default, skip_serializing_if = "BundleSet::is_empty")]
+    pub unwritten_input: BundleSet,
     /// For an update, the remakes whose rows it read.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub builds_on: Vec<Remade>,

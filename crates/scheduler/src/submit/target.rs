@@ -102,8 +102,15 @@ impl Targets {
         let is_extended =
             |pin: &&TablePin| checked.is_some_and(|it| it.extends.contains(&pin.name));
         let extends = sources.iter().filter(is_extended).map(|it| it.id).collect();
+        // A Python function's flow shows only what its `SOURCE` picks.
+        let is_planned = |it: &&Checked| {
+            it.python.query.is_none() || pass.is_some_and(PreparedPass::has_updates)
+        };
         // A table without blocks has all the sources of its flow among the `whole` ones.
-        let flow = checked.and_then(|it| it.flow.clone()).filter(|_| !sources.is_empty());
+        let flow = checked
+            .filter(is_planned)
+            .and_then(|it| it.flow.clone())
+            .filter(|_| !sources.is_empty());
         let digest = checked.map(|it| super::digest(request, it));
         let question = ChainQuestion {
             reads,

@@ -97,6 +97,22 @@ pub(crate) fn refuse_to_publish(
     })
 }
 
+/// The bundles that these sources have yet to write, and that rows may have moved to or from.
+pub(crate) fn of_sources(records: &dyn Records, sources: &[TablePin]) -> Result<BundleSet> {
+    let mut all = BundleSet::default();
+    for pin in sources {
+        let table = coverage::retained(records, pin.id, pin.version)?;
+        if picks::has_moving_rows(records, &table)? {
+            let history = History::load(records, table.id)?;
+            let held = summaries::at(records, &table, pin.version, &summaries::every_bundle())?;
+            let Gaps { found, .. } = gaps(records, &table, &history, &held, &mut BTreeMap::new())?;
+            let moved = found.iter().filter(|it| it.has_moved_rows);
+            all = moved.fold(all, |all, it| all.union(&it.bundles));
+        }
+    }
+    Ok(all)
+}
+
 /// The `bundles` that a `run` has left unwritten in its `table`.
 #[derive(Clone)]
 struct Gap {
@@ -168,19 +184,26 @@ fn gaps(
             ))
         };
         let mut drift = if can_move_rows(recipe) { recipe.drift } else { Drift::Fixed };
-        if picks::moves_rows(records, recipe)? {
+        let (movers, watched) =
+            (picks::movers(records, recipe)?, run.bundles.union(&recipe.left_behind));
+        if !movers.is_empty() {
             drift = Drift::Moves;
-            // A table that totals its own source is half rewritten instead.
-            for input in recipe.whole.iter().filter(|_| !can_move_rows(recipe)) {
-                found.push(mixed((input, true), &run.bundles)?);
+        }
+        // A table that totals its own source is half rewritten instead.
+        if !movers.is_empty() && !can_move_rows(recipe) {
+            for read in recipe.whole.iter().map(|it| (it, true)).filter(|it| !movers.contains(it)) {
+                found.push(mixed(read, &run.bundles)?);
             }
-            if !can_move_rows(recipe) {
-                found.push(gap(
-                    versions::of_another_time(own, older.clone(), &run.bundles),
-                    true,
-                    true,
-                ));
+            for read in &movers {
+                found.push(mixed(*read, &watched)?);
             }
+        }
+        // No plan shows every way in which time can choose among the rows of a whole table.
+        let may_move =
+            !movers.is_empty() || !recipe.whole.is_empty() || picks::filters_periods(recipe);
+        if may_move && !can_move_rows(recipe) {
+            let timed = versions::of_another_time(own, older.clone(), &run.bundles);
+            found.push(gap(timed, true, true));
         }
         let asked =
             recipe.asked.as_ref().map_or_else(summaries::every_bundle, |it| it.blocks.clone());
@@ -195,7 +218,7 @@ fn gaps(
             }
             drift = drift.max(seen[&source.id].drift);
             if seen[&source.id].drift != Drift::Fixed {
-                found.push(mixed((input, false), &run.bundles.union(&recipe.left_behind))?);
+                found.push(mixed((input, false), &watched)?);
             }
             let mut wanted = asked.difference(&has);
             let is_current = (input.id, input.version) == (source.id, source.version);
@@ -208,6 +231,14 @@ fn gaps(
                 has_moved_rows: it.has_moved_rows && is_current,
                 ..it.clone()
             }));
+        }
+        // Its source may have been mended since.
+        if !recipe.unwritten_input.is_empty() {
+            let (unwritten, read) = (&recipe.unwritten_input, older.clone().chain([*own]));
+            let lacking =
+                still_due(records, recipe, unwritten.intersection(&asked).difference(&has))?;
+            let stale = versions::stale(records, table, read, unwritten)?;
+            inherited.push(gap(stale.union(&lacking), true, true));
         }
         let mut lacking = still_due(records, recipe, run.bundles.difference(&has))?;
         let absent = summaries::held(records, table.id, &lacking)?;

@@ -1,8 +1,10 @@
 //! Reads a function's [`Picks`] from its plan.
 
 mod conditions;
+mod sums;
 mod values;
 
+use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::iter::zip;
 
@@ -20,7 +22,8 @@ pub fn of(plan: &LogicalPlan, subtracts: bool) -> Picks {
     let only_filters = |name: &String| columns.iter().all(|it| !it.givers.contains(name));
     let filters = tables.into_iter().map(|it| it.0).filter(only_filters).collect();
     let names = plan.schema().fields().iter().map(|it| it.name().clone());
-    Picks { matched, filters, columns: zip(names, columns.iter().map(Value::leads)).collect() }
+    let columns = zip(names, columns.iter().map(Value::leads)).collect();
+    Picks { matched, filters, columns, is_partial: false }
 }
 
 /// The output of one node.
@@ -43,6 +46,7 @@ impl Node {
             columns: node.columns.clone(),
             groups: if let LogicalPlan::Aggregate(it) = plan { &it.group_expr } else { &[] },
             tables: node.tables.clone(),
+            flags: RefCell::default(),
         };
         let each = |all: &[Expr]| all.iter().map(|it| scope.value(it)).collect_vec();
         match plan {
@@ -155,7 +159,7 @@ impl Node {
             // A function's own totals of its bundled sources show in its drift.
             true => !matches!(it.lead.way, Way::Picked(_)),
             // That chooses the rows of the whole table, and not those that are joined to it.
-            false => *by != Match::Constant,
+            false => !by.is_by_a_constant(),
         });
         self.matched.extend(others.map(|(it, by)| Matched { lead: it.lead.clone(), by: *by }));
         found.into_iter().filter_map(Trace::of_chosen_row).collect()

@@ -93,19 +93,38 @@ fn a_stopped_refresh_of_a_join_to_timed_picks_is_not_published() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_stopped_refresh_of_the_periods_that_hold_now_is_not_published() {
+fn a_stopped_refresh_of_the_periods_that_hold_now_is_not_published() {
+    for until in [
+        "lead(n) over (partition by n % 25 order by block_number)",
+        "case when n < 5 then n + 25 end",
+    ] {
+        let cluster = with_numbers("", 3);
+        cluster.write("periods.sql", format!("select *, {until} as until from numbers"));
+        let now = "cast(now() as bigint)";
+        let holds = format!("n <= {now} and (until is null or until > {now})");
+        cluster.write(
+            "f.sql",
+            format!("select block_number, {now} - n as n from periods where {holds}"),
+        );
+        cluster.ok("run periods.sql --into periods");
+        cluster.ok("run f.sql --into t");
+        stop_a_refresh(&cluster);
+        cluster.run("publish t --as final").exits(2).says("has not written blocks");
+        cluster.ok("run f.sql --into t --drop-checks");
+        cluster.ok("publish t --as final");
+    }
+}
+
+#[test]
+fn a_stopped_refresh_of_rows_that_are_unbeaten_so_far_is_not_published() {
     let cluster = with_numbers("", 3);
-    let until = "lead(n) over (partition by n % 25 order by block_number)";
-    cluster.write("periods.sql", format!("select *, {until} as until from numbers"));
-    let now = "cast(now() as bigint)";
-    let holds = format!("n <= {now} and (until is null or until > {now})");
-    cluster
-        .write("f.sql", format!("select block_number, {now} - n as n from periods where {holds}"));
-    cluster.ok("run periods.sql --into periods");
+    cluster.ok("run double.sql --into doubled");
+    let later =
+        "select 1 from doubled d where d.n = numbers.n + 50 and d.n < cast(now() as bigint)";
+    cluster.write("f.sql", format!("{TIMED} where not exists ({later})"));
     cluster.ok("run f.sql --into t");
     stop_a_refresh(&cluster);
-    assert_eq!(cluster.run("publish t --as final").code, 2, "known issue");
+    cluster.run("publish t --as final").exits(2).says("has not written blocks");
 }
 
 /// Only the last bundle of `t` fails its check, and only once some time has passed.

@@ -6,6 +6,7 @@ use crate::with_numbers;
 
 const COPY: &str = "select * from latest";
 const JOIN: &str = "select x.* from numbers x join tips on x.block_number = last";
+const RANK: &str = "select block_number, n from ranked where place = 1";
 
 /// `t` has the latest rows of 25 keys, and those of its first bundle are about to move.
 fn moving(sql: &str, options: &str) -> Cluster {
@@ -20,9 +21,12 @@ fn moving(sql: &str, options: &str) -> Cluster {
     cluster.write("f.sql", sql);
     cluster.ok("run latest.sql --into latest");
     cluster.ok("run tips.sql --into tips");
+    let place = "row_number() over (partition by n % 25 order by block_number desc)";
+    cluster.write("ranked.sql", format!("select *, {place} as place from numbers"));
+    cluster.ok("run ranked.sql --into ranked");
     cluster.ok(&format!("run f.sql --into t {options}"));
     cluster.import_numbers("numbers", [3]);
-    cluster.ok("refresh latest tips");
+    cluster.ok("refresh latest tips ranked");
     cluster
 }
 
@@ -58,9 +62,11 @@ fn a_stopped_refresh_lacks_the_rows_that_have_moved() {
 
 #[test]
 fn a_run_of_only_the_new_blocks_doubles_the_rows_that_have_moved() {
-    let cluster = moving(COPY, "");
-    cluster.ok("run f.sql --into t --blocks 3k:");
-    is_refused_until(&cluster, "refresh t");
+    for sql in [COPY, JOIN, RANK] {
+        let cluster = moving(sql, "");
+        cluster.ok("run f.sql --into t --blocks 3k:");
+        is_refused_until(&cluster, "refresh t");
+    }
 }
 
 #[test]
@@ -83,47 +89,43 @@ fn a_run_of_only_the_new_blocks_mixes_nothing_if_no_row_had_moved() {
 
 #[test]
 fn a_finished_refresh_leaves_no_gap_though_its_table_is_stale_again() {
-    for sql in [COPY, JOIN] {
+    for sql in [COPY, JOIN, RANK] {
         let cluster = moving(sql, "");
         cluster.ok("refresh t");
         cluster.import_numbers("numbers", [4]);
-        for command in ["refresh latest tips", "run count.sql --into total", "publish t --as u"] {
+        for command in
+            ["refresh latest tips ranked", "run count.sql --into total", "publish t --as u"]
+        {
             cluster.ok(command);
         }
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_run_of_only_the_new_blocks_of_a_join_doubles_no_rows_in_a_total() {
+fn a_run_of_some_blocks_moves_no_rows_by_a_total_that_only_gives_values() {
     let cluster = moving(JOIN, "");
-    cluster.ok("run f.sql --into t --blocks 3k:");
-    assert_eq!(cluster.run("run count.sql --into total").code, 2, "known issue");
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_run_of_only_the_new_blocks_of_a_stored_rank_doubles_no_rows_in_a_total() {
-    let cluster = with_numbers("", 3);
-    let place = "row_number() over (partition by n % 25 order by block_number desc)";
-    cluster.write("ranked.sql", format!("select *, {place} as place from numbers"));
-    cluster.write("f.sql", "select block_number, n from ranked where place = 1");
-    cluster.write("count.sql", "select count(*) as n from t");
-    cluster.ok("run ranked.sql --into ranked");
-    cluster.ok("run f.sql --into t");
-    cluster.import_numbers("numbers", [3]);
-    cluster.ok("refresh ranked");
-    cluster.ok("run f.sql --into t --blocks 3k:");
-    assert_eq!(cluster.run("run count.sql --into total").code, 2, "known issue");
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_copy_of_doubled_rows_is_not_published_once_its_source_is_mended() {
-    let cluster = moving(COPY, "");
-    cluster.write("copy.sql", "select * from t");
-    for command in ["run f.sql --into t --blocks 3k:", "run copy.sql --into copy", "refresh t"] {
-        cluster.ok(command);
+    cluster.write("size.sql", "select count(*) * $by as size from numbers");
+    cluster.write("f.sql", format!("select j.*, size from ({JOIN}) j, size"));
+    for (by, blocks) in [(1, ""), (2, "--blocks 3k:")] {
+        cluster.ok(&format!("run size.sql --into size --param by={by}"));
+        cluster.ok(&format!("run f.sql --into u {blocks}"));
     }
-    assert_eq!(cluster.run("publish copy --as holders").code, 2, "known issue");
+    cluster.ok("publish u --as holders");
+}
+
+#[test]
+fn a_copy_of_half_written_rows_is_not_published_once_its_source_is_mended() {
+    for (check, half) in
+        [("", "run f.sql --into t --blocks 3k:"), ("--check 'n <> 35'", "refresh t")]
+    {
+        let cluster = moving(COPY, check);
+        cluster.write("copy.sql", "select * from t");
+        cluster.run(half).exits((!check.is_empty()).into());
+        cluster.ok("run copy.sql --into copy");
+        cluster.ok("run f.sql --into t --drop-checks");
+        cluster.run("publish copy --as holders").exits(2).says("`rebundle refresh copy`");
+        cluster.ok("refresh copy");
+        cluster.ok("publish copy --as holders");
+        assert_eq!(cluster.numbers("holders"), numbers(0..4, |n| n)[15..]);
+    }
 }

@@ -106,6 +106,18 @@ fn a_python_function_of_latest_rows_waits_for_a_lagging_source() {
 }
 
 #[test]
+fn python_waits_if_it_is_given_a_latest_value() {
+    let cluster = with_totals(&format!("--python {}", rebundle_testkit::python()), &[]);
+    let function = "import pyarrow.compute as pc
+SOURCE = 'select block_number, n, serial from late join m on late.k = m.k'
+def transform(batch):
+    return batch.filter(pc.equal(batch['n'], batch['serial']))";
+    cluster.write("f.py", function);
+    cluster.ok("run f.py --into t");
+    wait_for_the_lag(&cluster, &["t".into()]);
+}
+
+#[test]
 fn an_updated_table_of_latest_rows_waits_for_a_lagging_source() {
     let cluster = with_totals("", &[]);
     let tables = join_each(&cluster, &["late x join m on n = serial"]);
@@ -290,45 +302,128 @@ fn a_block_in_a_total_counts_as_picked_however_its_row_was_chosen() {
     wait_for_the_lag(&cluster, &join_each(&cluster, &joins.each_ref().map(String::as_str)));
 }
 
-fn keys_left_under_a_lag(join: &str) -> usize {
+#[test]
+fn a_bound_that_is_computed_from_a_pick_waits_for_a_lagging_source() {
+    let times = "select k, max(to_timestamp(block_number)) as seen from a group by k";
+    let tables = [("cuts", "select k, last - 1 as cut from m"), ("times", times)];
+    let cluster = with_totals("", &tables);
+    let joins = [
+        "late x join m on x.k = m.k and x.block_number > last - 1",
+        "late x join m on x.k = m.k and x.block_number + 1 > last",
+        "late x join m on x.k = m.k and last - x.block_number < 1",
+        "late x join m on x.k = m.k and x.block_number - last >= 0",
+        "late x join m on x.k = m.k and x.block_number / 2 >= last / 2",
+        "late x join cuts on x.k = cuts.k and x.block_number > cut",
+        "late x join times on x.k = times.k and to_timestamp(block_number) > seen - interval '1 second'",
+        "late x join times on x.k = times.k and to_timestamp(block_number) >= date_trunc('minute', seen)",
+    ];
+    let tables = join_each(&cluster, &joins);
+    wait_for_the_lag(&cluster, &tables);
+}
+
+#[test]
+fn any_test_of_a_stored_rank_or_lead_waits_for_a_lagging_source() {
     let cluster = with_totals("", &[("ranked", RANKED)]);
-    join_each(&cluster, &[join]);
+    let tests = [
+        "until is null or until > 9000",
+        "until is null or until > block_number + 9000",
+        "coalesce(until, 9999) > 9000",
+        "place in (0, 1)",
+        "place in (-3, -2, -1, 0, 1)",
+        "place = 1 or x.n < 0",
+        "2 > place",
+        "is_last::int > 0",
+    ];
+    let joins = tests.map(|it| format!("ranked x join late using (block_number) where {it}"));
+    wait_for_the_lag(&cluster, &join_each(&cluster, &joins.each_ref().map(String::as_str)));
+}
+
+#[test]
+fn a_pick_is_followed_through_a_table_with_blocks_that_renames_it() {
+    let tables = [
+        ("ranked", RANKED),
+        (
+            "renamed",
+            "select block_number, n, place as p, until as u, place > 1 as is_old from ranked",
+        ),
+        ("marked", "select late.*, last from late left join m on late.k = m.k"),
+        (
+            "aged",
+            "select block_number, n, last as tip, last - block_number as age,
+             block_number >= last as is_new from marked",
+        ),
+    ];
+    let cluster = with_totals("", &tables);
+    let joins = [
+        "renamed x join late using (block_number) where p = 1",
+        "renamed x join late using (block_number) where u is null",
+        "renamed x join late using (block_number) where not is_old",
+        "aged x where block_number = tip",
+        "aged x where age = 0",
+        "aged x where age < 1",
+        "aged x where is_new",
+    ];
+    wait_for_the_lag(&cluster, &join_each(&cluster, &joins));
+}
+
+#[test]
+fn a_rolling_window_does_not_wait_for_a_lagging_source() {
+    let cluster = with_totals("", &[]);
+    let joins = [
+        "late x join m on x.k = m.k and x.block_number > last - 2000",
+        "late x join m on x.k = m.k and last - x.block_number < 2000",
+    ];
+    let tables = join_each(&cluster, &joins);
     cluster.import_numbers("numbers", 0..4);
-    cluster.run("refresh t0");
-    cluster.numbers("t0").len()
+    for table in &tables[..2] {
+        cluster.ok(&format!("refresh {table}"));
+        assert_eq!(cluster.numbers(table), numbers(0..3, |n| n)[15..]);
+    }
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_bound_that_is_computed_from_a_pick_waits_for_a_lagging_source() {
-    let join = "late x join m on x.k = m.k and x.block_number > last - 1";
-    assert_eq!(keys_left_under_a_lag(join), 25, "known issue");
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_stored_rank_under_an_or_waits_for_a_lagging_source() {
-    let join = "ranked x join late using (block_number) where until is null or until > 9000";
-    assert_eq!(keys_left_under_a_lag(join), 25, "known issue");
-}
-
-#[test]
-#[should_panic(expected = "may have moved")]
-fn known_issue_a_rolling_window_in_python_does_not_wait_for_a_lagging_source() {
+fn a_rolling_window_in_python_does_not_wait_for_a_lagging_source() {
     let cluster = with_python_of("late join m on late.k = m.k and block_number > last - 2000");
     cluster.import_numbers("numbers", 0..4);
     cluster.ok("refresh t");
 }
 
 #[test]
-#[should_panic(expected = "may have moved")]
-fn known_issue_a_fix_reaches_a_filter_by_a_stored_lead_while_a_source_lags() {
-    let cluster = with_totals("", &[("ranked", RANKED)]);
-    join_each(
-        &cluster,
-        &["ranked x join late using (block_number) where until - block_number <= 3000"],
-    );
+fn a_fix_reaches_plain_filters_of_stored_leads_and_ranks_while_a_source_lags() {
+    let gaps = "select *, lead(block_number) over w - block_number as gap, lead(n) over w as next
+        from a window w as (partition by k order by block_number)";
+    let spans = "select block_number, n, until - block_number as span from ranked";
+    let cluster = with_totals("", &[("ranked", RANKED), ("gaps", gaps), ("spans", spans)]);
+    let joins = [
+        "ranked x join late using (block_number) where until - block_number <= 3000",
+        "ranked x join late using (block_number) where until - block_number > 25",
+        "ranked x join late using (block_number) where until < 9000",
+        "ranked x join late using (block_number) where place > 1",
+        "ranked x join late using (block_number) where x.k = 1 or x.n > 3",
+        "gaps x join late using (block_number) where gap between 25 and 3000",
+        "gaps x join late using (block_number) where next > 3",
+        "spans x join late using (block_number) where span between 25 and 3000",
+        "late x join ranked r on x.k = r.k and x.block_number >= r.block_number
+         and (until is null or x.block_number < until)",
+    ];
+    let tables = join_each(&cluster, &joins);
+    let has_one = |table: &String| cluster.numbers(table).iter().any(|it| it.1 == 1);
+    assert!(tables.iter().all(has_one));
     cluster.import_numbers("numbers", 0..4);
     decode(&cluster, "slow where n <> 1", "late");
+    cluster.ok(&format!("refresh {}", tables.join(" ")));
+    assert!(!tables.iter().any(has_one));
+}
+
+#[test]
+#[should_panic(expected = "may have moved")]
+fn known_issue_a_shorter_list_reaches_a_join_to_a_minimum_while_a_source_lags() {
+    let cluster = with_totals("", &[("lows", "select min(n) as least from a group by k")]);
+    let list =
+        |of| _ = run(&cluster, &format!("select distinct k from {of}"), "--into list").exits(0);
+    list("late");
+    join_each(&cluster, &["late x join lows on n = least join list on x.k = list.k"]);
+    cluster.import_numbers("numbers", 0..4);
+    list("late where k <> 1");
     cluster.ok("refresh t0");
 }

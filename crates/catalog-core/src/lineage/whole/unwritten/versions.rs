@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use rebundle_model::BundleSet;
 
 use crate::lineage::applied::{self, Applied};
+use crate::lineage::half_rewritten::moved::can_move_rows;
 use crate::lineage::history::History;
 use crate::lineage::picks;
 use crate::lineage::stale::Sources;
@@ -19,22 +20,47 @@ use crate::{Records, Result};
 pub(crate) fn left_behind(
     records: &dyn Records,
     table: &Table,
-    inputs: &[Input],
+    recipe: &Recipe,
     bundles: &BundleSet,
 ) -> Result<BundleSet> {
-    let mut found = BundleSet::default();
-    for input in inputs {
-        let Some(source) = input.table_now(records)? else { continue };
-        if picks::has_moving_rows(records, &source)? {
-            let history = History::load(records, table.id)?;
-            let others = summaries::every_bundle().difference(bundles);
-            let bases = history.bases_at(records, table, table.version, &others)?;
-            let applied = applied::of(records, &history, &bases)?;
-            let earlier = earlier(applied.iter(), (input, false), &others);
-            found = found.union(&changed(records, &earlier)?);
+    // A table that totals its own source is half rewritten instead.
+    let mut moving = picks::movers(records, recipe)?;
+    moving.retain(|_| !can_move_rows(recipe));
+    for input in &recipe.inputs {
+        if let Some(source) = input.table_now(records)?
+            && picks::has_moving_rows(records, &source)?
+        {
+            moving.push((input, false));
         }
     }
-    Ok(found)
+    if moving.is_empty() {
+        return Ok(BundleSet::default());
+    }
+    let history = History::load(records, table.id)?;
+    let others = summaries::every_bundle().difference(bundles);
+    let bases = history.bases_at(records, table, table.version, &others)?;
+    let applied = applied::of(records, &history, &bases)?;
+    let earlier = moving.into_iter().flat_map(|it| earlier(applied.iter(), it, &others));
+    changed(records, &Vec::from_iter(earlier))
+}
+
+/// Those of `bundles` whose bundled input has changed since these functions were `applied` to it.
+pub(super) fn stale<'a>(
+    records: &dyn Records,
+    table: &Table,
+    applied: impl Iterator<Item = &'a Applied>,
+    bundles: &BundleSet,
+) -> Result<BundleSet> {
+    let each = applied.flat_map(|it| {
+        it.recipe.inputs.iter().filter(|it| it.id != table.id && it.name != table.name).map(
+            |input| Dependence {
+                bundles: it.bundles.intersection(bundles),
+                input: input.clone(),
+                is_whole: false,
+            },
+        )
+    });
+    changed(records, &Vec::from_iter(each))
 }
 
 /// Those of `bundles` in which the `older` functions had other rows of an input than this one `read`.

@@ -4,10 +4,12 @@ use std::collections::BTreeSet;
 
 use datafusion::common::DFSchema;
 use datafusion::logical_expr::Operator::{self, *};
+use datafusion::logical_expr::utils::{split_binary, split_conjunction};
 use datafusion::logical_expr::{BinaryExpr, Expr, SortExpr};
 use itertools::{Itertools, chain};
 use rebundle_model::flow::picks::{Lead, Match, Pick, Way};
 
+use super::sums::Sum;
 use super::values::{Scope, Trace, Value};
 
 pub fn comparison(expr: &Expr) -> Option<(&Expr, Operator, &Expr)> {
@@ -21,55 +23,121 @@ pub fn comparison(expr: &Expr) -> Option<(&Expr, Operator, &Expr)> {
     Some((left, op, right))
 }
 
-pub fn compared(a: &Value, op: Operator, b: &Value) -> Vec<(Trace, Match)> {
-    let (of_a, of_b) = match op {
-        Eq | Lt | LtEq if b.traces.is_empty() && a.traces.len() < 2 => return by_a_constant(a),
-        _ if (&a.traces | &b.traces).len() < 2 => return Vec::new(),
-        Lt | LtEq if b.traces.is_empty() => return by_a_constant(a),
-        Eq => (Match::Equal, Match::Equal),
-        GtEq => (Match::AtMost, Match::AtLeast),
-        LtEq => (Match::AtLeast, Match::AtMost),
-        _ => return Vec::new(),
-    };
-    let may_follow = |(it, by): &(Trace, Match)| match it.lead.way {
-        Way::Copied(_) => true,
-        Way::Computed(_) | Way::Tested(_) | Way::Filtered(_) => by.follows(Pick::Other),
-        Way::Picked(pick) => by.follows(pick),
-    };
-    let each = [(a, of_a), (b, of_b)].into_iter();
-    let each = each.flat_map(|(side, by)| {
-        let of_its_row = side.chosen_by.iter().filter(move |_| by == Match::Equal);
-        let own = side.traces.iter().map(move |it| (it.clone(), by));
-        own.chain(of_its_row.map(|it| (it.clone(), Match::Unknown)))
-    });
-    each.filter(may_follow).collect()
+/// What another value follows, if it has to match this one.
+fn followed(value: &Value, by: Match) -> Vec<(Trace, Match)> {
+    let of_its_row = value.chosen_by.iter().filter(|_| by == Match::Equal);
+    let own = value.traces.iter().map(|it| (it.clone(), by));
+    let all = own.chain(of_its_row.map(|it| (it.clone(), Match::Unknown)));
+    all.filter(|(it, by)| by.may_follow(&it.lead.way)).collect()
 }
 
-fn by_a_constant(value: &Value) -> Vec<(Trace, Match)> {
-    let may_mark = |it: &&Trace| !matches!(it.lead.way, Way::Picked(pick) if pick != Pick::Mark);
-    value.traces.iter().filter(may_mark).map(|it| (it.clone(), Match::Constant)).collect()
+fn equal(a: &Value, b: &Value) -> Vec<(Trace, Match)> {
+    match (&a.traces | &b.traces).len() {
+        0 | 1 if b.traces.is_empty() => followed(a, Match::Constant),
+        0 | 1 => Vec::new(),
+        _ => [a, b].map(|it| followed(it, Match::Equal)).concat(),
+    }
+}
+
+/// For `high + offset >= low`.
+fn ordered(high: &Value, offset: i64, low: &Value) -> Vec<(Trace, Match)> {
+    if (&high.traces | &low.traces).len() < 2 {
+        return Vec::new();
+    }
+    let each = [(high, offset, Match::AtMost), (low, offset.saturating_neg(), Match::AtLeast)];
+    each.map(|(side, offset, by)| followed(&side.clone().plus(offset), by)).concat()
+}
+
+/// What an expression rounds to a period, and which.
+fn rounded(expr: &Expr) -> Option<(&Expr, &Expr)> {
+    match expr {
+        Expr::Alias(it) => rounded(&it.expr),
+        Expr::Cast(it) => rounded(&it.expr),
+        Expr::BinaryExpr(BinaryExpr { left, op: Divide, right }) => Some((left, right)),
+        Expr::ScalarFunction(it) if matches!(it.name(), "date_trunc" | "date_bin") => {
+            Some((it.args.get(1)?, &it.args[0]))
+        }
+        _ => None,
+    }
 }
 
 impl Scope<'_> {
     /// For the rows where that `condition` `holds`, or where it does not.
     pub fn matched(&self, condition: &Expr, holds: bool) -> Vec<(Trace, Match)> {
         if let Some((a, op, b)) = comparison(condition) {
-            let op = op.negate().filter(|_| !holds).unwrap_or(op);
-            return compared(&self.value(a), op, &self.value(b));
+            return match op.negate().filter(|_| !holds).unwrap_or(op) {
+                Eq => equal(&self.value(a), &self.value(b)),
+                op @ (Gt | GtEq) => self.above(a, b, op == Gt),
+                op @ (Lt | LtEq) => self.above(b, a, op == Lt),
+                _ => Vec::new(),
+            };
         }
         match condition {
-            Expr::BinaryExpr(BinaryExpr { left, op: op @ (And | Or), right }) => {
-                let mut found = [left, right].map(|it| self.matched(it, holds)).concat();
-                // As in `until IS NULL OR time < until`, which keeps rows of any period.
-                found.retain(|it| *op == And || it.1 != Match::Constant);
-                found
+            Expr::BinaryExpr(BinaryExpr { op: op @ (And | Or), .. }) => {
+                let parts = split_binary(condition, *op);
+                let ends = parts.iter().filter(|_| *op == Or).flat_map(|it| self.as_of(it));
+                let ends = BTreeSet::from_iter(ends);
+                let found = parts.iter().flat_map(|it| self.matched(it, holds));
+                found.filter(|(it, by)| !by.is_by_a_constant() || !ends.contains(it)).collect()
             }
             Expr::Alias(it) => self.matched(&it.expr, holds),
             Expr::Not(it) => self.matched(it, !holds),
-            Expr::IsNull(it) if holds => by_a_constant(&self.value(it)),
+            Expr::IsNull(it) if holds => followed(&self.value(it), Match::Constant),
             Expr::IsNull(_) | Expr::IsNotNull(_) => Vec::new(),
-            _ => compared(&self.value(condition), Eq, &Value::default()),
+            // It only thins a join's input, for a condition that comes again above.
+            Expr::ScalarFunction(it) if it.name() == "may_hold" => Vec::new(),
+            _ => equal(&self.value(condition), &Value::default()),
         }
+    }
+
+    fn above(&self, high: &Expr, low: &Expr, is_strict: bool) -> Vec<(Trace, Match)> {
+        let (step, [over, under]) = (-i64::from(is_strict), [high, low].map(|it| self.value(it)));
+        let mut found = ordered(&over, step, &under);
+        let Sum { added, subtracted, constant } = Sum::difference(high, low);
+        let offset = constant.saturating_add(step);
+        if let ([high], [low]) = (&added[..], &subtracted[..]) {
+            found.extend(ordered(&self.value(high), offset, &self.value(low)));
+        }
+        // The rows of the latest period.
+        if let Some((low, period)) = rounded(low)
+            && rounded(high).map_or(under.is_place, |it| it.1 == period)
+        {
+            found.extend(ordered(&over, step, &self.value(low)));
+        }
+        if self.is_constant(low) {
+            found.extend(followed(&over, Match::AboveConstant));
+        }
+        if over.traces.is_empty() {
+            found.extend(followed(&under, Match::BelowConstant));
+            // No distance is below 0.
+            if added.is_empty() && offset == 0 {
+                found.extend(followed(&under, Match::Constant));
+            }
+        }
+        found
+    }
+
+    /// Whether it is of no row. So is a total, such as the last block.
+    fn is_constant(&self, expr: &Expr) -> bool {
+        let ways = self.value(expr).traces.into_iter().map(|it| it.lead.way);
+        !expr.any_column_refs() || ways.dedup().eq([Way::Picked(Pick::Greatest)])
+    }
+
+    /// The end of a period, if a `condition` compares another row's time with it. So `until IS NULL OR
+    /// time < until` keeps any period, and not just the last.
+    fn as_of(&self, condition: &Expr) -> BTreeSet<Trace> {
+        let each = split_conjunction(condition).into_iter().filter_map(|it| {
+            let (end, time) = match comparison(it)? {
+                (end, Gt | GtEq, time) | (time, Lt | LtEq, end) => (self.value(end).traces, time),
+                _ => return None,
+            };
+            let both = &end | &self.value(time).traces;
+            let is_of_one_row = both.len() > end.len()
+                && both.iter().map(|it| &it.lead.table).all_equal()
+                && both.iter().all(|it| it.is_bundled && !matches!(it.lead.way, Way::Picked(_)));
+            (!is_of_one_row && !self.is_constant(time)).then_some(end)
+        });
+        each.flatten().collect()
     }
 
     /// The two sides of an equality.
@@ -84,7 +152,7 @@ impl Scope<'_> {
         let (a, op, b) = comparison(condition).filter(|it| matches!(it.1, Lt | Gt))?;
         let is_kept = a.column_refs().iter().all(|it| kept.has_column(it));
         let key = if is_kept { a } else { b };
-        (self.value(a).origins() == self.value(b).origins())
+        (self.value(a).origins() == self.value(b).origins() && Sum::difference(a, b).constant == 0)
             .then(|| key.clone().sort(is_kept == (op == Gt), false))
     }
 
@@ -100,9 +168,11 @@ impl Scope<'_> {
                         value.is_place || op == Eq && *is_bundled && name.ends_with("hash")
                     }
                     Way::Picked(pick) => value.is_place && *pick == Pick::Greatest,
-                    Way::Computed(_) | Way::Tested(_) | Way::Filtered(_) => false,
+                    Way::Computed(_) | Way::Tested(..) | Way::Filtered(..) | Way::Distance(_) => {
+                        false
+                    }
                 };
-                tells_its_block.then(|| lead.clone())
+                (tells_its_block && lead.offset == 0).then(|| lead.clone())
             });
             let Lead { table, within, .. } = other?;
             Some((own?.table, chain!(within, [table]).collect()))

@@ -1,6 +1,7 @@
 //! Where an expression's values come from, and whether a total picks them.
 
-use std::collections::BTreeSet;
+use std::cell::RefCell;
+use std::collections::{BTreeSet, HashMap};
 use std::mem::take;
 use std::rc::Rc;
 
@@ -13,7 +14,8 @@ use rebundle_model::table::NO_BLOCK_COLUMN;
 use rebundle_sql::subquery;
 
 use super::Node;
-use super::conditions::{compared, comparison};
+use super::conditions::comparison;
+use super::sums::Sum;
 use crate::sql::flow::{drift, table_of};
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -57,6 +59,8 @@ pub struct Scope<'a> {
     pub groups: &'a [Expr],
     /// With whether each is bundled.
     pub tables: BTreeSet<(String, bool)>,
+    /// A comparison asks for its sides several times, and they may hold comparisons.
+    pub flags: RefCell<HashMap<Expr, Value>>,
 }
 
 pub fn scanned(plan: &LogicalPlan, scan: &TableScan) -> ((String, bool), Vec<Value>) {
@@ -75,7 +79,7 @@ pub fn scanned(plan: &LogicalPlan, scan: &TableScan) -> ((String, bool), Vec<Val
 
 impl Trace {
     fn new((table, is_bundled): &(String, bool), way: Way) -> Self {
-        let lead = Lead { table: table.clone(), way, within: BTreeSet::new() };
+        let lead = Lead { table: table.clone(), way, offset: 0, within: BTreeSet::new() };
         Self { lead, is_bundled: *is_bundled }
     }
 
@@ -85,12 +89,14 @@ impl Trace {
             (Way::Copied(it) | Way::Computed(it), Match::Equal | Match::Unknown) => {
                 Way::Computed(it)
             }
-            (Way::Copied(it) | Way::Computed(it), Match::Constant) => Way::Filtered(it),
-            // Only the catalog can tell whether a bound by a stored column is a plain filter.
-            (Way::Copied(_) | Way::Computed(_), _) => return None,
-            (Way::Tested(it), _) => Way::Computed(it),
-            (Way::Picked(Pick::Greatest | Pick::Least | Pick::Mark), _) => Way::Picked(Pick::Other),
-            (way @ (Way::Filtered(_) | Way::Picked(_)), _) => way,
+            // Only the catalog can tell whether a test of a stored column is a plain filter.
+            (Way::Copied(it) | Way::Computed(it), _) => Way::Filtered(it, by),
+            (Way::Tested(it, Match::Equal), _) => Way::Computed(it),
+            (Way::Tested(it, by), _) => Way::Filtered(it, by),
+            (Way::Distance(it), _) => Way::Filtered(it, Match::AtLeast),
+            (Way::Picked(_), _) if !by.is_exact(trace.lead.offset) => return None,
+            (way @ (Way::Filtered(..) | Way::Picked(Pick::Earliest | Pick::Summary)), _) => way,
+            (Way::Picked(_), _) => Way::Picked(Pick::Other),
         };
         Some(trace)
     }
@@ -118,10 +124,10 @@ impl Value {
         let traces = matched.into_iter().filter_map(Trace::of_chosen_row).collect();
         let mut flag = Self { traces, ..Self::default() };
         flag.change(|lead| match &mut lead.way {
-            Way::Computed(column) => lead.way = Way::Tested(take(column)),
-            Way::Filtered(column) => lead.way = Way::Computed(take(column)),
+            Way::Computed(column) => lead.way = Way::Tested(take(column), Match::Equal),
+            Way::Filtered(column, by) => lead.way = Way::Tested(take(column), *by),
             Way::Picked(pick @ Pick::Other) => *pick = Pick::Mark,
-            Way::Copied(_) | Way::Tested(_) | Way::Picked(_) => {}
+            Way::Copied(_) | Way::Tested(..) | Way::Distance(_) | Way::Picked(_) => {}
         });
         flag
     }
@@ -135,12 +141,36 @@ impl Value {
     }
 
     pub fn computed(mut self) -> Self {
-        self.change(|lead| match &mut lead.way {
-            Way::Copied(column) => lead.way = Way::Computed(take(column)),
-            Way::Picked(pick @ (Pick::Greatest | Pick::Least)) => *pick = Pick::Other,
-            Way::Computed(_) | Way::Tested(_) | Way::Filtered(_) | Way::Picked(_) => {}
+        self.change(|lead| {
+            let way = match &mut lead.way {
+                Way::Copied(column) => Way::Computed(take(column)),
+                Way::Picked(Pick::Greatest | Pick::Least) => Way::Picked(Pick::Other),
+                Way::Picked(Pick::End) => Way::Picked(Pick::Blank),
+                _ => return,
+            };
+            (lead.way, lead.offset) = (way, 0);
         });
         self
+    }
+
+    pub fn plus(mut self, constant: i64) -> Self {
+        self.change(|lead| {
+            if let Way::Copied(_) | Way::Picked(_) = lead.way {
+                lead.offset = lead.offset.saturating_add(constant);
+            }
+        });
+        self
+    }
+
+    /// The difference between two values that it may be.
+    fn distance(self) -> Self {
+        let mut apart = self.clone();
+        apart.change(|lead| match &mut lead.way {
+            Way::Copied(column) => lead.way = Way::Distance(take(column)),
+            Way::Picked(pick @ Pick::Greatest) => *pick = Pick::Blank,
+            _ => {}
+        });
+        Self::any_of([self, apart]).computed()
     }
 
     /// The rows of that `table` end where any of these `others` does.
@@ -155,7 +185,7 @@ impl Value {
     }
 
     fn picked(mut self, pick: Pick) -> Self {
-        self.change(|it| it.way = Way::Picked(pick));
+        self.change(|it| (it.way, it.offset) = (Way::Picked(pick), 0));
         Self { is_of_a_row: false, ranking: None, ..self }
     }
 
@@ -184,8 +214,8 @@ impl Ranking {
     }
 
     /// A value that tells the rows which come first.
-    fn mark(self) -> Value {
-        let pick = if self.first == Pick::Earliest { self.first } else { Pick::Mark };
+    fn mark(self, kind: Pick) -> Value {
+        let pick = if self.first == Pick::Earliest { self.first } else { kind };
         let mark = self.key.clone().picked(pick);
         Value { is_place: false, ranking: Some(Rc::new(self)), ..mark }
     }
@@ -193,15 +223,15 @@ impl Ranking {
 
 impl Scope<'_> {
     pub fn value(&self, expr: &Expr) -> Value {
-        if let Some((a, op, b)) = comparison(expr) {
-            let (a, b) = (self.value(a), self.value(b));
-            let flag = Value::flag(compared(&a, op, &b));
-            return Value {
-                givers: &a.givers | &b.givers,
-                ranking: a.ranking.or(b.ranking),
-                keys: &a.keys | &b.keys,
-                ..flag
-            };
+        if let Some((a, _, b)) = comparison(expr) {
+            return self.flag(expr, [a, b]);
+        }
+        if let Some(Sum { added, subtracted, constant }) = Sum::of(expr) {
+            match (&added[..], &subtracted[..]) {
+                ([only], []) => return self.value(only).plus(constant),
+                ([a], [b]) => return Value::any_of([a, b].map(|it| self.value(it))).distance(),
+                _ => {}
+            }
         }
         match expr {
             Expr::Column(column) => {
@@ -237,6 +267,18 @@ impl Scope<'_> {
         }
     }
 
+    /// Its reader may ask for either outcome.
+    fn flag(&self, comparison: &Expr, sides: [&Expr; 2]) -> Value {
+        if let Some(known) = self.flags.borrow().get(comparison) {
+            return known.clone();
+        }
+        let Value { givers, ranking, keys, .. } = Value::any_of(sides.map(|it| self.value(it)));
+        let matched = [true, false].map(|holds| self.matched(comparison, holds)).concat();
+        let flag = Value { givers, ranking, keys, ..Value::flag(matched) };
+        self.flags.borrow_mut().insert(comparison.clone(), flag.clone());
+        flag
+    }
+
     fn operands(&self, expr: &Expr) -> Value {
         let mut all = subquery(expr).map_or(Vec::new(), |it| Node::of(&it.subquery, false).columns);
         let _cannot_fail = expr.apply_children(|it| {
@@ -255,11 +297,17 @@ impl Scope<'_> {
             Some(ranking) => ranking.first(&read),
             None => Value { is_of_a_row: false, ..read },
         };
-        let rank = |order| self.ranking(groups, order, !groups.is_empty()).map(Ranking::mark);
+        let mark = |order, kind| Some(self.ranking(groups, order, !groups.is_empty())?.mark(kind));
+        let rank = |order| mark(order, Pick::Rank);
         match name {
             "row_number" | "rank" | "dense_rank" => Value::any_of(chain!([read], rank(order))),
             // The last row has none.
-            "lead" => Value { ranking: None, ..Value::any_of(chain!([read], rank(&backwards))) },
+            "lead" => {
+                let is_key =
+                    order.first().is_some_and(|it| self.value(&it.expr).traces == read.traces);
+                let kind = if read.is_place || is_key { Pick::End } else { Pick::Blank };
+                Value { ranking: None, ..Value::any_of(chain!([read], mark(&backwards, kind))) }
+            }
             "lag" => read,
             "first_value" => first(order, read),
             "array_agg" | "nth_value" => read.picked(Pick::Other),
