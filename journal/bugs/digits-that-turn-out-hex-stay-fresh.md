@@ -6,6 +6,6 @@
 
 **Cause:** An import marked only the bundles whose files had changed.
 
-**Fix:** A change from `decimal_text` to `bare_hex` marks every bundle.
+**Fix:** A change to `bare_hex` marks every bundle.
 
 **Test:** `an_append_that_shows_digits_to_be_hex_makes_earlier_bundles_stale`.

@@ -12,3 +12,6 @@ So it went for a Python `SOURCE`, a total and a replayed update. A renamed key d
 **Test:** `a_lookups_new_column_that_gives_a_function_another_meaning_blocks_its_table`, and the two after it.
 
 **Limit:** Whether a name is bare is read from the SQL's text. A new column that shadows only an alias is not seen.
+
+**Review:** An independent test lost rows to a bare name whose column had gone, and beside a `UNION ALL BY NAME`. It was also blocked by
+an unrelated name. A bare name now counts only beside a subquery that can see outer columns: `a_bare_name_neither_falls_...`.

@@ -9,3 +9,5 @@
 **Fix:** The folders above it count too, at the levels where the two exports share a name.
 
 **Test:** `no_other_makes_up_for_a_partition_above_a_day`.
+
+**Regression:** A folder that has all files made every partition below it a share. It no longer counts: `a_partition_that_has_all_files_is_no_share`.

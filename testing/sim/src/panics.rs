@@ -53,9 +53,12 @@ impl Env<'_> {
         };
         ensure!(due.is_some() && left.is_none(), Promise::Assertion, "the scheduler has panicked");
         self.note(format_args!("{pid} panics"));
-        let own = changes.iter().filter_map(|it| it.key.strip_prefix("live/panics/"));
-        for run in own.filter_map(|it| it.rsplit('/').next()?.parse().ok()) {
-            *self.oracle.own_panics.entry(run).or_default() += 1;
+        for change in changes.iter().filter(|it| it.key.starts_with("live/panics/")) {
+            let run = change.key.rsplit('/').next().and_then(|it| it.parse().ok());
+            let count =
+                self.oracle.own_panics.entry(run.expect("the key names a run")).or_default();
+            // The scheduler has forgiven the earlier ones.
+            *count = if change.value.as_deref() == Some(b"1") { 1 } else { *count + 1 };
         }
         self.write(pid, Ticket::default(), changes);
         self.exit(pid);

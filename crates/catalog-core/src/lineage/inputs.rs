@@ -75,7 +75,9 @@ fn reads_alike(old: &Table, new: &Table) -> bool {
 /// Whether other files have shown that digits which were read as decimal are hex.
 fn turns_out_hex(old: &Table, new: &Table) -> bool {
     iproduct!(imported_columns(old), imported_columns(new)).any(|(old, new)| {
-        (old.kind, new.kind) == (Some(ColumnKind::DecimalText), Some(ColumnKind::BareHex))
+        new.kind == Some(ColumnKind::BareHex)
+            && old.kind != new.kind
+            && old.ty != "Null"
             && old.name == new.name
     })
 }

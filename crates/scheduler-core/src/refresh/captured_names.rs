@@ -25,8 +25,10 @@ impl PreparedPass {
             (Language::Python, Some(query)) => query,
             (Language::Python, None) => return Ok(()),
         };
+        let sql = sql.lines().filter_map(|it| it.split("-- ").next()).join(" ");
         let sql = sql.to_lowercase().replace('"', "").split_whitespace().join(" ");
         let is_natural = has_word(&sql, "natural");
+        let is_bare = |column: &str| has_subquery(&sql) && has_word(&sql, &column.to_lowercase());
         let submitted = || spec.sources.iter().chain(&spec.whole);
         let read = |pin| {
             let (all, read) = (names(pin), spec.columns_read.get(&pin.id));
@@ -39,15 +41,13 @@ impl PreparedPass {
                     "`{table}` has {change} the column `{column}`, which gives the SQL of run `{run}` another meaning"
                 ))
             };
-            if is_natural
-                && let Some(lost) =
-                    submitted().filter(|it| it.name == *table).flat_map(read).find(|column| {
-                        !names(pin).contains(column)
-                            && (sql.contains(&column.to_lowercase())
-                                || submitted()
-                                    .any(|it| it.name != *table && read(it).contains(column)))
-                    })
-            {
+            let was_shared =
+                |column| submitted().any(|it| it.name != *table && read(it).contains(&column));
+            let mut lost = submitted()
+                .filter(|it| it.name == *table)
+                .flat_map(read)
+                .filter(|it| !names(pin).contains(it));
+            if let Some(lost) = lost.find(|it| is_bare(it) || is_natural && was_shared(*it)) {
                 return Err(refuse("lost", lost)
                     .hint("name the join's keys with `ON`, and run it over all blocks"));
             }
@@ -64,11 +64,14 @@ impl PreparedPass {
                             && rivals.any(|it| it >= sources.len() || meets(it))
                     }
                     // The arms of such a union are meant to share their names.
-                    None => rivals.next().is_some() && (is_natural || !sql.contains("all by name")),
+                    None if !is_natural && sql.contains("all by name") => {
+                        rivals.any(|it| it.max(place) >= sources.len())
+                    }
+                    None => rivals.next().is_some(),
                 };
                 if has_rival
                     && submitted().any(|it| it.name == *table && !has_it(it))
-                    && (is_natural || has_word(&sql, &column.to_lowercase()))
+                    && (is_natural || is_bare(column))
                 {
                     return Err(refuse("gained", column).hint(format!(
                         "say in the SQL whose `{column}` it is to read, and run it over all blocks"
@@ -96,5 +99,14 @@ fn has_word(sql: &str, word: &str) -> bool {
             || before.ends_with('.')
             || before.ends_with(" as ")
             || after.starts_with(is_letter))
+    })
+}
+
+/// Whether it may have one that sees outer columns. Elsewhere, a name that two tables have is an error.
+fn has_subquery(sql: &str) -> bool {
+    sql.match_indices('(').any(|(at, _)| {
+        let after = sql[at + 1..].trim_start();
+        ["select", "with", "from", "/*"].iter().any(|it| after.starts_with(it))
+            && ![" as", " from", " join"].iter().any(|it| sql[..at].trim_end().ends_with(it))
     })
 }

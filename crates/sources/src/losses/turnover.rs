@@ -32,6 +32,7 @@ pub(crate) struct Turnover<'a> {
     pub columns: Vec<SourceColumn>,
     /// Each has a name that stays, and a new one.
     growing_series: BTreeSet<Series>,
+    /// The places in [`above`] of the partitions that divide the files.
     levels: Vec<usize>,
 }
 
@@ -123,6 +124,9 @@ impl<'a> Turnover<'a> {
                 next.files.iter().filter(|_| !gone.is_empty()).filter(own).map(series),
             )
         });
+        let all = || with_rows().chain(next.files.iter().map(|it| &it.input.file));
+        let divides = |level: &usize| !all().map(|it| above(it)[*level]).all_equal();
+        let levels = levels.iter().copied().filter(divides).collect();
         Ok(Self { kept, added, gone, columns, growing_series: &stay & &come, levels })
     }
 

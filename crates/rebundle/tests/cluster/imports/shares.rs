@@ -108,3 +108,12 @@ fn known_issue_a_sources_partition_may_be_corrected_under_a_drawn_name() {
     let code = second_import(&[stays, (&old, &[(2, 1), (901, 1)])], new);
     assert_eq!(code, 0, "the correction is refused");
 }
+
+#[test]
+fn a_partition_that_has_all_files_is_no_share() {
+    let old: Files =
+        &[("set=logs/token=a/x", &[(7, 0), (601, 0)]), ("set=logs/token=b/x", &[(8, 0), (600, 0)])];
+    let new: Files =
+        &[("set=logs/day=1/y", &[(7, 0), (8, 0)]), ("set=logs/day=2/y", &[(600, 1), (601, 1)])];
+    assert_eq!(second_import(old, new), 0);
+}

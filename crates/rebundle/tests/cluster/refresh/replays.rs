@@ -263,7 +263,9 @@ fn a_new_column_gives_no_total_and_no_python_source_another_meaning() {
     for (table, join) in
         [("natural", "natural left join tokens t"), ("sound", "left join tokens t using (n)")]
     {
-        let source = format!("select l.*, t.name as token_name from numbers l {join}");
+        let source = format!(
+            "with k as (select name from tokens) select l.*, t.name as token_name from numbers l {join} -- a natural key"
+        );
         cluster.write("f.py", format!("SOURCE = '{source}'\ndef transform(b): return b.select(['block_number', 'token_name'])"));
         cluster.write("f.sql", format!("select count(t.name) as names from numbers {join}"));
         cluster.ok(&format!("run f.py --into {table}_python"));
@@ -310,26 +312,51 @@ fn a_natural_join_gains_no_key_in_an_update_and_loses_none_by_a_rename() {
 }
 
 #[test]
-fn an_append_that_shows_digits_to_be_hex_makes_earlier_bundles_stale() {
+fn a_bare_name_neither_falls_to_an_outer_table_nor_is_taken_beside_a_union_by_name() {
     let cluster = with_numbers("", 1);
-    let add = |block: u64, amount: &str, mode: &str| {
-        cluster.ok(&format!(
+    let both = "(select * from numbers union all by name select * from numbers)";
+    for (lookup, [old, new], change) in [("a", ["n", "m"], "lost"), ("b", ["m", "n"], "gained")] {
+        let import = |column: &str| {
+            cluster.write("in.csv", format!("id,{column}\n1,1\n"));
+            cluster.ok(&format!("import {lookup} in.csv --lookup"));
+        };
+        import(old);
+        cluster.write(
+            "f.sql",
+            format!("select * from {both} where exists (select 1 from {lookup} where id <= n)"),
+        );
+        cluster.ok(&format!("run f.sql --into {change}"));
+        import(new);
+        let cause = format!("`{lookup}` has {change} the column `n`");
+        cluster.run(&format!("refresh {change}")).exits(1).says(&cause);
+    }
+}
+
+#[test]
+fn an_append_that_shows_digits_to_be_hex_makes_earlier_bundles_stale() {
+    for digits in ["12", "012"] {
+        let cluster = with_numbers("", 1);
+        let add = |block: u64, amount: &str, mode: &str| {
+            cluster.ok(&format!(
             "query \"select {block} as block_number, '{amount}' as amount\" --out {amount}.parquet"
         ));
-        cluster
-            .ok(&format!("import logs {amount}.parquet --blocks {block}:{} {mode}", block + 1000));
-    };
-    let run = |amount: &str| {
-        cluster.write("f.sql", format!("select block_number, cast(to_uint256({amount}) as bigint) as n from logs where block_number = 0"));
-        cluster.ok("run f.sql --into t");
-    };
-    add(0, "12", "");
-    run("amount");
-    add(1000, "ff", "--append");
-    cluster.run("refresh t").exits(1);
-    run("'0x' || amount");
-    cluster.ok("refresh t");
-    assert_eq!(cluster.numbers("t"), [(0, 18)]);
+            cluster.ok(&format!(
+                "import logs {amount}.parquet --blocks {block}:{} {mode}",
+                block + 1000
+            ));
+        };
+        let run = |amount: &str| {
+            cluster.write("f.sql", format!("select block_number, cast(to_uint256({amount}) as bigint) as n from logs where block_number = 0"));
+            cluster.ok("run f.sql --into t");
+        };
+        add(0, digits, "");
+        run("amount");
+        add(1000, "ff", "--append");
+        cluster.run("refresh t").exits(1);
+        run("'0x' || amount");
+        cluster.ok("refresh t");
+        assert_eq!(cluster.numbers("t"), [(0, 18)]);
+    }
 }
 
 #[test]
