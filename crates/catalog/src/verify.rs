@@ -1,23 +1,29 @@
 //! Has workers compare a target's files with what their jobs recorded, and plans their repair.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use axum::extract::State;
 use rebundle_catalog_core::records::{Content, Held, TableKind};
+use rebundle_catalog_core::repairs::EarlierImport;
 use rebundle_catalog_core::{Answer, Command, Records, Result, read, repairs};
 use rebundle_model::api::repair::Repair;
 use rebundle_model::api::tables::{DamagedFile, Verify};
-use rebundle_model::inspection::{CheckFiles, Condition, DigestRows};
+use rebundle_model::inspection::{CheckFiles, CheckFooters, Condition, DigestRows};
 use rebundle_model::inspection_link::Asker;
 use rebundle_model::replay::ReplayPlan;
+use rebundle_model::table::TablePin;
 use rebundle_model::{BUNDLE_BLOCKS, BundleId, BundleSet, Problem, TableName};
 use rebundle_node::http::{Json, Path};
 use rebundle_node::{ApiResult, Caller};
+use tokio::time::{Instant, timeout_at};
 
 use crate::{Shared, listings, stored};
 
 /// Keeps one transaction short, since commits wait behind it.
 const DIGESTS_AT_ONCE: usize = 500;
+/// A repair reads an earlier import's own files, unless workers have found one lost by then.
+const FOOTERS_PATIENCE: Duration = Duration::from_secs(20);
 
 /// List the damaged files of a target
 ///
@@ -95,7 +101,24 @@ pub async fn plan_repair(
     Json(repair): Json<Repair>,
 ) -> ApiResult<ReplayPlan> {
     caller.require_scheduler()?;
-    Ok(Json(shared.read(move |records| repairs::plan(records, &repair)).await?))
+    let read = move |records: &dyn Records| {
+        let plan = repairs::plan(records, &repair)?;
+        Ok((repairs::earlier_imports(records, &plan)?, plan))
+    };
+    let (earlier, mut plan) = shared.read(read).await?;
+    let deadline = Instant::now() + FOOTERS_PATIENCE;
+    // A new export may stand for a lost one. The replay's digests show whether it gives the same rows.
+    for EarlierImport { version, own_files, present } in earlier {
+        let (asker, question) = (Asker::User(caller.name()), |files| CheckFooters { files });
+        let lost = shared.inspector.ask_in_batches(asker, own_files, |_| 0, question);
+        if matches!(timeout_at(deadline, lost).await, Ok(Ok(lost)) if !lost.is_empty()) {
+            let pins = plan.steps.iter_mut().flat_map(|it| &mut it.whole);
+            for pin in pins.filter(|it| (it.id, it.version) == (present.id, version)) {
+                *pin = TablePin { name: pin.name.clone(), ..present.clone() };
+            }
+        }
+    }
+    Ok(Json(plan))
 }
 
 fn partitions(

@@ -1,14 +1,14 @@
 //! What a repair would replay, and which rows still lack the digest that it would need.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use rebundle_model::api::repair::Repair;
 use rebundle_model::digest::RowDigest;
 use rebundle_model::replay::{Mend, Mended, PlannedStep, ReplayPlan, exact_bundles};
 use rebundle_model::schema::Column;
-use rebundle_model::table::SourceFile;
-use rebundle_model::{BundleId, BundleSet, JobId, Problem, RunId, RunSeq, list_ranges};
+use rebundle_model::table::{SourceFile, TablePin, TableVersion};
+use rebundle_model::{BundleId, BundleSet, JobId, Problem, RunId, RunSeq, TableId, list_ranges};
 
 use super::read;
 use crate::commands::repair;
@@ -121,9 +121,7 @@ fn with_stamps(
 /// For the versions that these `steps` read whole.
 fn mended(records: &dyn Records, steps: &[PlannedStep]) -> Result<Mended> {
     let mut all = Mended::new();
-    for (id, version) in
-        steps.iter().flat_map(|it| &it.whole).map(|it| (it.id, it.version)).unique()
-    {
+    for (id, version) in read_whole(steps) {
         let table = records.require(&keys::table(id))?;
         if table.version == version {
             continue;
@@ -149,6 +147,35 @@ fn mended(records: &dyn Records, steps: &[PlannedStep]) -> Result<Mended> {
         }
     }
     Ok(all)
+}
+
+/// An earlier version of an import, which a replay reads whole.
+pub struct EarlierImport {
+    pub version: TableVersion,
+    /// Those of its files that the present version has no copy of.
+    pub own_files: Vec<SourceFile>,
+    pub present: TablePin,
+}
+
+pub fn earlier_imports(records: &dyn Records, plan: &ReplayPlan) -> Result<Vec<EarlierImport>> {
+    let mut all = Vec::new();
+    for (id, version) in read_whole(&plan.steps) {
+        let table = records.require(&keys::table(id))?;
+        if table.version != version && matches!(table.kind, TableKind::Imported(_)) {
+            let now = read::listing(records, id, table.version, "")?.files;
+            let now = BTreeSet::from_iter(now.iter().map(|it| (&it.key, &it.etag)));
+            let mut own_files = read::listing(records, id, version, "")?.files;
+            own_files.retain(|it| {
+                !now.contains(&(&it.key, &it.etag)) && !plan.mended.contains_key(&it.key)
+            });
+            all.push(EarlierImport { version, own_files, present: table.pin() });
+        }
+    }
+    Ok(all)
+}
+
+fn read_whole(steps: &[PlannedStep]) -> impl Iterator<Item = (TableId, TableVersion)> {
+    steps.iter().flat_map(|it| &it.whole).map(|it| (it.id, it.version)).unique()
 }
 
 /// Those of `contents` that have no digest which ignores order, by the columns of their runs.

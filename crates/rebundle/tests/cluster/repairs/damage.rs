@@ -170,3 +170,28 @@ fn a_lost_csv_is_sent_again_after_one_with_more_places() {
     cluster.ok("import prices monday.csv --append");
     assert_eq!(cluster.ok("query --csv 'select sum(price) s from prices'").stdout, "s\n2.75\n");
 }
+
+#[test]
+fn a_total_is_repaired_from_a_new_export_only_if_the_old_one_is_lost() {
+    let cluster = Cluster::start("");
+    let export = |folder: &str, n: &str, order: &str| {
+        let rows =
+            format!("select b as block_number, {n} as n from range(2000) r(b) order by b {order}");
+        write_query(&cluster, &format!("{folder}/x__0_to_1999"), &rows);
+        cluster.ok(&format!("import logs {folder} --replace"));
+    };
+    export("first", "b", "asc");
+    run(&cluster, "sum", "select sum(n) as n from logs", "total");
+    let old = keys(&cluster, "logs", 0).remove(0).into();
+    export("other", "b + 1", "asc");
+    lose(&cluster, "total", 0);
+    cluster.ok(&printed(&cluster, "total"));
+
+    let store = rebundle_s3::connect(&cluster.connection().store).unwrap();
+    cluster.block_on(store.delete(&old)).unwrap();
+    lose(&cluster, "total", 0);
+    cluster.run(&printed(&cluster, "total")).exits(1);
+    export("again", "b", "desc");
+    cluster.ok(&printed(&cluster, "total"));
+    assert_eq!(cluster.ok("query --csv 'select n from total'").stdout, "n\n1999000\n");
+}
