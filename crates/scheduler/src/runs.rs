@@ -13,7 +13,7 @@ use rebundle_model::api::runs::{
 use rebundle_model::plan::Function;
 use rebundle_model::schema::Column;
 use rebundle_model::state::Record;
-use rebundle_model::{BundleId, Problem, RunId};
+use rebundle_model::{BundleId, Problem, RunId, TableName};
 use rebundle_node::State;
 use rebundle_scheduler_core::{Lookup, stored};
 use tokio::task::spawn_blocking;
@@ -120,6 +120,12 @@ impl Runs {
                 "run `{run}` is a rollback or a repair, and has no function of its own"
             ))
         })
+    }
+
+    pub async fn sources(&self, run: &RunId) -> Result<Vec<TableName>, Problem> {
+        let run = self.status(run).await?.run;
+        let records = look_up(&self.state, Lookup::Key(stored::spec_key(&run))).await?;
+        decode(move || stored::sources(&run, &records)).await
     }
 
     /// Each run's status, and the record at its [`stored::spec_key`].

@@ -2,7 +2,7 @@
 
 use insta::assert_snapshot;
 use rebundle_model::api::nodes::Role;
-use rebundle_model::api::runs::{BundleState, DryRun, RunState, RunStatus};
+use rebundle_model::api::runs::{BundleState, DryRun, RunState, RunStatus, Submit};
 use rebundle_testkit::{Cluster, Running, Signal, numbers};
 use serde_json::{Value, json};
 
@@ -201,4 +201,18 @@ fn with_the_cluster_down_exit_4_names_the_run_to_ask_about() {
     following.finish().exits(4).says("`rebundle wait r`");
     submit.finish().exits(4).says("`rebundle status swaps-");
     tables.finish().exits(4).says("cannot reach the catalog");
+}
+
+#[test]
+fn a_redo_attaches_to_one_that_named_the_tables_of_its_source_query() {
+    let cluster = crate::python::with_python("", 1);
+    cluster.write("f.py", "SOURCE = 'select * from numbers'\ndef transform(batch): return batch");
+    cluster.ok("run f.py --into t --id first");
+    let client = cluster.client();
+    let mut old = cluster.block_on(client.function(&"first".parse().unwrap())).unwrap();
+    (old.from, old.rewrite) = (vec!["numbers".parse().unwrap()], true);
+    old.redo.iter_mut().for_each(|it| (it.same_table, it.spare_newer) = (true, true));
+    cluster.block_on(client.submit(&"again".parse().unwrap(), &Submit::Function(old))).unwrap();
+    cluster.ok("redo first --id again");
+    cluster.run("redo first --id again --allow-shrink").exits(2).says("other arguments");
 }

@@ -32,7 +32,9 @@ use rebundle_model::release::RELEASE;
 use rebundle_model::schema::Column;
 use rebundle_model::state::{Change, Record};
 use rebundle_model::table::NO_BLOCK_COLUMN;
-use rebundle_model::{BundleId, Epoch, Problem, RunId, RunSeq, TableId, WorkerId, stored_records};
+use rebundle_model::{
+    BundleId, Epoch, Problem, RunId, RunSeq, TableId, TableName, WorkerId, stored_records,
+};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -282,6 +284,14 @@ pub fn lock(
     Ok(match decode_run(run, records)?.0.purpose {
         Purpose::Function(spec) if spec.function == *function => spec.lock,
         Purpose::Function(_) | Purpose::Rollback(_) | Purpose::Restore(_) => None,
+    })
+}
+
+/// The names of a run's sources, from the record at a [`spec_key`].
+pub fn sources(run: &RunId, records: &[Record]) -> Result<Vec<TableName>, Corrupt> {
+    Ok(match decode_run(run, records)?.0.purpose {
+        Purpose::Function(spec) => spec.sources.into_iter().map(|it| it.name).collect(),
+        Purpose::Rollback(_) | Purpose::Restore(_) => Vec::new(),
     })
 }
 

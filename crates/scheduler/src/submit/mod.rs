@@ -177,6 +177,23 @@ impl Submitter {
         })
     }
 
+    async fn attach(&self, run: &RunId, submit: &Submit) -> Result<RunStatus, Problem> {
+        let attach = |submit| self.core.call_on_run(Command::Attach { run: run.clone(), submit });
+        match (attach(submit.clone()).await, submit) {
+            // Before format 7, a redo also named the tables of a Python file's `SOURCE`.
+            (Err(problem), Submit::Function(request))
+                if problem.kind == ProblemKind::Conflict
+                    && request.from.is_empty()
+                    && let Some(redo) = &request.redo =>
+            {
+                let mut old = request.clone();
+                old.from = self.runs.sources(&redo.run).await?;
+                attach(Submit::Function(old)).await
+            }
+            (attached, _) => attached,
+        }
+    }
+
     async fn attach_or_start(
         &self,
         run: &RunId,
@@ -188,8 +205,7 @@ impl Submitter {
         if let Submit::Function(request) = &submit {
             limits::check_request(request)?;
         }
-        let attach = Command::Attach { run: run.clone(), submit: submit.clone() };
-        match self.core.call_on_run(attach).await {
+        match self.attach(run, &submit).await {
             Err(problem) if problem.kind == ProblemKind::NotFound => {}
             attached => return attached,
         }
