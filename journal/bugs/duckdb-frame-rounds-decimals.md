@@ -8,8 +8,7 @@
 
 **Fix:** The same query also selects the doubles that are not their decimals, and a decimal column of `SCHEMA` refuses those. The
 first fix guessed by a double's length. It missed 1.000000000000000001 and lists, and at first refused exact values of 16 digits.
-Refusing the conversion itself would stop ordinary work with floats. What a function computes from the doubles, or casts back
-itself, is its own result.
+Refusing the conversion itself would stop ordinary work with floats. What a function computes from the doubles is its own result.
 
 **Test:** `a_decimal_that_duckdb_rounded_to_a_float_is_not_stored_as_a_decimal`,
 `a_rounded_decimal_is_refused_though_its_float_is_short_or_in_a_list`.

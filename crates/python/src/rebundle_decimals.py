@@ -41,17 +41,22 @@ def items(column: pa.Array) -> pa.Array:
 def has_rounded(column: pa.Array, declared: pa.Field) -> bool:
     if not ROUNDED or (scale := scale_of(declared.type)) is None:
         return False
-    if (values := items(column)).type != pa.float64():
+    values = items(column)
+    is_cast = pa.types.is_decimal(values.type)
+    if values.type != pa.float64() and not is_cast:
         return False
     unit, stored = Decimal(1).scaleb(-scale), Context(200, ROUND_HALF_UP).quantize
     for others, doubles, decimals in ROUNDED:
-        found = pc.is_in(doubles, values)
-        for pair in zip(doubles.filter(found), decimals.filter(found), strict=True):
-            double, decimal = (Decimal(str(it) if it.is_valid else "nan") for it in pair)
-            # Another column may have a short double by chance.
+        if is_cast and decimals.null_count:
+            continue
+        given = doubles.cast(values.type, safe=False)
+        found = pc.is_in(given, values)
+        for row in zip(*(it.filter(found) for it in (doubles, given, decimals)), strict=True):
+            double, value, decimal = (Decimal(str(it) if it.is_valid else "nan") for it in row)
+            # Another column may have a short double by chance, and so may exact decimals.
             is_long = len(double.normalize().as_tuple().digits) > sys.float_info.dig
-            is_its_own = is_long or declared.name not in others
-            if is_its_own and stored(double, unit) != stored(decimal, unit):
+            is_its_own = is_long or not (is_cast or declared.name in others)
+            if is_its_own and stored(value, unit) != stored(decimal, unit):
                 return True
     return False
 

@@ -1,6 +1,6 @@
 //! The checks of a lookup's next version. It has no blocks, so only its rows can show a mistake.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::slice::from_ref;
 use std::sync::Arc;
 
@@ -73,28 +73,37 @@ pub(crate) async fn check(
     refuse_vanished_files(&files).await?;
     if flags.append && !flags.allow_duplicates {
         refuse_repeats(version.columns, &kept, &new).await?;
-        refuse_grown(version.columns, &named_as(&kept, &new), &named_as(&new, &kept)).await?;
+        refuse_grown(version.columns, &kept, &new).await?;
     }
     Ok(())
 }
 
-/// A file that has gained a column, or the first values of one, has its old rows too.
+/// A file that has gained a column, or the first values of one, has its old rows too. Under another name, only
+/// all of them show that, since the new column may be what tells two rows apart.
 async fn refuse_grown(
     columns: &[SourceColumn],
     kept: &[&File],
     new: &[&File],
 ) -> Result<(), Problem> {
-    let mut gained = columns.iter().collect_vec();
-    for file in kept {
+    let mut by_columns = BTreeMap::<_, Vec<_>>::new();
+    for &file in kept {
         let footer = footer(&file.input).await?;
-        let field = |name| footer.schema().field_with_name(name).ok();
-        gained.retain(|it| field(&it.name).is_none_or(|it| it.data_type().is_null()));
-        if gained.is_empty() {
-            return Ok(());
-        }
+        let field = |name| footer.schema().field_with_name(name);
+        let had = columns
+            .iter()
+            .positions(|it| field(&it.name).is_ok_and(|it| !it.data_type().is_null()));
+        by_columns.entry(had.collect_vec()).or_default().push(file);
     }
-    let old = columns.iter().filter(|it| !gained.contains(it)).cloned().collect_vec();
-    if old.is_empty() { Ok(()) } else { refuse_repeats(&old, kept, new).await }
+    by_columns.retain(|had, _| (1..columns.len()).contains(&had.len()));
+    for (had, mut kept) in by_columns {
+        let old = had.into_iter().map(|at| columns[at].clone()).collect_vec();
+        refuse_repeats(&old, &named_as(&kept, new), &named_as(new, &kept)).await?;
+        let (others, _) = unfound(&old, &kept, new).await?;
+        let others: HashSet<_> = others.iter().map(|it| &it.input.file.key).collect();
+        kept.retain(|it| !others.contains(&it.input.file.key));
+        refuse_repeats(&old, &kept, new).await?;
+    }
+    Ok(())
 }
 
 fn csv_digest(file: &File) -> Option<&str> {

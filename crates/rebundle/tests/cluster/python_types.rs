@@ -287,6 +287,25 @@ fn a_rounded_decimal_is_refused_under_another_name() {
 }
 
 #[test]
+fn a_rounded_decimal_is_refused_though_the_function_casts_it_back() {
+    let (cluster, wide) = (with_python("", 1), "decimal128(38, 18)");
+    let (long, almost) = ("1.123456789012345678", "0.999999999999999999");
+    let cast = "pa.Table.from_pandas(duckdb.sql(query).df()).cast(SCHEMA)";
+    let function = through_duckdbs_floats(long, cast, wide);
+    run(&cluster, "long", &function, "").exits(1).says("DuckDB has made a float");
+    let beside =
+        "[duckdb.sql(query).df(), duckdb.sql(query + ' UNION ALL SELECT 101, 1').arrow()][1]";
+    for (table, value, frame, stored, found) in [
+        ("exact", "1.5", cast, wide, "1.500000000000000000"),
+        ("fewer_places", long, cast, "decimal128(38, 2)", "1.12"),
+        ("beside", almost, beside, wide, almost),
+    ] {
+        run(&cluster, table, &through_duckdbs_floats(value, frame, stored), "").exits(0);
+        assert_eq!(cluster.rows(table, &["x"])[0], [found]);
+    }
+}
+
+#[test]
 fn a_rounded_decimal_passes_where_the_stored_number_is_right() {
     let (cluster, almost, plain) =
         (with_python("", 1), "0.999999999999999999", "duckdb.sql(query).df()");

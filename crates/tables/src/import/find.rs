@@ -41,7 +41,7 @@ pub async fn find(
         let all = at_location(access, location, &wanted.widened()).await?;
         found.extend(more_csv(&found, all).await?);
         if options.only.is_none() {
-            refuse_namesakes(&found)?;
+            refuse_odd_names(&found).await?;
         }
     }
     let only_retracts = options.draft.flags.from_block.is_some()
@@ -94,24 +94,27 @@ async fn at_location(
     }
 }
 
-/// `a.csv.1` beside `a.csv` is as often an earlier copy as a further part.
-fn refuse_namesakes(found: &[Found]) -> Result<(), Problem> {
-    const ENDINGS: [&str; 2] = [".csv", ".tsv"];
-    let names: HashSet<_> = found.iter().map(|it| &*it.name).collect();
-    for Found { name, .. } in found.iter().filter(|it| !is_named_parquet(&it.name)) {
-        let lower = name.to_ascii_lowercase();
-        let end = ENDINGS.iter().filter_map(|it| Some(lower.rfind(it)? + it.len())).max();
-        if let Some(first) =
-            end.map(|end| &name[..end]).filter(|it| it != name && names.contains(it))
-        {
-            let message = format!("{name} may be a copy of {first}, or hold more rows");
-            let ending = &first[first.len() - ENDINGS[0].len()..];
-            let hint =
-                format!("leave it out with `--only '*{ending}'`, or take both with `--only '*'`");
-            return Err(Problem::invalid(message).hint(hint));
-        }
-    }
-    Ok(())
+/// Beside files that say what they are, a CSV such as `a.csv.1` or `a.prev` has as often been set aside
+/// as it is a further part.
+async fn refuse_odd_names(found: &[Found]) -> anyhow::Result<()> {
+    let judge = |file: Found| async move {
+        let is_plain =
+            [".csv", ".tsv"].iter().any(|it| file.name.to_ascii_lowercase().ends_with(it));
+        Ok((!is_plain && is_csv(&file).await?, file.name))
+    };
+    let mut names = concurrently(found.to_vec(), || (), judge).await?;
+    names.sort();
+    let first = |is_odd| names.iter().find(|it| it.0 == is_odd).map(|it| &it.1);
+    let Some((odd, plain)) = first(true).zip(first(false)) else { return Ok(()) };
+    let only = match std::path::Path::new(plain).extension() {
+        Some(ending) => format!("--only '*.{}'", ending.display()),
+        None => "--only".into(),
+    };
+    Err(Problem::invalid(format!(
+        "{odd} may be a copy or a draft beside {plain}, or hold more rows"
+    ))
+    .hint(format!("leave it out with `{only}`, or take both with `--only '*'`"))
+    .into())
 }
 
 /// Those of `all` that were not `found` by their names, but have the header of a CSV file that was.

@@ -145,6 +145,48 @@ fn no_file_with_a_lookups_rows_is_passed_over_for_its_name() {
 }
 
 #[test]
+fn a_csv_that_may_have_been_set_aside_is_not_taken_unasked() {
+    let cluster = Cluster::start("");
+    for (at, name) in ["a.prev", "b.csv.disabled", "b.txt", "b.csv.rejected"].iter().enumerate() {
+        std::fs::create_dir(cluster.path(format!("k{at}"))).unwrap();
+        match at {
+            3 => super::write_query(&cluster, "k3/a", "select 1 id, 6 n"),
+            _ => cluster.write(&format!("k{at}/a.csv"), "id,n\n1,6\n"),
+        }
+        cluster.write(&format!("k{at}/{name}"), "id,n\n1,18\n");
+        let said = cluster.run(&format!("import k k{at} --lookup")).exits(2).says(name).stderr;
+        let ways: Vec<_> = said.split('`').filter(|it| it.starts_with("--only")).collect();
+        for (only, rows) in [(ways[0], ": 1 row"), (ways[1], ": 2 rows")] {
+            let done = cluster.ok(&format!("import k{at} k{at} --lookup {only}"));
+            assert!(done.stdout.contains(rows), "{name} with {only}");
+        }
+    }
+}
+
+#[test]
+fn a_decimal_that_is_written_with_an_exponent_stays_one() {
+    let cluster = Cluster::start("");
+    let rows = "0E-18,1E-8,0.0,1.50,+Inf,<NA>\n5,0.10000000,1e-07,9.5e-06,1.5,9\n";
+    cluster.write("k.csv", format!("a,b,c,d,e,f\n{rows}"));
+    cluster.ok("import k k.csv --lookup");
+    let double = "Float64";
+    assert_eq!(
+        types(&cluster, "k"),
+        ["Decimal128(38, 18)", "Decimal128(38, 8)", double, double, double, "Int64"]
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_decimal_may_gain_39_places_by_an_append() {
+    let cluster = Cluster::start("");
+    cluster.write("a.csv", "id,price\n1,1.25\n");
+    cluster.write("b.csv", "id,price\n2,5.551115123125783e-26\n");
+    cluster.ok("import k a.csv --lookup");
+    assert_eq!(cluster.run("import k b.csv --append").code, 0, "known issue");
+}
+
+#[test]
 fn a_lookup_keeps_its_types_and_loses_or_repeats_no_row_unasked() {
     let cluster = Cluster::start("");
     let import = |text: &str, options: &str| {
@@ -452,6 +494,9 @@ fn words_for_null_do_not_make_later_numbers_text() {
         import(table, &format!("{first}2,9\n3,18\n"), "").exits(0);
         assert_eq!(most(table), "m\n18\n");
     }
+    import("doubles", "1,NaN\n", "").exits(0);
+    import("doubles", "1,NaN\n2,9.5\n", "").exits(0);
+    assert_eq!(types(&cluster, "doubles")[1], "Float64");
     import("codes", "1,NA\n", "").exits(0);
     import("codes", "2,DE\n", "--append").exits(0);
     import("codes", "3,18\n", "--append").exits(0);
@@ -506,6 +551,22 @@ fn a_file_that_has_gained_a_column_is_not_appended_to_its_own_rows() {
         cluster.ok(&format!("import {table} k.csv"));
         assert_eq!(rows(&cluster, table).as_array().unwrap().len(), 2);
     }
+}
+
+#[test]
+fn a_grown_file_is_known_under_any_name_and_beside_one_that_has_its_column() {
+    let cluster = Cluster::start("");
+    let append = |name: &str, text: &str| {
+        cluster.write(name, text);
+        cluster.run(&format!("import k {name} --lookup --append"))
+    };
+    append("k.csv", "id\n1\n2\n").exits(0);
+    append("renamed.csv", "id,chain\n1,a\n2,a\n3,a\n").exits(2).says("has the row (1) already");
+    append("k.csv", "id,chain\n3,a\n").exits(0);
+    append("k.csv", "id,chain\n1,a\n4,a\n").exits(2).says("has the row (1) already");
+    append("other.csv", "id,chain\n1,b\n3,b\n").exits(0);
+    append("plain.csv", "id\n5\n").exits(0);
+    assert_eq!(rows(&cluster, "k").as_array().unwrap().len(), 6);
 }
 
 #[test]

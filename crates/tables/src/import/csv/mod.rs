@@ -115,7 +115,8 @@ async fn forget_text_of_nulls(
 ) -> Result<(), Problem> {
     let is_typed =
         |guess: &Guess| !matches!(guess.data_type(None), DataType::Null | DataType::Utf8);
-    let is_null = |text: &str| types::is_null(text, &DataType::Null);
+    let is_null =
+        |text: &str| types::is_null(text, &DataType::Null) || numbers::is_not_finite(text);
     for column in columns.iter_mut().filter(|it| it.ty == DataType::Utf8View.to_string()) {
         let name = &column.name;
         if guesses.iter().any(|(it, guess)| it == name && is_typed(guess))
@@ -123,7 +124,7 @@ async fn forget_text_of_nulls(
         {
             if is_append {
                 let message = format!(
-                    "`{name:.MAX_SHOWN_CHARS$}` is text, since it has had only values like `NA` or \
+                    "`{name:.MAX_SHOWN_CHARS$}` is text, since it has had only values like `NA`, `NaN` or \
                      `\"\"`, so its new numbers or times would be text too"
                 );
                 let hint = "import the earlier rows and the new ones together, without `--append`";

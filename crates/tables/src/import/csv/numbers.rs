@@ -8,6 +8,8 @@ const MAX_DIGITS: usize = 38;
 const MAX_WIDE_DIGITS: usize = 76;
 /// A double gives back any number with this many significant digits.
 const DOUBLE_DIGITS: usize = f64::DIGITS as usize;
+/// Programs write a decimal of up to this scale without an exponent, however small it is.
+const PLAIN_SCALE: usize = 6;
 
 /// What it takes to hold some numbers.
 #[derive(Clone, Copy)]
@@ -19,6 +21,8 @@ pub struct Numbers {
     fit_doubles: bool,
     /// One has an exponent or is not finite, which is how programs write their doubles.
     has_double: bool,
+    /// One has zeros that only a decimal's fixed scale explains, as `0E-18` and `0.10000000` do.
+    has_decimal: bool,
     has_finite: bool,
     are_finite: bool,
 }
@@ -32,6 +36,7 @@ impl Numbers {
                 are_longs: false,
                 fit_doubles: true,
                 has_double: true,
+                has_decimal: false,
                 has_finite: false,
                 are_finite: false,
             });
@@ -44,6 +49,9 @@ impl Numbers {
             are_longs: text.parse::<i64>().is_ok(),
             fit_doubles: number.fits_a_double(),
             has_double: number.exponent.is_some(),
+            has_decimal: fraction.len() > PLAIN_SCALE
+                && fraction.ends_with('0')
+                && (number.exponent.is_none() || number.whole == "0"),
             has_finite: true,
             are_finite: true,
         })
@@ -56,6 +64,7 @@ impl Numbers {
             are_longs: self.are_longs && other.are_longs,
             fit_doubles: self.fit_doubles && other.fit_doubles,
             has_double: self.has_double || other.has_double,
+            has_decimal: self.has_decimal || other.has_decimal,
             has_finite: self.has_finite || other.has_finite,
             are_finite: self.are_finite && other.are_finite,
         }
@@ -66,11 +75,13 @@ impl Numbers {
         let is_too_wide = self.whole_digits + self.scale > MAX_WIDE_DIGITS;
         // Functions read 256-bit integers from their digits.
         let are_words = self.scale == 0 && !self.has_double && self.whole_digits > MAX_DIGITS;
+        let are_decimals =
+            self.has_decimal && self.are_finite && self.whole_digits + self.scale <= MAX_DIGITS;
         if self.are_longs {
             DataType::Int64
         } else if are_words || !self.has_finite {
             DataType::Utf8
-        } else if self.fit_doubles && (self.has_double || is_too_wide) {
+        } else if self.fit_doubles && !are_decimals && (self.has_double || is_too_wide) {
             DataType::Float64
         } else if is_too_wide || !self.are_finite {
             DataType::Utf8
@@ -89,7 +100,7 @@ impl Numbers {
 }
 
 pub fn is_not_finite(text: &str) -> bool {
-    let word = text.strip_prefix('-').unwrap_or(text);
+    let word = text.strip_prefix(['-', '+']).unwrap_or(text);
     ["inf", "infinity", "nan"].iter().any(|it| word.eq_ignore_ascii_case(it))
 }
 

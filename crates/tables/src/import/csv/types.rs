@@ -14,7 +14,7 @@ use super::numbers::{Number, Numbers, is_not_finite};
 use super::records::Cell;
 
 /// How databases, R and spreadsheets write a missing value. Only a column of text keeps them.
-pub const NULLS: [&str; 5] = ["NULL", "null", "\\N", "#N/A", "<nil>"];
+pub const NULLS: [&str; 6] = ["NULL", "null", "\\N", "#N/A", "<nil>", "<NA>"];
 /// The same, but a column of nothing else is text: `NA` is also a country.
 const LIKELY_NULLS: [&str; 5] = ["", "NA", "N/A", "n/a", "None"];
 
