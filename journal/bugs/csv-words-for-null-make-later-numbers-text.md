@@ -13,3 +13,5 @@ refused, since the earlier files have text. Lookups from before 0.7.0 keep their
 
 **Cost:** An import that brings only numbers for a column of text reads that column until it meets other text. As with an empty
 column, a reader that selects it needs a `CAST`.
+
+**Again:** An independent review found that `9,5` still became text there. It is now refused, as in a new column.

@@ -5,17 +5,29 @@ import sys
 import warnings
 from collections import deque
 from decimal import ROUND_HALF_UP, Context, Decimal
-from typing import Any
+from typing import Any, NamedTuple
 
 import pyarrow as pa
 import pyarrow.compute as pc
 
-# Of the latest columns that DuckDB converted: the names beside it, the rounded doubles, and their
-# decimals as text.
-ROUNDED: deque[tuple[set[str], pa.Array, pa.Array]] = deque(maxlen=32)
+
+class Rounded(NamedTuple):
+    """The values of one column that DuckDB has rounded."""
+
+    name: str
+    doubles: pa.Array
+    # As text.
+    decimals: pa.Array
+    # Those of the doubles that another column had by right.
+    shared: set[float]
+
+
+# Of the latest columns that DuckDB converted.
+ROUNDED: deque[Rounded] = deque(maxlen=32)
 FORMS = ("DOUBLE", "VARCHAR")
 # In a struct or a map, a decimal stays one.
 DECIMAL = re.compile(r"(?P<type>DECIMAL\((?P<digits>\d+), ?\d+\))(?P<lists>(\[\d*\])*)")
+NUMBER = re.compile(r"(U?(TINY|SMALL|BIG|HUGE)?INT(EGER)?|FLOAT|DOUBLE|DECIMAL\(.*\))(\[\d*\])*")
 # The function may declare decimals. That is unknown while its file is loaded.
 is_needed = True
 
@@ -46,7 +58,7 @@ def has_rounded(column: pa.Array, declared: pa.Field) -> bool:
     if values.type != pa.float64() and not is_cast:
         return False
     unit, stored = Decimal(1).scaleb(-scale), Context(200, ROUND_HALF_UP).quantize
-    for others, doubles, decimals in ROUNDED:
+    for name, doubles, decimals, shared in ROUNDED:
         if is_cast and decimals.null_count:
             continue
         given = doubles.cast(values.type, safe=False)
@@ -55,7 +67,8 @@ def has_rounded(column: pa.Array, declared: pa.Field) -> bool:
             double, value, decimal = (Decimal(str(it) if it.is_valid else "nan") for it in row)
             # Another column may have a short double by chance, and so may exact decimals.
             is_long = len(double.normalize().as_tuple().digits) > sys.float_info.dig
-            is_its_own = is_long or not (is_cast or declared.name in others)
+            is_shared = name != declared.name and float(double) in shared
+            is_its_own = is_long or not (is_cast or is_shared)
             if is_its_own and stored(value, unit) != stored(decimal, unit):
                 return True
     return False
@@ -71,9 +84,8 @@ def to_frame(name: str, convert: Any, result: Any, *args: Any, **options: Any) -
     if name == "fetch_df_chunk":
         # A chunk's decimals cannot be seen, so any of them may be rounded.
         frame = convert(result, *args, **options)
-        for place in wide:
-            doubles = present(frame.iloc[:, place])
-            ROUNDED.append((names_beside(columns, place), doubles, pa.nulls(len(doubles))))
+        found = {at: present(frame.iloc[:, at]) for at in wide}
+        record(frame, {at: (it, pa.nulls(len(it))) for at, it in found.items()}, columns)
         return frame
     if hasattr(result, "from_arrow"):
         return getattr(pending_rows(result), name)(*args, **options)
@@ -83,15 +95,27 @@ def to_frame(name: str, convert: Any, result: Any, *args: Any, **options: Any) -
         for form in FORMS
     ]
     frame = convert(result.project(", ".join(["*", *added])), *args, **options)
-    for at in wide:
-        doubles, decimals = (present(frame.pop(f"__{form}_{at}")) for form in FORMS)
-        if len(doubles):
-            ROUNDED.append((names_beside(columns, at), doubles, decimals))
+
+    def pop(form: str, at: int) -> pa.Array:
+        return present(frame.pop(f"__{form}_{at}"))
+
+    record(frame, {at: (pop("DOUBLE", at), pop("VARCHAR", at)) for at in wide}, columns)
     return frame
 
 
-def names_beside(columns: Any, place: int) -> set[str]:
-    return {it[0] for it in columns} - {columns[place][0]}
+def record(frame: Any, found: dict[int, tuple[pa.Array, pa.Array]], columns: Any) -> None:
+    """Takes the rounded doubles and their decimals, by their columns' places."""
+    found = {at: it for at, it in found.items() if len(it[0])}
+    exact = {}
+    for at, name in enumerate(frame if found else ()):
+        if NUMBER.fullmatch(str(columns[at][1])):
+            exact[at] = present(frame[name]).cast(pa.float64(), safe=False)
+            if at in found:
+                exact[at] = exact[at].filter(pc.invert(pc.is_in(exact[at], found[at][0])))
+    for at, (doubles, decimals) in found.items():
+        others = (it.filter(pc.is_in(it, doubles)) for place, it in exact.items() if place != at)
+        shared = {double for it in others for double in it.unique().to_pylist()}
+        ROUNDED.append(Rounded(columns[at][0], doubles, decimals, shared))
 
 
 def pending_rows(connection: Any) -> Any:

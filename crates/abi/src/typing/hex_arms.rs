@@ -19,9 +19,6 @@ use crate::arithmetic::Arithmetic;
 use crate::bytes::is_text;
 use crate::rewrite::call_of;
 
-/// The functions that give one of their arguments.
-const PASSING: [&str; 2] = ["coalesce", "nullif"];
-
 #[derive(Default)]
 pub struct HexArms {
     /// Each with the place of its column of decimal text.
@@ -41,23 +38,22 @@ impl HexArms {
     }
 
     /// Takes a node whose expressions are resolved.
-    pub fn tell_apart(&mut self, node: LogicalPlan) -> Result<LogicalPlan> {
-        use LogicalPlan::{Aggregate, Filter, Sort, Window};
+    pub fn tell_apart(&mut self, mut node: LogicalPlan) -> Result<LogicalPlan> {
+        use LogicalPlan::{Aggregate, Filter, Join, Sort, Window};
         let computes = matches!(
             node,
-            Aggregate(_) | Filter(_) | LogicalPlan::Projection(_) | Sort(_) | Window(_)
+            Aggregate(_) | Filter(_) | Join(_) | LogicalPlan::Projection(_) | Sort(_) | Window(_)
         );
-        if self.arms.is_empty() || !computes || node.contains_outer_reference() {
+        if self.arms.is_empty() || !computes {
             return Ok(node);
         }
-        let (mut input, output) = (node.inputs()[0].clone(), Arc::clone(node.schema()));
-        let names = NamePreserver::new(&node);
-        self.of_node.clear();
-        let node = node.map_expressions(|expr| self.in_named(expr, &names, &mut input))?;
-        if !node.transformed {
-            return Ok(node.data);
+        let (names, output) = (NamePreserver::new(&node), Arc::clone(node.schema()));
+        for side in 0..node.inputs().len() {
+            let mut input = node.inputs()[side].clone();
+            self.of_node.clear();
+            let told = node.map_expressions(|expr| self.in_named(expr, &names, &mut input))?;
+            node = if told.transformed { with_input(told.data, side, &input)? } else { told.data };
         }
-        let node = with_input(node.data, 0, &input)?;
         if node.schema().fields().len() == output.fields().len() {
             return Ok(node);
         }
@@ -108,7 +104,7 @@ impl HexArms {
         flag: &str,
     ) -> Result<Option<LogicalPlan>> {
         let of_only = |mut values: Vec<&Expr>| {
-            values.retain(|it| it.as_literal().is_none());
+            values.retain(|it| !is_constant(it));
             if let [only] = values[..] { self.flag_value(only, input, flag) } else { Ok(None) }
         };
         match value {
@@ -121,9 +117,7 @@ impl HexArms {
                 let results = case.when_then_expr.iter().map(|(_, result)| result);
                 of_only(results.chain(&case.else_expr).map(|it| &**it).collect())
             }
-            Expr::ScalarFunction(call) if PASSING.contains(&call.name()) => {
-                of_only(call.args.iter().collect())
-            }
+            Expr::ScalarFunction(call) => of_only(call.args.iter().collect()),
             _ => Ok(None),
         }
     }
@@ -178,6 +172,13 @@ impl HexArms {
             inputs: arms,
             schema: Arc::new(union.schema.join(&added)?),
         })))
+    }
+}
+
+fn is_constant(value: &Expr) -> bool {
+    match value {
+        Expr::Cast(it) => is_constant(&it.expr),
+        _ => value.as_literal().is_some(),
     }
 }
 

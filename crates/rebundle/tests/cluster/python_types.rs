@@ -287,6 +287,19 @@ fn a_rounded_decimal_is_refused_under_another_name() {
 }
 
 #[test]
+fn a_short_double_is_a_rounded_decimals_unless_another_column_had_it() {
+    let cluster = with_python("", 1);
+    let function =
+        |frame| through_duckdbs_floats("0.999999999999999999", frame, "decimal128(38, 18)");
+    let assigned = "duckdb.sql(query + 'y, 5 x').df().assign(x=lambda it: it.pop('xy'))";
+    run(&cluster, "a", &function(assigned), "").exits(1).says("DuckDB has made a float");
+    let renamed =
+        "duckdb.sql(query + 'y, 1.00 z').df().drop(columns='xy').rename(columns=dict(z='x'))";
+    run(&cluster, "b", &function(renamed), "").exits(0);
+    assert_eq!(cluster.rows("b", &["x"]), [["1.000000000000000000"]]);
+}
+
+#[test]
 fn a_rounded_decimal_is_refused_though_the_function_casts_it_back() {
     let (cluster, wide) = (with_python("", 1), "decimal128(38, 18)");
     let (long, almost) = ("1.123456789012345678", "0.999999999999999999");

@@ -22,6 +22,7 @@ use datafusion::optimizer::ApplyOrder;
 use itertools::Itertools;
 use rebundle_abi::{CANONICAL_HEX, canonical_hex};
 
+use super::repeats::windows;
 use super::rule::Rule;
 use super::with_names;
 
@@ -161,9 +162,12 @@ fn merge(
             in_inputs(node, &compared, merged)
         }
         Plan::Window(window) => {
-            let changed = merge_partitions(window, &compared);
-            Transformed::new_transformed(node, changed)
-                .transform_data(|node| in_inputs(node, &compared, merged))
+            if !merge_partitions(window, &compared) {
+                return in_inputs(node, &compared, merged);
+            }
+            // Calls that shared a sort may no longer do so.
+            let node = windows(&window.window_expr, Plan::clone(&window.input))?;
+            in_inputs(node, &compared, merged).map(|it| Transformed::yes(it.data))
         }
         Plan::SubqueryAlias(it) => {
             let name = it.alias.clone();
@@ -190,7 +194,10 @@ fn merge_partitions(window: &mut Window, compared: &[Column]) -> bool {
         let Expr::WindowFunction(mut call) = bare(named).clone() else { continue };
         for key in &mut call.params.partition_by {
             if passed(key).is_some_and(|it| compared.contains(&it)) && has_spellings(key, schema) {
-                *key = canonical_hex(std::mem::take(key));
+                let one = canonical_hex(key.clone());
+                let repeats = call.params.order_by.iter_mut().filter(|it| it.expr == *key);
+                repeats.for_each(|it| it.expr = one.clone());
+                *key = one;
             }
         }
         let call = Expr::WindowFunction(call);

@@ -229,8 +229,8 @@ fn break_ties(mut node: LogicalPlan, is_used: &dyn Fn(&str) -> bool) -> Result<L
 /// The calls of one node must have one order.
 pub fn windows(calls: &[Expr], input: LogicalPlan) -> Result<LogicalPlan> {
     let order = |call: &Expr| match call.clone().unalias() {
-        Expr::WindowFunction(call) => call.params.order_by,
-        _ => Vec::new(),
+        Expr::WindowFunction(call) => Some((call.params.partition_by, call.params.order_by)),
+        _ => None,
     };
     calls.chunk_by(|a, b| order(a) == order(b)).try_fold(input, |input, calls| {
         Window::try_new(calls.to_vec(), Arc::new(input)).map(LogicalPlan::Window)

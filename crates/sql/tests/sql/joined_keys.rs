@@ -131,3 +131,21 @@ async fn every_window_over_a_joined_key_has_all_its_spellings() {
     let sql = format!("{TABLES} SELECT t.token, s FROM t JOIN ({best}) k USING (token)");
     expect(&[(&sql, "0xab|2 0xab|2 usdc|1")]).await;
 }
+
+#[tokio::test]
+async fn windows_that_shared_a_sort_keep_their_own_orders_once_merged() {
+    let rows =
+        "WITH t(a) AS (VALUES ('0xab')), v(a, n) AS (VALUES ('0xab', 1), ('0xAB', 2), ('0xab', 3))";
+    let own = "row_number() OVER (PARTITION BY a ORDER BY n) AS r";
+    for (other, wanted) in [
+        ("sum(n) OVER (PARTITION BY a ORDER BY a, n) AS s", "1|1|1 2|2|3 3|3|6"),
+        ("rank() OVER (PARTITION BY a ORDER BY a, n) AS s", "1|1|1 2|2|2 3|3|3"),
+        ("rank() OVER (ORDER BY a, n) AS s", "1|1|2 2|2|1 3|3|3"),
+    ] {
+        for calls in [format!("{own}, {other}"), format!("{other}, {own}")] {
+            let sql =
+                format!("{rows} SELECT n, r, s FROM (SELECT *, {calls} FROM v) w JOIN t USING (a)");
+            expect(&[(&sql, wanted)]).await;
+        }
+    }
+}

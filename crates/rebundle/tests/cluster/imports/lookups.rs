@@ -490,6 +490,7 @@ fn words_for_null_do_not_make_later_numbers_text() {
     let most = |table| cluster.ok(&format!("query --csv 'select max(x) m from {table}'")).stdout;
     for (table, first) in [("a", "1,NA\n"), ("b", "1,\"\"\n")] {
         import(table, first, "").exits(0);
+        import(table, "1,\"9,5\"\n", "").exits(2).says("values like `1,5`");
         import(table, "2,9\n3,18\n", "--append").exits(2).says("without `--append`");
         import(table, &format!("{first}2,9\n3,18\n"), "").exits(0);
         assert_eq!(most(table), "m\n18\n");

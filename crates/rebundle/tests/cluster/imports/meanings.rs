@@ -270,6 +270,40 @@ fn each_arm_of_a_union_keeps_its_base() {
     }
 }
 
+const ARMS: &str = "with u as (select block_number as b, x from t union all select 5, 12::text)";
+
+#[test]
+fn the_decimal_arm_is_known_in_joins_subqueries_and_functions_of_text() {
+    let cluster = with_files();
+    cluster.ok("import t quantities");
+    for from in [
+        "range(9) join k on value = b and to_uint256(x) > to_uint256(value)",
+        "k left join range(9) on value = b and x > 11",
+        "range(9) where exists (select 1 from k where b = value and x > 11)",
+        "range(9) where (select sum(to_uint256(x)::int) from k where b = value) = 12",
+        "k where to_uint256(trim(coalesce(x, '0'::text))) = 12",
+    ] {
+        let of = |b: u8| {
+            let sql = format!(
+                "{ARMS}, k as (select * from u where b = {b} limit 1) select count(*) n from {from}"
+            );
+            cluster.run(&format!("query --csv \"{sql}\""))
+        };
+        assert_eq!(of(5).exits(0).stdout, "n\n1\n", "{from}");
+        of(0).exits(2).says("a decimal or a hex number");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a decimal or a hex number")]
+fn known_issue_the_decimal_arm_is_known_in_a_windows_value() {
+    let cluster = with_files();
+    cluster.ok("import t quantities");
+    cluster.ok(&format!(
+        "query '{ARMS} select to_uint256(first_value(x) over ()) from u where b = 5'"
+    ));
+}
+
 #[test]
 fn digits_whose_arm_is_unknown_are_not_read_as_decimal() {
     let cluster = with_files();

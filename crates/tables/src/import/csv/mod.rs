@@ -113,16 +113,19 @@ async fn forget_text_of_nulls(
     guesses: &[(String, Guess)],
     is_append: bool,
 ) -> Result<(), Problem> {
-    let is_typed =
-        |guess: &Guess| !matches!(guess.data_type(None), DataType::Null | DataType::Utf8);
+    let is_typed = |guess: &Guess| {
+        matches!(guess, Guess::DecimalCommas)
+            || !matches!(guess.data_type(None), DataType::Null | DataType::Utf8)
+    };
     let is_null =
         |text: &str| types::is_null(text, &DataType::Null) || numbers::is_not_finite(text);
     for column in columns.iter_mut().filter(|it| it.ty == DataType::Utf8View.to_string()) {
         let name = &column.name;
-        if guesses.iter().any(|(it, guess)| it == name && is_typed(guess))
+        if let Some((_, guess)) = guesses.iter().find(|(it, guess)| it == name && is_typed(guess))
             && draft::csvs_have_only(access, &listing.files, name, is_null).await?
         {
-            if is_append {
+            // A decimal comma has a refusal of its own.
+            if is_append && !matches!(guess, Guess::DecimalCommas) {
                 let message = format!(
                     "`{name:.MAX_SHOWN_CHARS$}` is text, since it has had only values like `NA`, `NaN` or \
                      `\"\"`, so its new numbers or times would be text too"
