@@ -29,7 +29,7 @@ An independent review found these.
 | The columns that the old function read are enough | An edit filtered on another, which had nulls only in the new export |
 | All values of a stamp are alike | A function read `updated_at`, and the new export had zeros there |
 | Unequal sums mean lost values | The new export may only fill nulls. The files now decide |
+| Each column can be summed alone | Values [changed places](bugs/shuffled-values-and-read-stamps-pass-as-the-same.md) within a block |
+| Only a null is a missing value | Extractors write [placeholders](bugs/placeholders-pass-as-an-exports-values.md) |
 
-## What it leaves out
-
-With equal counts, each column is summed alone. Values that change places among the rows of one block are not noticed, unless nothing else changes and the output is compared.
+A sum of whole rows was not recorded. It differs whenever a column that nobody reads does, and the old files may be gone by then. A sum with the row's key holds for each column by itself.

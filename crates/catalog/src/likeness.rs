@@ -18,10 +18,10 @@ use crate::{Shared, stored};
 const QUESTIONS_AT_ONCE: usize = 128;
 
 /// For an import, which goes on without them if workers cannot make them.
-pub async fn sum(
+pub async fn sum<const N: usize>(
     shared: &Shared,
     (keys, asker): (Option<KeyPair>, Asker),
-    excerpts: Option<[Excerpt; 2]>,
+    excerpts: Option<[Excerpt; N]>,
 ) -> Result<Option<SumsByBundle>> {
     let Some(excerpts) = excerpts else { return Ok(None) };
     let mut asks = Vec::new();

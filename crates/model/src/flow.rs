@@ -38,6 +38,9 @@ pub struct Flow {
     /// The tables of which one new row is known to be able to take any others away, as under a `NOT IN`.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub subtracted: BTreeSet<String>,
+    /// What was [deciding](Self::deciding) in a plan whose origins are not kept.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub decided_by: Option<Box<[Origin]>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -174,12 +177,34 @@ impl Flow {
         self.columns.get(column).map(|it| it.drift).unwrap_or_default()
     }
 
+    /// What may choose or repeat its rows, or go into a value with another column.
+    pub fn deciding(&self) -> BTreeSet<Origin> {
+        if let Some(known) = &self.decided_by {
+            return known.iter().cloned().collect();
+        }
+        let mut all = &self.rows | &self.repeats;
+        for column in self.columns.values() {
+            let own = Vec::from_iter(
+                column.from.difference(&self.rows).filter(|it| it.part != Part::Rows),
+            );
+            let is_mixed = own.len() > 1;
+            all.extend(
+                own.into_iter()
+                    .filter(|it| is_mixed || it.part == Part::Any)
+                    .chain(&column.keyed_by)
+                    .cloned(),
+            );
+        }
+        all
+    }
+
     /// For stages, which take rows out of their bundles. Only how they combine their sources still holds.
     #[must_use]
     pub fn across_bundles(self, columns: &[Column], sources: usize) -> Self {
         let (meetings, required) = (self.meetings.clone(), self.required.clone());
         let mut flow = Self { meetings, required, ..Self::unknown(columns, sources) };
         flow.only_grows = self.only_grows;
+        flow.decided_by = Some(self.deciding().into_iter().collect());
         flow.picks.clone_from(&self.picks);
         flow.subtracted.clone_from(&self.subtracted);
         for (name, column) in &mut flow.columns {
@@ -196,6 +221,7 @@ impl Flow {
         let column =
             || ColumnFlow { from: all(), aggregation: Aggregation::Total, ..ColumnFlow::default() };
         Self {
+            decided_by: None,
             rows: all(),
             repeats: BTreeSet::new(),
             bases: BTreeSet::new(),

@@ -135,8 +135,8 @@ pub struct LostValues {
     /// Those in which the copies have fewer values that are not null.
     pub blocks: BlockSet,
     pub first_other_change: Option<u64>,
-    /// Not all blocks of the originals have the same values.
-    pub varies: bool,
+    /// Those of the originals that cannot be read.
+    pub unread: BlockSet,
 }
 
 /// Reads imported files that have no checksums.
@@ -206,6 +206,8 @@ pub struct Survival {
     /// It must have no others.
     pub is_exact: bool,
     pub leeway: Leeway,
+    /// It is compared only if there are held rows in these blocks.
+    pub if_rows_in: Option<BlockSet>,
 }
 
 /// When other values will do.

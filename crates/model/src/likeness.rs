@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::zip;
 
+use derive_more::{From, Into};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -14,7 +15,12 @@ use crate::{BlockSet, BundleId, BundleSet, TableId};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Likeness {
+    /// It may lack some.
     Differs,
+    /// It has other values, but no block gains nulls or placeholders such as 0 for them.
+    Corrected,
+    /// It has them, but also a hole of nulls in a further column that is read.
+    Holed,
     /// It may differ, but is vouched for in all those blocks.
     Vouched,
     /// In each column that was read.
@@ -26,34 +32,131 @@ pub enum Likeness {
 /// The columns that are read of each table. Of any other table, all may be.
 pub type ColumnsRead = BTreeMap<TableId, BTreeSet<String>>;
 
-/// For each column, the sum of the hashes of its values, each with its block. A null adds nothing, and
-/// neither the order of the rows nor their files matter.
+/// Of one column in one bundle. Neither the order of the rows nor their files matter.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, From, Into, Serialize, Deserialize)]
+#[serde(from = "(u64, u32, u32, u64, bool)", into = "(u64, u32, u32, u64, bool)")]
+pub struct ColumnSums {
+    /// Of the hashes of its values, each with its block. A null adds nothing.
+    pub values: u64,
+    /// Of those, each with its row's key, or else with its whole row.
+    pub in_rows: u32,
+    /// Of the hash of the block of each null and placeholder.
+    pub blanks: u32,
+    /// With those of its fields and elements.
+    pub nulls: u64,
+    /// It describes an extraction, as `extracted_at` does.
+    pub is_stamp: bool,
+}
+
+impl ColumnSums {
+    pub fn add(&mut self, other: Self) {
+        self.values = self.values.wrapping_add(other.values);
+        self.in_rows = self.in_rows.wrapping_add(other.in_rows);
+        self.blanks = self.blanks.wrapping_add(other.blanks);
+        self.nulls += other.nulls;
+        self.is_stamp |= other.is_stamp;
+    }
+
+    /// Whether it is sure to have no more blanks in any block than the `old` one.
+    pub fn gains_no_blanks(self, old: Self) -> bool {
+        self.blanks == 0 || (self.blanks, self.nulls) == (old.blanks, old.nulls)
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct ValueSums(BTreeMap<String, u64>);
+#[schema(value_type = BTreeMap<String, (u64, u32, u32, u64, bool)>)]
+pub struct ValueSums(pub BTreeMap<String, ColumnSums>);
+
+/// What the functions do with the columns of either export.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Uses {
+    /// None if all may be.
+    pub read: Option<BTreeSet<String>>,
+    /// These may choose rows, or go into a value with other columns.
+    pub deciding: BTreeSet<String>,
+}
+
+/// What has become of the columns that are read of two exports.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Pairing {
+    /// Their old names and their new ones. Each has the same values in each block.
+    pub same: Vec<[String; 2]>,
+    /// The sums do not show that those are in the same rows.
+    pub may_be_shuffled: bool,
+    pub changed: Vec<String>,
+    /// Those that may differ, since nothing but their own copies rests on them.
+    pub stamps: Vec<String>,
+    /// Their values are not under any name.
+    pub lost: Vec<String>,
+    /// Only the new export has them.
+    pub added: Vec<String>,
+    pub added_with_nulls: Vec<String>,
+    /// A column that is not read has changed or gone.
+    pub differs_elsewhere: bool,
+}
+
+impl Pairing {
+    /// The most that the files can show.
+    pub fn at_best(&self) -> Likeness {
+        if self.differs_elsewhere || !self.changed.is_empty() {
+            Likeness::WhereRead
+        } else {
+            Likeness::Wholly
+        }
+    }
+
+    /// None if only the files can show it.
+    pub fn likeness(&self) -> Option<Likeness> {
+        let open = [&self.changed, &self.lost, &self.added_with_nulls];
+        (!self.may_be_shuffled && open.iter().all(|it| it.is_empty())).then(|| self.at_best())
+    }
+}
 
 impl ValueSums {
     #[must_use]
     pub fn plus(mut self, other: Self) -> Self {
-        for (name, more) in other.0 {
-            let sum = self.0.entry(name).or_default();
-            *sum = sum.wrapping_add(more);
-        }
+        other.0.into_iter().for_each(|(name, more)| self.0.entry(name).or_default().add(more));
         self
     }
 
-    /// To the `old` ones, of which these columns or else all were `read`. A column may have a new name.
-    pub fn likeness(&self, old: &Self, read: Option<&BTreeSet<String>>) -> Likeness {
-        let is_renamed = |sum| self.0.iter().any(|it| it.1 == sum && !old.0.contains_key(it.0));
-        let each = old.0.iter().map(|(name, sum)| {
-            if *sum == 0 || self.0.get(name).map_or_else(|| is_renamed(sum), |it| it == sum) {
-                Likeness::Wholly
-            } else if read.is_some_and(|it| !it.contains(name)) {
-                Likeness::WhereRead
-            } else {
-                Likeness::Differs
+    /// The column that has the values of the `old` one with this `name`.
+    pub fn successor(&self, old: &Self, name: &str) -> Option<&String> {
+        let had = old.0[name];
+        let may_be = |it: &str| it == name || !self.0.contains_key(name) && !old.0.contains_key(it);
+        let equal = self.0.iter().filter(|it| may_be(it.0) && it.1.values == had.values);
+        equal.min_by_key(|it| it.1.in_rows != had.in_rows).map(|it| it.0)
+    }
+
+    /// With the `old` ones.
+    pub fn pairing(&self, old: &Self, Uses { read, deciding }: &Uses) -> Pairing {
+        let is_read = |name: &String| read.as_ref().is_none_or(|it| it.contains(name));
+        let mut found = Pairing::default();
+        for (name, had) in &old.0 {
+            let is_free = |has: &ColumnSums| {
+                !is_read(name) || !deciding.contains(name) && has.gains_no_blanks(*had)
+            };
+            match self.successor(old, name) {
+                _ if had.is_stamp && self.0.get(name).is_some_and(is_free) => {
+                    found.stamps.push(name.clone())
+                }
+                Some(new) if is_read(name) || is_read(new) => {
+                    found.may_be_shuffled |= self.0[new].in_rows != had.in_rows;
+                    found.same.push([name.clone(), new.clone()]);
+                }
+                Some(_) => {}
+                None if !is_read(name) => found.differs_elsewhere |= had.values != 0,
+                None if self.0.contains_key(name) => found.changed.push(name.clone()),
+                None => found.lost.extend((had.values != 0).then(|| name.clone())),
             }
-        });
-        each.min().unwrap_or(Likeness::WhereRead)
+        }
+        found.may_be_shuffled &= found.same.len() > 1;
+        for (name, has) in self.0.iter().filter(|it| is_read(it.0) && !old.0.contains_key(it.0)) {
+            if found.same.iter().all(|it| it[1] != *name) {
+                found.added.push(name.clone());
+                found.added_with_nulls.extend((has.nulls > 0).then(|| name.clone()));
+            }
+        }
+        found
     }
 }
 
@@ -62,7 +165,7 @@ impl ValueSums {
 pub struct SumsByBundle {
     pub columns: Vec<String>,
     /// For each bundle that has rows, one for each of those columns.
-    pub sums: BTreeMap<BundleId, Vec<u64>>,
+    pub sums: BTreeMap<BundleId, Vec<ColumnSums>>,
     /// Those of the files that cannot be read.
     pub unread: BundleSet,
 }
@@ -82,10 +185,11 @@ impl SumsByBundle {
         self.add(other.sums);
     }
 
-    pub fn add(&mut self, sums: BTreeMap<BundleId, Vec<u64>>) {
+    pub fn add(&mut self, sums: BTreeMap<BundleId, Vec<ColumnSums>>) {
         for (bundle, more) in sums {
-            let sums = self.sums.entry(bundle).or_insert_with(|| vec![0; more.len()]);
-            zip(sums, more).for_each(|(sum, more)| *sum = sum.wrapping_add(more));
+            let sums =
+                self.sums.entry(bundle).or_insert_with(|| vec![ColumnSums::default(); more.len()]);
+            zip(sums, more).for_each(|(sum, more)| sum.add(more));
         }
     }
 }
@@ -109,8 +213,7 @@ pub struct CompareExports {
     /// It is empty if its files are gone.
     pub old: Excerpt,
     pub new: Excerpt,
-    /// The columns that are read of either, if that is known.
-    pub read: Option<BTreeSet<String>>,
+    pub uses: Uses,
     pub bundles: BTreeMap<BundleId, Measure>,
 }
 

@@ -55,12 +55,12 @@ pub async fn find(
         });
         LostValues {
             column,
-            varies: !each().map(|(_, [old, _])| old).all_equal(),
+            unread: unread.intersection(&question.blocks),
             blocks: BlockSet::of_blocks(lost.map(|it| it.0)),
             first_other_change: changed.find(|it| !unread.contains(it.0)).map(|it| it.0),
         }
     };
-    Ok(question.columns.into_iter().map(|it| it.name).enumerate().map(of_column).collect())
+    Ok(question.columns.iter().map(|it| it.name.clone()).enumerate().map(of_column).collect())
 }
 
 async fn values(question: &CompareCopies, input: &Input) -> Result<ByBlock, Problem> {

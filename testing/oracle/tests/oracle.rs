@@ -69,8 +69,7 @@ fn a_repeated_rollback_does_not_mark_a_redo_that_is_resumed_later() {
 }
 
 #[test]
-#[should_panic(expected = "plain_run_refused")]
-fn known_issue_an_edit_may_move_to_a_longer_export_beside_one_that_was_longer_already() {
+fn an_edit_may_move_to_a_longer_export_beside_one_that_was_longer_already() {
     assert_holds(52_084_979);
 }
 

@@ -3,13 +3,14 @@
 //! They are read a page at a time, so that no message or process holds those of a whole chain, and
 //! are stored before the change that makes their censuses count.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::iter::zip;
 
 use itertools::{Itertools, izip};
 use rebundle_model::api::tables::{Import, ImportFlags};
 use rebundle_model::chains::{BundleChains, ChainName, ChainsByBundle};
 use rebundle_model::inspection::ReadChains;
+use rebundle_model::likeness::ValueSums;
 use rebundle_model::table::SourceFile;
 use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BlockSet, BundleId, BundleSet, Problem, TableId};
 
@@ -198,8 +199,10 @@ pub struct Overlap {
     pub blocks: BlockSet,
     /// Those that keep their hashes.
     pub confirmed: BlockSet,
-    /// The first block that has more or fewer rows.
-    pub first_recount: Option<u64>,
+    /// The first block that has more or fewer rows, or another hash.
+    pub first_change: Option<u64>,
+    /// As the previous version has recorded them.
+    pub sums: BTreeMap<BundleId, ValueSums>,
 }
 
 /// For a retraction, which lifts every guard. A block that comes again with its old hash has had no
@@ -213,7 +216,7 @@ pub fn refuse_short_overlap(
     let (id, former) = (previous.id, Stamps::load(records, previous.id, previous.version)?);
     let (mut short, mut narrow, mut absent) = (Vec::new(), Vec::new(), Vec::new());
     let (mut confirmed, mut shared, mut is_forked) = (Vec::new(), Vec::new(), false);
-    let mut first_recount = None;
+    let (mut changes, mut sums) = (Vec::new(), BTreeMap::new());
     for NewCensus { id: next, bundle, census: new } in changed {
         let Some(stamp) = former.at(*bundle) else { continue };
         let Some(old) = records.find(&keys::census(id, stamp.census, *bundle))? else { continue };
@@ -221,7 +224,8 @@ pub fn refuse_short_overlap(
             .find_many([stamp.census, *next].map(|it| keys::block_hashes(id, it, *bundle)))?;
         let (had, has) = (old.rows.unpack(), new.rows.unpack());
         let recounted = izip!(bundle.first_block().., &had, &has).find(|it| it.1 != it.2);
-        first_recount = first_recount.or(recounted.map(|it| it.0));
+        changes.extend(recounted.map(|it| it.0));
+        sums.extend(old.values.map(|it| (*bundle, it)));
         let both = izip!(bundle.first_block().., &had, &has).filter(|it| *it.1 > 0 && *it.2 > 0);
         shared.extend(both.map(|it| it.0).filter(|it| {
             Some(*it) >= flags.from_block
@@ -232,7 +236,9 @@ pub fn refuse_short_overlap(
         let emptied = zip(bundle.first_block().., zip(&had, &has))
             .filter(|(_, (had, has))| **had > 0 && **has == 0);
         absent.extend(emptied.map(|it| it.0).filter(|it| !vouched.contains(*it)));
-        is_forked |= was.0.len() > 1 || !was.orphaned_by(now).is_empty();
+        let orphan = was.orphaned_by(now).first().map(|at| bundle.first_block() + *at as u64);
+        is_forked |= was.0.len() > 1 || orphan.is_some();
+        changes.extend(orphan);
         for at in was.confirmed_by(now) {
             let block = bundle.first_block() + at as u64;
             confirmed.push(block);
@@ -248,7 +254,10 @@ pub fn refuse_short_overlap(
     let (blocks, what) = match [short, narrow].map(|it| BlockSet::of_blocks(it).hull()) {
         [Some(blocks), _] => (blocks, "rows"),
         [_, Some(blocks)] if !flags.allow_missing_columns => (blocks, "columns"),
-        _ => return Ok(Overlap { blocks: BlockSet::of_blocks(shared), confirmed, first_recount }),
+        _ => {
+            let (blocks, first_change) = (BlockSet::of_blocks(shared), changes.into_iter().min());
+            return Ok(Overlap { blocks, confirmed, first_change, sums });
+        }
     };
     Err(Problem::conflict(format!(
         "the files have fewer {what} in blocks {blocks} than `{}`, though their hashes show no reorg", previous.name

@@ -86,7 +86,8 @@ pub fn questions(
             open.push(Due { of, blocks, measure });
         }
     })?;
-    let groups = open.iter().into_group_map_by(|it| (it.of.imports, &it.of.read));
+    let groups =
+        open.iter().into_group_map_by(|it| (it.of.imports, (&it.of.read, &it.of.deciding)));
     for ((imports, _), dues) in BTreeMap::from_iter(groups) {
         let [olds, news] = [0, 1].map(|side| {
             let censuses = dues.iter().map(|it| (it.of.bundle(), it.of.censuses[0].1[side]));
@@ -209,5 +210,6 @@ fn question(both: &[Excerpt; 2], dues: &[&Due]) -> (CompareExports, Subjects) {
     });
     let bundles = dues.iter().map(|it| (it.of.bundle(), it.measure.clone())).collect();
     let subjects = Subjects(dues.iter().map(|it| (it.of.bundle(), it.of.id())).collect());
-    (CompareExports { old, new, read: dues[0].of.read.clone(), bundles }, subjects)
+    let uses = dues[0].of.uses(new.columns.iter().map(|it| &it.name));
+    (CompareExports { old, new, uses, bundles }, subjects)
 }

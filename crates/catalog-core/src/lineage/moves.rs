@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use itertools::izip;
 use rebundle_model::census::Census;
-use rebundle_model::likeness::{Likeness, Measure};
+use rebundle_model::likeness::{Likeness, Measure, Uses};
 use rebundle_model::{BlockRange, BlockSet, BundleId, TableId};
 use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_128;
@@ -17,6 +17,7 @@ use crate::state::censuses::CensusId;
 use crate::state::keys::{self, Key};
 use crate::state::provenance::Provenance;
 use crate::state::retractions::Retractions;
+use crate::state::roles;
 use crate::state::store::Typed;
 use crate::{Records, Result};
 
@@ -26,6 +27,8 @@ pub struct Move {
     pub(crate) imports: [TableId; 2],
     /// The columns that are read of either, if that is known.
     pub(crate) read: Option<BTreeSet<String>>,
+    /// As their roles [give them](roles::Roles::deciding).
+    pub(crate) deciding: BTreeSet<u64>,
     /// Those of both so far. Each leaves less to compare.
     retractions: Vec<BlockRange>,
     pub(crate) censuses: Vec<(BlockRange, [CensusId; 2])>,
@@ -39,10 +42,10 @@ pub(crate) enum Evidence {
 }
 
 impl Move {
-    /// With the provenance `behind` the held rows, and the new ones.
+    /// With the provenance `behind` the held rows, and the new ones, in one `bundle` of their table or in all.
     pub(crate) fn new(
         records: &dyn Records,
-        behind: [&Provenance; 2],
+        (behind, bundle): ([&Provenance; 2], Option<BundleId>),
         imports: [TableId; 2],
         censuses: Vec<(BlockRange, [CensusId; 2])>,
     ) -> Result<Self> {
@@ -57,7 +60,11 @@ impl Move {
             .collect();
         let [was, is] = [0, 1].map(|at| behind[at].columns_read.get(&imports[at])?.as_ref());
         let read = was.zip(is).map(|(was, is)| was | is);
-        Ok(Self { imports, read, retractions, censuses })
+        let deciding = [0, 1]
+            .into_iter()
+            .flat_map(|at| behind[at].roles.deciding(imports[at], bundle))
+            .collect();
+        Ok(Self { imports, read, deciding, retractions, censuses })
     }
 
     pub(crate) fn id(&self) -> u128 {
@@ -73,11 +80,18 @@ impl Move {
         each.map(|(bundle, ids)| Self {
             imports: self.imports,
             read: self.read.clone(),
+            deciding: self.deciding.clone(),
             retractions: Vec::from_iter(
                 self.retractions.iter().copied().filter(|it| it.overlaps(bundle.blocks())),
             ),
             censuses: vec![(bundle.blocks(), ids)],
         })
+    }
+
+    /// For imports with these `columns`.
+    pub(crate) fn uses<'a>(&self, columns: impl Iterator<Item = &'a String>) -> Uses {
+        let decides = |name: &&String| self.deciding.iter().any(|it| roles::bits(name) & !it == 0);
+        Uses { read: self.read.clone(), deciding: columns.filter(decides).cloned().collect() }
     }
 
     /// Its first.
@@ -110,8 +124,7 @@ impl Move {
             .partition(|(block, _, has)| new.vouching.covers_without_names(*block, *has));
         if let Some((had, has)) = old.values.as_ref().zip(new.values.as_ref())
             && old.rows == new.rows
-            && let found = has.likeness(had, self.read.as_ref())
-            && found > Likeness::Differs
+            && let Some(found) = has.pairing(had, &self.uses(had.0.keys())).likeness()
         {
             return Ok(Evidence::Known(found));
         }

@@ -27,6 +27,9 @@ pub struct Role {
     /// A hash of all the functions between the table and its imports, whatever those are named.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub route: Option<u64>,
+    /// The [`bits`] of its columns that were [deciding](Flow::deciding), here or in a table between.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub deciding: BTreeSet<u64>,
 }
 
 /// An import's part in the rows, or in one column.
@@ -95,6 +98,7 @@ impl Role {
         self.route = other.route.filter(|_| self.paths == 0 || self.route == other.route);
         self.paths = self.paths.saturating_add(other.paths);
         self.steps = self.steps.max(other.steps);
+        self.deciding.extend(&other.deciding);
         other.rows.into_iter().for_each(|it| self.rows.get_or_insert_default().add(it));
         other
             .columns
@@ -124,6 +128,11 @@ impl Role {
 /// Whether this column says where in its block a row is.
 pub fn is_index(column: &str) -> bool {
     ["index", "idx"].iter().any(|it| column.to_lowercase().ends_with(it))
+}
+
+/// Those of a column in [`Share::fed_by`].
+pub fn bits(name: &str) -> u64 {
+    xxh3_64(name.as_bytes()).to_le_bytes()[..3].iter().fold(0, |all, it| all | 1 << (it % 64))
 }
 
 /// Those of one bundle.
@@ -216,6 +225,15 @@ impl Roles {
         own().next().is_none() || own().any(only_chooses) && !self.only_adds(import)
     }
 
+    /// [Those](Role::deciding) of this `import` in one `bundle`, or in any. Where none are recorded, all may be.
+    pub fn deciding(&self, import: TableId, bundle: Option<BundleId>) -> BTreeSet<u64> {
+        let casts = self.0.iter().filter(|(its, _)| bundle.is_none_or(|it| its.contains(it)));
+        let all = BTreeSet::from_iter(
+            casts.filter_map(|it| it.1.get(&import)).flat_map(|it| &it.deciding).copied(),
+        );
+        if all.last().is_none_or(|it| *it == u64::MAX) { [u64::MAX].into() } else { all }
+    }
+
     /// The columns whose constants tell the arms of a union apart.
     pub fn labels(&self) -> BTreeSet<String> {
         let columns = self.0.iter().flat_map(|it| it.1.values()).flat_map(|it| &it.columns);
@@ -268,6 +286,9 @@ fn through(flow: &Flow, block_column: &str, sources: &[Read<&Cast>]) -> Cast {
         for (id, paths, steps, was_required) in paths {
             let role = all.entry(id).or_default();
             role.route = route;
+            if let Read::Target(cast) = source {
+                role.deciding.extend(&cast[&id].deciding);
+            }
             role.require(match &flow.required {
                 Some(all) if all.contains(&at) => was_required,
                 Some(_) => Some(false),
@@ -290,6 +311,12 @@ fn through(flow: &Flow, block_column: &str, sources: &[Read<&Cast>]) -> Cast {
         |it: Share| Share { paths: it.paths, is_joined: it.is_joined, ..Share::default() };
     for (id, share) in shares(sources, &flow.rows, |origin, it| only_paths(met(origin, it))) {
         all.entry(id).or_default().rows = Some(share);
+    }
+    for origin in flow.deciding() {
+        for (id, share) in behind(sources, &origin) {
+            let bits = if origin.part == Part::Any { u64::MAX } else { share.fed_by };
+            all.entry(id).or_default().deciding.insert(bits);
+        }
     }
     let blocks = Part::Column(block_column.into());
     for (name, column) in columns() {
@@ -385,11 +412,6 @@ fn behind(sources: &[Read<&Cast>], Origin { source, part }: &Origin) -> Vec<(Tab
         // An import repeats none of its own rows.
         Read::Import(_) if *part == Part::Repeats => Vec::new(),
         Read::Import(id) => {
-            let bits = |name: &str| {
-                xxh3_64(name.as_bytes()).to_le_bytes()[..3]
-                    .iter()
-                    .fold(0, |all, it| all | 1 << (it % 64))
-            };
             let fed_by = if let Part::Column(name) = part { bits(name) } else { 0 };
             vec![(
                 id,

@@ -1,14 +1,17 @@
 //! A retraction lifts every guard, so the import sees to it that blocks without a reorg keep their values.
 //!
 //! Those are the blocks that keep their hashes, and all before the first that changes in any other way.
-//! The latter takes a column that tells blocks apart, or any fork would look like that.
+//! Where an old file has been overwritten, only its bundle's recorded number of nulls is left to go by.
+
+use std::collections::BTreeMap;
 
 use itertools::Itertools;
 use rebundle_catalog_core::Result;
 use rebundle_catalog_core::block_hashes::Overlap;
-use rebundle_model::inspection::{FindLostValues, LostValues};
+use rebundle_model::inspection::FindLostValues;
 use rebundle_model::inspection_link::Asker;
-use rebundle_model::{BlockRange, BlockSet, Problem};
+use rebundle_model::likeness::{Excerpt, SumsByBundle, ValueSums};
+use rebundle_model::{BlockRange, BlockSet, BundleId, Problem};
 use rebundle_node::Caller;
 use rebundle_sources::columns::{find, is_surely_stamp};
 
@@ -22,7 +25,7 @@ pub async fn refuse(
     shared: &Shared,
     caller: &Caller,
     versions @ Versions { table, old, new, .. }: &Versions<'_>,
-    Overlap { blocks, confirmed, first_recount }: Overlap,
+    Overlap { blocks, confirmed, first_change, sums }: Overlap,
 ) -> Result<()> {
     let mut columns = new.columns.clone();
     columns.retain(|it| {
@@ -37,19 +40,28 @@ pub async fn refuse(
         .into_iter()
         .map(|it| ask(it.collect_vec()))
         .collect();
-    let keys = super::keys_of(caller, shared.node.settings())?;
-    let found = shared.inspector.ask_all(keys, Asker::User(caller.name()), questions).await?;
+    let reader = (super::keys_of(caller, shared.node.settings())?, Asker::User(caller.name()));
+    let found = shared.inspector.ask_all(reader.0.clone(), reader.1.clone(), questions).await?;
     let end = found
         .iter()
         .filter_map(|it| it.first_other_change)
-        .chain(first_recount)
+        .chain(first_change)
         .min()
         .unwrap_or(u64::MAX);
-    let is_shown = found.iter().any(|it| it.varies && it.column != new.block_column);
-    let end = if is_shown { end } else { 0 };
     let unforked = confirmed.union(&BlockRange { start: 0, end }.into());
+    let unread = BlockSet::from_iter(found.iter().flat_map(|it| it.unread.ranges()).copied());
+    // The nulls of the blocks that stay are among the recorded ones.
+    let staying = BlockRange { start: 0, end: blocks.hull().map_or(0, |it| it.start) };
+    let counted =
+        blocks.intersection(&unforked).union(&staying.into()).intersection(&unread.widened());
+    let files = new.listing.files.iter().filter(|it| it.rows > 0 && counted.overlaps(it.blocks));
+    let (files, block_column) = (files.cloned().collect(), new.block_column.clone());
+    let excerpt = Excerpt { files, columns, block_column, blocks: counted };
+    let now = crate::likeness::sum(shared, reader, Some([excerpt])).await?.unwrap_or_default();
+    let by_sums = with_more_nulls(&now, &sums)
+        .map(|(column, it)| (column, unread.intersection(&it.blocks().into())));
     let (mut lost, mut names) = (BlockSet::default(), Vec::new());
-    for LostValues { column, blocks, .. } in found {
+    for (column, blocks) in found.into_iter().map(|it| (it.column, it.blocks)).chain(by_sums) {
         let blocks = blocks.intersection(&unforked);
         names.extend((!blocks.is_empty()).then(|| format!("`{column}`")));
         lost = lost.union(&blocks);
@@ -61,4 +73,17 @@ pub async fn refuse(
         table.name
     ))
     .hint("extract those blocks again, or pass `--replace` too if that is meant"))
+}
+
+/// Each column that `has` more in part of a bundle than it `had` in all of it.
+fn with_more_nulls(
+    has: &SumsByBundle,
+    had: &BTreeMap<BundleId, ValueSums>,
+) -> impl Iterator<Item = (String, BundleId)> {
+    had.iter().flat_map(|(bundle, had)| {
+        let columns = has.of(*bundle).unwrap_or_default().0.into_iter();
+        let gaining =
+            columns.filter(|(name, has)| had.0.get(name).is_some_and(|it| it.nulls < has.nulls));
+        gaining.map(|(name, _)| (name, *bundle))
+    })
 }

@@ -108,8 +108,16 @@ struct Reader {
 
 impl Reader {
     async fn difference(&self, sides: &Sides) -> Result<Difference, Failure> {
-        let fewer_rows = self.count(&sides.new).await?.fewer_than(&self.count(&sides.held).await?);
-        Ok(Difference::Found { fewer_rows, column: self.changed_column(sides).await? })
+        let held = self.count(&sides.held).await?;
+        let fewer_rows = self.count(&sides.new).await?.fewer_than(&held);
+        let with_rows = RowCounts::default().fewer_than(&held);
+        let is_due = |it: &Survival| {
+            it.if_rows_in.as_ref().is_none_or(|it| !it.intersection(&with_rows).is_empty())
+        };
+        let (places, columns): (Vec<_>, _) =
+            sides.columns.iter().cloned().enumerate().filter(|it| is_due(&it.1)).unzip();
+        let column = self.changed_column(&Sides { columns, ..sides.clone() }).await?;
+        Ok(Difference::Found { fewer_rows, column: column.map(|at| places[at]) })
     }
 
     async fn changed_column(&self, sides: &Sides) -> Result<Option<usize>, Failure> {
@@ -126,7 +134,7 @@ impl Reader {
         }
         let (mut olds, mut news) = (Vec::new(), Vec::new());
         'columns: for (at, survival) in sides.columns.iter().enumerate() {
-            let Survival { held, heirs, is_exact, leeway } = survival;
+            let Survival { held, heirs, is_exact, leeway, .. } = survival;
             let need = if *is_exact { Need::OnlyValues } else { Need::Values };
             let mut is_lost = *leeway != Leeway::Dropped;
             for heir in heirs {

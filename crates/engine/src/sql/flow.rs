@@ -87,6 +87,7 @@ pub fn of(plan: &LogicalPlan) -> Option<Flow> {
         only_grows: drifts.rows == Drift::Fixed,
         picks: (leads <= MAX_ORIGINS).then(|| picks.into()),
         subtracted,
+        decided_by: None,
         required: Some(bases::required(plan).into_iter().collect()),
         rows,
         repeats,

@@ -1,5 +1,7 @@
 //! Hashes values, whichever type and spelling an export has given them.
 
+use std::sync::LazyLock;
+
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::compute::cast;
 use arrow::datatypes::{
@@ -7,28 +9,21 @@ use arrow::datatypes::{
 };
 use arrow::error::ArrowError;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-/// None for a null. Each extraction has its own stamps, so all of those are alike, but for a zero or an empty one.
-pub fn of(values: &ArrayRef, is_stamp: bool) -> Result<Vec<Option<u64>>, ArrowError> {
+/// None for a null.
+pub fn of(values: &ArrayRef) -> Result<Vec<Option<u64>>, ArrowError> {
     let nulls = values.logical_nulls();
     let rows =
         (0..values.len()).map(|at| nulls.as_ref().is_none_or(|it| it.is_valid(at)).then_some(at));
     Ok(match values.data_type() {
-        _ if is_stamp => {
-            let blanks = [number(0, 0), xxh3_64(&[]), xxh3_64(&0_f64.to_le_bytes())];
-            of(values, false)?
-                .into_iter()
-                .map(|it| Some(1 + u64::from(blanks.contains(&it?))))
-                .collect()
-        }
         DataType::Decimal256(_, scale) => {
             let hash = |it: i256| {
                 it.to_i128().map_or_else(|| xxh3_64(&it.to_be_bytes()), |it| number(it, *scale))
             };
             values.as_primitive::<Decimal256Type>().iter().map(|it| it.map(hash)).collect()
         }
-        DataType::Dictionary(_, ty) => of(&cast(values, ty)?, false)?,
+        DataType::Dictionary(_, ty) => of(&cast(values, ty)?)?,
         DataType::UInt64 => decimals(values, 0)?,
         ty if ty.is_integer() => integers(values, 0)?,
         DataType::Decimal32(_, scale)
@@ -41,11 +36,11 @@ pub fn of(values: &ArrayRef, is_stamp: bool) -> Result<Vec<Option<u64>>, ArrowEr
         ty if ty.is_floating() => {
             let floats = cast(values, &DataType::Float64)?;
             let floats = floats.as_primitive::<Float64Type>().iter();
-            floats.map(|it| Some(xxh3_64(&it?.to_le_bytes()))).collect()
+            floats.map(|it| it.map(float)).collect()
         }
         ty if ty.is_binary() => {
             let bytes = cast(values, &DataType::BinaryView)?;
-            bytes.as_binary_view().iter().map(|it| it.map(xxh3_64)).collect()
+            bytes.as_binary_view().iter().map(|it| it.map(binary)).collect()
         }
         ty if ty.is_string() => {
             let (texts, mut bytes) = (cast(values, &DataType::Utf8View)?, Vec::new());
@@ -57,6 +52,49 @@ pub fn of(values: &ArrayRef, is_stamp: bool) -> Result<Vec<Option<u64>>, ArrowEr
             rows.map(|at| Some(xxh3_64(printer.value(at?).to_string().as_bytes()))).collect()
         }
     })
+}
+
+/// Whether that is the `hash` of a value that extractors write where they have none.
+pub fn is_placeholder(hash: u64) -> bool {
+    static ALL: LazyLock<Vec<u64>> = LazyLock::new(|| {
+        let words = [
+            "null",
+            "NULL",
+            "None",
+            "nil",
+            "undefined",
+            "unknown",
+            "NA",
+            "N/A",
+            "n/a",
+            "nan",
+            "NaN",
+            "\\N",
+            "-",
+            " ",
+            "0.0",
+            "false",
+            "[]",
+            "{}",
+            "1970-01-01",
+        ];
+        let zeros = [0, 1, 4, 8, 20, 32].map(|it| binary(&[0; 32][..it]));
+        let floats = [0.0, -0.0, -1.0, f64::NAN, -f64::NAN].map(float);
+        let mut all = [
+            &words.map(|it| xxh3_64(it.as_bytes()))[..],
+            &zeros,
+            &floats,
+            &[number(0, 0), number(-1, 0)],
+        ]
+        .concat();
+        all.sort_unstable();
+        all
+    });
+    ALL.binary_search(&hash).is_ok()
+}
+
+pub fn mix(hash: u64, with: u64) -> u64 {
+    xxh3_64_with_seed(&hash.to_le_bytes(), with)
 }
 
 fn integers(values: &ArrayRef, scale: i8) -> Result<Vec<Option<u64>>, ArrowError> {
@@ -80,12 +118,32 @@ fn number(mut digits: i128, mut scale: i8) -> u64 {
     xxh3_64(&digits.to_le_bytes()).wrapping_add_signed(scale.into())
 }
 
-/// Decimal digits are their number, and hex is the bytes that it spells.
+fn float(value: f64) -> u64 {
+    xxh3_64(&value.to_le_bytes())
+}
+
+/// Text does not show whether `12` is decimal or hex, so bytes whose hex has no letter are that number.
+fn binary(bytes: &[u8]) -> u64 {
+    let digits = bytes.iter().try_fold(0_i128, |all, byte| {
+        let (high, low) = (byte >> 4, byte & 15);
+        let is_decimal = high < 10 && low < 10 && (all > 0 || high > 0);
+        is_decimal.then(|| all.checked_mul(100)?.checked_add((high * 10 + low).into()))?
+    });
+    digits.filter(|it| *it > 0).map_or_else(|| xxh3_64(bytes), |it| number(it, 0))
+}
+
+/// Digits are their number, and other hex is the bytes that it spells. A `0x` does not count.
 fn text(text: &str, bytes: &mut Vec<u8>) -> u64 {
-    if let Some(digits) = text.parse().ok().filter(|_| text == "0" || !text.starts_with('0')) {
-        return number(digits, 0);
-    }
     let digits = text.strip_prefix("0x").unwrap_or(text);
+    if let Some(value) = digits.parse().ok().filter(|_| digits == "0" || !digits.starts_with('0')) {
+        return number(value, 0);
+    }
     bytes.resize(digits.len() / 2, 0);
-    xxh3_64(if const_hex::decode_to_slice(digits, bytes).is_ok() { bytes } else { text.as_bytes() })
+    if const_hex::decode_to_slice(digits, bytes).is_ok() {
+        xxh3_64(bytes)
+    } else if digits.bytes().all(|it| it.is_ascii_hexdigit()) {
+        xxh3_64(digits.to_ascii_lowercase().as_bytes())
+    } else {
+        xxh3_64(text.as_bytes())
+    }
 }

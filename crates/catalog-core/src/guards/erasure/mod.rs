@@ -80,6 +80,7 @@ pub fn of_submit(
     );
     // A table without blocks has one commit, which needs no forecast.
     if sources.is_empty() {
+        new.roles = crate::lineage::whole::roles(records, whole, flow, bundles)?;
         let mut found = Findings::default();
         for maker in summaries::by_maker(&summaries::current(records, target)?).into_keys() {
             let old = Provenance::of_run(records, maker)?;

@@ -51,8 +51,12 @@ impl Moves {
             let rows = |it: &(_, &Census)| it.1.rows.unpack().iter().sum::<u64>();
             let Some(was) = states(before, olds, imports[0]).max_by_key(rows) else { continue };
             for is in states(now, news, imports[1]) {
-                let it =
-                    Move::new(records, *behind, imports, vec![(bundle.blocks(), [was.0, is.0])])?;
+                let it = Move::new(
+                    records,
+                    (*behind, Some(*bundle)),
+                    imports,
+                    vec![(bundle.blocks(), [was.0, is.0])],
+                )?;
                 match it.evidence(records, [was.1, is.1])? {
                     Evidence::Known(found) => all.add(it, Some(found)),
                     Evidence::Due(..) if are_rivals => all.add(it, None),
@@ -76,7 +80,7 @@ impl Moves {
                 is.3.overlapping(blocks)
                     .map(move |(blocks, has)| (blocks, [had.census, has.census]))
             });
-            let it = Move::new(records, [old, new], [was.0, is.0], censuses.collect())?;
+            let it = Move::new(records, ([old, new], None), [was.0, is.0], censuses.collect())?;
             let found = it.recorded(records)?;
             all.add(it, found);
         }

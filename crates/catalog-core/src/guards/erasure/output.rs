@@ -21,6 +21,8 @@ pub struct Watch {
     pub stake: Stake,
     pub shortfall: Shortfall,
     pub ground: Ground,
+    /// As in a [`Survival`].
+    pub if_rows_in: Option<BlockSet>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,7 +38,7 @@ pub enum Ground {
 
 impl Watch {
     pub fn new(stake: Stake, shortfall: Shortfall) -> Self {
-        Self { stake, shortfall, ground: Ground::Other }
+        Self { stake, shortfall, ground: Ground::Other, if_rows_in: None }
     }
 
     /// For these `blocks` of an `import`, where the `former` one gave what is at `stake`.
@@ -106,7 +108,7 @@ impl Comparison {
         let named = |all: &[Column], name: &str| all.iter().find(|it| it.name == name).cloned();
         let (mut of_rows, mut of_columns, mut columns) = (Vec::new(), Vec::new(), Vec::new());
         let is_replay = overhang.is_none() && watches.iter().all(|it| it.ground == Ground::Move);
-        for Watch { stake, shortfall, ground } in
+        for Watch { stake, shortfall, ground, if_rows_in } in
             watches.into_iter().flat_map(|it| it.spelt_out(target))
         {
             let Stake::Values { column, heirs, is_exact, leeway } = stake else {
@@ -119,6 +121,7 @@ impl Comparison {
                 heirs,
                 is_exact,
                 leeway,
+                if_rows_in,
             });
             if let Some(survival) = survival.filter(|it| !columns.contains(it)) {
                 columns.push(survival);

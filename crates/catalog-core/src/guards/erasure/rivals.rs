@@ -92,6 +92,10 @@ fn values_of(column: &str, leeway: Leeway) -> Stake {
 pub enum Scrutiny {
     /// The table must keep all that it has, but for what the order of rows can change.
     Values,
+    /// That, but where an index shows that a row is the same one, its values may be corrected.
+    Corrections,
+    /// It must keep its rows and totals, and get no nulls for values.
+    Totals,
     /// No nulls may take the place of values.
     Nulls,
 }
@@ -102,10 +106,9 @@ pub fn stakes_of_move(
     (old, is_alike): (TableId, bool),
     scrutiny: Scrutiny,
 ) -> Vec<Stake> {
-    let keeps_all = scrutiny == Scrutiny::Values;
+    let keeps_all = matches!(scrutiny, Scrutiny::Values | Scrutiny::Corrections);
     let has_fed = |column| casts[0].get(&old).is_some_and(|it| it.columns.contains_key(column));
-    // Where indexes show that the rows are the same ones, other values are corrections, if nulls would show.
-    let is_keyed = kept(casts).any(|it| is_index(it));
+    let is_keyed = scrutiny == Scrutiny::Corrections && kept(casts).any(|it| is_index(it));
     let columns = heirs(casts).into_iter().filter(|it| keeps_all || has_fed(it.0));
     let columns = columns.map(|(column, mut heirs)| {
         // Where both imports have the same columns, a renamed one is fed by those that fed it before.
@@ -120,7 +123,10 @@ pub fn stakes_of_move(
             || iproduct!(names(), casts[1].values()).filter_map(|(name, it)| it.columns.get(name));
         let leeway = match shares().map(|it| it.aggregation).max() {
             None => Leeway::Dropped,
-            Some(_) if !keeps_all => Leeway::AnyButNulls,
+            Some(_) if scrutiny == Scrutiny::Nulls => Leeway::AnyButNulls,
+            Some(Aggregation::None | Aggregation::Label | Aggregation::Choice) if !keeps_all => {
+                Leeway::AnyButNulls
+            }
             Some(Aggregation::None) if is_keyed && !is_index(column) => {
                 if shares().any(|it| it.hides_nulls) { Leeway::Order } else { Leeway::AnyButNulls }
             }
@@ -130,7 +136,7 @@ pub fn stakes_of_move(
         };
         Stake::Values { column: column.clone(), heirs, is_exact: false, leeway }
     });
-    columns.chain(keeps_all.then_some(Stake::Rows)).collect()
+    columns.chain((scrutiny != Scrutiny::Nulls).then_some(Stake::Rows)).collect()
 }
 
 /// Where this `import` has begun to choose among others' rows, since further rows or a total can hide

@@ -111,12 +111,13 @@ impl Replacement<'_> {
 
     /// For a move to an import with this `likeness`, which `is_all_that_changed` or not.
     pub fn scrutiny(&self, likeness: Likeness, is_all_that_changed: bool) -> Scrutiny {
-        if is_all_that_changed
-            || likeness == Likeness::Differs && !self.behind[1].allows_other_chain
-        {
-            Scrutiny::Values
-        } else {
-            Scrutiny::Nulls
+        match likeness {
+            Likeness::Differs if !self.behind[1].allows_other_chain => Scrutiny::Values,
+            _ if is_all_that_changed => Scrutiny::Corrections,
+            _ if self.behind[1].allows_other_chain => Scrutiny::Nulls,
+            Likeness::Differs | Likeness::Corrected => Scrutiny::Corrections,
+            Likeness::Holed => Scrutiny::Totals,
+            Likeness::Vouched | Likeness::WhereRead | Likeness::Wholly => Scrutiny::Nulls,
         }
     }
 

@@ -1,6 +1,7 @@
 //! The rules for one new input of a bundle, each in one function.
 
 use rebundle_model::census::{Shortfall, Sign};
+use rebundle_model::flow::Aggregation;
 use rebundle_model::{BlockSet, BundleId};
 
 use super::input::{BLOCKS, Block, Input};
@@ -122,15 +123,30 @@ impl Case<'_> {
         stakes.into_iter().map(watch).collect()
     }
 
-    /// For one that is new or unsure, and begins to choose among others' rows.
+    /// For one that is new or unsure, and begins to choose among others' rows. If no record says whether it did so
+    /// before, the held rows show that by having none where it is unsure. A total may stand under any block.
     pub fn watches_of_choice(&self, replacement: &Replacement) -> Vec<Watch> {
         let own = self.input.reading;
         let blocks = span(&self.open_where(|at| self.is_new || self.at(at).is_unsure));
+        let [before, now] = replacement.casts;
+        let is_unknown = before.get(&own.import).is_some_and(|it| it.is_required.is_none());
+        let mut shares = now.values().flat_map(|it| it.columns.values());
+        let if_rows_in = (is_unknown && shares.all(|it| it.aggregation == Aggregation::None))
+            .then(|| self.set(self.unvouched().filter(|at| self.at(*at).is_unsure)));
         let watch = |(old, stake)| {
             let was = replacement.before.iter().find(|it| it.import == old)?;
-            Some(Watch::over(&was.name, stake, &own.name, blocks.clone()).on(Ground::Choice))
+            let watch = Watch::over(&was.name, stake, &own.name, blocks.clone());
+            Some(Watch { if_rows_in: if_rows_in.clone(), ..watch.on(Ground::Choice) })
         };
-        stakes_of_choice(replacement.casts, own.import).into_iter().filter_map(watch).collect()
+        let mut all = Vec::from_iter(
+            stakes_of_choice(replacement.casts, own.import).into_iter().filter_map(watch),
+        );
+        // Under `--per-bundle`, a missing row may have matched those of other blocks.
+        if if_rows_in.is_some() && !all.is_empty() && !blocks.is_empty() {
+            let everywhere = self.shortfall(Sign::LessOutput, self.bundle.blocks().into());
+            all.push(Watch::new(Stake::Rows, everywhere).on(Ground::Choice));
+        }
+        all
     }
 
     /// Whether it stands for another import, and has just that one's counts.

@@ -45,8 +45,13 @@ pub fn stand_ins(
         cast.get(&it.reading.import).map(|it| (it.shapes_rows(), it.columns.len()))
     };
     let distance = |(new, old): &(&Input, &Input)| {
-        let least = if stays(old) { Likeness::Wholly } else { Likeness::WhereRead };
-        let may_differ = moves.likeness(old.reading.import, new.reading.import) < least;
+        let may_differ = match moves.likeness(old.reading.import, new.reading.import) {
+            Likeness::Differs | Likeness::Corrected => true,
+            // They were not compared.
+            Likeness::Vouched => stays(old) || !new.reading.is_like(old.reading),
+            Likeness::Holed | Likeness::WhereRead => stays(old),
+            Likeness::Wholly => false,
+        };
         (may_differ, stays(old), new.distance(old), part(cast, new) != part(had, old))
     };
     // Two datasets may have equal counts, so a new one with the old one's columns is the likelier successor.

@@ -6,6 +6,7 @@ mod arms;
 mod between;
 mod columns;
 mod equal_counts;
+mod likeness;
 mod moves;
 mod twins;
 mod values;

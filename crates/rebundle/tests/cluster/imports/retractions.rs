@@ -4,6 +4,7 @@ mod earlier_rows;
 mod joins;
 mod losses;
 mod older_tables;
+mod overlaps;
 mod races;
 mod twins;
 mod undeclared;

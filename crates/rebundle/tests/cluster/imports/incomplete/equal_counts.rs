@@ -84,6 +84,38 @@ def transform_bundle(logs, holed):
     spares(&cluster, &inner, "joined", 1, "column `n` would get other values");
 }
 
+/// The exit code of this `edit` of a table that Python has made by such a `join` to an export with a hole.
+fn edit_of_a_python_join(join: &str, edit: &str) -> i32 {
+    let cluster = decoded_with(&format!("--python {}", rebundle_testkit::python()));
+    import(&cluster, "holed", &without(HOLE), "");
+    let code = format!(
+        "def transform_bundle(logs, holed):
+    keys = ['block_number', 'log_index']
+    rows = logs.read_all().join(holed.read_all().select(keys), keys, join_type='{join}')
+    return rows.select(['block_number', 'n'])"
+    );
+    cluster.write("f.py", code);
+    cluster.ok("run f.py --from logs --from holed --into joined");
+    cluster.write("f.sql", edit.replace('$', "logs l join holed using (block_number, log_index)"));
+    cluster.run("run f.sql --into joined").code
+}
+
+#[test]
+fn a_table_without_rows_in_the_hole_shows_that_its_join_was_an_inner_one() {
+    let edit = "select block_number, l.n + 1 as n from $";
+    assert_eq!(edit_of_a_python_join("inner", edit), 0);
+    assert_eq!(edit_of_a_python_join("left outer", edit), 1);
+    let hidden = "select block_number, l.n from $ union all select block_number, -n from logs";
+    assert_eq!(edit_of_a_python_join("left outer", hidden), 1);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_an_inner_join_in_python_may_become_a_total() {
+    let edit = "select block_number, sum(l.n) over (partition by block_number)::bigint as n from $";
+    assert_ne!(edit_of_a_python_join("inner", edit), 1, "known issue");
+}
+
 #[test]
 fn the_same_rows_in_another_order_may_take_over_whatever_that_order_decides() {
     let cluster = decoded();

@@ -17,7 +17,7 @@ fn rows_of(cluster: &Cluster, sql: &str) -> serde_json::Value {
 
 /// The table need not have blocks.
 #[track_caller]
-fn keeps(cluster: &Cluster, sql: &str, table: &str) {
+pub fn keeps(cluster: &Cluster, sql: &str, table: &str) {
     let held = || rows_of(cluster, &format!("select * from {table}"));
     let before = held();
     cluster.write("f.sql", sql);
@@ -26,7 +26,7 @@ fn keeps(cluster: &Cluster, sql: &str, table: &str) {
 }
 
 #[track_caller]
-fn replaces(cluster: &Cluster, sql: &str, table: &str) {
+pub fn replaces(cluster: &Cluster, sql: &str, table: &str) {
     runs(cluster, sql, table);
     assert_eq!(rows_of(cluster, &format!("select * from {table}")), rows_of(cluster, sql));
 }
@@ -114,7 +114,7 @@ fn columns_that_were_not_read_may_differ_and_so_may_stamps() {
     export(&cluster, "again", &logs(0..2000, 2), &columns(|_, _| 2));
     import(&cluster, "first", &logs(0..1000, 2), "");
     let functions = [
-        "select sum(n) + count(extracted_at) as n from logs",
+        "select sum(n) as n, count(extracted_at) as stamped from logs",
         "select block_number, c.n from first join (select log_index, sum(n) as n from logs \
          group by 1) c using (log_index)",
     ];
@@ -210,16 +210,6 @@ fn an_edit_takes_no_nulls_from_a_column_that_the_table_between_has_gained() {
     runs(&cluster, &format!("{COPY} logs join m using (block_number, log_index)"), "t");
     runs(&cluster, "select * from nulls", "m --evolve-schema");
     keeps(&cluster, &format!("{COPY} m"), "t");
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_zeros_beside_a_log_index_are_no_correction() {
-    let cluster = decoded();
-    export(&cluster, "zeros", &whole(), &[INDEX, ZERO]);
-    runs(&cluster, "select * from logs", "keyed");
-    cluster.write("f.sql", "select * from zeros");
-    assert_ne!(cluster.run("run f.sql --into keyed").code, 0, "known issue");
 }
 
 #[test]

@@ -38,10 +38,10 @@ fn a_reorg_does_not_excuse_what_an_appended_null_takes() {
     spam("spam/0_to_3199", "0, 3200", "5");
     spam("fork/3195_to_3209", "3195, 3210", "null");
     cluster.write("t.sql", "select block_number, n from logs where n not in (select n from spam)");
-    for command in ["import spam spam", "run t.sql --into t", "import spam fork --from-block 3195"]
-    {
-        cluster.ok(command);
-    }
+    cluster.ok("import spam spam");
+    cluster.ok("run t.sql --into t");
+    cluster.run("import spam fork --from-block 3195").exits(2).says("fewer values of `n`");
+    cluster.ok("import spam fork --from-block 3195 --replace");
     cluster.run("refresh t").exits(1).says("--allow-shrink");
     assert_eq!(cluster.numbers("t").len(), 3200);
 }

@@ -1,0 +1,66 @@
+//! An overlap brings no nulls for values, even where little is left to compare it with.
+
+use rebundle_testkit::Cluster;
+
+use crate::imports::source_versions::both_ways;
+use crate::imports::write_query;
+
+#[test]
+fn nulls_count_beside_constant_columns_and_in_an_overlap_of_one_block() {
+    let cluster = Cluster::start("--workers 1");
+    for (name, other, from) in [("constant", "1", 250), ("single", "b", 299)] {
+        let import = |start: u32, n: &str, options: &str| {
+            let query = format!(
+                "select b as block_number, {other} as x, {n}::bigint as n from range({start}, 300) r(b)"
+            );
+            write_query(&cluster, &format!("{name}{start}/x"), &query);
+            cluster.run(&format!("import {name} {name}{start} {options}"))
+        };
+        import(0, "5", "").exits(0);
+        import(from, "null", &format!("--from-block {from}")).exits(2).says("fewer values of `n`");
+        import(from, "6", &format!("--from-block {from}")).exits(0);
+    }
+}
+
+/// Overwrites in place the file of blocks `200:300` with a longer one, and gives the exit code of its import.
+/// The old files have a null in every tenth block.
+fn overwrite(has_hashes: bool, fork: u32, is_null: &str) -> i32 {
+    let cluster = Cluster::start("--workers 1");
+    let write = |file: &str, blocks: &str, fork: u32, is_null: &str| {
+        let x = format!("sha256((b * 10 + (b >= {fork})::int)::text)");
+        let name = if has_hashes { "block_hash" } else { "x" };
+        let n = format!("case when not (b % 10 = 0 or {is_null}) then b end");
+        let query =
+            format!("select b as block_number, {x} as {name}, {n} as n from range({blocks}) r(b)");
+        write_query(&cluster, &format!("{file}/{file}"), &query);
+        let [_, in_place] = both_ways(&cluster, file);
+        in_place
+    };
+    cluster.ok(&format!("import logs {}", write("first", "0, 200", 900, "false")));
+    cluster.ok(&format!("import logs {} --append", write("tip", "200, 300", 900, "false")));
+    let tip = write("tip", "200, 400", fork, is_null);
+    let import = cluster.run(&format!("import logs {tip} --from-block 200"));
+    let code = import.code;
+    if code != 0 {
+        import.says("fewer values of `n`").says("--replace");
+        cluster.ok(&format!("import logs {tip} --from-block 200 --replace"));
+    }
+    assert_eq!(cluster.ok("query --csv 'select count(*) n from logs'").stdout, "n\n400\n");
+    code
+}
+
+#[test]
+fn nulls_count_in_a_file_that_was_overwritten_in_place() {
+    for has_hashes in [true, false] {
+        assert_eq!(overwrite(has_hashes, 900, "b = 255"), 2);
+        assert_eq!(overwrite(has_hashes, 280, "b between 251 and 259"), 2);
+        assert_eq!(overwrite(has_hashes, 280, "b >= 300"), 0);
+    }
+    assert_eq!(overwrite(true, 280, "b >= 280"), 0);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_the_nulls_of_orphaned_blocks_hide_none_of_an_overwritten_file() {
+    assert_eq!(overwrite(true, 280, "b = 255"), 2, "known issue");
+}

@@ -1,0 +1,18 @@
+# Values in other rows, and other stamps, passed as the same export
+
+**Found by:** An independent review of the promises.
+
+**How it showed:** An edit moved a table to an unvouched export, and it lost the rows of 200 blocks. In one export, an amount had changed places with a null in its block.
+In another, the `updated_at` that the function filtered on was lower.
+
+**Cause:** Each column was summed alone, and all values of a stamp had one hash.
+
+**Fix:** A census also sums each value with its row's key. Where those sums differ, workers sum whole rows of the columns that are read.
+A role records which columns chose rows, and a stamp counts like any column unless only its own copies rest on it.
+
+**Test:** `the_same_values_are_in_the_same_rows` and `a_stamp_may_differ_only_if_nothing_else_rests_on_it`.
+
+**Cost:** A census takes about 30 more bytes for each column. An edit of Python that reads a stamp, or a total that mixes one with other columns, needs `import --blocks` to
+move to another extraction.
+
+**Left:** Values that change places among rows with one key, such as a batch's transfers, are not noticed.
