@@ -7,7 +7,9 @@ use rebundle_catalog_core::migrations::SCHEDULERS;
 use rebundle_catalog_core::{Command, read, refresh};
 use rebundle_model::api::refresh::RefreshRequest;
 use rebundle_model::catalog_link::OpenKind;
-use rebundle_model::refresh::{Amendment, Ask, Mandate, PlanQuestion, Work};
+use rebundle_model::refresh::{
+    Amendment, Ask, Mandate, PlanQuestion, Remaking, RemakingStep, Work,
+};
 use rebundle_model::{BlockRange, BundleSet, Problem};
 use serde_json::json;
 
@@ -21,6 +23,34 @@ impl Harness {
         self.try_open(&open).unwrap();
         bundles.for_each(|bundle| assert_eq!(self.land(run, bundle), committed(7)));
         self.close(run);
+    }
+
+    /// As a refresh of format 6 may have. The `recipe` is oldest first.
+    fn carry(&mut self, mut remaking: Remaking, recipe: &[&str], bundles: Range<u64>) {
+        let table = serde_json::to_value(self.table("t")).unwrap();
+        remaking.premise.turn = table["kind"]["target"]["turn"].as_u64().unwrap();
+        remaking.premise.version = self.table("t").version;
+        remaking.steps[0].meaning = rebundle_model::plan::Language::Sql.meaning();
+        let seq = |run| read::run(&self.state, &id(run)).unwrap().opened.seq;
+        remaking.steps = recipe
+            .iter()
+            .map(|it| RemakingStep { run: seq(it), ..remaking.steps[0].clone() })
+            .collect();
+        self.make_t(
+            &format!("remake-{}", bundles.start),
+            "logs",
+            bundles,
+            Mandate::Refresh(remaking),
+        );
+    }
+
+    fn forget_edges(&mut self) {
+        for (_, record) in self.state.records.iter_mut().filter(|it| it.0.starts_with("writer/")) {
+            let mut writer: serde_json::Value = serde_json::from_slice(record).unwrap();
+            writer["act"]["function"]["edges"].take();
+            *record = writer.to_string().into();
+        }
+        self.restart();
     }
 
     fn work_on_t(&self, using: Option<&str>) -> Result<Vec<Work>, Problem> {
@@ -46,21 +76,9 @@ fn rows_that_format_6_gave_a_fix_go_back_to_the_bug_only_by_choice() {
         catalog.make_t("bug", "logs", 0..1, until(u64::MAX));
         let Work::Pass(pass) = catalog.work_on_t(None).unwrap().remove(0) else { panic!() };
         catalog.make_t("fix", "logs", 0..2, until(2000));
-        let mut remaking = pass.remaking;
-        let table = serde_json::to_value(catalog.table("t")).unwrap();
-        remaking.premise.turn = table["kind"]["target"]["turn"].as_u64().unwrap();
-        remaking.premise.version = catalog.table("t").version;
-        remaking.steps[0].meaning = rebundle_model::plan::Language::Sql.meaning();
-        remaking.steps[0].run = read::run(&catalog.state, &id("fix")).unwrap().opened.seq;
-        catalog.make_t("remake", "logs", 2..3, Mandate::Refresh(remaking));
+        catalog.carry(pass.remaking, &["fix"], 2..3);
         catalog.make_t("update", "t", 0..3, until(u64::MAX));
-        for (_, record) in catalog.state.records.iter_mut().filter(|it| it.0.starts_with("writer/"))
-        {
-            let mut writer: serde_json::Value = serde_json::from_slice(record).unwrap();
-            writer["act"]["function"]["edges"].take();
-            *record = writer.to_string().into();
-        }
-        catalog.restart();
+        catalog.forget_edges();
 
         let problem = catalog.work_on_t(None).unwrap_err();
         assert!(problem.message.contains("blocks 2000:3000 of `t` is unknown"), "{problem}");
@@ -75,6 +93,30 @@ fn rows_that_format_6_gave_a_fix_go_back_to_the_bug_only_by_choice() {
             }
             work => assert_eq!((using, work), ("fix", &[][..])),
         }
+    }
+}
+
+#[test]
+fn rows_that_format_6_gave_an_update_lose_it_only_by_choice() {
+    for using in ["fix", "label"] {
+        let mut catalog = Harness::new();
+        catalog.import("logs", &[0, 1, 2]).unwrap();
+        catalog.make_t("decode", "logs", 0..1, until(u64::MAX));
+        let Work::Pass(pass) = catalog.work_on_t(None).unwrap().remove(0) else { panic!() };
+        catalog.carry(pass.remaking.clone(), &["decode"], 1..2);
+        catalog.make_t("fix", "t", 0..1, until(1000));
+        catalog.carry(pass.remaking, &["decode", "fix"], 2..3);
+        catalog.make_t("label", "t", 0..3, until(u64::MAX));
+        catalog.forget_edges();
+
+        let problem = catalog.work_on_t(None).unwrap_err();
+        assert!(problem.message.contains("blocks 2000:3000 of `t` is unknown"), "{problem}");
+        assert!(problem.hint.unwrap().contains("--using fix`, or `--using label`"));
+        let Work::Amendment(choice) = catalog.work_on_t(Some(using)).unwrap().remove(0) else {
+            panic!()
+        };
+        catalog.command(Command::Amend(choice)).unwrap();
+        assert_eq!(catalog.work_on_t(None).unwrap().is_empty(), using == "fix");
     }
 }
 

@@ -235,17 +235,21 @@ fn unclaimed(history: &History, recipes: &Recipes, bases: &Bases) -> Vec<Unknown
     found
 }
 
-/// Rows of standing runs, where an older run has the claim. To follow that could undo a fix.
+/// Rows of standing runs, where an older run has the claim without them. To follow that could undo a fix.
 fn outranked(history: &History, recipes: &Recipes, bases: &Bases) -> Vec<Unknown> {
     let chosen = BundleSet::covering(recipes.chosen.iter().flat_map(|it| it.1.ranges()).copied());
     let mut found = Vec::new();
     for (claimed, bundles) in &recipes.bundles {
         for range in bundles.difference(&chosen).ranges() {
             for (blocks, basis) in bases.within(range.start..range.end) {
-                let rival = history.age(basis[basis.len() - 1]);
+                let mut held = basis.iter().rev().map(|it| history.age(*it));
                 // Only the claims of formats without edges gave a run blocks that are another's.
-                if rival > claimed[claimed.len() - 1]
-                    && history.recipe(rival).edges.is_none()
+                let is_rival = |it: &RunSeq| {
+                    *it > claimed[claimed.len() - 1]
+                        && !claimed.contains(it)
+                        && history.recipe(*it).edges.is_none()
+                };
+                if let Some(rival) = held.find(is_rival)
                     && basis.iter().all(|it| history.undoer(*it).is_none())
                 {
                     let blocks = BlockRange { start: blocks.start, end: blocks.end };

@@ -121,7 +121,11 @@ fn unknown_function(node: &Node, unknown: &Unknown, due: &BundleSet) -> Problem 
     };
     let claimed = unknown.claimed.iter().find(has_that_base).expect("no recipe is empty");
     let (claimed, rival) = (id(*claimed), id(unknown.rival));
-    let with_updates = node.recipes.last_with(unknown.rival).map_or(rival, |it| id(it[0]));
+    let has_rival =
+        |run: &&RunSeq| node.recipes.last_with(**run).is_some_and(|it| it.contains(&unknown.rival));
+    let with_updates =
+        node.recipes.last_with(unknown.rival).and_then(|it| it.iter().find(has_rival));
+    let with_updates = with_updates.map_or(rival, |it| id(*it));
     let (name, blocks) = (&node.table.name, unknown.bundles.intersection(due));
     let command = format!("`rebundle refresh {name} --using {with_updates}`");
     let (why, hint) = match unknown.claimed.contains(&unknown.rival) {
