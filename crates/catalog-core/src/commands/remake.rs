@@ -17,6 +17,7 @@ use rebundle_model::{
 };
 
 use crate::lineage::history::History;
+use crate::lineage::lag::Lag;
 use crate::lineage::stale::Sources;
 use crate::lineage::{applied, inputs, retracted};
 use crate::state::marks::Input;
@@ -141,7 +142,7 @@ pub(crate) fn note_removal(txn: &mut Txn, history: &History, held: &Held) -> Res
     note(txn, (history.table, bundle), None, &Remade { by: held.seq, recipe })
 }
 
-fn note(
+pub(super) fn note(
     txn: &mut Txn,
     (table, bundle): (TableId, BundleId),
     run: Option<&RunId>,
@@ -278,7 +279,7 @@ fn behind(recipe: &Recipe, remake: &Remake, bundles: &BundleSet) -> BundleSet {
 
 /// Whether the rows of both depend on `now()`, and the run's is the earlier.
 fn has_earlier_clock(recipe: &Recipe, remake: &Remake) -> bool {
-    let later = remake.steps.iter().find_map(|it| applied::clock(&it.1, Some(remake.at)));
+    let later = applied::clock_of(remake);
     // A run that did not record its time is of a release without refreshes.
     let unrecorded = (recipe.may_read_clock == Some(true)).then(UnixMillis::default);
     applied::clock(recipe, None).or(unrecorded).zip(later).is_some_and(|(own, later)| own < later)
@@ -314,11 +315,30 @@ fn outdated(
 #[derive(Default)]
 pub(crate) struct Setbacks {
     pairs: RefCell<BTreeMap<(RunSeq, RunSeq), Pair>>,
+    lags: RefCell<BTreeMap<RunSeq, Lag>>,
     /// Where each run's input has been retracted since it was pinned.
     retracted: RefCell<BTreeMap<RunSeq, BundleSet>>,
 }
 
 impl Setbacks {
+    /// Where the run's input has changed, or is stale and lacks a change that the remake has read.
+    fn outdated(
+        &self,
+        records: &dyn Records,
+        run: &Run,
+        recipe: &Recipe,
+        remake: &Remake,
+    ) -> Result<BundleSet> {
+        let mut known = self.lags.borrow_mut();
+        let lag = match known.entry(run.opened.seq) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(place) => {
+                place.insert(Lag::of(records, run.opened.table, recipe, &run.bundles)?)
+            }
+        };
+        Ok(outdated(records, run, recipe, remake)?.union(&lag.behind(records, remake)?))
+    }
+
     pub fn objection(
         &self,
         records: &dyn Records,
@@ -351,7 +371,7 @@ impl Setbacks {
                 Act::Function(recipe) => {
                     let remake = records.require(&keys::remake(table, remade.by))?;
                     let outdated =
-                        (remade.by > seq).then(|| outdated(records, run, &recipe, &remake));
+                        (remade.by > seq).then(|| self.outdated(records, run, &recipe, &remake));
                     place.insert((recipe, remake, outdated.transpose()?.unwrap_or_default()))
                 }
                 Act::Rollback(_) | Act::Restore(_) => return Ok(None),
@@ -370,7 +390,7 @@ impl Setbacks {
             return Ok(None);
         }
         let reason = "a refresh has made these rows from later input than this run pinned; \
-                      run the function again on these `--blocks`";
+                      `refresh` any stale source, and run the function again on these `--blocks`";
         Ok(Some(Outcome::Conflicted { reason: reason.into() }))
     }
 }

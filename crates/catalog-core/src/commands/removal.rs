@@ -54,7 +54,7 @@ pub(crate) fn remove_left_behind(txn: &mut Txn, run: &Run, table: &mut Table) ->
     // The absence is this run's, so it ends with an undo of that.
     let age = History::load(txn, table.id)?.age(run.opened.seq);
     let remade = Remade { by: run.opened.seq, recipe: vec![age] };
-    due.iter().try_for_each(|it| note(txn, (table.id, it), None, &remade))?;
+    due.iter().try_for_each(|it| remake::note(txn, (table.id, it), None, &remade))?;
     take(txn, table, &due.intersection(&coverage::of(txn, table)?.blocks.bundles())).map(drop)
 }
 
@@ -91,20 +91,4 @@ fn take(txn: &mut Txn, table: &mut Table, bundles: &BundleSet) -> Result<Vec<Hel
     }
     summaries::update(txn, table.id, &swapped)?;
     Ok(held)
-}
-// TEMP
-use crate::state::remakes::LastRemakes;
-use rebundle_model::{BundleId, RunId, TableId};
-fn note(
-    txn: &mut Txn,
-    (table, bundle): (TableId, BundleId),
-    run: Option<&RunId>,
-    remade: &Remade,
-) -> Result<()> {
-    let key = keys::last_remakes(table, bundle);
-    let LastRemakes(mut all) = txn.find(&key)?.unwrap_or_default();
-    all.retain(|(_, it)| it.recipe != remade.recipe);
-    all.push((run.cloned(), remade.clone()));
-    txn.put(key, &LastRemakes(all));
-    Ok(())
 }

@@ -3,10 +3,11 @@
 use rebundle_model::{BundleSet, RunId, RunSeq, TableId, UnixMillis};
 
 use crate::lineage::history::{Bases, History};
-use crate::state::keys;
+use crate::state::records::{Table, TableKind};
 use crate::state::remakes::Remake;
 use crate::state::store::Typed;
 use crate::state::writers::Recipe;
+use crate::state::{keys, summaries};
 use crate::{Records, Result};
 
 pub(crate) struct Applied {
@@ -31,6 +32,20 @@ pub(crate) fn clock(recipe: &Recipe, remade_at: Option<UnixMillis>) -> Option<Un
         Some(asked) => asked.clock.map(|own| remade_at.unwrap_or(own)),
         None => remade_at.filter(|_| recipe.may_read_clock == Some(true)),
     }
+}
+
+/// Likewise, for any step of a remake.
+pub(crate) fn clock_of(remake: &Remake) -> Option<UnixMillis> {
+    remake.steps.iter().find_map(|it| clock(&it.1, Some(remake.at)))
+}
+
+/// Those behind a table's present rows. An import has none.
+pub(crate) fn present(records: &dyn Records, table: &Table) -> Result<Vec<Applied>> {
+    if matches!(table.kind, TableKind::Imported(_)) {
+        return Ok(Vec::new());
+    }
+    let history = History::load(records, table.id)?;
+    of(records, &history, &history.bases(&summaries::current(records, table)?))
 }
 
 /// In each bundle, in the order in which they were applied.

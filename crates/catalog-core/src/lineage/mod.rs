@@ -11,6 +11,7 @@ pub mod half_rewritten;
 pub mod history;
 pub mod ingredients;
 pub mod inputs;
+pub mod lag;
 pub mod likeness;
 pub mod makers;
 pub mod moves;

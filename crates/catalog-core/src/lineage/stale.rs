@@ -28,11 +28,11 @@ use crate::{Records, Result};
 pub(crate) type Causes = BTreeMap<String, BundleSet>;
 
 /// Other tables only: an update's own is followed through the basis.
-fn direct(history: &History, applied: &[Applied]) -> Vec<Dependence> {
+pub(crate) fn direct(table: TableId, applied: &[Applied]) -> Vec<Dependence> {
     let mut all = Vec::new();
     for Applied { recipe, bundles, .. } in applied {
         for (inputs, is_whole) in [(&recipe.inputs, false), (&recipe.whole, true)] {
-            let others = inputs.iter().filter(|it| it.id != history.table);
+            let others = inputs.iter().filter(|it| it.id != table);
             let others = others.map(|it| Input { ancestry: Ancestry::default(), ..it.clone() });
             all.extend(others.map(|input| Dependence {
                 bundles: bundles.clone(),
@@ -45,12 +45,7 @@ fn direct(history: &History, applied: &[Applied]) -> Vec<Dependence> {
 }
 
 pub(crate) fn direct_of(records: &dyn Records, table: &Table) -> Result<Vec<Dependence>> {
-    if matches!(table.kind, TableKind::Imported(_)) {
-        return Ok(Vec::new());
-    }
-    let history = History::load(records, table.id)?;
-    let held = summaries::current(records, table)?;
-    Ok(direct(&history, &applied::of(records, &history, &history.bases(&held))?))
+    Ok(direct(table.id, &applied::present(records, table)?))
 }
 
 /// What `dependence` comes to, once the table that it names has given way to its heir.
@@ -200,7 +195,7 @@ pub(crate) fn outdated(
     let (records, mut causes) = (sources.records, other_meanings(history, applied, &[]));
     let mut note = |reason, bundles: &BundleSet| unite(&mut causes, reason, bundles);
     let inherited = records.all(keys::all_inherited(table.id))?;
-    let mut pending = direct(history, applied);
+    let mut pending = direct(history.table, applied);
     let mut own = pending.len();
     while let Some(dependence) = pending.pop() {
         let Dependence { bundles, input, .. } = &dependence;
@@ -304,7 +299,7 @@ fn outdated_through(
     let causes = outdated(sources, table, &history, &applied)?;
     let mut found = BundleSet::covering(causes.values().flat_map(BundleSet::ranges).copied());
     let is_between = |it: &Table| it.id != table.id && matches!(it.kind, TableKind::Target(_));
-    for Dependence { bundles, input, is_whole } in direct(&history, &applied) {
+    for Dependence { bundles, input, is_whole } in direct(table.id, &applied) {
         let Some(source) = sources.table(&input)?.filter(is_between) else { continue };
         let its = outdated_through(sources, &source, known)?;
         found = found.union(&if is_whole && !its.is_empty() {
@@ -361,7 +356,7 @@ impl<'a> Sources<'a> {
         Self { records, pinned, digests, tables, marks }
     }
 
-    fn table(&mut self, input: &Input) -> Result<Option<Table>> {
+    pub fn table(&mut self, input: &Input) -> Result<Option<Table>> {
         Ok(match self.tables.entry((input.name.clone(), input.id)) {
             Entry::Occupied(known) => known.get().clone(),
             Entry::Vacant(place) => {

@@ -8,6 +8,7 @@ mod order;
 mod replays;
 mod sources;
 mod sparing;
+mod stale_copies;
 
 use rebundle_model::api::nodes::Role;
 use rebundle_model::api::refresh::{RefreshStatus, Refreshed, StaleRange, TableState};
