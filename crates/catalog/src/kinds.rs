@@ -1,10 +1,10 @@
 //! Has workers read the text columns of the tables that were recorded without their kinds.
 
 use rebundle_catalog_core::{Command, Result, kinds, read};
-use rebundle_model::Problem;
 use rebundle_model::inspection::ReadDigits;
 use rebundle_model::inspection_link::Asker;
 use rebundle_model::table::TablePin;
+use rebundle_model::{Problem, TableId};
 use rebundle_sources::digits;
 
 use crate::inspector::batches;
@@ -21,6 +21,16 @@ pub async fn of_every_table(shared: &Shared) -> Result<()> {
         Some(it) => Err(Problem::unavailable(format!("`{}` changed while it was read", it.name))),
         None => Ok(()),
     }
+}
+
+/// Succeeds once this one is no such table.
+pub async fn of_table(shared: &Shared, id: TableId) -> Result<()> {
+    while let Some(table) =
+        stored::read(&shared.state, kinds::lacking).await?.into_iter().find(|it| it.id == id)
+    {
+        learn(shared, table).await?;
+    }
+    Ok(())
 }
 
 async fn learn(shared: &Shared, TablePin { id, version, columns, .. }: TablePin) -> Result<()> {

@@ -25,11 +25,25 @@ const PASSES_AT_ONCE: usize = 16;
 const RETRY_PAUSES: (Duration, Duration) = (Duration::from_secs(10), Duration::from_mins(10));
 /// How long a request waits to learn whether a file is back. Without it, its bundles are unknown.
 const RETRY_PATIENCE: Duration = Duration::from_secs(3);
+/// How long the answer to a restore waits for the kinds of its table's columns.
+const KINDS_PATIENCE: Duration = Duration::from_secs(5);
 
 /// So that the first run after an upgrade seldom has to wait, and the jobs of older runs can commit.
 pub async fn of_every_import(shared: Shared) {
+    until_done(&shared, || go_through_all(&shared)).await;
+}
+
+/// For a table that a restore has just brought back. The reading goes on if the request gives up.
+pub async fn wait_for_kinds(shared: &Shared, table: TableId) {
+    let shared = shared.clone();
+    let reading =
+        tokio::spawn(async move { until_done(&shared, || kinds::of_table(&shared, table)).await });
+    let _may_take_longer = timeout(KINDS_PATIENCE, reading).await;
+}
+
+async fn until_done<F: Future<Output = Result<()>>>(shared: &Shared, work: impl Fn() -> F) {
     let (mut pause, longest) = RETRY_PAUSES;
-    while let Err(problem) = go_through_all(&shared).await {
+    while let Err(problem) = work().await {
         tracing::warn!(%problem, "cannot count all imported files yet");
         if timeout(pause, shared.state.ended()).await.is_ok() {
             return;

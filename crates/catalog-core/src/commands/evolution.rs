@@ -153,7 +153,7 @@ impl Makers {
         if content.rows() > 0 {
             // A column that the run lacks is null in its rows.
             let theirs = numbers(&columns);
-            retype(table, |id, now| now.filter(|_| theirs.get(&id).is_none_or(|it| *it == now)));
+            retype(table, |id, now| theirs.get(&id).map_or(now, |it| mixed(now, *it)));
         }
         Ok(())
     }
@@ -171,7 +171,9 @@ fn widened(table: &Table, columns: &[Column]) -> Option<Vec<Column>> {
 /// undo it also takes back each added column that no bundle has.
 pub(crate) fn settle(txn: &mut Txn, table: &mut Table, run: &Run) -> Result<()> {
     let now = numbers(target_of(table).columns());
-    let is_lost = |(id, number): (&i32, &Option<_>)| number.is_some() && now.get(id) == Some(&None);
+    let is_lost = |(id, own): (&i32, &Option<_>)| {
+        now.get(id).is_some_and(|it| it != own && mixed(*it, *own) == *it)
+    };
     let is_undo = run.rolls_back.is_some();
     if !is_undo && !numbers(&run.opened.columns).iter().any(is_lost) {
         return Ok(());
@@ -195,11 +197,17 @@ pub(crate) fn settle(txn: &mut Txn, table: &mut Table, run: &Run) -> Result<()> 
     for maker in with_rows.collect::<BTreeSet<_>>() {
         for (id, number) in numbers(&makers[maker].0.opened.columns) {
             let so_far = shared.entry(id).or_insert(number);
-            *so_far = so_far.filter(|_| *so_far == number);
+            *so_far = mixed(*so_far, number);
         }
     }
     retype(table, |id, now| shared.get(&id).copied().unwrap_or(now));
     Ok(())
+}
+
+/// The kind of a column with rows of both. Without a kind, digits of bare hex would be read as decimal.
+fn mixed(a: Option<ColumnKind>, b: Option<ColumnKind>) -> Option<ColumnKind> {
+    let hex = Some(ColumnKind::BareHex);
+    if a == hex || b == hex { hex } else { a.filter(|_| a == b) }
 }
 
 fn target_of(table: &mut Table) -> &mut Target {

@@ -1,11 +1,12 @@
 //! Gives a table's text columns the kinds that it was recorded without.
 
-use rebundle_model::TableId;
+use rebundle_model::schema::ColumnKind::BareHex;
 use rebundle_model::schema::Digits;
 use rebundle_model::table::{TablePin, TableVersion};
+use rebundle_model::{RunSeq, TableId};
 
 use crate::state::keys;
-use crate::state::records::TableKind;
+use crate::state::records::{Table, TableKind};
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
 use crate::{Records, Result};
@@ -34,5 +35,26 @@ pub(crate) fn add(txn: &mut Txn, id: TableId, version: TableVersion, found: &Dig
     }
     table.has_kinds = true;
     txn.put(keys::table(id), &table);
+    if let TableKind::Target(target) = &table.kind {
+        let hex = target.columns().iter().filter(|it| found.kind(&it.name) == Some(BareHex));
+        hex.map(|it| it.id).try_for_each(|field| mark_runs(txn, &table, field))?;
+    }
+    Ok(())
+}
+
+/// A target's kinds follow those of its rows' runs, and an undo may bring back any run's.
+fn mark_runs(txn: &mut Txn, table: &Table, field: i32) -> Result<()> {
+    let writers = txn.all(keys::writers_after(table.id, RunSeq(0)))?.into_iter().map(|it| it.run);
+    let remakes = txn.all(keys::remakes(table.id))?.into_iter().map(|it| it.run);
+    let ids = Vec::from_iter(writers.chain(remakes));
+    for (id, run) in ids.iter().zip(txn.find_many(ids.iter().map(keys::run))?) {
+        if let Some(mut run) = run
+            && let Some(column) =
+                run.opened.columns.iter_mut().find(|it| it.id == field && it.kind.is_none())
+        {
+            column.kind = Some(BareHex);
+            txn.put(keys::run(id), &run);
+        }
+    }
     Ok(())
 }

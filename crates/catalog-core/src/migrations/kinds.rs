@@ -1,4 +1,6 @@
-//! Until format 7, an import did not record that a column is hex without `0x`.
+//! Until format 7, a table did not record that a column is hex without `0x`.
+
+use rebundle_model::schema::ColumnType;
 
 use super::{Next, Visit};
 use crate::Result;
@@ -8,10 +10,15 @@ use crate::state::txn::Txn;
 
 pub(super) fn read_again(txn: &mut Txn, visit: &Visit) -> Result<Next> {
     let table: Table = visit.record(txn)?;
-    if let TableKind::Imported(columns) = &table.kind
-        && table.has_kinds
-        && columns.iter().any(|it| it.kind.is_none() && it.ty.contains("Utf8"))
-    {
+    let has_plain_text = match &table.kind {
+        TableKind::Imported(columns) => {
+            columns.iter().any(|it| it.kind.is_none() && it.ty.contains("Utf8"))
+        }
+        TableKind::Target(target) => {
+            target.columns().iter().any(|it| it.kind.is_none() && it.ty == ColumnType::String)
+        }
+    };
+    if table.has_kinds && has_plain_text {
         txn.put(keys::table(table.id), &Table { has_kinds: false, ..table });
     }
     Ok(Next::Record)

@@ -202,3 +202,72 @@ fn an_upgrade_reads_the_text_of_earlier_imports_again() {
     let lacking = kinds::lacking(&catalog.state).unwrap();
     assert!(lacking.iter().any(|it| it.name.to_string() == "texts"));
 }
+
+#[test]
+fn a_restored_import_is_read_again_unless_its_kinds_were_logged() {
+    for is_old in [false, true] {
+        let mut catalog = Harness::new();
+        catalog.import("texts", &[0]).unwrap();
+        catalog.import("texts", &[0, 1]).unwrap();
+        let edits = catalog.state.records.iter_mut().filter(|it| it.0.starts_with("edit/"));
+        for (_, edit) in edits.filter(|_| is_old) {
+            *edit = String::from_utf8_lossy(edit).replace(r#","has_kinds":true"#, "").into_bytes();
+        }
+        catalog.restart();
+        catalog.restore_name("texts").unwrap();
+        assert_eq!(kinds::lacking(&catalog.state).unwrap().len(), usize::from(is_old));
+    }
+}
+
+const HEX: Option<ColumnKind> = Some(ColumnKind::BareHex);
+
+fn text(kind: Option<ColumnKind>) -> [Column; 1] {
+    [Column { kind, ..column("x", ColumnType::String) }]
+}
+
+#[test]
+fn a_column_is_bare_hex_while_any_of_its_rows_are() {
+    for other in [None, Some(ColumnKind::DecimalText)] {
+        let mut catalog = Harness::new();
+        catalog.write_with("first", 0..1, &text(other));
+        catalog.write_with("hex", 1..2, &text(HEX));
+        assert_eq!(catalog.more()[0].kind, HEX);
+        catalog.write_with("more", 2..3, &text(other));
+        assert_eq!(catalog.more()[0].kind, HEX);
+        catalog.write_with("mend", 1..2, &text(other));
+        assert_eq!(catalog.more()[0].kind, other);
+        catalog.roll_back("mend");
+        assert_eq!(catalog.more()[0].kind, HEX);
+    }
+}
+
+#[test]
+fn an_older_target_is_read_for_bare_hex_and_keeps_that_kind_with_its_rows() {
+    let mut catalog = Harness::new();
+    catalog.write_with("old", 0..1, &text(None));
+    catalog.migrate("bare-hex");
+    let table = kinds::lacking(&catalog.state).unwrap().pop().expect("it is to be read");
+    let found = Digits([("x".into(), Base::Hex)].into());
+    catalog.command(Command::AddKinds(table.id, table.version, found)).unwrap();
+    catalog.write_with("bad", 0..2, &text(HEX));
+    catalog.roll_back("bad");
+    assert_eq!(catalog.more()[0].kind, HEX);
+    catalog.write_with("prefixed", 0..1, &text(None));
+    assert_eq!(catalog.more()[0].kind, None);
+    catalog.roll_back("prefixed");
+    assert_eq!(catalog.more()[0].kind, HEX);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_older_rows_that_an_undo_brings_back_are_read_for_bare_hex() {
+    let mut catalog = Harness::new();
+    for run in ["bare", "prefixed"] {
+        catalog.write_with(run, 0..1, &text(None));
+    }
+    catalog.migrate("bare-hex");
+    let table = kinds::lacking(&catalog.state).unwrap().remove(0);
+    catalog.command(Command::AddKinds(table.id, table.version, Digits::default())).unwrap();
+    catalog.roll_back("prefixed");
+    assert_eq!(kinds::lacking(&catalog.state).unwrap().len(), 1, "known issue");
+}
