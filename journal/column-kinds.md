@@ -22,8 +22,8 @@ A column's kind is `uint256`, `int256`, `bytes`, `decimal_text` or [`bare_hex`](
 - Signed and unsigned order differ exactly when both values of the top bit meet. An untyped order fails then, and constants count.
 - An import reads each text column until a value rules it out, which for most is the first. A column is decimal if it has nothing but
   decimal numbers, and a shorter one than 64 digits. An append to such a column reads only the new files.
-- After an upgrade, workers read the text columns of older tables in the same way, once. No new run waits for that, since a missing
-  kind can only fail a bundle. An unfinished one does, before its [rows are checked](meaning-changes.md). It pinned its sources without
+- After an upgrade, workers read the text columns of older tables in the same way, once. No new run waits for that, so until then
+  it can [misread bare hex](bugs/upgraded-copy-lacks-bare-hex.md). An unfinished one does, before its [rows are checked](meaning-changes.md). It pinned its sources without
   kinds, so no resume would help. It takes those of each source that has not changed since.
 - A short quantity is read at any width. Its top bit is a sign only if its width is known, and otherwise a signed reading fails.
 
