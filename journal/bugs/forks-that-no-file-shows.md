@@ -9,7 +9,7 @@ files come from two chains, compares the bytes, and plays the commands. The othe
 | Case | Sound history | Harmful history | What happens |
 |---|---|---|---|
 | An append without `parent_hash` | The new blocks follow the source's last | They follow a fork of it, or are another chain's | It passes, as every daily append must |
-| Two sources without hashes take `--from-block` | Both were extracted on one fork | A reorg came between the two extractions | It passes, as every reorg must |
+| Two sources without hashes or [a shared column](two-reorgs-look-like-one.md) take `--from-block` | Both were extracted on one fork | A reorg came between the two extractions | It passes, as every reorg must |
 | One of them comes first, with unchanged rows | Those are the same on both forks | It was extracted just before the reorg | A join waits |
 | `--from-block` without files, a second time | A second reorg at that block | The first one's job is repeated | It needs `--replace` |
 | A block is empty after `--replace` | The fork began there | It began a block later, and the export has a hole | It needs `--blocks` |

@@ -8,7 +8,7 @@ kept its orphans.
 **Cause:** The tables between name the new export only in the bundles that they have made since. It counted as the old one's heir only
 if no bundle named that.
 
-**Fix:** Heirs are found bundle by bundle. Where no table between has the bundle, an equal import that has retracted it will do,
-unless the old one lacks it too.
+**Fix:** Heirs are found bundle by bundle. Where no table between has the bundle, the imports that those now follow will do.
+A first version took any equal import, and an independent review lost a bundle by one that nothing read.
 
 **Test:** `tables_far_below_a_move_follow_a_reorg_that_shortens_them`.

@@ -6,3 +6,4 @@
 - **Fix:** Where a run reads a bundle of an import in its present state and an earlier one, a table that is not stale counts as made from the present one.
 - **Test:** `a_joined_source_may_lose_and_gain_rows_that_a_table_between_never_used`
 - **Cost:** Such a run's open reads the histories of the tables above.
+- **Regression:** An independent review found that the submit and the open then disagreed on which states had been cleared. The submit now clears all: `a_join_to_the_copy_of_a_filter_follows_a_reorg_that_misses_that`.

@@ -15,3 +15,4 @@ arms of its last update. A table that is read whole is also compared with the ha
 
 **Cost:** No rows are read in a migration. So an old reorg without hashes stays unknown if its version has expired, or if it added
 blocks and changed no count, as a daily overlap does.
+To doubt all of those would block the joins of every source that overlaps. `known_issue_a_join_waits_for_an_earlier_reorg_that_changed_no_count` shows it.

@@ -17,3 +17,12 @@ missed, so only upserts do: `a_join_to_an_older_table_waits_for_a_fork_in_a_wide
 
 **Cost:** After a real reorg, such an upsert waits for the refresh, as it does with hashes. Each `--from-block` without hashes
 compares up to 10,000 blocks' rows.
+
+## By `--replace`, or in a deadline
+
+An independent review found two more ways. A `--replace` without hashes recorded nothing. Its rows are now compared too, and a change
+that begins within the last 1,000 blocks is recorded as a revision. That may be a correction, so it holds up only joins to a run's own
+target, until that is refreshed. And `expires_at` counted as an extraction's stamp, which names of deadlines no longer do. The tests are
+`an_upsert_waits_for_the_refresh_if_a_replacement_changes_only_the_last_blocks` and `an_upsert_waits_for_a_fork_in_a_deadline_and_not_for_a_new_stamp`.
+
+Still open: a fork that shows only in `updated_at` has the files of a daily overlap. Files that were overwritten in place are compared by their counts alone.

@@ -12,7 +12,7 @@ mod retraction;
 use std::collections::HashMap;
 
 use rebundle_catalog_core::censuses::{self, CensusId};
-use rebundle_catalog_core::chains::Renewal;
+use rebundle_catalog_core::chains::{Renewal, find_revision};
 use rebundle_catalog_core::records::Table;
 use rebundle_catalog_core::{
     Command, Edit, PagedImport, Records, Result, block_hashes, read, restore,
@@ -132,8 +132,12 @@ pub async fn check(
         }
         let (witnesses, divergence) =
             versions.hear(shared, caller, &again, retraction.is_some()).await?;
+        let (mut ends, mut mismatches) = (None, Default::default());
         if let Some(it) = &mut retraction {
+            mismatches = versions.mismatches(shared, caller, &witnesses, &again).await?;
             it.same_until = divergence.same_until(&again, &old.listing.coverage().known);
+        } else {
+            ends = versions.compare_ends(shared, caller, &again).await?;
         }
         let previous = table.clone();
         let covered = import.listing.coverage().blocks;
@@ -146,10 +150,15 @@ pub async fn check(
                 replaced,
                 declared,
                 divergence,
+                mismatches,
                 end: covered.end(),
                 counts: changed.iter().map(|it| (it.bundle, &it.census.rows)).collect(),
             };
             let testimony = witnesses.testimony(it, &previous, renewal)?;
+            if let Some(ends) = ends.filter(|_| retraction.is_none()) {
+                let censuses = changed.iter_mut().map(|it| (it.bundle, &mut it.census));
+                retraction = find_revision(it, &previous, (&again, ends), censuses)?;
+            }
             Ok((testimony, retraction, changed))
         };
         (testimony, retraction, changed) = stored::read(&shared.state, find).await?;

@@ -24,7 +24,7 @@ use crate::diff::DiffRows;
 use crate::digest::{DigestKey, RowDigest};
 use crate::hash_keys::HashInspection;
 use crate::job::DataFile;
-use crate::likeness::{CompareExports, Excerpt};
+use crate::likeness::{CompareExports, Excerpt, MatchValues};
 use crate::schema::{Column, ColumnType, Digits, SourceColumn};
 use crate::table::SourceFile;
 use crate::{BlockSet, BundleSet, Problem};
@@ -57,6 +57,8 @@ pub enum Inspection {
     FindLostValues(Box<FindLostValues>),
     #[from(CompareExports)]
     CompareExports(Box<CompareExports>),
+    #[from(MatchValues)]
+    MatchValues(Box<MatchValues>),
     #[from]
     SumValues(Excerpt),
     #[from(CountImport)]

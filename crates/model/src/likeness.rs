@@ -231,3 +231,16 @@ impl Question for CompareExports {
     /// Without the bundles whose files cannot be read.
     type Facts = BTreeMap<BundleId, Likeness>;
 }
+
+/// Finds where two datasets of a chain stop sharing the values of a column, as logs and transactions share their hashes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MatchValues {
+    /// Beside their block columns, both have the same names in the same order.
+    pub sides: [Excerpt; 2],
+    /// The blocks before this one show which values they share.
+    pub from: u64,
+}
+
+impl Question for MatchValues {
+    type Facts = Option<u64>;
+}

@@ -92,7 +92,13 @@ pub fn is_surely_stamp(column: &SourceColumn) -> bool {
         let ends = "(ed|_)at(_[mun]s)?|_on|_dt|version|time|timestamp|_ts|(ed|_)date|_id|modified|updated|batch|file|file_?name";
         Regex::new(&format!("(?i)^_|({ends})$")).expect("it is valid")
     });
-    is_stamp(&column.name.to_lowercase()) && (is_temporal(column) || END.is_match(&column.name))
+    static FUTURE: LazyLock<Regex> = LazyLock::new(|| {
+        let words = "expir|unlock|matur|vest|deadline|due_|starts_|ends_|opens_|closes_|settles_";
+        Regex::new(&format!("(?i)^([^_].*_)?({words})")).expect("it is valid")
+    });
+    is_stamp(&column.name.to_lowercase())
+        && !FUTURE.is_match(&column.name)
+        && (is_temporal(column) || END.is_match(&column.name))
 }
 
 pub fn may_be_stamp(column: &SourceColumn) -> bool {

@@ -53,3 +53,9 @@ fn an_import_of_part_of_a_bundle_can_vouch() {
     let commands = play(FIRST_SEED_WITH_REORGS + 88, Sabotaged(None)).commands;
     assert!(!commands.contains("may have a gap"), "{commands}");
 }
+
+#[test]
+#[should_panic(expected = "it has gained rows")]
+fn known_issue_a_refresh_goes_on_once_a_table_between_has_caught_up_with_the_same_rows() {
+    assert_eq!(play(9762, Sabotaged(None)).violation, None);
+}

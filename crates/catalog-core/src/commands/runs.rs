@@ -171,6 +171,10 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
             let ended = existing.as_ref().filter(|_| is_at_tip);
             let gone = ended.map(|it| arms::gone_after(txn, it, &request.bundles));
             let asked = asks::of(txn, mandate.as_deref(), redo)?;
+            let is_at_former_tip = existing
+                .as_ref()
+                .filter(|_| !is_at_tip)
+                .map(|it| asks::is_at_former_tip(txn, it, asked.as_ref(), &request.bundles));
             let stops_short = ended.map(|it| {
                 asks::stops_short(txn, it, (asked.as_ref(), is_update), &request.bundles)
             });
@@ -190,6 +194,7 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
                 may_read_clock: None,
                 edges: Some(edges),
                 is_at_tip,
+                is_at_former_tip: is_at_former_tip.transpose()?.unwrap_or_default(),
                 stops_short: stops_short.transpose()?.unwrap_or_default(),
                 left_behind: BundleSet::default(),
                 unwritten_input: unwritten::of_sources(txn, sources)?,

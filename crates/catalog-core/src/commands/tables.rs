@@ -116,6 +116,8 @@ pub fn import(
                 && Tree::of_version(txn, old.id, old.version)?.root == import.files.root
                 && coverage::of_import(txn, old.id, old.version)? == import.coverage
                 && !(is_first_try && retracted.is_some())
+                // Only a version can pass the doubt on to the other source.
+                && !(is_current && import.testimony.has_dispute())
                 && is_stamped_alike(
                     &Stamps::load(txn, old.id, old.version)?,
                     stamps,

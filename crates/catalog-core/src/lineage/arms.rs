@@ -57,7 +57,8 @@ pub(crate) fn among(
         read.push(behind.imports().map(|it| it.0).unique().collect_vec());
         now.inherit(&behind, &summaries::every_bundle());
     }
-    let (by_import, gone) = trace(records, table, blocks, Some(&now))?;
+    let tables = sources.iter().map(|it| it.0.0).collect_vec();
+    let (by_import, gone) = trace(records, table, blocks, Some((&now, &tables)))?;
     if by_import.is_empty() {
         return Ok(Shortening::default());
     }
@@ -108,7 +109,7 @@ fn trace(
     records: &dyn Records,
     table: TableId,
     blocks: &BlockSet,
-    now: Option<&Imports>,
+    now: Option<(&Imports, &[TableId])>,
 ) -> Result<(Voids, BlockSet)> {
     let (mut all, mut gone) = (Voids::default(), Vec::new());
     if blocks.is_empty() {
@@ -121,8 +122,9 @@ fn trace(
             let since = retracted::since(records, std::iter::once((import, stamps)), &its)?;
             voids.add(import, &since.intersection(blocks));
         }
-        if let Some(now) = now {
-            let of_heirs = retracted::behind_heirs(records, [&run.within(&its), now], &its)?;
+        if let Some((now, sources)) = now {
+            let of_heirs =
+                retracted::behind_heirs(records, [&run.within(&its), now], sources, &its)?;
             voids.extend(&of_heirs.within(blocks));
         }
         let since = voids.all();

@@ -3,14 +3,14 @@
 use rebundle_model::api::runs::Redo;
 use rebundle_model::refresh::{Ask, Mandate};
 use rebundle_model::table::TablePin;
-use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BlockSet, BundleSet};
+use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BlockSet, BundleSet, TableId};
 
 use crate::lineage::coverage;
 use crate::lineage::history::History;
 use crate::lineage::recipes::{self, onwards};
 use crate::state::records::Table;
 use crate::state::store::Typed;
-use crate::state::writers::Edges;
+use crate::state::writers::{Edges, Recipe};
 use crate::state::{keys, load, summaries};
 use crate::{Records, Result};
 
@@ -71,23 +71,56 @@ pub(crate) fn stops_short(
     bundles: &BundleSet,
 ) -> Result<bool> {
     let end = BlockSet::from(bundles).end();
-    let next = BlockRange { start: end, end: end.saturating_add(1) };
-    let goes_on = |it: &Table| Result::Ok(coverage::of(records, it)?.blocks.end() > end);
-    let is_open = |it: &Ask| it.blocks.intersects(&onwards(u64::MAX / 2));
-    if asked.is_none_or(is_open) || is_update && !goes_on(table)? {
+    if asked.is_none_or(is_open) || is_update && !goes_on(records, table, end)? {
         return Ok(false);
     }
+    function_can_pass(records, table, end)
+}
+
+/// Whether a run's `--blocks` name an end that neither the table nor its function so far passes.
+pub(crate) fn is_at_former_tip(
+    records: &dyn Records,
+    table: &Table,
+    asked: Option<&Ask>,
+    bundles: &BundleSet,
+) -> Result<bool> {
+    let end = BlockSet::from(bundles).end();
+    Ok(!(asked.is_none_or(is_open)
+        || goes_on(records, table, end)?
+        || function_can_pass(records, table, end)?))
+}
+
+/// Of the function that a table has for the blocks from that `end` on.
+fn function_can_pass(records: &dyn Records, table: &Table, end: u64) -> Result<bool> {
+    let next = BlockRange { start: end, end: end.saturating_add(1) };
     let history = History::load(records, table.id)?;
     let recipes = recipes::of(records, &history)?;
     let doubted = recipes.unknown.iter().map(|it| (&it.claimed, &it.bundles));
     let runs = recipes.bundles.iter().chain(doubted).filter(|it| it.1.overlaps(next));
-    let inputs = runs.flat_map(|it| it.0).flat_map(|it| &history.recipe(*it).inputs);
+    can_pass(records, table.id, runs.flat_map(|it| it.0).map(|it| history.recipe(*it)), end)
+}
+
+/// Whether these functions of a `table` have sources, and all of those now go beyond that `end`.
+pub(crate) fn can_pass<'a>(
+    records: &dyn Records,
+    table: TableId,
+    recipes: impl IntoIterator<Item = &'a Recipe>,
+    end: u64,
+) -> Result<bool> {
     let mut has_source = false;
-    for input in inputs.filter(|it| it.id != table.id) {
+    for input in recipes.into_iter().flat_map(|it| &it.inputs).filter(|it| it.id != table) {
         match input.table_now(records)? {
-            Some(source) if goes_on(&source)? => has_source = true,
+            Some(source) if goes_on(records, &source, end)? => has_source = true,
             Some(_) | None => return Ok(false),
         }
     }
     Ok(has_source)
+}
+
+fn goes_on(records: &dyn Records, table: &Table, end: u64) -> Result<bool> {
+    Ok(coverage::of(records, table)?.blocks.end() > end)
+}
+
+pub(crate) fn is_open(ask: &Ask) -> bool {
+    ask.blocks.intersects(&onwards(u64::MAX / 2))
 }

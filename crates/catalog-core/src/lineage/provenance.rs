@@ -1,5 +1,7 @@
 //! Puts together the [`Provenance`] of rows that are about to be read.
 
+pub(crate) mod followed;
+
 use itertools::Itertools;
 use rebundle_model::flow::Flow;
 use rebundle_model::table::TableVersion;
@@ -118,14 +120,25 @@ fn reconciled(
                 now.map(|it| it.bundles().difference(&it.shared_with(stamps))).unwrap_or_default();
             if !same.is_empty() {
                 let subject = ("fresh", pin, xxh3_128(format!("{present:?} {same:?}").as_bytes()));
-                same = long_read(records, same.len(), subject, move |it| {
-                    stale::fresh(it, pin, &same)
-                })?;
+                same = long_read(records, same.len(), subject, move |it| fresh(it, pin, &same))?;
             }
             found.add(id, name, dataset, stamps.within(&stamps.bundles().difference(&same)));
         }
     }
     Ok(found)
+}
+
+/// Those of `bundles` in which a target has the rows that the present states of its imports would give it.
+fn fresh(
+    records: &dyn Records,
+    pin: (TableId, TableVersion),
+    bundles: &BundleSet,
+) -> Result<BundleSet> {
+    let found = stale::fresh(records, pin, bundles)?;
+    if found.is_empty() {
+        return Ok(found);
+    }
+    Ok(found.difference(&followed::parted(records, &retained(records, pin.0, pin.1)?)?))
 }
 
 /// Of a run with this `flow`, over these `bundles` of its `sources`.

@@ -260,7 +260,7 @@ impl<'a> Claims<'a> {
     }
 
     fn touches_the_end(&self, run: &Standing) -> bool {
-        run.span().start <= self.reached || run.recipe.is_at_tip
+        run.span().start <= self.reached || run.recipe.is_at_tip || run.recipe.is_at_former_tip
     }
 
     fn reaches_the_end(&self, run: &Standing, asked: &BundleSet) -> bool {

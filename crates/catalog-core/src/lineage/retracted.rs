@@ -9,6 +9,7 @@ use rebundle_model::table::TablePin;
 use rebundle_model::{BlockSet, BundleId, BundleSet, RunId, TableId};
 use xxhash_rust::xxh3::xxh3_128;
 
+use crate::lineage::provenance::followed;
 use crate::lineage::{coverage, ingredients};
 use crate::state::censuses::{CensusId, Stamps};
 use crate::state::long_reads::long_read;
@@ -288,10 +289,11 @@ pub(crate) fn from_heirs(
 }
 
 /// [Those](from_heirs) in these `bundles` of the `old` imports, under each that is no longer read there `now`, and
-/// under its heir.
+/// under its heir. That is one of those `now`, or one that their `sources` follow.
 pub(crate) fn behind_heirs(
     records: &dyn Records,
     [old, now]: [&Imports; 2],
+    sources: &[TableId],
     bundles: &BundleSet,
 ) -> Result<Voids> {
     let (mut found, of) = (Voids::default(), Imports::bundles_of);
@@ -299,13 +301,13 @@ pub(crate) fn behind_heirs(
     if old.iter().all(|it| unread(it.0).is_empty()) {
         return Ok(found);
     }
-    let mut live = load::tables(records)?;
-    live.retain(|it| matches!(it.kind, TableKind::Imported(_)));
-    let present = |import| match live.iter().find(|it| it.id == import) {
+    let mut heirs = followed::by_any(records, sources.iter().copied())?;
+    heirs.extend(now.iter().map(|it| it.0));
+    let present = |import| match load::whole_table(records, import)? {
         Some(it) => Stamps::load(records, import, it.version).map(|it| it.bundles()),
         None => Ok(summaries::every_bundle()),
     };
-    for heir in BTreeSet::from_iter(now.iter().map(|it| it.0).chain(live.iter().map(|it| it.id))) {
+    for heir in heirs {
         let retracted = Retractions::load(records, heir)?.bundles().difference(&of(old, heir));
         for (import, stamps) in stamps(old) {
             let mut reached = retracted.intersection(&unread(import));
@@ -342,6 +344,12 @@ pub(crate) fn unchanged(
     without(records, read, blocks, Retraction::changed)
 }
 
+/// Those of its blocks that have been [revised](Retraction::revised) since.
+pub(crate) fn revised(records: &dyn Records, read: (TableId, &Stamps)) -> Result<BlockSet> {
+    let all = BlockSet::from(&read.1.bundles());
+    Ok(all.difference(&without(records, read, &all, |it| it.revised.clone())?))
+}
+
 fn without(
     records: &dyn Records,
     read @ (import, stamps): (TableId, &Stamps),
@@ -349,9 +357,10 @@ fn without(
     gone: fn(&Retraction) -> BlockSet,
 ) -> Result<BlockSet> {
     let (retractions, mut left) = (Retractions::load(records, import)?, blocks.clone());
-    let reached = retractions.bundles().intersection(&blocks.bundles());
+    let reached =
+        retractions.bundles().union(&retractions.revised()).intersection(&blocks.bundles());
     for bundle in stamps.within(&reached).bundles().iter() {
-        for (_, it) in retractions.after(bundle, census(records, read, bundle)?.as_ref()) {
+        for (_, it) in retractions.unseen(bundle, census(records, read, bundle)?.as_ref()) {
             left = left.difference(&gone(it).intersection(&bundle.blocks().into()));
         }
     }

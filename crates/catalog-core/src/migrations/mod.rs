@@ -11,6 +11,7 @@ mod indexes;
 mod kinds;
 mod lineage;
 mod listings;
+mod patches;
 mod paths;
 mod per_bundle;
 mod provenance;
@@ -61,4 +62,5 @@ pub const MIGRATIONS: &[Migration] = &[
     Migration::new("witnesses", "table/", witnesses::of_import),
     Migration::new("replayed-arms", "run/", replayed_arms::of_run),
     Migration::new("path-notes", paths::FORGOTTEN, runner::delete),
+    Migration::new("patches", "writer/", patches::of_writer),
 ];

@@ -51,6 +51,9 @@ pub struct Retraction {
     /// Its blocks before this one came again with the same hashes, or else with the same rows.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub same_until: Option<u64>,
+    /// It took none, but these last blocks came again with other rows and no hashes. That may be a reorg, or a correction.
+    #[serde(default, skip_serializing_if = "BlockSet::is_empty")]
+    pub revised: BlockSet,
 }
 
 impl Retraction {
@@ -66,6 +69,7 @@ impl Retraction {
             former,
             uncompared,
             same_until: None,
+            revised: BlockSet::default(),
         }
     }
 
@@ -153,8 +157,8 @@ impl Retractions {
         let mut undos = Vec::new();
         for (at, made) in all.0.iter_mut().enumerate().filter(|it| it.1.undoes.is_none()) {
             if made.version.take_if(|it| *it > earlier).is_some() {
-                let rehashed = made.retraction.rehashed.clone();
-                let retraction = Retraction { rehashed, ..Retraction::of(made.retraction.blocks) };
+                let Retraction { blocks, rehashed, revised, .. } = made.retraction.clone();
+                let retraction = Retraction { rehashed, revised, ..Retraction::of(blocks) };
                 undos.push(Made { retraction, version: Some(import.version), undoes: Some(at) });
             }
         }
@@ -189,6 +193,10 @@ impl Retractions {
         BundleSet::covering(self.standing().flat_map(|it| it.taken().ranges().to_vec()))
     }
 
+    pub(crate) fn revised(&self) -> BundleSet {
+        BundleSet::covering(self.standing().flat_map(|it| it.revised.ranges()).copied())
+    }
+
     /// The one that this version declared.
     pub(crate) fn of_version(&self, version: TableVersion) -> Option<&Retraction> {
         self.0
@@ -201,13 +209,22 @@ impl Retractions {
     /// Each with its place.
     fn reaching(&self, bundle: BundleId) -> impl Iterator<Item = (usize, &Made)> {
         self.0.iter().enumerate().filter(move |(_, it)| match &it.retraction.rehashed {
-            Some(blocks) => blocks.overlaps(bundle.blocks()),
+            Some(blocks) => blocks.union(&it.retraction.revised).overlaps(bundle.blocks()),
             None => BundleSet::covering([it.retraction.blocks]).contains(bundle),
         })
     }
 
     /// Those that have taken blocks of a bundle since it had this census.
     pub(crate) fn after(
+        &self,
+        bundle: BundleId,
+        census: Option<&Census>,
+    ) -> Vec<(usize, &Retraction)> {
+        self.unseen(bundle, census).into_iter().filter(|it| it.1.revised.is_empty()).collect()
+    }
+
+    /// With those that have only [revised](Retraction::revised) any.
+    pub(crate) fn unseen(
         &self,
         bundle: BundleId,
         census: Option<&Census>,

@@ -24,6 +24,8 @@ pub struct Witness {
     pub overlapped: BlockSet,
     /// Its own version that has had those blocks from the same round of extractions.
     pub cleared: Option<(TableVersion, BlockSet)>,
+    /// Its values show that it has these from another fork, whichever reorgs it has taken.
+    pub disputed: BlockSet,
 }
 
 /// What one version of an import says of its chain's forks.
@@ -121,12 +123,17 @@ impl Testimony {
         })
     }
 
+    pub(crate) fn has_dispute(&self) -> bool {
+        self.witnesses.iter().any(|it| !it.disputed.is_empty())
+    }
+
     /// For a new version of the `import`.
     pub(crate) fn record(&self, txn: &mut Txn, import: &Table) -> Result<()> {
         let Witnessed(mut followed) = Witnessed::load(txn, import.id)?;
         followed.retain(|it| !it.uncleared(&it.signs).intersection(&self.forked).is_empty());
         self.clear(txn, import)?;
-        for Witness { import: id, blocks, signs, overlapped, cleared } in &self.witnesses {
+        for Witness { import: id, blocks, signs, overlapped, cleared, disputed } in &self.witnesses
+        {
             let mut reorg = WitnessedReorg {
                 taken_by: (import.id, import.version),
                 renewed: self.renewed.clone(),
@@ -144,6 +151,9 @@ impl Testimony {
                     reorg.cleared.push((it.taken_by.1, it.renewed.clone()));
                 }
             }
+            (reorg.blocks, reorg.signs) =
+                (reorg.blocks.union(disputed), reorg.signs.union(disputed));
+            reorg.cleared.iter_mut().for_each(|it| it.1 = it.1.difference(disputed));
             Witnessed::edit(txn, *id, |all| {
                 all.push(reorg);
                 let mut harmless = all.iter().positions(|it| it.blocks.is_empty());

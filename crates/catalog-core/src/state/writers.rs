@@ -70,6 +70,9 @@ pub struct Recipe {
     /// Though at that tip, it named an end that the table's earlier sources passed.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub stops_short: bool,
+    /// Though not at that tip, it named an end that neither the table nor its earlier sources passed.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_at_former_tip: bool,
     /// Of its rows' blocks.
     #[serde(default, skip_serializing_if = "Drift::is_unknown")]
     pub drift: Drift,

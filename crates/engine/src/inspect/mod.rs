@@ -82,6 +82,7 @@ pub(crate) async fn inspect_with(
             answer(*it, |it| rebundle_sources::lost_values::find(&store, it)).await
         }
         Inspection::CompareExports(it) => answer(*it, |it| likeness::compare(&store, it)).await,
+        Inspection::MatchValues(it) => answer(*it, |it| likeness::first_mismatch(&store, it)).await,
         Inspection::SumValues(it) => answer(it, |it| likeness::sums(&store, it)).await,
         Inspection::CompareRows(it) => {
             answer(it, |it| comparisons::of_bundles(&store, room.budget().operators(), it)).await

@@ -5,6 +5,7 @@
 mod blanks;
 mod hashes;
 mod rows;
+mod shared_values;
 mod sums;
 
 use std::collections::BTreeMap;
@@ -15,6 +16,7 @@ use rebundle_model::likeness::{CompareExports, Excerpt, Likeness, Measure, Pairi
 use rebundle_model::schema::SourceColumn;
 use rebundle_model::{BundleId, BundleSet};
 
+pub use self::shared_values::first_mismatch;
 pub use self::sums::sums;
 use self::sums::value_columns;
 use crate::columns::find;

@@ -84,7 +84,7 @@ impl Chain {
     }
 
     /// Each row's block, index and fork.
-    fn rows(&self, dataset: Dataset, blocks: Range<usize>) -> impl Iterator<Item = Row> {
+    pub fn rows(&self, dataset: Dataset, blocks: Range<usize>) -> impl Iterator<Item = Row> {
         blocks.flat_map(move |block| {
             let count = match dataset {
                 Dataset::Blocks => 1,

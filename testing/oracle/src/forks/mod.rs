@@ -182,8 +182,11 @@ impl Game {
         let folder = "x".repeat(self.exports);
         self.chain.export(source, blocks.clone(), &self.cluster.path(&folder));
         let mut line = format!("import {} {folder} {options}", source.dataset);
-        // A name that ends with a multiple of 1,000 does not claim that block.
-        let is_named = source.has_ranged_names && blocks.end % 1000 != 1;
+        // A name that ends with a multiple of 1,000 claims that block only if it is its first, or has a row.
+        let has_last =
+            || self.chain.rows(source.dataset, blocks.end - 1..blocks.end).next().is_some();
+        let is_named =
+            source.has_ranged_names && (blocks.end % 1000 != 1 || blocks.len() == 1 || has_last());
         if !is_named && !blocks.is_empty() || options == "--replace" {
             write!(line, " --blocks {}:{}", blocks.start, blocks.end).unwrap();
         }

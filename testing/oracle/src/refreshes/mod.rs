@@ -157,7 +157,14 @@ impl Game<'_> {
 
     fn note_held(&mut self) {
         let held = |name: &Name| {
-            (*name, (0..BUNDLES).filter(|it| !self.rows(*name, *it).is_empty()).collect())
+            // An import also has the bundles that it declares, and has no rows of.
+            let declared = self.imports.get(name).map_or(0, Vec::len);
+            (
+                *name,
+                (0..BUNDLES)
+                    .filter(|it| *it < declared || !self.rows(*name, *it).is_empty())
+                    .collect(),
+            )
         };
         self.model.held = self.tables.keys().map(held).collect();
     }
@@ -379,8 +386,7 @@ impl Game<'_> {
                     && self.model.rows(&self.imports, table, bundle).is_none()
             };
             let has_rival = self.model.has_rival(table);
-            let reached = began_with.values().chain(self.imports.values()).map(Vec::len).max();
-            let is_cut_off = (0..reached.unwrap_or(0)).any(|it| self.model.is_cut_off(table, it));
+            let is_cut_off = named_bundles(cause).any(|it| self.model.is_cut_off(table, it));
             let causes = [
                 ("is blocked", true),
                 (

@@ -66,6 +66,12 @@ pub enum Ground {
 }
 
 impl Recipe {
+    /// One that is read whole gives a run no blocks.
+    fn bundled_sources(&self) -> &[Name] {
+        let Function { shape, sources, .. } = &self.function;
+        if *shape == Shape::Ahead { &sources[..1] } else { sources }
+    }
+
     fn is_update(&self) -> bool {
         self.function.sources.contains(&self.into)
     }
@@ -140,9 +146,8 @@ impl Model {
 
     fn add(&mut self, id: impl ToString, table: usize, work: Work, outcome: &Outcome) {
         let (id, (bundles, wrote, has_committed)) = (id.to_string(), Default::default());
-        let sources = if let Work::Function(it) = &work { &it.function.sources[..] } else { &[] };
-        let held =
-            || sources.iter().filter(|it| **it != Name::List).filter_map(|it| self.held.get(it));
+        let sources = if let Work::Function(it) = &work { it.bundled_sources() } else { &[] };
+        let held = || sources.iter().filter_map(|it| self.held.get(it));
         let is_at_tip = held().any(|it| it.last() <= outcome.bundles.last());
         let stops_short =
             matches!(&work, Work::Function(it) if self.stops_short(table, it, &outcome.bundles));
@@ -170,9 +175,9 @@ impl Model {
         let Some((name, &last)) = name.zip(bundles.last()) else { return false };
         let goes_on = |it: &Name| self.held.get(it).is_some_and(|it| it.last() > Some(&last));
         let before = self.recipe(name, last + 1);
-        let sources = before.iter().flat_map(|(_, Recipe { function, into, .. })| {
-            function.sources.iter().filter(move |it| ![*into, Name::List].contains(it))
-        });
+        let sources = before
+            .iter()
+            .flat_map(|(_, its)| its.bundled_sources().iter().filter(|it| **it != its.into));
         !recipe.asked.contains(&(BUNDLES - 1))
             && !before.is_empty()
             && sources.chain(recipe.is_update().then_some(&name)).all(goes_on)

@@ -1,7 +1,7 @@
 //! The functions that analysts run, as SQL and as what that SQL means.
 
 use itertools::Itertools;
-use rebundle_model::flow::{Aggregation, ColumnFlow, Flow, Origin, Part};
+use rebundle_model::flow::{Aggregation, ColumnFlow, Drift, Flow, Origin, Part};
 
 use super::Name;
 use super::chain::{BUNDLE_BLOCKS, Chain, NULL, Row, in_blocks};
@@ -107,10 +107,16 @@ impl Shape {
                 },
             )
         });
+        let block = ColumnFlow {
+            from: [column(0, "block_number")].into(),
+            drift: Drift::Fixed,
+            ..ColumnFlow::default()
+        };
+        let block = (self == Self::Ahead).then(|| ("block_number".into(), block));
         Flow {
             rows: rows.into_iter().flatten().collect(),
             repeats: repeated.into_iter().collect(),
-            columns: columns.into(),
+            columns: columns.into_iter().chain(block).collect(),
             meetings: (self.sources() > 1 && !matches!(self, Self::Union | Self::Ahead))
                 .then_some((0, 1))
                 .into_iter()

@@ -48,11 +48,14 @@ impl Check<'_> {
             let mut found = self.all_forks(pair, bundles)?;
             found.retain(|it| it.evidence == Evidence::FewHashes);
             for pair in [[a, b], [b, a]] {
-                match upsert.filter(|it| it.0 == pair[1].table.id).map(|it| it.1) {
-                    Some(Upsert::OfRows) => {}
-                    Some(Upsert::OfValues) => found.extend(self.unfollowed(pair, bundles, true)?),
-                    None => found.extend(self.unfollowed(pair, bundles, false)?),
-                }
+                let id = pair[1].table.id;
+                let part = match upsert.filter(|it| it.0 == id).map(|it| it.1) {
+                    Some(Upsert::OfRows) => continue,
+                    Some(Upsert::OfValues) => Part::Upserted,
+                    None if target.is_some_and(|it| it.id == id) => Part::Target,
+                    None => Part::Source,
+                };
+                found.extend(self.unfollowed(pair, bundles, part)?);
             }
             if let Some(fork) = found.first().filter(|_| is_whole && apart.is_some()) {
                 return Err(fork.refusal().hint(fork.way_on()));
@@ -67,27 +70,26 @@ impl Check<'_> {
         &self,
         [first, second]: [&Source; 2],
         bundles: &BundleSet,
-        may_overlap: bool,
+        part: Part,
     ) -> Result<Vec<Fork>> {
         let behind = |pin: (TableId, TableVersion)| {
             provenance::of_run(self.records, &[pin], pin.0, bundles).map(|it| it.kept)
         };
         let ahead = behind((first.table.id, first.version))?;
         let lagging = behind((second.table.id, second.version))?;
-        let find = |stale| self.lags([(first, &ahead), (second, &lagging)], stale, may_overlap);
+        let find = |stale| self.lags([(first, &ahead), (second, &lagging)], stale, part);
         match find([every_bundle(), every_bundle()])?[..] {
             [] => Ok(Vec::new()),
             _ => find([self.stale_in(first)?, self.stale_in(second)?]),
         }
     }
 
-    /// Bundles that are not `stale` have the rows of the present imports. If they `may_overlap`, blocks that
-    /// came again unchanged are no reorg.
+    /// Bundles that are not `stale` have the rows of the present imports.
     fn lags(
         &self,
         [(first, ahead), (second, lagging)]: [(&Source, &Imports); 2],
         stale: [BundleSet; 2],
-        may_overlap: bool,
+        part: Part,
     ) -> Result<Vec<Fork>> {
         let (records, mut old, mut found) = (self.records, Imports::default(), Vec::new());
         old.extend(lagging, &stale[1]);
@@ -96,9 +98,18 @@ impl Check<'_> {
             iproduct!(ahead.iter(), lagging.iter().collect_vec())
         {
             let mut blocks = orphans.of(&[other]);
-            if own == other && may_overlap {
-                blocks = blocks.difference(&retracted::unchanged(records, (other, its), &blocks)?);
-            } else if own != other {
+            if own == other {
+                if part == Part::Upserted {
+                    blocks =
+                        blocks.difference(&retracted::unchanged(records, (other, its), &blocks)?);
+                }
+                if part != Part::Source {
+                    let revised =
+                        |it: &Stamps, stale| retracted::revised(records, (own, &it.within(stale)));
+                    blocks = blocks
+                        .union(&revised(its, &stale[1])?.difference(&revised(read, &stale[0])?));
+                }
+            } else {
                 let Witnessed(mut reorgs) = Witnessed::load(records, other)?;
                 let retractions = Retractions::load(records, own)?;
                 reorgs.retain(|it| it.taken_by.0 == own && retractions.stands(it.taken_by.1));
@@ -131,6 +142,16 @@ impl Check<'_> {
         }
         Ok(found)
     }
+}
+
+/// That of a source which may lag.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Part {
+    Source,
+    /// It also waits for blocks that may have had a reorg, since an update would keep their old values.
+    Target,
+    /// Likewise, but not for those that came again unchanged.
+    Upserted,
 }
 
 /// A function in which other sources' rows take the place of its target's.

@@ -11,7 +11,8 @@ use rebundle_model::{BundleSet, Problem, TableId, list_ranges};
 use super::input::Input;
 use super::{Check, Source};
 use crate::Result;
-use crate::lineage::{coverage, provenance};
+use crate::lineage::coverage;
+use crate::lineage::provenance::{self, followed};
 use crate::state::provenance::Imports;
 use crate::state::records::{Table, TableKind};
 use crate::state::retractions::Retractions;
@@ -59,7 +60,8 @@ impl Check<'_> {
     fn stale_at(&self, table: &Table, version: TableVersion) -> Result<BundleSet> {
         let is_present = version == table.version && table.retired.is_none();
         let stale = match table.kind {
-            TableKind::Target(_) if is_present => (self.stale)(self.records, &table.name)?,
+            TableKind::Target(_) if is_present => (self.stale)(self.records, &table.name)?
+                .union(&followed::parted(self.records, table)?),
             _ => every_bundle(),
         };
         // A table without blocks has one bundle, which is made from all.

@@ -15,6 +15,7 @@ mod mixed;
 mod orphans;
 mod overwrites;
 mod retracted;
+mod revisions;
 mod rows;
 mod spanned;
 mod succession;
@@ -37,6 +38,7 @@ use self::input::Input;
 use self::overwrites::Update;
 pub(crate) use self::retracted::Orphans;
 use self::retracted::Way;
+pub use self::revisions::{find_revision, unsettled};
 use self::whole::Whole;
 pub use self::witnesses::{Renewal, Witnesses, divergence};
 use crate::lineage::givers::{Givers, Planned};
@@ -424,7 +426,8 @@ impl<'a> Check<'a> {
             return Ok(Err(cause));
         }
         self.refuse_orphans(target, &old, new, &bundles.difference(gaps))?;
-        Ok(Ok(clearance(&old, new, &bundles)))
+        // Of two states of an import, the open may count only the later.
+        Ok(Ok(clearance(&old, if new.len() > 1 { &[] } else { new }, &bundles)))
     }
 }
 

@@ -2,6 +2,7 @@
 //!
 //! Only blocks that come with other hashes, or else with other rows, show that an import has taken one.
 
+use std::collections::BTreeMap;
 use std::iter::zip;
 
 use itertools::{Itertools, iproduct, izip};
@@ -15,7 +16,7 @@ use crate::state::censuses::Stamps;
 use crate::state::keys;
 use crate::state::provenance::Imports;
 use crate::state::records::{Table, TableKind};
-use crate::state::retractions::Retraction;
+use crate::state::retractions::{Retraction, Retractions};
 use crate::state::store::Typed;
 use crate::state::thresholds::lowered;
 use crate::state::witnesses::{Testimony, Witness, Witnessed, WitnessedReorg};
@@ -32,6 +33,8 @@ pub struct Renewal<'a> {
     /// Those that the user names in `--blocks`, or replaces by `--replace`.
     pub declared: BlockSet,
     pub divergence: Divergence,
+    /// Each witness whose reorg it follows with values that do not match, and the first block of those.
+    pub mismatches: BTreeMap<TableId, u64>,
     /// Where its blocks end.
     pub end: u64,
     /// Of the bundles that it changes.
@@ -39,7 +42,7 @@ pub struct Renewal<'a> {
 }
 
 /// The other imports that name a chain of one, where either lacks hashes.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Witnesses(Vec<[Input; 2]>);
 
 impl Witnesses {
@@ -67,6 +70,26 @@ impl Witnesses {
         self.0.is_empty()
     }
 
+    /// Those whose reorgs have left rows of the `import` in doubt, each with those blocks.
+    pub fn ahead_of(
+        &self,
+        records: &dyn Records,
+        import: TableId,
+    ) -> Result<Vec<(Table, BlockSet)>> {
+        let (Witnessed(heard), mut found) = (Witnessed::load(records, import)?, Vec::new());
+        for id in self.imports() {
+            let retractions = Retractions::load(records, id)?;
+            let its =
+                heard.iter().filter(|it| it.taken_by.0 == id && retractions.stands(it.taken_by.1));
+            let blocks =
+                its.fold(BlockSet::default(), |all, it| all.union(&it.uncleared(&it.blocks)));
+            if !blocks.is_empty() {
+                found.push((records.require(&keys::table(id))?, blocks));
+            }
+        }
+        Ok(found)
+    }
+
     /// Of the version that follows the `previous` one.
     pub fn testimony(
         &self,
@@ -74,8 +97,15 @@ impl Witnesses {
         previous: &Table,
         renewal: Renewal,
     ) -> Result<Testimony> {
-        let Renewal { retraction, mut replaced, declared: mut renewed, divergence, end, counts } =
-            renewal;
+        let Renewal {
+            retraction,
+            mut replaced,
+            declared: mut renewed,
+            divergence,
+            mismatches,
+            end,
+            counts,
+        } = renewal;
         let Divergence { last_same, first_change, unread } = divergence;
         let from = retraction.filter(|it| it.is_declared()).map(|it| it.blocks.start);
         renewed = renewed.union(&from.map(onwards).into_iter().collect());
@@ -153,7 +183,16 @@ impl Witnesses {
             } else {
                 BlockSet::default()
             };
-            witnesses.push(Witness { import: its.import, signs, blocks, overlapped, cleared });
+            let disputed = BlockSet::from_iter(mismatches.get(&its.import).map(|it| onwards(*it)))
+                .intersection(&has.into());
+            witnesses.push(Witness {
+                import: its.import,
+                signs,
+                blocks,
+                overlapped,
+                cleared,
+                disputed,
+            });
         }
         let Some(start) = first.or(unshown) else {
             return Ok(Testimony { renewed, witnesses, end, ..Testimony::default() });

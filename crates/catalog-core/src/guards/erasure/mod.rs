@@ -152,7 +152,7 @@ fn of_whole_tables(
         }
         spanned.add(&old.spanned, &new.spanned);
     }
-    spanned.shortfall(records, &new.spanned)
+    spanned.shortfall(records, new)
 }
 
 pub fn publish_refusal(new: &TableName, old: &TableName, shortfall: &Shortfall) -> Problem {
@@ -272,8 +272,8 @@ fn judge(
             _ => rule(&found)?,
         };
         if let Finding::DependsOnOutput(watches) = &mut finding {
-            let emptied = emptied(records, replacement, &found)?;
             for it in watches.iter_mut().filter(|it| it.stake == Stake::Rows) {
+                let emptied = emptied(records, replacement, &found, &it.shortfall.import)?;
                 it.shortfall.blocks = it.shortfall.blocks.difference(&emptied);
             }
             watches.retain(|it| !it.shortfall.blocks.is_empty());
@@ -340,10 +340,12 @@ fn leave_out_retracted(
 }
 
 /// The blocks that have been retracted from an import which is read again, and in which that has no rows now.
+/// In a union, that must be the `watched` one.
 fn emptied(
     records: &dyn Records,
     it: &Replacement,
     censuses: &[Option<Census>],
+    watched: &TableName,
 ) -> Result<BlockSet> {
     let (before, now) = censuses.split_at(it.before.len());
     let mut found = BlockSet::default();
@@ -352,6 +354,9 @@ fn emptied(
         else {
             continue;
         };
+        if is.name != *watched && (it.arms.len() > 1 || !it.voids.is_empty()) {
+            continue;
+        }
         let since = Retractions::load(records, is.import)?.since(it.bundle, had.as_ref());
         let retracted = since.unwrap_or_default().union(&it.voids.of(&[is.import]));
         let empty = zip(it.bundle.first_block().., has.rows.unpack()).filter(|it| it.1 == 0);

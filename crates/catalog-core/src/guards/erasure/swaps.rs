@@ -80,7 +80,7 @@ impl Swaps {
             lacking.difference(&retracted::behind(records, &old.provenance, &lacking.bundles())?);
         if !lacking.is_empty() {
             let [had, now] = [&old, &behind].map(|it| it.provenance.within(&every_bundle()));
-            let of_heirs = retracted::behind_heirs(records, [&had, &now], &lacking.bundles())?;
+            let of_heirs = retracted::behind_heirs(records, [&had, &now], &[], &lacking.bundles())?;
             let abandoned = arms::abandoned(&old.provenance, &now, job.bundle);
             lacking = lacking.difference(&of_heirs.all()).difference(&abandoned);
         }

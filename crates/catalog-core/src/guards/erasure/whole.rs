@@ -227,9 +227,9 @@ impl Spanned {
         self.0.entry(imports).or_default().extend(old, &summaries::every_bundle());
     }
 
-    /// The first that has had more rows than it, or any successor, has among the `new` imports.
-    pub fn shortfall(self, records: &dyn Records, new: &Imports) -> Result<Option<Shortfall>> {
-        let (mut size, mut retractions) = (0, Vec::new());
+    /// The first that has had more rows than it, or any successor, has among a new `run`'s imports.
+    pub fn shortfall(self, records: &dyn Records, run: &Provenance) -> Result<Option<Shortfall>> {
+        let (new, mut size, mut retractions) = (&run.spanned, 0, Vec::new());
         for old in self.0.values() {
             for import in old.iter() {
                 let (heirs, open) = succession(old, new, import);
@@ -243,9 +243,12 @@ impl Spanned {
             return Ok(None);
         }
         let subject = ("spanned", xxh3_128(format!("{self:?}{new:?}{retractions:?}").as_bytes()));
-        let new = new.clone();
+        let (new, tables) = (new.clone(), run.sizes.keys().copied().collect_vec());
         long_read(records, size, subject, move |records| {
-            self.0.values().find_map(|old| shortfall(records, old, &new).transpose()).transpose()
+            self.0
+                .values()
+                .find_map(|old| shortfall(records, old, &new, &tables).transpose())
+                .transpose()
         })
     }
 }
@@ -286,12 +289,13 @@ fn takes_over([old, new]: [&Imports; 2], was: Import, is: Import) -> bool {
 fn went_with_a_retraction(
     records: &dyn Records,
     [old, new]: [&Imports; 2],
+    tables: &[TableId],
     bundle: BundleId,
 ) -> Result<bool> {
     let (imports, its) = (old.iter().map(|it| (it.0, it.3)), BundleSet::from_iter([bundle]));
     Ok(new.iter().all(|it| it.3.at(bundle).is_none())
         && retracted::since(records, imports, &its)?
-            .union(&retracted::behind_heirs(records, [old, new], &its)?.all())
+            .union(&retracted::behind_heirs(records, [old, new], tables, &its)?.all())
             .contains(bundle.first_block()))
 }
 
@@ -322,7 +326,12 @@ fn has_other_columns(new: &Imports, (id, _, dataset, _): Import) -> bool {
     has(new, id) && new.iter().filter(|it| it.0 == id).all(|it| it.2 != dataset)
 }
 
-fn shortfall(records: &dyn Records, old: &Imports, new: &Imports) -> Result<Option<Shortfall>> {
+fn shortfall(
+    records: &dyn Records,
+    old: &Imports,
+    new: &Imports,
+    tables: &[TableId],
+) -> Result<Option<Shortfall>> {
     for import @ (id, name, _, was) in old.iter() {
         let (stays, has_grown) = (has(new, id), has_other_columns(new, import));
         let (heirs, open) = succession(old, new, import);
@@ -352,7 +361,7 @@ fn shortfall(records: &dyn Records, old: &Imports, new: &Imports) -> Result<Opti
                 let is_as_wide = |it: &Census| has_grown || !has_lost_a_column(*bundle, it, &had);
                 if !zip(&heirs, &now).any(|(heir, its)| {
                     covers(*bundle, &its[at], &had, heir.0 == id) && is_as_wide(&its[at])
-                }) && !went_with_a_retraction(records, [old, new], *bundle)?
+                }) && !went_with_a_retraction(records, [old, new], tables, *bundle)?
                 {
                     let is_by_count = stays && is_as_wide(&now[0][at]);
                     let sign =

@@ -1,8 +1,12 @@
 //! Which function a refresh gives to blocks that no user's run has written.
 
+use rebundle_model::api::nodes::Role;
+use rebundle_model::state::Change;
 use rebundle_testkit::{Cluster, numbers};
+use serde_json::Value;
 
 use super::{DAILY, append, stale};
+use crate::upgrades::edit_state;
 use crate::with_numbers;
 
 /// `first` has made two bundles of `t`, and a refresh the next two.
@@ -302,6 +306,50 @@ fn a_move_of_recent_blocks_leaves_no_later_ones_to_an_old_source_that_is_ahead()
     cluster.write("f.sql", "select * from other");
     cluster.ok("run f.sql --into t --blocks 3k:4k --id move");
     cluster.import_numbers("other", [4]);
+    cluster.run("refresh t").exits(1).says("--using move");
+    cluster.ok("refresh t --using move");
+    assert_eq!(cluster.numbers("t"), numbers(0..5, |n| n * if n < 30 { 2 } else { 1 }));
+}
+
+#[test]
+fn an_upgrade_tells_a_patch_from_a_move() {
+    for (end, is_patch) in [(3, true), (4, false)] {
+        let cluster = grown();
+        cluster.import_numbers("other", 0..end);
+        cluster.write("f.sql", "select * from other");
+        cluster.ok(&format!("run f.sql --into t --blocks 0:{end}k"));
+        for name in ["numbers", "other"].into_iter().filter(|_| !is_patch) {
+            cluster.import_numbers(name, [4]);
+        }
+        edit_state(&cluster, Role::Catalog, async |state| {
+            let writers = state.scan("writer/").await.unwrap().into_iter().map(|(key, record)| {
+                let mut record: Value = serde_json::from_slice(&record).unwrap();
+                let recipe = record["act"]["function"].as_object_mut().unwrap();
+                recipe.retain(|name, _| name != "edges" && name != "stops_short");
+                Change::put(key, &record)
+            });
+            writers.chain([Change::delete("migration/patches".to_owned())]).collect()
+        });
+        if is_patch {
+            cluster.import_numbers("numbers", [4]);
+            cluster.run("refresh t").exits(1).says("--using first");
+            cluster.ok("refresh t --using first");
+        }
+        cluster.ok("refresh t");
+        assert_eq!(
+            cluster.numbers("t"),
+            numbers(0..5, |n| n * if is_patch && n >= 30 { 2 } else { 1 })
+        );
+    }
+}
+
+#[test]
+fn a_move_of_the_last_bundle_to_a_source_that_is_ahead_reaches_the_tables_end() {
+    let cluster = grown();
+    cluster.import_numbers("other", 0..5);
+    cluster.write("f.sql", "select * from other");
+    cluster.ok("run f.sql --into t --blocks 3k:4k --id move");
+    cluster.import_numbers("numbers", [4]);
     cluster.run("refresh t").exits(1).says("--using move");
     cluster.ok("refresh t --using move");
     assert_eq!(cluster.numbers("t"), numbers(0..5, |n| n * if n < 30 { 2 } else { 1 }));

@@ -257,13 +257,56 @@ fn an_outer_join_to_the_target_gives_the_new_fork_no_orphaned_values() {
 }
 
 #[test]
+fn a_shared_column_tells_two_reorgs_of_the_same_blocks_apart() {
+    // Whichever has the later fork, the user extracts the one that the hint names.
+    for (forks, hinted) in [(["fork", "next"], &["logs"][..]), (["next", "fork"], &["logs", "txs"])]
+    {
+        let cluster = with_a_join();
+        export(&cluster, "next", (1990, 1), 2);
+        cluster.ok(&format!("import logs {} --from-block 1990", forks[0]));
+        cluster.ok(&format!("import txs {} --from-block 1990", forks[1]));
+        for name in hinted {
+            cluster.run("refresh t").exits(1).says(&format!("unless `{name}` has taken"));
+            assert!(cluster.numbers("t") == rows(0..2000, 1, 0));
+            cluster.ok(&format!("import {name} next --from-block 1990"));
+        }
+        cluster.ok("refresh t");
+        assert!(cluster.numbers("t") == [rows(0..1990, 1, 0), rows(1990..2000, 1, 2)].concat());
+    }
+}
+
+/// The code of a join's refresh, once `logs` has taken the first fork and `txs` this one. A log has one of the
+/// 200 values that `txs` has for its block in that `column`.
+fn refresh_with_transactions_of(fork: i64, column: &str) -> i32 {
+    let cluster = Cluster::start("");
+    for (start, forks, options) in [(0, [0, 0], ""), (1990, [1, fork], "--from-block 1990")] {
+        for (name, column, step, fork) in
+            [("logs", "tx", 9, forks[0]), ("txs", column, 1, forks[1])]
+        {
+            let query = format!(
+                "select b as block_number, (b * 200 + i) * 10 + {fork} as {column}, b * {step} as value, 1 as chain_id \
+                 from range({start}, 2000) r(b), range(0, 200, {step}) s(i) order by 1"
+            );
+            write_query(&cluster, &format!("{name}{start}/x__{start}_to_1999"), &query);
+            cluster.ok(&format!("import {name} {name}{start} {options}"));
+        }
+        if start == 0 {
+            let on = format!("l.block_number = x.block_number and l.tx = x.{column}");
+            runs(&cluster, &format!("select l.* from logs l join txs x on {on}"), "t");
+        }
+    }
+    cluster.run("refresh t").code
+}
+
+#[test]
+fn logs_may_have_only_some_of_their_forks_transactions() {
+    assert_eq!([1, 2].map(|fork| refresh_with_transactions_of(fork, "tx")), [0, 1]);
+}
+
+#[test]
 #[should_panic(expected = "known issue")]
-fn known_issue_two_reorgs_of_the_same_blocks_are_told_apart_without_hashes() {
-    let cluster = with_a_join();
-    export(&cluster, "next", (1990, 1), 2);
-    cluster.ok("import logs fork --from-block 1990");
-    cluster.ok("import txs next --from-block 1990");
-    assert_eq!(cluster.run("refresh t").code, 1, "known issue");
+fn known_issue_two_reorgs_of_the_same_blocks_are_told_apart_without_a_shared_column() {
+    assert_eq!(refresh_with_transactions_of(2, "id"), 1, "known issue");
 }
 
 #[test]
@@ -443,4 +486,103 @@ fn a_join_to_an_older_table_waits_for_a_fork_in_a_widened_column_or_in_a_time() 
         cluster.write("f.sql", sql);
         cluster.run(&format!("run f.sql --into of_{name}")).exits(2).says("different forks");
     }
+}
+
+const UPSERT: &str = "select coalesce(l.block_number, t.block_number) as block_number, coalesce(t.n, l.n) as n \
+                      from logs l full join t on l.block_number = t.block_number";
+
+#[test]
+fn an_upsert_waits_for_the_refresh_if_a_replacement_changes_only_the_last_blocks() {
+    let cluster = Cluster::start("");
+    load(&cluster, "logs", (0, 1900), 9000, "");
+    load(&cluster, "logs", (1900, 2000), 9000, "--append");
+    runs(&cluster, "select block_number, n from logs", "t");
+    load(&cluster, "logs", (0, 2000), 9000, "--replace");
+    runs(&cluster, UPSERT, "t");
+    load(&cluster, "logs", (0, 2000), 1990, "--replace");
+    cluster.run("run f.sql --into t").exits(2).says("1990:2000").says("rebundle refresh t");
+    cluster.ok("refresh t");
+    cluster.ok("run f.sql --into t");
+    assert!(cluster.numbers("t") == cluster.numbers("logs"));
+    // No reorg is as deep.
+    load(&cluster, "logs", (0, 2000), 500, "--replace");
+    cluster.ok("run f.sql --into t");
+}
+
+/// The code of an upsert, once a reorg has changed nothing but a time of this name.
+fn upsert_after_a_fork_in(column: &str) -> i32 {
+    let cluster = Cluster::start("");
+    for (start, options) in [(0, ""), (1990, "--from-block 1990")] {
+        let columns = format!("b as block_number, to_timestamp(b * 12 + {start}) as {column}");
+        write_query(
+            &cluster,
+            &format!("logs{start}/x"),
+            &format!("select {columns} from range({start}, 2000) r(b)"),
+        );
+        cluster.ok(&format!("import logs logs{start} {options}"));
+        if start == 0 {
+            runs(&cluster, "select * from logs", "t");
+        }
+    }
+    cluster.write(
+        "f.sql",
+        UPSERT.replace("t.n, l.n) as n", &format!("t.{column}, l.{column}) as {column}")),
+    );
+    cluster.run("run f.sql --into t").code
+}
+
+#[test]
+fn an_upsert_waits_for_a_fork_in_a_deadline_and_not_for_a_new_stamp() {
+    assert_eq!(["expires_at", "extracted_at"].map(upsert_after_a_fork_in), [2, 0]);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_an_upsert_waits_for_a_fork_in_a_time_that_is_named_like_a_stamp() {
+    assert_eq!(upsert_after_a_fork_in("updated_at"), 2, "known issue");
+}
+
+#[test]
+#[should_panic(expected = "is on an earlier fork")]
+fn known_issue_a_sparse_source_may_have_a_row_only_on_the_middle_one_of_three_forks() {
+    let cluster = Cluster::start("");
+    for (fork, (start, end, swaps)) in
+        [(0, 2010, "2005"), (1910, 2010, "2001, 2005"), (2000, 2003, "0")].iter().enumerate()
+    {
+        let sparse = format!("b < 2000 and b % 10 = 0 or b in ({swaps})");
+        for (name, blocks) in [("logs", "true"), ("swaps", &sparse)] {
+            let query = format!(
+                "select b as block_number, {fork} as n, 1 as chain_id, sha256(b || '/{fork}') as block_hash \
+                 from range({start}, {end}) r(b) where {blocks}"
+            );
+            write_query(&cluster, &format!("{name}{start}/x__{start}_to_{}", end - 1), &query);
+            let options = if fork == 0 { String::new() } else { format!("--from-block {start}") };
+            cluster.ok(&format!("import {name} {name}{start} {options}"));
+        }
+        if fork == 0 {
+            runs(
+                &cluster,
+                "select block_number, coalesce(swaps.n, 9) as n from logs left join swaps using (block_number)",
+                "t",
+            );
+        }
+        cluster.ok("refresh t");
+    }
+    assert_eq!(cluster.numbers("t")[2000..], [(2000, 9), (2001, 9), (2002, 9)]);
+}
+
+#[test]
+fn a_join_to_the_copy_of_a_filter_follows_a_reorg_that_misses_that() {
+    let cluster = Cluster::start("");
+    load(&cluster, "logs", (0, 2000), 9000, "");
+    runs(&cluster, "select * from logs where block_number % 100 = 0", "swaps");
+    runs(&cluster, "select * from swaps", "priced");
+    runs(
+        &cluster,
+        "select block_number, logs.n from logs left join priced using (block_number)",
+        "t",
+    );
+    load(&cluster, "logs", (1990, 2000), 1990, "--from-block 1990");
+    cluster.ok("refresh t");
+    assert!(cluster.numbers("t") == reorged());
 }

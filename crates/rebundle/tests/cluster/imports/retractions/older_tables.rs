@@ -138,16 +138,90 @@ fn the_reorg_of_an_equal_import_excuses_no_short_export_of_a_tables_own() {
         cluster.ok(&format!("import {import}"));
     }
     cluster.run("refresh b").exits(1);
+    cluster.ok("drop logs");
+    cluster.ok("import logs short");
+    cluster.run("refresh b").exits(1);
     assert_eq!(cluster.numbers("a").len(), 3200);
 }
 
 #[test]
 fn a_source_may_join_itself_after_a_reorg_that_shortens_it() {
     let cluster = two_levels("logs/logs__0_to_3199.parquet", false);
+    cluster.ok("import other logs");
+    make(&cluster, &["a"], &format!("{COPY} union all select block_number, n from other"));
+    cluster.ok("refresh b");
     std::fs::create_dir(cluster.path("fork")).unwrap();
-    cluster.ok("import logs fork --from-block 3100");
-    let joined = "select block_number, l.n from logs l left join logs r using (block_number)";
+    for source in ["logs", "other"] {
+        cluster.ok(&format!("import {source} fork --from-block 3100"));
+    }
+    let joined = "select block_number, r.n from logs left join logs r using (block_number)";
     make(&cluster, &["a"], joined);
     cluster.ok("refresh b");
     assert_eq!(cluster.numbers("b"), rows(0..3100, 1, 0));
+}
+
+#[test]
+#[should_panic(expected = "it has fewer rows")]
+fn known_issue_a_total_follows_a_table_that_no_longer_reads_an_import_in_one_bundle() {
+    let cluster = two_levels("logs/logs__0_to_3199.parquet", false);
+    cluster.ok("import other logs");
+    make(
+        &cluster,
+        &["a"],
+        "select block_number, logs.n from logs left join other using (block_number)",
+    );
+    make(&cluster, &["total"], "select count(*) as n from a");
+    cluster.write("f.sql", format!("{COPY} where block_number % 2 = 0"));
+    cluster.ok("import logs logs --blocks 0:3200");
+    cluster.ok("run f.sql --into a --blocks 1k:2k");
+    cluster.ok("refresh total");
+    assert_eq!(cluster.ok("query --csv 'select n from total'").stdout, "n\n2700\n");
+}
+
+#[test]
+fn some_blocks_of_a_join_to_their_sources_totals_follow_a_reorg() {
+    let cluster = two_levels("logs/logs__0_to_3199.parquet", false);
+    let totals = "select block_number / 100 as era, sum(n % 97) as n from logs group by 1";
+    let sql = format!(
+        "select x.block_number, x.n + coalesce(y.n, 0) as n from logs x left join ({totals}) y \
+         on y.era = x.block_number / 100 + 3"
+    );
+    cluster.write("f.sql", sql);
+    cluster.ok("run f.sql --into t --blocks 2k:3k");
+    write(&cluster, "fork/logs__2900_to_3199.parquet", &rows(2900..3200, 2, 1), false);
+    cluster.ok("import logs fork --from-block 2900");
+    cluster.ok("refresh t");
+    assert_eq!(cluster.numbers("t").len(), 950);
+}
+
+#[test]
+#[should_panic(expected = "it has fewer rows")]
+fn known_issue_old_blocks_may_be_made_again_from_a_copy_of_a_running_total() {
+    let cluster = two_levels("logs/logs__0_to_3199.parquet", false);
+    make(
+        &cluster,
+        &["sums"],
+        "select block_number, sum(n) over (order by block_number) as n from logs",
+    );
+    make(&cluster, &["copied"], "select * from sums");
+    write(&cluster, "logs/logs__3200_to_4099.parquet", &rows(3200..4100, 1, 0), false);
+    cluster.ok("import logs logs --append");
+    cluster.ok("refresh copied");
+    make(&cluster, &["t"], "select * from copied");
+    cluster.ok("run f.sql --into t --blocks 0:1k");
+}
+
+#[test]
+fn a_table_below_a_move_is_not_on_the_new_fork_of_the_import_that_it_has_left() {
+    let cluster = two_levels("logs/logs__0_to_3199.parquet", true);
+    cluster.ok("import other logs");
+    make(&cluster, &["a"], "select block_number, n from other");
+    write(&cluster, "fork/logs__3100_to_3199.parquet", &rows(3100..3200, 1, 1), true);
+    cluster.ok("import logs fork --from-block 3100");
+    cluster.write("f.sql", "select block_number, b.n from logs join b using (block_number)");
+    cluster.run("run f.sql --into u").exits(2).says("different forks");
+    for command in ["import other fork --from-block 3100", "refresh b", "run f.sql --into u"] {
+        cluster.ok(command);
+    }
+    assert_eq!(cluster.numbers("u"), cluster.numbers("logs"));
 }

@@ -25,10 +25,7 @@ fn a_join_waits_for_a_reorg_that_one_source_took_before_the_upgrade() {
     for name in ["traces", "logs"] {
         load(&cluster, name, (1990, 2000), 1990, "--from-block 1990");
     }
-    edit_state(&cluster, Role::Catalog, async |state| {
-        let keys = state.scan("witnessed/").await.unwrap().into_iter().map(|it| it.0);
-        keys.chain(["migration/witnesses".into()]).map(Change::delete).collect()
-    });
+    forget_witnesses(&cluster);
     cluster.ok("refresh with_traces");
     cluster.run("refresh with_txs").exits(1).says("--from-block 1990");
     load(&cluster, "txs", (1990, 2000), 1990, "--from-block 1990");
@@ -59,4 +56,24 @@ fn a_join_that_was_replayed_before_the_upgrade_shortens_with_either_source() {
     load(&cluster, "txs", (1200, 1300), 9000, "--from-block 1200");
     cluster.ok("refresh t");
     assert!(cluster.numbers("t") == rows(0..1300, 1, 0));
+}
+
+fn forget_witnesses(cluster: &Cluster) {
+    edit_state(cluster, Role::Catalog, async |state| {
+        let keys = state.scan("witnessed/").await.unwrap().into_iter().map(|it| it.0);
+        keys.chain(["migration/witnesses".into()]).map(Change::delete).collect()
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_join_waits_for_an_earlier_reorg_that_changed_no_count() {
+    let cluster = Cluster::start("");
+    for name in ["logs", "txs"] {
+        load(&cluster, name, (0, 2000), 9000, "");
+    }
+    runs(&cluster, "select block_number, logs.n from logs join txs using (block_number)", "t");
+    load(&cluster, "logs", (1990, 2010), 1990, "--from-block 1990");
+    forget_witnesses(&cluster);
+    assert_eq!(cluster.run("refresh t").code, 1, "known issue");
 }

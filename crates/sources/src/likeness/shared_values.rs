@@ -1,0 +1,96 @@
+//! Without block hashes, two datasets show two forks where one lacks values that it has always had of the other's.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::iter::zip;
+
+use arrow::array::RecordBatch;
+use itertools::Itertools;
+use rebundle_columnar::Input;
+use rebundle_model::Problem;
+use rebundle_model::connection::StoreAccess;
+use rebundle_model::likeness::{Excerpt, MatchValues};
+
+use super::{hashes, value_columns};
+use crate::blocks;
+use crate::stores::{inputs, unless_unreadable};
+
+const VALUES_PER_SAMPLE: usize = 64;
+/// In fewer blocks with values of their own, two columns may agree by chance.
+const MIN_AGREEING_BLOCKS: usize = 20;
+
+/// The lowest hashes of a column's values in one block.
+#[derive(Clone, Default, PartialEq, Eq, Hash)]
+struct Sample(BTreeSet<u64>);
+
+/// By the column's place, and the block.
+type Samples = BTreeMap<(usize, u64), Sample>;
+
+/// None too if a file cannot be read.
+pub async fn first_mismatch(
+    access: &StoreAccess,
+    MatchValues { sides, from }: MatchValues,
+) -> anyhow::Result<Option<u64>> {
+    let mut both = [Samples::new(), Samples::new()];
+    for (side, all) in zip(&sides, &mut both) {
+        for input in inputs(access, side.files.clone())? {
+            let Some(found) = unless_unreadable(access, &input, || samples(side, &input)).await?
+            else {
+                return Ok(None);
+            };
+            for (place, Sample(hashes)) in found {
+                let sample = all.entry(place).or_default();
+                hashes.into_iter().for_each(|it| sample.add(it));
+            }
+        }
+    }
+    let pairs =
+        both[0].iter().filter_map(|(at, own)| Some((at.0, (at.1, [own, both[1].get(at)?]))));
+    Ok(pairs.into_group_map().values().filter_map(|it| of_column(it, from)).min())
+}
+
+fn of_column(blocks: &[(u64, [&Sample; 2])], from: u64) -> Option<u64> {
+    let (earlier, later) = blocks.split_at(blocks.partition_point(|it| it.0 < from));
+    let holds = |side: usize, pair: [&Sample; 2]| pair[side].may_be_among(pair[1 - side]);
+    let is_shared = |&side: &usize| {
+        let distinct = earlier.iter().map(|it| it.1[side]).unique().count();
+        distinct >= MIN_AGREEING_BLOCKS.max(earlier.len() / 2)
+            && earlier.iter().all(|it| holds(side, it.1))
+    };
+    let sides = (0..2).filter(is_shared).collect_vec();
+    later.iter().find(|it| sides.iter().any(|side| !holds(*side, it.1))).map(|it| it.0)
+}
+
+async fn samples(side: &Excerpt, input: &Input) -> Result<Samples, Problem> {
+    let mut all = Samples::new();
+    let add = |batch: &RecordBatch, blocks: &[i64]| {
+        for (place, column) in value_columns(side).enumerate() {
+            let hashes = hashes::of(&batch[&column.name])
+                .map_err(|error| Problem::invalid(error.to_string()))?;
+            let values = zip(blocks, hashes).filter_map(|it| Some((*it.0 as u64, it.1?)));
+            for (block, hash) in values.filter(|it| side.blocks.contains(it.0)) {
+                all.entry((place, block)).or_default().add(hash);
+            }
+        }
+        Ok(())
+    };
+    blocks::scan(input.clone(), side.columns.clone(), &side.block_column, side.blocks.hull(), add)
+        .await?;
+    Ok(all)
+}
+
+impl Sample {
+    fn add(&mut self, hash: u64) {
+        if self.reaches(hash) && self.0.insert(hash) && self.0.len() > VALUES_PER_SAMPLE {
+            self.0.pop_last();
+        }
+    }
+
+    /// Whether it would have this hash, if its block had.
+    fn reaches(&self, hash: u64) -> bool {
+        self.0.len() < VALUES_PER_SAMPLE || self.0.last() >= Some(&hash)
+    }
+
+    fn may_be_among(&self, other: &Self) -> bool {
+        self.0.iter().all(|it| other.0.contains(it) || !other.reaches(*it))
+    }
+}
