@@ -13,3 +13,5 @@ null. A column of only `NaN` [takes its first numbers' type](csv-words-for-null-
 **Test:** `a_decimal_that_is_written_with_an_exponent_stays_one`, `words_for_null_do_not_make_later_numbers_text`
 
 **Cost:** None. `+1.5` stays text, as a telephone number must. So does `NaN` among integers that no double holds.
+
+**Regression:** An independent review found that `0.00000000e+00` made doubles a decimal. A zero with a point and an exponent shows none.

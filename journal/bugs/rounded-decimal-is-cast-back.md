@@ -12,3 +12,6 @@
 
 **Cost:** A short double, as 1.0 for 0.999999999999999999, still passes after a cast. Refusing it was tried, and refused an exact
 1 from `.arrow()`.
+
+**Regression:** An independent review found exact decimals refused that equalled a cast which had overflowed, or dropped the digits in
+doubt. Those now pass. So does a frame with a list that has nulls.

@@ -57,6 +57,7 @@ def has_rounded(column: pa.Array, declared: pa.Field) -> bool:
     is_cast = pa.types.is_decimal(values.type)
     if values.type != pa.float64() and not is_cast:
         return False
+    scale = min(scale, values.type.scale) if is_cast else scale
     unit, stored = Decimal(1).scaleb(-scale), Context(200, ROUND_HALF_UP).quantize
     for name, doubles, decimals, shared in ROUNDED:
         if is_cast and decimals.null_count:
@@ -65,6 +66,8 @@ def has_rounded(column: pa.Array, declared: pa.Field) -> bool:
         found = pc.is_in(given, values)
         for row in zip(*(it.filter(found) for it in (doubles, given, decimals)), strict=True):
             double, value, decimal = (Decimal(str(it) if it.is_valid else "nan") for it in row)
+            if float(value) != float(double):
+                continue  # The cast has dropped the digits in doubt, or has overflowed.
             # Another column may have a short double by chance, and so may exact decimals.
             is_long = len(double.normalize().as_tuple().digits) > sys.float_info.dig
             is_shared = name != declared.name and float(double) in shared
@@ -108,10 +111,14 @@ def record(frame: Any, found: dict[int, tuple[pa.Array, pa.Array]], columns: Any
     found = {at: it for at, it in found.items() if len(it[0])}
     exact = {}
     for at, name in enumerate(frame if found else ()):
-        if NUMBER.fullmatch(str(columns[at][1])):
+        if not NUMBER.fullmatch(str(columns[at][1])):
+            continue
+        try:
             exact[at] = present(frame[name]).cast(pa.float64(), safe=False)
-            if at in found:
-                exact[at] = exact[at].filter(pc.invert(pc.is_in(exact[at], found[at][0])))
+        except Exception:  # pyarrow or our checks of it refuse some, such as a list with nulls.
+            continue
+        if at in found:
+            exact[at] = exact[at].filter(pc.invert(pc.is_in(exact[at], found[at][0])))
     for at, (doubles, decimals) in found.items():
         others = (it.filter(pc.is_in(it, doubles)) for place, it in exact.items() if place != at)
         shared = {double for it in others for double in it.unique().to_pylist()}

@@ -306,12 +306,29 @@ fn a_rounded_decimal_is_refused_though_the_function_casts_it_back() {
     let cast = "pa.Table.from_pandas(duckdb.sql(query).df()).cast(SCHEMA)";
     let function = through_duckdbs_floats(long, cast, wide);
     run(&cluster, "long", &function, "").exits(1).says("DuckDB has made a float");
+    let own =
+        "duckdb.sql(query).df()[['block_number']].assign(x=__import__('decimal').Decimal('1.00'))";
     let beside =
         "[duckdb.sql(query).df(), duckdb.sql(query + ' UNION ALL SELECT 101, 1').arrow()][1]";
     for (table, value, frame, stored, found) in [
         ("exact", "1.5", cast, wide, "1.500000000000000000"),
         ("fewer_places", long, cast, "decimal128(38, 2)", "1.12"),
         ("beside", almost, beside, wide, almost),
+        ("near", "1.001234567890123456", own, wide, "1.000000000000000000"),
+        (
+            "huge",
+            "12345678901234567890.1",
+            &own.replace("1.00", "0.00"),
+            wide,
+            "0.000000000000000000",
+        ),
+        (
+            "list",
+            long,
+            &own.replace("(query)", "(query + ', [1, null] l')"),
+            wide,
+            "1.000000000000000000",
+        ),
     ] {
         run(&cluster, table, &through_duckdbs_floats(value, frame, stored), "").exits(0);
         assert_eq!(cluster.rows(table, &["x"])[0], [found]);

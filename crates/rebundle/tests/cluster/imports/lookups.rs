@@ -166,7 +166,7 @@ fn a_csv_that_may_have_been_set_aside_is_not_taken_unasked() {
 #[test]
 fn a_decimal_that_is_written_with_an_exponent_stays_one() {
     let cluster = Cluster::start("");
-    let rows = "0E-18,1E-8,0.0,1.50,+Inf,<NA>\n5,0.10000000,1e-07,9.5e-06,1.5,9\n";
+    let rows = "0E-18,1E-8,0.00000000e+00,1.50,+Inf,<NA>\n5,0.10000000,1e-07,9.5e-06,1.5,9\n";
     cluster.write("k.csv", format!("a,b,c,d,e,f\n{rows}"));
     cluster.ok("import k k.csv --lookup");
     let double = "Float64";

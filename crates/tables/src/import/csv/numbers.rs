@@ -51,7 +51,7 @@ impl Numbers {
             has_double: number.exponent.is_some(),
             has_decimal: fraction.len() > PLAIN_SCALE
                 && fraction.ends_with('0')
-                && (number.exponent.is_none() || number.whole == "0"),
+                && (number.exponent.is_none() || (number.whole, number.fraction) == ("0", "")),
             has_finite: true,
             are_finite: true,
         })
