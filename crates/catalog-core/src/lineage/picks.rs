@@ -6,13 +6,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::slice::from_ref;
 
-use itertools::{Itertools, iproduct};
+use itertools::{Itertools, chain, iproduct};
 use rebundle_model::flow::Drift;
 use rebundle_model::flow::picks::{Lead, Match, Pick, Picks, Way};
 use rebundle_model::table::TableVersion;
 use rebundle_model::{TableId, TableName};
 
-use crate::lineage::applied::{self, Applied};
+use crate::lineage::applied;
 use crate::lineage::half_rewritten::moved::can_move_rows;
 use crate::lineage::history::History;
 use crate::lineage::{coverage, stale};
@@ -105,8 +105,7 @@ pub(crate) fn to_record(
     }
     let is_whole = |name: &str| whole.iter().any(|it| it.name.to_string() == name);
     let is_handed_on = |name: &str, lead: &Lead| match &lead.way {
-        // A total within one bundle moves nothing out of it.
-        Way::Picked(_) => false,
+        Way::Picked(Pick::Summary) => false,
         Way::Copied(own) if own == name && lead.offset == 0 => false,
         _ => picking.contains(&lead.table),
     };
@@ -291,10 +290,18 @@ impl<'a> Search<'a> {
                     // The other leads of a copy only say how its row was chosen.
                     let is_copy = leads.iter().any(|it| matches!(it.way, Way::Copied(_)));
                     for it in leads {
+                        // A total within one bundle moves nothing out of it, and does not name its column.
+                        let is_its = |read: &&Read| it.table == read.name.to_string();
+                        if matches!(it.way, Way::Picked(_)) && !whole.iter().any(|it| is_its(&it)) {
+                            sources
+                                .iter()
+                                .filter(is_its)
+                                .try_for_each(|it| self.untraced(&it.table, Some(name), test))?;
+                            continue;
+                        }
                         // No plan shows every way in which a total can choose a row.
                         let has_its_block = |read: &&Read| {
-                            it.table == read.name.to_string()
-                                && it.way == Way::Copied(read.table.block_column.clone())
+                            is_its(read) && it.way == Way::Copied(read.table.block_column.clone())
                         };
                         if let Some(read) = whole
                             .iter()
@@ -321,13 +328,36 @@ impl<'a> Search<'a> {
                     }
                 }
             }
+            // SQL of an earlier release has neither picks nor edges. Its next replay records its leads.
+            let may_rename = recipe.edges.is_some() || by.is_by_a_constant();
+            if recipe.picks.as_ref().map_or(may_rename, |it| it.is_partial) {
+                sources.iter().try_for_each(|it| self.untraced(&it.table, name, test))?;
+            }
             // No lead is recorded for a value of a bundled source that keeps its name.
             sources.iter().try_for_each(|it| self.column(&it.table, name, test))?;
         }
         Ok(())
     }
 
-    /// Each as it was last applied.
+    /// A column whose `name` a `source` lacks may have the values of any of its.
+    fn untraced(
+        &mut self,
+        source: &Table,
+        name: Option<&String>,
+        (by, offset): Test,
+    ) -> Result<()> {
+        match &source.kind {
+            TableKind::Target(it) if it.columns().iter().all(|it| Some(&it.name) != name) => self
+                .column(
+                    source,
+                    None,
+                    (if by == Match::Equal { Match::Unknown } else { by }, offset),
+                ),
+            TableKind::Target(_) | TableKind::Imported(_) => Ok(()),
+        }
+    }
+
+    /// Each as it was last applied. An update's own run counts too, since no replay records its leads.
     fn functions(&mut self, table: &Table) -> Result<Rc<[Function]>> {
         let records = self.records;
         if let (TableKind::Target(_), Entry::Vacant(place)) =
@@ -339,12 +369,15 @@ impl<'a> Search<'a> {
                 &history,
                 &history.bases(&summaries::current(records, table)?),
             )?;
-            let each =
-                all.into_iter().rev().unique_by(|it| it.run).map(|Applied { recipe, .. }| {
-                    let (sources, whole) =
-                        (Read::all(records, &recipe.inputs)?, Read::all(records, &recipe.whole)?);
-                    Ok(Function { recipe, sources, whole })
-                });
+            let recipes = all.into_iter().rev().unique_by(|it| it.run).flat_map(|it| {
+                let is_replayed_update = it.remake.is_some() && it.recipe.is_update;
+                chain!([it.recipe], is_replayed_update.then(|| history.recipe(it.run).clone()))
+            });
+            let each = recipes.map(|recipe| {
+                let (sources, whole) =
+                    (Read::all(records, &recipe.inputs)?, Read::all(records, &recipe.whole)?);
+                Ok(Function { recipe, sources, whole })
+            });
             place.insert(each.collect::<Result<_>>()?);
         }
         Ok(self.functions.get(&table.id).cloned().unwrap_or_default())

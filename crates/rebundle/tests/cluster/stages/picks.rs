@@ -328,6 +328,7 @@ fn any_test_of_a_stored_rank_or_lead_waits_for_a_lagging_source() {
         "until is null or until > 9000",
         "until is null or until > block_number + 9000",
         "coalesce(until, 9999) > 9000",
+        "coalesce(until, 9999) - block_number > 5000",
         "place in (0, 1)",
         "place in (-3, -2, -1, 0, 1)",
         "place = 1 or x.n < 0",
@@ -364,6 +365,44 @@ fn a_pick_is_followed_through_a_table_with_blocks_that_renames_it() {
         "aged x where is_new",
     ];
     wait_for_the_lag(&cluster, &join_each(&cluster, &joins));
+}
+
+fn waits_for_a_rank_as_p(rename: impl Fn(&Cluster)) {
+    let python = format!("--python {}", rebundle_testkit::python());
+    let cluster = with_totals(&python, &[("ranked", RANKED)]);
+    rename(&cluster);
+    let join = "renamed x join late using (block_number) where p = 1";
+    wait_for_the_lag(&cluster, &join_each(&cluster, &[join]));
+}
+
+#[test]
+fn a_pick_is_followed_through_python_that_renames_it() {
+    waits_for_a_rank_as_p(|cluster| {
+        let function = "def transform(batch):
+    return batch.select(['block_number', 'n', 'place']).rename_columns(['block_number', 'n', 'p'])";
+        cluster.write("f.py", function);
+        cluster.ok("run f.py --from ranked --into renamed");
+    });
+}
+
+#[test]
+fn a_pick_is_followed_through_a_replayed_update_that_renames_it() {
+    waits_for_a_rank_as_p(|cluster| {
+        for rest in ["0 as p from ranked", "place::bigint as p from renamed"] {
+            let sql = format!("select block_number, n, place, {rest}");
+            run(cluster, &sql, "--into renamed").exits(0);
+        }
+        for ranked in [&RANKED.replace(" as place", " + 1 as place"), RANKED] {
+            run(cluster, ranked, "--into ranked").exits(0);
+            cluster.ok("refresh renamed");
+        }
+    });
+}
+
+#[test]
+fn a_pick_is_followed_through_a_total_of_each_block_that_renames_it() {
+    let sql = "select block_number, n, min(place) as p from ranked group by 1, 2";
+    waits_for_a_rank_as_p(|cluster| _ = run(cluster, sql, "--into renamed").exits(0));
 }
 
 #[test]
@@ -413,6 +452,19 @@ fn a_fix_reaches_plain_filters_of_stored_leads_and_ranks_while_a_source_lags() {
     decode(&cluster, "slow where n <> 1", "late");
     cluster.ok(&format!("refresh {}", tables.join(" ")));
     assert!(!tables.iter().any(has_one));
+}
+
+#[test]
+#[should_panic(expected = "may have moved")]
+fn known_issue_a_fix_reaches_a_filter_by_a_column_that_python_adds_beside_a_rank() {
+    let python = format!("--python {}", rebundle_testkit::python());
+    let cluster = with_totals(&python, &[("ranked", RANKED)]);
+    cluster.write("f.py", "def transform(batch): return batch.append_column('p', batch['k'])");
+    cluster.ok("run f.py --from ranked --into wider");
+    join_each(&cluster, &["wider x join late using (block_number) where p < 20"]);
+    cluster.import_numbers("numbers", 0..4);
+    decode(&cluster, "slow where n <> 1", "late");
+    cluster.ok("refresh t0");
 }
 
 #[test]

@@ -48,6 +48,12 @@ fn ordered(high: &Value, offset: i64, low: &Value) -> Vec<(Trace, Match)> {
     each.map(|(side, offset, by)| followed(&side.clone().plus(offset), by)).concat()
 }
 
+fn are_of_one_row(end: &BTreeSet<Trace>, other: &BTreeSet<Trace>) -> bool {
+    !other.is_empty()
+        && end.union(other).map(|it| &it.lead.table).all_equal()
+        && end.union(other).all(|it| it.is_bundled && !matches!(it.lead.way, Way::Picked(_)))
+}
+
 /// What an expression rounds to a period, and which.
 fn rounded(expr: &Expr) -> Option<(&Expr, &Expr)> {
     match expr {
@@ -96,7 +102,12 @@ impl Scope<'_> {
         let Sum { added, subtracted, constant } = Sum::difference(high, low);
         let offset = constant.saturating_add(step);
         if let ([high], [low]) = (&added[..], &subtracted[..]) {
-            found.extend(ordered(&self.value(high), offset, &self.value(low)));
+            let [end, start] = [high, low].map(|it| self.value(it));
+            found.extend(ordered(&end, offset, &start));
+            // A long period may be the last one, if its null has been filled in.
+            if end.traces.len() > 1 && are_of_one_row(&end.traces, &start.traces) {
+                found.extend(followed(&end, Match::AboveConstant));
+            }
         }
         // The rows of the latest period.
         if let Some((low, period)) = rounded(low)
@@ -131,10 +142,7 @@ impl Scope<'_> {
                 (end, Gt | GtEq, time) | (time, Lt | LtEq, end) => (self.value(end).traces, time),
                 _ => return None,
             };
-            let both = &end | &self.value(time).traces;
-            let is_of_one_row = both.len() > end.len()
-                && both.iter().map(|it| &it.lead.table).all_equal()
-                && both.iter().all(|it| it.is_bundled && !matches!(it.lead.way, Way::Picked(_)));
+            let is_of_one_row = are_of_one_row(&end, &self.value(time).traces);
             (!is_of_one_row && !self.is_constant(time)).then_some(end)
         });
         each.flatten().collect()
