@@ -4,7 +4,6 @@
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
-use std::slice::from_ref;
 
 use itertools::{Itertools, chain, iproduct};
 use rebundle_model::flow::Drift;
@@ -189,14 +188,8 @@ impl<'a> Search<'a> {
                 self.doubting(it.by == Match::Unknown, |own| own.lead(&it.lead, (it.by, 0), &all))?;
             }
         }
-        for read in whole.iter().filter(|it| counts(it)) {
-            let Some(picks) = picks else {
-                self.in_doubt(&read.table, None, (Match::Unknown, 0))?;
-                continue;
-            };
-            for lead in picks.columns.values().flatten().filter(|_| picks.is_partial) {
-                self.doubting(true, |own| own.lead(lead, (Match::Unknown, 0), from_ref(read)))?;
-            }
+        for read in whole.iter().filter(|it| picks.is_none_or(|it| it.is_partial) && counts(it)) {
+            self.in_doubt(&read.table, None, (Match::Unknown, 0))?;
         }
         Ok(())
     }

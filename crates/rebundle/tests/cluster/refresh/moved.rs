@@ -129,3 +129,17 @@ fn a_copy_of_half_written_rows_is_not_published_once_its_source_is_mended() {
         assert_eq!(cluster.numbers("holders"), numbers(0..4, |n| n)[15..]);
     }
 }
+
+#[test]
+#[should_panic(expected = "has not written blocks")]
+fn known_issue_a_run_of_only_the_new_closing_rows_may_be_published() {
+    let cluster = with_numbers("", 2);
+    cluster.write("tips.sql", "select max(block_number) as last from numbers group by n / 5");
+    cluster.write("f.sql", JOIN);
+    cluster.ok("run tips.sql --into tips");
+    cluster.ok("run f.sql --into t");
+    cluster.import_numbers("numbers", [2]);
+    for command in ["refresh tips", "run f.sql --into t --blocks 2k:", "publish t --as closes"] {
+        cluster.ok(command);
+    }
+}

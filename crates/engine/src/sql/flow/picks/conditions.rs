@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use datafusion::common::DFSchema;
+use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::Operator::{self, *};
 use datafusion::logical_expr::utils::{split_binary, split_conjunction};
 use datafusion::logical_expr::{BinaryExpr, Expr, SortExpr};
@@ -120,8 +121,9 @@ impl Scope<'_> {
         }
         if over.traces.is_empty() {
             found.extend(followed(&under, Match::BelowConstant));
-            // No distance is below 0.
-            if added.is_empty() && offset == 0 {
+            // No distance is below 0, and a null may have been filled with a low value.
+            let fills_nulls = low.exists(|it| Ok(matches!(it, Expr::Case(_)))).unwrap_or(true);
+            if added.is_empty() && offset == 0 || fills_nulls {
                 found.extend(followed(&under, Match::Constant));
             }
         }

@@ -153,6 +153,16 @@ impl Value {
         self
     }
 
+    /// Its null has become a value, which may be the least.
+    fn filled(mut self) -> Self {
+        self.change(|lead| {
+            if let Way::Picked(pick @ (Pick::End | Pick::Blank)) = &mut lead.way {
+                *pick = Pick::Rank;
+            }
+        });
+        self
+    }
+
     pub fn plus(mut self, constant: i64) -> Self {
         self.change(|lead| {
             if let Way::Copied(_) | Way::Picked(_) = lead.way {
@@ -253,7 +263,7 @@ impl Scope<'_> {
             Expr::Case(it) => {
                 let results = it.when_then_expr.iter().map(|it| &it.1).chain(&it.else_expr);
                 let results = results.map(|it| self.value(it));
-                Value::any_of(results.chain([self.operands(expr).computed()]))
+                Value::any_of(results.chain([self.operands(expr).computed().filled()]))
             }
             Expr::AggregateFunction(it) => {
                 self.total(it.func.name(), &it.params.args, self.groups, &it.params.order_by)
@@ -306,7 +316,9 @@ impl Scope<'_> {
                 let is_key =
                     order.first().is_some_and(|it| self.value(&it.expr).traces == read.traces);
                 let kind = if read.is_place || is_key { Pick::End } else { Pick::Blank };
-                Value { ranking: None, ..Value::any_of(chain!([read], mark(&backwards, kind))) }
+                let mark = mark(&backwards, kind);
+                let filled = mark.clone().filter(|_| arguments.len() > 2).map(Value::filled);
+                Value { ranking: None, ..Value::any_of(chain!([read], mark, filled)) }
             }
             "lag" => read,
             "first_value" => first(order, read),
