@@ -56,8 +56,9 @@ fn of_column(blocks: &[(u64, [&Sample; 2])], from: u64) -> Option<u64> {
         distinct >= MIN_AGREEING_BLOCKS.max(earlier.len() / 2)
             && earlier.iter().all(|it| holds(side, it.1))
     };
-    let sides = (0..2).filter(is_shared).collect_vec();
-    later.iter().find(|it| sides.iter().any(|side| !holds(*side, it.1))).map(|it| it.0)
+    // One side alone may lack some, as for a transaction without logs.
+    let first = later.iter().find(|it| (0..2).all(|side| !holds(side, it.1)));
+    first.filter(|_| (0..2).any(|side| is_shared(&side))).map(|it| it.0)
 }
 
 async fn samples(side: &Excerpt, input: &Input) -> Result<Samples, Problem> {

@@ -321,15 +321,7 @@ fn an_upgrade_tells_a_patch_from_a_move() {
         for name in ["numbers", "other"].into_iter().filter(|_| !is_patch) {
             cluster.import_numbers(name, [4]);
         }
-        edit_state(&cluster, Role::Catalog, async |state| {
-            let writers = state.scan("writer/").await.unwrap().into_iter().map(|(key, record)| {
-                let mut record: Value = serde_json::from_slice(&record).unwrap();
-                let recipe = record["act"]["function"].as_object_mut().unwrap();
-                recipe.retain(|name, _| name != "edges" && name != "stops_short");
-                Change::put(key, &record)
-            });
-            writers.chain([Change::delete("migration/patches".to_owned())]).collect()
-        });
+        upgrade(&cluster);
         if is_patch {
             cluster.import_numbers("numbers", [4]);
             cluster.run("refresh t").exits(1).says("--using first");
@@ -353,4 +345,30 @@ fn a_move_of_the_last_bundle_to_a_source_that_is_ahead_reaches_the_tables_end() 
     cluster.run("refresh t").exits(1).says("--using move");
     cluster.ok("refresh t --using move");
     assert_eq!(cluster.numbers("t"), numbers(0..5, |n| n * if n < 30 { 2 } else { 1 }));
+}
+
+/// As from format 6.
+fn upgrade(cluster: &Cluster) {
+    edit_state(cluster, Role::Catalog, async |state| {
+        let writers = state.scan("writer/").await.unwrap().into_iter().map(|(key, record)| {
+            let mut record: Value = serde_json::from_slice(&record).unwrap();
+            let recipe = record["act"]["function"].as_object_mut().unwrap();
+            recipe.retain(|name, _| name != "edges" && name != "stops_short");
+            Change::put(key, &record)
+        });
+        writers.chain([Change::delete("migration/patches".to_owned())]).collect()
+    });
+}
+
+#[test]
+#[should_panic(expected = "is unknown")]
+fn known_issue_an_upgrade_knows_a_move_to_a_source_that_now_lags() {
+    let cluster = grown();
+    cluster.import_numbers("other", 0..4);
+    cluster.write("f.sql", "select * from other");
+    cluster.ok("run f.sql --into t --blocks 0:4k");
+    cluster.import_numbers("numbers", [4]);
+    upgrade(&cluster);
+    cluster.import_numbers("other", [4]);
+    cluster.ok("refresh t");
 }

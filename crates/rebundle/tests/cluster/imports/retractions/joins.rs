@@ -586,3 +586,15 @@ fn a_join_to_the_copy_of_a_filter_follows_a_reorg_that_misses_that() {
     cluster.ok("refresh t");
     assert!(cluster.numbers("t") == reorged());
 }
+
+#[test]
+fn a_fork_may_have_the_first_transaction_without_a_log() {
+    let cluster = with_a_join();
+    let query = "select b as block_number, b * 10 + i as n, 1 as chain_id \
+                 from range(1990, 2000) r(b), range(1, 3) s(i) order by 1";
+    write_query(&cluster, "more/x__1990_to_1999", query);
+    cluster.ok("import logs fork --from-block 1990");
+    cluster.ok("import txs more --from-block 1990");
+    cluster.ok("refresh t");
+    assert!(cluster.numbers("t") == reorged());
+}

@@ -225,3 +225,27 @@ fn a_table_below_a_move_is_not_on_the_new_fork_of_the_import_that_it_has_left() 
     }
     assert_eq!(cluster.numbers("u"), cluster.numbers("logs"));
 }
+
+#[test]
+#[should_panic(expected = "different forks")]
+fn known_issue_a_filter_below_a_move_follows_a_reorg_of_both_exports() {
+    let cluster = two_levels("logs/logs__0_to_3199.parquet", true);
+    let filter = |from| format!("select block_number, n from {from} where block_number % 100 = 0");
+    cluster.ok("import other logs");
+    make(&cluster, &["s"], &filter("logs"));
+    make(&cluster, &["t"], "select * from s");
+    make(&cluster, &["s"], &filter("other"));
+    make(
+        &cluster,
+        &["u"],
+        "select block_number, other.n from other left join t using (block_number)",
+    );
+    write(&cluster, "fork/logs__3190_to_3199.parquet", &rows(3190..3200, 1, 1), true);
+    for name in ["logs", "other"] {
+        cluster.ok(&format!("import {name} fork --from-block 3190"));
+    }
+    let refresh = cluster.run("refresh u");
+    make(&cluster, &["t"], "select * from s");
+    assert_eq!(cluster.run("refresh u").code, 0);
+    refresh.exits(0);
+}
