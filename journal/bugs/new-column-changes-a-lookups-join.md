@@ -15,3 +15,4 @@ So it went for a Python `SOURCE`, a total and a replayed update. A renamed key d
 
 **Review:** An independent test lost rows to a bare name whose column had gone, and beside a `UNION ALL BY NAME`. It was also blocked by
 an unrelated name. A bare name now counts only beside a subquery that can see outer columns: `a_bare_name_neither_falls_...`.
+A second review hid such a subquery behind a comment, so a comment now counts as its start.

@@ -25,9 +25,10 @@ impl PreparedPass {
             (Language::Python, Some(query)) => query,
             (Language::Python, None) => return Ok(()),
         };
-        let sql = sql.lines().filter_map(|it| it.split("-- ").next()).join(" ");
         let sql = sql.to_lowercase().replace('"', "").split_whitespace().join(" ");
-        let is_natural = has_word(&sql, "natural");
+        let is_natural = ["join", "left", "right", "full", "inner", "--", "/*"]
+            .iter()
+            .any(|it| sql.contains(&format!("natural {it}")));
         let is_bare = |column: &str| has_subquery(&sql) && has_word(&sql, &column.to_lowercase());
         let submitted = || spec.sources.iter().chain(&spec.whole);
         let read = |pin| {
@@ -105,8 +106,9 @@ fn has_word(sql: &str, word: &str) -> bool {
 /// Whether it may have one that sees outer columns. Elsewhere, a name that two tables have is an error.
 fn has_subquery(sql: &str) -> bool {
     sql.match_indices('(').any(|(at, _)| {
-        let after = sql[at + 1..].trim_start();
-        ["select", "with", "from", "/*"].iter().any(|it| after.starts_with(it))
-            && ![" as", " from", " join"].iter().any(|it| sql[..at].trim_end().ends_with(it))
+        let (before, after) = (sql[..at].trim_end(), sql[at + 1..].trim_start());
+        ["select", "with", "from", "--", "/*"].iter().any(|it| after.starts_with(it))
+            && (before.ends_with(" distinct from")
+                || ![" as", " from", " join"].iter().any(|it| before.ends_with(it)))
     })
 }

@@ -323,7 +323,9 @@ fn a_bare_name_neither_falls_to_an_outer_table_nor_is_taken_beside_a_union_by_na
         import(old);
         cluster.write(
             "f.sql",
-            format!("select * from {both} where exists (select 1 from {lookup} where id <= n)"),
+            format!(
+                "select * from {both} where exists (--listed\nselect 1 from {lookup} where id <= n)"
+            ),
         );
         cluster.ok(&format!("run f.sql --into {change}"));
         import(new);
