@@ -31,7 +31,7 @@ pub(crate) fn add(txn: &mut Txn, id: TableId, version: TableVersion, found: &Dig
         }
     };
     for (name, kind) in kinds {
-        *kind = found.kind(name).or(*kind);
+        *kind = found.kind(name).filter(|it| *it == BareHex || !table.lacked_only_hex).or(*kind);
     }
     table.has_kinds = true;
     txn.put(keys::table(id), &table);

@@ -410,6 +410,7 @@ fn create_target(
         changed_at: txn.now,
         oldest: version,
         has_kinds: true,
+        lacked_only_hex: false,
         totals: Totals::default(),
         retired: None,
     }

@@ -168,6 +168,7 @@ pub fn import(
                 changed_at: txn.now,
                 oldest: version,
                 has_kinds: true,
+                lacked_only_hex: false,
                 totals,
                 retired: None,
             }

@@ -67,9 +67,11 @@ impl Lag {
                 if read.bundles.is_empty() {
                     continue;
                 }
-                let stale = sources.changed_since(&read)?;
-                if let Some(now) = sources.table(&read.input)? {
-                    walk.add(now.id, scope.through(&read.bundles, read.is_whole));
+                let mut stale = sources.changed_since(&read)?;
+                match sources.table(&read.input)? {
+                    Some(now) => walk.add(now.id, scope.through(&read.bundles, read.is_whole)),
+                    // Only its marks can still show what it lacked.
+                    None => stale.clone_from(&read.bundles),
                 }
                 if !stale.is_empty() {
                     changed.push((read.input, scope.through(&stale, read.is_whole)));

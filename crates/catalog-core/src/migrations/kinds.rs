@@ -19,7 +19,8 @@ pub(super) fn read_again(txn: &mut Txn, visit: &Visit) -> Result<Next> {
         }
     };
     if table.has_kinds && has_plain_text {
-        txn.put(keys::table(table.id), &Table { has_kinds: false, ..table });
+        let lacked_only_hex = matches!(table.kind, TableKind::Target(_));
+        txn.put(keys::table(table.id), &Table { has_kinds: false, lacked_only_hex, ..table });
     }
     Ok(Next::Record)
 }

@@ -259,6 +259,31 @@ fn an_older_target_is_read_for_bare_hex_and_keeps_that_kind_with_its_rows() {
 }
 
 #[test]
+fn an_older_target_without_letters_is_not_taken_for_decimal() {
+    let mut catalog = Harness::new();
+    catalog.write_with("old", 0..1, &text(None));
+    catalog.migrate("bare-hex");
+    let table = kinds::lacking(&catalog.state).unwrap().remove(0);
+    let found = Digits([("x".into(), Base::Decimal)].into());
+    catalog.command(Command::AddKinds(table.id, table.version, found)).unwrap();
+    assert_eq!(catalog.more()[0].kind, None);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_an_older_target_is_no_bare_hex_once_its_hex_is_mended() {
+    let mut catalog = Harness::new();
+    catalog.write_with("digits", 0..1, &text(None));
+    catalog.write_with("hex", 1..2, &text(None));
+    catalog.migrate("bare-hex");
+    let table = kinds::lacking(&catalog.state).unwrap().remove(0);
+    let found = Digits([("x".into(), Base::Hex)].into());
+    catalog.command(Command::AddKinds(table.id, table.version, found)).unwrap();
+    catalog.write_with("mend", 1..2, &text(None));
+    assert_eq!(catalog.more()[0].kind, None, "known issue");
+}
+
+#[test]
 #[should_panic(expected = "known issue")]
 fn known_issue_older_rows_that_an_undo_brings_back_are_read_for_bare_hex() {
     let mut catalog = Harness::new();

@@ -138,15 +138,17 @@ impl CommitTxn<'_, '_> {
                 let mut content = unchanged::content(self.txn, self.sabotaged, job, manifest, now)?;
                 if let Some(terms) = &run.remakes {
                     content.iter_mut().for_each(|it| it.remade = Some(terms.remade.clone()));
-                } else if let Some(outcome) =
-                    self.setbacks.objection(self.txn, (&job.run, run), held.as_ref())?
-                {
-                    return Ok(Ruling::Refuse(outcome));
                 }
                 if let Some(reason) =
                     self.orphans.objection(self.txn, (&job.run, run), held.as_ref())?
                 {
                     return Ok(Ruling::Refuse(Outcome::Conflicted { reason }));
+                }
+                if run.remakes.is_none()
+                    && let Some(outcome) =
+                        self.setbacks.objection(self.txn, (&job.run, run), held.as_ref())?
+                {
+                    return Ok(Ruling::Refuse(outcome));
                 }
                 let Some(new) = &content else {
                     return Ok(Ruling::Refuse(Outcome::Failed { reason: unchanged::GONE.into() }));

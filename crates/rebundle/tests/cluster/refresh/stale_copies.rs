@@ -67,6 +67,17 @@ fn a_resumed_run_does_not_put_replaced_rows_back() {
 }
 
 #[test]
+fn nor_does_it_if_a_table_behind_its_copy_is_dropped() {
+    let cluster = with_copies();
+    stop_a_move(&cluster, COPY, "a");
+    [REPLACE, "refresh t", "drop b"].iter().for_each(|it| _ = cluster.ok(it));
+    let refreshed = cluster.numbers("t");
+    cluster.ok("resume stopped");
+    cluster.run("wait stopped").exits(1).says("from later input");
+    assert_eq!(cluster.numbers("t"), refreshed);
+}
+
+#[test]
 fn a_resumed_run_does_not_undo_a_fix_that_its_copy_lacks() {
     fails_after(COPY, &["run fix.sql --into a", "refresh b"]);
     fails_after(COPY, &["run fix.sql --into next", "publish next --as a"]);
