@@ -1,4 +1,4 @@
-# A total could not move from bare hex to `0x` hex
+# A total could not move from bare hex to `0x` hex (open)
 
 **Found by:** An independent review of the comparison of exports.
 
@@ -6,8 +6,9 @@
 
 **Cause:** `1234` was hashed as a number, and `0x1234` as bytes.
 
-**Fix:** A `0x` does not count, and bytes whose hex has no letter are hashed as that number.
+**Tried:** To let no `0x` count. Another review showed that an export with `1` for `0x1` in some blocks then took their rows, so it was undone.
+A fix must know each column's kind in both exports.
 
-**Test:** `hex_without_a_letter_is_the_same_in_any_spelling`.
+**Test:** `known_issue_hex_without_a_letter_may_gain_its_0x`, and `digits_are_not_the_same_with_and_without_0x`.
 
-**Cost:** 12 equals `0x12`. That misleads only if a whole bundle's numbers have just gained the prefix.
+**Cost:** None.

@@ -10,6 +10,7 @@
 keeps its hash or comes before the first that changes in another way.
 
 If an old file was overwritten in place, those blocks may have no more nulls than the census has recorded for their whole bundle.
+A review found that a first version also counted the nulls of further rows, columns and fields, and so refused daily jobs.
 
 **Tried:** Asking for a column that tells blocks apart. An overlap of one block has none, and took nulls. An independent review found that a first version
 missed nulls in fields and in a sole column, and refused a fork whose null stood beside new values: `nulls_count_in_a_sole_column_and_in_fields_but_not_beside_new_values`.

@@ -12,7 +12,8 @@ A role records which columns chose rows, and a stamp counts like any column unle
 
 **Test:** `the_same_values_are_in_the_same_rows` and `a_stamp_may_differ_only_if_nothing_else_rests_on_it`.
 
-**Cost:** A census takes about 30 more bytes for each column. An edit of Python that reads a stamp, or a total that mixes one with other columns, needs `import --blocks` to
+**Cost:** A census takes about 30 more bytes for each column. Python that reads a stamp, even unchanged, or a total that mixes one with other columns or has it under a `DISTINCT *`, needs `import --blocks` to
 move to another extraction.
 
-**Left:** Values that change places among rows with one key, such as a batch's transfers, are not noticed.
+**Left:** Values that change places among rows with one key, such as a batch's transfers, are not noticed. A value that is computed from a stamp alone counts as its copy.
+Both have a `known_issue` in `imports/incomplete/likeness.rs`.

@@ -90,7 +90,7 @@ pub struct Pairing {
     pub lost: Vec<String>,
     /// Only the new export has them.
     pub added: Vec<String>,
-    pub added_with_nulls: Vec<String>,
+    pub added_with_blanks: Vec<String>,
     /// A column that is not read has changed or gone.
     pub differs_elsewhere: bool,
 }
@@ -107,7 +107,7 @@ impl Pairing {
 
     /// None if only the files can show it.
     pub fn likeness(&self) -> Option<Likeness> {
-        let open = [&self.changed, &self.lost, &self.added_with_nulls];
+        let open = [&self.changed, &self.lost, &self.added_with_blanks];
         (!self.may_be_shuffled && open.iter().all(|it| it.is_empty())).then(|| self.at_best())
     }
 }
@@ -153,7 +153,7 @@ impl ValueSums {
         for (name, has) in self.0.iter().filter(|it| is_read(it.0) && !old.0.contains_key(it.0)) {
             if found.same.iter().all(|it| it[1] != *name) {
                 found.added.push(name.clone());
-                found.added_with_nulls.extend((has.nulls > 0).then(|| name.clone()));
+                found.added_with_blanks.extend((has.blanks != 0).then(|| name.clone()));
             }
         }
         found

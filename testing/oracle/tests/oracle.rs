@@ -74,6 +74,17 @@ fn an_edit_may_move_to_a_longer_export_beside_one_that_was_longer_already() {
 }
 
 #[test]
+#[should_panic(expected = "plain_import_refused")]
+fn known_issue_a_whole_export_may_replace_small_shards_that_were_appended() {
+    assert_holds(97_000_533);
+}
+
+#[test]
+fn a_new_table_may_take_the_name_of_a_dropped_one_behind_its_source() {
+    assert_holds(97_002_969);
+}
+
+#[test]
 fn a_filter_may_be_added_while_one_of_two_left_joins_is_dropped() {
     assert_holds(53_033_368);
 }

@@ -201,6 +201,8 @@ pub struct Overlap {
     pub confirmed: BlockSet,
     /// The first block that has more or fewer rows, or another hash.
     pub first_change: Option<u64>,
+    /// Those of their bundles that have as many rows as they had.
+    pub as_full: BlockSet,
     /// As the previous version has recorded them.
     pub sums: BTreeMap<BundleId, ValueSums>,
 }
@@ -216,7 +218,7 @@ pub fn refuse_short_overlap(
     let (id, former) = (previous.id, Stamps::load(records, previous.id, previous.version)?);
     let (mut short, mut narrow, mut absent) = (Vec::new(), Vec::new(), Vec::new());
     let (mut confirmed, mut shared, mut is_forked) = (Vec::new(), Vec::new(), false);
-    let (mut changes, mut sums) = (Vec::new(), BTreeMap::new());
+    let (mut changes, mut as_full, mut sums) = (Vec::new(), Vec::new(), BTreeMap::new());
     for NewCensus { id: next, bundle, census: new } in changed {
         let Some(stamp) = former.at(*bundle) else { continue };
         let Some(old) = records.find(&keys::census(id, stamp.census, *bundle))? else { continue };
@@ -225,6 +227,9 @@ pub fn refuse_short_overlap(
         let (had, has) = (old.rows.unpack(), new.rows.unpack());
         let recounted = izip!(bundle.first_block().., &had, &has).find(|it| it.1 != it.2);
         changes.extend(recounted.map(|it| it.0));
+        as_full.extend(
+            izip!(bundle.first_block().., &had, &has).filter(|it| it.1 == it.2).map(|it| it.0),
+        );
         sums.extend(old.values.map(|it| (*bundle, it)));
         let both = izip!(bundle.first_block().., &had, &has).filter(|it| *it.1 > 0 && *it.2 > 0);
         shared.extend(both.map(|it| it.0).filter(|it| {
@@ -256,7 +261,13 @@ pub fn refuse_short_overlap(
         [_, Some(blocks)] if !flags.allow_missing_columns => (blocks, "columns"),
         _ => {
             let (blocks, first_change) = (BlockSet::of_blocks(shared), changes.into_iter().min());
-            return Ok(Overlap { blocks, confirmed, first_change, sums });
+            return Ok(Overlap {
+                blocks,
+                confirmed,
+                first_change,
+                as_full: BlockSet::of_blocks(as_full),
+                sums,
+            });
         }
     };
     Err(Problem::conflict(format!(

@@ -7,6 +7,7 @@ use std::iter::zip;
 
 use itertools::Itertools;
 use rebundle_model::census::{BlockCounts, Census, Recount, RowCounts, Vouching};
+use rebundle_model::likeness::ColumnSums;
 use rebundle_model::losses::LostRows;
 use rebundle_model::{BlockRange, BlockSet, BundleId, BundleSet, Coverage, Problem, TableId};
 
@@ -122,7 +123,19 @@ pub fn plan(
             let kept = old.as_ref().filter(|_| !is_afresh && !cut.contains(bundle));
             let values =
                 values.as_ref().and_then(|it| it.of(bundle)).and_then(|added| match kept {
-                    Some(old) => Some(old.values.clone()?.plus(added)),
+                    Some(old) => {
+                        let (mut had, nulls) =
+                            (old.values.clone()?, old.rows.unpack().iter().sum());
+                        // The earlier files read as null in a column that they lack.
+                        for name in added.0.keys() {
+                            had.0.entry(name.clone()).or_insert(ColumnSums {
+                                nulls,
+                                blanks: nulls as u32,
+                                ..ColumnSums::default()
+                            });
+                        }
+                        Some(had.plus(added))
+                    }
                     None => Some(added),
                 });
             let census =

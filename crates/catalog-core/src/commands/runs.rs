@@ -111,6 +111,7 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
         return Err(Problem::invalid("the run has no bundles").hint("widen `--blocks`"));
     }
     let existing = load::find_table(txn, &request.target)?;
+    let is_new = existing.is_none() && matches!(request.kind, OpenKind::Function { .. });
     let undoing = plan.as_ref().map(|plan| &plan.undoing);
     let place = reservations::check(txn, request, existing.as_ref(), undoing, config.sabotaged)?;
     // The oldest version of each table that the run needs.
@@ -312,6 +313,10 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
         Opened { seq, table: table.id, rows_before, columns, digest_key, spot_check, undoing };
     revisions::raise(txn, keys::name_revision(&table.name))?;
     txn.put(keys::table(table.id), &table);
+    // Not sooner, since the steps above look up other tables by their names.
+    if is_new {
+        txn.put(keys::name(&table.name), &table.id);
+    }
     let run = record(txn, request, &opened, &pins, rolls_back);
     for (key, application) in Application::of(&run) {
         txn.put(key, &application);
@@ -383,7 +388,7 @@ pub(crate) fn check_pin(txn: &Txn, pin: &TablePin, is_repair: bool) -> Result<()
 }
 
 fn create_target(
-    txn: &mut Txn,
+    txn: &Txn,
     request: &Open,
     id: TableId,
     columns: &[Column],
@@ -392,7 +397,6 @@ fn create_target(
     let (mut columns, mut last_field_id) = (columns.to_vec(), 0);
     columns::assign_ids(&mut columns, &mut last_field_id);
     let version = TableVersion::default();
-    txn.put(keys::name(&request.target), &id);
     Table {
         id,
         name: request.target.clone(),

@@ -27,7 +27,7 @@ pub struct Move {
     pub(crate) imports: [TableId; 2],
     /// The columns that are read of either, if that is known.
     pub(crate) read: Option<BTreeSet<String>>,
-    /// As their roles [give them](roles::Roles::deciding).
+    /// As the new one's roles [give them](roles::Roles::deciding).
     pub(crate) deciding: BTreeSet<u64>,
     /// Those of both so far. Each leaves less to compare.
     retractions: Vec<BlockRange>,
@@ -60,10 +60,7 @@ impl Move {
             .collect();
         let [was, is] = [0, 1].map(|at| behind[at].columns_read.get(&imports[at])?.as_ref());
         let read = was.zip(is).map(|(was, is)| was | is);
-        let deciding = [0, 1]
-            .into_iter()
-            .flat_map(|at| behind[at].roles.deciding(imports[at], bundle))
-            .collect();
+        let deciding = behind[1].roles.deciding(imports[1], bundle);
         Ok(Self { imports, read, deciding, retractions, censuses })
     }
 

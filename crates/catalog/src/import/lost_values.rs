@@ -25,7 +25,7 @@ pub async fn refuse(
     shared: &Shared,
     caller: &Caller,
     versions @ Versions { table, old, new, .. }: &Versions<'_>,
-    Overlap { blocks, confirmed, first_change, sums }: Overlap,
+    Overlap { blocks, confirmed, first_change, as_full, sums }: Overlap,
 ) -> Result<()> {
     let mut columns = new.columns.clone();
     columns.retain(|it| {
@@ -50,16 +50,31 @@ pub async fn refuse(
         .unwrap_or(u64::MAX);
     let unforked = confirmed.union(&BlockRange { start: 0, end }.into());
     let unread = BlockSet::from_iter(found.iter().flat_map(|it| it.unread.ranges()).copied());
-    // The nulls of the blocks that stay are among the recorded ones.
-    let staying = BlockRange { start: 0, end: blocks.hull().map_or(0, |it| it.start) };
-    let counted =
-        blocks.intersection(&unforked).union(&staying.into()).intersection(&unread.widened());
-    let files = new.listing.files.iter().filter(|it| it.rows > 0 && counted.overlaps(it.blocks));
-    let (files, block_column) = (files.cloned().collect(), new.block_column.clone());
-    let excerpt = Excerpt { files, columns, block_column, blocks: counted };
-    let now = crate::likeness::sum(shared, reader, Some([excerpt])).await?.unwrap_or_default();
-    let by_sums = with_more_nulls(&now, &sums)
-        .map(|(column, it)| (column, unread.intersection(&it.blocks().into())));
+    let counted = as_full.intersection(&unforked).intersection(&unread.widened());
+    let mut by_sums = Vec::new();
+    // The nulls of the blocks that stay are among the recorded ones, unless they are of a field that came later.
+    for (has_fields, blocks) in [(true, counted.intersection(&blocks)), (false, counted)] {
+        let mut columns = columns.clone();
+        columns.retain(|it| {
+            it.name == new.block_column
+                || it.ty.contains("Struct") == has_fields
+                    && (!has_fields || old.columns.iter().any(|was| was.reads_like(it)))
+        });
+        let files = new
+            .listing
+            .files
+            .iter()
+            .filter(|it| it.rows > 0 && columns.len() > 1 && blocks.overlaps(it.blocks));
+        let (files, block_column) = (files.cloned().collect(), new.block_column.clone());
+        let excerpt = Excerpt { files, columns, block_column, blocks };
+        let now = crate::likeness::sum(shared, reader.clone(), Some([excerpt]))
+            .await?
+            .unwrap_or_default();
+        by_sums.extend(
+            with_more_nulls(&now, &sums)
+                .map(|(column, it)| (column, unread.intersection(&it.blocks().into()))),
+        );
+    }
     let (mut lost, mut names) = (BlockSet::default(), Vec::new());
     for (column, blocks) in found.into_iter().map(|it| (it.column, it.blocks)).chain(by_sums) {
         let blocks = blocks.intersection(&unforked);

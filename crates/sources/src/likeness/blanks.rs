@@ -66,23 +66,31 @@ pub async fn count(
 }
 
 /// Whether a column that `has` these cells, for those that it `had`, may lack values: it has fewer in a block, or
-/// hides its nulls behind placeholders. True values that fill nulls may have zeros among them, as the old ones did.
+/// hides its nulls behind placeholders. True values that fill nulls may have a few zeros among them, or any number if the old ones did.
 pub fn may_lack_values(had: &[Cells], has: &[Cells]) -> bool {
     let [old, new] = [had, has].map(|it| it.iter().copied().fold(Cells::default(), Kinds::merge));
-    let are_true = new.values > old.values && (old.placeholders > 0 || old.values == 0);
+    let filled = (new.values + old.rows()).saturating_sub(old.values + new.rows());
+    let are_true =
+        filled > 0 && (old.placeholders > 0 || old.values == 0 || filled > new.placeholders);
     zip(had, has).any(|(had, has)| {
         has.values < had.values || has.rows() - has.nulls < had.rows() - had.nulls
     }) || new.nulls < old.nulls && new.placeholders > old.placeholders && !are_true
 }
 
 /// Whether the nulls of a bundle's `blocks` come only by whole blocks, or in a longer stretch than chance explains.
+/// The latter goes for placeholders too, in a column that has them nowhere else.
 pub fn has_hole(blocks: &[Cells]) -> bool {
-    let longest = blocks.split(|it| !it.is_null()).map(<[_]>::len).max().unwrap_or(0);
-    let others = blocks.iter().filter(|it| it.is_null()).count() - longest;
-    let share = (others + 1) as f64 / (blocks.len() - longest + 2) as f64;
+    let has_stretch = |is_empty: fn(Cells) -> bool| {
+        let longest = blocks.split(|it| !is_empty(*it)).map(<[_]>::len).max().unwrap_or(0);
+        let others = blocks.iter().filter(|it| is_empty(**it)).count() - longest;
+        let share = (others + 1) as f64 / (blocks.len() - longest + 2) as f64;
+        longest > 0 && share.powi(longest as i32) * (blocks.len() as f64) < CHANCE
+    };
     let with_nulls = || blocks.iter().filter(|it| it.nulls > 0);
+    let beside_values = blocks.iter().filter(|it| it.values > 0).map(|it| it.placeholders).max();
     with_nulls().all(|it| it.is_null()) && with_nulls().any(|it| it.nulls > 1)
-        || longest > 0 && share.powi(longest as i32) * (blocks.len() as f64) < CHANCE
+        || has_stretch(Cells::is_null)
+        || beside_values == Some(0) && has_stretch(|it| it.values == 0)
 }
 
 #[derive(Clone)]

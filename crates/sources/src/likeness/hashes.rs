@@ -40,7 +40,7 @@ pub fn of(values: &ArrayRef) -> Result<Vec<Option<u64>>, ArrowError> {
         }
         ty if ty.is_binary() => {
             let bytes = cast(values, &DataType::BinaryView)?;
-            bytes.as_binary_view().iter().map(|it| it.map(binary)).collect()
+            bytes.as_binary_view().iter().map(|it| it.map(xxh3_64)).collect()
         }
         ty if ty.is_string() => {
             let (texts, mut bytes) = (cast(values, &DataType::Utf8View)?, Vec::new());
@@ -73,12 +73,13 @@ pub fn is_placeholder(hash: u64) -> bool {
             "-",
             " ",
             "0.0",
+            "0x0",
             "false",
             "[]",
             "{}",
             "1970-01-01",
         ];
-        let zeros = [0, 1, 4, 8, 20, 32].map(|it| binary(&[0; 32][..it]));
+        let zeros = [0, 1, 4, 8, 20, 32].map(|it| xxh3_64(&[0; 32][..it]));
         let floats = [0.0, -0.0, -1.0, f64::NAN, -f64::NAN].map(float);
         let mut all = [
             &words.map(|it| xxh3_64(it.as_bytes()))[..],
@@ -122,28 +123,12 @@ fn float(value: f64) -> u64 {
     xxh3_64(&value.to_le_bytes())
 }
 
-/// Text does not show whether `12` is decimal or hex, so bytes whose hex has no letter are that number.
-fn binary(bytes: &[u8]) -> u64 {
-    let digits = bytes.iter().try_fold(0_i128, |all, byte| {
-        let (high, low) = (byte >> 4, byte & 15);
-        let is_decimal = high < 10 && low < 10 && (all > 0 || high > 0);
-        is_decimal.then(|| all.checked_mul(100)?.checked_add((high * 10 + low).into()))?
-    });
-    digits.filter(|it| *it > 0).map_or_else(|| xxh3_64(bytes), |it| number(it, 0))
-}
-
-/// Digits are their number, and other hex is the bytes that it spells. A `0x` does not count.
+/// Decimal digits are their number, and hex is the bytes that it spells.
 fn text(text: &str, bytes: &mut Vec<u8>) -> u64 {
+    if let Some(digits) = text.parse().ok().filter(|_| text == "0" || !text.starts_with('0')) {
+        return number(digits, 0);
+    }
     let digits = text.strip_prefix("0x").unwrap_or(text);
-    if let Some(value) = digits.parse().ok().filter(|_| digits == "0" || !digits.starts_with('0')) {
-        return number(value, 0);
-    }
     bytes.resize(digits.len() / 2, 0);
-    if const_hex::decode_to_slice(digits, bytes).is_ok() {
-        xxh3_64(bytes)
-    } else if digits.bytes().all(|it| it.is_ascii_hexdigit()) {
-        xxh3_64(digits.to_ascii_lowercase().as_bytes())
-    } else {
-        xxh3_64(text.as_bytes())
-    }
+    xxh3_64(if const_hex::decode_to_slice(digits, bytes).is_ok() { bytes } else { text.as_bytes() })
 }

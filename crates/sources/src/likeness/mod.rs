@@ -93,12 +93,14 @@ impl<A: Buckets + Clone + Send + 'static> Group<'_, A> {
         let all =
             value_columns(self.old).filter(|it| !stamps.contains(&it.name)).cloned().collect_vec();
         let read = self.old_columns(same.iter().map(|it| &it[0]).chain(changed).chain(lost));
+        let may_have_filled = read.len() == 1;
         let (mut found, mut left) = (Vec::new(), self.all());
         for (columns, otherwise) in [(all, Likeness::WhereRead), (read, Likeness::Corrected)] {
             let may_fill = columns.len() == 1;
             left = self.lacking_rows((columns, may_fill), left).await?;
             found.push((left.clone(), otherwise));
         }
+        let left = if may_have_filled { self.all() } else { left };
         if !left.is_empty() {
             found.push((self.lacking_values().await?.intersection(&left), Likeness::Differs));
         }
@@ -192,7 +194,7 @@ impl<A: Buckets + Clone + Send + 'static> Group<'_, A> {
 
     async fn holed(&self) -> anyhow::Result<BundleSet> {
         let mut found = Vec::new();
-        for name in &self.pairing.added_with_nulls {
+        for name in &self.pairing.added_with_blanks {
             let cells = blanks::count(self.access, self.new, name).await?;
             found.extend(cells.into_iter().filter(|it| blanks::has_hole(&it.1)).map(|it| it.0));
         }

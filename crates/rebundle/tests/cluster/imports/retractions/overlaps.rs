@@ -60,7 +60,45 @@ fn nulls_count_in_a_file_that_was_overwritten_in_place() {
 }
 
 #[test]
+fn an_overwritten_file_may_bring_the_nulls_of_further_rows_columns_and_fields() {
+    let cluster = Cluster::start("--workers 1");
+    let [narrow, wide] = [", named_struct('a', 1) as s", ", named_struct('a', 1, 'b', 2) as s"];
+    let cases = [
+        ("cut", ["", "", ""], "b < 299 or i < 2"),
+        ("added", ["", ", 1 as fee", ", 1 as fee"], "true"),
+        ("field", [narrow, narrow, wide], "true"),
+        ("earlier", [narrow, wide, wide], "true"),
+    ];
+    for (name, more, old_tip) in cases {
+        let steps = [
+            ("first", "0, 200", "true", ""),
+            ("tip", "200, 300", old_tip, "--append"),
+            ("tip", "200, 400", "true", "--from-block 200"),
+        ];
+        for (more, (file, blocks, filter, option)) in more.into_iter().zip(steps) {
+            let query = format!(
+                "select b as block_number, i as log_index, sha256(b::text) as block_hash, \
+                 nullif(i, 3) as n{more} from range({blocks}) r(b), range(4) s(i) where {filter}"
+            );
+            write_query(&cluster, &format!("{name}_{file}/{file}"), &query);
+            let [_, in_place] = both_ways(&cluster, &format!("{name}_{file}"));
+            cluster.ok(&format!("import {name} {in_place} {option}"));
+        }
+    }
+}
+
+#[test]
 #[should_panic(expected = "known issue")]
 fn known_issue_the_nulls_of_orphaned_blocks_hide_none_of_an_overwritten_file() {
     assert_eq!(overwrite(true, 280, "b = 255"), 2, "known issue");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_fork_without_hashes_may_differ_only_by_nulls() {
+    let cluster = Cluster::start("--workers 1");
+    write_query(&cluster, "old/x", "select b as block_number, 5 as n from range(300) r(b)");
+    write_query(&cluster, "fork/y", "select 299 as block_number, null::bigint as n");
+    cluster.ok("import list old");
+    assert_eq!(cluster.run("import list fork --from-block 299").code, 0, "known issue");
 }
