@@ -12,3 +12,6 @@ if no bundle named that.
 A first version took any equal import, and an independent review lost a bundle by one that nothing read.
 
 **Test:** `tables_far_below_a_move_follow_a_reorg_that_shortens_them`.
+
+**Open:** An import that gave only a patch counts as an heir too: `known_issue_the_reorg_of_a_patchs_source_excuses_no_short_table`. To take
+only those that a table follows in its last bundle was not enough, since each import that is read counts as well.

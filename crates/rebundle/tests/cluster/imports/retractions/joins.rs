@@ -598,3 +598,20 @@ fn a_fork_may_have_the_first_transaction_without_a_log() {
     cluster.ok("refresh t");
     assert!(cluster.numbers("t") == reorged());
 }
+
+#[test]
+#[should_panic(expected = "different forks")]
+fn known_issue_a_correction_of_the_last_blocks_needs_no_refresh() {
+    let cluster = with_a_join();
+    load(&cluster, "logs", (0, 2000), 1999, "--replace");
+    runs(&cluster, "select block_number, logs.n from t join logs using (block_number)", "t");
+}
+
+#[test]
+#[should_panic(expected = "different forks")]
+fn known_issue_a_shared_column_may_have_its_first_exception_in_a_reorg() {
+    let cluster = with_a_join();
+    load(&cluster, "logs", (1990, 2000), 1990, "--from-block 1990");
+    load(&cluster, "txs", (1990, 2000), 1991, "--from-block 1990");
+    cluster.ok("refresh t");
+}

@@ -249,3 +249,20 @@ fn known_issue_a_filter_below_a_move_follows_a_reorg_of_both_exports() {
     assert_eq!(cluster.run("refresh u").code, 0);
     refresh.exits(0);
 }
+
+#[test]
+#[should_panic(expected = "1 row before, 1 row after")]
+fn known_issue_the_reorg_of_a_patchs_source_excuses_no_short_table() {
+    let cluster = two_levels("logs/logs__0_to_3199.parquet", true);
+    write(&cluster, "short/logs__0_to_2999.parquet", &rows(0..3000, 1, 0), true);
+    std::fs::create_dir(cluster.path("fork")).unwrap();
+    for import in ["other logs", "other fork --from-block 3000", "short short"] {
+        cluster.ok(&format!("import {import}"));
+    }
+    make(&cluster, &["total"], "select count(*) as n from logs");
+    make(&cluster, &["t"], "select * from short");
+    cluster.write("f.sql", "select * from other");
+    cluster.ok("run f.sql --into t --blocks 0:1k");
+    cluster.write("f.sql", "select count(*) as n from t");
+    cluster.run("run f.sql --into total").exits(2).says("3000:4000");
+}
