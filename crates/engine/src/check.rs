@@ -97,12 +97,12 @@ pub fn in_stages(checked: Checked, sources: usize, stages: &str) -> Checked {
     let notes = checked.explain.lines().skip_while(|line| !is_note(line));
     let caveat = "The sample's totals and windows cover only its own blocks.";
     let explain = iter::once(stages).chain(notes).chain([caveat]).collect::<Vec<_>>().join("\n");
+    let arms = Vec::from_iter(checked.flow.iter().flat_map(|it| &it.bases).flatten().copied());
     let mut flow = checked.flow.map(|it| it.across_bundles(&checked.columns, sources));
     if let Some(flow) = &mut flow {
         // A source that is no arm of a union, and meets none, is in a join that the optimiser has dropped.
         let is_seen = |at: &usize| {
-            flow.required.iter().flatten().any(|it| it == at)
-                || flow.meetings.iter().any(|&(a, b)| a != b && [a, b].contains(at))
+            arms.contains(at) || flow.meetings.iter().any(|&(a, b)| a != b && [a, b].contains(at))
         };
         let unseen = (0..sources).filter(|it| !is_seen(it));
         let hidden = unseen.flat_map(|a| (0..sources).map(move |b| (a.min(b), a.max(b))));

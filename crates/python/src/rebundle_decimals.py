@@ -4,6 +4,7 @@ import re
 import sys
 import warnings
 from collections import deque
+from contextlib import suppress
 from decimal import ROUND_HALF_UP, Context, Decimal
 from typing import Any, NamedTuple
 
@@ -113,11 +114,10 @@ def record(frame: Any, found: dict[int, tuple[pa.Array, pa.Array]], columns: Any
     for at, name in enumerate(frame if found else ()):
         if not NUMBER.fullmatch(str(columns[at][1])):
             continue
-        try:
+        # pyarrow or our checks of it refuse some, such as a list with nulls.
+        with suppress(Exception):
             exact[at] = present(frame[name]).cast(pa.float64(), safe=False)
-        except Exception:  # pyarrow or our checks of it refuse some, such as a list with nulls.
-            continue
-        if at in found:
+        if at in exact and at in found:
             exact[at] = exact[at].filter(pc.invert(pc.is_in(exact[at], found[at][0])))
     for at, (doubles, decimals) in found.items():
         others = (it.filter(pc.is_in(it, doubles)) for place, it in exact.items() if place != at)

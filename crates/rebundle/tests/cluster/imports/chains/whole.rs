@@ -224,7 +224,10 @@ fn a_total_may_gain_an_arm_of_a_union() {
     cluster.ok("run both.sql --into top");
     runs(&cluster, &format!("select min(n) as n from {both}"), "top");
     cluster.ok("refresh top");
+    cluster.ok("query 'select distinct block_number as k from logs' --out listed.parquet");
+    cluster.ok("import listed listed.parquet --lookup");
     for from in [
+        "base where block_number in (select k from listed where k in (select block_number from logs))",
         "base",
         "base where block_number <= (select max(block_number) from logs)",
         "(select base.n from base join logs using (block_number))",
