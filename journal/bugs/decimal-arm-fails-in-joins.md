@@ -10,5 +10,5 @@
 
 **Test:** `the_decimal_arm_is_known_in_joins_subqueries_and_functions_of_text`
 
-**Cost:** A window's value, and one that may be of either of two columns, still fail:
+**Cost:** A window's value, a subquery's outer column, and one that may be of either of two columns, still fail:
 `known_issue_the_decimal_arm_is_known_in_a_windows_value`.
