@@ -112,7 +112,8 @@ Seeds from 110000 add regrouped joins, as-of joins and a `WITH` that is read twi
 | 1100100 | ce1e200b | over 20,000 | At least 29, all [statistics or fills that were read twice](bugs/with-read-twice-has-other-statistics.md) |
 | 1200000 | 96b1fd8d, before its rebase | over 30,000 | 2, both [a limit over a lateral join](bugs/limit-over-a-lateral-join-is-read-twice.md) |
 
-No long run has followed the last of those fixes.
+After those fixes, 7ab7379a answered 30,000 more, on ten seeds from each thousand from 1300000 to 1305000. Of them, 4,030 were refused,
+465 failed a bundle, and [one was wrong](bugs/limit-over-unnested-sorted-rows-is-read-twice.md).
 
 ## Upstream's fixes
 

@@ -102,3 +102,10 @@ fn lost_subtotals_are_found_without_their_patch() {
 fn equal_nulls_are_found_without_their_patch() {
     is_found_only_without("null_keys", "--seed 1117 --only 193");
 }
+
+#[test]
+#[should_panic(expected = "WRONG --seed 1303005")]
+fn known_issue_a_limit_over_unnested_sorted_rows_keeps_the_same_in_each_use() {
+    let (right, report) = fuzz("--seed 1303005 --only 453 --by-commands 0");
+    assert!(right, "{report}");
+}
