@@ -157,3 +157,6 @@ An independent reading found that no upgrade was then killed both early and late
 
 With `--panics`, the simulator lets a run's bundles fail after two panics. An independent reading found that it also counted shared
 steps, and trusted the product's count. It now counts a run's own panics itself.
+
+Two tests now expect a refusal where a job used to pass, and each former case is a known issue. In `incomplete/moves.rs`, a sum that mixes
+in a stamp became two columns. In `retractions/losses.rs`, a fork of nothing but nulls needs `--replace`. An independent reading found both less strict.
