@@ -21,8 +21,8 @@ use crate::commands::commit::trials::{Counting, Trials};
 use crate::commands::config::Config;
 use crate::commands::faults::{Fate, FaultPlayer};
 use crate::commands::{
-    amendments, block_hashes, censuses, checksums, collect, expire, faults, hash_keys, kinds,
-    late_counts, likeness, pending_censuses, repair, reservations, restore, runs, tables,
+    amendments, block_hashes, censuses, checksums, collect, declare, expire, faults, hash_keys,
+    kinds, late_counts, likeness, pending_censuses, repair, reservations, restore, runs, tables,
     unchanged, uploads,
 };
 use crate::guards::staged::{Suspects, ToCheck};
@@ -374,6 +374,9 @@ impl Catalog {
                         tables::publish(txn, &table, name.clone(), allow_shrink, seen)
                     })
                     .map(changed)
+                }
+                Command::Edit(Edit::Declare(name, request), seen) => {
+                    declare::declare(txn, &name, &request, seen).map(Answer::Declared)
                 }
                 Command::Edit(Edit::Drop(name), seen) => {
                     restore::logging(txn, &name, None, |txn| tables::drop(txn, &name, seen))

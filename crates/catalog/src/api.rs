@@ -56,6 +56,7 @@ const BYTES_PER_UPLOAD: u64 = 2 << 10;
     draft,
     pages::add_page,
     import,
+    crate::declare::declare,
     publish,
     drop_table,
     crate::undo::restore_table,
@@ -91,6 +92,7 @@ pub fn routes(shared: Shared, collector: Arc<Collector>) -> Router {
         .route("/api/v1/tables/{table}/draft", draft)
         .route("/api/v1/tables/{table}/import", import)
         .route("/api/v1/tables/{table}/import-pages", page)
+        .route("/api/v1/tables/{table}/declare", post(crate::declare::declare))
         .route("/api/v1/tables/{table}/publish", post(publish))
         .route("/api/v1/tables/{table}/restore", post(crate::undo::restore_table))
         .route("/api/v1/target/{run}", get(crate::undo::target))

@@ -8,6 +8,7 @@ mod bucket;
 mod chains;
 mod collector;
 mod comparisons;
+mod declare;
 mod driver;
 mod erasure;
 mod file_checks;

@@ -15,7 +15,7 @@ use rebundle_node::{ApiResult, Caller};
 use crate::Shared;
 use crate::api::answer;
 
-/// Undo a name's last drop, publish or import
+/// Undo a name's last drop, publish, import or declaration
 #[utoipa::path(post, path = "/api/v1/tables/{table}/restore",
     params(("table" = String, Path), RevisionQuery),
     responses((status = OK, body = Restored), (status = "default", body = Problem)))]

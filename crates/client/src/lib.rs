@@ -30,6 +30,7 @@ use rebundle_model::api::tables::{
 use rebundle_model::api::undo::{Fate, Restored, Undone, fates_path};
 use rebundle_model::api::users::{NewUser, NewUserFlags, User, WebSession};
 use rebundle_model::connection::Connection;
+use rebundle_model::declarations::{Declarations, Declare};
 use rebundle_model::hash_keys::HashCheck;
 use rebundle_model::schema::Column;
 use rebundle_model::table::{SourceFile, TablePin};
@@ -337,12 +338,18 @@ impl Client {
             .await
     }
 
+    pub async fn declare(&self, import: &TableName, request: &Declare) -> Result<Declarations> {
+        let path = self.as_of_now(Collection::Tables, &format!("tables/{import}/declare")).await?;
+        self.catalog(Request::new(Method::POST, path, Effect::Once).json(request).taking(READING))
+            .await
+    }
+
     pub async fn drop_table(&self, table: &TableName) -> Result<TableSummary> {
         let path = self.as_of_now(Collection::Tables, &format!("tables/{table}")).await?;
         self.catalog(Request::new(Method::DELETE, path, Effect::Once)).await
     }
 
-    /// Undoes the name's last drop, publish or import.
+    /// Undoes the name's last drop, publish, import or declaration.
     pub async fn restore(&self, table: &TableName) -> Result<Restored> {
         let path = self.as_of_now(Collection::Tables, &format!("tables/{table}/restore")).await?;
         self.catalog(Request::new(Method::POST, path, Effect::Once).taking(READING)).await

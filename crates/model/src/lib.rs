@@ -10,6 +10,7 @@ pub mod chains;
 pub mod checks;
 pub mod connection;
 pub mod coverage;
+pub mod declarations;
 pub mod diff;
 pub mod digest;
 pub mod error;

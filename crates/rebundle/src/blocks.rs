@@ -13,6 +13,10 @@ pub fn parse_bounds(text: &str) -> Result<BlockBounds, Problem> {
     })
 }
 
+pub fn parse_block(text: &str) -> Result<u64, Problem> {
+    parse_bounds(&format!("{text}:"))?.start.ok_or_else(|| Problem::invalid("it names no block"))
+}
+
 fn bounds(text: &str) -> Result<BlockBounds, String> {
     let (start, end) = text.split_once(':').ok_or("it has no `:`")?;
     let bound = |text: &str| (!text.is_empty()).then(|| block_number(text)).transpose();

@@ -16,7 +16,9 @@ use std::process::ExitCode;
 use clap::{CommandFactory, Parser, Subcommand};
 use rebundle_model::{JobId, RunId, TableName};
 
-use commands::{cluster, files, query, refresh, runs, setup, submit, tables, tokens, users};
+use commands::{
+    cluster, declare, files, query, refresh, runs, setup, submit, tables, tokens, users,
+};
 use global::Global;
 
 #[global_allocator]
@@ -93,7 +95,7 @@ enum Command {
     },
     /// Undo a run, copying no data
     Rollback(submit::RollbackArgs),
-    /// Undo a table's last drop, publish or import, or put it back as a run left it
+    /// Undo a table's last drop, publish, import or declaration, or put it back as a run left it
     Restore(submit::RestoreArgs),
     /// List runs, newest first
     #[command(after_help = "Example:\n  rebundle runs --json | jq -r '.[].run'")]
@@ -119,6 +121,8 @@ enum Command {
     Generate(setup::GenerateArgs),
     /// Register Parquet files as a source
     Import(files::ImportArgs),
+    /// Say of an import what its files cannot show, such as that they are complete
+    Declare(declare::Args),
     /// Copy one consistent version of a table's Parquet files
     Export(files::ExportArgs),
     /// Check every file of a table against the job that wrote it
@@ -214,6 +218,7 @@ async fn dispatch(command: Command, global: &Global) -> anyhow::Result<()> {
 
         Command::Generate(args) => setup::generate(global, args).await,
         Command::Import(args) => files::import(global, args).await,
+        Command::Declare(args) => declare::run(global, args).await,
         Command::Export(args) => files::export(global, args).await,
         Command::Verify { table } => files::verify(global, &table).await,
         Command::Query(args) => query::query(global, args).await,

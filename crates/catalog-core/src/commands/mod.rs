@@ -8,6 +8,7 @@ pub mod checksums;
 pub mod collect;
 pub mod commit;
 pub mod config;
+pub mod declare;
 pub mod diff;
 pub mod evolution;
 pub mod expire;

@@ -4,6 +4,7 @@ use rebundle_model::api::nodes::Faults;
 use rebundle_model::api::reservations::Withdrawal;
 use rebundle_model::api::tables::TableSummary;
 use rebundle_model::api::undo::Restored;
+use rebundle_model::declarations::{Declarations, Declare};
 use rebundle_model::digest::{DigestKey, RowDigest};
 use rebundle_model::layout::{Digest, UploadKey};
 use rebundle_model::refresh::Amendment;
@@ -93,8 +94,9 @@ pub enum Edit {
         name: TableName,
         allow_shrink: bool,
     },
+    Declare(TableName, Declare),
     Drop(TableName),
-    /// Undoes the name's last drop, publish or import.
+    /// Undoes the name's last drop, publish, import or declaration.
     Restore {
         name: TableName,
         /// Its [`crate::commands::restore::other_name`], which the caller may write too.
@@ -107,6 +109,7 @@ pub enum Edit {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Answer {
     Table(TableSummary),
+    Declared(Declarations),
     Restored(Restored),
     /// One for each digest, in order.
     Uploads(Vec<UploadKey>),

@@ -1,4 +1,4 @@
-//! Undoes a name's drops, publishes and imports, newest first.
+//! Undoes a name's drops, publishes, imports and declarations, newest first.
 //!
 //! Each leaves an entry in the name's log. Nothing is copied: what they replace is retained anyway.
 
@@ -9,7 +9,7 @@ use rebundle_model::api::undo::{Restored, TableEdit};
 use rebundle_model::table::{SourceFile, TableVersion};
 use rebundle_model::{Problem, TableId, TableName};
 
-use crate::commands::{reservations, tables};
+use crate::commands::{declare, reservations, tables};
 use crate::guards::{checks, revisions};
 use crate::lineage::{coverage, inputs};
 use crate::state::censuses::Stamps;
@@ -52,14 +52,24 @@ pub(crate) fn logging(
             }
         }
     };
-    let edit = LoggedEdit { revision: load::revision(txn)?, at: txn.now, table: table.id, kind };
+    append(txn, name, table.id, kind)?;
+    Ok(table)
+}
+
+pub(super) fn append(
+    txn: &mut Txn,
+    name: &TableName,
+    table: TableId,
+    kind: EditKind,
+) -> Result<()> {
+    let edit = LoggedEdit { revision: load::revision(txn)?, at: txn.now, table, kind };
     txn.put(keys::edit(name, &edit), &edit);
     succession::note(txn, &edit);
     let excess = txn.all(keys::edits(name))?.len().saturating_sub(EDITS_KEPT);
     if excess > 0 {
         txn.delete_first(keys::edits(name), excess)?;
     }
-    Ok(table)
+    Ok(())
 }
 
 /// The edits that a restore of the name would come to, oldest first, and then those that it would
@@ -84,7 +94,7 @@ pub(crate) fn way_back(
         EditKind::Dropped => last.table == table && name == *wanted,
         EditKind::Published { from, .. } if last.table == table => from == *wanted,
         EditKind::Published { replaced, .. } => replaced == Some(table) && name == *wanted,
-        EditKind::FirstImport | EditKind::Imported { .. } => false,
+        EditKind::FirstImport | EditKind::Imported { .. } | EditKind::Declared { .. } => false,
     });
     Ok(undoes_it.then_some(name))
 }
@@ -93,7 +103,10 @@ pub(crate) fn way_back(
 pub fn other_name(records: &dyn Records, name: &TableName) -> Result<Option<TableName>> {
     Ok(log(records, name)?.0.pop().and_then(|last| match last.kind {
         EditKind::Published { from, .. } => Some(from),
-        EditKind::Dropped | EditKind::FirstImport | EditKind::Imported { .. } => None,
+        EditKind::Dropped
+        | EditKind::FirstImport
+        | EditKind::Imported { .. }
+        | EditKind::Declared { .. } => None,
     }))
 }
 
@@ -122,7 +135,7 @@ pub(crate) fn restore(
         return Err(Collection::Tables.changed_meanwhile(format_args!("`{name}`")));
     }
     let nothing = || {
-        Problem::not_found(format!("`{name}` has no drop, publish or import to undo"))
+        Problem::not_found(format!("`{name}` has no drop, publish, import or declaration to undo"))
             .hint(format!("to undo runs, use `rebundle restore {name} --to RUN`"))
     };
     let (mut log, moot) = log(txn, name)?;
@@ -190,7 +203,12 @@ pub(crate) fn restore(
             inputs::mark_as(txn, &table, before)?;
             (TableEdit::Import, None, table)
         }
-        (EditKind::FirstImport | EditKind::Imported { .. }, None) => return Err(nothing()),
+        (EditKind::Declared { before }, Some(table)) => {
+            (TableEdit::Declaration, None, declare::undo(txn, table, &before)?)
+        }
+        (EditKind::FirstImport | EditKind::Imported { .. } | EditKind::Declared { .. }, None) => {
+            return Err(nothing());
+        }
     };
     [name].into_iter().chain(other).try_for_each(|name| reservations::fence(txn, name))?;
     moot.iter().chain([&last]).for_each(|edit| txn.delete(keys::edit(name, edit)));

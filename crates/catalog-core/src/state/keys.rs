@@ -7,6 +7,7 @@ use std::ops::Range;
 use rebundle_model::catalog_link::RequestId;
 use rebundle_model::census::Census;
 use rebundle_model::chains::BundleChains;
+use rebundle_model::declarations::Declarations;
 use rebundle_model::digest::DigestKey;
 use rebundle_model::hash_keys::{HashColumn, HashFact, IndexPart};
 use rebundle_model::layout::Digest;
@@ -207,6 +208,11 @@ pub fn finished_run(table: TableId, version: TableVersion, run: &RunId) -> Key<F
 pub fn finished_runs(table: TableId, versions: Range<TableVersion>) -> Keys<FinishedRun> {
     let bound = |version: TableVersion| key(format!("in/{table}/finished/{:020}", version.0));
     between(bound(versions.start), bound(versions.end))
+}
+
+/// Outside [`contents`], so that it is not purged.
+pub fn declarations(import: TableId) -> Key<Declarations> {
+    key(format!("declared/{import}"))
 }
 
 pub fn imported_bundles(table: TableId, version: TableVersion) -> Key<BundleSet> {

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rebundle_model::api::nodes::Faults;
+use rebundle_model::declarations::Declarations;
 use rebundle_model::{Problem, RunId, TableId, TableName};
 
 use crate::state::keys;
@@ -49,6 +50,11 @@ pub fn table(records: &dyn Records, name: &TableName) -> Result<Table> {
     Err(Problem::not_found(format!("there is no table `{name}`"))
         .hint("`rebundle tables` lists them, `import` adds a source, and `restore` undoes a drop")
         .suggest(&name.to_string(), known))
+}
+
+/// Also of an import that is gone.
+pub fn declarations(records: &dyn Records, import: TableId) -> Result<Declarations> {
+    Ok(records.find(&keys::declarations(import))?.unwrap_or_default())
 }
 
 pub fn run(records: &dyn Records, id: &RunId) -> Result<Run> {

@@ -11,6 +11,7 @@ mod tables;
 
 use rebundle_model::census::Census;
 use rebundle_model::chains::BundleChains;
+use rebundle_model::declarations::Declarations;
 use rebundle_model::digest::DigestKey;
 use rebundle_model::hash_keys::{HashFact, IndexPart};
 use rebundle_model::likeness::Likeness;
@@ -48,6 +49,7 @@ stored_records![
     Census,
     ChainIndex,
     Choice,
+    Declarations,
     DigestKey,
     FaultsRecord,
     FinishedRun,

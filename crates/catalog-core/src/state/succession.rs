@@ -60,7 +60,7 @@ pub(crate) fn note(txn: &mut Txn, edit: &LoggedEdit) {
         EditKind::Published { from, .. } => {
             txn.put(keys::departure(from, edit.revision), &edit.table)
         }
-        EditKind::FirstImport | EditKind::Imported { .. } => {}
+        EditKind::FirstImport | EditKind::Imported { .. } | EditKind::Declared { .. } => {}
     }
 }
 

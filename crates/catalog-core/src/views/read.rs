@@ -29,7 +29,8 @@ use crate::state::{keys, listings, load, summaries};
 use crate::{Records, Result};
 
 pub use crate::state::load::{
-    every_table, faults, find_table, is_purged, revision, run, table, table_with_id, tables,
+    declarations, every_table, faults, find_table, is_purged, revision, run, table, table_with_id,
+    tables,
 };
 
 pub const EVERY_BUNDLE: Range<BundleId> = BundleId(0)..BundleId(u64::MAX);
@@ -60,6 +61,7 @@ pub fn detail(records: &dyn Records, name: &TableName) -> Result<TableDetail> {
         written,
         stale,
         checks: checks::kept(records, &table)?,
+        declared: declarations(records, table.id)?,
         iceberg: None,
     })
 }

@@ -9,6 +9,7 @@
 //! | `GET /api/v1/versions/{id}/{version}` | [`BlocksQuery`] | a list of [`SourceFile`] |
 //! | `GET /api/v1/tables/{table}/coverage` | | [`crate::Coverage`] |
 //! | `PUT /api/v1/tables/{table}/import` | [`Import`], with [`ImportFlags`] | [`TableSummary`] |
+//! | `POST /api/v1/tables/{table}/declare` | [`Declare`](crate::declarations::Declare) | [`Declarations`] |
 //! | `POST /api/v1/tables/{table}/publish` | [`Publish`] | [`TableSummary`] |
 //! | `POST /api/v1/tables/{table}/verify` | [`Verify`] | a list of [`DamagedFile`] |
 //! | `DELETE /api/v1/tables/{table}` | | the dropped [`TableSummary`] |
@@ -18,7 +19,7 @@
 //! | `GET /api/v1/hash-checks` | | a list of [`crate::hash_keys::HashCheck`] |
 //! | `POST /api/v1/gc` | | [`Collected`] |
 //!
-//! An import, a publish and a drop each need a [revision](super::revisions).
+//! An import, a declaration, a publish and a drop each need a [revision](super::revisions).
 
 use std::collections::BTreeMap;
 
@@ -28,6 +29,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::undo::{InputVersion, Stale};
 use crate::checks::Checks;
+use crate::declarations::Declarations;
 use crate::job::DataFile;
 use crate::schema::{Columns, SourceColumn};
 use crate::table::{Listing, SourceFile, TablePin};
@@ -64,6 +66,9 @@ pub struct TableDetail {
     /// What binds its later runs, refreshes and publishes.
     #[serde(default)]
     pub checks: Checks,
+    /// Empty for a target.
+    #[serde(default, skip_serializing_if = "Declarations::is_empty")]
+    pub declared: Declarations,
     /// Absent for an imported source.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub iceberg: Option<IcebergLocation>,

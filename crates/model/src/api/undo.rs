@@ -33,6 +33,7 @@ pub enum TableEdit {
     Drop,
     Publish,
     Import,
+    Declaration,
 }
 
 /// Says that what a run did no longer stands, whatever its state.

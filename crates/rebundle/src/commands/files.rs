@@ -13,7 +13,7 @@ use rebundle_model::{BlockRange, BundleSet, Problem, TableName, list_ranges};
 use rebundle_tables::{Damage, ImportOptions, Progress, Verified};
 
 use super::waiting::on_workers;
-use crate::blocks::parse_bounds;
+use crate::blocks::{parse_block, parse_bounds};
 use crate::exit::{Code, Exit, unless_interrupted};
 use crate::global::Global;
 use crate::output::{self, counted, note, printable, size};
@@ -55,7 +55,7 @@ pub struct ImportArgs {
     #[arg(long)]
     replace: bool,
     /// After a reorg: retract the source's blocks from N on, and add these files' rows from there
-    #[arg(long, value_name = "N", value_parser = block_number, conflicts_with_all = ["lookup", "block_column"])]
+    #[arg(long, value_name = "N", value_parser = parse_block, conflicts_with_all = ["lookup", "block_column"])]
     from_block: Option<u64>,
     /// All the blocks that the files hold every row of, whatever their names say; repeat for several
     #[arg(long, value_name = "A:B", value_parser = closed_range)]
@@ -97,10 +97,6 @@ fn source_name(text: &str) -> Result<TableName, Problem> {
             problem
         }
     })
-}
-
-fn block_number(text: &str) -> Result<u64, Problem> {
-    parse_bounds(&format!("{text}:"))?.start.ok_or_else(|| Problem::invalid("it names no block"))
 }
 
 fn closed_range(text: &str) -> Result<BlockRange, Problem> {

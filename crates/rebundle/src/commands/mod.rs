@@ -1,6 +1,7 @@
 //! The users' commands. All but [`setup`] and [`tokens`] talk to a running cluster.
 
 pub mod cluster;
+pub mod declare;
 mod diff;
 pub mod files;
 pub mod follow;

@@ -116,7 +116,7 @@ Examples:
   rebundle restore swaps --to fix-swaps")]
 #[command(mut_arg("id", |arg| arg.requires("to")), mut_arg("detach", |arg| arg.requires("to")))]
 pub struct RestoreArgs {
-    /// The table's name. Each restore goes one drop, publish or import further back
+    /// The table's name. Each restore goes one drop, publish, import or declaration further back
     name: TableName,
     /// Undo every run and rollback after this one instead
     #[arg(long, value_name = "RUN")]

@@ -137,6 +137,7 @@ fn describe(detail: &TableDetail) -> String {
             facts.push(("unsure", list_ranges(detail.unsure.ranges())));
         }
     }
+    facts.extend(super::declare::facts(&detail.declared));
     facts.extend(detail.checks.unique.iter().map(|key| ("unique", key.join(","))));
     facts.extend(detail.checks.check.iter().map(|it| ("check", it.clone())));
     let row = |name: &String, ty: String, kind: Option<ColumnKind>| match kind {

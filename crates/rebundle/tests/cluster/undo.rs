@@ -123,7 +123,7 @@ fn restore_undoes_a_publish_a_drop_and_an_import() {
     cluster.ok("drop live");
     assert_eq!(cluster.json::<Restored>("restore live").undid, TableEdit::Drop);
     assert!(cluster.ok("restore live").stdout.contains("The published table is trial again"));
-    cluster.run("restore live").exits(2).says("no drop, publish or import");
+    cluster.run("restore live").exits(2).says("no drop, publish, import or declaration");
     assert_eq!(cluster.numbers("live"), numbers(0..3, |n| n * 2));
     assert_eq!(cluster.numbers("trial"), numbers(0..1, |n| n * 3));
 

@@ -1,6 +1,7 @@
 //! What users' edits leave behind.
 
 use rebundle_model::api::nodes::Faults;
+use rebundle_model::declarations::Declarations;
 use rebundle_model::schema::SourceColumn;
 use rebundle_model::table::TableVersion;
 use rebundle_model::{TableId, TableName, UnixMillis};
@@ -32,6 +33,9 @@ pub enum EditKind {
         /// As in the table. Without it, the restored files are read for them.
         #[serde(default)]
         has_kinds: bool,
+    },
+    Declared {
+        before: Declarations,
     },
 }
 

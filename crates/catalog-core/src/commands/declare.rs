@@ -1,0 +1,96 @@
+//! Records what a user says of an import. Like an import, that is an edit which `restore` undoes.
+
+use std::collections::BTreeMap;
+
+use rebundle_model::api::revisions::Collection;
+use rebundle_model::chains::ChainName;
+use rebundle_model::declarations::{Declarations, Declare};
+use rebundle_model::schema::SourceColumn;
+use rebundle_model::{Problem, TableId, TableName};
+
+use crate::Result;
+use crate::commands::restore;
+use crate::guards::revisions;
+use crate::state::records::{EditKind, Table, TableKind};
+use crate::state::store::Typed;
+use crate::state::txn::Txn;
+use crate::state::{keys, load};
+
+/// Gives all that is declared of the import afterwards.
+pub(crate) fn declare(
+    txn: &mut Txn,
+    name: &TableName,
+    request: &Declare,
+    seen: u64,
+) -> Result<Declarations> {
+    if !revisions::claim(txn, &[keys::name_revision(name)], seen)? {
+        return Err(Collection::Tables.changed_meanwhile(format_args!("`{name}`")));
+    }
+    let table = load::table(txn, name)?;
+    let TableKind::Imported(columns) = &table.kind else {
+        return Err(Problem::invalid(format!("`{name}` is a target, which runs write")).hint(
+            format!("declare the imports behind it; `rebundle table {name}` shows its inputs"),
+        ));
+    };
+    if *request == Declare::default() {
+        return Err(Problem::invalid("there is nothing to declare")
+            .hint("`rebundle declare --help` lists the options"));
+    }
+    let before = load::declarations(txn, table.id)?;
+    let mut after = before.clone();
+    after.complete |= request.complete || request.replaces.is_some();
+    if let Some(old) = &request.replaces {
+        after.replaces.extend(imports_named(txn, old, table.id)?);
+    }
+    for column in request.stamps.iter().chain(&request.decimal) {
+        check_column(&table, columns, column)?;
+    }
+    after.stamps.extend(request.stamps.iter().cloned());
+    after.decimal.extend(request.decimal.iter().cloned());
+    after.chain = request.chain.as_deref().map(ChainName::new).or(after.chain);
+    after.keep_from = request.keep_from.or(after.keep_from);
+    if after != before {
+        txn.put(keys::declarations(table.id), &after);
+        restore::append(txn, name, table.id, EditKind::Declared { before })?;
+    }
+    Ok(after)
+}
+
+pub(super) fn undo(txn: &mut Txn, table: Table, before: &Declarations) -> Result<Table> {
+    txn.put(keys::declarations(table.id), before);
+    Ok(table)
+}
+
+/// The imports that have or had this name, but for the one that takes their place.
+fn imports_named(
+    txn: &Txn,
+    name: &TableName,
+    new: TableId,
+) -> Result<BTreeMap<TableId, TableName>> {
+    let edits = txn.all(keys::edits(name))?.into_iter();
+    let imported =
+        edits.filter(|it| matches!(it.kind, EditKind::FirstImport | EditKind::Imported { .. }));
+    let retained = load::every_table(txn)?.into_iter();
+    let retained =
+        retained.filter(|it| it.name == *name && matches!(it.kind, TableKind::Imported(_)));
+    let ids = imported.map(|it| it.table).chain(retained.map(|it| it.id));
+    let found: BTreeMap<_, _> = ids.filter(|id| *id != new).map(|id| (id, name.clone())).collect();
+    if found.is_empty() {
+        return Err(Problem::not_found(format!("no other import has had the name `{name}`"))
+            .hint("give `--replaces` the name of the import that tables were made from"));
+    }
+    Ok(found)
+}
+
+fn check_column(table: &Table, columns: &[SourceColumn], name: &str) -> Result<()> {
+    if name == table.block_column {
+        return Err(Problem::invalid(format!("`{name}` is the block column of `{}`", table.name))
+            .hint("name other columns"));
+    }
+    if columns.iter().any(|it| it.name == name) {
+        return Ok(());
+    }
+    Err(Problem::invalid(format!("`{}` has no column `{name}`", table.name))
+        .hint(format!("`rebundle table {}` lists them", table.name))
+        .suggest(name, columns.iter().map(|it| it.name.clone())))
+}
