@@ -21,7 +21,10 @@ pub(super) fn of_restore(txn: &mut Txn, visit: &Visit) -> Result<Next> {
     let log = txn.all(keys::edits(&table.name))?.into_iter().filter(|it| it.table == table.id);
     let mut replaced = log.filter_map(|it| match it.kind {
         EditKind::Imported { before, .. } => Some(before),
-        EditKind::FirstImport | EditKind::Dropped | EditKind::Published { .. } => None,
+        EditKind::FirstImport
+        | EditKind::Declared { .. }
+        | EditKind::Dropped
+        | EditKind::Published { .. } => None,
     });
     let next = replaced.find(|it| it.0 + 1 >= replacement).unwrap_or(table.version);
     // The log also forgets its oldest entries.
