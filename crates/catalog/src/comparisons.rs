@@ -8,10 +8,13 @@ use std::time::Duration;
 use futures::FutureExt;
 use itertools::Itertools;
 use moka::future::Cache;
-use rebundle_catalog_core::{Lookup, Sighting};
-use rebundle_model::RunId;
+use rebundle_catalog_core::erasure::Comparison;
+use rebundle_catalog_core::{Lookup, Result, Sighting};
 use rebundle_model::inspection::{CompareRows, Sides};
+use rebundle_model::inspection_link::Asker;
+use rebundle_model::{RunId, TableName};
 
+use crate::Shared;
 use crate::file_checks::Look;
 use crate::inspector::{Inspector, batches};
 use crate::reading::Reading;
@@ -19,6 +22,29 @@ use crate::reading::Reading;
 /// More than the bundles of a chain's history, so that a trial's answers last until its commits.
 const MAX_KEPT: u64 = 60_000;
 const KEPT_FOR: Duration = Duration::from_mins(10);
+
+/// So many of a publish are compared before a refusal can end the work.
+const BUNDLES_AT_ONCE: usize = 2048;
+
+/// Refuses to publish a `new` table that lacks rows of the old one.
+#[allow(dead_code)]
+pub async fn refuse_losses(
+    shared: &Shared,
+    asker: Asker,
+    [new, _]: [&TableName; 2],
+    comparisons: &[Comparison],
+) -> Result<()> {
+    for comparisons in comparisons.chunks(BUNDLES_AT_ONCE) {
+        let sides = comparisons.iter().map(|it| Sides::clone(&it.sides)).collect();
+        let question = |bundles| CompareRows { bundles, patience: None };
+        let found =
+            shared.inspector.ask_in_batches(asker.clone(), sides, Sides::bytes, question).await?;
+        let refusal =
+            comparisons.iter().find_map(|it| it.publish_refusal(new, &found[&it.sides.key]));
+        refusal.map_or(Ok(()), Err)?;
+    }
+    Ok(())
+}
 
 pub struct Comparer {
     inspector: Inspector,

@@ -25,8 +25,9 @@ pub async fn of_submit(
 ) -> ApiResult<Forecast> {
     caller.require_scheduler()?;
     let find = move |it: &dyn Records| erasure::of_submit(it, &question, &read::table(it, &name)?);
-    let Findings { shortfalls, watched, rows_move, .. } = once_read(&shared, find).await?;
-    Ok(Json(Forecast { shortfalls, watched, rows_move }))
+    let Findings { shortfalls, watched, rows_move, unproven, .. } =
+        once_read(&shared, find).await?;
+    Ok(Json(Forecast { shortfalls, watched, rows_move, unproven }))
 }
 
 /// Passes whatever the edit itself will refuse for its names.
@@ -59,7 +60,7 @@ pub async fn refuse_to_publish(
             shared.inspector.ask_in_batches(asker.clone(), sides, Sides::bytes, question).await?;
         for it in comparisons {
             match &found[&it.sides.key] {
-                Difference::Found { fewer_rows, column } => {
+                Difference::Found { fewer_rows, column, .. } => {
                     refuse(it.shortfall(fewer_rows, *column).as_ref())?
                 }
                 Difference::Unreadable(key) => {

@@ -234,6 +234,8 @@ pub struct Forecast {
     pub watched: BundleSet,
     /// Rows may move between the run's bundles, so it would double some if it wrote only a part.
     pub rows_move: bool,
+    /// Why some of the `watched` bundles must keep every row.
+    pub unproven: Option<crate::inspection::Unproven>,
 }
 
 /// What a run would read.

@@ -4,6 +4,7 @@
 //! Each kind is a [`Question`], a variant of [`Inspection`], and an arm in the engine's `inspect`.
 
 mod abridged;
+mod comparison;
 mod precheck;
 
 use std::collections::BTreeMap;
@@ -14,6 +15,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub use self::abridged::Abridged;
+pub use self::comparison::{KeptRows, Unproven};
 pub use self::precheck::{Precheck, PrecheckFiles};
 use crate::api::drafts::{Draft, DraftRequest};
 use crate::api::tables::{Import, ImportFlags};
@@ -174,6 +176,8 @@ pub struct Sides {
     pub new: Side,
     /// A held row without a null in any of them must keep its values together, too.
     pub columns: Vec<Survival>,
+    /// Without it, the rows are only counted.
+    pub kept: Option<KeptRows>,
 }
 
 impl Sides {
@@ -251,6 +255,8 @@ impl Survival {
 pub enum Difference {
     Found {
         fewer_rows: BlockSet,
+        /// The block of a row that had to be [kept](Sides::kept), and is not.
+        lost: Option<u64>,
         /// The first of [`Sides::columns`] that does not hold.
         column: Option<usize>,
     },

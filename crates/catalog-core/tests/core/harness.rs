@@ -202,7 +202,17 @@ impl Harness {
             !matches!(it.leeway, Leeway::AnyButNulls | Leeway::Dropped)
                 && (!has_all || it.is_exact && has_more)
         });
-        Difference::Found { fewer_rows, column }
+        let lost = sides.kept.as_ref().and_then(|kept| {
+            let has_values =
+                sides.new.files.iter().all(|it| self.with_held_values.contains(&it.key));
+            let lost = if has_values {
+                fewer_rows.clone()
+            } else {
+                RowCounts::default().fewer_than(&held)
+            };
+            Some(lost.difference(&kept.except).hull()?.start)
+        });
+        Difference::Found { fewer_rows, lost, column }
     }
 
     fn finish_write(&mut self) -> Option<Event> {

@@ -12,17 +12,19 @@ use arrow::error::ArrowError;
 use arrow::row::{RowConverter, SortField};
 use itertools::Itertools;
 use rebundle_columnar::{Input, Scan, ScanOptions, scan_schema};
-use rebundle_model::Problem;
 use rebundle_model::census::RowCounts;
 use rebundle_model::connection::StoreAccess;
 use rebundle_model::inspection::{CompareRows, Difference, Leeway, Side, Sides, Survival};
 use rebundle_model::schema::{Column, ColumnType, Columns, SourceColumn};
+use rebundle_model::{BlockSet, Problem};
 use rebundle_sources::counting;
 use rebundle_sources::stores::{Buckets, read_problem, unless_unreadable};
 use tokio::sync::Semaphore;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::files::by_key;
+use super::{lost_rows, rows};
+use crate::task::Stores;
 
 /// What an entry of a [`Tally`] can take while that grows, and is added to another.
 const BYTES_PER_ROW: usize = 96;
@@ -70,6 +72,7 @@ struct Pass {
 /// It holds about `memory` bytes at most.
 pub async fn of_bundles(
     access: &StoreAccess,
+    stores: Arc<Stores>,
     memory: usize,
     CompareRows { bundles, patience }: CompareRows,
 ) -> anyhow::Result<BTreeMap<String, Difference>> {
@@ -77,6 +80,7 @@ pub async fn of_bundles(
     let reader = Arc::new(Reader {
         access: access.clone(),
         bucket: access.open(&access.bucket)?,
+        stores,
         rows_at_once,
         room: Semaphore::new(rows_at_once as usize),
     });
@@ -101,6 +105,7 @@ enum Failure {
 struct Reader {
     access: StoreAccess,
     bucket: Arc<dyn object_store::ObjectStore>,
+    stores: Arc<Stores>,
     rows_at_once: u32,
     /// For that many, among all bundles.
     room: Semaphore,
@@ -110,6 +115,7 @@ impl Reader {
     async fn difference(&self, sides: &Sides) -> Result<Difference, Failure> {
         let held = self.count(&sides.held).await?;
         let fewer_rows = self.count(&sides.new).await?.fewer_than(&held);
+        let lost = self.lost(sides, &fewer_rows).await?;
         let with_rows = RowCounts::default().fewer_than(&held);
         let is_due = |it: &Survival| {
             it.if_rows_in.as_ref().is_none_or(|it| !it.intersection(&with_rows).is_empty())
@@ -117,7 +123,31 @@ impl Reader {
         let (places, columns): (Vec<_>, _) =
             sides.columns.iter().cloned().enumerate().filter(|it| is_due(&it.1)).unzip();
         let column = self.changed_column(&Sides { columns, ..sides.clone() }).await?;
-        Ok(Difference::Found { fewer_rows, column: column.map(|at| places[at]) })
+        Ok(Difference::Found { fewer_rows, lost, column: column.map(|at| places[at]) })
+    }
+
+    async fn lost(&self, sides: &Sides, fewer_rows: &BlockSet) -> Result<Option<u64>, Failure> {
+        let Some(kept) = &sides.kept else { return Ok(None) };
+        let sure = match sides.held.block_column {
+            Some(_) => fewer_rows.difference(&kept.except),
+            None => fewer_rows.clone(),
+        };
+        if let Some(blocks) = sure.hull() {
+            return Ok(Some(blocks.start));
+        }
+        let wanted = lost_rows::bytes_wanted(sides, kept).div_ceil(BYTES_PER_ROW as u64);
+        let wanted = wanted.clamp(1, self.rows_at_once.into());
+        let room = self.room.acquire_many(wanted as u32).await;
+        let memory = self.rows_at_once as usize * BYTES_PER_ROW;
+        let found =
+            lost_rows::find(&rows::Reader { stores: &self.stores, memory }, sides, kept).await;
+        drop(room);
+        let Err(fault) = found else { return Ok(found.unwrap_or_default()) };
+        // The fault does not say whether a file or the store is to blame.
+        for (side, columns) in [(&sides.held, &kept.held), (&sides.new, &kept.new)] {
+            self.each_file(side, |input| read_all(input, columns), drop).await?;
+        }
+        Err(Failure::Store(rows::problem(fault)))
     }
 
     async fn changed_column(&self, sides: &Sides) -> Result<Option<usize>, Failure> {
@@ -276,6 +306,13 @@ impl Reader {
         }
         Ok(())
     }
+}
+
+async fn read_all(input: Input, columns: &[Column]) -> Result<(), Problem> {
+    let schema = scan_schema(&Columns::Target(columns.to_vec()))?;
+    let mut scan = Scan::start(vec![input], ScanOptions::new(schema));
+    while scan.next().await.map_err(read_problem)?.is_some() {}
+    Ok(())
 }
 
 fn rows(side: &Side) -> u64 {

@@ -6,6 +6,7 @@ mod digests;
 mod files;
 mod hashes;
 mod import;
+mod lost_rows;
 mod rows;
 mod segments;
 mod sightings;
@@ -85,7 +86,8 @@ pub(crate) async fn inspect_with(
         Inspection::MatchValues(it) => answer(*it, |it| likeness::first_mismatch(&store, it)).await,
         Inspection::SumValues(it) => answer(it, |it| likeness::sums(&store, it)).await,
         Inspection::CompareRows(it) => {
-            answer(it, |it| comparisons::of_bundles(&store, room.budget().operators(), it)).await
+            answer(it, |it| comparisons::of_bundles(&store, stores.clone(), reader.memory, it))
+                .await
         }
         Inspection::ReadDigits(it) => {
             answer(it, |it| digits::read(&store, it.files, it.known)).await

@@ -26,24 +26,24 @@ use crate::row_checks::{Fingerprints, Key, RowChecks};
 use crate::task::Stores;
 
 /// What a hash can take in a set that is growing. With a count beside it, twice that.
-const BYTES_PER_HASH: u64 = 56;
+pub const BYTES_PER_HASH: u64 = 56;
 
 /// How much more often the new rows have each hash than the held ones.
-type Surplus = HashMap<u128, i64, foldhash::fast::RandomState>;
+pub type Surplus = HashMap<u128, i64, foldhash::fast::RandomState>;
 
 #[derive(Clone, Copy)]
-struct Share {
+pub struct Share {
     number: u64,
     of: u64,
 }
 
 impl Share {
-    fn all(bytes: u64, memory: usize) -> impl Iterator<Item = Self> {
+    pub fn all(bytes: u64, memory: usize) -> impl Iterator<Item = Self> {
         let of = bytes.div_ceil(memory as u64).max(1);
         (0..of).map(move |number| Self { number, of })
     }
 
-    fn has(self, hash: u128) -> bool {
+    pub fn has(self, hash: u128) -> bool {
         self.of == 1 || FixedState::default().hash_one(hash) % self.of == self.number
     }
 }
@@ -177,7 +177,7 @@ impl Reader<'_> {
         Ok(())
     }
 
-    fn scan(&self, files: &[SourceFile], schema: &SchemaRef) -> Result<Scan, Problem> {
+    pub fn scan(&self, files: &[SourceFile], schema: &SchemaRef) -> Result<Scan, Problem> {
         let store = self.stores.data()?;
         let input = |file: &SourceFile| Input { store: Arc::clone(&store), file: file.clone() };
         Ok(Scan::start(files.iter().map(input).collect(), ScanOptions::new(Arc::clone(schema))))
@@ -185,16 +185,16 @@ impl Reader<'_> {
 }
 
 /// All columns of a diff's rows.
-struct Compared {
-    hasher: RowHasher,
-    schema: SchemaRef,
+pub struct Compared {
+    pub hasher: RowHasher,
+    pub schema: SchemaRef,
     /// The words that only one side takes for signed.
-    signs: Vec<Vec<usize>>,
+    pub signs: Vec<Vec<usize>>,
 }
 
 impl Compared {
     /// A row whose bytes are other numbers on the other `side` has another hash there.
-    fn hashes(&self, batch: &RecordBatch, side: i64) -> Vec<u128> {
+    pub fn hashes(&self, batch: &RecordBatch, side: i64) -> Vec<u128> {
         let mut hashes = self.hasher.hash(batch.columns());
         for (row, hash) in hashes.iter_mut().enumerate() {
             let differs = |path: &Vec<usize>| has_top_bit(batch.column(path[0]), &path[1..], row);
@@ -231,7 +231,7 @@ fn within(batch: RecordBatch, blocks: Option<&BlockSet>) -> Result<RecordBatch, 
     Ok(filter_record_batch(&batch, &inside)?)
 }
 
-fn problem(fault: Fault) -> Problem {
+pub fn problem(fault: Fault) -> Problem {
     match fault {
         Fault::Store(cause) => Problem::outage(cause),
         Fault::Node(_) | Fault::Slow => Problem::unavailable(fault.to_string()),

@@ -272,7 +272,7 @@ impl Submitter {
             checked.columns_read = pass.columns_read(checked.columns_read);
         }
         let flow = Flow::or_unknown(checked.flow.as_ref(), &checked.columns, pins.len());
-        let Forecast { shortfalls, watched, rows_move } = self
+        let Forecast { shortfalls, watched, rows_move, .. } = self
             .targets
             .shortfalls(target, tables, wanted.clone(), (flow, checked.columns_read.clone()))
             .await?;

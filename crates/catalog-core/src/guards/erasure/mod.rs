@@ -58,6 +58,7 @@ pub struct Findings {
     pub watched: BundleSet,
     /// As in a [`Forecast`](rebundle_model::census::Forecast).
     pub rows_move: bool,
+    pub unproven: Option<rebundle_model::inspection::Unproven>,
     /// The imports that lack a census which it asked for.
     pub uncounted: BTreeSet<TableId>,
     /// Until workers have [compared](crate::likeness) their exports, those count as differing.

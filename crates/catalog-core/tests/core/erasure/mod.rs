@@ -285,7 +285,7 @@ impl Harness {
         }
         let found = find(self);
         let compared = found.comparisons.iter().filter_map(|it| {
-            let Difference::Found { fewer_rows, column } = self.compare(&it.sides) else {
+            let Difference::Found { fewer_rows, column, .. } = self.compare(&it.sides) else {
                 panic!()
             };
             it.shortfall(&fewer_rows, column)

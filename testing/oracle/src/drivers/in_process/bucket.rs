@@ -121,7 +121,15 @@ impl Bucket {
             Leeway::Dropped => unreachable!("every function has the same columns"),
         });
         let column = column.or((names.len() > 1 && !keeps(&names, false)).then_some(0));
-        Difference::Found { fewer_rows: new.fewer_than(&held), column }
+        let lost = sides.kept.as_ref().and_then(|kept| {
+            let has = |name| kept.held.iter().any(|it| it.name == name);
+            let value =
+                |it: &&Row| (it.block, has("k").then_some(it.index), has("v").then_some(it.value));
+            let [held, new] = both.each_ref().map(|it| it.iter().map(value).counts());
+            let lost = held.iter().filter(|(it, times)| new.get(*it) < Some(*times));
+            lost.map(|(it, _)| u64::from(it.0)).filter(|it| !kept.except.contains(*it)).min()
+        });
+        Difference::Found { fewer_rows: new.fewer_than(&held), lost, column }
     }
 
     pub fn sight(&self, Lookup { file, sides, .. }: Lookup) -> Sighting {

@@ -31,7 +31,7 @@ impl Cluster {
             let new = read::table(&self.records, &table)?;
             let mut found = self.once_compared(|it| erasure::of_publish(it, &new, &old, false))?;
             for it in found.comparisons {
-                let Difference::Found { fewer_rows, column } = self.bucket.compare(&it.sides)
+                let Difference::Found { fewer_rows, column, .. } = self.bucket.compare(&it.sides)
                 else {
                     return Err(damaged());
                 };
