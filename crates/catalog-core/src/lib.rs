@@ -12,7 +12,6 @@ pub mod inspections;
 mod lineage;
 mod machine;
 mod messages;
-pub mod migrations;
 mod panics;
 mod state;
 mod views;

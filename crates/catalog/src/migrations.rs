@@ -1,9 +1,9 @@
-//! Carries out whatever is left of the core's migrations, at a takeover.
+//! Carries out whatever is left of the migrations, at a takeover.
 
 use std::ops::Range;
 
-use rebundle_catalog_core::migrations::{MIGRATIONS, SCHEDULERS};
-use rebundle_catalog_core::{Records, Result};
+use rebundle_catalog_core::Records as _;
+use rebundle_migrations::{MIGRATIONS, Records, Result, SCHEDULERS};
 use rebundle_model::Problem;
 use rebundle_model::api::nodes::Role;
 use rebundle_model::state::Record;

@@ -172,30 +172,6 @@ impl Ancestry {
         draft.finish()
     }
 
-    /// With the tables and paths that only `traced` has.
-    pub(crate) fn amended(&self, traced: Self, bundles: &BundleSet) -> Self {
-        let mut draft = Draft::default();
-        draft.add(self, bundles);
-        for ancestor in traced.0 {
-            let (.., beside) = draft.0.entry(ancestor.id).or_default();
-            ancestor.beside.iter().for_each(|(&other, its)| unite(beside, other, its));
-            let lacking = bundles.difference(&self.made_from(ancestor.id));
-            draft.add(&Self(vec![ancestor]), &lacking);
-        }
-        draft.finish()
-    }
-
-    /// Those that `traced` has past a `table`. Returns whether any was new.
-    pub(crate) fn add_paths_past(&mut self, table: TableId, traced: &Self) -> bool {
-        let before = self.clone();
-        for ancestor in &mut self.0 {
-            if let Some(its) = traced.find(ancestor.id).and_then(|it| it.beside.get(&table)) {
-                unite(&mut ancestor.beside, table, its);
-            }
-        }
-        *self != before
-    }
-
     /// Each table, with the names that it was read under and the bundles that were made from it.
     pub(crate) fn tables(
         &self,

@@ -89,11 +89,6 @@ impl Input {
         (next.blocks.start <= block).then_some(next.mark)
     }
 
-    /// Whether `other`, which was read over `bundles`, found the same rows there.
-    pub(crate) fn has_same_rows(&self, other: &Self, bundles: &BundleSet) -> bool {
-        self.id == other.id && within(&self.marks.map(), bundles) == other.marks.map()
-    }
-
     /// Those of `bundles` in which `other` found the same rows of the same table.
     pub(crate) fn shared_with(&self, other: &Self, bundles: &BundleSet) -> BundleSet {
         let is_same =

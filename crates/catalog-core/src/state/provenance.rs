@@ -60,6 +60,7 @@ pub struct Provenance {
     /// Those tables themselves.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub sizes: BTreeMap<TableId, Size>,
+    #[serde(default)]
     pub roles: Roles,
     /// Of each import, here or in a table between. With none, or no entry, all may have been.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]

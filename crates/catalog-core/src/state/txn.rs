@@ -9,12 +9,10 @@ use std::ops::Range;
 use rebundle_model::state::{Change, Record, Ticket};
 use rebundle_model::table::TableVersion;
 use rebundle_model::{Problem, UnixMillis};
-use serde::de::DeserializeOwned;
 
 use crate::state::keys::{self, Key, Keys};
 use crate::state::long_reads::LongReads;
 use crate::state::records::{Step, StepKind, Stored, Table, TableKind};
-use crate::state::store::Typed;
 use crate::{Note, Rare, Records, Result};
 
 /// Keys and their new values. None deletes.
@@ -57,14 +55,6 @@ impl<'a> Txn<'a> {
         self.writes.insert(key.into(), None);
     }
 
-    /// Deletes a record whose key or type is no longer in use, and gives what it had.
-    pub fn take<T: DeserializeOwned>(&mut self, key: String) -> Result<Option<T>> {
-        let value = self.get_many(std::slice::from_ref(&key))?.pop().flatten();
-        let record = value.map(|it| self.decode(&key, &it)).transpose();
-        self.writes.insert(key, None);
-        record
-    }
-
     /// Returns the last key that it deleted, if it stopped at `limit`.
     pub fn delete_first<T>(&mut self, keys: Keys<T>, limit: usize) -> Result<Option<String>> {
         let records = self.scan(keys.into(), limit)?;
@@ -91,15 +81,6 @@ impl<'a> Txn<'a> {
             target.due = table.version;
             self.note(Note::Due(table.id));
         }
-    }
-
-    /// For a migration's own records, which have no [`Key`].
-    pub fn write(&mut self, Change { key, value }: Change) {
-        self.writes.insert(key, value);
-    }
-
-    pub fn bytes_written(&self) -> usize {
-        self.writes.iter().map(|(key, value)| key.len() + value.as_ref().map_or(0, Vec::len)).sum()
     }
 
     pub fn note(&mut self, note: Note) {

@@ -3,8 +3,8 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use rebundle_catalog_core::migrations::SCHEDULERS;
 use rebundle_catalog_core::{Command, read, refresh};
+use rebundle_migrations::SCHEDULERS;
 use rebundle_model::api::refresh::RefreshRequest;
 use rebundle_model::catalog_link::OpenKind;
 use rebundle_model::refresh::{

@@ -1,6 +1,6 @@
 //! Turns the records into those of an earlier format, and upgrades them again.
 
-use rebundle_catalog_core::migrations::{MIGRATIONS, SCHEDULERS};
+use rebundle_migrations::{MIGRATIONS, SCHEDULERS};
 use serde_json::{Value, json};
 
 use crate::harness::Harness;

@@ -2,27 +2,23 @@
 //! count its files afterwards.
 
 use rebundle_model::table::TableVersion;
-use rebundle_model::{BlockRange, BlockSet, TableId};
+use rebundle_model::{BlockSet, TableId};
 
 use super::{Next, Visit};
 use crate::Result;
-use crate::lineage::inputs;
-use crate::state::censuses::{CensusId, Stamp, Stamps, Trust, Uncounted};
-use crate::state::marks::MarkMap;
-use crate::state::provenance::Holes;
-use crate::state::records::{Table, TableKind};
-use crate::state::store::Typed;
-use crate::state::txn::Txn;
-use crate::state::{keys, listings};
+use crate::records::imports::{self, Holes, Stamps, Uncounted};
+use crate::records::tables::Table;
+use crate::records::{keys, listings};
+use crate::txn::Txn;
 
 /// One version at a time.
 pub fn stamps(txn: &mut Txn, visit: &Visit) -> Result<Next> {
     let table: Table = visit.record(txn)?;
     let (import, version) = (table.id, TableVersion(table.oldest.0 + visit.part));
-    if !matches!(table.kind, TableKind::Imported(_)) || !table.retains(version) {
+    if !table.is_import() || !table.retains(version) {
         return Ok(Next::Record);
     }
-    if txn.find(&keys::imported_holes(import, version))?.is_none() {
+    if !txn.has(&keys::imported_holes(import, version))? {
         from_format_1(txn, import, version)?;
     }
     let untried = Uncounted { import, was_tried: false, unjudged: [].into() };
@@ -34,30 +30,14 @@ pub fn stamps(txn: &mut Txn, visit: &Visit) -> Result<Next> {
         uncounted.unjudged.insert(version);
     }
     txn.put(keys::uncounted(import), &uncounted);
-    let stamps = of_marks(&inputs::import_marks(txn, import, version)?);
-    stamps.store(txn, import, version)?;
+    Stamps::of_marks(&imports::marks(txn, import, version)?).store(txn, import, version)?;
     Ok(Next::Part(visit.part + 1))
-}
-
-/// The counts take the place of what formats 4 and 5 had found in older files.
-pub fn forget_survey(txn: &mut Txn, visit: &Visit) -> Result<Next> {
-    txn.take::<serde::de::IgnoredAny>(format!("survey/{}", visit.id::<String>(txn)?))?;
-    Ok(Next::Record)
-}
-
-/// A bundle's census is named for its mark, which is all that runs recorded of it.
-pub(super) fn of_marks(marks: &MarkMap) -> Stamps {
-    let stamp = |mark| Stamp { census: CensusId(mark), trust: Trust::Uncounted };
-    marks
-        .iter()
-        .map(|(it, &mark)| (BlockRange { start: it.start, end: it.end }, stamp(mark)))
-        .collect()
 }
 
 /// It recorded only bundles, and the blocks between its files may be those of one that was missing.
 fn from_format_1(txn: &mut Txn, import: TableId, version: TableVersion) -> Result<()> {
     let spans = listings::files(txn, import, version)?.iter().map(|file| file.blocks).collect();
-    let covered = BlockSet::from(&txn.require(&keys::imported_bundles(import, version))?);
+    let covered = BlockSet::from(&imports::bundles(txn, import, version)?);
     let holes = Holes { unsure: covered.difference(&spans), ..Holes::default() };
     txn.put(keys::imported_holes(import, version), &holes);
     Ok(())

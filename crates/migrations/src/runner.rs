@@ -3,7 +3,6 @@
 //! Each batch is atomic, and holds the place that it reached. So a successor goes on where a crash
 //! left off, and no step takes effect twice.
 
-use std::collections::VecDeque;
 use std::str::FromStr;
 
 use rebundle_model::UnixMillis;
@@ -11,7 +10,7 @@ use rebundle_model::state::Change;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::state::txn::Txn;
+use crate::txn::Txn;
 use crate::{Records, Result};
 
 /// A batch takes no further step once it has this many, or has written this much.
@@ -32,15 +31,15 @@ pub struct Migration {
 type Step = fn(&mut Txn, &Visit) -> Result<Next>;
 
 /// One call of a step.
-pub(super) struct Visit<'a> {
+pub(crate) struct Visit<'a> {
     prefix: &'a str,
-    key: &'a str,
+    pub key: &'a str,
     value: &'a [u8],
     /// Zero at first, and then whatever [`Next::Part`] said.
     pub part: u64,
 }
 
-pub(super) enum Next {
+pub(crate) enum Next {
     Record,
     /// The same record again, perhaps in another batch or term. This is how a step bounds work
     /// that grows with a table.
@@ -48,15 +47,14 @@ pub(super) enum Next {
 }
 
 impl Visit<'_> {
-    /// As a stored type, or as a struct with the fields that the record used to have.
-    pub fn record<T: DeserializeOwned>(&self, records: &dyn Records) -> Result<T> {
-        decode(records, self.key, self.value)
+    pub fn record<T: DeserializeOwned>(&self, txn: &Txn) -> Result<T> {
+        txn.decode(self.key, self.value)
     }
 
     /// What the key has after the prefix.
-    pub fn id<T: FromStr>(&self, records: &dyn Records) -> Result<T> {
+    pub fn id<T: FromStr>(&self, txn: &Txn) -> Result<T> {
         let id = self.key[self.prefix.len()..].parse();
-        id.map_err(|_| records.damaged(format!("record `{}` has no ID in its key", self.key)))
+        id.map_err(|_| txn.damaged(format!("record `{}` has no ID in its key", self.key)))
     }
 }
 
@@ -71,7 +69,7 @@ enum Progress {
 }
 
 impl Migration {
-    pub(super) const fn new(name: &'static str, prefix: &'static str, step: Step) -> Self {
+    pub(crate) const fn new(name: &'static str, prefix: &'static str, step: Step) -> Self {
         Self { name, prefix, step }
     }
 
@@ -83,28 +81,27 @@ impl Migration {
         now: UnixMillis,
     ) -> Result<Option<Vec<Change>>> {
         let key = format!("migration/{}", self.name);
-        let (from, part) = match find(records, &key)? {
+        let mut txn = Txn::new(now, records);
+        let (from, part) = match txn.find(&key)? {
             None => (self.prefix.to_owned(), 0),
             Some(Progress::Reached(from)) => (from, 0),
             Some(Progress::Within(from, part)) => (from, part),
             Some(Progress::Done) => return Ok(None),
         };
-        let in_flight = VecDeque::new();
-        let mut txn = Txn::new(now, records, &in_flight);
-        let progress = Change::put(key, &self.advance(&mut txn, from, part)?);
-        let changes = txn.finish().0.into_iter().map(|(key, value)| Change { key, value });
-        Ok(Some(changes.chain([progress]).collect()))
+        let progress = self.advance(&mut txn, from, part)?;
+        txn.put(key, &progress);
+        Ok(Some(txn.finish()))
     }
 
     fn advance(&self, txn: &mut Txn, from: String, mut part: u64) -> Result<Progress> {
         let Self { prefix, step, .. } = *self;
         let (mut progress, mut steps) = (Progress::Done, 0);
         let page = txn.scan(from..format!("{prefix}{}", char::MAX), STEPS_PER_BATCH)?;
-        txn.preload(page.iter().map(|(key, _)| key))?;
+        txn.preload(page.iter().map(|(key, _)| key.clone()))?;
         for (key, _) in page {
             progress = Progress::Reached(format!("{key}\0"));
             // An earlier step may have changed it since the scan.
-            while let Some(value) = get(txn, &key)? {
+            while let Some(value) = txn.get(&key)? {
                 if steps == STEPS_PER_BATCH || txn.bytes_written() >= BYTES_PER_BATCH {
                     return Ok(Progress::Within(key, part));
                 }
@@ -120,27 +117,9 @@ impl Migration {
     }
 }
 
-pub(super) fn delete(txn: &mut Txn, visit: &Visit) -> Result<Next> {
-    txn.write(Change::delete(visit.key.to_owned()));
+pub(crate) fn delete(txn: &mut Txn, visit: &Visit) -> Result<Next> {
+    txn.delete(visit.key.to_owned());
     Ok(Next::Record)
-}
-
-fn get(records: &dyn Records, key: &str) -> Result<Option<Vec<u8>>> {
-    Ok(records.get_many(&[key.to_owned()])?.pop().flatten())
-}
-
-/// A record that has no [`Key`](crate::state::keys::Key), or not of this type.
-pub(super) fn find<T: DeserializeOwned>(records: &dyn Records, key: &str) -> Result<Option<T>> {
-    get(records, key)?.map(|value| decode(records, key, &value)).transpose()
-}
-
-pub(super) fn decode<T: DeserializeOwned>(
-    records: &dyn Records,
-    key: &str,
-    value: &[u8],
-) -> Result<T> {
-    serde_json::from_slice(value)
-        .map_err(|error| records.damaged(format!("record `{key}`: {error}")))
 }
 
 #[cfg(test)]
@@ -148,16 +127,14 @@ mod tests {
     use std::collections::BTreeMap;
 
     use super::*;
-    use crate::state::keys;
-    use crate::state::store::Typed;
 
     type State = BTreeMap<String, Vec<u8>>;
 
     /// Adds 1, 2 and 3 to each count, and to a total, so a part that is repeated or left out shows.
     const ADD: Migration = Migration::new("add", "reserved-by/", |txn, visit| {
-        let (count, total) = (visit.record::<u64>(txn)?, txn.find(&keys::last_upload())?);
-        txn.put(keys::reservations_made(&visit.id(txn)?), &(count + visit.part + 1));
-        txn.put(keys::last_upload(), &(total.unwrap_or(0) + visit.part + 1));
+        let (count, total) = (visit.record::<u64>(txn)?, txn.find("total")?);
+        txn.put(visit.key.into(), &(count + visit.part + 1));
+        txn.put("total".into(), &(total.unwrap_or(0) + visit.part + 1));
         Ok(if visit.part < 2 { Next::Part(visit.part + 1) } else { Next::Record })
     });
 
@@ -184,15 +161,14 @@ mod tests {
         state.extend(neighbours.map(|key| (key.into(), b"0".to_vec())));
         assert!(run_with_crashes(ADD, &mut state).len() > 7);
         assert!(counts(2500).keys().all(|key| state[key] == b"6"));
-        assert_eq!(state.require(&keys::last_upload()), Ok(2500 * 6));
+        assert_eq!(state["total"], (2500 * 6).to_string().as_bytes());
         assert!(neighbours.iter().all(|key| state[*key] == b"0"));
     }
 
     #[test]
     fn a_batch_ends_once_it_is_large() {
         let large = Migration::new("large", "reserved-by/", |txn, visit| {
-            let table = rebundle_model::TableId(uuid::Uuid::from_u128(visit.part.into()));
-            txn.put(keys::purge_cursor(table), &"x".repeat(BYTES_PER_BATCH / 2));
+            txn.put(format!("large/{}", visit.part), &"x".repeat(BYTES_PER_BATCH / 2));
             Ok(if visit.part < 5 { Next::Part(visit.part + 1) } else { Next::Record })
         });
         let sizes = run_with_crashes(large, &mut counts(1));

@@ -4,8 +4,8 @@ use rebundle_model::RunId;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
-use super::{SCHEDULERS, runner};
-use crate::{Records, Result};
+use crate::txn::Txn;
+use crate::{Result, SCHEDULERS};
 
 #[derive(Deserialize)]
 struct Spec<F> {
@@ -18,10 +18,7 @@ struct Purpose<F> {
 }
 
 /// The fields that `F` has of its function's spec. None once that has expired.
-pub(super) fn function<F: DeserializeOwned>(
-    records: &dyn Records,
-    run: &RunId,
-) -> Result<Option<F>> {
-    let spec = runner::find::<Spec<F>>(records, &format!("{SCHEDULERS}run/{run}/spec"))?;
+pub fn function<F: DeserializeOwned>(txn: &Txn, run: &RunId) -> Result<Option<F>> {
+    let spec = txn.find::<Spec<F>>(&format!("{SCHEDULERS}run/{run}/spec"))?;
     Ok(spec.and_then(|it| it.purpose.function))
 }

@@ -5,17 +5,17 @@
 use std::collections::BTreeMap;
 
 use rangemap::RangeMap;
-use rebundle_model::state::Change;
 use rebundle_model::{RunId, RunSeq, TableId};
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
 
-use super::{Next, Visit, runner};
+use super::{Next, Visit};
 use crate::Result;
-use crate::state::records::Run;
-use crate::state::store::{Records, Typed};
-use crate::state::txn::Txn;
-use crate::state::writers::{Act, Recipe, Writer};
-use crate::state::{keys, load};
+use crate::records::runs::{Act, Run, Writer};
+use crate::records::tables::Table;
+use crate::records::{keys, marks};
+use crate::txn::{Txn, under};
 
 /// Every run's ID, in the order of their submits: each comes after all whose rows it read.
 pub const IN_ORDER: &str = "upgrade/run/";
@@ -57,14 +57,15 @@ struct OldWriter {
 
 #[derive(Deserialize)]
 struct OldAct {
-    #[serde(default)]
-    function: OldRecipe,
+    function: Option<OldRecipe>,
 }
 
 /// The fields that told which format a recipe was of.
 #[derive(Default, Deserialize)]
 #[serde(default)]
 struct OldRecipe {
+    digest: String,
+    inputs: Vec<IgnoredAny>,
     /// Since format 3, which came with meaning 1.
     tells_origin: bool,
     /// Since format 4.
@@ -79,18 +80,18 @@ struct OldMeanings {
 }
 
 impl OldRecipe {
-    fn meaning(&self, recipe: &Recipe) -> u32 {
+    fn meaning(&self) -> u32 {
         match &self.meanings {
             // Only Python had two hashes.
-            _ if recipe.digest.contains('+') => PYTHON_MEANING,
+            _ if self.digest.contains('+') => PYTHON_MEANING,
             Some(meanings) => meanings.own,
             None => self.tells_origin.into(),
         }
     }
 
-    fn lack(&self, recipe: &Recipe) -> Option<Lack> {
+    fn lack(&self) -> Option<Lack> {
         match self {
-            Self { tells_origin: false, .. } if recipe.inputs.is_empty() => Some(Lack::Inputs),
+            Self { tells_origin: false, .. } if self.inputs.is_empty() => Some(Lack::Inputs),
             Self { tells_origin: false, .. } => Some(Lack::Ancestry),
             Self { meanings: None, .. } => Some(Lack::Paths),
             Self { is_traced: false, .. } => Some(Lack::OlderAncestors),
@@ -103,62 +104,57 @@ pub fn keep_for_good(txn: &mut Txn, visit: &Visit) -> Result<Next> {
     let (id, run): (RunId, Run) = (visit.id(txn)?, visit.record(txn)?);
     let (table, seq) = (run.opened.table, run.opened.seq);
     let old_key = format!("in/{table}/writer/{:020}", seq.0);
-    txn.preload([&old_key])?;
-    let old =
-        runner::find::<OldWriter>(txn, &old_key)?.map(|it| it.act.function).unwrap_or_default();
-    let mut writer = runner::find(txn, &old_key)?.unwrap_or_else(|| outline(&id, &run));
-    if let Act::Function(recipe) = &mut writer.act {
-        recipe.meaning = old.meaning(recipe);
-        if let Some(lack) = old.lack(recipe) {
-            txn.write(Change::put(Lack::key(&id), &lack));
-            let is_whole = load::whole_table(txn, table)?.is_some();
+    let mut writer = txn.take(old_key.clone())?.unwrap_or_else(|| outline(&id, &run));
+    let old: OldWriter = txn.decode(&old_key, writer.to_string().as_bytes())?;
+    if let Some(old) = old.act.function
+        && let Some(Value::Object(recipe)) = writer.pointer_mut("/act/function")
+    {
+        recipe.retain(|it, _| !["tells_origin", "meanings", "is_traced"].contains(&it.as_str()));
+        recipe.insert("meaning".into(), old.meaning().into());
+        if let Some(lack) = old.lack() {
+            txn.put(Lack::key(&id), &lack);
+            let is_whole = Table::find_whole(txn, table)?.is_some();
             if is_whole && lack <= Lack::Paths {
-                txn.write(Change::put(Lack::key_of_table(table), &lack));
+                txn.put(Lack::key_of_table(table), &lack);
             }
             if is_whole && lack <= Lack::Ancestry {
-                let key = format!("{WITHOUT_ORIGINS}{table}/{:020}", seq.0);
-                txn.write(Change::put(key, &(table, seq)));
+                txn.put(format!("{WITHOUT_ORIGINS}{table}/{:020}", seq.0), &(table, seq));
             }
         }
     }
-    txn.put(keys::writer(table, seq), &writer);
-    txn.write(Change::delete(old_key));
-    txn.write(Change::delete(format!("outline/{table}/{:020}", seq.0)));
-    let (epoch, serial) = (run.submit.epoch.0, run.submit.serial);
-    txn.write(Change::put(format!("{IN_ORDER}{epoch:020}-{serial:020}-{id}"), &id));
+    txn.put(run.writer_key(), &writer);
+    txn.delete(format!("outline/{table}/{:020}", seq.0));
+    txn.put(run.key_in_order(IN_ORDER, &id), &id);
     Ok(Next::Record)
 }
 
 /// What follows from a run's own record.
-fn outline(id: &RunId, run: &Run) -> Writer {
+fn outline(id: &RunId, run: &Run) -> Value {
     let is_undone =
         |subject| run.opened.undoing.as_ref().is_none_or(|it| it.runs.contains(subject));
     let act = match &run.rolls_back {
-        Some((subject, seq)) if is_undone(subject) => Act::Rollback(*seq),
-        Some((_, seq)) => Act::Restore(*seq),
-        None => Act::Function(Recipe {
-            digest: run.digest.clone(),
-            is_update: run.builds_on_target(),
-            ..Recipe::default()
-        }),
+        Some((subject, seq)) if is_undone(subject) => json!({ "rollback": seq }),
+        Some((_, seq)) => json!({ "restore": seq }),
+        None => {
+            let is_update = run.repairs.is_none() && run.sources.contains(&run.opened.table);
+            json!({ "function": { "digest": run.digest, "is_update": is_update, "inputs": [] } })
+        }
     };
-    Writer { run: id.clone(), seq: run.opened.seq, bundles: run.bundles.clone(), act }
+    json!({ "run": id, "seq": run.opened.seq, "bundles": run.bundles, "act": act })
 }
 
 /// For all such runs of one table at once.
 pub fn origins(txn: &mut Txn, visit: &Visit) -> Result<Next> {
     let (table, _): (TableId, RunSeq) = visit.record(txn)?;
-    let folder = format!("{WITHOUT_ORIGINS}{table}");
-    let mut unsure = Vec::new();
-    for (key, value) in txn.scan(format!("{folder}/")..format!("{folder}0"), usize::MAX)? {
-        let (table, seq) = runner::decode(txn, &key, &value)?;
-        unsure.push(keys::writer(table, seq));
-        txn.write(Change::delete(key));
-    }
-    let mut writers = txn.find_many(unsure)?.into_iter().flatten().map(|it| (it.seq, it)).collect();
+    let folder = under(&format!("{WITHOUT_ORIGINS}{table}"));
+    let unsure = txn.take_first::<(TableId, RunSeq)>(folder, usize::MAX)?;
+    let writers = txn.find_many::<Writer>(unsure.iter().map(|it| keys::writer(table, it.1)))?;
+    let mut writers = writers.into_iter().flatten().map(|it| (it.seq, it)).collect();
     presume_origins(&mut writers);
-    for redo in writers.values().filter(|it| it.recipe().is_some_and(|it| it.redo_of.is_some())) {
-        txn.put(keys::writer(table, redo.seq), redo);
+    for (&seq, writer) in &writers {
+        if let Some(origin) = writer.recipe().and_then(|it| it.redo_of) {
+            Writer::set(txn, keys::writer(table, seq), "redo_of", origin)?;
+        }
     }
     Ok(Next::Record)
 }
@@ -166,7 +162,7 @@ pub fn origins(txn: &mut Txn, visit: &Visit) -> Result<Next> {
 /// Takes a run that may have been a redo for one: it applies the function of an earlier run to the same
 /// rows, within that run's blocks. For an update, those are rows that another redo has made again.
 /// To miss one would leave rows behind that a rollback is to undo.
-pub(crate) fn presume_origins(writers: &mut BTreeMap<RunSeq, Writer>) {
+fn presume_origins(writers: &mut BTreeMap<RunSeq, Writer>) {
     // For each function, the last run that applied it to each block.
     let mut last = BTreeMap::<String, RangeMap<u64, RunSeq>>::new();
     let mut tops = RangeMap::<u64, RunSeq>::new();
@@ -188,7 +184,9 @@ pub(crate) fn presume_origins(writers: &mut BTreeMap<RunSeq, Writer>) {
             let mut sources = recipe(it).inputs.iter().zip(&own.inputs);
             bundles.difference(&writers[it].bundles).is_empty()
                 && (!own.is_update || is_repair_of(*it))
-                && sources.all(|(its, own)| its.has_same_rows(own, bundles))
+                && sources.all(|(its, own)| {
+                    its.id == own.id && marks::within(&its.marks.0, bundles) == own.marks.0
+                })
         });
         for runs in [last, &mut tops] {
             runs.extend(bundles.ranges().iter().map(|it| (it.start..it.end, seq)));

@@ -1,14 +1,10 @@
-//! Brings the records of every earlier format up to date, at a takeover, before any rule reads them.
-//!
-//! Only this folder may name a format or a release. A step turns what an old record implies into a
-//! fact or an explicit unknown, and may use any other part of the crate to do so.
+//! The steps, each in a file that says what its format lacked.
 
 mod censuses;
 mod clocks;
 mod due;
 mod heirs;
 mod indexes;
-mod kinds;
 mod lineage;
 mod listings;
 mod patches;
@@ -17,18 +13,12 @@ mod per_bundle;
 mod provenance;
 mod replacements;
 mod replayed_arms;
-mod runner;
-mod specs;
 mod successors;
 mod summaries;
 mod witnesses;
 mod writers;
 
-pub use runner::Migration;
-use runner::{Next, Visit};
-
-/// Under this prefix, a step can get the scheduler's records.
-pub const SCHEDULERS: &str = "scheduler/";
+use crate::runner::{self, Migration, Next, Visit};
 
 /// In order: each is done before the next begins. Add new ones at the end.
 pub const MIGRATIONS: &[Migration] = &[
@@ -41,7 +31,8 @@ pub const MIGRATIONS: &[Migration] = &[
     Migration::new("summaries", "table/", summaries::summarise),
     Migration::new("listings", "table/", listings::share_pages),
     Migration::new("stamps", "table/", censuses::stamps),
-    Migration::new("surveys", "survey/", censuses::forget_survey),
+    // The counts take the place of what formats 4 and 5 had found in older files.
+    Migration::new("surveys", "survey/", runner::delete),
     Migration::new("lasting-writers", "run/", writers::keep_for_good),
     Migration::new("origins", writers::WITHOUT_ORIGINS, writers::origins),
     Migration::new("lineage", writers::IN_ORDER, lineage::complete),
@@ -55,7 +46,6 @@ pub const MIGRATIONS: &[Migration] = &[
     Migration::new("per-bundle", "writer/", per_bundle::of_writer),
     Migration::new("due", "table/", due::present_version),
     Migration::new("clocks", "run/", clocks::of_run),
-    Migration::new("bare-hex", "table/", kinds::read_again),
     Migration::new("replacements", "table/", replacements::of_restore),
     Migration::new("runs-in-order", "run/", paths::line_up),
     Migration::new("paths", paths::IN_ORDER, paths::trace_again),
