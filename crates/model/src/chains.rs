@@ -51,6 +51,10 @@ impl ChainName {
         self.is_given() && self.0 != "0"
     }
 
+    pub fn is_id(&self) -> bool {
+        self.0.parse::<NonZeroU64>().is_ok()
+    }
+
     /// One chain has many names, but only one number.
     pub fn has_other_id_than(&self, other: &Self) -> bool {
         let [own, other] = [self, other].map(|it| it.0.parse::<NonZeroU64>().ok());

@@ -47,7 +47,7 @@ pub struct Declare {
     pub replaces: Option<TableName>,
     /// The columns that describe the extraction, and so may differ in a later version.
     pub stamps: Vec<String>,
-    /// The ID or name of the chain that it is of.
+    /// The ID of the chain that it is of, where its files give none.
     pub chain: Option<String>,
     /// Prune the blocks before this multiple of 1,000. Tables keep what they made from them.
     pub keep_from: Option<u64>,

@@ -1,9 +1,10 @@
 //! Records what a user says of an import. Like an import, that is an edit which `restore` undoes.
 
+mod chain;
+
 use std::collections::BTreeMap;
 
 use rebundle_model::api::revisions::Collection;
-use rebundle_model::chains::ChainName;
 use rebundle_model::declarations::{Declarations, Declare};
 use rebundle_model::schema::SourceColumn;
 use rebundle_model::{Problem, TableId, TableName};
@@ -47,7 +48,9 @@ pub(crate) fn declare(
     }
     after.stamps.extend(request.stamps.iter().cloned());
     after.decimal.extend(request.decimal.iter().cloned());
-    after.chain = request.chain.as_deref().map(ChainName::new).or(after.chain);
+    if let Some(id) = &request.chain {
+        after.chain = Some(chain::check(txn, &table, id)?);
+    }
     after.keep_from = request.keep_from.or(after.keep_from);
     if after != before {
         txn.put(keys::declarations(table.id), &after);

@@ -4,6 +4,8 @@ pub mod ancestry;
 pub mod applied;
 pub mod arms;
 pub mod asks;
+#[allow(dead_code)]
+pub mod chains;
 pub mod copies;
 pub mod coverage;
 pub mod givers;

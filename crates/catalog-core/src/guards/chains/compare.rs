@@ -158,7 +158,7 @@ fn stretches([a, b]: [&Input; 2], bundles: &BundleSet) -> Vec<Stretch> {
     for (blocks, of_a) in a.stamps.within(&bundles).iter() {
         for (BlockRange { mut start, end }, of_b) in b.stamps.overlapping(blocks) {
             let mut sides = [(a, of_a), (b, of_b)]
-                .map(|(it, stamp)| (it.import, stamp.census, it.chain.clone()));
+                .map(|(it, stamp)| (it.import, stamp.census, it.label.clone()));
             sides.sort();
             while start < end {
                 let blocks = BlockRange {

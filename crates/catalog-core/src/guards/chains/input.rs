@@ -9,6 +9,7 @@ use rebundle_model::chains::{BlockHashes, ChainName, InputName};
 use rebundle_model::table::TableVersion;
 use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BundleId, BundleSet, TableId, TableName};
 
+use crate::lineage::chains::{self, Chain};
 use crate::state::censuses::{CensusId, Stamp, Stamps};
 use crate::state::chains::ChainIndex;
 use crate::state::keys;
@@ -27,6 +28,8 @@ pub struct Input {
     pub import: TableId,
     pub dataset: Option<Dataset>,
     pub chain: ChainName,
+    /// As in a [`Chain`].
+    pub label: ChainName,
     /// The import names no other.
     pub is_only_chain: bool,
     /// Of all the import's bundles that the table read.
@@ -58,35 +61,28 @@ impl Input {
         dataset: Option<Dataset>,
         stamps: &Stamps,
     ) -> Result<Vec<Self>> {
-        let mut stamped = BTreeMap::<CensusId, Vec<BlockRange>>::new();
-        stamps.iter().for_each(|(blocks, it)| stamped.entry(it.census).or_default().push(blocks));
-        let indexes = records.find_many(stamped.keys().map(|it| keys::chain_index(import, *it)))?;
-        let orders = stamped.keys().zip(&indexes);
+        let censuses = stamps.iter().map(|it| it.1.census).unique_by(|it| it.0).collect_vec();
+        let indexes =
+            records.find_many(censuses.iter().map(|it| keys::chain_index(import, *it)))?;
+        let orders = censuses.iter().zip(&indexes);
         let orders = orders.filter_map(|(census, index)| Some((*census, index.as_ref()?.order)));
         let orders = Arc::new(BTreeMap::from_iter(orders));
-        let mut chains = BTreeMap::<ChainName, [Vec<BlockRange>; 2]>::new();
-        for (bundles, index) in stamped.into_values().map(BundleSet::covering).zip(indexes) {
-            for (chain, span) in index.unwrap_or_default().chains {
-                let own = bundles.intersection(&BundleSet::covering([span.blocks]));
-                let [with_rows, with_hashes] = chains.entry(chain).or_default();
-                with_rows.extend(own.ranges());
-                with_hashes.extend(own.ranges().iter().filter(|_| span.has_hashes));
-            }
-        }
+        let chains = chains::of(records, import, stamps)?;
         let is_counted = records.find(&keys::uncounted(import))?.is_none();
         let is_only_chain = chains.len() == 1;
-        let inputs = chains.into_iter().map(|(chain, bundles)| {
-            let [with_rows, with_hashes] = bundles.map(BundleSet::covering);
+        let inputs = chains.into_iter().map(|it| {
+            let Chain { name: chain, label, with_rows, with_hashes, .. } = it;
             let (name, stamps) = (name.clone(), stamps.clone());
             Self {
                 name,
                 import,
                 dataset,
                 chain,
+                label,
                 is_only_chain,
                 stamps,
                 with_rows,
-                with_hashes,
+                with_hashes: with_hashes.bundles(),
                 orders: orders.clone(),
                 is_counted,
             }
@@ -128,7 +124,7 @@ impl Input {
         let found = records
             .find_many(stamped.iter().map(|it| keys::block_hashes(self.import, it.1, it.0)))?;
         let each = stamped.iter().zip(found);
-        Ok(each.filter_map(|(it, found)| Some((it.0, found?.0.remove(&self.chain)?))).collect())
+        Ok(each.filter_map(|(it, found)| Some((it.0, found?.0.remove(&self.label)?))).collect())
     }
 
     fn with_stamps(&self, records: &dyn Records, stamps: &Stamps) -> Result<Option<Self>> {
@@ -226,7 +222,7 @@ impl Input {
         for (before, stamp, order) in firsts {
             let spans = |it: &ChainIndex| {
                 it.chains
-                    .get(&self.chain)
+                    .get(&self.label)
                     .is_some_and(|it| BundleSet::covering([it.blocks]).contains(before))
             };
             let earlier = indexes.iter().filter(|it| it.1.order <= order && spans(&it.1));

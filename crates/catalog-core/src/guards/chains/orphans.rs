@@ -170,7 +170,7 @@ impl Check<'_> {
                 keys::block_hashes(it.import, stamp.census, *bundle)
             });
             let found = self.records.find_many(keys)?.into_iter();
-            let found = found.map(|it| Some(it?.0.get(&now.chain)?.unpack()));
+            let found = found.map(|it| Some(it?.0.get(&now.label)?.unpack()));
             for (bundle, (now, was)) in zip(bundles, found.tuples()) {
                 let both = now.zip(was).into_iter().flat_map(|(now, was)| zip(now, was));
                 let both = zip(bundle.first_block().., both);
