@@ -35,6 +35,7 @@ pub struct SourceColumn {
     pub ty: String,
     #[serde(default)]
     pub raw_bytes: bool,
+    pub kind: Option<String>,
 }
 
 #[derive(Clone, Deserialize)]

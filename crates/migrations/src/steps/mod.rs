@@ -2,6 +2,7 @@
 
 mod censuses;
 mod clocks;
+mod decimals;
 mod due;
 mod heirs;
 mod indexes;
@@ -53,4 +54,8 @@ pub const MIGRATIONS: &[Migration] = &[
     Migration::new("replayed-arms", "run/", replayed_arms::of_run),
     Migration::new("path-notes", paths::FORGOTTEN, runner::delete),
     Migration::new("patches", "writer/", patches::of_writer),
+    // Format 8.
+    Migration::new("decimals", "table/", decimals::declare),
+    // No rule compares two exports any more.
+    Migration::new("likenesses", "likeness/", runner::delete),
 ];
