@@ -105,13 +105,6 @@ impl Arithmetic {
         Self { form, ..self }
     }
 
-    /// The same for decimal text, if it reads text that stands among bare hex.
-    pub fn of_decimal(&self) -> Option<Self> {
-        let reads = matches!(self.operation, Operation::Read | Operation::SortKey);
-        let same = || Self::new(self.operation, self.operands, self.signed);
-        (reads && self.form == Form::AmongHex).then(|| same().with_form(Form::Decimal))
-    }
-
     pub fn read(signed: bool) -> Self {
         Self::new(Operation::Read, [signed; 2], signed)
     }
@@ -126,7 +119,7 @@ impl Arithmetic {
     }
 
     fn evaluate(&self, columns: &[ArrayRef]) -> Result<ArrayRef> {
-        let reader = |at: usize| Reader { signed: self.operands[at], form: self.form };
+        let reader = |at: usize| Reader { signed: self.operands[at], form: &self.form };
         let operand = |at: usize| reader(at).integers(&columns[at]);
         let each = || operand(0).map(Vec::into_iter);
         match self.operation {

@@ -56,6 +56,8 @@ impl Integer {
         if let Some(hex) = after_prefix(text) {
             return Some((Self::new(false, digits(hex, 16)?), Vec::new()));
         }
+        // A `+` is put before a whole column to say that it is decimal, whatever its signs.
+        let text = text.strip_prefix('+').filter(|it| it.starts_with('-')).unwrap_or(text);
         let (negative, text) =
             (text.starts_with('-'), text.strip_prefix(['-', '+']).unwrap_or(text));
         if let Some(magnitude) = digits(text, 10) {

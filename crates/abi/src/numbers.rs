@@ -71,7 +71,10 @@ pub struct Convert {
 impl Convert {
     /// If it gives text, the same without views.
     pub fn dense(&self) -> Option<ScalarUDF> {
-        let dense = || Self { is_dense: true, signature: any_arguments(), ..*self }.into();
+        let dense = || {
+            Self { is_dense: true, form: self.form.clone(), signature: any_arguments(), ..*self }
+                .into()
+        };
         (self.target == Target::Text).then(dense)
     }
 
@@ -96,7 +99,7 @@ impl Convert {
         if self.reads_words() || others() == 0 && !(is_text && may_hold_decimals(values)?) {
             return Ok(column);
         }
-        let numbers = Reader { signed: self.signed, form: self.form }.quantities(values)?;
+        let numbers = Reader { signed: self.signed, form: &self.form }.quantities(values)?;
         Ok(ByteColumn::Views(numbers.into_iter().map(|it| it.map(Integer::bits)).collect()))
     }
 

@@ -14,24 +14,26 @@ use crate::integer::Integer;
 use crate::types::WORD;
 
 /// What the plan knows of how a number is written.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Form {
     Unknown,
     /// Text without `0x` is decimal.
     Decimal,
-    /// Other text of its column is hex without `0x`.
-    AmongHex,
+    /// Unknown, until the user types these commands.
+    Undeclared(String),
+    /// Unknown, in a cast. That takes any digits for decimal ones, unless they are as many as a word's.
+    Cast,
     /// A whole value has this many bytes, or twice as many hex digits. So its top bit can be a sign.
     Width(usize),
 }
 
 #[derive(Clone, Copy, Debug)]
-pub struct Reader {
+pub struct Reader<'a> {
     pub signed: bool,
-    pub form: Form,
+    pub form: &'a Form,
 }
 
-impl Reader {
+impl Reader<'_> {
     /// Bytes that are no number, being empty or longer than a word, give null.
     pub fn integers(self, column: &dyn Array) -> Result<Vec<Option<Integer>>> {
         if is_bytes(column.data_type()) {
@@ -40,7 +42,9 @@ impl Reader {
         }
         let form = self.form.of(column);
         let parse = |text: Option<&str>| {
-            let Some(text) = text.filter(|text| !text.is_empty()) else { return Ok(None) };
+            let Some(text) = text.filter(|text| !matches!(*text, "" | "+")) else {
+                return Ok(None);
+            };
             let unread = || exec_datafusion_err!("'{text:.100}' is not a whole number of 256 bits");
             match form.hex_digits(text)? {
                 Some(digits) if digits.len().is_multiple_of(2) => Ok(self.hex(digits)),
@@ -61,7 +65,7 @@ impl Reader {
             Some(digits) => Ok(self.hex(digits)),
             None if let Some(digits) = self.form.hex_number(text)? => Ok(self.hex(digits)),
             None if Integer::floor(text).is_none() => Ok(self.hex(text)),
-            None if is_hex(text.trim()) => two_bases(text),
+            None if is_hex(text.trim()) => self.form.two_bases(text),
             None => self.decimal(text).map(Some),
         };
         texts(column)?.iter().map(|text| parse(text.unwrap_or_default())).collect()
@@ -75,7 +79,7 @@ impl Reader {
     /// A quantity in as few bytes as hold it has the top bit as often as a narrow signed integer.
     fn bytes(self, bytes: &[u8]) -> Result<Option<Integer>> {
         let (value, len) = (Integer::from_bytes(bytes, self.signed), bytes.len());
-        if len < WORD && self.form != Form::Width(len) && value.is_some_and(Integer::is_negative) {
+        if len < WORD && *self.form != Form::Width(len) && value.is_some_and(Integer::is_negative) {
             return exec_err!(
                 "{} has fewer than 32 bytes, and may be a positive or a negative number\n\
                  hint: write `to_int256(to_uint256(x))` for a quantity without a sign, or \
@@ -142,20 +146,21 @@ impl Reader {
 }
 
 impl Form {
-    fn of(self, column: &dyn Array) -> Self {
-        if is_text(column.data_type()) { self } else { Self::Decimal }
+    fn of(&self, column: &dyn Array) -> &Self {
+        if is_text(column.data_type()) { self } else { &Self::Decimal }
     }
 
     /// Each text, in decimal if it is a hex number.
-    pub fn decimal_digits(self, column: &ArrayRef) -> Result<ArrayRef> {
+    pub fn decimal_digits(&self, column: &ArrayRef) -> Result<ArrayRef> {
         let texts = texts(column)?;
         let is_decimal =
             |it: &str| it.len() < 2 * WORD && matches!(it.as_bytes(), [b'1'..=b'9', ..] | [b'0']);
-        if texts.iter().flatten().all(is_decimal) {
+        let takes_decimals = matches!(self, Self::Decimal | Self::Cast);
+        if takes_decimals && texts.iter().flatten().all(is_decimal) {
             return Ok(Arc::new(texts));
         }
         let digits = texts.iter().map(|text| {
-            let hex = self.hex_number(text.unwrap_or_default())?;
+            let hex = self.hex_digits(text.unwrap_or_default())?;
             let number = hex.and_then(|digits| Integer::parse(&format!("0x{digits}")));
             Ok(number.map(|it| Cow::from(it.to_string())).or(text.map(Cow::from)))
         });
@@ -163,37 +168,51 @@ impl Form {
     }
 
     /// Its digits, if `text` is hex: it says so, or is made of words that no decimal number looks like.
-    fn hex_number(self, text: &str) -> Result<Option<&str>> {
+    fn hex_number<'a>(&self, text: &'a str) -> Result<Option<&'a str>> {
         let text = text.trim();
         let is_words = !text.is_empty() && text.len().is_multiple_of(2 * WORD) && is_hex(text);
-        if !is_words || self == Self::Decimal {
+        if !is_words || *self == Self::Decimal {
             return Ok(after_prefix(text).filter(|digits| is_hex(digits)));
         }
-        let is_open = matches!(self, Self::Unknown | Self::AmongHex);
-        if is_open && text.len() == 2 * WORD && is_plain_decimal(text) {
-            return two_bases(text);
+        if !matches!(self, Self::Width(_)) && text.len() == 2 * WORD && is_plain_decimal(text) {
+            return self.two_bases(text);
         }
         Ok(Some(text))
     }
 
-    /// The same, but fails on what may as well be hex that was cut from a word, such as `00000010`,
-    /// `12e00005` or `1e05`.
-    fn hex_digits(self, text: &str) -> Result<Option<&str>> {
-        let hex = self.hex_number(text)?;
-        let is_cut = (8..2 * WORD).contains(&text.len()) && text.len().is_multiple_of(2);
-        let is_odd =
-            || text.starts_with('0') || text.contains(['e', 'E']) && text.parse::<f64>().is_ok();
-        // Programs that pad an exponent also give it a sign.
-        let is_padded = || {
-            text.split_once(['e', 'E']).is_some_and(|(_, it)| it.len() > 1 && it.starts_with('0'))
-        };
-        let is_open = hex.is_none() && self != Self::Decimal;
-        let is_among_hex = self == Self::AmongHex && text.trim_start_matches('0').len() > 1;
-        if is_open && is_hex(text) && (is_among_hex || (is_cut || is_padded()) && is_odd()) {
-            return two_bases(text);
+    /// The same, but fails on any other digits whose value depends on their base.
+    fn hex_digits<'a>(&self, text: &'a str) -> Result<Option<&'a str>> {
+        let (hex, text) = (self.hex_number(text)?, text.trim());
+        let is_open = hex.is_none() && !matches!(self, Self::Decimal | Self::Cast);
+        if !(is_open && is_hex(text) && text.trim_start_matches('0').len() > 1) {
+            return Ok(hex);
         }
-        Ok(hex)
+        if text.parse::<f64>().is_ok() {
+            return self.two_bases(text);
+        }
+        exec_err!("the text '{text:.100}' is not a number\nhint: write `'0x' || x` for hex")
     }
+
+    fn two_bases<T>(&self, text: &str) -> Result<T> {
+        let declaration = match self {
+            Self::Undeclared(commands) => {
+                format!("; for a column of only such numbers, `{commands}`")
+            }
+            _ => String::new(),
+        };
+        exec_err!(
+            "the text '{text:.100}' may be a decimal or a hex number\n\
+             hint: write `'0x' || x` for hex, or `'+' || x` for a decimal number{declaration}"
+        )
+    }
+}
+
+/// Whether it is a number, and is not written as hex is: as words, or as `00000010` or `1e05`.
+pub fn is_decimal_constant(text: &str) -> bool {
+    let is_padded = |digits: &str| digits.len() > 1 && digits.starts_with('0');
+    let looks_like_hex = is_hex(text)
+        && (text.len().is_multiple_of(2 * WORD) || text.split(['e', 'E']).any(is_padded));
+    after_prefix(text.trim()).is_none() && Integer::floor(text).is_some() && !looks_like_hex
 }
 
 /// Whether a column of text may hold a decimal number that has no zero before it.
@@ -205,13 +224,6 @@ pub fn may_hold_decimals(column: &dyn Array) -> Result<bool> {
 /// Whether it is only decimal digits, with no zero before them.
 pub fn is_plain_decimal(text: &str) -> bool {
     !text.starts_with('0') && text.bytes().all(|byte| byte.is_ascii_digit())
-}
-
-fn two_bases<T>(text: &str) -> Result<T> {
-    exec_err!(
-        "the text '{text:.100}' may be a decimal or a hex number\n\
-         hint: write `'0x' || x` for hex, or `'+' || x` for a decimal number without a sign"
-    )
 }
 
 /// Numbers as the text of their values.

@@ -25,7 +25,7 @@ pub use commands::reservations::newest as newest_seq;
 pub use commands::tables::{PagedImport, left_by, refuse_if_written};
 pub use commands::undo::{Unchecked, unchecked as unchecked_by_undo};
 pub use commands::{
-    backup_eras, block_hashes, censuses, checksums, collect, faults, hash_keys, kinds, late_counts,
+    backup_eras, block_hashes, censuses, checksums, collect, faults, hash_keys, late_counts,
     likeness, restore,
 };
 pub use guards::staged::{Lookup, Sighting};

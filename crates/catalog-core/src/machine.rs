@@ -22,7 +22,7 @@ use crate::commands::config::Config;
 use crate::commands::faults::{Fate, FaultPlayer};
 use crate::commands::{
     amendments, block_hashes, censuses, checksums, collect, declare, expire, faults, hash_keys,
-    kinds, late_counts, likeness, pending_censuses, repair, reservations, restore, runs, tables,
+    late_counts, likeness, pending_censuses, repair, reservations, restore, runs, tables,
     unchanged, uploads,
 };
 use crate::guards::staged::{Suspects, ToCheck};
@@ -436,9 +436,6 @@ impl Catalog {
                 Command::DigestKey => unchanged::key(txn, config.fresh_key).map(Answer::DigestKey),
                 Command::AddDigests(digests) => {
                     repair::add_digests(txn, digests).map(|()| Answer::Done)
-                }
-                Command::AddKinds(table, version, found) => {
-                    kinds::add(txn, table, version, &found).map(|()| Answer::Done)
                 }
                 Command::Swept(sweeps) => collect::swept(txn, sweeps).map(|()| Answer::Done),
             };

@@ -87,10 +87,12 @@ pub async fn check(
     let question = CheckImport { import, previous: previous.clone(), flags, found };
     let (import, recount) =
         shared.inspector.ask_with(keys.clone(), Asker::User(caller.name()), question).await?;
-    let import = import.whole(previous.as_ref());
+    let mut import = import.whole(previous.as_ref());
     let recount =
         Recount { rehashed, retracted: retraction.as_ref().map(|it| it.blocks), ..recount };
     let reader = (keys, Asker::User(caller.name()));
+    crate::decimals::check_import(shared, reader.clone(), name, &mut import, previous.as_ref())
+        .await?;
     let to_sum = rebundle_catalog_core::likeness::to_sum(&import, previous.as_ref(), &recount);
     let recount =
         Recount { values: crate::likeness::sum(shared, reader.clone(), to_sum).await?, ..recount };

@@ -15,7 +15,7 @@ use rebundle_model::{Problem, TableId, TableName};
 use tokio::time::timeout;
 
 use crate::inspector::batches;
-use crate::{Shared, chains, kinds, stored};
+use crate::{Shared, chains, stored};
 
 /// Lets those who wait for one import share its round.
 pub type Rounds = Cache<TableId, ()>;
@@ -25,20 +25,10 @@ const PASSES_AT_ONCE: usize = 16;
 const RETRY_PAUSES: (Duration, Duration) = (Duration::from_secs(10), Duration::from_mins(10));
 /// How long a request waits to learn whether a file is back. Without it, its bundles are unknown.
 const RETRY_PATIENCE: Duration = Duration::from_secs(3);
-/// How long the answer to a restore waits for the kinds of its table's columns.
-const KINDS_PATIENCE: Duration = Duration::from_secs(5);
 
 /// So that the first run after an upgrade seldom has to wait, and the jobs of older runs can commit.
 pub async fn of_every_import(shared: Shared) {
     until_done(&shared, || go_through_all(&shared)).await;
-}
-
-/// For a table that a restore has just brought back. The reading goes on if the request gives up.
-pub async fn wait_for_kinds(shared: &Shared, table: TableId) {
-    let shared = shared.clone();
-    let reading =
-        tokio::spawn(async move { until_done(&shared, || kinds::of_table(&shared, table)).await });
-    let _may_take_longer = timeout(KINDS_PATIENCE, reading).await;
 }
 
 async fn until_done<F: Future<Output = Result<()>>>(shared: &Shared, work: impl Fn() -> F) {
@@ -62,7 +52,7 @@ async fn go_through_all(shared: &Shared) -> Result<()> {
     for (id, version) in stored::read(&shared.state, checksums::versions_in_use).await? {
         outcome = outcome.and(add_checksums(shared, id, version).await);
     }
-    outcome.and(kinds::of_every_table(shared).await)?;
+    outcome?;
     match stored::read(&shared.state, late_counts::imports).await?.len() {
         0 => Ok(()),
         _ => Err(Problem::unavailable("some files are missing or damaged")),

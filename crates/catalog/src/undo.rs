@@ -36,10 +36,7 @@ pub async fn restore_table(
     bearer.caller().await?;
     let edit = Edit::Restore { name, other, data_bucket: shared.bucket.name.clone() };
     match shared.inbox.command(Command::Edit(edit, seen)).await? {
-        Answer::Restored(restored) => {
-            crate::late_counts::wait_for_kinds(&shared, restored.table.pin.id).await;
-            Ok(Json(restored))
-        }
+        Answer::Restored(restored) => Ok(Json(restored)),
         other => unreachable!("a restore was answered with {other:?}"),
     }
 }

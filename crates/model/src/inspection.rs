@@ -27,7 +27,7 @@ use crate::digest::{DigestKey, RowDigest};
 use crate::hash_keys::HashInspection;
 use crate::job::DataFile;
 use crate::likeness::{CompareExports, Excerpt, MatchValues};
-use crate::schema::{Column, ColumnType, Digits, SourceColumn};
+use crate::schema::{Column, ColumnType, SourceColumn};
 use crate::table::SourceFile;
 use crate::{BlockSet, BundleSet, Problem};
 
@@ -72,7 +72,7 @@ pub enum Inspection {
     #[from]
     ReadChains(ReadChains),
     #[from]
-    ReadDigits(ReadDigits),
+    CheckDecimals(CheckDecimals),
     Hashes(Box<HashInspection>),
 }
 
@@ -350,14 +350,21 @@ impl Question for ReadChains {
     type Facts = ChainsByBundle;
 }
 
-/// Reads text columns for whether their digits are decimal.
+/// Reads text columns that are declared decimal.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ReadDigits {
+pub struct CheckDecimals {
     pub files: Vec<SourceFile>,
-    /// What the table's files before these have shown.
-    pub known: Digits,
+    pub columns: Vec<String>,
 }
 
-impl Question for ReadDigits {
-    type Facts = Digits;
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NotDecimal {
+    pub column: String,
+    /// Its start, if it is long.
+    pub value: String,
+}
+
+impl Question for CheckDecimals {
+    /// Some value that is no decimal number, if there is any.
+    type Facts = Vec<NotDecimal>;
 }

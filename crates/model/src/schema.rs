@@ -1,6 +1,5 @@
 //! The columns of targets, in Iceberg's types, and of imported sources, in Arrow's.
 
-use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
@@ -81,42 +80,18 @@ pub enum ColumnKind {
     Int256,
     /// No number: a hash, or a decoded `bytes32`.
     Bytes,
-    /// Text whose digits are never hex.
+    /// Text that SQL made from numbers, or that was declared decimal and has been checked.
     DecimalText,
-    /// Text that has nothing but hex digits without `0x`, some of them letters.
+    /// Text among which is hex with `0x`.
+    HexText,
+    /// Text among which are hex digits without `0x`, such as the pieces of hex text.
     BareHex,
 }
 
-/// What the values of a text column show, so far. A later one outweighs an earlier.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Base {
-    /// They are decimal digits, and as long as a word in hex.
-    Open,
-    Decimal,
-    /// They are hex digits, but no quantities with a letter: hashes, addresses or padded numbers.
-    Unclear,
-    Hex,
-}
-
-/// The text columns in which only numbers have been found.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Digits(pub BTreeMap<String, Base>);
-
-impl Digits {
-    /// Adds what other files of the table show.
-    pub fn merge(&mut self, other: &Self) {
-        self.0.retain(|name, base| {
-            other.0.get(name).inspect(|it| *base = (*base).max(**it)).is_some()
-        });
-    }
-
-    /// Once all of a table's files have been read.
-    pub fn kind(&self, column: &str) -> Option<ColumnKind> {
-        match self.0.get(column)? {
-            Base::Open | Base::Unclear => None,
-            Base::Decimal => Some(ColumnKind::DecimalText),
-            Base::Hex => Some(ColumnKind::BareHex),
-        }
+impl ColumnKind {
+    /// Whether it says which numbers a column's bytes are. The others only decide what is refused.
+    pub fn is_number(self) -> bool {
+        matches!(self, Self::Uint256 | Self::Int256)
     }
 }
 
@@ -135,7 +110,7 @@ pub struct SourceColumn {
     /// Its bytes are meant as they are stored, though they may look like text or integers.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub raw_bytes: bool,
-    /// What all of its values show it to be. The import finds that out.
+    /// The catalog sets it, from the values and from what is declared.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub kind: Option<ColumnKind>,
     /// What its Iceberg or Delta table knows it by, under any name. Only if an option gave it a meaning.

@@ -8,13 +8,12 @@ use std::collections::HashSet;
 use rebundle_model::api::tables::Import;
 use rebundle_model::connection::StoreAccess;
 use rebundle_model::inspection::{Precheck, PrecheckFiles};
-use rebundle_model::schema::Columns;
 use rebundle_model::table::SourceFile;
 use rebundle_model::{BundleSet, Coverage};
 
 use crate::steps::concurrently;
 use crate::stores::{footer, inputs};
-use crate::{File, Version, copies, counting, digits};
+use crate::{File, Version, copies, counting};
 
 /// Each batch of unsorted shards has counts for every block, which would take too much room.
 const MAX_OVERLAP: u64 = 8;
@@ -57,11 +56,9 @@ pub async fn read(access: &StoreAccess, question: PrecheckFiles) -> Option<Prech
     let version =
         Version { access, files: &files, columns: &columns, block_column, coverage, found: None };
     let earlier = copies::Earlier { files: &[], is_appended_to: false };
-    let unread = digits::unread(&Columns::Imported(columns.clone())).ok()?;
     Some(Precheck {
         files: listed.iter().map(|it| identity(it).map(Into::into)).collect(),
         rows: counting::of_changes(&version, None).await.ok()?.0,
         has_no_copies: !allow_duplicates && copies::refuse(&version, earlier, &()).await.is_ok(),
-        digits: digits::read_new(access, listed, unread).await.ok()?,
     })
 }

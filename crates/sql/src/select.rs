@@ -201,7 +201,7 @@ impl Select {
                     .suggest(&name.to_string(), tables.keys().map(TableName::to_string))
             })?;
             register(&catalog, written, &self.namespace, &table.rows).map_err(problem)?;
-            columns.insert(written, &table.columns);
+            columns.insert(written, (name, &table.columns));
             schemas.insert(written.clone(), table.rows.schema());
         }
         let catalogs = Arc::new(MemoryCatalogProviderList::new());

@@ -16,7 +16,7 @@ use super::kind::Kind;
 use super::operand::{Operand, binary, shown};
 use super::order_guard::guard;
 use super::scope::{Scope, constant_bytes, constant_text};
-use super::{hex_text, project};
+use super::{hex_text, project, text};
 use crate::Leaves;
 use crate::arithmetic::{Arithmetic, Operation};
 use crate::bytes::{after_prefix, has_leaf, is_bytes, is_hex, is_text, list_item};
@@ -228,8 +228,15 @@ fn cast(value: &mut Expr, to: &DataType, scope: &Scope) -> Result<()> {
         let hint = format!("{HEX_HINT}; `unhex(encode(x, 'hex'))` gives the bytes of UTF-8");
         return if is_plain_text { Ok(()) } else { refusal(cause, hint) };
     }
+    if has_leaf(&from, is_text) && has_leaf(to, DataType::is_numeric) {
+        text::check_cast(value, &scope.kind(value))?;
+    }
     if is_text(&from) && to.is_numeric() {
-        as_digits(value, scope.kind(value).form());
+        let form = match scope.kind(value).form() {
+            Form::Unknown | Form::Undeclared(_) => Form::Cast,
+            known => known,
+        };
+        as_digits(value, form);
         return Ok(());
     }
     if has_leaf(&from, is_bytes) && (to.is_numeric() || has_leaf(to, is_text)) {
@@ -249,7 +256,7 @@ fn cast(value: &mut Expr, to: &DataType, scope: &Scope) -> Result<()> {
     let applies = |from: &DataType, to: &DataType| is_text(from) && to.is_numeric();
     let convert: fn(&_) -> _ = match from.is_nested() && scope.kind(value) == Kind::DecimalText {
         true => |it| Form::Decimal.decimal_digits(it),
-        false => |it| Form::Unknown.decimal_digits(it),
+        false => |it| Form::Cast.decimal_digits(it),
     };
     let digits = Leaves { name: "digits", applies, convert };
     digits.before_cast(value, &from, to).map(drop)

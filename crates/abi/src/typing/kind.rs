@@ -1,5 +1,7 @@
 //! What is known of a value beyond its SQL type. A list has the kind of its items.
 
+use std::collections::BTreeSet;
+
 use crate::bytes::is_bytes;
 use crate::reading::Form;
 use crate::types::{ADDRESS, Scalar, Type, WORD};
@@ -26,7 +28,10 @@ pub enum Kind {
     /// So many bytes, cut from untyped ones.
     Cut(usize),
     /// 64 digits that were cut from text, with or without `0x` before them.
-    CutText,
+    CutText {
+        /// Whether that text is known to be hex.
+        of_hex: bool,
+    },
     /// A table's bytes that are no numbers, of a width that is not known.
     Bytes,
     /// Bytes that may be numbers.
@@ -42,8 +47,12 @@ pub enum Kind {
     HexText,
     /// The text of numbers, none of which is bare hex.
     DecimalText,
-    /// Text among which are quantities in hex without `0x`.
+    /// Text among which is hex with `0x`.
+    Prefixed,
+    /// Text among which is hex without `0x`.
     BareHex,
+    /// Text of imports, which these commands would make decimal text.
+    Undeclared(BTreeSet<String>),
     /// Also a map, whose fields are `key` and `value`.
     Struct(Vec<(String, Kind)>),
 }
@@ -134,12 +143,22 @@ impl Kind {
         matches!(self, Self::Address | Self::Fixed(_) | Self::Named(Convention::Hash) | Self::Bytes)
     }
 
+    /// Whether some of its text is known to be hex, so that any piece of it may be hex digits.
+    pub fn is_hex(&self) -> bool {
+        matches!(
+            self,
+            Self::HexText | Self::Prefixed | Self::BareHex | Self::CutText { of_hex: true }
+        )
+    }
+
     /// How it is read as a number.
     pub fn form(&self) -> Form {
         match self {
             Self::DecimalText => Form::Decimal,
-            Self::BareHex => Form::AmongHex,
-            Self::Number { .. } | Self::CutText => Form::Width(WORD),
+            Self::Undeclared(commands) => {
+                Form::Undeclared(Vec::from_iter(commands.iter().cloned()).join("` and `"))
+            }
+            Self::Number { .. } | Self::CutText { .. } => Form::Width(WORD),
             Self::Fixed(len) | Self::Cut(len) | Self::Untyped { narrow: Some(len), .. } => {
                 Form::Width(*len)
             }
@@ -169,6 +188,10 @@ impl Kind {
             (Null, kind) | (kind, Null) => kind,
             (a, b) if a == b => a,
             (BareHex, _) | (_, BareHex) => BareHex,
+            (CutText { .. }, CutText { .. }) => CutText { of_hex: true },
+            (a, b) if a.is_hex() || b.is_hex() => Prefixed,
+            (Undeclared(a), Undeclared(b)) => Undeclared(&a | &b),
+            (kind @ Undeclared(_), DecimalText) | (DecimalText, kind @ Undeclared(_)) => kind,
             (Struct(fields), other @ Struct(_)) => {
                 let both =
                     |(name, kind): (String, Self)| (name.clone(), kind.or(other.field(&name)));

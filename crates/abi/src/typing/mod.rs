@@ -5,13 +5,13 @@
 
 mod comparison;
 mod expression;
-mod hex_arms;
 mod hex_text;
 mod kind;
 mod operand;
 mod order_guard;
 mod scope;
 mod stored;
+mod text;
 mod ties;
 
 use std::collections::HashMap;
@@ -29,10 +29,10 @@ use datafusion::logical_expr::{
     Distinct, Expr, JoinConstraint, LogicalPlan, MaterializedCteId, MaterializedCtePlan,
     Projection, Union, Values,
 };
+use rebundle_model::TableName;
 use rebundle_model::schema::Columns;
 
 use self::comparison::{Test, compare};
-use self::hex_arms::HexArms;
 use self::kind::Kind;
 use self::operand::{Operand, shown};
 pub use self::order_guard::ORDER_GUARD;
@@ -42,14 +42,13 @@ use crate::bytes::{is_bytes, is_text};
 use crate::refusal;
 use crate::types::ADDRESS;
 
-/// The columns of the tables that a query reads, by the names that it gives them.
-pub type TableColumns<'a> = HashMap<&'a TableReference, &'a Columns>;
+/// The true names and the columns of the tables that a query reads, by the names that it gives them.
+pub type TableColumns<'a> = HashMap<&'a TableReference, (&'a TableName, &'a Columns)>;
 
 /// Takes a plan that has not been analysed.
 pub fn resolve(plan: LogicalPlan, tables: TableColumns) -> Result<(LogicalPlan, OutputKinds)> {
-    let (materialized, recursive, hex_arms) = Default::default();
-    let (plan, kinds) =
-        Resolver { tables, materialized, recursive, hex_arms, ties: 0.. }.plan(plan, &[])?;
+    let (materialized, recursive) = Default::default();
+    let (plan, kinds) = Resolver { tables, materialized, recursive, ties: 0.. }.plan(plan, &[])?;
     let names = plan.schema().fields().iter().map(|field| field.name().clone());
     let output = OutputKinds(Kind::Struct(names.zip(kinds).collect()));
     Ok((plan, output))
@@ -60,7 +59,6 @@ struct Resolver<'a> {
     materialized: HashMap<MaterializedCteId, Vec<Kind>>,
     /// The recursive queries that are being resolved, and the kinds of their first terms.
     recursive: Vec<(String, Vec<Kind>)>,
-    hex_arms: HexArms,
     ties: RangeFrom<usize>,
 }
 
@@ -74,10 +72,6 @@ impl Resolver<'_> {
         let mut plan = plan.map_expressions(|expr| self.named(expr, &names, &mut scope))?.data;
         resolve_keys(&mut plan, &scope)?;
         let mut kinds = self.kinds(&mut plan, &scope)?;
-        if let LogicalPlan::Union(union) = &plan {
-            self.hex_arms.note(union, &inputs, &kinds);
-        }
-        plan = self.hex_arms.tell_apart(plan)?;
         if kinds.contains(&Kind::SortKey) {
             plan = Arc::unwrap_or_clone(project(Arc::new(plan), &kinds, |mut column| {
                 if column.kind == Kind::SortKey {
@@ -168,8 +162,8 @@ impl Resolver<'_> {
                 match self.recursive.iter().rfind(|(name, _)| name == scan.table_name.table()) {
                     Some((_, kinds)) => kinds.iter().map(lasting).collect(),
                     None => {
-                        let columns = self.tables.get(&scan.table_name).copied();
-                        let kind = |field: &FieldRef| stored::column_kind(field, columns);
+                        let table = self.tables.get(&scan.table_name).copied();
+                        let kind = |field: &FieldRef| stored::column_kind(field, table);
                         schema.fields().iter().map(kind).collect()
                     }
                 }
@@ -345,6 +339,8 @@ fn unite(union: &mut Union, inputs: &[Relation]) -> Result<Vec<Kind>> {
 fn lasting(first: &Kind) -> Kind {
     match first {
         Kind::Number { .. } | Kind::Mixed | Kind::Struct(_) | Kind::Untyped { .. } => first.clone(),
+        Kind::BareHex => first.clone(),
+        _ if first.is_hex() => Kind::Prefixed,
         _ => Kind::Unknown,
     }
 }

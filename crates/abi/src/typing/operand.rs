@@ -118,8 +118,8 @@ impl<'a> Operand<'a> {
         }
         let (name, applies) = (WIDENED, |ty: &DataType, _: &DataType| is_bytes(ty));
         let convert: fn(&_) -> _ = match signed {
-            true => |it| Reader { signed: true, form: Form::Unknown }.widened(it),
-            false => |it| Reader { signed: false, form: Form::Unknown }.widened(it),
+            true => |it| Reader { signed: true, form: &Form::Unknown }.widened(it),
+            false => |it| Reader { signed: false, form: &Form::Unknown }.widened(it),
         };
         Leaves { name, applies, convert }.before_cast(self.expr, &self.ty, &self.ty).map(drop)
     }

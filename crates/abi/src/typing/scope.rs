@@ -1,16 +1,19 @@
 //! Infers the kind of an expression from those of the columns that it may name.
 
 use arrow::datatypes::DataType;
+use datafusion::common::utils::base_type;
 use datafusion::common::{Column, DFSchema, DFSchemaRef, ScalarValue};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{Expr, ExprSchemable, Operator, Subquery};
 
 use super::kind::{Convention, Kind};
 use super::order_guard::OrderGuard;
+use super::text;
 use crate::arithmetic::{Arithmetic, Operation};
 use crate::bytes::{is_bytes, is_text};
 use crate::decode::Decode;
 use crate::numbers::{Convert, Target};
+use crate::reading::is_decimal_constant;
 use crate::rewrite::call_of;
 use crate::slices::{Slice, Slicer};
 use crate::types::ADDRESS;
@@ -89,7 +92,7 @@ impl Scope<'_> {
             }
             Expr::Literal(value, _) if value.is_null() => Kind::Null,
             Expr::Literal(..) if let Some(bytes) = constant_bytes(expr) => Kind::Fixed(bytes.len()),
-            Expr::Literal(..) if constant_text(expr).is_some_and(is_small_number) => {
+            Expr::Literal(..) if constant_text(expr).is_some_and(is_decimal_constant) => {
                 Kind::DecimalText
             }
             Expr::Cast(cast) => self.cast(&cast.expr, cast.field.data_type()),
@@ -106,23 +109,17 @@ impl Scope<'_> {
             {
                 Kind::any_of([self.kind(&it.left), self.kind(&it.right)])
             }
-            Expr::BinaryExpr(it)
-                if it.op == Operator::StringConcat && self.is_cut_text(&it.left, &it.right) =>
-            {
-                Kind::CutText
-            }
             Expr::BinaryExpr(_) if is_bytes(&self.data_type(expr)) => Kind::untyped(true),
+            Expr::BinaryExpr(it) if it.op == Operator::StringConcat => {
+                text::joined(&[&it.left, &it.right], self)
+            }
             _ => Kind::Unknown,
         }
     }
 
-    fn is_cut_text(&self, prefix: &Expr, digits: &Expr) -> bool {
-        constant_text(prefix) == Some("0x") && self.kind(digits) == Kind::CutText
-    }
-
     fn cast(&self, value: &Expr, to: &DataType) -> Kind {
         let from = self.data_type(value);
-        if from.is_numeric() && is_text(to) {
+        if base_type(&from).is_numeric() && is_text(&base_type(to)) {
             return Kind::DecimalText;
         }
         let same = |test: fn(&DataType) -> bool| test(&from) && test(to);
@@ -203,19 +200,16 @@ impl Scope<'_> {
             ("arrays_zip", lists) => Kind::Struct(
                 (1..).zip(lists).map(|(at, it)| (format!("{at}"), self.kind(it))).collect(),
             ),
-            ("hex", _) => Kind::HexText,
-            ("lower" | "btrim" | "ltrim" | "rtrim", [text]) => self.kind(text),
-            ("substr", [_, _, len]) | ("left" | "right", [_, len])
-                if len.as_literal() == Some(&64_i64.into()) =>
-            {
-                Kind::CutText
-            }
-            ("concat", [prefix, digits]) if self.is_cut_text(prefix, digits) => Kind::CutText,
             ("sha224" | "sha256" | "sha384" | "sha512" | "digest", _) => Kind::Bytes,
             ("keccak256" | "event_topic", _) => Kind::Named(Convention::Hash),
             ("unhex" | "decode", _) => Kind::untyped(true),
             ("call_selector", _) => Kind::Fixed(4),
-            (name, arguments) => self.passed(name, arguments),
+            (name, arguments) if PASSING.contains(&name) || name.starts_with("array_") => {
+                self.passed(name, arguments)
+            }
+            (name, arguments) => {
+                text::of_call(expr, name, arguments, self).unwrap_or(Kind::Unknown)
+            }
         }
     }
 
@@ -239,11 +233,6 @@ impl Scope<'_> {
             _ => Kind::Unknown,
         }
     }
-}
-
-/// Such as the `'0'` that stands in for a null amount.
-fn is_small_number(text: &str) -> bool {
-    text.parse::<i128>().is_ok_and(|number| number.to_string() == text)
 }
 
 fn constant(expr: &Expr, of_type: fn(&DataType) -> bool) -> Option<&ScalarValue> {

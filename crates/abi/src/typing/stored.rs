@@ -7,10 +7,11 @@ use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field};
 use arrow::error::ArrowError;
 use datafusion::common::utils::base_type;
+use rebundle_model::TableName;
 use rebundle_model::schema::{Column, ColumnKind, ColumnType, Columns, LITTLE_ENDIAN};
 
 use super::kind::{Convention, Kind};
-use crate::bytes::is_bytes;
+use crate::bytes::{is_bytes, is_text};
 use crate::types::{ADDRESS, WORD};
 
 /// What is known of a query's output columns, by name.
@@ -77,7 +78,7 @@ fn mark(kind: &Kind, column: &mut Column) {
             column.kind = match kind {
                 Kind::DecimalText => Some(ColumnKind::DecimalText),
                 Kind::BareHex => Some(ColumnKind::BareHex),
-                _ => None,
+                _ => kind.is_hex().then_some(ColumnKind::HexText),
             };
         }
         _ => {}
@@ -91,20 +92,31 @@ impl From<ColumnKind> for Kind {
             ColumnKind::Int256 => Self::Number { signed: true },
             ColumnKind::Bytes => Self::Bytes,
             ColumnKind::DecimalText => Self::DecimalText,
+            ColumnKind::HexText => Self::Prefixed,
             ColumnKind::BareHex => Self::BareHex,
         }
     }
 }
 
-/// Of `field`, in a table that has these `columns`.
-pub fn column_kind(field: &Field, columns: Option<&Columns>) -> Kind {
-    let imported = match columns {
-        Some(Columns::Target(columns)) => return kind(field, columns),
-        Some(Columns::Imported(columns)) => columns.iter().find(|it| it.name == *field.name()),
-        None => None,
+/// Of `field`, in a `table` of this name and these columns.
+pub fn column_kind(field: &Field, table: Option<(&TableName, &Columns)>) -> Kind {
+    let (name, imported) = match table {
+        Some((_, Columns::Target(columns))) => return kind(field, columns),
+        Some((name, Columns::Imported(columns))) => {
+            (name, columns.iter().find(|it| it.name == *field.name()))
+        }
+        None => return kind(field, &[]),
     };
     match imported {
         Some(column) if let Some(kind) = column.kind => kind.into(),
+        Some(column) if is_text(field.data_type()) => {
+            let is_plain = column.name.chars().all(|it| it.is_alphanumeric() || it == '_');
+            let column = match is_plain {
+                true => column.name.clone(),
+                false => format!("'{}'", column.name.replace('\'', r"'\''")),
+            };
+            Kind::Undeclared([format!("rebundle declare {name} --decimal {column}")].into())
+        }
         Some(column) if column.ty == LITTLE_ENDIAN => {
             Kind::Untyped { stored: true, narrow: Some(WORD / 2) }
         }

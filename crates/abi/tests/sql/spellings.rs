@@ -192,14 +192,14 @@ async fn no_cast_takes_bytes_for_text_or_text_for_bytes() {
 
 #[tokio::test]
 async fn an_amount_is_compared_with_a_double_by_its_exact_value() {
-    let (above, text) = ("'1000000000000000001' || substr(label, 9)", "substr(label, 9) || ");
+    let (above, text) = ("'+1000000000000000001' || substr(label, 9)", "substr(label, 9) || ");
     expect(&[
         (&format!("{above} > 1e18 AND {above} <> 1e18"), "true"),
         (&format!("{above} = '1000000000000000001'::DOUBLE AND {above} < 2e18"), "true"),
         (&format!("{text}'0.2' BETWEEN 0.5 AND 10"), "false"),
         (&format!("{text}'-0.25' BETWEEN -0.3 AND -0.2 AND {text}'-0.25' > -0.251"), "true"),
         (&format!("{text}'1e-3' = 0.001 AND {text}'0.10' = 0.1 AND {text}'2e-3' < 0.01"), "true"),
-        (&format!("{text}'1e100' < 1e200 AND {text}'-1e100' > -1e200"), "true"),
+        (&format!("{text}'+1e100' < 1e200 AND {text}'-1e100' > -1e200"), "true"),
         (&format!("nullif(to_uint256({above}), 1e18) IS NULL"), "false"),
         (&format!("nullif({above}, 1e18) IS NULL"), "false"),
         ("nullif(to_uint256(n), 1e3)", "null"),
@@ -400,6 +400,83 @@ async fn every_spelling_of_an_item_is_taken_out_of_a_list() {
         (&format!("array_remove_all({list}, 'Swap')[1] ~ '^0xC02'"), "true"),
         ("array_remove_all([[mixed], [label], [long]], [low])", "[[Swap]]"),
         ("cardinality(array_remove_all([short, word, ones], word))", "1"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn several_digits_are_decimal_only_if_that_is_known() {
+    let (unclear, stored) = ("a decimal or a hex", "('12' || substr(label, 9))");
+    for text in [
+        stored,
+        "(' 12' || substr(label, 9))",
+        "right(hex(unhex('0x0012')), 2)",
+        "left(n::TEXT, 2)",
+        "(n::TEXT || n::TEXT)",
+        &format!("coalesce({stored}, n::TEXT)"),
+        &format!("substr('0x' || {stored}, 3, 64)"),
+    ] {
+        for form in [
+            "to_uint256(#)",
+            "#::INT256",
+            "# > 15",
+            "# IN (12, 18)",
+            "# < 1e18",
+            "# < 15::DECIMAL(9, 2)",
+        ] {
+            expect(&[(&form.replace('#', text), unclear)]).await;
+        }
+    }
+    expect(&[
+        ("to_uint256('12')::TEXT", "12"),
+        (&format!("to_uint256('{:0<50}') > 1e48", 1), "true"),
+        ("to_uint256(coalesce(trim(n::TEXT), '0'))::TEXT", "1000"),
+        ("to_uint256(([n]::TEXT[])[1])::TEXT", "1000"),
+        ("to_uint256('007' || substr(label, 9))::TEXT", "7"),
+        (&format!("to_uint256('0x' || {stored})::TEXT"), "18"),
+        (&format!("to_uint256('+' || {stored})::TEXT"), "12"),
+        (&format!("to_int256('+' || '-' || {stored})::TEXT"), "-12"),
+        ("to_uint256('ff' || substr(label, 9))", "write `'0x' || x` for hex"),
+        (&format!("{stored}::INT"), "12"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_piece_of_hex_is_not_cast_as_decimal() {
+    let hex = "hex(unhex('0x0012' || substr(label, 9)))";
+    for piece in [
+        "right(#, 2)",
+        "substr(#, 3)",
+        "ltrim(substr(#, 3), '0')",
+        "ltrim(upper(#), '0X')",
+        "replace(#, '0x', '')",
+        "split_part(#, 'x', 2)",
+        "regexp_replace(#, '^0x0*', '')",
+        "string_to_array(#, 'x')[2]",
+        "substr(#, 3, 2) || substr(#, 5, 2)",
+        "concat('00', right(#, 2))",
+        "right(substr(#, 3, 64), 2)",
+        "right(coalesce(#, label), 2)",
+        "right('0x' || right(#, 2), 2)",
+        "CASE WHEN n > 0 THEN right(#, 2) ELSE '0' END",
+        "encode(unhex(#), 'hex')",
+    ] {
+        let piece = format!("({})", piece.replace('#', hex));
+        let refusal = "is hex without `0x`";
+        expect(&[
+            (&format!("{piece}::BIGINT"), refusal),
+            (&format!("TRY_CAST({piece} AS DOUBLE)"), refusal),
+            (&format!("[{piece}]::DECIMAL(38, 0)[]"), refusal),
+            (&format!("('0x' || {piece})::BIGINT"), "18"),
+            (&format!("('+' || {piece})::DECIMAL(38, 0)"), "12"),
+        ])
+        .await;
+    }
+    expect(&[
+        (&format!("{hex}::BIGINT + left({hex}, 6)::BIGINT + length({hex})::BIGINT"), "42"),
+        (&format!("split_part(n || '-' || {hex}, '-', 1)::BIGINT"), "1000"),
+        ("substr(hex(word), 3, 64)::DOUBLE > 1e47", "true"),
     ])
     .await;
 }

@@ -10,7 +10,7 @@ use rebundle_model::schema::SourceColumn;
 use rebundle_model::{Problem, TableId, TableName};
 
 use crate::Result;
-use crate::commands::restore;
+use crate::commands::{decimals, restore};
 use crate::guards::revisions;
 use crate::state::records::{EditKind, Table, TableKind};
 use crate::state::store::Typed;
@@ -52,6 +52,7 @@ pub(crate) fn declare(
         after.chain = Some(chain::check(txn, &table, id)?);
     }
     after.keep_from = request.keep_from.or(after.keep_from);
+    decimals::declare(txn, name, &request.decimal)?;
     if after != before {
         txn.put(keys::declarations(table.id), &after);
         restore::append(txn, name, table.id, EditKind::Declared { before })?;
@@ -61,7 +62,7 @@ pub(crate) fn declare(
 
 pub(super) fn undo(txn: &mut Txn, table: Table, before: &Declarations) -> Result<Table> {
     txn.put(keys::declarations(table.id), before);
-    Ok(table)
+    Ok(decimals::undo(txn, table, before))
 }
 
 /// The imports that have or had this name, but for the one that takes their place.

@@ -134,10 +134,7 @@ impl Makers {
     pub fn differ_in_type(&self, records: &dyn Records, both: [&Content; 2]) -> Result<bool> {
         let [a, b] = both.map(|it| self.columns(records, it).map(|columns| numbers(&columns)));
         let (a, b) = (a?, b?);
-        // The other kinds only spare a reader a failure.
-        let number = |kind: &Option<_>| {
-            kind.filter(|it| matches!(it, ColumnKind::Uint256 | ColumnKind::Int256))
-        };
+        let number = |kind: &Option<ColumnKind>| kind.filter(|it| it.is_number());
         let differ =
             a.iter().any(|(id, kind)| b.get(id).is_some_and(|it| number(it) != number(kind)));
         Ok(differ && both[0].rows() > 0)
@@ -204,10 +201,10 @@ pub(crate) fn settle(txn: &mut Txn, table: &mut Table, run: &Run) -> Result<()> 
     Ok(())
 }
 
-/// The kind of a column with rows of both. Without a kind, digits of bare hex would be read as decimal.
+/// The kind of a column with rows of both. Without a kind, a cast would read hex digits as decimal.
 fn mixed(a: Option<ColumnKind>, b: Option<ColumnKind>) -> Option<ColumnKind> {
-    let hex = Some(ColumnKind::BareHex);
-    if a == hex || b == hex { hex } else { a.filter(|_| a == b) }
+    let mut hex = [ColumnKind::BareHex, ColumnKind::HexText].into_iter();
+    hex.find(|it| [a, b].contains(&Some(*it))).or(a.filter(|_| a == b))
 }
 
 fn target_of(table: &mut Table) -> &mut Target {

@@ -4,7 +4,7 @@ use rebundle_model::catalog_link::{CommittedPage, CommittedRows};
 use rebundle_model::digest::DigestKey;
 use rebundle_model::job::Outcome;
 use rebundle_model::table::TablePin;
-use rebundle_model::{BundleId, JobId, Problem, RunId};
+use rebundle_model::{BundleId, JobId, RunId};
 
 use crate::Result;
 use crate::commands::unchanged;
@@ -36,21 +36,15 @@ pub fn committed(
     Ok(CommittedPage { key: unchanged::key(txn, fresh_key)?, bundles, sources, next })
 }
 
-/// Puts the check off while one of them lacks its kinds, without which the function may fail.
+/// As they are now, since the function may need what has been declared of them meanwhile.
 fn unchanged_sources(txn: &Txn, id: &RunId) -> Result<Vec<TablePin>> {
     let (run, _) = load::run_and_progress(txn, id)?;
     let writer = txn.find(&keys::writer(run.opened.table, run.opened.seq))?;
     let mut sources = Vec::new();
     for input in writer.iter().flat_map(|it| it.inputs()) {
         let table = txn.find(&keys::table(input.id))?;
-        match table.filter(|it| it.version == input.version && it.retains(it.version)) {
-            Some(table) if table.has_kinds => sources.push(table.pin()),
-            Some(table) => {
-                let cause = format!("the text columns of `{}` are still being read", table.name);
-                return Err(Problem::unavailable(cause));
-            }
-            None => {}
-        }
+        let table = table.filter(|it| it.version == input.version && it.retains(it.version));
+        sources.extend(table.map(|it| it.pin()));
     }
     Ok(sources)
 }

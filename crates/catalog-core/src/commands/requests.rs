@@ -8,7 +8,6 @@ use rebundle_model::declarations::{Declarations, Declare};
 use rebundle_model::digest::{DigestKey, RowDigest};
 use rebundle_model::layout::{Digest, UploadKey};
 use rebundle_model::refresh::Amendment;
-use rebundle_model::schema::Digits;
 use rebundle_model::table::{SourceFile, TableVersion};
 use rebundle_model::{JobId, RunId, RunSeq, TableId, TableName, UserName};
 
@@ -70,8 +69,6 @@ pub enum Command {
     DigestKey,
     /// The digests of the rows in the files that these jobs staged.
     AddDigests(Vec<(JobId, RowDigest)>),
-    /// What all files of this version show of its text columns.
-    AddKinds(TableId, TableVersion, Digits),
     /// The collector has been through these areas.
     Swept(Vec<Sweep>),
 }

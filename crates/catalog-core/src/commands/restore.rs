@@ -44,12 +44,7 @@ pub(crate) fn logging(
         (Some(old), None) => {
             inputs::mark_import(txn, &old, &table)?;
             let TableKind::Imported(columns) = old.kind else { panic!("a target was imported") };
-            EditKind::Imported {
-                before: old.version,
-                columns,
-                block_column: old.block_column,
-                has_kinds: old.has_kinds,
-            }
+            EditKind::Imported { before: old.version, columns, block_column: old.block_column }
         }
     };
     append(txn, name, table.id, kind)?;
@@ -177,7 +172,7 @@ pub(crate) fn restore(
             txn.delete(keys::edit(name, &drop));
             (TableEdit::Import, None, give_name(txn, table, name))
         }
-        (EditKind::Imported { before, columns, block_column, has_kinds }, Some(table)) => {
+        (EditKind::Imported { before, columns, block_column }, Some(table)) => {
             if !table.retains(before) {
                 return Err(expired(name));
             }
@@ -198,8 +193,6 @@ pub(crate) fn restore(
             let stamps = &Stamps::load(txn, table.id, before)?;
             let table =
                 tables::import(txn, name.clone(), import, stamps, table.id, data_bucket, seen)?;
-            let table = Table { has_kinds, ..table };
-            txn.put(keys::table(table.id), &table);
             inputs::mark_as(txn, &table, before)?;
             (TableEdit::Import, None, table)
         }

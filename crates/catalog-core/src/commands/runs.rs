@@ -413,8 +413,6 @@ fn create_target(
         version,
         changed_at: txn.now,
         oldest: version,
-        has_kinds: true,
-        lacked_only_hex: false,
         totals: Totals::default(),
         retired: None,
     }

@@ -152,7 +152,7 @@ pub fn import(
                 let end = txn.find(&keys::former_end(old.id))?.unwrap_or(0).max(last.end);
                 txn.put(keys::former_end(old.id), &end);
             }
-            let mut table = Table { kind, has_kinds: true, block_column, totals, ..old };
+            let mut table = Table { kind, block_column, totals, ..old };
             txn.advance(&mut table, StepKind::Import);
             table
         }
@@ -167,8 +167,6 @@ pub fn import(
                 version,
                 changed_at: txn.now,
                 oldest: version,
-                has_kinds: true,
-                lacked_only_hex: false,
                 totals,
                 retired: None,
             }

@@ -8,8 +8,7 @@
 
 use std::collections::BTreeSet;
 
-use itertools::iproduct;
-use rebundle_model::schema::{ColumnKind, SourceColumn};
+use rebundle_model::schema::SourceColumn;
 use rebundle_model::table::{SourceFile, TablePin, TableVersion};
 use rebundle_model::{BUNDLE_BLOCKS, BundleSet, Problem, TableId, TableName};
 
@@ -72,16 +71,6 @@ fn reads_alike(old: &Table, new: &Table) -> bool {
     old.block_column == new.block_column && before.iter().all(is_kept)
 }
 
-/// Whether other files have shown that digits which were read as decimal are hex.
-fn turns_out_hex(old: &Table, new: &Table) -> bool {
-    iproduct!(imported_columns(old), imported_columns(new)).any(|(old, new)| {
-        new.kind == Some(ColumnKind::BareHex)
-            && old.kind != new.kind
-            && old.ty != "Null"
-            && old.name == new.name
-    })
-}
-
 fn imported_columns(table: &Table) -> &[SourceColumn] {
     let TableKind::Imported(columns) = &table.kind else { panic!("a target was imported") };
     columns
@@ -123,9 +112,7 @@ pub(crate) fn mark_import(txn: &mut Txn, old: &Table, new: &Table) -> Result<()>
                 .union(&BundleSet::covering([*blocks]));
         }
         changed.ranges().iter().for_each(|it| kept.remove(it.start..it.end));
-        if !turns_out_hex(old, new) {
-            marks.extend(kept);
-        }
+        marks.extend(kept);
     }
     if !follows_chain {
         ingredients::note_replacement(txn, new.id, new.version);

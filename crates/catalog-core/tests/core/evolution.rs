@@ -1,11 +1,10 @@
 use std::ops::Range;
 
-use rebundle_catalog_core::{Command, kinds};
 use rebundle_model::catalog_link::{Commit, OpenKind, Opened};
 use rebundle_model::digest::RowDigest;
 use rebundle_model::job::Manifest;
 use rebundle_model::layout::Digest;
-use rebundle_model::schema::{Base, Column, ColumnKind, ColumnType, Columns, Digits};
+use rebundle_model::schema::{Column, ColumnKind, ColumnType, Columns};
 
 use crate::harness::{Harness, column, columns, committed, id};
 use crate::opens::evolving;
@@ -160,139 +159,29 @@ fn an_undo_takes_columns_back_though_a_newer_run_has_replaced_all_their_rows() {
     assert_eq!(catalog.more(), []);
 }
 
-#[test]
-fn an_older_table_takes_only_the_kinds_that_its_present_rows_showed() {
-    let mut catalog = Harness::new();
-    let texts = ["price", "wide", "name"].map(|name| column(name, ColumnType::String));
-    catalog.write_with("first", 0..1, &texts);
-    assert_eq!(kinds::lacking(&catalog.state).unwrap(), []);
-    for record in catalog.state.records.values_mut() {
-        *record = String::from_utf8_lossy(record).replace(r#","has_kinds":true"#, "").into_bytes();
-    }
-    catalog.restart();
-    let read = |catalog: &Harness| {
-        let [table] = &kinds::lacking(&catalog.state).unwrap()[..] else {
-            panic!("one lacks them")
-        };
-        let found = Digits([("price".into(), Base::Decimal), ("wide".into(), Base::Open)].into());
-        Command::AddKinds(table.id, table.version, found)
-    };
-    let kinds_of = |catalog: &Harness| Vec::from_iter(catalog.more().iter().map(|it| it.kind));
-    let outdated = read(&catalog);
-    catalog.write_with("second", 1..2, &texts);
-    catalog.command(outdated).unwrap();
-    assert_eq!(kinds_of(&catalog), [None; 3]);
-    catalog.command(read(&catalog)).unwrap();
-    assert_eq!(kinds_of(&catalog), [Some(ColumnKind::DecimalText), None, None]);
-    assert_eq!(kinds::lacking(&catalog.state).unwrap(), []);
-}
-
-#[test]
-fn an_upgrade_reads_the_text_of_earlier_imports_again() {
-    let mut catalog = Harness::new();
-    catalog.import("texts", &[0]).unwrap();
-    catalog.migrate("bare-hex");
-    assert_eq!(kinds::lacking(&catalog.state).unwrap(), []);
-    for record in catalog.state.records.values_mut() {
-        let wider = r#""type":"UInt32"},{"name":"x","type":"Utf8"}"#;
-        *record =
-            String::from_utf8_lossy(record).replace(r#""type":"UInt32"}"#, wider).into_bytes();
-    }
-    catalog.migrate("bare-hex");
-    let lacking = kinds::lacking(&catalog.state).unwrap();
-    assert!(lacking.iter().any(|it| it.name.to_string() == "texts"));
-}
-
-#[test]
-fn a_restored_import_is_read_again_unless_its_kinds_were_logged() {
-    for is_old in [false, true] {
-        let mut catalog = Harness::new();
-        catalog.import("texts", &[0]).unwrap();
-        catalog.import("texts", &[0, 1]).unwrap();
-        let edits = catalog.state.records.iter_mut().filter(|it| it.0.starts_with("edit/"));
-        for (_, edit) in edits.filter(|_| is_old) {
-            *edit = String::from_utf8_lossy(edit).replace(r#","has_kinds":true"#, "").into_bytes();
-        }
-        catalog.restart();
-        catalog.restore_name("texts").unwrap();
-        assert_eq!(kinds::lacking(&catalog.state).unwrap().len(), usize::from(is_old));
-    }
-}
-
-const HEX: Option<ColumnKind> = Some(ColumnKind::BareHex);
-
 fn text(kind: Option<ColumnKind>) -> [Column; 1] {
     [Column { kind, ..column("x", ColumnType::String) }]
 }
 
 #[test]
-fn a_column_is_bare_hex_while_any_of_its_rows_are() {
-    for other in [None, Some(ColumnKind::DecimalText)] {
-        let mut catalog = Harness::new();
+fn a_column_is_hex_while_any_of_its_rows_are() {
+    use ColumnKind::{BareHex, DecimalText, HexText};
+    for (hex, other) in [
+        (BareHex, None),
+        (BareHex, Some(DecimalText)),
+        (BareHex, Some(HexText)),
+        (HexText, None),
+        (HexText, Some(DecimalText)),
+    ] {
+        let (mut catalog, hex) = (Harness::new(), Some(hex));
         catalog.write_with("first", 0..1, &text(other));
-        catalog.write_with("hex", 1..2, &text(HEX));
-        assert_eq!(catalog.more()[0].kind, HEX);
+        catalog.write_with("hex", 1..2, &text(hex));
+        assert_eq!(catalog.more()[0].kind, hex);
         catalog.write_with("more", 2..3, &text(other));
-        assert_eq!(catalog.more()[0].kind, HEX);
+        assert_eq!(catalog.more()[0].kind, hex);
         catalog.write_with("mend", 1..2, &text(other));
         assert_eq!(catalog.more()[0].kind, other);
         catalog.roll_back("mend");
-        assert_eq!(catalog.more()[0].kind, HEX);
+        assert_eq!(catalog.more()[0].kind, hex);
     }
-}
-
-#[test]
-fn an_older_target_is_read_for_bare_hex_and_keeps_that_kind_with_its_rows() {
-    let mut catalog = Harness::new();
-    catalog.write_with("old", 0..1, &text(None));
-    catalog.migrate("bare-hex");
-    let table = kinds::lacking(&catalog.state).unwrap().pop().expect("it is to be read");
-    let found = Digits([("x".into(), Base::Hex)].into());
-    catalog.command(Command::AddKinds(table.id, table.version, found)).unwrap();
-    catalog.write_with("bad", 0..2, &text(HEX));
-    catalog.roll_back("bad");
-    assert_eq!(catalog.more()[0].kind, HEX);
-    catalog.write_with("prefixed", 0..1, &text(None));
-    assert_eq!(catalog.more()[0].kind, None);
-    catalog.roll_back("prefixed");
-    assert_eq!(catalog.more()[0].kind, HEX);
-}
-
-#[test]
-fn an_older_target_without_letters_is_not_taken_for_decimal() {
-    let mut catalog = Harness::new();
-    catalog.write_with("old", 0..1, &text(None));
-    catalog.migrate("bare-hex");
-    let table = kinds::lacking(&catalog.state).unwrap().remove(0);
-    let found = Digits([("x".into(), Base::Decimal)].into());
-    catalog.command(Command::AddKinds(table.id, table.version, found)).unwrap();
-    assert_eq!(catalog.more()[0].kind, None);
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_an_older_target_is_no_bare_hex_once_its_hex_is_mended() {
-    let mut catalog = Harness::new();
-    catalog.write_with("digits", 0..1, &text(None));
-    catalog.write_with("hex", 1..2, &text(None));
-    catalog.migrate("bare-hex");
-    let table = kinds::lacking(&catalog.state).unwrap().remove(0);
-    let found = Digits([("x".into(), Base::Hex)].into());
-    catalog.command(Command::AddKinds(table.id, table.version, found)).unwrap();
-    catalog.write_with("mend", 1..2, &text(None));
-    assert_eq!(catalog.more()[0].kind, None, "known issue");
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_older_rows_that_an_undo_brings_back_are_read_for_bare_hex() {
-    let mut catalog = Harness::new();
-    for run in ["bare", "prefixed"] {
-        catalog.write_with(run, 0..1, &text(None));
-    }
-    catalog.migrate("bare-hex");
-    let table = kinds::lacking(&catalog.state).unwrap().remove(0);
-    catalog.command(Command::AddKinds(table.id, table.version, Digits::default())).unwrap();
-    catalog.roll_back("prefixed");
-    assert_eq!(kinds::lacking(&catalog.state).unwrap().len(), 1, "known issue");
 }

@@ -25,7 +25,7 @@ pub async fn check(
         rebundle_sources::check_listing(store, &import, previous.as_ref(), flags, found.as_ref())
             .await?;
     let mut import = Import { listing, ..import };
-    rebundle_sources::digits::mark(store, &mut import, previous.as_ref(), found.as_ref()).await?;
+    rebundle_sources::digits::mark_hex(store, &mut import, previous.as_ref()).await?;
     Ok((Abridged::new(import, previous.as_ref()), recount))
 }
 

@@ -89,9 +89,7 @@ pub(crate) async fn inspect_with(
             answer(it, |it| comparisons::of_bundles(&store, stores.clone(), reader.memory, it))
                 .await
         }
-        Inspection::ReadDigits(it) => {
-            answer(it, |it| digits::read(&store, it.files, it.known)).await
-        }
+        Inspection::CheckDecimals(it) => answer(it, |it| digits::check_decimals(&store, it)).await,
         Inspection::FindChecksums(it) => answer(it, |it| counts::checksums(&store, it)).await,
         Inspection::DigestRows(it) => answer(it, |it| digests::of_bundles(&store, it)).await,
         Inspection::ReadChains(it) => answer(it, |it| chains::read(&store, it)).await,

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Question;
 use crate::census::RowCounts;
-use crate::schema::{Digits, SourceColumn};
+use crate::schema::SourceColumn;
 use crate::table::SourceFile;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -25,7 +25,6 @@ pub struct Precheck {
     /// The bucket, key and ETag of each.
     pub files: Vec<[String; 3]>,
     pub rows: RowCounts,
-    pub digits: Digits,
     /// No file by itself holds a row twice, or two forks of a block.
     pub has_no_copies: bool,
 }
@@ -34,7 +33,6 @@ impl Precheck {
     pub fn merge(mut self, other: Self) -> Self {
         self.files.extend(other.files);
         self.rows.merge(other.rows);
-        self.digits.merge(&other.digits);
         self.has_no_copies &= other.has_no_copies;
         self
     }

@@ -4,6 +4,7 @@ mod any_cut;
 pub mod chains;
 mod copies_out;
 mod coverage;
+mod digits;
 mod doubles;
 mod erasures;
 mod exports;

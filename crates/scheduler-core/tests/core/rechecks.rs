@@ -1,10 +1,8 @@
 //! An unfinished run of an older meaning goes on only if its committed bundles come out the same.
 
-use rebundle_catalog_core::{Command, Event, Peer, kinds};
 use rebundle_model::api::nodes::Faults;
 use rebundle_model::api::runs::RunState;
 use rebundle_model::plan::Language;
-use rebundle_model::schema::{Base, Columns, Digits};
 use rebundle_scheduler_core::Config;
 
 use crate::harness::{Ask, World, failure};
@@ -87,38 +85,4 @@ fn a_run_that_is_cancelled_during_its_check_keeps_its_commits_and_is_checked_aga
     assert_eq!((status.state, status.counts.committed), (RunState::Cancelled, old));
     world.resume("old").unwrap();
     world.finish("old");
-}
-
-/// Whether the run ends with the kinds that its source got late, if `then` happens next.
-fn takes_late_kinds(then: fn(&mut World)) -> bool {
-    let mut world = upgraded(true, 1, 0);
-    for record in world.catalog_store.values_mut() {
-        if let Ok(text) = str::from_utf8(record) {
-            *record = text.replace(r#","has_kinds":true"#, "").into_bytes();
-        }
-    }
-    world.pass(30_000);
-    assert!(world.leases.is_empty());
-
-    for table in kinds::lacking(&world.catalog_store).unwrap() {
-        if let Columns::Imported(columns) = table.columns {
-            let found = Digits(columns.into_iter().map(|it| (it.name, Base::Decimal)).collect());
-            let learn = Command::AddKinds(table.id, table.version, found);
-            world.step_catalog(Event::Command(Peer(0), learn));
-        }
-    }
-    then(&mut world);
-    world.finish("old");
-    String::from_utf8_lossy(&world.store["run/old/spec"]).contains("decimal_text")
-}
-
-#[test]
-fn a_run_is_checked_only_once_its_sources_have_their_kinds_and_keeps_those() {
-    assert!(takes_late_kinds(|_| {}));
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_run_takes_the_kinds_of_a_source_that_has_changed_since() {
-    assert!(takes_late_kinds(|world| world.import_again(79)), "known issue: it has none");
 }

@@ -45,7 +45,7 @@ async fn what_a_double_would_round_fails() {
 
 #[tokio::test]
 async fn a_power_of_ten_equals_its_256_bit_number() {
-    let number = "to_uint256('1' || repeat('0', value))";
+    let number = "to_uint256('+1' || repeat('0', value))";
     expect(&[
         (&format!("SELECT count(*) FROM range(63) WHERE {number} = power(10, value)"), "63"),
         (

@@ -21,22 +21,10 @@ pub struct LoggedEdit {
 #[serde(rename_all = "snake_case")]
 pub enum EditKind {
     Dropped,
-    Published {
-        from: TableName,
-        replaced: Option<TableId>,
-    },
+    Published { from: TableName, replaced: Option<TableId> },
     FirstImport,
-    Imported {
-        before: TableVersion,
-        columns: Vec<SourceColumn>,
-        block_column: String,
-        /// As in the table. Without it, the restored files are read for them.
-        #[serde(default)]
-        has_kinds: bool,
-    },
-    Declared {
-        before: Declarations,
-    },
+    Imported { before: TableVersion, columns: Vec<SourceColumn>, block_column: String },
+    Declared { before: Declarations },
 }
 
 /// Only a catalog that was started for testing stores these, so they follow the API's type.

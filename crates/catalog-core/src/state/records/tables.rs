@@ -15,12 +15,6 @@ pub struct Table {
     pub id: TableId,
     pub name: TableName,
     pub kind: TableKind,
-    /// False while its files have yet to be read for the kinds of its text columns.
-    #[serde(default)]
-    pub has_kinds: bool,
-    /// An upgraded target that had every kind but bare hex. Its digits may be some rows of such hex.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub lacked_only_hex: bool,
     pub block_column: String,
     pub version: TableVersion,
     pub changed_at: UnixMillis,

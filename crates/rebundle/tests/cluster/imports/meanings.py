@@ -66,15 +66,3 @@ write("hive/chain=eth/a", {"x": [1], "chain": ["eth"]}, first=1)
 for name in ["days", "years"]:
     rows = f"select range as block_number, [interval 2 {name}] as x from range(100)"
     duckdb.execute(f"copy ({rows}) to '{name}.parquet'")
-
-WIDE = "8".ljust(64, "0")
-write("wide/a", {"x": [WIDE, None]})
-write("amounts/a", {"x": ["12", "-3"]}, first=2)
-write("amounts/b", {"x": ["", "0"]}, first=4)
-write("quantities/a", {"x": ["12", "ff"]})
-write("padded/a", {"x": ["12", "08"]})
-write("padded/b", {"x": ["ff"]}, first=2)
-write("worded/a", {"x": ["12", "ab" * 32]})
-write("worded/b", {"x": ["ff"]}, first=2)
-write("wider/a", {"x": [WIDE]}, first=6)
-write("hex/a", {"x": [f"{5:064x}"]}, first=7)
