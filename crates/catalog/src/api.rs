@@ -211,7 +211,7 @@ async fn table_coverage(
     caller: Caller,
     Path(name): Path<TableName>,
 ) -> EncodedResult {
-    crate::late_counts::wait_for_name(&shared, &name).await?;
+    crate::upgrade::wait_for_name(&shared, &name).await?;
     Ok(listings::of_version(&shared, &caller, name, "coverage", coverage::of).await?)
 }
 
@@ -336,6 +336,8 @@ async fn publish(
 ) -> ApiResult<TableSummary> {
     caller.require_write(&table)?;
     caller.require_write(&name)?;
+    crate::upgrade::wait_for_name(&shared, &table).await?;
+    crate::upgrade::wait_for_name(&shared, &name).await?;
     // A run that changes the table after this look also makes the revision too old.
     if !allow_other_chain {
         chains::refuse_to_publish(&shared, &table, &name).await?;

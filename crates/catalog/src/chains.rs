@@ -15,7 +15,7 @@ use rebundle_model::{BlockSet, TableId, TableName};
 use rebundle_node::http::{Json, Path};
 use rebundle_node::{ApiResult, Caller};
 
-use crate::{Shared, late_counts, stored};
+use crate::{Shared, stored, upgrade};
 
 const PAGES_AT_ONCE: usize = 8;
 
@@ -82,7 +82,10 @@ pub async fn of_submit(
     Json(question): Json<ChainQuestion>,
 ) -> ApiResult<ChainCheck> {
     caller.require_scheduler()?;
-    let checked = once_counted(&shared, move |records, check| {
+    let read = question.reads.sources.iter().chain(&question.whole);
+    upgrade::wait_for(&shared, read.map(|it| it.0).collect()).await?;
+    upgrade::wait_for_name(&shared, &name).await?;
+    let checked = with_check(&shared, move |records, check| {
         let target = target(records, &name)?;
         let checked = check.submit(&question, target.as_ref())?;
         let found = target.map(|it| arms::beyond(records, it.id, &question.reads.sources));
@@ -95,7 +98,7 @@ pub async fn of_submit(
 /// Passes whatever the edit itself will refuse for its names.
 pub async fn refuse_to_publish(shared: &Shared, table: &TableName, name: &TableName) -> Result<()> {
     let (table, name) = (table.clone(), name.clone());
-    let checked = once_counted(shared, move |records, check| {
+    let checked = with_check(shared, move |records, check| {
         let both = target(records, &table)?.zip(target(records, &name)?);
         both.map_or(Ok(()), |(new, old)| check.publish(&new, &old))
     });
@@ -106,24 +109,15 @@ fn target(records: &dyn Records, name: &TableName) -> Result<Option<Table>> {
     Ok(read::find_table(records, name)?.filter(|it| matches!(it.kind, TableKind::Target(_))))
 }
 
-async fn once_counted<T: Send + 'static>(
+async fn with_check<T: Send + 'static>(
     shared: &Shared,
-    judge: impl FnOnce(&dyn Records, &mut Check) -> Result<T> + Clone + Send + Sync + 'static,
+    judge: impl FnOnce(&dyn Records, &mut Check) -> Result<T> + Send + 'static,
 ) -> Result<T> {
-    let attempt = || {
-        let (judge, memo) = (judge.clone(), shared.compared_hashes.clone());
-        stored::read(&shared.state, move |records| {
-            let mut check = Check::new(records, &memo);
-            check.stale = refresh::stale_bundles;
-            Ok((judge(records, &mut check), check.uncounted))
-        })
-    };
-    let (verdict, uncounted) = attempt().await?;
-    if uncounted.is_empty() {
-        return verdict;
-    }
-    for import in uncounted {
-        late_counts::wait_for(shared, import).await?;
-    }
-    attempt().await?.0
+    let memo = shared.compared_hashes.clone();
+    let judged = stored::read(&shared.state, move |records| {
+        let mut check = Check::new(records, &memo);
+        check.stale = refresh::stale_bundles;
+        judge(records, &mut check)
+    });
+    judged.await
 }

@@ -27,6 +27,7 @@ pub async fn declare(
 ) -> ApiResult<Declarations> {
     caller.require_write(&name)?;
     let seen = revision.require(&Collection::Tables.source())?;
+    crate::upgrade::wait_for_name(&shared, &name).await?;
     crate::decimals::check_declaration(&shared, &caller, &name, &request.decimal).await?;
     bearer.caller().await?;
     match shared.inbox.command(Command::Edit(Edit::Declare(name, request), seen)).await? {

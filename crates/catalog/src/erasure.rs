@@ -11,7 +11,7 @@ use rebundle_model::inspection_link::Asker;
 use rebundle_node::http::{Json, Path};
 use rebundle_node::{ApiResult, Caller};
 
-use crate::{Shared, late_counts, likeness, publish, stored};
+use crate::{Shared, likeness, publish, stored, upgrade};
 
 /// So many are compared before a refusal can end the work.
 const BUNDLES_AT_ONCE: usize = 2048;
@@ -24,6 +24,7 @@ pub async fn of_submit(
     Json(question): Json<ShortfallQuestion>,
 ) -> ApiResult<Forecast> {
     caller.require_scheduler()?;
+    upgrade::wait_for_name(&shared, &name).await?;
     let find = move |it: &dyn Records| erasure::of_submit(it, &question, &read::table(it, &name)?);
     let Findings { shortfalls, watched, rows_move, unproven, .. } =
         once_read(&shared, find).await?;
@@ -73,18 +74,12 @@ pub async fn refuse_to_publish(
     Ok(())
 }
 
-/// Has workers count and compare first what the records do not show.
+/// Has workers compare first what the records do not show.
 async fn once_read(
     shared: &Shared,
     find: impl FnOnce(&dyn Records) -> Result<Findings> + Clone + Send + 'static,
 ) -> Result<Findings> {
-    let mut found = stored::read(&shared.state, find.clone()).await?;
-    if !found.uncounted.is_empty() {
-        for import in found.uncounted {
-            late_counts::wait_for(shared, import).await?;
-        }
-        found = stored::read(&shared.state, find.clone()).await?;
-    }
+    let found = stored::read(&shared.state, find.clone()).await?;
     if found.moves.is_empty() {
         return Ok(found);
     }

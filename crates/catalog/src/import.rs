@@ -33,7 +33,7 @@ use uuid::Uuid;
 
 use self::forks::Versions;
 use crate::inspector::batches;
-use crate::{Shared, chains, late_counts, listings, stored};
+use crate::{Shared, chains, listings, stored, upgrade};
 
 /// Stores the censuses of the source's next version, and gives the edit that makes it.
 pub async fn check(
@@ -191,7 +191,7 @@ pub async fn draft(
 }
 
 async fn current(shared: &Shared, name: &TableName) -> Result<Option<(Table, Import)>> {
-    late_counts::wait_for_name(shared, name).await?;
+    upgrade::wait_for_name(shared, name).await?;
     let subject = name.clone();
     let previous = shared.read(move |records| {
         let found = read::find_table(records, &subject)?;
@@ -256,7 +256,7 @@ async fn precheck(
 
 /// Refuses to undo an import if the files that it replaced have been overwritten or deleted since.
 pub async fn check_earlier(shared: &Shared, caller: &Caller, name: &TableName) -> Result<()> {
-    late_counts::wait_for_name(shared, name).await?;
+    upgrade::wait_for_name(shared, name).await?;
     let _listings = listings::credit(shared, &caller.name(), name).await?;
     let subject = name.clone();
     let files = shared.read(move |records| restore::earlier_files(records, &subject)).await?;

@@ -16,20 +16,18 @@ mod file_checks;
 mod hash_keys;
 mod import;
 mod inspector;
-mod late_counts;
 mod likeness;
 mod link;
 mod listings;
 mod metrics;
-mod migrations;
 mod multipart;
 mod publish;
 mod reading;
 mod recent;
 mod reservations;
-mod spares;
 mod stored;
 mod undo;
+mod upgrade;
 mod verify;
 
 use std::sync::Arc;
@@ -83,16 +81,8 @@ fn pass_iceberg_on(node: &Node) -> anyhow::Result<()> {
 /// Takes over when it can, and serves until the term ends. Needs a multi-threaded runtime.
 pub async fn serve(node: Node) -> anyhow::Result<()> {
     let metrics = Metrics::register(&node);
-    let state = node.take_over().await?;
-    let exposed = spares::exposed(&node, &state).await.map_err(|error| state.explain(error))?;
-    migrations::run(&state).await.map_err(|error| state.explain(error))?;
     let bucket = Arc::new(Bucket::new(&node));
-    if let Some(exposed) = exposed {
-        tokio::select! {
-            ended = state.ended() => return Err(ended),
-            () = spares::guard(exposed, state.clone(), bucket.clone()) => {}
-        }
-    }
+    let state = upgrade::take_over(&node, &bucket).await?;
     let (store, retention) = (Arc::new(node.store().clone()), node.settings().catalog.retention);
     let warehouse = Warehouse::new(Confirmed(state.clone()), store, &bucket.name, retention);
     let inspector = Inspector::new(metrics.inspections.clone());
@@ -111,14 +101,14 @@ pub async fn serve(node: Node) -> anyhow::Result<()> {
         file_checks,
         compared_hashes: Arc::default(),
         hash_checks: Arc::default(),
-        late_counts: late_counts::Rounds::builder().build(),
+        late_counts: upgrade::Rounds::builder().build(),
         metrics,
         warehouse: warehouse.clone(),
         imports: Arc::new(FairSemaphore::new("imports", IMPORTS_AT_ONCE.0, IMPORTS_AT_ONCE.1)),
         commands: Arc::new(FairSemaphore::new("changes", COMMANDS_AT_ONCE.0, COMMANDS_AT_ONCE.1)),
     };
     begin_era(&shared).await.map_err(|error| state.explain(error))?;
-    tokio::spawn(late_counts::of_every_import(shared.clone()));
+    tokio::spawn(upgrade::finish(shared.clone()));
     let collector = Arc::new(Collector::new(shared.clone(), node.settings())?);
     node.activate(
         (api::routes(shared.clone(), collector.clone()))
@@ -163,7 +153,7 @@ struct Shared {
     inspector: Inspector,
     file_checks: Arc<FileChecks>,
     hash_checks: Arc<hash_keys::HashChecks>,
-    late_counts: late_counts::Rounds,
+    late_counts: upgrade::Rounds,
     compared_hashes: Arc<rebundle_catalog_core::chains::Memo>,
     metrics: Metrics,
     warehouse: Warehouse,

@@ -11,7 +11,7 @@ use rebundle_node::http::{Credit, Encoded, EncodedResult, Path, Query};
 use serde::Serialize;
 
 use crate::stored::Stored;
-use crate::{Shared, late_counts};
+use crate::{Shared, upgrade};
 
 /// A file's record, its decoded form and its JSON, all in memory at once.
 pub const BYTES_PER_FILE: u64 = 2 << 10;
@@ -90,7 +90,7 @@ pub async fn pinned(
     Path((id, version)): Path<(TableId, TableVersion)>,
 ) -> EncodedResult {
     caller.require_scheduler()?;
-    late_counts::wait_for_coverage(&shared, id, version).await?;
+    upgrade::wait_for(&shared, vec![id]).await?;
     let table = shared.read(move |records| read::table_with_id(records, id)).await?;
     let (key, bucket) = (format!("listing {id} {version:?}"), shared.bucket.name.clone());
     let build = |credit: Credit| {

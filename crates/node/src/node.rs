@@ -196,6 +196,10 @@ impl Node {
     }
 
     async fn claim_the_role(&self) -> anyhow::Result<State> {
+        // A catalog may refuse to upgrade from that format, and must then leave all as it was.
+        while self.0.role == Role::Scheduler && self.is_in_format_1().await? {
+            sleep(RETRY_PAUSE).await;
+        }
         let anchor = self.anchor();
         let node = self.clone();
         let greet = async move {
@@ -322,6 +326,17 @@ impl Node {
     /// The data bucket.
     pub fn store(&self) -> &AmazonS3 {
         &self.0.store
+    }
+
+    /// Its role's state, without taking it over.
+    pub fn state_reader(&self) -> crate::StateReader {
+        self.0.home.reader()
+    }
+
+    /// Until a catalog of a later release than 0.1.0 has taken over.
+    pub async fn is_in_format_1(&self) -> Result<bool, Halt> {
+        let bucket = Bucket::new(&self.0.state_store, self.settings().state_access());
+        Ok(!bucket.has_reached_format(2).await?)
     }
 
     pub async fn has_had_analysts(&self) -> Result<bool, Problem> {

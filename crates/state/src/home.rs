@@ -28,6 +28,7 @@ use crate::lease::{LeaderLease, Sighting};
 use crate::log::Log;
 use crate::objects::Objects;
 use crate::read::Reader;
+use crate::reader::StateReader;
 use crate::stamp::Stamp;
 use crate::unacknowledged::{self, Unacknowledged};
 use crate::writer::{self, Progress};
@@ -77,6 +78,10 @@ impl Home {
             source: error.into(),
         })?;
         self.lease().create().await
+    }
+
+    pub fn reader(&self) -> StateReader {
+        StateReader::new(self.store.clone(), self.role, self.db_path())
     }
 
     /// Waits as a standby, and returns as the only writer. Others can reach this process at `url`.

@@ -150,7 +150,7 @@ fn page_options(limit: usize) -> Option<ScanOptions> {
         .then(|| scan_options().with_read_ahead_bytes(bytes).with_max_fetch_tasks(1))
 }
 
-async fn collect(mut entries: DbIterator, limit: usize) -> Result<Vec<Record>, Error> {
+pub(crate) async fn collect(mut entries: DbIterator, limit: usize) -> Result<Vec<Record>, Error> {
     let mut records = Vec::new();
     while records.len() < limit
         && let Some(entry) = entries.next().await?

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use rebundle_model::layout::Place;
 use rebundle_model::table::TableVersion;
-use rebundle_model::{TableId, TableName, UnixMillis, layout};
+use rebundle_model::{TableId, UnixMillis, layout};
 
 use crate::commands::uploads;
 use crate::state::records::{Area, Standing, Sweep};
@@ -50,19 +50,6 @@ pub fn expiring_tables(
         times.min().is_some_and(|at| at + retention <= now)
     });
     Ok(expiring.map(|(table, _)| table.id).collect())
-}
-
-/// The sources that were imported, or offered places to upload to, `within` this time.
-pub fn lately_uploaded(
-    records: &dyn Records,
-    now: UnixMillis,
-    within: Duration,
-) -> Result<Vec<TableName>> {
-    let tables = records.all(keys::tables())?.into_iter().map(|it| (it.name, it.changed_at));
-    let offers = records.all(keys::offers())?.into_iter().map(|it| (it.table, it.at));
-    let names: BTreeSet<_> =
-        tables.chain(offers).filter(|(_, at)| now < *at + within).map(|it| it.0).collect();
-    Ok(names.into_iter().collect())
 }
 
 pub fn due_sweeps(records: &dyn Records, now: UnixMillis) -> Result<Vec<Sweep>> {

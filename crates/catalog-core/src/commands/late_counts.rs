@@ -3,10 +3,12 @@
 //! Its retained versions are gone through from the newest back. Each takes over what it shares with
 //! the one after it, so that a file is read once however many versions list it.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use rebundle_model::api::tables::Import;
 use rebundle_model::census::LateCount;
 use rebundle_model::table::{Listing, SourceFile, TableVersion};
-use rebundle_model::{BlockSet, BundleSet, TableId};
+use rebundle_model::{BlockSet, BundleSet, RunSeq, TableId};
 
 use crate::commands::censuses;
 use crate::commands::censuses::{NewCensus, Stamps, Trust};
@@ -15,6 +17,7 @@ use crate::state::keys;
 use crate::state::records::{Table, TableKind};
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
+use crate::state::writers::{Recipe, Writer};
 use crate::{Command, Records, Result};
 
 pub use crate::state::censuses::Uncounted;
@@ -26,7 +29,28 @@ pub fn imports(records: &dyn Records) -> Result<Vec<Uncounted>> {
     records.all(keys::all_uncounted())
 }
 
-pub fn of(records: &dyn Records, import: TableId) -> Result<Option<Uncounted>> {
+/// Those among these tables, behind any run that has written one, or behind what such a run would read now.
+pub fn behind(records: &dyn Records, mut tables: Vec<TableId>) -> Result<Vec<Uncounted>> {
+    let (mut all, mut seen) = (imports(records)?, BTreeSet::new());
+    while let Some(table) = tables.pop().filter(|_| !all.is_empty()) {
+        if !seen.insert(table) {
+            continue;
+        }
+        let writers = records.all(keys::writers_after(table, RunSeq(0)))?;
+        let remakes = records.all(keys::remakes(table))?;
+        let replayed = remakes.iter().flat_map(|it| &it.steps).map(|it| &it.1);
+        let recipes = writers.iter().filter_map(Writer::recipe).chain(replayed);
+        let inputs = recipes.flat_map(Recipe::tables).map(|it| ((it.id, &it.name), it));
+        for input in BTreeMap::from_iter(inputs).into_values() {
+            tables.push(input.id);
+            tables.extend(input.table_now(records)?.map(|it| it.id));
+        }
+    }
+    all.retain(|it| seen.contains(&it.import));
+    Ok(all)
+}
+
+fn of(records: &dyn Records, import: TableId) -> Result<Option<Uncounted>> {
     records.find(&keys::uncounted(import))
 }
 

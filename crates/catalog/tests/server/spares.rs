@@ -8,7 +8,7 @@ use rebundle_model::api::nodes::Role;
 use rebundle_model::connection::StoreAccess;
 use rebundle_model::layout;
 use rebundle_model::state::Change;
-use rebundle_node::Node;
+use rebundle_node::{Halt, Node};
 use rebundle_testkit::{Condition, Proxy};
 use serde_json::json;
 
@@ -86,8 +86,63 @@ async fn a_catalog_serves_only_once_it_has_made_every_spare_that_the_store_takes
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue")]
-async fn known_issue_an_upload_in_a_full_bucket_has_a_spare() {
-    let full = ("400 Bad Request", "XMinioAdminBucketQuotaExceeded");
-    assert!(spared_despite(full, u64::MAX).await[0], "known issue: it has no room");
+async fn the_state_stays_in_format_1_until_every_spare_is_made_or_the_addresses_have_expired() {
+    let (full, forbidden) =
+        (("400 Bad Request", "XMinioAdminBucketQuotaExceeded"), ("403 Forbidden", "AccessDenied"));
+    for (refusal, cause, is_mended) in [(full, "is full", true), (forbidden, "403", false)] {
+        let (access, _running) = crate::stand_in().await;
+        let proxy = Proxy::start(access.endpoint["http://".len()..].parse().unwrap()).await;
+        let cluster = Cluster::start(StoreAccess { endpoint: proxy.url(), ..access }).await;
+        let (store, digest) = (cluster.bucket.clone(), xxhash_rust::xxh3::xxh3_128(b"sound"));
+        let keys = [1, 2].map(|it| format!("uploads/default/logs/{digest:032x}.{it}.parquet"));
+        for key in &keys {
+            store.put(&key.as_str().into(), "sound".into()).await.unwrap();
+        }
+        let spares = keys.map(|key| &*layout::spare(&key).leak());
+        let has = async |spare: &str| store.head(&spare.into()).await.is_ok();
+        let now = rebundle_node::now().wall.0;
+        as_left_by_the_first_release(&cluster, now).await;
+        proxy.set(Condition::Refuses(("PUT", spares[1]), refusal));
+
+        let start = async |role| {
+            let mut settings = cluster.node.settings().clone();
+            settings.listen = ([127, 0, 0, 1], 0).into();
+            Node::start(role, settings).await.unwrap()
+        };
+        let (catalog, scheduler) = (start(Role::Catalog).await, start(Role::Scheduler).await);
+        let halt = tokio::select! {
+            halt = rebundle_catalog::serve(catalog.clone()) => halt.unwrap_err(),
+            _ = scheduler.take_over() => panic!("the scheduler has upgraded its state"),
+        };
+        let Halt(problem) = halt.downcast().unwrap();
+        assert!(problem.message.contains(cause), "{problem}");
+        assert!(catalog.is_in_format_1().await.unwrap());
+        assert_eq!(catalog.state_reader().scan("migration/").await.unwrap(), []);
+        // A full bucket gets its room back.
+        assert_eq!(has(spares[0]).await, refusal != full);
+
+        match is_mended {
+            true => proxy.set(Condition::Healthy),
+            false => as_left_by_the_first_release(&cluster, now - 25 * 3_600_000).await,
+        }
+        let cluster = cluster.restart().await;
+        assert!(!cluster.node.is_in_format_1().await.unwrap());
+        assert_eq!(has(spares[1]).await, is_mended);
+    }
+}
+
+/// With an analyst, who was offered places for files of `logs` at that time.
+async fn as_left_by_the_first_release(cluster: &Cluster, offered: u64) {
+    cluster.node.stop();
+    let node = Node::start(Role::Catalog, cluster.node.settings().clone()).await.unwrap();
+    let state = node.take_over().await.unwrap();
+    assert!(node.has_had_analysts().await.unwrap());
+    let done = state.scan("migration/").await.unwrap().into_iter().map(|it| Change::delete(it.0));
+    let digest = "0".repeat(32);
+    let offer = json!({ "table": "logs", "digest": digest, "at": offered });
+    let offer = Change::put(format!("offer/logs/{digest}"), &offer);
+    state.commit(done.chain([offer, Change::delete("spares".into())]).collect()).await.unwrap();
+    node.stop();
+    let identity = json!({ "format": 1, "cluster": cluster.identity.id }).to_string();
+    cluster.bucket.put(&"identity.json".into(), identity.into()).await.unwrap();
 }

@@ -1,22 +1,23 @@
 //! Outlasts the upload addresses that 0.1.0 signed, which could overwrite a file for a day.
 //!
-//! Nothing can withdraw one. So the first catalog after that release makes a spare of each upload
-//! that an analyst may hold an address for. Readers take the spare of a file that has changed. When
+//! Nothing can withdraw one. So the state stays in that release's format until there is a spare of each
+//! upload that an analyst may hold an address for. Readers take the spare of a file that has changed. When
 //! the addresses have expired, such files are put back, and the spares deleted.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
+use itertools::Itertools;
 use object_store::buffered::BufWriter;
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectStore};
-use rebundle_catalog_core::{Result, collect};
+use rebundle_catalog_core::Result;
 use rebundle_model::ProblemKind::{Overloaded, Unavailable};
 use rebundle_model::layout::{self, UploadKey};
-use rebundle_model::state::Change;
+use rebundle_model::state::{Change, Record};
 use rebundle_model::{Problem, TableName, UnixMillis};
-use rebundle_node::{Node, State};
+use rebundle_node::{Halt, Node, State};
 use rebundle_sources::stores::{Content, store_problem};
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +37,68 @@ pub struct Exposed {
     has_spares: bool,
 }
 
+/// A table or an offer of places to upload to, in format 1.
+#[derive(Deserialize)]
+struct Touched {
+    #[serde(alias = "table")]
+    name: TableName,
+    #[serde(alias = "changed_at")]
+    at: UnixMillis,
+}
+
+/// The sources whose addresses may still work.
+fn lately_uploaded((tables, offers): (Vec<Record>, Vec<Record>)) -> Vec<TableName> {
+    let now = rebundle_node::now().wall;
+    // The migrations halt over one that is damaged.
+    let all =
+        tables.iter().chain(&offers).filter_map(|it| serde_json::from_slice::<Touched>(&it.1).ok());
+    all.filter(|it| now < it.at + ADDRESS_LIFE).map(|it| it.name).unique().collect()
+}
+
+/// Outwaits an outage, and halts if the store will not take a spare. The state is then as 0.1.0 left it,
+/// so that release can still make room.
+pub async fn make_before_the_upgrade(node: &Node, bucket: &Bucket) -> anyhow::Result<()> {
+    while node.is_in_format_1().await? {
+        let Err(problem) = make_for_format_1(node, bucket).await else { break };
+        if problem.kind == Unavailable {
+            tracing::warn!(%problem, "cannot upgrade before the spare copies are made; trying again");
+            tokio::time::sleep(OUTAGE_PAUSE).await;
+        } else if node.is_in_format_1().await? {
+            if problem.kind == Overloaded
+                && let Err(problem) = delete_all(bucket).await
+            {
+                tracing::warn!(%problem, "cannot delete the spare copies that were made");
+            }
+            return Err(Halt::new(
+                format!(
+                    "the upload addresses that 0.1.0 signed could overwrite imported files, and \
+                     the store takes no spare copy of those: {}",
+                    problem.message
+                ),
+                "make room in the data bucket, and let this node's key write under `spares/`. Or start \
+                 this release 25 hours after the last import, when the addresses have expired. The \
+                 state has not been upgraded",
+            ).into());
+        }
+    }
+    Ok(())
+}
+
+async fn make_for_format_1(node: &Node, bucket: &Bucket) -> Result<()> {
+    if !node.has_had_analysts().await? {
+        return Ok(());
+    }
+    let state = node.state_reader();
+    let records = tokio::try_join!(state.scan("table/"), state.scan("offer/"));
+    state.close().await;
+    copy_uploads(&lately_uploaded(records?), bucket).await
+}
+
+async fn delete_all(bucket: &Bucket) -> Result<()> {
+    let spares = bucket.list(layout::spare(layout::UPLOADS)).map_ok(|it| it.location);
+    bucket.delete(spares.try_collect().await?).await.map(drop)
+}
+
 /// Call it before the migrations, whose absence shows that 0.1.0 wrote the state last.
 pub async fn exposed(node: &Node, state: &State) -> Result<Option<Exposed>> {
     if let Some(stored) = state.get(KEY).await? {
@@ -47,14 +110,15 @@ pub async fn exposed(node: &Node, state: &State) -> Result<Option<Exposed>> {
     if !state.scan("migration/").await?.is_empty() || !node.has_had_analysts().await? {
         return Ok(None);
     }
-    let now = rebundle_node::now().wall;
-    let sources =
-        crate::stored::read(state, move |it| collect::lately_uploaded(it, now, ADDRESS_LIFE));
-    let exposed = Exposed { sources: sources.await?, until: now + ADDRESS_LIFE, has_spares: false };
+    let sources = lately_uploaded(tokio::try_join!(state.scan("table/"), state.scan("offer/"))?);
+    let until = rebundle_node::now().wall + ADDRESS_LIFE;
+    let exposed = Exposed { sources, until, has_spares: false };
     state.commit(vec![Change::put(KEY.into(), &exposed)]).await?;
     Ok(Some(exposed))
 }
 
+/// For what 0.1.0 has uploaded while this catalog stood by.
+///
 /// Returns once every spare is made that the store takes. It outwaits an outage, but not a full
 /// bucket, which only a catalog that serves can free. The rest is done in the background.
 pub async fn guard(mut exposed: Exposed, state: State, bucket: Arc<Bucket>) {
@@ -67,13 +131,19 @@ pub async fn guard(mut exposed: Exposed, state: State, bucket: Arc<Bucket>) {
     tokio::spawn(keep(exposed, state, bucket));
 }
 
-/// An upload that cannot be copied keeps no other from its spare.
 async fn make_spares(exposed: &mut Exposed, state: &State, bucket: &Bucket) -> Result<()> {
     if exposed.has_spares || rebundle_node::now().wall >= exposed.until {
         return Ok(());
     }
+    copy_uploads(&exposed.sources, bucket).await?;
+    exposed.has_spares = true;
+    Ok(state.commit(vec![Change::put(KEY.into(), exposed)]).await?)
+}
+
+/// An upload that cannot be copied keeps no other from its spare.
+async fn copy_uploads(sources: &[TableName], bucket: &Bucket) -> Result<()> {
     let mut refusal = None;
-    for source in &exposed.sources {
+    for source in sources {
         tracing::info!(%source, "making spare copies of its uploads");
         let mut uploads = bucket.list(format!("{}/", layout::uploads(source)));
         while let Some(upload) = uploads.try_next().await? {
@@ -85,9 +155,7 @@ async fn make_spares(exposed: &mut Exposed, state: &State, bucket: &Bucket) -> R
             }
         }
     }
-    refusal.map_or(Ok(()), Err)?;
-    exposed.has_spares = true;
-    Ok(state.commit(vec![Change::put(KEY.into(), exposed)]).await?)
+    refusal.map_or(Ok(()), Err)
 }
 
 fn why_not_copied(error: anyhow::Error) -> Problem {

@@ -11,7 +11,7 @@ use rebundle_catalog_core::{Command, Records, Result, checksums, read};
 use rebundle_model::inspection::{CountImport, FindChecksums};
 use rebundle_model::inspection_link::Asker;
 use rebundle_model::table::TableVersion;
-use rebundle_model::{Problem, TableId, TableName};
+use rebundle_model::{Problem, TableId};
 use tokio::time::timeout;
 
 use crate::inspector::batches;
@@ -76,33 +76,13 @@ async fn add_checksums(shared: &Shared, id: TableId, version: TableVersion) -> R
         .await
 }
 
-pub async fn wait_for_name(shared: &Shared, name: &TableName) -> Result<()> {
-    let name = name.clone();
-    match stored::read(&shared.state, move |records| read::find_table(records, &name)).await? {
-        Some(table) => wait_for(shared, table.id).await,
-        None => Ok(()),
+pub(super) async fn wait_for(shared: &Shared, uncounted: &Uncounted) -> Result<()> {
+    let round = share_round(shared, uncounted.import);
+    if !uncounted.was_tried {
+        return round.await;
     }
-}
-
-/// Only if the count may change which blocks that version is unsure of.
-pub async fn wait_for_coverage(shared: &Shared, id: TableId, version: TableVersion) -> Result<()> {
-    match uncounted(shared, id).await? {
-        Some(it) if it.unjudged.contains(&version) => wait_for(shared, id).await,
-        Some(_) | None => Ok(()),
-    }
-}
-
-pub async fn wait_for(shared: &Shared, import: TableId) -> Result<()> {
-    match uncounted(shared, import).await? {
-        Some(it) if it.was_tried => _ = timeout(RETRY_PATIENCE, share_round(shared, import)).await,
-        Some(_) => share_round(shared, import).await?,
-        None => {}
-    }
+    let _may_be_lost = timeout(RETRY_PATIENCE, round).await;
     Ok(())
-}
-
-async fn uncounted(shared: &Shared, import: TableId) -> Result<Option<Uncounted>> {
-    stored::read(&shared.state, move |records| late_counts::of(records, import)).await
 }
 
 /// The round goes on if the request gives up.
