@@ -151,6 +151,7 @@ fn deploy(options: &Options, retention: Duration, rng: &mut ChaCha8Rng) -> Deplo
             settings.python.interpreter = options.python.clone();
         },
     )
+    .audited_elsewhere()
 }
 
 fn stand_ins_read_only_keys(config: &Path) -> KeyPair {

@@ -10,6 +10,7 @@ use rebundle_model::connection::Connection;
 use rustix::process::Signal;
 use tokio::runtime::Runtime;
 
+use crate::panics::{panics_in, refuse_panics};
 use crate::{Output, Running, Shell, eventually, processes};
 
 const FOLDER: &str = "cluster";
@@ -211,12 +212,16 @@ impl Drop for Cluster {
     fn drop(&mut self) {
         let said = self.said();
         self.kill();
-        if std::thread::panicking() {
+        let logs = fs::read_dir(self.path(FOLDER).join("logs")).into_iter().flatten().flatten();
+        let logs = logs.filter_map(|it| fs::read(it.path()).ok());
+        let panics = panics_in(logs.map(|it| String::from_utf8_lossy(&it).into_owned()));
+        if std::thread::panicking() || !panics.is_empty() {
             eprintln!("--- up\n{said}");
             if let Err(error) = self.keep_logs() {
                 eprintln!("cannot keep the logs: {error}");
             }
         }
+        refuse_panics(&panics);
     }
 }
 

@@ -12,6 +12,7 @@ use rebundle_node::Settings;
 use rebundle_node::ports::Port;
 use tokio::runtime::Runtime;
 
+use crate::panics::{panics_in, refuse_panics};
 use crate::{Condition, Proxy, Shell, Supervised, eventually};
 
 /// The end of a [`Link`] that the commands of a [`Deployment`] use.
@@ -77,6 +78,7 @@ pub struct Deployment {
     client: Client,
     runtime: Runtime,
     shell: Shell,
+    reports_panics: bool,
 }
 
 impl Deref for Deployment {
@@ -166,7 +168,14 @@ impl Deployment {
             ..direct.clone()
         };
         fs::write(users_file, serde_json::to_vec(&users).unwrap()).unwrap();
-        Self { nodes, links, client: Client::new(direct).unwrap(), runtime, shell }
+        Self {
+            nodes,
+            links,
+            client: Client::new(direct).unwrap(),
+            runtime,
+            shell,
+            reports_panics: true,
+        }
     }
 
     /// Waits until the active scheduler knows every worker, and a catalog is active.
@@ -238,6 +247,13 @@ impl Deployment {
         self.block_on(async { request.send().await?.error_for_status()?.text().await }).ok()
     }
 
+    /// For a test that looks for panics in the logs itself, and has more to say of them.
+    #[must_use]
+    pub fn audited_elsewhere(mut self) -> Self {
+        self.reports_panics = false;
+        self
+    }
+
     /// Copies every node's log into `folder`.
     pub fn keep_logs(&self, folder: &Path) {
         for node in &self.nodes {
@@ -248,11 +264,14 @@ impl Deployment {
 
 impl Drop for Deployment {
     fn drop(&mut self) {
-        if std::thread::panicking() {
+        let panics =
+            panics_in(self.nodes.iter().filter(|_| self.reports_panics).map(|it| it.log()));
+        if std::thread::panicking() || !panics.is_empty() {
             let kept = tempfile::TempDir::with_prefix("rebundle-failed-").unwrap().keep();
             self.keep_logs(&kept);
             eprintln!("The nodes' logs are in {}", kept.display());
         }
+        refuse_panics(&panics);
     }
 }
 

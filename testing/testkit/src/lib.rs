@@ -17,6 +17,7 @@ mod data;
 mod deployment;
 mod gate;
 mod minio;
+mod panics;
 pub mod processes;
 mod proxy;
 mod seaweed;

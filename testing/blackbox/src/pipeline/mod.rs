@@ -122,6 +122,7 @@ fn deploy(options: &Options, minio: Option<&Minio>, rng: &mut ChaCha8Rng) -> Dep
         let keys = for_readers.clone().map(Into::into);
         settings.read_only_store = keys.or_else(|| Some(stand_ins_read_only_keys(&store_file)));
     })
+    .audited_elsewhere()
 }
 
 /// The backup is taken while refreshes are under way. Until the restore nothing expires, so that
