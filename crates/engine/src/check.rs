@@ -35,6 +35,7 @@ pub type Row = Vec<Option<String>>;
 pub async fn sql(sql: SqlFunction, check: &Check, stores: &Stores) -> Result<Checked, Problem> {
     let mut columns = columns(&sql.output, check)?;
     sql.kinds.mark(&mut columns);
+    let stamps = sql.stamps.iter().map(|place| columns[*place].name.clone()).collect();
     let lock = sql.lock.clone()?;
     let (splitting, flow, mut explain) = (sql.splitting, sql.flow(), sql.explain());
     let extends = check.sources.iter().enumerate().filter(|(at, pin)| sql.extends(*at, pin));
@@ -63,6 +64,7 @@ pub async fn sql(sql: SqlFunction, check: &Check, stores: &Stores) -> Result<Che
     let read_share = share.ok().and_then(Result::ok).unwrap_or(1.0);
     Ok(Checked {
         reads_clock: rebundle_sql::Select::of(&check.function)?.reads_clock(),
+        stamps,
         columns,
         splitting: match check.stages.last().map(|it| it.cut) {
             None => splitting,

@@ -186,6 +186,10 @@ pub enum OpenKind {
 pub struct OpenDiff {
     /// Every version that it reads.
     pub pins: Vec<TablePin>,
+    /// Those that it reads by the bundle.
+    pub sources: Vec<TablePin>,
+    /// The bundles that it asks for, also beyond its sources' end. None for an update, which removes none.
+    pub asked: BundleSet,
     /// The one of those tables that the run would have written, if that exists.
     pub compared: Option<TableId>,
     pub columns: Vec<Column>,
@@ -314,6 +318,15 @@ pub struct Opened {
     /// For a rollback or a restore.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub undoing: Option<Undoing>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub orphaned: Option<Orphaned>,
+}
+
+/// What a table has beyond the end of a run's sources, since a reorg. The run removes that once it is done.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Orphaned {
+    pub bundles: u64,
+    pub rows: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

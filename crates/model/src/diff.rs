@@ -73,8 +73,9 @@ impl Diff {
 /// Compares the rows that one bundle holds with those that would replace them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DiffRows {
-    /// For the new rows. All of its columns are compared.
+    /// For the new rows. All of its columns are compared, but for the `stamps`.
     pub checks: TableChecks,
+    pub stamps: Vec<String>,
     pub held: Vec<SourceFile>,
     /// The table's, whose kinds say which numbers its words are.
     pub held_columns: Vec<Column>,

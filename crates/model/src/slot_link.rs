@@ -194,6 +194,8 @@ pub struct Checked {
     pub hashes: Box<CopiedHashes>,
     /// Its rows go stale as `now()` moves on.
     pub reads_clock: bool,
+    /// The output columns that depend on `now()` and on no row. No comparison of rows looks at them.
+    pub stamps: Box<[String]>,
     /// Sample output, one text cell for each column.
     pub preview: Vec<Vec<Option<String>>>,
     pub python: Box<PythonFacts>,

@@ -50,6 +50,7 @@ pub enum Rare {
     HeldBack,
     HeldBackRecovered,
     GuardLiftedByCount,
+    GuardedAgain,
     ShrinkRefused,
     SealedUnchanged,
     DigestedInVain,

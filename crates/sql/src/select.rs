@@ -26,6 +26,7 @@ use rebundle_model::plan::Function;
 use rebundle_model::schema::Columns;
 use rebundle_model::{Problem, TableName, UnixMillis};
 
+pub(crate) use self::clock::CLOCKS;
 use crate::errors::{FILES_HINT, only_select, problem};
 use crate::patch::{Patch, Patches};
 use crate::syntax::Types;

@@ -7,8 +7,9 @@ use itertools::Itertools;
 use rebundle_model::catalog_link::{Open, OpenDiff, Opened};
 use rebundle_model::{Problem, RunSeq};
 
-use crate::commands::{evolution, reservations, runs, unchanged};
+use crate::commands::{evolution, removal, reservations, runs, unchanged};
 use crate::guards::{columns, overwrites};
+use crate::lineage::{arms, asks};
 use crate::state::load;
 use crate::state::txn::Txn;
 use crate::{Config, Result};
@@ -19,20 +20,34 @@ pub(crate) fn open(
     diff: &OpenDiff,
     config: Config,
 ) -> Result<Opened> {
-    let OpenDiff { pins, compared, columns, left_null, block_column, evolve_schema, scratch } =
-        diff;
+    let OpenDiff {
+        pins,
+        sources,
+        asked,
+        compared,
+        columns,
+        left_null,
+        block_column,
+        evolve_schema,
+        scratch,
+    } = diff;
     pins.iter().try_for_each(|pin| runs::check_pin(txn, pin, false))?;
     columns::check(columns, block_column)?;
     let table = load::find_table(txn, &request.target)?;
     if table.as_ref().map(|it| it.id) != *compared {
         return Err(Problem::outdated(&request.target));
     }
-    let (mut columns, mut rows_before) = (columns.clone(), 0);
+    let (mut columns, mut rows_before, mut orphaned) = (columns.clone(), 0, None);
     match table {
         Some(mut it) => {
             columns =
                 evolution::fit(txn, &mut it, &columns, left_null, block_column, *evolve_schema)?;
             rows_before = overwrites::rows(txn, &it, &request.bundles, RunSeq(u64::MAX))?;
+            let (_, is_at_tip) = asks::edges(txn, (sources, &[]), &request.bundles)?;
+            if is_at_tip {
+                let gone = arms::gone_after(txn, &it, &request.bundles)?;
+                orphaned = removal::count(txn, &it, &gone.intersection(asked))?;
+            }
         }
         None => columns::assign_ids(&mut columns, &mut 0),
     }
@@ -45,6 +60,7 @@ pub(crate) fn open(
         digest_key: unchanged::key(txn, config.fresh_key)?,
         spot_check: None,
         undoing: None,
+        orphaned,
     };
     let pins = pins.iter().map(|it| (it.id, it.version)).into_grouping_map().min();
     runs::record(txn, request, &opened, &pins.into_iter().collect(), None);

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 
+use rebundle_model::catalog_link::Orphaned;
 use rebundle_model::refresh::Removal;
 use rebundle_model::{BundleSet, Problem};
 
@@ -16,6 +17,7 @@ use crate::state::remakes::Remade;
 use crate::state::store::Typed;
 use crate::state::summaries::Extent;
 use crate::state::txn::Txn;
+use crate::state::writers::Recipe;
 use crate::state::{keys, load, summaries};
 use crate::{Records, Result};
 
@@ -61,10 +63,26 @@ pub(crate) fn remove_left_behind(txn: &mut Txn, run: &Run, table: &mut Table) ->
 /// The bundles that a run is to remove once it is done.
 fn asked_of(records: &dyn Records, run: &Run) -> Result<BundleSet> {
     let writer = records.find(&keys::writer(run.opened.table, run.opened.seq))?;
-    let recipe = writer.as_ref().and_then(|it| it.recipe()).filter(|it| !it.is_update);
-    Ok(recipe
-        .and_then(|it| Some(it.gone.intersection(&it.asked.as_ref()?.blocks)))
-        .unwrap_or_default())
+    Ok(writer.as_ref().and_then(|it| it.recipe()).map(asked_by).unwrap_or_default())
+}
+
+pub(crate) fn asked_by(recipe: &Recipe) -> BundleSet {
+    let asked = recipe.asked.as_ref().filter(|_| !recipe.is_update);
+    asked.map(|it| recipe.gone.intersection(&it.blocks)).unwrap_or_default()
+}
+
+/// What the `table` would lose with these `bundles`, if it has any of them.
+pub(crate) fn count(
+    records: &dyn Records,
+    table: &Table,
+    bundles: &BundleSet,
+) -> Result<Option<Orphaned>> {
+    if bundles.is_empty() {
+        return Ok(None);
+    }
+    let held = bundles.intersection(&coverage::of(records, table)?.blocks.bundles());
+    let rows = summaries::held(records, table.id, &held)?.iter().map(|it| it.rows).sum();
+    Ok((!held.is_empty()).then(|| Orphaned { bundles: held.len(), rows }))
 }
 
 /// Those of them that its table lacks, and that its undo may have to put back.

@@ -57,6 +57,7 @@ pub(crate) fn open(
         seq: reservations::take(txn, request, table.id, place)?,
         rows_before: None,
         spot_check: None,
+        orphaned: None,
         digest_key: unchanged::key(txn, config.fresh_key)?,
         ..subject.opened
     };

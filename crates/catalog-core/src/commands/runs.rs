@@ -292,6 +292,10 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
     };
     let seq = reservations::take(txn, request, table.id, place)?;
     let rows_before = Some(overwrites::rows(txn, &table, &request.bundles, seq)?);
+    let orphaned = match &act {
+        Act::Function(recipe) => removal::count(txn, &table, &removal::asked_by(recipe))?,
+        _ => None,
+    };
     let TableKind::Target(target) = &mut table.kind else { panic!("a run wrote to a source") };
     if let (Some(remaking), Act::Function(read)) = (request.remaking(), &act) {
         remake::record(txn, (&request.run, seq), remaking, read)?;
@@ -309,8 +313,16 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
     let columns = written.unwrap_or_else(|| target.columns().to_vec());
     let digest_key = unchanged::key(txn, config.fresh_key)?;
     let spot_check = shrink::draw(txn, request, &table, digest_key)?.map(Box::new);
-    let opened =
-        Opened { seq, table: table.id, rows_before, columns, digest_key, spot_check, undoing };
+    let opened = Opened {
+        seq,
+        table: table.id,
+        rows_before,
+        columns,
+        digest_key,
+        spot_check,
+        undoing,
+        orphaned,
+    };
     revisions::raise(txn, keys::name_revision(&table.name))?;
     txn.put(keys::table(table.id), &table);
     // Not sooner, since the steps above look up other tables by their names.

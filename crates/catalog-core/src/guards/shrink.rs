@@ -1,7 +1,7 @@
 //! Keeps a run from losing nine tenths of the rows that it replaces.
 //!
 //! The run is judged as a whole, on the table's real counts, before it commits anything. An older
-//! run can still add rows after that, so every swap is judged again.
+//! run can still add rows after that. The scheduler then asks again, and every swap is judged too.
 //!
 //! A large run can also pass by a [`SpotCheck`], long before it has made a tenth.
 
@@ -58,15 +58,17 @@ pub fn release(txn: &mut Txn, id: &RunId, made: &[(BundleId, u64)]) -> Result<Ro
     let (replaced, spared): (Vec<_>, Vec<_>) =
         held.iter().partition(|it| it.by.seq < run.opened.seq && it.version <= read);
     let spared = BundleSet::covering(spared.iter().map(|it| it.blocks));
+    let Guard { promised, swapped, retracted: was_exempt } = progress.guard.unwrap_or_default();
+    let landing: u64 = made.iter().filter(|it| !spared.contains(it.0)).map(|it| it.1).sum();
     let mut count = RowCount {
-        before: replaced.iter().map(|it| it.rows).sum(),
-        after: made.iter().filter(|(bundle, _)| !spared.contains(*bundle)).map(|it| it.1).sum(),
+        before: swapped.before + replaced.iter().map(|it| it.rows).sum::<u64>(),
+        after: promised.max(swapped.after + landing),
     };
     let mut exempt = 0;
     if count.shrinks() {
         let bundles = BundleSet::covering(replaced.iter().map(|it| it.blocks));
-        exempt = retracted::rows(txn, (table.id, &bundles), (id, made))?;
-        count.before -= exempt;
+        exempt = retracted::rows(txn, (table.id, &bundles), (id, made))?.max(was_exempt);
+        count.before = count.before.saturating_sub(exempt);
     }
     // Its table's other stale bundles may be about to shrink too, so their rows count as lost.
     if let Some(whole) = run.remakes.map(|it| it.premise.rows) {
@@ -85,7 +87,8 @@ pub fn release(txn: &mut Txn, id: &RunId, made: &[(BundleId, u64)]) -> Result<Ro
         count.after = count.before / 10 + 1;
     }
     // A late copy of an earlier call takes nothing back.
-    if !count.shrinks() && progress.first_swap.is_none() && !progress.closed {
+    let may_promise = progress.guard.is_some() || progress.first_swap.is_none();
+    if !count.shrinks() && may_promise && !progress.closed {
         let guard = progress.guard.get_or_insert_default();
         guard.promised = guard.promised.max(count.after);
         guard.retracted = guard.retracted.max(exempt);

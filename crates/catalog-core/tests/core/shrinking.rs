@@ -126,16 +126,18 @@ fn a_spot_check_draws_no_bundle_outside_its_run() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_released_run_is_judged_whole_though_an_older_one_commits_later() {
+fn a_second_release_judges_a_run_whole_with_what_it_has_swapped() {
     let mut catalog = Harness::new();
     catalog.open("resumed", "t", 0..3);
     catalog.open("fix", "t", 0..3);
     assert_eq!(release(&mut catalog, "fix", &[(0, 1)]), (0, 1));
     assert_eq!(commit(&mut catalog, "fix.0.0", 1), committed(1));
-    catalog.commit_each("resumed", &[1, 2], Some(100));
-    let answers =
-        [("fix.1000.0", 1), ("fix.2000.0", 100)].map(|(job, rows)| commit(&mut catalog, job, rows));
-    let has_failed = |it: &JobAnswer| matches!(it, JobAnswer::Recorded(Outcome::Conflicted { .. }));
-    assert!(!answers.iter().any(has_failed), "known issue");
+    for job in ["resumed.1000.0", "resumed.2000.0"] {
+        assert_eq!(commit(&mut catalog, job, 100), committed(100));
+    }
+    assert_eq!(release(&mut catalog, "fix", &[(1, 1)]), (200, 2));
+    assert_eq!(release(&mut catalog, "fix", &[(1, 1), (2, 100)]), (200, 102));
+    for (job, rows) in [("fix.1000.0", 1), ("fix.2000.0", 100)] {
+        assert_eq!(commit(&mut catalog, job, rows), committed(rows));
+    }
 }

@@ -15,7 +15,7 @@ use rebundle_columnar::{Input, Scan, ScanOptions, scan_schema};
 use rebundle_digest::RowHasher;
 use rebundle_model::checks::CheckRows;
 use rebundle_model::diff::{Diff, DiffRows, SampleRows, changes_of_sign};
-use rebundle_model::schema::Columns;
+use rebundle_model::schema::{Column, Columns};
 use rebundle_model::table::SourceFile;
 use rebundle_model::worker_link::Failure;
 use rebundle_model::{BlockSet, Problem};
@@ -104,9 +104,14 @@ impl Reader<'_> {
 
     pub async fn diff(&self, question: DiffRows) -> anyhow::Result<Diff> {
         let mut diff = Diff::default();
-        let signs = changes_of_sign(&question.held_columns, &question.checks.columns);
+        let mut columns = question.checks.columns.clone();
+        // Rows of nothing but stamps can only be told apart by those.
+        if columns.len() > question.stamps.len() {
+            columns.retain(|it| !question.stamps.contains(&it.name));
+        }
+        let signs = changes_of_sign(&question.held_columns, &columns);
         if question.held != question.new || !signs.is_empty() {
-            self.compare(&question, signs, &mut diff).await.map_err(problem)?;
+            self.compare(&question, (columns, signs), &mut diff).await.map_err(problem)?;
         }
         diff.bundles_changed = u64::from(diff.added + diff.removed > 0);
         let DiffRows { checks, new, .. } = question;
@@ -121,11 +126,11 @@ impl Reader<'_> {
     async fn compare(
         &self,
         question: &DiffRows,
-        signs: Vec<Vec<usize>>,
+        (columns, signs): (Vec<Column>, Vec<Vec<usize>>),
         diff: &mut Diff,
     ) -> Result<(), Fault> {
-        let DiffRows { checks, held, new, samples_added, samples_removed, .. } = question;
-        let Key { hasher, schema } = Key::of(checks.columns.clone())?;
+        let DiffRows { held, new, samples_added, samples_removed, .. } = question;
+        let Key { hasher, schema } = Key::of(columns)?;
         let all = Compared { hasher, schema, signs };
         for share in Share::all((rows(held) + rows(new)) * 2 * BYTES_PER_HASH, self.memory) {
             let mut surplus = Surplus::default();
@@ -184,7 +189,7 @@ impl Reader<'_> {
     }
 }
 
-/// All columns of a diff's rows.
+/// The columns that a diff compares.
 pub struct Compared {
     pub hasher: RowHasher,
     pub schema: SchemaRef,

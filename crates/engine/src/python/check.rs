@@ -211,6 +211,7 @@ pub async fn check(
     });
     Ok(Checked {
         reads_clock: select.is_some_and(|it| it.calls_clock()),
+        stamps: Box::default(),
         preview: found.preview.iter().map(in_order).collect(),
         columns,
         splitting,

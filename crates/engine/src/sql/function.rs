@@ -37,6 +37,8 @@ const MAX_EXPLAIN_LINE_CHARS: usize = 2000;
 pub struct SqlFunction {
     pub output: SchemaRef,
     pub kinds: OutputKinds,
+    /// The places of the output columns that only stamp `now()`.
+    pub stamps: Vec<usize>,
     pub splitting: Splitting,
     /// Only a Python function's `SOURCE` is held to that of the files.
     pub order: Order,
@@ -121,6 +123,7 @@ impl Executor {
 pub struct Planned {
     pub plan: LogicalPlan,
     kinds: OutputKinds,
+    stamps: Vec<usize>,
     pub session: SessionState,
     /// Of the sources.
     pub schemas: Vec<SchemaRef>,
@@ -150,8 +153,9 @@ impl Planned {
         }
         let session = select.session(config(), runtime, &function.abis, now)?;
         let (plan, kinds) = select.plan(&session, &tables).await?;
+        let stamps = rebundle_sql::stamps(&plan);
         let plan = whole.assign(session.optimize(&plan).map_err(problem)?, sources)?;
-        Ok(Self { plan, kinds, session, schemas })
+        Ok(Self { plan, kinds, stamps, session, schemas })
     }
 }
 
@@ -166,7 +170,7 @@ impl SqlFunction {
         ties: Ties,
         runtime: &RuntimeEnv,
     ) -> Result<Self, Problem> {
-        let Planned { plan, kinds, session, schemas } =
+        let Planned { plan, kinds, stamps, session, schemas } =
             Planned::new(function, sources, whole, now, runtime).await?;
         rebundle_sql::try_calls(&plan, &session).map_err(problem)?;
         let output = Arc::clone(plan.schema().inner());
@@ -219,6 +223,7 @@ impl SqlFunction {
         Ok(Self {
             output,
             kinds,
+            stamps,
             splitting,
             order,
             lock,

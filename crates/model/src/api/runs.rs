@@ -322,6 +322,10 @@ pub struct RunStatus {
     pub rows_before: Option<u64>,
     /// The rows that it would have left, if it failed for want of `allow_shrink`.
     pub rows_refused: Option<u64>,
+    /// Bundles beyond its sources' end, which a reorg has orphaned. It removes them once it is done, and
+    /// a diff counts them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub orphaned: Option<crate::catalog_link::Orphaned>,
     /// Pending bundles that are computed, and wait until the run has made a tenth of `rows_before`.
     #[serde(default)]
     pub held_back: u64,

@@ -11,7 +11,8 @@ use crate::output::{self, counted, note, number};
 
 pub fn describe(status: &RunStatus, diff: &Diff) -> String {
     let Diff { samples: Samples { added, removed }, .. } = diff;
-    let changed = format!("{} of {}", number(diff.bundles_changed), number(status.counts.total));
+    let bundles = status.counts.total + status.orphaned.map_or(0, |it| it.bundles);
+    let changed = format!("{} of {}", number(diff.bundles_changed), number(bundles));
     let mut facts = vec![
         ("rows added", number(diff.added)),
         ("rows removed", number(diff.removed)),

@@ -298,6 +298,12 @@ fn conclude(status: &RunStatus) -> Result<(), Exit> {
     if status.diff.is_some() {
         return super::diff::conclude(status);
     }
+    if let Some(orphaned) = status.orphaned.filter(|_| status.state == RunState::Done) {
+        let (bundles, rows) = (counted(orphaned.bundles, "bundle"), counted(orphaned.rows, "row"));
+        note(format_args!(
+            "Removed {bundles} with {rows}, beyond where its sources end since a reorg"
+        ));
+    }
     if let Some((before, after)) = status.rows_before.zip(status.rows_refused) {
         let message = format!(
             "run {run} failed: it would lose nine tenths of the rows in its blocks, so `{}` is as it was",

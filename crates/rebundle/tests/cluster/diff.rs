@@ -150,3 +150,43 @@ fn a_diff_leaves_nothing_in_the_store() {
     let memos = store.list(None).try_any(async |it| it.location.as_ref().contains("/memos/"));
     assert!(!cluster.block_on(memos).unwrap());
 }
+
+#[test]
+fn a_diff_leaves_out_the_columns_that_only_stamp_the_time() {
+    let cluster = with_numbers("", 3);
+    let stamped = "select block_number, n, current_timestamp as at from numbers";
+    // Each row holds the time in its own way, so the last two change with it.
+    for (table, (sql, changed)) in [
+        (stamped, 0),
+        (&format!("with final as ({stamped}) select * from final where n >= 0"), 0),
+        (&format!("{stamped} union all {stamped}"), 0),
+        ("select block_number, n, cast(now() as text) || '!' as at from numbers", 0),
+        ("select block_number, sum(n) as n, now() as at from numbers group by 1", 0),
+        ("select block_number % 7 as k, sum(n) as n, now() as at from numbers group by 1", 0),
+        ("select block_number, n, case when n < 4 then now() end as at from numbers", 4),
+        ("select block_number, n, cast(now() as text) || n as at from numbers", 30),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        cluster.write("f.sql", sql);
+        cluster.ok(&format!("run f.sql --into t{table}"));
+        assert_eq!(counts(&diff(&cluster, sql, &format!("t{table}")))[..2], [changed; 2], "{sql}");
+    }
+    let edited = stamped.replace(" n,", " nullif(n, 10) as n,");
+    assert_eq!(counts(&diff(&cluster, &edited, "t0")), [1, 1, 1]);
+}
+
+#[test]
+fn a_diff_and_its_run_count_the_bundles_that_a_reorg_has_orphaned() {
+    let cluster = with_numbers("", 4);
+    cluster.ok("run double.sql --into t");
+    std::fs::create_dir(cluster.path("none")).unwrap();
+    cluster.ok("import numbers none --from-block 2000 --replace");
+    assert_eq!(counts(&diff(&cluster, DOUBLE, "t --blocks 0:2000")), [0, 0, 0]);
+    assert_eq!(counts(&diff(&cluster, DOUBLE, "t --id d")), [0, 20, 2]);
+    assert!(cluster.ok("wait d").stdout.contains("2 of 4"));
+    cluster.ok("run double.sql --into t").says("Removed 2 bundles with 20 rows");
+    assert_eq!(cluster.numbers("t"), numbers(0..2, |n| n * 2));
+    assert_eq!(counts(&diff(&cluster, DOUBLE, "t")), [0, 0, 0]);
+}

@@ -83,6 +83,7 @@ impl Scheduler {
 
     pub(crate) fn end_if_finished(&mut self, id: &RunId) {
         self.ask_for_release(id);
+        self.start_older_runs(id);
         self.begin_recheck(id);
         let run = &self.runs[id];
         let has_work = run.is_working() && run.unsealed() > 0;
@@ -244,6 +245,8 @@ impl Scheduler {
         let mut header = self.ended.remove(id).expect("a held run stays");
         assert!(!header.closing, "{id} began closing while it was being resumed");
         (header.summary, header.stop, header.started) = (None, None, false);
+        // An older run may have filled its range while it was stopped.
+        header.guarded |= header.was_released;
         self.forgive_panics(id);
         self.out.count(Rare::Resumed);
         self.out.write(header.record(Order::Resume));

@@ -88,6 +88,7 @@ impl Run {
         let held: Vec<SourceFile> = self.inputs.iter().flat_map(|it| it.compared(bundle)).collect();
         Inspection::from(DiffRows {
             checks,
+            stamps: self.function().map(|it| it.stamps.clone()).unwrap_or_default(),
             new: if self.is_unchanged(bundle) { held.clone() } else { new },
             held,
             held_columns: self.compared_columns().to_vec(),

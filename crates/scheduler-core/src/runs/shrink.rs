@@ -3,6 +3,8 @@
 //!
 //! They keep their results and stay unsealed, so the table is as it was, and a takeover or a resume
 //! finds them like any other results. The scheduler only chooses when to ask.
+//!
+//! An older run that resumes can fill the range after that. The rest of the jobs are then held back again.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -98,11 +100,23 @@ impl Run {
     }
 
     fn seems_to_shrink(&self) -> bool {
-        let after = self.held_back.rows.saturating_sub(self.held_back.overtaken_rows);
+        let after = (self.rows + self.held_back.rows).saturating_sub(self.held_back.overtaken_rows);
         RowCount { before: self.rows_before().unwrap_or(0), after }.shrinks()
             && !self
                 .spot_check()
                 .is_some_and(|it| it.passes(|at| self.held_back.jobs.get(&at).copied()))
+    }
+
+    /// Whether commits that its first release let go are still on their way.
+    fn is_draining(&self) -> bool {
+        self.header.was_released && self.sealed > 0
+    }
+
+    /// Whether it may add rows where the `newer` run is to replace them.
+    fn is_beneath(&self, newer: &Self) -> bool {
+        is_older(&self.header, &newer.header)
+            && self.header.summary.is_none()
+            && self.spec.bundles.intersects(&newer.spec.bundles)
     }
 
     pub fn spot_check(&self) -> Option<&SpotCheck> {
@@ -153,11 +167,34 @@ impl Scheduler {
     }
 
     fn has_older_run_at_work(&self, run: &Run) -> bool {
-        self.runs.values().any(|other| {
-            is_older(&other.header, &run.header)
-                && other.header.summary.is_none()
-                && other.spec.bundles.intersects(&run.spec.bundles)
-        })
+        self.runs.values().any(|other| other.is_beneath(run))
+    }
+
+    /// For a run that is about to start. The released runs above it are guarded again, and it may
+    /// start once their sealed jobs have settled. Those would be judged one by one against its rows.
+    pub(super) fn guard_newer_runs(&mut self, id: &RunId) -> bool {
+        let older = &self.runs[id];
+        let above = self.runs.values().filter(|it| it.header.was_released && older.is_beneath(it));
+        let mut may_start = true;
+        for id in above.map(|it| it.id().clone()).collect_vec() {
+            let run = self.runs.get_mut(&id).expect("it was just there");
+            if !run.header.guarded && run.unsealed() > 0 {
+                self.out.count(Rare::GuardedAgain);
+                run.header.guarded = true;
+                self.out.write(run.header.save());
+            }
+            may_start &= !run.is_draining();
+        }
+        may_start
+    }
+
+    pub(super) fn start_older_runs(&mut self, id: &RunId) {
+        let Some(run) = self.runs.get(id).filter(|it| it.header.was_released && it.sealed == 0)
+        else {
+            return;
+        };
+        let beneath = self.active.iter().filter(|it| self.runs[*it].is_beneath(run));
+        beneath.cloned().collect_vec().iter().for_each(|it| self.start(it));
     }
 
     /// The runs on its table may have waited for this one to end, and their counts are outdated.
@@ -176,7 +213,7 @@ impl Scheduler {
     /// for that one's end or its own, never for the other alone, which may be queued behind it.
     pub(super) fn ask_for_release(&mut self, id: &RunId) {
         let run = &self.runs[id];
-        if !run.is_working() || run.held_back.len() == 0 {
+        if !run.is_working() || run.held_back.len() == 0 || run.is_draining() {
             return;
         }
         if run.header.awaits_trial {
@@ -202,7 +239,7 @@ impl Scheduler {
         if !count.shrinks() {
             return self.lift_guard(id);
         }
-        run.held_back.overtaken_rows = offer.rows.saturating_sub(count.after);
+        run.held_back.overtaken_rows = (run.rows + offer.rows).saturating_sub(count.after);
         if offer != run.held_back.offer() || !run.has_held_back_all_it_has_left() {
             return self.ask_for_release(id);
         }
@@ -212,17 +249,23 @@ impl Scheduler {
         }
         self.out.count(Rare::ShrinkRefused);
         let RowCount { before, after: rows } = count;
-        let cause =
+        let mut cause =
             format!("the run would leave {rows} of {before} rows, without `--allow-shrink`");
+        let was_released = run.header.was_released;
+        if was_released {
+            cause += "; an older run has filled these blocks since this one began to commit";
+        }
         for bundle in run.held_back.jobs.keys().copied().collect_vec() {
             self.give_up(id, bundle, Failure { cause: cause.clone(), detail: None });
         }
-        self.stop(id, Stop::Shrinks { rows });
+        // That stop says that the table is as it was.
+        if was_released { self.end_if_finished(id) } else { self.stop(id, Stop::Shrinks { rows }) }
     }
 
-    /// In one write with the seals, so no run is ever guarded with a manifest of files.
+    /// In one write with the seals, so no run has a manifest of files before its release.
     pub(super) fn lift_guard(&mut self, id: &RunId) {
         let run = self.runs.get_mut(id).expect("only an unfinished run seals");
+        run.header.was_released |= run.header.guarded;
         (run.header.guarded, run.header.awaits_trial) = (false, false);
         self.out.write(run.header.save());
         for bundle in std::mem::take(&mut run.held_back).jobs.into_keys() {

@@ -32,6 +32,7 @@ impl Scheduler {
             || run.seat.is_some()
             || run.to_restore.is_some()
             || self.fail_if_it_panics(id)
+            || !self.guard_newer_runs(id)
         {
             return;
         }

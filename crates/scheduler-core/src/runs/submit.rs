@@ -112,6 +112,7 @@ impl Scheduler {
             last_order: None,
             overtaken: BundleSet::default(),
             guarded: guarded && !is_diff,
+            was_released: false,
             awaits_trial: awaits_trial && !is_diff,
             diff: is_diff.then(Box::default),
             cost: Cost::default(),
@@ -190,6 +191,7 @@ impl Scheduler {
             whole: described.whole,
             staging: described.staging.map(|it| *it),
             columns: checked.columns,
+            stamps: checked.stamps.into(),
             flow: checked.flow,
             columns_read: checked.columns_read,
             now: None,
@@ -362,7 +364,13 @@ impl Scheduler {
                     OpenKind::Repair { of, sources: function.pins().cloned().collect() }
                 }
                 (Purpose::Function(function), None) if header.diff.is_some() => {
+                    let is_target =
+                        |it: &TablePin| function.compared.iter().any(|own| own.id == it.id);
+                    let ask = function.mandate.as_ref().and_then(Mandate::ask);
+                    let ask = ask.filter(|_| !function.sources.iter().any(is_target));
                     OpenKind::Diff(OpenDiff {
+                        sources: function.lineage().0,
+                        asked: ask.map(|it| it.blocks.clone()).unwrap_or_default(),
                         pins: function.pins().cloned().collect(),
                         compared: function.compared.as_ref().map(|it| it.id),
                         columns: function.columns.clone(),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use rebundle_model::api::runs::{Counts, ErrorGroup, Redo, RunState, RunStatus, Work};
-use rebundle_model::catalog_link::{Opened, RequestId};
+use rebundle_model::catalog_link::{Opened, Orphaned, RequestId};
 use rebundle_model::chains::Clearance;
 use rebundle_model::checks::Checks;
 use rebundle_model::diff::Diff;
@@ -76,6 +76,9 @@ pub(crate) struct Header {
     /// It may seal no files until the catalog has released it.
     #[serde(default)]
     pub guarded: bool,
+    /// The catalog has released it once. It is guarded again if an older run may have added rows since.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub was_released: bool,
     /// Nor until its watched bundles have passed their trial.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub awaits_trial: bool,
@@ -205,6 +208,9 @@ pub(crate) struct FunctionSpec {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub staging: Option<Staging>,
     pub columns: Vec<Column>,
+    /// As in its [check](rebundle_model::slot_link::Checked).
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub stamps: Vec<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub flow: Option<Flow>,
     #[serde(default, skip_serializing_if = "ColumnsRead::is_empty")]
@@ -380,6 +386,11 @@ impl Header {
     /// The status as far as the header tells it, which is all of it once the run has ended.
     pub fn status(&self) -> Option<RunStatus> {
         let summary = self.summary.as_ref();
+        let orphaned = self.opened.as_ref()?.orphaned;
+        let mut diff = self.diff.clone();
+        if let Some((diff, Orphaned { bundles, rows })) = diff.as_mut().zip(orphaned) {
+            diff.merge(Diff { removed: rows, bundles_changed: bundles, ..Diff::default() });
+        }
         Some(RunStatus {
             run: self.run.clone(),
             state: summary.map_or(RunState::Running, |summary| summary.state.into()),
@@ -389,7 +400,8 @@ impl Header {
             digest: self.digest.clone(),
             restores: self.restores,
             repairs: self.repairs.clone(),
-            diff: self.diff.clone(),
+            diff,
+            orphaned,
             counts: summary.map(|summary| summary.counts.into()).unwrap_or_default(),
             unchanged: summary.map_or(0, |summary| summary.unchanged),
             skipped: self.skipped,

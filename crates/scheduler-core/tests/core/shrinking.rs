@@ -242,3 +242,25 @@ fn a_large_rerun_commits_after_a_spot_check_unless_it_keeps_only_a_tenth() {
     let held_back = world.count(Rare::HeldBack) - before;
     assert!(held_back < BUNDLES / 30, "{held_back} were held back");
 }
+
+#[test]
+fn a_released_run_is_judged_whole_again_if_an_older_one_fills_its_range_meanwhile() {
+    // The newer run has rows in its first bundles, and for a sound one in its last too.
+    for (last, is_sound) in [(40, false), (30, true)] {
+        let mut world = unfilled(move |bundle| bundle < 2 || bundle >= last);
+        world.submit(Ask::new("good").table("t"));
+        world.cancel("good").unwrap();
+        world.wait("good");
+        world.submit(Ask::new("newer").table("t"));
+        world.until(|world| world.status("newer").counts.committed > 0);
+        world.cancel("newer").unwrap();
+        let early = world.wait("newer").counts.committed;
+        assert!(early < 20, "{early} were committed before the older run could fill the rest");
+        world.resume("good").unwrap();
+        world.finish("good");
+        world.resume("newer").unwrap();
+        let RunStatus { state, counts, .. } = world.wait("newer");
+        let due = if is_sound { (RunState::Done, 40) } else { (RunState::Failed, early) };
+        assert_eq!((state, counts.committed), due);
+    }
+}

@@ -10,7 +10,7 @@ use datafusion::sql::sqlparser::ast::{
 use super::Select;
 use crate::visit::visit_expressions;
 
-const CLOCKS: [&str; 5] = ["now", "today", "current_date", "current_time", "current_timestamp"];
+pub const CLOCKS: [&str; 5] = ["now", "today", "current_date", "current_time", "current_timestamp"];
 
 impl Select {
     /// Whether it does more with `now()` and the like than stamp its output.

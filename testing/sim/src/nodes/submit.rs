@@ -253,6 +253,7 @@ pub(super) fn checked_run(
             lock: None,
             explain: String::new(),
             reads_clock: false,
+            stamps: Box::default(),
             hashes: Default::default(),
             read_share: 1.0,
             extends: Vec::new(),

@@ -107,6 +107,7 @@ impl Oracle {
     pub fn cannot_finish(&self, id: &RunId) -> bool {
         self.runs[id].open.bundles.iter().any(|bundle| self.is_doomed(id, bundle))
             || self.may_be_refused_for_shrinking(id)
+            || self.may_be_refused_the_rest(id)
     }
 
     /// The limits of admission hold.
@@ -227,7 +228,8 @@ impl Oracle {
                     || matches!(outcome, Some(Outcome::Unverified { .. }))
                     || self.excused.contains(&(job.run.clone(), job.bundle))
                     || self.own_panics.get(&job.run).is_some_and(|it| *it >= 2)
-                    || self.may_be_refused_for_shrinking(&job.run),
+                    || self.may_be_refused_for_shrinking(&job.run)
+                    || self.may_be_refused_the_rest(&job.run),
                 Promise::Progress,
             ),
         };

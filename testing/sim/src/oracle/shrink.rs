@@ -21,6 +21,10 @@ pub(super) struct Stake {
     /// All the rows that it makes, but for bundles that were a newer run's when it opened.
     makes: u64,
     replaced: u64,
+    /// The rows that its swaps have put in.
+    swapped_in: u64,
+    /// The most that it has had at stake, with what it had replaced by then.
+    peak: u64,
     /// An older run has put rows in its range since it opened.
     is_outgrown: bool,
 }
@@ -49,16 +53,24 @@ impl Oracle {
 
     /// After each of the catalog's writes, and before its swaps for the runs that it opens.
     pub(super) fn note_rows_at_stake(&mut self) {
-        let unsettled = self.runs.iter().filter(|(id, run)| {
-            Self::is_guarded(run) && !run.is_closed && !self.released.contains(id)
-        });
+        let unsettled = self.runs.iter().filter(|(_, run)| Self::is_guarded(run) && !run.is_closed);
         let stakes = unsettled.map(|(id, run)| (id.clone(), self.rows_at_stake(run)));
         for (id, rows) in stakes.collect_vec() {
-            if let Some(Stake { seen, .. }) = self.stakes.get_mut(&id) {
-                *seen = rows.min(*seen.start())..=rows.max(*seen.end());
+            if let Some(Stake { seen, peak, replaced, .. }) = self.stakes.get_mut(&id) {
+                *peak = (*peak).max(*replaced + rows);
+                if !self.released.contains(&id) {
+                    *seen = rows.min(*seen.start())..=rows.max(*seen.end());
+                }
             } else {
                 let (seen, makes) = (rows..=rows, self.rows_that_could_land(&self.runs[&id]));
-                let stake = Stake { seen, makes, replaced: 0, is_outgrown: false };
+                let stake = Stake {
+                    seen,
+                    makes,
+                    replaced: 0,
+                    swapped_in: 0,
+                    peak: rows,
+                    is_outgrown: false,
+                };
                 self.stakes.insert(id, stake);
             }
         }
@@ -77,6 +89,7 @@ impl Oracle {
         }
         let Some(stake) = self.stakes.get_mut(&job.run) else { return Ok(()) };
         stake.replaced += replaced;
+        stake.swapped_in += rows;
         ensure!(
             stake.replaced == 0 || stake.makes * 10 > stake.replaced,
             Promise::Shrink,
@@ -143,6 +156,14 @@ impl Oracle {
         }
         let (before, after) = (*self.stake(id).end(), self.rows_that_could_land(run));
         before > 0 && after * 10 <= before
+    }
+
+    /// Whether the rest of a released run may be failed, since an older one has filled its range.
+    pub(super) fn may_be_refused_the_rest(&self, id: &RunId) -> bool {
+        self.stakes.get(id).is_some_and(|it| {
+            let after = it.swapped_in + self.rows_that_could_land(&self.runs[id]);
+            it.is_outgrown && it.peak > 0 && after * 10 <= it.peak
+        })
     }
 
     pub(super) fn check_refusal_to_shrink(&self, status: &RunStatus) -> Verdict {

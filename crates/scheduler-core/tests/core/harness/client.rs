@@ -229,6 +229,7 @@ impl World {
             lock: None,
             explain: String::new(),
             reads_clock: false,
+            stamps: Box::default(),
             hashes: Default::default(),
             read_share: 1.0,
             extends: Vec::new(),

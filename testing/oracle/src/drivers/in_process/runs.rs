@@ -140,6 +140,7 @@ impl Cluster {
             lock: None,
             explain: String::new(),
             reads_clock: false,
+            stamps: Box::default(),
             hashes: Default::default(),
             read_share: 1.0,
             extends: Vec::new(),
