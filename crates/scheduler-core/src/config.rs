@@ -28,7 +28,6 @@ pub struct Config {
     #[cfg(feature = "sabotage")]
     pub sabotage: Option<Sabotage>,
     /// Called after each step of a run, with the place of that step, so that a test can panic there.
-    #[cfg(feature = "sabotage")]
     pub poison: Option<fn(&rebundle_model::RunId, &'static std::panic::Location<'static>)>,
 }
 
@@ -48,7 +47,6 @@ impl Default for Config {
             bundles_per_step: None,
             #[cfg(feature = "sabotage")]
             sabotage: None,
-            #[cfg(feature = "sabotage")]
             poison: None,
         }
     }

@@ -84,11 +84,10 @@ impl Scheduler {
     }
 
     /// A panic in `step` counts against `run`.
-    #[cfg_attr(feature = "sabotage", track_caller)]
+    #[track_caller]
     pub(crate) fn for_run<T>(&mut self, run: RunId, step: impl FnOnce(&mut Self) -> T) -> T {
         let outer = self.panics.stepping.replace(run);
         let done = step(self);
-        #[cfg(feature = "sabotage")]
         if let Some(run) = &self.panics.stepping {
             self.poison(run);
         }
@@ -96,7 +95,6 @@ impl Scheduler {
         done
     }
 
-    #[cfg(feature = "sabotage")]
     #[track_caller]
     pub(crate) fn poison(&self, run: &RunId) {
         if let Some(poison) = self.config.poison {

@@ -28,7 +28,6 @@ impl Scheduler {
         self.fleet.add_task(id, task, self.awake);
         for job in &jobs {
             self.add_lease(id, job, span);
-            #[cfg(feature = "sabotage")]
             self.poison(&job.run);
             self.runs.entry(job.run.clone()).and_modify(|run| run.job_mut(bundle).attempts += 1);
         }
