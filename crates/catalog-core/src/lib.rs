@@ -33,6 +33,7 @@ pub use guards::{chains, checks, columns, erasure, redo};
 pub use lineage::{arms, coverage, inputs};
 pub use machine::{Catalog, rehearse};
 pub use messages::{Action, CheckId, Event, Peer};
+pub use state::doubts::{Doubts, Renewal};
 pub use state::long_reads::{LongRead, LongReadResult, RECORDS_PER_TURN};
 pub use state::notes::{Note, Rare};
 pub use state::retractions::{PresentFiles, Retraction};

@@ -12,10 +12,9 @@ mod retraction;
 use std::collections::HashMap;
 
 use rebundle_catalog_core::censuses::{self, CensusId};
-use rebundle_catalog_core::chains::{Renewal, find_revision};
 use rebundle_catalog_core::records::Table;
 use rebundle_catalog_core::{
-    Command, Edit, PagedImport, Records, Result, block_hashes, read, restore,
+    Command, Edit, PagedImport, Records, Renewal, Result, block_hashes, read, restore,
 };
 use rebundle_model::api::drafts::{Draft, DraftRequest};
 use rebundle_model::api::tables::{Import, ImportFlags};
@@ -24,7 +23,7 @@ use rebundle_model::inspection::{
     Abridged, CheckFooters, CheckImport, DraftImport, FindChecksums, Precheck, PrecheckFiles,
 };
 use rebundle_model::inspection_link::Asker;
-use rebundle_model::{BlockRange, Problem, ProblemKind, TableId, TableName, layout, size};
+use rebundle_model::{Problem, ProblemKind, TableId, TableName, layout, size};
 use rebundle_node::settings::KeyPair;
 use rebundle_node::{Caller, Settings};
 use rebundle_sources::chains::are_shown_by;
@@ -80,8 +79,6 @@ pub async fn check(
     let rehashed =
         hashed.map(|it| block_hashes::with_other_files([it, &import])).unwrap_or_default();
     let in_new_files = block_hashes::in_new_files(&import, previous.as_ref());
-    // The copies of rows before a retraction are among the previous files by now.
-    let replaced = previous.as_ref().map(|it| block_hashes::in_new_files(it, Some(&import)));
     let found = precheck(shared, caller, (&import, previous.as_ref()), flags).await?;
     let import = Abridged::new(import, previous.as_ref());
     let question = CheckImport { import, previous: previous.clone(), flags, found };
@@ -97,8 +94,7 @@ pub async fn check(
     let recount =
         Recount { values: crate::likeness::sum(shared, reader.clone(), to_sum).await?, ..recount };
 
-    let (replaced, named) = (replaced.unwrap_or_default(), &recount.vouching.whole);
-    let declared = if flags.replace { named.union(&replaced) } else { named.clone() };
+    let named = recount.vouching.whole.clone();
     let (new_table, coverage) = (TableId(Uuid::new_v4()), import.listing.coverage());
     let (id, census) = (table.as_ref().map_or(new_table, |it| it.id), CensusId(rand::random()));
     let source = (id, table.clone());
@@ -112,64 +108,27 @@ pub async fn check(
     }
     chains::record_hashes(shared, reader.clone(), id, &import, &new, &in_new_files).await?;
     retraction::refuse_to_pass_over(shared, (id, name), (&import, &stamps), passed_over).await?;
-    let mut testimony = Default::default();
+    let mut renewal = Renewal::default();
     if let Some((table, old)) = source.1.as_ref().zip(unretracted.as_ref().or(previous.as_ref())) {
-        let (versions, mut again) =
-            (Versions { table, old, new: &import, stamps: &stamps }, replaced.clone());
-        if let Some(start) = flags.from_block {
-            if !may_lose_blocks {
-                retraction::refuse_repeat_in_other_files(shared, caller, &versions, start).await?;
-                let previous = table.clone();
-                let find = move |it: &dyn Records| {
-                    Ok((
-                        block_hashes::refuse_short_overlap(it, &previous, &changed, flags)?,
-                        changed,
-                    ))
-                };
-                let overlap;
-                (overlap, changed) = stored::read(&shared.state, find).await?;
-                lost_values::refuse(shared, caller, &versions, overlap).await?;
-            }
-            again = BlockRange { start, end: u64::MAX }.into();
-        }
-        let (witnesses, divergence) =
-            versions.hear(shared, caller, &again, retraction.is_some()).await?;
-        let (mut ends, mut mismatches) = (None, Default::default());
-        if let Some(it) = &mut retraction {
-            mismatches = versions.mismatches(shared, caller, &witnesses, &again).await?;
-            it.same_until = divergence.same_until(&again, &old.listing.coverage().known);
-        } else {
-            ends = versions.compare_ends(shared, caller, &again).await?;
-        }
-        let previous = table.clone();
-        let covered = import.listing.coverage().blocks;
-        let find = move |it: &dyn Records| {
-            if retraction.is_none() {
-                retraction = block_hashes::find_reorg(it, &previous, (&covered, &mut changed))?;
-            }
-            let renewal = Renewal {
-                retraction: retraction.as_ref(),
-                replaced,
-                declared,
-                divergence,
-                mismatches,
-                end: covered.end(),
-                counts: changed.iter().map(|it| (it.bundle, &it.census.rows)).collect(),
+        let versions = Versions { table, old, new: &import, stamps: &stamps };
+        if let Some(start) = flags.from_block.filter(|_| !may_lose_blocks) {
+            retraction::refuse_repeat_in_other_files(shared, caller, &versions, start).await?;
+            let previous = table.clone();
+            let find = move |it: &dyn Records| {
+                Ok((block_hashes::refuse_short_overlap(it, &previous, &changed, flags)?, changed))
             };
-            let testimony = witnesses.testimony(it, &previous, renewal)?;
-            if let Some(ends) = ends.filter(|_| retraction.is_none()) {
-                let censuses = changed.iter_mut().map(|it| (it.bundle, &mut it.census));
-                retraction = find_revision(it, &previous, (&again, ends), censuses)?;
-            }
-            Ok((testimony, retraction, changed))
-        };
-        (testimony, retraction, changed) = stored::read(&shared.state, find).await?;
+            let overlap;
+            (overlap, changed) = stored::read(&shared.state, find).await?;
+            lost_values::refuse(shared, caller, &versions, overlap).await?;
+        }
+        (renewal, changed) =
+            versions.renewal(shared, caller, (&mut retraction, named), changed).await?;
     }
     let (version, change) = ((&import, &stamps), (in_new_files, flags));
     chains::refuse_discontinuity(shared, reader, source, version, change).await?;
     shared.inbox.commands(censuses::batches(id, changed)).await?;
     let mut import = Box::new(tokio::task::block_in_place(|| PagedImport::new(import))?);
-    (import.pending, import.retraction, import.testimony) = (pending, retraction, testimony);
+    (import.pending, import.retraction, import.renewal) = (pending, retraction, renewal);
     Ok(Edit::Import {
         name: name.clone(),
         import,

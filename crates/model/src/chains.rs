@@ -269,8 +269,14 @@ pub enum Evidence {
     Name,
     /// They agree on no block, but share no more than a reorg can have changed.
     FewHashes,
-    /// The first has taken a reorg, and the second has rows from before it.
+    /// The second is a table that was made before a reorg which the first has.
     Reorg,
+    /// The first has taken a reorg from the first of these `blocks`, and the second's import has not.
+    Doubt {
+        blocks: BlockRange,
+        /// Both have imported them again, but a column that they share shows two forks.
+        is_disputed: bool,
+    },
 }
 
 impl Fork {
@@ -280,22 +286,25 @@ impl Fork {
 
     pub fn way_on(&self) -> String {
         let InputName { import, table } = &self.inputs[1];
-        if let Some(blocks @ BlockRange { start, .. }) =
-            self.blocks.hull().filter(|_| self.evidence == Evidence::Reorg)
-        {
-            if *import == self.inputs[0].import && import != table {
-                return format!("first `rebundle refresh {table}`");
+        match self.evidence {
+            Evidence::Reorg => return format!("first `rebundle refresh {table}`"),
+            Evidence::Doubt { blocks, is_disputed } => {
+                let then = match import == table {
+                    true => String::new(),
+                    false => format!(", and then `rebundle refresh {table}`"),
+                };
+                let case = match is_disputed {
+                    true => "both are of the present fork",
+                    false => "it was on the new fork all along",
+                };
+                let start = blocks.start;
+                return format!(
+                    "extract `{import}` again from block {start}, and run `rebundle import {import} PATH \
+                     --from-block {start}`{then}. If {case}, repeat its import with `--blocks` that \
+                     include {blocks}"
+                );
             }
-            let then = if import == table {
-                String::new()
-            } else {
-                format!(", and then `rebundle refresh {table}`")
-            };
-            return format!(
-                "unless `{import}` has taken that reorg, extract it again and import it with \
-                 `--from-block {start}`{then}. If it was on the new fork all along, repeat its import with \
-                 `--blocks` that include {blocks}"
-            );
+            Evidence::Hashes | Evidence::Name | Evidence::FewHashes => {}
         }
         let or = ". If they are of two chains, pass `--allow-other-chain`";
         format!(
@@ -309,7 +318,8 @@ impl Fork {
         let (inputs, blocks) =
             (self.inputs.iter().join(" and "), list_ranges(self.blocks.ranges()));
         let cause = match self.evidence {
-            Evidence::Reorg => "only the first has taken a reorg of",
+            Evidence::Doubt { is_disputed: true, .. } => "a column that both have differs in",
+            Evidence::Reorg | Evidence::Doubt { .. } => "only the first has taken a reorg of",
             Evidence::Hashes | Evidence::Name | Evidence::FewHashes => {
                 "their block hashes differ in"
             }

@@ -13,11 +13,11 @@ use crate::commands::{declare, reservations, tables};
 use crate::guards::{checks, revisions};
 use crate::lineage::{coverage, inputs};
 use crate::state::censuses::Stamps;
+use crate::state::doubts::Renewal;
 use crate::state::listings::Tree;
 use crate::state::records::{EditKind, LoggedEdit, Retired, Table, TableKind};
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
-use crate::state::witnesses::Testimony;
 use crate::state::{keys, load, succession};
 use crate::{PagedImport, Records, Result};
 
@@ -188,7 +188,7 @@ pub(crate) fn restore(
                 pending: None,
                 request: None,
                 retraction: None,
-                testimony: Testimony::default(),
+                renewal: Renewal::default(),
             };
             let stamps = &Stamps::load(txn, table.id, before)?;
             let table =

@@ -15,15 +15,16 @@ use rebundle_model::{
 
 use crate::commands::{late_counts, pending_censuses, reservations, uploads};
 use crate::guards::{checks, publishing, revisions};
+use crate::lineage::doubts;
 use crate::lineage::{arms, coverage, half_rewritten, stale};
 use crate::state::censuses::{CensusId, Stamps, Trust};
+use crate::state::doubts::Renewal;
 use crate::state::listings::{PageRef, Tree};
 use crate::state::provenance::Holes;
 use crate::state::records::{Retired, Run, StepKind, Table, TableKind, Totals};
 use crate::state::retractions::{Retraction, Retractions};
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
-use crate::state::witnesses::Testimony;
 use crate::state::{keys, load, summaries};
 use crate::{Records, Result};
 
@@ -44,7 +45,7 @@ pub struct PagedImport {
     /// A fingerprint of the request, by which [`left_by`] knows a repeat.
     pub request: Option<u128>,
     pub retraction: Option<Retraction>,
-    pub testimony: Testimony,
+    pub renewal: Renewal,
 }
 
 impl PagedImport {
@@ -73,7 +74,7 @@ impl PagedImport {
             pending: None,
             request: None,
             retraction: None,
-            testimony: Testimony::default(),
+            renewal: Renewal::default(),
         })
     }
 }
@@ -116,8 +117,6 @@ pub fn import(
                 && Tree::of_version(txn, old.id, old.version)?.root == import.files.root
                 && coverage::of_import(txn, old.id, old.version)? == import.coverage
                 && !(is_first_try && retracted.is_some())
-                // Only a version can pass the doubt on to the other source.
-                && !(is_current && import.testimony.has_dispute())
                 && is_stamped_alike(
                     &Stamps::load(txn, old.id, old.version)?,
                     stamps,
@@ -128,7 +127,7 @@ pub fn import(
             offers.retain(|offer| import.uploads.contains(&offer.digest));
             uploads::withdraw(txn, &offers)?;
             if is_current {
-                import.testimony.clear(txn, old)?;
+                doubts::renew(txn, old, &import.renewal)?;
                 note_request(txn, old, import);
             }
             return Ok(old.clone());
@@ -180,7 +179,7 @@ pub fn import(
         all.push(retraction, table.version);
         txn.put(keys::retractions(table.id), &all);
     }
-    import.testimony.record(txn, &table)?;
+    doubts::renew(txn, &table, &import.renewal)?;
     note_request(txn, &table, import);
     late_counts::store_stamps(txn, &table, stamps)?;
     uploads::list(txn, &table, table.version, &import.files)?;

@@ -23,7 +23,6 @@ use crate::state::retractions::{Retraction, Retractions};
 use crate::state::store::Typed;
 use crate::state::summaries::Extent;
 use crate::state::txn::Txn;
-use crate::state::witnesses::Witnessed;
 use crate::state::{keys, listings, marks, summaries};
 use crate::{Records, Result};
 
@@ -122,7 +121,7 @@ pub(crate) fn mark_import(txn: &mut Txn, old: &Table, new: &Table) -> Result<()>
 
 /// For a source whose current version has just the files of `earlier`.
 pub(crate) fn mark_as(txn: &mut Txn, table: &Table, earlier: TableVersion) -> Result<()> {
-    Witnessed::undo_after(txn, table.id, earlier)?;
+    super::doubts::restore(txn, table.id, earlier)?;
     Retractions::undo_after(txn, table, earlier)?;
     txn.put(keys::last_withdrawal(table.id), &table.version.0);
     ingredients::note_restore(txn, table, earlier)?;

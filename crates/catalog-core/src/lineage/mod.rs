@@ -8,6 +8,7 @@ pub mod asks;
 pub mod chains;
 pub mod copies;
 pub mod coverage;
+pub(crate) mod doubts;
 pub mod givers;
 pub mod half_rewritten;
 pub mod history;

@@ -20,6 +20,7 @@ use rebundle_model::{
 
 use crate::state::censuses::{CensusId, PendingCensus, StampsRecord, Uncounted};
 use crate::state::chains::ChainIndex;
+use crate::state::doubts::Doubts;
 use crate::state::ingredients::Ingredients;
 use crate::state::listings::{Page, PageRef, PageUse};
 use crate::state::marks::MarksRecord;
@@ -32,7 +33,6 @@ use crate::state::remakes::{LastRemakes, Remake};
 use crate::state::retractions::Retractions;
 use crate::state::succession::Successor;
 use crate::state::summaries::RangeSummary;
-use crate::state::witnesses::Witnessed;
 use crate::state::writers::{Application, Writer};
 
 pub struct Key<T>(String, PhantomData<T>);
@@ -281,7 +281,7 @@ pub fn last_withdrawal(import: TableId) -> Key<u64> {
 }
 
 /// Outside [`contents`], so that it is not purged.
-pub fn witnessed(import: TableId) -> Key<Witnessed> {
+pub fn doubts(import: TableId) -> Key<Doubts> {
     key(format!("witnessed/{import}"))
 }
 

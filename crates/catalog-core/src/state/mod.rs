@@ -3,6 +3,7 @@
 pub mod ancestry;
 pub mod censuses;
 pub mod chains;
+pub mod doubts;
 pub mod ingredients;
 pub mod keys;
 pub mod listings;
@@ -23,5 +24,4 @@ pub mod thresholds;
 pub mod txn;
 pub mod versioned;
 pub mod versions;
-pub mod witnesses;
 pub mod writers;

@@ -20,6 +20,7 @@ use rebundle_model::{BundleSet, RunId, RunSeq, TableId, UnixMillis, stored_recor
 
 use crate::state::censuses::{PendingCensus, StampsRecord, Uncounted};
 use crate::state::chains::ChainIndex;
+use crate::state::doubts::Doubts;
 use crate::state::ingredients::Ingredients;
 use crate::state::listings::{Page, PageRef, PageUse};
 use crate::state::marks::MarksRecord;
@@ -28,7 +29,6 @@ use crate::state::remakes::{LastRemakes, Remake};
 use crate::state::retractions::Retractions;
 use crate::state::succession::Successor;
 use crate::state::summaries::RangeSummary;
-use crate::state::witnesses::Witnessed;
 use crate::state::writers::{Application, Writer};
 
 pub(crate) use bundles::files_of;
@@ -76,7 +76,7 @@ stored_records![
     Remake,
     Reserved,
     Retractions,
-    Witnessed,
+    Doubts,
     Run,
     RunId,
     RunSeq,

@@ -51,7 +51,8 @@ pub struct Retraction {
     /// Its blocks before this one came again with the same hashes, or else with the same rows.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub same_until: Option<u64>,
-    /// It took none, but these last blocks came again with other rows and no hashes. That may be a reorg, or a correction.
+    /// It took none, but these last blocks came again with other rows and no hashes. Only 0.7.0 recorded that, and
+    /// its censuses count such a retraction.
     #[serde(default, skip_serializing_if = "BlockSet::is_empty")]
     pub revised: BlockSet,
 }
@@ -73,7 +74,7 @@ impl Retraction {
         }
     }
 
-    pub(crate) fn taken(&self) -> BlockSet {
+    pub fn taken(&self) -> BlockSet {
         self.rehashed.clone().unwrap_or_else(|| self.blocks.into())
     }
 

@@ -1,12 +1,12 @@
 //! Whether a source's next version is on another fork: by its block hashes, or else by its rows.
 
-use std::collections::BTreeMap;
 use std::slice::from_ref;
 
-use rebundle_catalog_core::censuses::Stamps;
-use rebundle_catalog_core::chains::Witnesses;
+use rebundle_catalog_core::censuses::{NewCensus, Stamps};
 use rebundle_catalog_core::records::Table;
-use rebundle_catalog_core::{Result, chains};
+use rebundle_catalog_core::{
+    Doubts, Records, Renewal, Result, Retraction, block_hashes, chains, read,
+};
 use rebundle_model::api::tables::Import;
 use rebundle_model::chains::Divergence;
 use rebundle_model::inspection::CompareCopies;
@@ -16,14 +16,16 @@ use rebundle_model::schema::SourceColumn;
 use rebundle_model::table::SourceFile;
 use rebundle_model::{BlockRange, BlockSet, TableId};
 use rebundle_node::Caller;
-use rebundle_sources::columns::{find, is_surely_stamp, merge};
+use rebundle_sources::columns::{find, merge};
 
 use crate::{Shared, stored};
 
 /// One worker reads their rows. Earlier ones count as unread.
 const MAX_BLOCKS_READ: u64 = 10_000;
-/// Of two sources, on either side of a fork.
-const BLOCKS_MATCHED: u64 = 500;
+/// In these before a reorg, two sources show which of their columns agree.
+const BLOCKS_BEFORE: u64 = 500;
+/// Those columns are compared in these, which allow for an import that begins well before the fork.
+const BLOCKS_AFTER: u64 = 2000;
 
 /// A source's present version, and the next, whose hashes have been recorded under these `stamps`.
 pub struct Versions<'a> {
@@ -34,70 +36,72 @@ pub struct Versions<'a> {
 }
 
 impl Versions<'_> {
-    /// The imports that a reorg of the blocks which come `again` would concern, and what those show.
-    pub async fn hear(
+    /// What the next version says of forks, if its `--blocks` are those `named`. Unless it declares a `retraction`,
+    /// its hashes may show one, which the `changed` censuses then count.
+    pub async fn renewal(
         &self,
         shared: &Shared,
         caller: &Caller,
-        again: &BlockSet,
-        is_retraction: bool,
-    ) -> Result<(Witnesses, Divergence)> {
-        let Some(BlockRange { start, .. }) = again.hull() else { return Ok(Default::default()) };
-        let (table, blocks) =
-            (self.table.clone(), again.intersection(&self.old.listing.coverage().known));
-        let witnesses =
-            stored::read(&shared.state, move |it| Witnesses::find(it, &table, start)).await?;
-        if witnesses.is_empty() && !is_retraction {
-            return Ok(Default::default());
-        }
-        Ok((witnesses, self.compare(shared, caller, &blocks, is_surely_stamp).await?))
-    }
-
-    /// For each of the `witnesses` whose reorg the blocks that come `again` would follow, the first in which their
-    /// shared columns show another fork.
-    pub async fn mismatches(
-        &self,
-        shared: &Shared,
-        caller: &Caller,
-        witnesses: &Witnesses,
-        again: &BlockSet,
-    ) -> Result<BTreeMap<TableId, u64>> {
-        let (id, witnesses, mut found) = (self.table.id, witnesses.clone(), BTreeMap::new());
-        for (table, doubted) in
-            stored::read(&shared.state, move |it| witnesses.ahead_of(it, id)).await?
-        {
-            let Some(doubted) = doubted.hull().filter(|it| again.contains(it.start)) else {
-                continue;
+        (retraction, named): (&mut Option<Retraction>, BlockSet),
+        mut changed: Vec<NewCensus>,
+    ) -> Result<(Renewal, Vec<NewCensus>)> {
+        let (table, is_declared) = (self.table.clone(), retraction.is_some());
+        if !is_declared {
+            let (table, covered) = (table.clone(), self.new.listing.coverage().blocks);
+            let find = move |it: &dyn Records| {
+                Ok((block_hashes::find_reorg(it, &table, (&covered, &mut changed))?, changed))
             };
-            let current = super::current(shared, &table.name).await?;
-            let Some((_, other)) = current.filter(|it| it.0.id == table.id) else { continue };
-            let (keys, question) = (
-                super::keys_of(caller, shared.node.settings())?,
-                matching([self.new, &other], doubted),
-            );
-            let first =
-                shared.inspector.ask_with(keys, Asker::User(caller.name()), question).await?;
-            found.extend(first.map(|it| (table.id, it)));
+            (*retraction, changed) = stored::read(&shared.state, find).await?;
         }
-        Ok(found)
+        let Some(retraction) = retraction else {
+            return Ok((Renewal { blocks: named, ..Renewal::default() }, changed));
+        };
+        let (from, id, stamps) = (retraction.blocks.start, table.id, self.stamps.clone());
+        let find = move |it: &dyn Records| {
+            let neighbours = chains::neighbours(it, (&table, &stamps), from)?;
+            let ahead = ahead(it, id, from, neighbours.iter().map(|it| it.0.id))?;
+            Ok((neighbours, ahead, read::declarations(it, id)?.stamps))
+        };
+        let (neighbours, ahead, declared) = stored::read(&shared.state, find).await?;
+        let is_stamp = |it: &SourceColumn| declared.contains(&it.name);
+        let (mut renewed, mut is_reorg) = (retraction.taken(), true);
+        if is_declared {
+            renewed = BlockRange { start: from, end: u64::MAX }.into();
+            let known = self.old.listing.coverage().known;
+            let found =
+                self.compare(shared, caller, &renewed.intersection(&known), is_stamp).await?;
+            retraction.same_until = found.same_until(&renewed, &known);
+            is_reorg = found.first_change.is_some() || !found.unread.is_empty();
+        }
+        let mut renewal = Renewal {
+            blocks: renewed.union(&named),
+            from: Some(from),
+            is_reorg,
+            neighbours: Vec::new(),
+        };
+        for (table, mut other) in neighbours {
+            if let Some(blocks) = other.blocks.hull().filter(|_| ahead.contains(&table.id)) {
+                other.is_disputed = self.is_disputed(shared, caller, &table, blocks).await?;
+            }
+            renewal.neighbours.push(other);
+        }
+        Ok((renewal, changed))
     }
 
-    /// Where their rows part, if a reorg can have reached the blocks that come `again`, and no hashes would show it.
-    pub async fn compare_ends(
+    /// Whether a column that it shares with an `other` import shows two forks in these `blocks`.
+    async fn is_disputed(
         &self,
         shared: &Shared,
         caller: &Caller,
-        again: &BlockSet,
-    ) -> Result<Option<Divergence>> {
-        let known = self.old.listing.coverage().known;
-        let (blocks, last) = (again.intersection(&known), chains::unsettled(&known));
-        if !blocks.overlaps(last)
-            || self.table.pin().is_lookup()
-            || self.compare_hashes(shared, &blocks.intersection(&last.into())).await?.is_some()
-        {
-            return Ok(None);
-        }
-        self.compare_rows(shared, caller, &blocks, is_surely_stamp).await.map(Some)
+        other: &Table,
+        blocks: BlockRange,
+    ) -> Result<bool> {
+        let current = super::current(shared, &other.name).await?.filter(|it| it.0.id == other.id);
+        let Some(question) = current.and_then(|it| matching([self.new, &it.1], blocks)) else {
+            return Ok(false);
+        };
+        let keys = super::keys_of(caller, shared.node.settings())?;
+        Ok(shared.inspector.ask_with(keys, Asker::User(caller.name()), question).await?.is_some())
     }
 
     /// Rows are compared without their stamps.
@@ -106,7 +110,7 @@ impl Versions<'_> {
         shared: &Shared,
         caller: &Caller,
         blocks: &BlockSet,
-        is_stamp: fn(&SourceColumn) -> bool,
+        is_stamp: impl Fn(&SourceColumn) -> bool,
     ) -> Result<Divergence> {
         match self.compare_hashes(shared, blocks).await? {
             Some(found) => Ok(found),
@@ -138,7 +142,7 @@ impl Versions<'_> {
         shared: &Shared,
         caller: &Caller,
         all: &BlockSet,
-        is_stamp: fn(&SourceColumn) -> bool,
+        is_stamp: impl Fn(&SourceColumn) -> bool,
     ) -> Result<Divergence> {
         let Self { old, new, .. } = self;
         let last = BlockRange { start: all.end().saturating_sub(MAX_BLOCKS_READ), end: u64::MAX };
@@ -163,16 +167,33 @@ impl Versions<'_> {
     }
 }
 
-fn matching(both: [&Import; 2], BlockRange { start: from, end }: BlockRange) -> MatchValues {
-    let blocks = BlockRange {
-        start: from.saturating_sub(BLOCKS_MATCHED),
-        end: end.min(from + BLOCKS_MATCHED),
-    };
+/// Those of the `others` that an `import` claims to catch up with, by a retraction from that block.
+fn ahead(
+    records: &dyn Records,
+    import: TableId,
+    from: u64,
+    others: impl Iterator<Item = TableId>,
+) -> Result<Vec<TableId>> {
+    let own = Doubts::load(records, import)?;
+    let mut found = Vec::from_iter(own.ended_from(from).map(|it| it.taken_by.0));
+    if !found.is_empty() {
+        for other in others {
+            let is_clear = Doubts::load(records, other)?.iter().all(|it| it.open().is_empty());
+            found.extend(is_clear.then_some(other));
+        }
+    }
+    Ok(found)
+}
+
+/// None if they share no column.
+fn matching(
+    both: [&Import; 2],
+    BlockRange { start: from, end }: BlockRange,
+) -> Option<MatchValues> {
+    let blocks =
+        BlockRange { start: from.saturating_sub(BLOCKS_BEFORE), end: end.min(from + BLOCKS_AFTER) };
     let is_shared = |own: &&SourceColumn| {
-        !is_surely_stamp(own)
-            && both
-                .iter()
-                .all(|it| it.block_column != own.name && find(&it.columns, &own.name).is_some())
+        both.iter().all(|it| it.block_column != own.name && find(&it.columns, &own.name).is_some())
     };
     let names = Vec::from_iter(both[0].columns.iter().filter(is_shared).map(|it| &it.name));
     let has_rows = |it: &&SourceFile| it.rows > 0 && blocks.overlaps(it.blocks);
@@ -185,5 +206,5 @@ fn matching(both: [&Import; 2], BlockRange { start: from, end }: BlockRange) -> 
             blocks: blocks.into(),
         }
     });
-    MatchValues { sides, from }
+    (!names.is_empty()).then_some(MatchValues { sides, from })
 }

@@ -1,10 +1,11 @@
 //! Seeded histories of reorgs, which three sources take in their own ways and times, on a real cluster.
 //!
 //! No row may ever join two forks. Once every source has caught up, a refresh must succeed, and leave
-//! each table the true chain's rows.
+//! each table the true chain's rows. It may first ask for imports, but only where a rule leaves a doubt.
 
 mod chain;
 
+use std::collections::BTreeSet;
 use std::fmt::Write;
 use std::ops::Range;
 use std::path::Path;
@@ -18,6 +19,8 @@ use rebundle_testkit::{Cluster, Output, Shell, Signal};
 use self::chain::{Chain, Dataset, Row, Source, TABLES};
 
 const ROUNDS: usize = 5;
+/// In one round. Each source may have to import again from each block that another began with.
+const MAX_HINTS: usize = 6;
 const REFRESH: &str = "refresh blocks logs pools --downstream";
 
 /// The error is a broken promise.
@@ -30,8 +33,10 @@ struct Game {
     sources: [Source; 3],
     exports: usize,
     commands: String,
-    /// A source without hashes has taken this round's reorg by `--replace`, which looks like a correction.
+    /// A source without hashes has taken this round's reorg by `--replace`, which declares a correction.
     is_undeclared: bool,
+    /// The blocks from which sources have taken this round's reorg. `None` is for any other way.
+    starts: BTreeSet<Option<usize>>,
 }
 
 /// The error has the commands, up to the broken promise.
@@ -45,8 +50,16 @@ pub fn play(binary: &Path, seed: u64) -> Verdict {
     let cluster =
         Cluster::start_in(Shell::with_binary(binary), "--workers 1 --slots 2 --lease 60s");
     let (chain, commands) = (Chain::default(), format!("seed {seed}: {sources:?}\n"));
-    let mut game =
-        Game { cluster, chance, chain, sources, exports: 0, commands, is_undeclared: false };
+    let mut game = Game {
+        cluster,
+        chance,
+        chain,
+        sources,
+        exports: 0,
+        commands,
+        is_undeclared: false,
+        starts: BTreeSet::new(),
+    };
     let verdict = game.begin().and_then(|()| (0..ROUNDS).try_for_each(|_| game.round()));
     verdict.map_err(|it| format!("{}BROKEN: {it}", game.commands))
 }
@@ -65,7 +78,8 @@ impl Game {
     }
 
     fn round(&mut self) -> Verdict {
-        let tip = self.chain.tip();
+        let (tip, before) = (self.chain.tip(), self.chain.clone());
+        self.starts.clear();
         let from = self.chance.random_bool(0.7).then(|| tip - self.distance().min(tip - 100));
         from.inspect(|it| self.chain.orphan_from(*it));
         let growth = self.distance();
@@ -81,7 +95,7 @@ impl Game {
             self.interrupt()?;
         }
         self.is_undeclared = false;
-        self.must(REFRESH)?;
+        self.follow_hints(&before, from)?;
         for ((name, ..), found, right) in izip!(TABLES, self.read(), self.chain.tables()) {
             if let Some(pair) =
                 found.iter().zip_longest(&right).find(|it| it.both().is_none_or(|(a, b)| a != b))
@@ -90,6 +104,37 @@ impl Game {
             }
         }
         Ok(())
+    }
+
+    /// Until a refresh succeeds. The chain was as `before` until a reorg `from` that block, if it had one.
+    fn follow_hints(&mut self, before: &Chain, from: Option<usize>) -> Verdict {
+        let (lacks_hashes, is_one_block) =
+            (self.sources.iter().any(|it| !it.has_hashes), self.starts.len() == 1);
+        let is_one_block = is_one_block && !self.starts.contains(&None);
+        for _ in 0..MAX_HINTS {
+            let output = self.run(REFRESH);
+            if output.code == 0 {
+                return Ok(());
+            }
+            let hinted = self.sources.into_iter().find_map(|source| {
+                let command = format!("`rebundle import {} PATH --from-block ", source.dataset);
+                let (block, _) = output.stderr.split_once(&command)?.1.split_once('`')?;
+                Some((source, block.parse::<usize>().ok()?))
+            });
+            // Rows that are the same on both forks do not show which one they were extracted from.
+            let may_be_in_doubt = |it: &(Source, usize)| {
+                from.filter(|_| lacks_hashes).is_some_and(|from| {
+                    let [old, new] = [before, &self.chain]
+                        .map(|chain| chain.rows(it.0.dataset, from..before.tip().min(chain.tip())));
+                    !is_one_block || old.eq(new)
+                })
+            };
+            let Some((source, block)) = hinted.filter(may_be_in_doubt) else {
+                return Err(format!("sound work is refused: {output}"));
+            };
+            self.import_from(source, block)?;
+        }
+        self.must(REFRESH)
     }
 
     fn distance(&mut self) -> usize {
@@ -122,6 +167,7 @@ impl Game {
                 } else {
                     ""
                 };
+                self.starts.insert(Some(from));
                 self.import(source, 0..0, &(option + consent))?;
                 self.interrupt()?;
                 return self.import(source, from..tip, "--append");
@@ -129,6 +175,7 @@ impl Game {
             // It shortens no table.
             2 if tip >= orphaned.end => {
                 self.is_undeclared |= !source.has_hashes || source.dataset != Dataset::Blocks;
+                self.starts.insert(None);
                 return self.import(source, 0..tip, "--replace");
             }
             3 => {
@@ -140,6 +187,8 @@ impl Game {
             4 => {
                 let too_late = self.chance.random_range(from..orphaned.end.min(tip));
                 self.import_from(source, too_late)?;
+                // A second retraction from one block is a second reorg.
+                self.starts.insert(None);
             }
             _ => {}
         }
@@ -173,6 +222,7 @@ impl Game {
     }
 
     fn import_from(&mut self, source: Source, from: usize) -> Verdict {
+        self.starts.insert(Some(from));
         self.import(source, from..self.chain.tip(), &format!("--from-block {from}"))
     }
 

@@ -6,7 +6,7 @@ use itertools::{Itertools, izip};
 use rebundle_model::chains::{ChainName, ChainsByBundle, ParentOf};
 use rebundle_model::{BlockSet, Problem, TableId, list_ranges};
 
-use super::witnesses::named_in;
+use super::doubts::chains_in;
 use super::{Check, Kinship};
 use crate::state::censuses::Stamps;
 use crate::state::keys;
@@ -19,7 +19,10 @@ impl Check<'_> {
     /// For the version with these `stamps`, which follows the `previous` one. A source that names one
     /// chain gains no second, unless their hashes show that they are one.
     pub fn refuse_second_chain(&self, previous: &Table, stamps: Stamps) -> Result<()> {
-        let named = |stamps| named_in(self.records, previous, stamps);
+        let named = |stamps| {
+            let all = chains_in(self.records, previous, stamps)?.into_iter();
+            Result::Ok(all.filter(|it| it.chain.names_one()).collect_vec())
+        };
         let had = named(Stamps::load(self.records, previous.id, previous.version)?)?;
         let [old] = &had[..] else { return Ok(()) };
         let all = named(stamps)?;

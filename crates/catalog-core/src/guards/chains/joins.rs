@@ -8,18 +8,18 @@ use rebundle_model::flow::{ColumnFlow, Flow};
 use rebundle_model::table::TableVersion;
 use rebundle_model::{BlockRange, BlockSet, BundleSet, TableId};
 
+use super::doubts::are_of_other_chains;
 use super::retracted::orphans;
 use super::{Check, Source};
 use crate::Result;
 use crate::lineage::{coverage, provenance, retracted};
 use crate::state::censuses::Stamps;
+use crate::state::doubts::{Doubt, Doubts};
 use crate::state::keys;
 use crate::state::provenance::Imports;
 use crate::state::records::Table;
-use crate::state::retractions::Retractions;
 use crate::state::store::Typed;
 use crate::state::summaries::every_bundle;
-use crate::state::witnesses::Witnessed;
 
 impl Check<'_> {
     /// The gaps between sources that may meet. Once the plan is known, one beside a table that is read
@@ -97,7 +97,7 @@ impl Check<'_> {
         for ((own, name, _, read), (other, its_name, _, its)) in
             iproduct!(ahead.iter(), lagging.iter().collect_vec())
         {
-            let mut blocks = orphans.of(&[other]);
+            let (mut blocks, mut doubts) = (orphans.of(&[other]), Vec::new());
             if own == other {
                 if part == Part::Upserted {
                     blocks =
@@ -110,12 +110,16 @@ impl Check<'_> {
                         .union(&revised(its, &stale[1])?.difference(&revised(read, &stale[0])?));
                 }
             } else {
-                let Witnessed(mut reorgs) = Witnessed::load(records, other)?;
-                let retractions = Retractions::load(records, own)?;
-                reorgs.retain(|it| it.taken_by.0 == own && retractions.stands(it.taken_by.1));
-                let each = reorgs
-                    .iter()
-                    .map(|it| it.uncleared(&it.blocks).union(&it.blocks.intersection(&blocks)));
+                let chains = |it: &Source, id| {
+                    it.inputs.iter().filter(|it| it.import == id).cloned().collect_vec()
+                };
+                if !are_of_other_chains(&chains(first, own), &chains(second, other)) {
+                    let all = Doubts::load(records, other)?;
+                    doubts.extend(all.iter().filter(|it| it.taken_by.0 == own).cloned());
+                }
+                // A table that was made before the import renewed them still has the doubted rows.
+                let each =
+                    doubts.iter().map(|it| it.open().union(&it.blocks.intersection(&blocks)));
                 blocks = each.fold(BlockSet::default(), |all, it| all.union(&it));
             }
             blocks = blocks.intersection(&(&read.bundles().intersection(&its.bundles())).into());
@@ -137,18 +141,30 @@ impl Check<'_> {
                 let inputs = [(name, first), (its_name, second)].map(|(import, source)| {
                     InputName { import: import.clone(), table: source.table.name.clone() }
                 });
-                found.push(Fork { inputs, blocks, evidence: Evidence::Reorg });
+                found.push(Fork { inputs, evidence: evidence(&doubts, &blocks), blocks });
             }
         }
         Ok(found)
     }
 }
 
+/// For a gap in these `blocks`. If none of the `doubts` is open there, only a table lags.
+fn evidence(doubts: &[Doubt], blocks: &BlockSet) -> Evidence {
+    let open = doubts.iter().filter(|it| !it.open().intersection(blocks).is_empty()).collect_vec();
+    let (from, end) =
+        (open.iter().map(|it| it.from()).min(), open.iter().map(|it| it.open().end()).max());
+    from.zip(end).map_or(Evidence::Reorg, |(start, end)| Evidence::Doubt {
+        blocks: BlockRange { start, end },
+        is_disputed: open.iter().any(|it| it.is_disputed),
+    })
+}
+
 /// That of a source which may lag.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Part {
     Source,
-    /// It also waits for blocks that may have had a reorg, since an update would keep their old values.
+    /// It also waits for blocks that were [revised](crate::Retraction::revised), since an update would keep their
+    /// old values.
     Target,
     /// Likewise, but not for those that came again unchanged.
     Upserted,

@@ -9,18 +9,17 @@
 mod blends;
 mod compare;
 mod continuity;
+mod doubts;
 mod input;
 mod joins;
 mod mixed;
 mod orphans;
 mod overwrites;
 mod retracted;
-mod revisions;
 mod rows;
 mod spanned;
 mod succession;
 mod whole;
-mod witnesses;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -34,13 +33,12 @@ use rebundle_model::{BlockSet, BundleSet, Problem, RunId, TableId, TableName};
 pub use self::compare::Memo;
 pub(crate) use self::compare::Tally;
 pub use self::continuity::refuse_broken_links;
+pub use self::doubts::{divergence, neighbours};
 use self::input::Input;
 use self::overwrites::Update;
 pub(crate) use self::retracted::Orphans;
 use self::retracted::Way;
-pub use self::revisions::{find_revision, unsettled};
 use self::whole::Whole;
-pub use self::witnesses::{Renewal, Witnesses, divergence};
 use crate::lineage::givers::{Givers, Planned};
 use crate::lineage::{self, coverage, provenance};
 use crate::state::provenance::{Blend, Imports, Provenance};

@@ -69,6 +69,8 @@ fn a_table_is_on_the_fork_of_what_it_read_whole() {
     import(&cluster, "logs", REORGED, BYTES);
     super::join(&cluster, "swaps", "logs");
     cluster.run("run join.sql --into joined").exits(2).says("different forks");
+    cluster.run("run new.sql --into swaps").exits(2).says("`--blocks` that include 2980:3000");
+    cluster.ok("import numbers numbers --blocks 0:3000");
     cluster.ok("run new.sql --into swaps");
     cluster.run("run old.sql --into swaps").exits(2).says("earlier fork");
     cluster.ok("run join.sql --into joined");

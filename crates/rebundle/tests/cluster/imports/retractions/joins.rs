@@ -28,6 +28,14 @@ fn with_a_join() -> Cluster {
     cluster
 }
 
+/// A refresh of `t` changes nothing, and asks for this import.
+fn waits_for(cluster: &Cluster, name: &str, from: i64) {
+    let before = cluster.numbers("t");
+    let hint = format!("`rebundle import {name} PATH --from-block {from}`");
+    cluster.run("refresh t").exits(1).says("different forks").says(&hint);
+    assert!(cluster.numbers("t") == before);
+}
+
 fn reorged() -> Vec<(i64, i64)> {
     [rows(0..1990, 1, 0), rows(1990..2000, 1, 1)].concat()
 }
@@ -77,7 +85,7 @@ fn a_source_that_was_on_the_new_fork_says_so_and_an_undone_reorg_blocks_nothing(
 }
 
 #[test]
-fn a_shallow_reorg_blocks_no_join_to_sparse_pools_or_to_prices() {
+fn a_reorg_doubts_no_import_without_rows_there_or_of_another_chain() {
     let cluster = with_a_join();
     export(&cluster, "pools", (0, 300), 0);
     write(&cluster, "prices/x__0_to_1999.parquet", &rows(0..2000, 1, 0), false);
@@ -87,17 +95,66 @@ fn a_shallow_reorg_blocks_no_join_to_sparse_pools_or_to_prices() {
             format!("select block_number, logs.n from logs left join {name} using (block_number)");
         runs(&cluster, &sql, &format!("with_{name}"));
     }
-    for command in
-        ["import txs fork --from-block 1990", "import logs fork --from-block 1990", DAILY]
-    {
-        cluster.ok(command);
+    for name in ["txs", "logs"] {
+        cluster.ok(&format!("import {name} fork --from-block 1990"));
     }
+    cluster.ok("refresh with_pools");
+    cluster.run("refresh with_prices").exits(1).says("import prices PATH --from-block 1990");
+    cluster.ok("declare prices --chain 10");
+    cluster.ok(DAILY);
     // The pools take the next one first, and lose no row by it.
     export(&cluster, "next", (1995, 1), 2);
     for name in ["pools", "logs", "txs"] {
         cluster.ok(&format!("import {name} next --from-block 1995"));
     }
     cluster.ok(DAILY);
+    assert!(cluster.numbers("with_prices") == cluster.numbers("logs"));
+}
+
+#[test]
+fn reorgs_from_different_blocks_leave_a_gap_and_the_same_block_clears_it_in_either_order() {
+    let cluster = with_a_join();
+    export(&cluster, "early", (1980, 1), 2);
+    let chain =
+        |last| [rows(0..1980, 1, 0), rows(1980..1995, 1, 2), rows(1995..2000, 1, last)].concat();
+    let import = |name: &str, from: i64| {
+        let query = format!(
+            "select b as block_number, b * 10 + 2 + (b >= 1995)::int as n, 1 as chain_id from range({from}, 2000) r(b)"
+        );
+        write_query(&cluster, &format!("now{from}/x__{from}_to_1999"), &query);
+        cluster.ok(&format!("import {name} now{from} --from-block {from}"));
+    };
+    cluster.ok("import logs early --from-block 1980");
+    import("txs", 1995);
+    waits_for(&cluster, "txs", 1980);
+    import("txs", 1980);
+    waits_for(&cluster, "logs", 1980);
+    import("logs", 1980);
+    cluster.ok("refresh t");
+    assert!(cluster.numbers("t") == chain(3));
+    for (fork, [first, second]) in [(4, ["logs", "txs"]), (5, ["txs", "logs"])] {
+        export(&cluster, "late", (1995, 1), fork);
+        cluster.ok(&format!("import {first} late --from-block 1995"));
+        waits_for(&cluster, second, 1995);
+        cluster.ok(&format!("import {second} late --from-block 1995"));
+        cluster.ok("refresh t");
+        assert!(cluster.numbers("t") == chain(fork));
+    }
+}
+
+#[test]
+fn a_restore_leaves_an_import_behind_the_blocks_that_another_has_gained_on_the_undone_fork() {
+    let cluster = Cluster::start("");
+    load(&cluster, "logs", (0, 2000), 9000, "");
+    load(&cluster, "txs", (0, 1980), 9000, "");
+    runs(&cluster, &join("txs"), "t");
+    load(&cluster, "logs", (1990, 2000), 1990, "--from-block 1990");
+    load(&cluster, "txs", (1980, 2000), 1990, "--append");
+    cluster.ok("restore logs");
+    waits_for(&cluster, "logs", 1990);
+    load(&cluster, "logs", (1990, 2000), 1990, "--from-block 1990");
+    cluster.ok("refresh t");
+    assert!(cluster.numbers("t") == reorged());
 }
 
 #[test]
@@ -151,7 +208,7 @@ fn an_overlap_whose_hashes_stay_is_no_reorg() {
 }
 
 #[test]
-fn both_sources_take_a_reorg_by_replacing_their_files_in_either_order() {
+fn a_replacement_is_a_reorg_only_by_its_hashes() {
     for sources in [["logs", "blocks"], ["blocks", "logs"]] {
         let cluster = Cluster::start("");
         for name in sources {
@@ -161,6 +218,9 @@ fn both_sources_take_a_reorg_by_replacing_their_files_in_either_order() {
         for name in sources {
             load(&cluster, name, (0, 2000), 1990, "--replace");
         }
+        // Without hashes, that was a correction.
+        waits_for(&cluster, "logs", 1990);
+        load(&cluster, "logs", (0, 2000), 1990, "--blocks 0:2000");
         cluster.ok("refresh t");
         assert!(cluster.numbers("t") == reorged());
     }
@@ -204,8 +264,13 @@ fn a_shallower_retraction_does_not_follow_a_deeper_reorg() {
         for (name, from) in steps {
             load(&cluster, name, (from, 2000), 1990, &format!("--from-block {from}"));
         }
-        cluster.run("refresh t").exits(1).says("1990:1999").says("--from-block 1990");
+        cluster.run("refresh t").exits(1).says("different forks");
         load(&cluster, "logs", (1990, 2000), 1990, "--from-block 1990");
+        if steps[0].0 == "blocks" {
+            // The later change may have been another reorg.
+            waits_for(&cluster, "blocks", 1999);
+            load(&cluster, "blocks", (1999, 2000), 1990, "--from-block 1999");
+        }
         cluster.ok("refresh t");
         assert!(cluster.numbers("t") == reorged());
     }
@@ -221,8 +286,10 @@ fn blocks_that_come_again_unchanged_hide_no_later_reorg() {
             load(&cluster, idle, (start, 2000), 9000, options);
         }
         load(&cluster, first, (1990, 2000), 1990, "--from-block 1990");
-        cluster.run("refresh t").exits(1).says("different forks");
+        waits_for(&cluster, idle, 1990);
         load(&cluster, idle, (1936, 2000), 1990, "--from-block 1936");
+        waits_for(&cluster, first, 1936);
+        load(&cluster, first, (1936, 2000), 1990, "--from-block 1936");
         cluster.ok("refresh t");
         assert!(cluster.numbers("t") == reorged());
     }
@@ -266,7 +333,7 @@ fn a_shared_column_tells_two_reorgs_of_the_same_blocks_apart() {
         cluster.ok(&format!("import logs {} --from-block 1990", forks[0]));
         cluster.ok(&format!("import txs {} --from-block 1990", forks[1]));
         for name in hinted {
-            cluster.run("refresh t").exits(1).says(&format!("unless `{name}` has taken"));
+            waits_for(&cluster, name, 1990);
             assert!(cluster.numbers("t") == rows(0..2000, 1, 0));
             cluster.ok(&format!("import {name} next --from-block 1990"));
         }
@@ -303,25 +370,28 @@ fn logs_may_have_only_some_of_their_forks_transactions() {
     assert_eq!([1, 2].map(|fork| refresh_with_transactions_of(fork, "tx")), [0, 1]);
 }
 
+/// Nothing can tell them apart.
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_two_reorgs_of_the_same_blocks_are_told_apart_without_a_shared_column() {
-    assert_eq!(refresh_with_transactions_of(2, "id"), 1, "known issue");
+fn two_reorgs_from_one_block_without_a_shared_column_are_taken_for_one() {
+    assert_eq!(refresh_with_transactions_of(2, "id"), 0);
 }
 
 #[test]
-#[should_panic(expected = "different forks")]
-fn known_issue_a_source_without_hashes_may_reach_the_new_fork_by_an_append() {
+fn a_source_that_reached_the_new_fork_by_an_append_repeats_that_from_the_block() {
     let cluster = Cluster::start("");
     load(&cluster, "blocks", (0, 2000), 9000, "");
     load(&cluster, "logs", (0, 1990), 9000, "");
+    runs(&cluster, &join("blocks"), "t");
     load(&cluster, "logs", (1990, 2000), 1990, "--append");
     load(&cluster, "blocks", (1990, 2000), 1990, "--from-block 1990");
-    runs(&cluster, &join("blocks"), "t");
+    waits_for(&cluster, "logs", 1990);
+    load(&cluster, "logs", (1990, 2000), 1990, "--from-block 1990");
+    cluster.ok("refresh t");
+    assert!(cluster.numbers("t") == reorged());
 }
 
 #[test]
-fn a_reorg_shows_in_a_column_that_is_only_named_like_a_stamp() {
+fn a_change_is_a_reorg_in_any_column_but_a_declared_stamp() {
     let cluster = Cluster::start("");
     let import = |start: u32, (reserve, batch): (u8, u8), options: &str| {
         let columns = format!(
@@ -339,9 +409,14 @@ fn a_reorg_shows_in_a_column_that_is_only_named_like_a_stamp() {
         "t",
     );
     import(1936, (0, 1), "--from-block 1936");
+    waits_for(&cluster, "blocks", 1936);
+    for command in ["restore pools", "declare pools --stamps batch_id"] {
+        cluster.ok(command);
+    }
+    import(1936, (0, 1), "--from-block 1936");
     cluster.ok("refresh t");
     import(1990, (1, 2), "--from-block 1990");
-    cluster.run("refresh t").exits(1).says("different forks");
+    waits_for(&cluster, "blocks", 1990);
 }
 
 /// Imports a row for every so many blocks, which is the same on all forks.
@@ -363,8 +438,8 @@ fn a_reorg_reaches_a_sparse_source_that_was_ahead() {
         load_pools(&cluster, (0, 2000), 300, "");
         load(&cluster, "blocks", (start, 2000), 1790, options);
         cluster.write("f.sql", POOLED);
-        cluster.run("run f.sql --into t").exits(2).says("--from-block 1800");
-        load_pools(&cluster, (1800, 2000), 950, "--from-block 1800");
+        cluster.run("run f.sql --into t").exits(2).says("import pools PATH --from-block 1790");
+        load_pools(&cluster, (1790, 2000), 950, "--from-block 1790");
         cluster.ok("run f.sql --into t");
         assert_eq!(cluster.numbers("t"), [rows(0..1800, 300, 0), rows(1900..1901, 1, 1)].concat());
     }
@@ -381,19 +456,18 @@ fn with_pools_first(step: i64, from: i64) -> Cluster {
     cluster
 }
 
+/// The reorg may have come between the two extractions.
 #[test]
-fn a_sparse_source_may_take_a_reorg_first() {
-    let cluster = with_pools_first(50, 1736);
-    cluster.ok("refresh t");
-    assert_eq!(cluster.numbers("t").len(), 40);
-    load(&cluster, "blocks", (1790, 2000), 1795, "--from-block 1790");
-    cluster.run("refresh t").exits(1).says("different forks");
-}
-
-#[test]
-#[should_panic(expected = "different forks")]
-fn known_issue_a_source_with_the_same_rows_on_both_forks_may_take_a_reorg_first() {
-    with_pools_first(1, 1790).ok("refresh t");
+fn a_source_that_came_first_with_unchanged_rows_repeats_its_import() {
+    for (step, from) in [(50, 1736), (1, 1790)] {
+        let cluster = with_pools_first(step, from);
+        waits_for(&cluster, "pools", 1790);
+        load_pools(&cluster, (1790, 2000), step, "--from-block 1790");
+        cluster.ok("refresh t");
+        assert_eq!(cluster.numbers("t").len() as i64, 2000 / step);
+        load(&cluster, "blocks", (1790, 2000), 1795, "--from-block 1790");
+        waits_for(&cluster, "pools", 1790);
+    }
 }
 
 #[test]
@@ -405,7 +479,7 @@ fn the_overlap_of_an_earlier_round_takes_no_reorg() {
     load(&cluster, "blocks", (1728, 2000), 1790, "--from-block 1728");
     load_pools(&cluster, (1802, 2000), 50, "--append");
     cluster.write("f.sql", POOLED);
-    cluster.run("run f.sql --into t").exits(2).says("--from-block 1800");
+    cluster.run("run f.sql --into t").exits(2).says("import pools PATH --from-block 1728");
 }
 
 #[test]
@@ -426,38 +500,6 @@ fn an_upsert_that_may_keep_its_targets_values_waits_for_the_refresh_only_after_a
         cluster.ok("run f.sql --into t");
         assert!(cluster.numbers("t") == reorged());
     }
-}
-
-/// A pool's `origin` may be the node that it was extracted from, or its owner, whom a reorg has changed.
-fn refresh_after_another_origin() -> i32 {
-    let cluster = Cluster::start("");
-    load(&cluster, "blocks", (0, 2000), 9000, "");
-    for (start, options) in [(0, ""), (1990, "--from-block 1990")] {
-        let query = format!(
-            "select b as block_number, 'x{start}' as origin, 1 as chain_id from range({start}, 2000) r(b)"
-        );
-        write_query(&cluster, &format!("pools{start}/x"), &query);
-        cluster.ok(&format!("import pools pools{start} {options}"));
-        if start == 0 {
-            runs(
-                &cluster,
-                "select block_number, n, origin from blocks join pools using (block_number)",
-                "t",
-            );
-        }
-    }
-    cluster.run("refresh t").code
-}
-
-#[test]
-fn a_reorg_shows_in_one_column_of_text() {
-    assert_eq!(refresh_after_another_origin(), 1);
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_stamp_in_text_may_have_any_name() {
-    assert_eq!(refresh_after_another_origin(), 0, "known issue");
 }
 
 #[test]
@@ -492,25 +534,15 @@ const UPSERT: &str = "select coalesce(l.block_number, t.block_number) as block_n
                       from logs l full join t on l.block_number = t.block_number";
 
 #[test]
-fn an_upsert_waits_for_the_refresh_if_a_replacement_changes_only_the_last_blocks() {
-    let cluster = Cluster::start("");
-    load(&cluster, "logs", (0, 1900), 9000, "");
-    load(&cluster, "logs", (1900, 2000), 9000, "--append");
-    runs(&cluster, "select block_number, n from logs", "t");
-    load(&cluster, "logs", (0, 2000), 9000, "--replace");
-    runs(&cluster, UPSERT, "t");
-    load(&cluster, "logs", (0, 2000), 1990, "--replace");
-    cluster.run("run f.sql --into t").exits(2).says("1990:2000").says("rebundle refresh t");
-    cluster.ok("refresh t");
-    cluster.ok("run f.sql --into t");
+fn a_correction_of_the_last_blocks_needs_no_refresh() {
+    let cluster = with_a_join();
+    load(&cluster, "logs", (0, 2000), 1999, "--replace");
+    runs(&cluster, "select block_number, logs.n from t join logs using (block_number)", "t");
     assert!(cluster.numbers("t") == cluster.numbers("logs"));
-    // No reorg is as deep.
-    load(&cluster, "logs", (0, 2000), 500, "--replace");
-    cluster.ok("run f.sql --into t");
 }
 
 /// The code of an upsert, once a reorg has changed nothing but a time of this name.
-fn upsert_after_a_fork_in(column: &str) -> i32 {
+fn upsert_after_a_fork_in(column: &str, is_stamp: bool) -> i32 {
     let cluster = Cluster::start("");
     for (start, options) in [(0, ""), (1990, "--from-block 1990")] {
         let columns = format!("b as block_number, to_timestamp(b * 12 + {start}) as {column}");
@@ -523,6 +555,9 @@ fn upsert_after_a_fork_in(column: &str) -> i32 {
         if start == 0 {
             runs(&cluster, "select * from logs", "t");
         }
+        if start == 0 && is_stamp {
+            cluster.ok(&format!("declare logs --stamps {column}"));
+        }
     }
     cluster.write(
         "f.sql",
@@ -532,18 +567,11 @@ fn upsert_after_a_fork_in(column: &str) -> i32 {
 }
 
 #[test]
-fn an_upsert_waits_for_a_fork_in_a_deadline_and_not_for_a_new_stamp() {
-    assert_eq!(["expires_at", "extracted_at"].map(upsert_after_a_fork_in), [2, 0]);
+fn an_upsert_waits_for_a_fork_in_a_time_unless_that_is_declared_a_stamp() {
+    assert_eq!([false, true].map(|it| upsert_after_a_fork_in("updated_at", it)), [2, 0]);
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_an_upsert_waits_for_a_fork_in_a_time_that_is_named_like_a_stamp() {
-    assert_eq!(upsert_after_a_fork_in("updated_at"), 2, "known issue");
-}
-
-#[test]
-#[should_panic(expected = "is on an earlier fork")]
 fn known_issue_a_sparse_source_may_have_a_row_only_on_the_middle_one_of_three_forks() {
     let cluster = Cluster::start("");
     for (fork, (start, end, swaps)) in
@@ -566,9 +594,13 @@ fn known_issue_a_sparse_source_may_have_a_row_only_on_the_middle_one_of_three_fo
                 "t",
             );
         }
-        cluster.ok("refresh t");
+        if fork < 2 {
+            cluster.ok("refresh t");
+        }
     }
-    assert_eq!(cluster.numbers("t")[2000..], [(2000, 9), (2001, 9), (2002, 9)]);
+    let before = cluster.numbers("t");
+    cluster.run("refresh t").exits(1).says("is on an earlier fork");
+    assert_eq!(cluster.numbers("t"), before);
 }
 
 #[test]
@@ -600,18 +632,13 @@ fn a_fork_may_have_the_first_transaction_without_a_log() {
 }
 
 #[test]
-#[should_panic(expected = "different forks")]
-fn known_issue_a_correction_of_the_last_blocks_needs_no_refresh() {
-    let cluster = with_a_join();
-    load(&cluster, "logs", (0, 2000), 1999, "--replace");
-    runs(&cluster, "select block_number, logs.n from t join logs using (block_number)", "t");
-}
-
-#[test]
-#[should_panic(expected = "different forks")]
-fn known_issue_a_shared_column_may_have_its_first_exception_in_a_reorg() {
+fn a_shared_column_may_have_its_first_exception_in_a_reorg_if_the_user_says_so() {
     let cluster = with_a_join();
     load(&cluster, "logs", (1990, 2000), 1990, "--from-block 1990");
     load(&cluster, "txs", (1990, 2000), 1991, "--from-block 1990");
+    let refused = cluster.run("refresh t").exits(1).says("a column that both have differs");
+    refused.says("`logs`").says("`--blocks` that include 1990:2000");
+    load(&cluster, "logs", (1990, 2000), 1990, "--append --blocks 1990:2000");
     cluster.ok("refresh t");
+    assert!(cluster.numbers("t") == [rows(0..1990, 1, 0), rows(1991..2000, 1, 1)].concat());
 }

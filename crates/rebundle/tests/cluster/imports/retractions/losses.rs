@@ -42,6 +42,9 @@ fn a_reorg_does_not_excuse_what_an_appended_null_takes() {
     cluster.ok("run t.sql --into t");
     cluster.run("import spam fork --from-block 3195").exits(2).says("fewer values of `n`");
     cluster.ok("import spam fork --from-block 3195 --replace");
+    for (name, chain) in [("logs", 1), ("spam", 10)] {
+        cluster.ok(&format!("declare {name} --chain {chain}"));
+    }
     cluster.run("refresh t").exits(1).says("--allow-shrink");
     assert_eq!(cluster.numbers("t").len(), 3200);
 }

@@ -53,7 +53,8 @@ fn a_join_that_was_replayed_before_the_upgrade_shortens_with_either_source() {
         record["blends"] = json!([[{ "digest": "replay", "sides": sides }, record["bases"][0][1]]]);
         vec![Change::put(key, &record), Change::delete("migration/replayed-arms".to_owned())]
     });
-    load(&cluster, "txs", (1200, 1300), 9000, "--from-block 1200");
+    std::fs::create_dir(cluster.path("none")).unwrap();
+    cluster.ok("import txs none --from-block 1300");
     cluster.ok("refresh t");
     assert!(cluster.numbers("t") == rows(0..1300, 1, 0));
 }
@@ -65,9 +66,9 @@ fn forget_witnesses(cluster: &Cluster) {
     });
 }
 
+/// Nothing that 0.6.0 stored shows it.
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_join_waits_for_an_earlier_reorg_that_changed_no_count() {
+fn an_upgrade_finds_no_earlier_reorg_that_changed_no_count() {
     let cluster = Cluster::start("");
     for name in ["logs", "txs"] {
         load(&cluster, name, (0, 2000), 9000, "");
@@ -75,5 +76,6 @@ fn known_issue_a_join_waits_for_an_earlier_reorg_that_changed_no_count() {
     runs(&cluster, "select block_number, logs.n from logs join txs using (block_number)", "t");
     load(&cluster, "logs", (1990, 2010), 1990, "--from-block 1990");
     forget_witnesses(&cluster);
-    assert_eq!(cluster.run("refresh t").code, 1, "known issue");
+    cluster.ok("refresh t");
+    assert!(cluster.numbers("t") == cluster.numbers("logs")[..2000]);
 }

@@ -1,0 +1,41 @@
+//! Keeps the imports' [doubts](crate::state::doubts) up to date with their versions.
+
+use std::collections::BTreeMap;
+
+use rebundle_model::table::TableVersion;
+use rebundle_model::{BlockRange, BlockSet, TableId};
+
+use crate::Result;
+use crate::lineage::coverage;
+use crate::state::doubts::{Ledger, Renewal};
+use crate::state::load;
+use crate::state::records::{Table, TableKind};
+use crate::state::txn::Txn;
+
+/// For an `import` that has its present version by the `renewal`.
+pub(crate) fn renew(txn: &mut Txn, import: &Table, renewal: &Renewal) -> Result<()> {
+    let mut renewal = renewal.clone();
+    for it in &mut renewal.neighbours {
+        // An import beside this one may have brought rows since they were looked for.
+        if let Some(now) =
+            load::whole_table(txn, it.import)?.filter(|now| now.version != it.version)
+        {
+            it.end = coverage::of(txn, &now)?.known.end();
+            let start = renewal.from.filter(|from| *from < it.end);
+            it.blocks = BlockSet::from_iter(start.map(|start| BlockRange { start, end: it.end }));
+        }
+    }
+    let imports = renewal.neighbours.iter().map(|it| it.import).chain([import.id]);
+    Ledger::edit(txn, imports, |it| it.renew((import.id, import.version), &renewal))
+}
+
+/// For an `import` that has been given the files of an `earlier` version again.
+pub(crate) fn restore(txn: &mut Txn, import: TableId, earlier: TableVersion) -> Result<()> {
+    let mut now = BTreeMap::new();
+    for it in load::every_table(txn)?.iter().filter(|it| matches!(it.kind, TableKind::Imported(_)))
+    {
+        let end = if it.retains(it.version) { coverage::of(txn, it)?.known.end() } else { 0 };
+        now.insert(it.id, (it.version, end));
+    }
+    Ledger::edit(txn, now.keys().copied(), |it| it.restore((import, earlier), &now))
+}

@@ -1,0 +1,243 @@
+//! The rows of an import that another's reorg has put in doubt.
+//!
+//! Where hashes cannot show a fork, the block number names the reorg. An import that changes its rows from
+//! block N on puts the others' rows from there in doubt. Each ends that by importing those blocks again. If it
+//! does so from N too, it has taken the same reorg, and raises no doubt on those that have.
+
+use std::collections::BTreeMap;
+
+use itertools::Itertools;
+use rebundle_model::table::TableVersion;
+use rebundle_model::{BlockRange, BlockSet, TableId};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::state::keys;
+use crate::state::retractions::Retractions;
+use crate::state::store::Typed;
+use crate::state::txn::Txn;
+use crate::{Records, Result};
+
+/// That one import has raised on another. Older ones are merged.
+const MAX_DOUBTS: usize = 32;
+
+/// Those of one import, oldest first. One that has ended stays, since a restore reopens it, and since tables
+/// may have been made before it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Doubts(Vec<Doubt>);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Doubt {
+    /// The import that took the reorg, and the version in which it did.
+    pub taken_by: (TableId, TableVersion),
+    /// The block that names the reorg. Format 7 did not record it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    from: Option<u64>,
+    /// From there to the last row that the import had, if it had any.
+    pub blocks: BlockSet,
+    /// Where its blocks ended.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    had_until: Option<u64>,
+    /// A column that both imports have shows two forks.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_disputed: bool,
+    /// The import's own versions that have renewed any of its blocks.
+    cleared: Vec<(TableVersion, BlockSet)>,
+}
+
+/// What an import says of forks.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Renewal {
+    /// The blocks that it retracts, or names in `--blocks`.
+    pub blocks: BlockSet,
+    /// The first that it retracts.
+    pub from: Option<u64>,
+    /// It changes rows from there on, or cannot compare them.
+    pub is_reorg: bool,
+    pub neighbours: Vec<Neighbour>,
+}
+
+/// Another import that may be of the same chain, where hashes cannot compare the two.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Neighbour {
+    pub import: TableId,
+    pub version: TableVersion,
+    /// From the first retracted block to its last row.
+    pub blocks: BlockSet,
+    /// Where its blocks end.
+    pub end: u64,
+    /// See [`Doubt::is_disputed`].
+    pub is_disputed: bool,
+}
+
+impl Doubt {
+    pub fn from(&self) -> u64 {
+        self.from.or(self.blocks.hull().map(|it| it.start)).unwrap_or_default()
+    }
+
+    /// The blocks that are still in doubt.
+    pub fn open(&self) -> BlockSet {
+        self.unrenewed(self.blocks.clone())
+    }
+
+    /// With the first, so that an import without rows there can take the reorg too, once.
+    fn awaited(&self) -> BlockSet {
+        self.unrenewed(self.blocks.union(&BlockSet::of_blocks([self.from()])))
+    }
+
+    fn unrenewed(&self, blocks: BlockSet) -> BlockSet {
+        self.cleared.iter().fold(blocks, |left, it| left.difference(&it.1))
+    }
+
+    fn last_cleared(&self) -> TableVersion {
+        self.cleared.iter().map(|it| it.0).max().unwrap_or(TableVersion(0))
+    }
+
+    /// It doubts no less than the two, whatever is restored.
+    fn merge(&mut self, later: Self) {
+        let (open, version) =
+            (self.open().union(&later.open()), self.last_cleared().max(later.last_cleared()));
+        let named = [&*self, &later].map(|it| (it.open().is_empty(), it.from()));
+        self.from = named.into_iter().min().map(|it| it.1);
+        self.blocks = self.blocks.union(&later.blocks);
+        self.cleared = vec![(version, onwards(0).difference(&open))];
+    }
+}
+
+impl Doubts {
+    pub fn load(records: &dyn Records, import: TableId) -> Result<Self> {
+        let mut all = Vec::new();
+        for it in records.find(&keys::doubts(import))?.unwrap_or_default().0 {
+            // Format 7 also kept those that doubt no rows, and those whose reorg a restore had undone.
+            let (raiser, version) = it.taken_by;
+            if it.from.is_some()
+                || !it.blocks.is_empty() && Retractions::load(records, raiser)?.stands(version)
+            {
+                all.push(it);
+            }
+        }
+        Ok(Self(all))
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Doubt> {
+        self.0.iter()
+    }
+
+    /// Those that a retraction from this block would end.
+    pub fn ended_from(&self, block: u64) -> impl Iterator<Item = &Doubt> {
+        self.iter().filter(move |it| it.awaited().hull().is_some_and(|it| block <= it.start))
+    }
+
+    fn push(&mut self, doubt: Doubt) {
+        let raiser = doubt.taken_by.0;
+        self.0.push(doubt);
+        let its = self.0.iter().positions(|it| it.taken_by.0 == raiser).collect_vec();
+        if its.len() > MAX_DOUBTS {
+            let second = self.0.remove(its[1]);
+            self.0[its[0]].merge(second);
+        }
+    }
+
+    /// The version in which this `import` took any of these `reorgs`, unless it has yet to take one of them.
+    fn has_taken(
+        &self,
+        import: TableId,
+        reorgs: &[(TableId, TableVersion)],
+    ) -> Option<TableVersion> {
+        let heard = self.iter().filter(|it| reorgs.contains(&it.taken_by)).collect_vec();
+        let own = reorgs.iter().filter(|it| it.0 == import).map(|it| it.1);
+        let last = own.chain(heard.iter().map(|it| it.last_cleared())).max();
+        last.filter(|_| heard.iter().all(|it| it.open().is_empty()))
+    }
+}
+
+/// The doubts of the imports that one change concerns.
+#[derive(Clone, Default)]
+pub(crate) struct Ledger(BTreeMap<TableId, Doubts>);
+
+impl Ledger {
+    pub fn edit(
+        txn: &mut Txn,
+        imports: impl IntoIterator<Item = TableId>,
+        edit: impl FnOnce(&mut Self),
+    ) -> Result<()> {
+        let each = imports.into_iter().map(|id| Ok((id, Doubts::load(txn, id)?)));
+        let old = Self(each.collect::<Result<_>>()?);
+        let mut new = old.clone();
+        edit(&mut new);
+        for (id, doubts) in new.0.iter().filter(|(id, it)| old.0[id] != **it) {
+            txn.put(keys::doubts(*id), doubts);
+        }
+        Ok(())
+    }
+
+    fn of(&mut self, import: TableId) -> &mut Doubts {
+        self.0.get_mut(&import).expect("it was loaded")
+    }
+
+    /// For an import that has this version by the `renewal`.
+    pub fn renew(
+        &mut self,
+        taken_by @ (import, version): (TableId, TableVersion),
+        renewal: &Renewal,
+    ) {
+        let mut same = Vec::new();
+        for doubt in &mut self.of(import).0 {
+            let awaited = doubt.awaited();
+            if renewal.from == Some(doubt.from()) && !awaited.is_empty() {
+                same.push(doubt.taken_by);
+            }
+            let renewed = awaited.intersection(&renewal.blocks);
+            doubt.cleared.extend((!renewed.is_empty()).then_some((version, renewed)));
+        }
+        for other in renewal.neighbours.iter().filter(|it| renewal.is_reorg || it.is_disputed) {
+            let doubts = self.of(other.import);
+            // It is recorded as ended, so that undoing that version opens it.
+            let taken = doubts.has_taken(other.import, &same).filter(|_| !other.is_disputed);
+            doubts.push(Doubt {
+                taken_by,
+                from: renewal.from,
+                blocks: other.blocks.clone(),
+                had_until: Some(other.end),
+                is_disputed: other.is_disputed,
+                cleared: Vec::from_iter(taken.map(|it| (it, onwards(0)))),
+            });
+        }
+    }
+
+    /// For an import that has been given the files of an `earlier` version again. `now` has each import's
+    /// version, and where its blocks end.
+    pub fn restore(
+        &mut self,
+        (import, earlier): (TableId, TableVersion),
+        now: &BTreeMap<TableId, (TableVersion, u64)>,
+    ) {
+        self.of(import).0.iter_mut().for_each(|it| it.cleared.retain(|it| it.0 <= earlier));
+        let (is_undone, own_end) =
+            (|it: &mut Doubt| it.taken_by.0 == import && it.taken_by.1 > earlier, now[&import].1);
+        for (&other, &(version, end)) in now {
+            for undone in self.of(other).0.extract_if(.., is_undone).collect_vec() {
+                // The blocks that the other has gained meanwhile are of the fork that is undone.
+                let from = undone.from();
+                let gained = undone.had_until.map(|it| onwards(it.max(from)));
+                let blocks = gained.unwrap_or_default().difference(&onwards(end.min(own_end)));
+                if !blocks.is_empty() {
+                    self.of(import).push(Doubt {
+                        taken_by: (other, version),
+                        blocks,
+                        had_until: Some(own_end),
+                        cleared: Vec::new(),
+                        ..undone
+                    });
+                }
+            }
+        }
+    }
+}
+
+fn onwards(start: u64) -> BlockSet {
+    BlockRange { start, end: u64::MAX }.into()
+}
+
+#[cfg(test)]
+mod tests;
