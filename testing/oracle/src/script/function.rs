@@ -1,7 +1,6 @@
 //! The functions that analysts run, as SQL and as what that SQL means.
 
 use itertools::Itertools;
-use rebundle_model::flow::{Aggregation, ColumnFlow, Drift, Flow, Origin, Part};
 
 use super::Name;
 use super::chain::{BUNDLE_BLOCKS, Chain, NULL, Row, in_blocks};
@@ -49,79 +48,6 @@ impl Shape {
             | Self::Enrich
             | Self::Patch
             | Self::Ahead => 2,
-        }
-    }
-
-    /// What the plan of its SQL shows.
-    pub fn flow(self) -> Flow {
-        let rows = |source| Origin { source, part: Part::Rows };
-        let column = |source, name: &str| Origin { source, part: Part::Column(name.into()) };
-        let [x, y] = [0, 1].map(|it| vec![rows(it)]);
-        let [xk, yk] = [0, 1].map(|it| vec![column(it, "k")]);
-        let [xv, yv] = [0, 1].map(|it| vec![column(it, "v")]);
-        let repeats = |source| Origin { source, part: Part::Repeats };
-        let sums = [&y[..], &yk, &yv, &[repeats(1)]].concat();
-        let repeated = match self {
-            Self::Copy | Self::Filter(_) | Self::Ahead => vec![repeats(0)],
-            Self::BlockTotals | Self::BundleTotal => vec![],
-            Self::Union | Self::Patch => vec![repeats(0), repeats(1)],
-            Self::Join => vec![repeats(0)],
-            Self::LeftJoin | Self::Lookup | Self::Enrich => {
-                vec![repeats(0), rows(1), column(0, "k"), column(1, "k")]
-            }
-        };
-        let (rows, k, v) = match self {
-            Self::Copy | Self::Enrich | Self::Ahead => (vec![x], vec![xk], vec![xv]),
-            Self::Filter(_) => (vec![x, xk.clone()], vec![xk], vec![xv]),
-            Self::BlockTotals | Self::BundleTotal => {
-                (vec![x.clone()], vec![], vec![x, xv, vec![repeats(0)]])
-            }
-            Self::Union => (vec![x, y], vec![xk, yk], vec![xv, yv]),
-            Self::Patch => (vec![x, y, xk.clone(), yk.clone()], vec![xk, yk], vec![xv, yv]),
-            Self::Join => (vec![x, y, xk.clone(), yk], vec![xk], vec![xv, sums]),
-            Self::LeftJoin => (vec![x], vec![xk], vec![xv, sums]),
-            Self::Lookup => (vec![x], vec![xk], vec![sums]),
-        };
-        let columns = [("k", k), ("v", v)].map(|(name, from)| {
-            let from = from.concat();
-            let is_kept =
-                |it: &usize| from.contains(&column(*it, name)) && (*it == 0 || self == Self::Union);
-            let filters = matches!(self, Self::Filter(_) | Self::Join);
-            let keeps_all = (0..2).filter(|it| is_kept(it) && !filters).collect();
-            let is_keyed = matches!((self, name), (Self::LeftJoin | Self::Lookup, "v"));
-            let keyed_by = (0..2).filter(|_| is_keyed).map(|it| column(it, "k")).collect();
-            let is_summed = from.iter().any(|it| it.part == Part::Repeats);
-            let aggregation = if is_summed { Aggregation::Sum } else { Aggregation::None };
-            let is_united = matches!(self, Self::Union | Self::Patch);
-            let strict_in = from.iter().filter(|it| **it == column(0, name) && !is_united);
-            let (strict_in, from) = (strict_in.cloned().collect(), from.iter().cloned().collect());
-            (
-                name.into(),
-                ColumnFlow {
-                    from,
-                    keyed_by,
-                    keeps_all,
-                    aggregation,
-                    strict_in,
-                    ..ColumnFlow::default()
-                },
-            )
-        });
-        let block = ColumnFlow {
-            from: [column(0, "block_number")].into(),
-            drift: Drift::Fixed,
-            ..ColumnFlow::default()
-        };
-        let block = (self == Self::Ahead).then(|| ("block_number".into(), block));
-        Flow {
-            rows: rows.into_iter().flatten().collect(),
-            repeats: repeated.into_iter().collect(),
-            columns: columns.into_iter().chain(block).collect(),
-            meetings: (self.sources() > 1 && !matches!(self, Self::Union | Self::Ahead))
-                .then_some((0, 1))
-                .into_iter()
-                .collect(),
-            ..Flow::default()
         }
     }
 

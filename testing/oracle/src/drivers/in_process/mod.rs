@@ -5,6 +5,7 @@
 mod bucket;
 mod cluster;
 mod imports;
+mod planner;
 mod refreshes;
 mod repairs;
 mod runs;

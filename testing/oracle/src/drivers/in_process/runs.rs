@@ -22,7 +22,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::bucket::DATA_BUCKET;
 use super::cluster::Cluster;
-use super::parsed;
+use super::{parsed, planner};
 use crate::drivers::Outcome;
 use crate::script::RunOptions;
 use crate::script::chain::blocks_of;
@@ -74,13 +74,14 @@ impl Cluster {
     ) -> Result<Box<CheckedRun>, Problem> {
         let function = &self.worker.functions[&request.function.text];
         let sources = function.sources.iter().map(parsed).collect();
-        let (shape, flow, redo) = (function.shape, function.shape.flow(), request.redo.clone());
+        let (shape, redo) = (function.shape, request.redo.clone());
         let answer =
             self.call(Command::Describe { sources, target: request.into.clone(), redo })?;
         let Answer::Described(mut described) = answer else { panic!("no tables in {answer:?}") };
         let columns = [DEFAULT_BLOCK_COLUMN, "k", "v"].map(|it| Column::new(it, ColumnType::Long));
         pass.iter().try_for_each(|it| it.pin(&mut described))?;
         described.whole.extend(described.sources.pop_if(|_| shape == Shape::Ahead));
+        let flow = planner::flow(&request.function.text, &described.sources, &described.whole);
         let own_sources = described.sources.len();
         pass.iter().for_each(|it| it.add_sources_of_updates(&mut described));
         let flow = match pass.filter(|it| it.has_updates()) {
