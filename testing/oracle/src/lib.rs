@@ -3,13 +3,15 @@
 //! - `script` draws a chain, and what users do with whole and spoilt exports of it.
 //! - `drivers` play that on the product.
 //! - `judge` knows the true chain. It asks that no row is lost or doubled, that neither a repair
-//!   nor a refusal changes one, and that plain work is never refused.
+//!   nor a refusal changes one, and that nothing is refused unless a rule names it.
+//! - `player` also types the declarations that refusals print, and tries again.
 //! - `refreshes` has histories and a judge of its own, on the same product.
 //! - `forks` has those of reorgs, on real processes.
 
 mod drivers;
 pub mod forks;
 mod judge;
+mod player;
 pub mod refreshes;
 mod scenes;
 mod script;
@@ -21,31 +23,30 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use rayon::prelude::*;
 
 pub use self::drivers::Product;
-use self::drivers::{End, Outcome};
+use self::drivers::End;
 use self::judge::Judge;
 pub use self::judge::{Broken, Violation};
+use self::player::{Commands, Player};
 pub use self::scenes::{Scene, Scenes};
-pub use self::script::Script;
+pub use self::script::{FIRST_SEED_WITH_DECLARATIONS, Script};
 use self::script::{RunOptions, Step};
 
 /// A script as it was played, up to its first violation.
 #[derive(Clone, Debug)]
 pub struct History {
     script: Script,
-    outcomes: Vec<Outcome>,
+    commands: Commands,
     pub violation: Option<Violation>,
     pub scenes: Scenes,
 }
 
 pub fn play(product: &Product, mut script: Script) -> History {
-    let (mut judge, mut outcomes, mut begun) = (Judge::new(&script.chain), Vec::new(), 0);
+    let (mut judge, mut commands, mut begun) = (Judge::new(&script.chain), Vec::new(), 0);
     let verdict = catch_unwind(AssertUnwindSafe(|| {
-        let mut driver = product.start(&script.chain);
+        let mut player = Player::new(product.start(&script.chain), &mut judge, &mut commands);
         script.steps.iter().try_for_each(|step| {
             begun += 1;
-            let outcome = driver.perform(step);
-            outcomes.push(outcome.clone());
-            judge.judge(step, &outcome, &driver.read())
+            player.play(step, script.heeds)
         })
     }));
     let violation = verdict.map(Result::err).unwrap_or_else(|panic| {
@@ -55,7 +56,7 @@ pub fn play(product: &Product, mut script: Script) -> History {
     });
     let scenes = judge.scenes;
     script.steps.truncate(begun);
-    History { script, outcomes, violation, scenes }
+    History { script, commands, violation, scenes }
 }
 
 impl History {
@@ -96,9 +97,9 @@ impl History {
 impl fmt::Display for History {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}", self.script.chain)?;
-        for (place, step) in self.script.steps.iter().enumerate() {
+        for (step, outcome) in &self.commands {
             writeln!(f, "{step}")?;
-            if let Some(it) = self.outcomes.get(place).filter(|it| it.end != End::Done) {
+            if let Some(it) = outcome.as_ref().filter(|it| it.end != End::Done) {
                 writeln!(f, "    {}, with commits {:?}: {}", it.end, it.committed, it.said)?;
             }
         }

@@ -10,7 +10,7 @@ use rebundle_testkit::{Cluster, Output, Shell, Signal};
 use serde_json::Value;
 
 use super::{Driver, FOLDER_BYTES, Outcome, Tables, files};
-use crate::script::chain::{Chain, Row, blocks_of, in_bundle};
+use crate::script::chain::{Chain, Columns, Row, blocks_of, in_bundle};
 use crate::script::{Import, Name, Step};
 
 /// Whatever a slow machine pauses, no lease runs out.
@@ -83,7 +83,7 @@ impl<'a> CommandLine<'a> {
             status["state"] == "done",
             status["resumable"] == true,
             &list(&status["bundles"]).iter().map(state).collect_vec(),
-            list(&status["errors"]).iter().map(|it| &it["failure"]["cause"]).join("; "),
+            waited.stderr.trim().into(),
         )
     }
 
@@ -129,8 +129,8 @@ impl<'a> CommandLine<'a> {
     /// Nothing if a file is missing.
     fn query(&self, tables: &[Name], filter: &str) -> Option<BTreeMap<Name, Vec<Row>>> {
         let select = |name: &Name| {
-            let index = self.chain.index_column(name.dataset());
-            format!("select '{name}' as name, block_number, {index} as k, v from {name} {filter}")
+            let Columns { index, value, .. } = self.chain.columns(name.dataset());
+            format!("select '{name}' as name, block_number, {index} as k, {value} as v from {name} {filter}")
         };
         let sql = tables.iter().map(select).join(" union all ");
         let output = self.cluster.run(&format!("query --csv \"{sql}\""));
@@ -175,7 +175,7 @@ impl Driver for CommandLine<'_> {
                 self.submit(&line, &id.to_string(), is_cancelled)
             }
             Step::Resume(id) => run(&self.cluster).unwrap_or_else(|| self.wait(&id.to_string())),
-            Step::Close(_) | Step::Publish { .. } | Step::Drop(_) | Step::Restore(_) => {
+            Step::Close(_) | Step::Declare(_) | Step::Publish { .. } | Step::Drop(_) | Step::Restore(_) => {
                 run(&self.cluster).unwrap_or_default()
             }
             Step::Lose { table, bundle } => self.lose(*table, *bundle),

@@ -19,6 +19,7 @@ pub fn folder_name(import: &Import) -> &'static str {
 pub fn write(chain: &Chain, import: &Import, path: &Path) -> Folder {
     let folder = import.folder(chain);
     std::fs::create_dir_all(path).unwrap();
+    let names = chain.columns(import.name.dataset());
     for File { name, rows, load, .. } in &folder.files {
         let column = |value: &dyn Fn(&Row) -> i64| {
             Arc::new(Int64Array::from_iter(
@@ -27,9 +28,9 @@ pub fn write(chain: &Chain, import: &Import, path: &Path) -> Folder {
         };
         let batch = RecordBatch::try_from_iter([
             ("block_number", column(&|row| row.block.into())),
-            (chain.index_column(import.name.dataset()), column(&|row| row.index.into())),
-            ("v", column(&|row| row.value)),
-            ("node", column(&|_| (*load).into())),
+            (names.index, column(&|row| row.index.into())),
+            (names.value, column(&|row| row.value)),
+            (names.stamp, column(&|_| (*load).into())),
         ]);
         write_parquet(&path.join(name), &batch.unwrap());
     }

@@ -5,11 +5,10 @@ use std::rc::Rc;
 
 use itertools::Itertools;
 
-use super::Table;
 use super::version::Version;
 use crate::script::RunNo;
-use crate::script::chain::{Chain, Row, blocks_of, in_blocks, in_bundle};
-use crate::script::function::{Function, Shape};
+use crate::script::chain::{Row, in_blocks, in_bundle};
+use crate::script::function::Function;
 
 #[derive(Default)]
 pub struct Content {
@@ -17,18 +16,10 @@ pub struct Content {
     pub rows: Vec<Row>,
     /// The chain's rows that have a part in them, each under the key of the row that it went into.
     pub trace: Vec<Row>,
-    /// The trace that they would have, had no export lacked a row.
-    pub whole: Vec<Row>,
     /// The imports behind them, through any tables.
     pub reads: Vec<Rc<Version>>,
-    /// Those of `reads` that did not come in by an update alone, of any table on the way.
-    pub bases: Vec<Rc<Version>>,
-    /// Those of `reads` that have a part in the rows or their values.
-    pub givers: Vec<Rc<Version>>,
-    /// By how many paths each dataset is behind them.
-    pub paths: [u64; 2],
     /// How they were made, unless they were imported.
-    recipe: Option<(Shape, Vec<Rc<Content>>)>,
+    pub making: Option<Making>,
     /// The contents behind them, each with its table.
     pub ancestors: Vec<Input>,
     /// The runs whose additions they carry.
@@ -37,125 +28,78 @@ pub struct Content {
 
 pub type Input = (usize, Rc<Content>);
 
-impl Content {
-    pub fn imported(chain: &Chain, version: &Rc<Version>, bundle: usize) -> Self {
-        let rows = in_bundle(&version.rows, bundle).to_vec();
-        let (whole, reads) = (mended(chain, [&**version; 2], bundle), vec![version.clone()]);
-        let (bases, givers) = (reads.clone(), reads.clone());
-        let paths = [0, 1].map(|it| (it == version.dataset as usize).into());
-        Self { trace: rows.clone(), rows, whole, bases, givers, paths, reads, ..Self::default() }
+#[derive(Clone)]
+pub struct Making {
+    pub run: RunNo,
+    /// The run that it redoes, through any redos, or itself.
+    pub original: RunNo,
+    pub table: usize,
+    pub function: Function,
+    pub inputs: Vec<Input>,
+    /// The inputs were read up to this block.
+    pub end: u32,
+}
+
+impl Making {
+    /// What an update has read of its own table.
+    pub fn updated(&self) -> Option<&Content> {
+        self.inputs.iter().find(|(table, _)| *table == self.table).map(|(_, it)| &**it)
     }
 
-    pub fn made(run: RunNo, function: &Function, inputs: &[Input], target: usize) -> Self {
+    pub fn other_inputs(&self) -> impl Iterator<Item = &Input> {
+        self.inputs.iter().filter(|(table, _)| *table != self.table)
+    }
+
+    fn cut<'a>(&self, inputs: impl Iterator<Item = &'a Vec<Row>>) -> Vec<&'a [Row]> {
+        inputs.map(|rows| in_blocks(rows, 0..self.end)).collect()
+    }
+}
+
+impl Content {
+    pub fn imported(version: &Rc<Version>, bundle: usize) -> Self {
+        let rows = in_bundle(&version.rows, bundle).to_vec();
+        Self { trace: rows.clone(), rows, reads: vec![version.clone()], ..Self::default() }
+    }
+
+    pub fn made(making: Making) -> Self {
+        let Making { function, inputs, .. } = &making;
         let contents = || inputs.iter().map(|(_, content)| &**content);
-        let each = |part: fn(&Self) -> &[Row]| contents().map(part).collect_vec();
-        let rows = function.apply(&each(|it| &it.rows));
+        let rows = function.apply(&making.cut(contents().map(|it| &it.rows)));
         let reads = contents().flat_map(|it| &it.reads).unique_by(|it| Rc::as_ptr(it));
-        let is_update = inputs.iter().any(|(table, _)| *table == target);
-        let bases = inputs.iter().filter(|(table, _)| !is_update || *table == target);
-        let bases = bases.flat_map(|(_, it)| &it.bases).unique_by(|it| Rc::as_ptr(it));
-        let givers =
-            contents().take(if function.shape == Shape::Enrich { 1 } else { inputs.len() });
-        let givers = givers.flat_map(|it| &it.givers).unique_by(|it| Rc::as_ptr(it));
         let ancestors = contents().flat_map(|it| &it.ancestors).chain(inputs);
         let mut changes = BTreeSet::new();
         if !rows.is_empty() {
             changes.extend(contents().flat_map(|it| &it.changes));
-            changes.extend((function.plus != 0).then_some(run));
+            changes.extend((function.plus != 0).then_some(making.original));
         }
         Self {
             rows,
-            trace: function.shape.trace(&each(|it| &it.trace)),
-            whole: function.shape.trace(&each(|it| &it.whole)),
+            trace: function.shape.trace(&making.cut(contents().map(|it| &it.trace))),
             reads: reads.cloned().collect(),
-            bases: bases.cloned().collect(),
-            givers: givers.cloned().collect(),
-            paths: [0, 1].map(|at| contents().map(|it| it.paths[at]).sum()),
-            recipe: Some((function.shape, inputs.iter().map(|(_, it)| it.clone()).collect())),
             ancestors: ancestors.unique_by(|(_, it)| Rc::as_ptr(it)).cloned().collect(),
             changes,
+            making: Some(making),
         }
     }
 
-    /// As `whole`, but the user's word no longer holds for a block in which its source has gained rows.
-    pub fn whole_by_now(&self, chain: &Chain, tables: &[Table], bundle: usize) -> Vec<Row> {
-        let present = |it: &Version| it.present(tables);
-        let blocks = blocks_of(bundle..bundle + 1);
-        if self.reads.iter().all(|it| it.compares(present(it), blocks.clone(), |was, is| was >= is))
-        {
-            return self.whole.clone();
-        }
-        let Some((shape, inputs)) = &self.recipe else {
-            return mended(chain, [&self.reads[0], present(&self.reads[0])], bundle);
-        };
-        let inputs = inputs.iter().map(|it| it.whole_by_now(chain, tables, bundle)).collect_vec();
-        shape.trace(&inputs.iter().map(Vec::as_slice).collect_vec())
+    /// The runs that gave its table these rows, the last update first.
+    pub fn recipe(&self) -> impl Iterator<Item = &Making> {
+        std::iter::successors(self.making.as_ref(), |it| it.updated()?.making.as_ref())
     }
 
-    /// The earliest rows of a target from which these follow, and from nothing else.
-    pub fn root(&self) -> &Self {
-        match self.recipe.as_ref().map(|(_, inputs)| &inputs[..]) {
-            Some([only]) if only.recipe.is_some() => only.root(),
-            _ => self,
-        }
+    pub fn imports(&self) -> BTreeSet<usize> {
+        self.reads.iter().map(|it| it.table).collect()
     }
 
-    /// By how many paths that import is behind them.
-    pub fn paths_of(&self, table: usize) -> u64 {
-        match &self.recipe {
-            Some((_, inputs)) => inputs.iter().map(|it| it.paths_of(table)).sum(),
-            None => self.reads_table(table).into(),
-        }
-    }
-
-    /// Whether their number can depend on that import.
-    pub fn is_shaped_by(&self, table: usize) -> bool {
-        match &self.recipe {
-            Some((Shape::LeftJoin | Shape::Lookup | Shape::Enrich, inputs)) => {
-                inputs[0].is_shaped_by(table)
+    /// The trace that they would have, had each import had `its_rows`. Whatever they took from `held` stays as it was.
+    pub fn trace_with(&self, held: &Self, its_rows: &dyn Fn(&Version) -> Vec<Row>) -> Vec<Row> {
+        match &self.making {
+            _ if std::ptr::eq(self, held) => self.trace.clone(),
+            None => its_rows(&self.reads[0]),
+            Some(making) => {
+                let inputs = making.inputs.iter().map(|(_, it)| it.trace_with(held, its_rows));
+                making.function.shape.trace(&making.cut(inputs.collect_vec().iter()))
             }
-            Some((_, inputs)) => inputs.iter().any(|it| it.is_shaped_by(table)),
-            None => self.reads_table(table),
         }
     }
-
-    /// Whether they have all of the `old` rows, as they are or with an import's values added. Those must never have
-    /// been thinned, or what is added could stand in for what was taken out.
-    pub fn adds_to(&self, old: &Self) -> bool {
-        let is_addition = matches!(&self.recipe, Some((Shape::Union | Shape::LeftJoin, inputs))
-            if std::ptr::eq(&*inputs[0], old) && inputs[1].recipe.is_none());
-        let mut own = self.rows.iter();
-        !old.is_thinned() && (is_addition || old.rows.iter().all(|it| own.contains(it)))
-    }
-
-    fn is_thinned(&self) -> bool {
-        self.recipe.as_ref().is_some_and(|(shape, inputs)| {
-            !matches!(shape, Shape::Copy | Shape::Union | Shape::Enrich)
-                || inputs.iter().any(|it| it.is_thinned())
-        })
-    }
-
-    pub fn is_based_on(&self, table: usize) -> bool {
-        self.bases.iter().any(|version| version.table == table)
-    }
-
-    pub fn rows_in(&self, block: u32) -> usize {
-        in_blocks(&self.rows, block..block + 1).len()
-    }
-
-    pub fn reads_table(&self, table: usize) -> bool {
-        self.reads.iter().any(|version| version.table == table)
-    }
-}
-
-/// The rows of a version that was `read`, with the chain's in the blocks where it is short.
-fn mended(chain: &Chain, [read, present]: [&Version; 2], bundle: usize) -> Vec<Row> {
-    let is_short = |row: &&Row| read.lacks_rows(row.block, present);
-    let mended = in_bundle(chain.rows(read.dataset), bundle).iter().filter(is_short);
-    in_bundle(&read.rows, bundle)
-        .iter()
-        .filter(|row| !is_short(row))
-        .merge(mended)
-        .copied()
-        .collect()
 }

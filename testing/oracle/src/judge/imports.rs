@@ -1,15 +1,16 @@
-//! An import doubles no row, loses none that it can know of, and takes sound files.
+//! An import doubles no row, keeps those that it had, and takes sound files.
 
+use std::ops::Range;
 use std::rc::Rc;
 
 use super::content::Content;
 use super::names::Change;
-use super::version::Version;
+use super::version::{Version, stamped_rows};
 use super::{Judge, Verdict, ensure};
 use crate::Scene;
 use crate::drivers::{End, Outcome};
-use crate::script::chain::{BUNDLE_BLOCKS, in_bundle};
-use crate::script::export::{Folder, Layout, Tally};
+use crate::script::chain::{BUNDLE_BLOCKS, has_all, in_bundle};
+use crate::script::export::{Flaw, Folder, Layout, Tally};
 use crate::script::{Import, Mode};
 
 impl Judge<'_> {
@@ -19,27 +20,42 @@ impl Judge<'_> {
         let previous = known.and_then(|table| self.tables[table].version.clone());
         let Folder { files, lost, .. } = import.folder(chain);
         let has_rows = files.iter().any(|file| !file.rows.is_empty());
-        let table = known.unwrap_or(self.tables.len());
-        let version = Version::new(chain, table, (import, files), previous.as_deref());
+        let (declared, retractions) = known
+            .map(|it| (self.tables[it].declared.clone(), self.tables[it].retractions.len()))
+            .unwrap_or_default();
+        let do_loads_count = !declared.stamps.contains(chain.columns(name.dataset()).stamp);
+        let (brought, from) = (stamped_rows(&files, do_loads_count), import.retracts_from());
+        let place = (known.unwrap_or(self.tables.len()), retractions + usize::from(from.is_some()));
+        let version = Version::new(chain, place, (import, files), previous.as_deref());
+        let held = previous.as_ref().map(|it| it.stamped_rows(do_loads_count)).unwrap_or_default();
 
-        let doubled = version.rows.windows(2).find(|pair| pair[0] == pair[1]);
+        let doubled = version.rows.windows(2).find(|pair| pair[0].key() == pair[1].key());
         let lacks_a_counted_part = has_rows
             && export.tally() != Tally::Uncounted
             && !import.allow_missing_shards
             && lost.is_some_and(|file| !file.rows.is_empty());
-        let falls_short_of = |previous: &Version| {
-            previous.rows.iter().any(|row| version.rows.binary_search(row).is_err())
-        };
-        let has_fewer_rows =
-            *mode != Mode::Replace && previous.as_deref().is_some_and(falls_short_of);
+        let has_fewer_rows = *mode == Mode::Plain && !has_all(&brought, &held);
         if outcome.end != End::Done {
             let names_its_blocks = import.declares_blocks || export.layout == Layout::Ranges;
             let reaches_each_bundle = (0..version.tip.div_ceil(BUNDLE_BLOCKS) as usize)
                 .all(|bundle| !in_bundle(&version.rows, bundle).is_empty());
+            let repeats_exactly = |blocks: Range<u32>| {
+                let [held, brought] =
+                    [&held, &brought].map(|it| it.iter().filter(|it| blocks.contains(&it.0.block)));
+                held.eq(brought)
+            };
             let fits = previous.is_none_or(|previous| match mode {
-                Mode::Append => previous.tip <= export.blocks.start,
+                Mode::Append => {
+                    let (start, end) = (export.blocks.start, previous.tip);
+                    (end <= start || repeats_exactly(start..end)) && end <= export.blocks.end
+                }
+                Mode::FromBlock(from) => {
+                    let has_later_rows = previous.rows.last().is_some_and(|it| it.block >= *from);
+                    has_later_rows && repeats_exactly(export.blocks.start..*from)
+                }
                 Mode::Plain => {
                     previous.tip <= version.tip
+                        && !has_fewer_rows
                         && (names_its_blocks || (reaches_each_bundle && !previous.names_blocks()))
                 }
                 Mode::Replace | Mode::Retract => true,
@@ -48,6 +64,8 @@ impl Judge<'_> {
             let may_be_copies = export.layout == Layout::RangedShards("w#_") && !version.is_keyed;
             let is_plain = export.flaw.is_none() && has_rows && fits && !may_be_copies;
             ensure!(!is_plain, PlainImportRefused, "{}", outcome.said);
+            let has_placeholders = matches!(export.flaw, Some(Flaw::Placeholders(_)));
+            self.scenes.count_if(has_placeholders && has_fewer_rows, Scene::PlaceholdersRefused);
             self.scenes.count_if(doubled.is_some(), Scene::DoublingImportRefused);
             self.scenes.count_if(lacks_a_counted_part || has_fewer_rows, Scene::ShortImportRefused);
             return Ok(());
@@ -56,7 +74,12 @@ impl Judge<'_> {
         ensure!(!lacks_a_counted_part, ImportLostRows, "a part that is counted is missing");
         ensure!(!has_fewer_rows, ImportLostRows, "the last version had a row that it lacks");
 
+        let overlaps = brought.first().zip(held.last()).is_some_and(|(a, b)| a.0 <= b.0);
+        self.scenes.count_if(*mode == Mode::Append && overlaps, Scene::OverlapTakenOnce);
+        self.scenes.count_if(from.is_some(), Scene::Retracted);
+
         let table = known.unwrap_or_else(|| self.create(*name));
+        self.tables[table].retractions.extend(from);
         if outcome.is_new_version {
             self.changes.entry(*name).or_default().push(Change::Import { table, previous });
         }
@@ -65,7 +88,7 @@ impl Judge<'_> {
     }
 
     pub(super) fn set_version(&mut self, table: usize, version: Rc<Version>) {
-        let content = |bundle| Some(Rc::new(Content::imported(self.chain, &version, bundle)));
+        let content = |bundle| Some(Rc::new(Content::imported(&version, bundle)));
         self.tables[table].bundles = std::array::from_fn(content);
         self.tables[table].version = Some(version);
     }

@@ -1,15 +1,17 @@
 //! Holds what the product did against what it promises.
 //!
-//! The judge knows the true chain, and none of the product's records. It never predicts a refusal:
-//! it takes each answer as it comes, and asks whether it was allowed. Then it compares every row of
+//! The judge knows the true chain, and none of the product's records. It takes each answer as it
+//! comes, and asks whether the rules allow it. Then it compares every row of
 //! every table with its own.
 
 mod content;
+mod declarations;
 mod imports;
 mod losses;
 mod names;
 mod plain;
 mod repairs;
+mod replacing;
 mod runs;
 mod undo;
 mod version;
@@ -18,6 +20,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use self::content::Content;
+use self::declarations::Declared;
 use self::losses::Loss;
 use self::names::Change;
 use self::runs::Run;
@@ -25,7 +28,7 @@ use self::version::Version;
 use crate::drivers::{End, Outcome, Tables};
 use crate::script::chain::{BUNDLES, Chain, Row};
 use crate::script::{Name, RunNo, Step};
-use crate::{Scene, Scenes};
+use crate::Scenes;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::Display)]
 #[strum(serialize_all = "snake_case")]
@@ -45,10 +48,13 @@ pub enum Broken {
     RepairChangedRows,
     RefusalChangedRows,
     PlainImportRefused,
+    PlainDeclarationRefused,
     PlainRunRefused,
     PlainUndoRefused,
     PlainRepairRefused,
     PlainPublishRefused,
+    /// A refusal printed no command that lifts it, or one that does not.
+    UselessHint,
     /// It was done to a table or a run that is not there.
     NonsenseAccepted,
     Panic,
@@ -61,7 +67,7 @@ pub struct Violation {
     pub evidence: String,
 }
 
-type Verdict = Result<(), Violation>;
+pub type Verdict = Result<(), Violation>;
 
 macro_rules! ensure {
     ($holds:expr, $broken:ident, $($evidence:tt)+) => {
@@ -82,6 +88,11 @@ struct Table {
     bundles: Bundles,
     /// For an imported source.
     version: Option<Rc<Version>>,
+    declared: Declared,
+    /// The block of each `--from-block`, oldest first.
+    retractions: Vec<u32>,
+    /// The table that was published over it.
+    replaced_by: Option<usize>,
     is_damaged: [bool; BUNDLES],
     was_damaged: bool,
     /// Some of its earlier versions may be gone.
@@ -95,19 +106,23 @@ pub struct Judge<'a> {
     names: BTreeMap<Name, usize>,
     changes: BTreeMap<Name, Vec<Change>>,
     runs: BTreeMap<RunNo, Run>,
+    /// What the tables hold after the step that is being judged.
+    seen: Tables,
     pub scenes: Scenes,
 }
 
 impl<'a> Judge<'a> {
     pub fn new(chain: &'a Chain) -> Self {
-        let (tables, names, changes, runs, scenes) = Default::default();
-        Self { chain, tables, names, changes, runs, scenes }
+        let (tables, names, changes, runs, seen, scenes) = Default::default();
+        Self { chain, tables, names, changes, runs, seen, scenes }
     }
 
     /// `seen` is what the tables hold after the step.
     pub fn judge(&mut self, step: &Step, outcome: &Outcome, seen: &Tables) -> Verdict {
+        self.seen = seen.clone();
         match step {
             Step::Import(import) => self.import(import, outcome),
+            Step::Declare(declaration) => self.declare(declaration, outcome),
             Step::Run { id, function, into, options } => {
                 self.run(*id, function, *into, options, outcome)
             }
@@ -176,15 +191,17 @@ impl<'a> Judge<'a> {
     fn name(&mut self, table: usize, name: Name) {
         self.names.insert(name, table);
         self.tables[table].names.push(name);
+        self.tables[table].replaced_by = None;
     }
 
     /// For a replacement that was carried out.
     fn allow(&mut self, loss: Loss, broken: Broken) -> Verdict {
-        self.scenes.count_if(loss == Loss::Unknowable, Scene::UnknowableLoss);
         match loss {
-            Loss::Evident(evidence) => Err(Violation { broken, evidence }),
-            Loss::Unknowable | Loss::None => Ok(()),
+            Loss::Evident(evidence) => return Err(Violation { broken, evidence }),
+            Loss::Excused(assumption) => self.scenes.count(assumption),
+            Loss::None => {}
         }
+        Ok(())
     }
 }
 

@@ -5,18 +5,21 @@ use std::rc::Rc;
 use itertools::Itertools;
 
 use super::content::Content;
-use super::losses::{Loss, Swap};
+use super::declarations::Declared;
+use super::losses::Loss;
 use super::version::Version;
-use super::{Broken, Judge, Verdict, ensure, plain, refuse, shrinks};
+use super::{Broken, Judge, Verdict, ensure, refuse, shrinks};
 use crate::Scene;
 use crate::drivers::{End, Outcome};
 use crate::script::Name;
 use crate::script::chain::BUNDLES;
+use crate::script::declarations::Declaration;
 
 /// What `restore NAME` undoes.
 pub enum Change {
     Import { table: usize, previous: Option<Rc<Version>> },
     Publish { table: usize, from: Name, replaced: Option<usize> },
+    Declare { table: usize, before: Declared },
     Drop(usize),
 }
 
@@ -30,19 +33,17 @@ impl Judge<'_> {
     ) -> Verdict {
         let Some(&table) = self.names.get(&from) else { return refuse(outcome) };
         let replaced = self.names.get(&name).copied();
-        let is_plain = self.is_plain_publish(table, name, replaced);
+        let is_ready = self.is_ready_to_publish(table, name, replaced);
+        let mut is_plain = is_ready;
         let olds = replaced.map(|it| self.tables[it].bundles.clone()).unwrap_or_default();
         for (bundle, (old, new)) in olds.iter().zip(self.tables[table].bundles.clone()).enumerate()
         {
             let Some((old, replaced)) = old.as_ref().zip(replaced) else { continue };
-            let loss = match &new {
+            let swap = new.as_ref().and_then(|new| self.swap(replaced, bundle, new));
+            is_plain &= allow_shrink || swap.is_some_and(|it| it.must_pass().is_some());
+            let loss = match swap {
                 _ if allow_shrink => Loss::None,
-                Some(new) => {
-                    let (tables, reads) =
-                        (&self.tables, new.reads.iter().map(|it| &**it).collect());
-                    let whole = &new.whole_by_now(self.chain, tables, bundle);
-                    Swap { tables, bundle, old, new, reads, whole }.loss()
-                }
+                Some(swap) => swap.loss(),
                 None if old.rows.is_empty() => Loss::None,
                 None => Loss::Evident(format!("{from} lacks a bundle of {name}")),
             };
@@ -57,16 +58,22 @@ impl Judge<'_> {
         }
         if outcome.end != End::Done {
             ensure!(!is_plain, PlainPublishRefused, "{}", outcome.said);
+            let has_way_on = !Declaration::all_in(&outcome.said).is_empty()
+                || outcome.said.contains("`rebundle refresh ");
+            let is_damaged = replaced.is_some_and(|it| self.tables[it].is_damaged.contains(&true));
+            ensure!(!is_ready || has_way_on || is_damaged, UselessHint, "{}", outcome.said);
             return Ok(());
         }
         self.scenes.count_if(is_plain && replaced.is_some(), Scene::PlainPublish);
         self.names.remove(&from);
         self.name(table, name);
+        replaced.into_iter().for_each(|it| self.tables[it].replaced_by = Some(table));
         self.changes.entry(name).or_default().push(Change::Publish { table, from, replaced });
         Ok(())
     }
 
-    fn is_plain_publish(&self, table: usize, name: Name, replaced: Option<usize>) -> bool {
+    /// Whether nothing but the rule for replacing can be against it.
+    fn is_ready_to_publish(&self, table: usize, name: Name, replaced: Option<usize>) -> bool {
         let new = &self.tables[table];
         // Of the tables that have had this name, it has read only what is there now.
         let is_current = |bundle: usize| {
@@ -81,9 +88,7 @@ impl Judge<'_> {
         let replaces_plainly = |replaced: usize| {
             let old = &self.tables[replaced].bundles;
             let is_plain = |bundle: usize| match (&old[bundle], &new.bundles[bundle]) {
-                (Some(_), Some(new)) => {
-                    plain::replacement(&self.tables, replaced, new, bundle).is_some()
-                }
+                (Some(_), Some(new)) => self.has_no_gap(replaced, bundle, new),
                 (old, _) => old.is_none(),
             };
             self.is_settled(replaced) && !shrinks(old, &new.bundles) && (0..BUNDLES).all(is_plain)
@@ -127,6 +132,10 @@ impl Judge<'_> {
                 }
                 replaced.into_iter().for_each(|replaced| self.name(replaced, name));
                 self.scenes.count(Scene::PublishUndone);
+            }
+            Some(Change::Declare { table, before }) => {
+                self.tables[table].declared = before;
+                self.scenes.count(Scene::DeclarationUndone);
             }
             Some(Change::Drop(table)) => self.name(table, name),
             None => return refuse(outcome),

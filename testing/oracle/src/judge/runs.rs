@@ -5,12 +5,13 @@ use std::rc::Rc;
 
 use itertools::Itertools;
 
-use super::content::{Content, Input};
-use super::losses::{Loss, Swap};
-use super::{Broken, Bundles, Judge, Verdict, ensure, plain, refuse, rows_of, shrinks};
+use super::content::{Content, Input, Making};
+use super::losses::Loss;
+use super::{Broken, Bundles, Judge, Verdict, ensure, refuse, rows_of, shrinks};
 use crate::Scene;
 use crate::drivers::{End, Outcome};
-use crate::script::chain::{BUNDLES, Row, blocks_of};
+use crate::script::chain::{BUNDLES, blocks_of};
+use crate::script::declarations::Declaration;
 use crate::script::function::{Function, Shape};
 use crate::script::{Name, RunNo, RunOptions};
 
@@ -20,6 +21,8 @@ pub struct Run {
     pub work: Work,
     pub bundles: BTreeSet<usize>,
     pub committed: BTreeSet<usize>,
+    /// What a function has committed.
+    pub written: Bundles,
     /// It is done, or has failed for good with nothing written.
     pub is_settled: bool,
 }
@@ -39,9 +42,8 @@ pub struct Plan {
     bundles: Option<BTreeSet<usize>>,
     /// Nothing where a source lacks the bundle, or it was not asked for.
     inputs: [Option<Vec<Input>>; BUNDLES],
-    pub outputs: Bundles,
-    /// The traces that whole exports would have given them.
-    wholes: [Vec<Row>; BUNDLES],
+    /// If no source ends before the others.
+    outputs: Bundles,
 }
 
 impl Run {
@@ -64,7 +66,7 @@ impl Judge<'_> {
         let is_new = !self.names.contains_key(&into);
         let table = if is_new { self.create(into) } else { self.names[&into] };
         let bundles = options.bundles.clone().map(Iterator::collect);
-        let plan = self.plan(id, function, sources, table, bundles);
+        let plan = self.plan([id; 2], function, sources, table, bundles);
         if is_new && outcome.end == End::Refused {
             self.names.remove(&into);
         }
@@ -87,7 +89,7 @@ impl Judge<'_> {
             return refuse(outcome);
         }
         let bundles = Some(options.bundles.clone().map_or(run.bundles.clone(), Iterator::collect));
-        let plan = self.plan(earlier.original, &earlier.function, sources, table, bundles);
+        let plan = self.plan([id, earlier.original], &earlier.function, sources, table, bundles);
         for (bundle, inputs) in plan.inputs.iter().enumerate() {
             // A lookup keeps none of its first source's values.
             let mut valued =
@@ -109,6 +111,12 @@ impl Judge<'_> {
         self.names.get(self.tables[table].names.last()?).copied()
     }
 
+    /// The table itself while it has a name, or else the one that was published in its place.
+    pub(super) fn published_over(&self, table: usize) -> Option<usize> {
+        let mut all = std::iter::successors(Some(table), |it| self.tables[*it].replaced_by);
+        all.find(|it| self.successor(*it) == Some(*it))
+    }
+
     pub(super) fn resume(&mut self, id: RunNo, outcome: &Outcome) -> Verdict {
         if outcome.end == End::Refused || !self.runs.contains_key(&id) {
             return Ok(());
@@ -120,7 +128,7 @@ impl Judge<'_> {
 
     fn plan(
         &self,
-        original: RunNo,
+        [run, original]: [RunNo; 2],
         function: &Function,
         sources: Vec<usize>,
         table: usize,
@@ -131,19 +139,12 @@ impl Judge<'_> {
             let is_wanted = bundles.as_ref().is_none_or(|it| it.contains(&bundle));
             is_wanted.then(|| sources.iter().map(input).collect())?
         });
-        let made = |inputs: &Vec<Input>| Rc::new(Content::made(original, function, inputs, table));
+        let made = |inputs: &Vec<Input>| {
+            let (function, inputs) = (function.clone(), inputs.clone());
+            Rc::new(Content::made(Making { run, original, table, function, inputs, end: u32::MAX }))
+        };
         let outputs = inputs.each_ref().map(|inputs| inputs.as_ref().map(made));
-        let wholes = std::array::from_fn(|bundle| {
-            let Some(inputs) = &inputs[bundle] else { return Vec::new() };
-            // An update does not answer for what its table lacked already.
-            let whole = |(source, it): &Input| match *source == table {
-                true => it.trace.clone(),
-                false => it.whole_by_now(self.chain, &self.tables, bundle),
-            };
-            let wholes = inputs.iter().map(whole).collect_vec();
-            function.shape.trace(&wholes.iter().map(Vec::as_slice).collect_vec())
-        });
-        Plan { function: function.clone(), original, sources, bundles, inputs, outputs, wholes }
+        Plan { function: function.clone(), original, sources, bundles, inputs, outputs }
     }
 
     fn submit(
@@ -154,29 +155,47 @@ impl Judge<'_> {
         (options, may_be_plain): (&RunOptions, bool),
         outcome: &Outcome,
     ) -> Verdict {
-        let kinds = self.plain_work(table, &plan, options).filter(|_| may_be_plain);
+        let wanted = self.wanted(table, &plan);
+        let is_ready = may_be_plain && self.is_ready(table, &plan, options);
+        let made = |it: &usize| Some((*it, &**plan.outputs[*it].as_ref()?));
+        let grounds = wanted.iter().filter_map(made).map(|it| self.must_pass(table, it.0, it.1));
+        let grounds: Option<Vec<_>> = grounds.collect();
+        let has_hint = !Declaration::all_in(&outcome.said).is_empty();
         let was_cancelled = options.cancel_after.is_some() && outcome.end != End::Refused;
-        for bundle in self.wanted(table, &plan).into_iter().filter(|_| !was_cancelled) {
+        for &bundle in wanted.iter().filter(|_| !was_cancelled) {
             if outcome.committed.contains(&bundle) {
                 continue;
             }
-            ensure!(kinds.is_none(), PlainRunRefused, "bundle {bundle}: {}", outcome.said);
+            let is_plain = is_ready && grounds.is_some();
+            ensure!(!is_plain, PlainRunRefused, "bundle {bundle}: {}", outcome.said);
             let is_due =
                 rows_of(&plan.outputs[bundle]) != rows_of(&self.tables[table].bundles[bundle]);
             let is_left_out = is_due && outcome.end == End::Done && !options.skip_gaps;
+            let is_beyond_an_end = plan.outputs[bundle].iter().any(|it| {
+                self.tables[table].bundles[bundle].is_none() && !self.has_no_gap(table, bundle, it)
+            });
+            let is_left_out = is_left_out && !is_beyond_an_end;
             ensure!(!is_left_out, BundleLeftOut, "{id} is done without bundle {bundle}");
-            if let Loss::Evident(_) = self.loss(table, &plan, bundle) {
+            let swap = made(&bundle).and_then(|(_, new)| self.swap(table, bundle, new));
+            let objection = swap.filter(|it| it.must_pass().is_none()).map(|it| it.objection());
+            if let Some(Loss::Evident(_)) = swap.map(|it| it.loss()) {
                 self.count_refused_loss(table, &plan, outcome);
             }
+            objection.into_iter().filter(|_| is_ready).for_each(|it| self.scenes.count(it));
         }
-        kinds.into_iter().flatten().unique().for_each(|kind| self.scenes.count(kind));
+        if is_ready && !was_cancelled && outcome.end != End::Done {
+            let is_damaged = self.tables[table].is_damaged.contains(&true);
+            let has_way_on = has_hint || outcome.said.contains("`rebundle refresh ");
+            ensure!(has_way_on || is_damaged, UselessHint, "{}", outcome.said);
+        }
+        grounds.into_iter().flatten().filter(|_| is_ready).for_each(|it| self.scenes.count(it));
         if outcome.end == End::Refused {
             return Ok(());
         }
         let (work, committed) = (Work::Function(Rc::new(plan)), BTreeSet::new());
         self.runs.insert(
             id,
-            Run { table, work, bundles: outcome.bundles.clone(), committed, is_settled: false },
+            Run { table, work, bundles: outcome.bundles.clone(), committed, written: Bundles::default(), is_settled: false },
         );
         self.commit(id, outcome)
     }
@@ -193,8 +212,8 @@ impl Judge<'_> {
         plan.bundles.clone().unwrap_or(hull.collect())
     }
 
-    /// The kind of each bundle's replacement, if all of the run is plain work.
-    fn plain_work(&self, table: usize, plan: &Plan, options: &RunOptions) -> Option<Vec<Scene>> {
+    /// Whether nothing but the rule for replacing can be against the run.
+    fn is_ready(&self, table: usize, plan: &Plan, options: &RunOptions) -> bool {
         let (wanted, held) = (self.wanted(table, plan), &self.tables[table].bundles);
         let is_sound =
             |it: &usize| self.is_settled(*it) && !self.tables[*it].is_damaged.contains(&true);
@@ -209,13 +228,13 @@ impl Judge<'_> {
                     && held[bundle + 1..].iter().any(Option::is_some)
             })
         };
-        let is_ready = self.is_settled(table)
+        let has_input =
+            |it: &usize| plan.outputs[*it].as_ref().is_some_and(|new| self.has_no_gap(table, *it, new));
+        self.is_settled(table)
             && !plan.sources.iter().any(has_gap)
             && plan.sources.iter().all(is_sound)
-            && (options.allow_shrink || !shrinks(&within(held), &within(&plan.outputs)));
-        let kind =
-            |it: usize| plain::replacement(&self.tables, table, plan.outputs[it].as_ref()?, it);
-        is_ready.then(|| wanted.into_iter().map(kind).collect())?
+            && (options.allow_shrink || !shrinks(&within(held), &within(&plan.outputs)))
+            && wanted.iter().all(has_input)
     }
 
     pub(super) fn is_settled(&self, table: usize) -> bool {
@@ -227,14 +246,15 @@ impl Judge<'_> {
         self.runs.iter().filter(move |(_, run)| run.table == table).map(|(id, run)| (*id, run))
     }
 
-    fn loss(&self, table: usize, plan: &Plan, bundle: usize) -> Loss {
-        let (old, new) = (&self.tables[table].bundles[bundle], &plan.outputs[bundle]);
-        let (Some(old), Some(new), Some(inputs)) = (old, new, &plan.inputs[bundle]) else {
-            return Loss::None;
-        };
-        let others = inputs.iter().filter(|(source, _)| *source != table);
-        let reads = others.flat_map(|(_, it)| &it.reads).map(|it| &**it).collect();
-        Swap { tables: &self.tables, bundle, old, new, reads, whole: &plan.wholes[bundle] }.loss()
+    /// Sources are read to their lowest end. Only the rows show which ends the product can see in the files.
+    fn as_written(&self, table: usize, bundle: usize, whole: &Rc<Content>) -> Rc<Content> {
+        let seen = self.seen.get(self.tables[table].names.last().expect("it has had a name"));
+        let is_seen = |it: &Content| seen.is_none_or(|all| all[bundle].as_deref() == Some(&it.rows));
+        let ends = whole.reads.iter().map(|it| it.tip).sorted().dedup();
+        let ends = ends.filter(|it| blocks_of(bundle..bundle + 1).contains(it) && !is_seen(whole));
+        let making = whole.making.as_ref().expect("a run makes it");
+        let mut cut = ends.map(|end| Content::made(Making { end, ..making.clone() }));
+        cut.find(is_seen).map_or_else(|| whole.clone(), Rc::new)
     }
 
     fn count_refused_loss(&mut self, table: usize, plan: &Plan, outcome: &Outcome) {
@@ -257,15 +277,18 @@ impl Judge<'_> {
         let run = &self.runs[&id];
         let (table, plan) = (run.table, run.plan().expect("no undo is resumed").clone());
         for bundle in &outcome.committed - &run.committed {
-            ensure!(plan.outputs[bundle].is_some(), RanOverAGap, "{id} had no bundle {bundle}");
+            let new = plan.outputs[bundle].as_ref().map(|it| self.as_written(table, bundle, it));
+            ensure!(new.is_some(), RanOverAGap, "{id} had no bundle {bundle}");
             let newer = self.due(table, bundle).map(|(run, _)| run).filter(|run| *run > id);
             ensure!(newer.is_none(), OlderRunWon, "{id} replaced bundle {bundle} of {newer:?}");
             let held = &self.tables[table].bundles[bundle];
             let mut own = plan.inputs[bundle].iter().flatten().filter(|(it, _)| *it == table);
             let is_current = own.all(|(_, read)| read.rows == rows_of(held));
             ensure!(is_current, ChangeDropped, "{id} had read other rows of bundle {bundle}");
-            self.allow(self.loss(table, &plan, bundle), Broken::RunLostRows)?;
-            self.tables[table].bundles[bundle] = plan.outputs[bundle].clone();
+            let loss = new.as_ref().and_then(|new| Some(self.swap(table, bundle, new)?.loss()));
+            self.allow(loss.unwrap_or(Loss::None), Broken::RunLostRows)?;
+            self.runs.get_mut(&id).expect("it was accepted").written[bundle].clone_from(&new);
+            self.tables[table].bundles[bundle] = new;
             self.tables[table].is_damaged[bundle] = false;
         }
         let run = self.runs.get_mut(&id).expect("it was accepted");

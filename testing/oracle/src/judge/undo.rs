@@ -69,6 +69,7 @@ impl Judge<'_> {
                 work: Work::Undo(undone),
                 bundles: outcome.bundles.clone(),
                 committed,
+                written: Default::default(),
                 is_settled,
             },
         );
@@ -100,6 +101,6 @@ impl Judge<'_> {
     pub(super) fn due(&self, table: usize, bundle: usize) -> Option<(RunNo, Rc<Content>)> {
         let writers = self.runs_of(table).rev().filter(|(_, run)| run.committed.contains(&bundle));
         (writers.filter(|(id, _)| self.stands(*id)))
-            .find_map(|(id, run)| Some((id, run.plan()?.outputs[bundle].clone()?)))
+            .find_map(|(id, run)| Some((id, run.written[bundle].clone()?)))
     }
 }

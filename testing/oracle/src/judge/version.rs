@@ -5,13 +5,11 @@ use std::ops::Range;
 use itertools::Itertools;
 
 use super::Table;
-use crate::script::chain::{BLOCKS, BUNDLE_BLOCKS, Chain, Dataset, Row};
+use crate::script::chain::{BLOCKS, BUNDLE_BLOCKS, Chain, Dataset, Row, blocks_of};
 use crate::script::export::{File, Flaw, Tally};
 use crate::script::{Import, Mode};
 
-/// A stretch without rows is plain to see at so many mean steps between blocks with rows, and is
-/// nothing odd up to so many. Between the two, the product may judge either way.
-const GLARING_STEPS: u32 = 40;
+/// A stretch without rows is nothing odd up to so many mean steps between blocks with rows.
 const ORDINARY_STEPS: u32 = 2;
 
 pub struct Version {
@@ -24,35 +22,28 @@ pub struct Version {
     pub rows: Vec<Row>,
     /// The exports were meant to have every row before this block.
     pub tip: u32,
+    /// How many its source had had by then.
+    pub retractions: usize,
     blocks: Vec<Block>,
 }
 
 #[derive(Clone, Copy, Default)]
 pub struct Block {
     pub rows: u8,
-    /// How many the chain has.
-    true_rows: u8,
     /// It is among the blocks of an export that lost nothing.
     pub is_exported: bool,
     /// The user has said of these very files that they have all its rows.
     pub is_vouched: bool,
-    /// Only by a file's name.
-    pub is_vouched_by_name: bool,
     /// Or of an earlier version, from which no row was taken.
     was_vouched: bool,
+    /// A range in a name or `--blocks` has said so, and no other file casts doubt on that.
+    is_in_range: bool,
+    /// Or a manifest or a count has, of a block with rows.
+    is_counted: bool,
     /// The names of numbered parts include it, so rows can be missing only with a whole part.
     pub is_named: bool,
-    silence: Silence,
-}
-
-/// How the stretch without rows that a block is in looks to someone who has only the files.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-enum Silence {
-    /// Or it has rows.
-    #[default]
-    Ordinary,
-    Odd,
-    Glaring,
+    /// It is in a stretch without rows that may look like a hole to someone who has only the files.
+    is_silent: bool,
 }
 
 impl Block {
@@ -61,35 +52,39 @@ impl Block {
     }
 
     pub fn may_be_doubted(self) -> bool {
-        !self.is_vouched && self.silence != Silence::Ordinary
-    }
-
-    pub fn is_in_glaring_hole(self) -> bool {
-        self.silence == Silence::Glaring && !self.is_named
+        !self.is_vouched && self.is_silent
     }
 }
 
 impl Version {
     pub fn new(
         chain: &Chain,
-        table: usize,
+        (table, retractions): (usize, usize),
         (import, mut new): (&Import, Vec<File>),
         previous: Option<&Self>,
     ) -> Self {
-        let kept = previous.filter(|_| import.mode == Mode::Append);
+        let kept = previous.filter(|_| !matches!(import.mode, Mode::Plain | Mode::Replace));
+        let until = import.retracts_from().unwrap_or(BLOCKS);
         let mut files = kept.map(|it| it.files.clone()).unwrap_or_default();
-        let is_known =
-            |file: &File| files.iter().any(|it| (it.load, &it.rows) == (file.load, &file.rows));
-        new.retain(|file| file.rows.is_empty() || !is_known(file));
+        files.iter_mut().for_each(|it| it.rows.retain(|row| row.block < until));
+        let is_held = |row: &Row| {
+            row.block < until && kept.is_some_and(|it| it.rows.binary_search(row).is_ok())
+        };
+        // What the source has already is taken once, if at all.
+        new.iter_mut().for_each(|it| it.rows.retain(|row| !is_held(row)));
+        let reach = kept.map_or(0, |it| it.tip.min(until));
+        let adds_among_old_blocks = new.iter().flat_map(|it| &it.rows).any(|it| it.block < reach);
 
         let mut blocks = vec![Block::default(); BLOCKS as usize];
-        for (block, before) in blocks.iter_mut().zip(previous.iter().flat_map(|it| &it.blocks)) {
-            block.is_vouched = before.is_vouched && kept.is_some();
-            block.is_vouched_by_name = before.is_vouched_by_name && kept.is_some();
-            block.is_exported = before.is_exported && kept.is_some();
+        let befores = previous.iter().flat_map(|it| &it.blocks).take(until as usize);
+        for (block, before) in blocks.iter_mut().zip(befores) {
+            if kept.is_some() {
+                *block = Block { rows: 0, is_silent: false, ..*before };
+            }
+            block.is_in_range &= !adds_among_old_blocks;
+            block.is_counted &= !adds_among_old_blocks;
             block.is_named = before.is_named && import.mode != Mode::Replace;
-            block.was_vouched =
-                (before.is_vouched || before.was_vouched) && import.mode != Mode::Replace;
+            block.was_vouched = before.has_users_word() && import.mode != Mode::Replace;
         }
         // Files without rows or ranges cannot move an end that the user has given.
         let ends_exactly = |it: &Self| it.block(it.tip - 1).is_vouched;
@@ -103,26 +98,26 @@ impl Version {
         if import.export.layout.has_parts_that_name_blocks() {
             import.export.blocks.clone().for_each(|it| blocks[it as usize].is_named = true);
         }
-        for block in new.iter().filter_map(|file| file.named.clone()).flatten() {
-            blocks[block as usize].is_vouched_by_name = !import.declares_blocks;
-        }
+        let is_tidy = !adds_among_old_blocks && !matches!(import.export.flaw, Some(Flaw::Overlap(_)));
         let declared = import.declares_blocks.then(|| import.export.blocks.clone());
-        let ranges = new.iter().filter_map(|file| file.named.clone()).chain(declared);
-        let vouches_for_rows =
-            import.export.tally() != Tally::Uncounted || import.allow_missing_shards;
-        let with_rows = new.iter().filter(|_| vouches_for_rows).flat_map(|file| &file.rows);
-        for block in ranges.flatten().chain(with_rows.map(|row| row.block)) {
+        for block in new.iter().filter_map(|file| file.named.clone()).chain(declared).flatten() {
             blocks[block as usize].is_vouched = true;
+            blocks[block as usize].is_in_range |= is_tidy && block >= reach;
+        }
+        let is_counted = import.export.tally() != Tally::Uncounted;
+        let counted = new.iter().filter(|_| is_counted || import.allow_missing_shards);
+        for row in counted.flat_map(|file| &file.rows) {
+            blocks[row.block as usize].is_vouched = true;
+            blocks[row.block as usize].is_counted = is_counted && import.export.flaw.is_none();
         }
 
         files.append(&mut new);
         let rows = files.iter().flat_map(|file| &file.rows).copied().sorted().collect_vec();
         let dataset = import.dataset();
         rows.iter().for_each(|row| blocks[row.block as usize].rows += 1);
-        chain.rows(dataset).iter().for_each(|row| blocks[row.block as usize].true_rows += 1);
-        let tip = import.export.blocks.end.max(kept.map_or(0, |it| it.tip));
+        let tip = import.export.blocks.end.max(kept.map_or(0, |it| it.tip.min(until)));
         let mut version =
-            Self { table, dataset, is_keyed: chain.is_keyed(dataset), files, rows, tip, blocks };
+            Self { table, dataset, is_keyed: chain.is_keyed(dataset), files, rows, tip, retractions, blocks };
         version.mark_silences();
         if let Some(previous) = previous.filter(|_| import.mode == Mode::Replace) {
             version.replace(previous);
@@ -158,15 +153,9 @@ impl Version {
                     .zip(rows.last())
                     .is_some_and(|(a, b)| a.block < start && end <= b.block)
             });
-            let silence = match end - start {
-                length if length > GLARING_STEPS * mean_step => Silence::Glaring,
-                length if length > ORDINARY_STEPS * mean_step => Silence::Odd,
-                length if length >= BUNDLE_BLOCKS / 10 || !is_inside_a_file => Silence::Odd,
-                _ => Silence::Ordinary,
-            };
-            self.blocks[start as usize..end as usize]
-                .iter_mut()
-                .for_each(|it| it.silence = silence);
+            let ordinary = (ORDINARY_STEPS * mean_step).min(BUNDLE_BLOCKS / 10 - 1);
+            let is_silent = end - start > ordinary || !is_inside_a_file;
+            self.blocks[start as usize..end as usize].iter_mut().for_each(|it| it.is_silent = is_silent);
         }
     }
 
@@ -177,10 +166,17 @@ impl Version {
             .any(|it| it.rows == 0 && (it.is_vouched || it.was_vouched || it.is_named))
     }
 
-    /// The user's word stands in the place of the chain, until the `present` version disproves it.
-    pub fn lacks_rows(&self, block: u32, present: &Self) -> bool {
-        let own = self.block(block);
-        own.rows < if own.has_users_word() { present.block(block).rows } else { own.true_rows }
+    /// Whether its files vouch for all blocks of a bundle that have rows, and leave none unsure.
+    pub fn is_surely_complete(&self, bundle: usize) -> bool {
+        let Range { start, end } = blocks_of(bundle..bundle + 1);
+        let end = if self.block(self.tip - 1).is_in_range { end.min(self.tip) } else { end };
+        let is_sure = |it: &Block| it.is_in_range || it.is_counted || it.rows == 0 && !it.is_silent;
+        self.blocks(start..end).iter().all(is_sure)
+    }
+
+    /// In order, each with the load of its file if that counts.
+    pub fn stamped_rows(&self, do_loads_count: bool) -> Vec<(Row, u8)> {
+        stamped_rows(&self.files, do_loads_count)
     }
 
     /// The version that its source has now, or had when it was dropped.
@@ -195,10 +191,12 @@ impl Version {
     pub fn blocks(&self, blocks: Range<u32>) -> &[Block] {
         &self.blocks[blocks.start.min(blocks.end) as usize..blocks.end as usize]
     }
+}
 
-    /// Whether `holds` is true of this version's rows and the other's in each of these blocks.
-    pub fn compares(&self, other: &Self, blocks: Range<u32>, holds: fn(u8, u8) -> bool) -> bool {
-        let mut pairs = self.blocks(blocks.clone()).iter().zip(other.blocks(blocks));
-        pairs.all(|(own, other)| holds(own.rows, other.rows))
-    }
+pub fn stamped_rows(files: &[File], do_loads_count: bool) -> Vec<(Row, u8)> {
+    let stamped = |file: &File| {
+        let load = if do_loads_count { file.load } else { 0 };
+        file.rows.iter().map(|row| (*row, load)).collect_vec()
+    };
+    files.iter().flat_map(stamped).sorted().collect()
 }

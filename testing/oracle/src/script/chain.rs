@@ -14,6 +14,8 @@ const MAX_ROWS: i64 = 4;
 
 /// As a value. Only a copy or a filter may meet one.
 pub const NULL: i64 = -1;
+/// What an extractor writes for a value that it lacks.
+pub const PLACEHOLDER: i64 = 999_999;
 
 /// Every table has these columns. On the chain, no two rows have the same `value`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -29,9 +31,10 @@ impl Row {
     }
 }
 
-/// The block of the chain's row that has this value.
-pub fn block_of_value(value: i64) -> u32 {
-    (value / (2 * MAX_ROWS)) as u32
+/// Whether `rows` have each of the `others`, as often. Both are in order.
+pub fn has_all<T: Ord>(rows: &[T], others: &[T]) -> bool {
+    let mut rows = rows.iter();
+    others.iter().all(|other| rows.find(|it| *it >= other) == Some(other))
 }
 
 pub fn blocks_of(bundles: Range<usize>) -> Range<u32> {
@@ -65,12 +68,30 @@ pub struct Density {
 }
 
 #[derive(Clone, Debug)]
-pub struct Chain([(Density, Vec<Row>); 2]);
+pub struct Chain {
+    datasets: [(Density, Vec<Row>); 2],
+    /// Otherwise no export of `txs` shares over half of its columns' names with one of `logs`.
+    pub has_alike_datasets: bool,
+}
+
+/// A table's names for the fields of [`Row`], and an import's for the load of a file.
+#[derive(Clone, Copy)]
+pub struct Columns {
+    pub index: &'static str,
+    pub value: &'static str,
+    pub stamp: &'static str,
+}
+
+impl Columns {
+    pub fn all(self) -> [&'static str; 4] {
+        ["block_number", self.index, self.value, self.stamp]
+    }
+}
 
 impl Chain {
     pub fn new(seed: u64, densities: [Density; 2]) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        Self([0, 1].map(|dataset| {
+        let datasets = [0, 1].map(|dataset| {
             let (density, mut rows) = (densities[dataset], Vec::new());
             let mut block = rng.random_range(0..density.max_step);
             while block < BLOCKS {
@@ -81,31 +102,36 @@ impl Chain {
                 block += rng.random_range(1..=density.max_step);
             }
             (density, rows)
-        }))
+        });
+        Self { datasets, has_alike_datasets: true }
     }
 
     pub fn rows(&self, dataset: Dataset) -> &[Row] {
-        &self.0[dataset as usize].1
+        &self.datasets[dataset as usize].1
     }
 
     pub fn is_keyed(&self, dataset: Dataset) -> bool {
-        self.0[dataset as usize].0.is_keyed
+        self.datasets[dataset as usize].0.is_keyed
     }
 
-    /// What an import of this dataset, or with none a target, calls [`Row::index`].
-    pub fn index_column(&self, dataset: Option<Dataset>) -> &'static str {
-        if dataset.is_some_and(|it| self.is_keyed(it)) { "log_index" } else { "k" }
+    /// Those of an import of this dataset, or with none of a target.
+    pub fn columns(&self, dataset: Option<Dataset>) -> Columns {
+        let index = if dataset.is_some_and(|it| self.is_keyed(it)) { "log_index" } else { "k" };
+        match dataset == Some(Dataset::Txs) && !self.has_alike_datasets {
+            true => Columns { index, value: "fee", stamp: "host" },
+            false => Columns { index, value: "v", stamp: "node" },
+        }
     }
 }
 
 impl fmt::Display for Chain {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         for dataset in [Dataset::Logs, Dataset::Txs] {
-            let (Density { max_step, max_rows, .. }, rows) = &self.0[dataset as usize];
-            let (rows, index) = (rows.len(), self.index_column(Some(dataset)));
+            let (Density { max_step, max_rows, .. }, rows) = &self.datasets[dataset as usize];
+            let (rows, columns) = (rows.len(), self.columns(Some(dataset)).all().join(", "));
             writeln!(
                 f,
-                "# {dataset}(block_number, {index}, v): {rows} rows, up to {max_rows} in a block \
+                "# {dataset}({columns}): {rows} rows, up to {max_rows} in a block \
                  and {max_step} blocks apart"
             )?;
         }

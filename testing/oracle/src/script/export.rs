@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use itertools::Itertools;
 
-use super::chain::{BUNDLE_BLOCKS, Chain, Dataset, NULL, Row, in_blocks};
+use super::chain::{BUNDLE_BLOCKS, Chain, Dataset, NULL, PLACEHOLDER, Row, in_blocks};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Export {
@@ -61,6 +61,8 @@ pub enum Flaw {
     Hole(Range<u32>),
     /// The rows of these blocks have no values.
     Nulls(Range<u32>),
+    /// They have [`PLACEHOLDER`] in the place of their values.
+    Placeholders(Range<u32>),
     /// A file of another extraction has the rows of these blocks again.
     Overlap(Range<u32>),
     /// It is of the fork with this number, which has other values, and rows in fewer blocks.
@@ -100,8 +102,9 @@ impl Export {
             rows.retain(|row| !(row.block + fork).is_multiple_of(3));
             rows.iter_mut().for_each(|row| row.value += i64::from(fork) << 20);
         }
-        if let Some(Flaw::Nulls(blocks)) = &self.flaw {
-            rows.iter_mut().filter(|it| blocks.contains(&it.block)).for_each(|it| it.value = NULL);
+        if let Some(flaw @ (Flaw::Nulls(blocks) | Flaw::Placeholders(blocks))) = &self.flaw {
+            let value = if matches!(flaw, Flaw::Nulls(_)) { NULL } else { PLACEHOLDER };
+            rows.iter_mut().filter(|it| blocks.contains(&it.block)).for_each(|it| it.value = value);
         }
         let (mut files, mut lost) = (self.cut(dataset, &rows), None);
         let names = files.iter().map(|file| file.name.clone());
@@ -117,7 +120,7 @@ impl Export {
                 let again = self.file("again".into(), in_blocks(&rows, blocks.clone()));
                 files.push(File { load: self.load + (blocks.start % 2) as u8, ..again });
             }
-            Some(Flaw::LostFile(_) | Flaw::Hole(_) | Flaw::Nulls(_) | Flaw::Fork(_)) | None => {}
+            _ => {}
         }
         Folder { files, manifest, lost }
     }

@@ -3,7 +3,7 @@
 use itertools::Itertools;
 
 use super::Name;
-use super::chain::{BUNDLE_BLOCKS, Chain, NULL, Row, in_blocks};
+use super::chain::{BUNDLE_BLOCKS, Chain, Columns, NULL, Row, in_blocks};
 
 /// In hundreds of blocks.
 const AHEAD: u32 = 3;
@@ -135,10 +135,8 @@ impl Function {
 
     pub fn sql(&self, chain: &Chain) -> String {
         let read = |name: &Name| {
-            format!(
-                "(select block_number, {} as k, v from {name})",
-                chain.index_column(name.dataset())
-            )
+            let Columns { index, value, .. } = chain.columns(name.dataset());
+            format!("(select block_number, {index} as k, {value} as v from {name})")
         };
         let (x, y) = (read(&self.sources[0]), self.sources.get(1).map(read).unwrap_or_default());
         // Summed, so that a history of joins does not multiply rows without bound.

@@ -2,6 +2,7 @@
 //! every driver plays the same one, and any of its steps can be left out.
 
 pub mod chain;
+pub mod declarations;
 pub mod export;
 pub mod function;
 mod generate;
@@ -13,13 +14,16 @@ use std::ops::Range;
 use itertools::Itertools;
 
 use self::chain::{Chain, Dataset, blocks_of};
+use self::declarations::{Declaration, Heeds};
 use self::export::{Export, Folder};
 use self::function::{Function, Shape};
+pub use self::generate::FIRST_SEED_WITH_DECLARATIONS;
 
 #[derive(Clone, Debug)]
 pub struct Script {
     pub chain: Chain,
     pub steps: Vec<Step>,
+    pub heeds: Heeds,
 }
 
 /// Each dataset has two names to be imported under. Runs write the others.
@@ -55,6 +59,7 @@ pub struct RunNo(pub usize);
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Step {
     Import(Import),
+    Declare(Declaration),
     Run {
         id: RunNo,
         function: Function,
@@ -114,8 +119,10 @@ pub enum Mode {
     Plain,
     Append,
     Replace,
-    /// From the first block of its export.
+    /// With `--replace`, from the first block of its export.
     Retract,
+    /// Its export may begin before this block.
+    FromBlock(u32),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -138,6 +145,14 @@ impl Import {
         self.name.dataset().expect("only datasets are imported")
     }
 
+    pub fn retracts_from(&self) -> Option<u32> {
+        match self.mode {
+            Mode::Retract => Some(self.export.blocks.start),
+            Mode::FromBlock(block) => Some(block),
+            Mode::Plain | Mode::Append | Mode::Replace => None,
+        }
+    }
+
     pub fn folder(&self, chain: &Chain) -> Folder {
         self.export.folder(chain, self.dataset())
     }
@@ -158,14 +173,14 @@ impl Step {
     /// What follows `rebundle`, with `path` for an export's folder or a function's file.
     pub fn command(&self, path: &str) -> Option<String> {
         Some(match self {
-            Self::Import(Import { name, export, mode, declares_blocks, allow_missing_shards }) => {
+            Self::Declare(declaration) => declaration.to_string(),
+            Self::Import(import) => {
+                let Import { name, export, mode, declares_blocks, allow_missing_shards } = import;
+                let from = import.retracts_from();
                 let switches = [
                     (*mode == Mode::Append, "append"),
-                    (*mode == Mode::Replace, "replace"),
-                    (
-                        *mode == Mode::Retract,
-                        &format!("replace --from-block {}", export.blocks.start),
-                    ),
+                    (matches!(mode, Mode::Replace | Mode::Retract), "replace"),
+                    (from.is_some(), &format!("from-block {}", from.unwrap_or_default())),
                     (*name == Name::List, "lookup"),
                     (*allow_missing_shards, "allow-missing-shards"),
                 ];
@@ -193,6 +208,18 @@ impl Step {
             Self::Expire => "gc".into(),
             Self::Lose { .. } => return None,
         })
+    }
+
+    /// The run that it starts, and the earlier one that it names.
+    pub fn runs_mut(&mut self) -> (Option<&mut RunNo>, Option<&mut RunNo>) {
+        match self {
+            Self::Run { id, .. } | Self::Repair { id, .. } => (Some(id), None),
+            Self::Redo { id, of, .. }
+            | Self::Rollback { id, of }
+            | Self::RestoreTo { id, to: of, .. } => (Some(id), Some(of)),
+            Self::Resume(run) | Self::Close(run) => (None, Some(run)),
+            _ => (None, None),
+        }
     }
 
     /// The run that it cancels, and after how many bundles at most.

@@ -1,6 +1,7 @@
 //! Short histories that once broke a promise. Unlike a seed's, they outlast changes to the generator.
 
 use super::chain::{BLOCKS, Chain, Dataset, Density};
+use super::declarations::Heeds;
 use super::export::{Export, Flaw, Layout, Tally};
 use super::function::{Function, Shape};
 use super::{Import, Mode, Name, RunNo, RunOptions, Script, Step};
@@ -48,7 +49,35 @@ impl Script {
         let patchy = |max_step| {
             Self::of([1, max_step].map(|max_step| Density { max_step, max_rows: 1, ..DENSE }))
         };
+        let totals = |flaw| {
+            (Self::of([Density { max_step: 1, ..DENSE }; 2]))
+                .import(Logs, Layout::Partitions, flaw)
+                .run(BundleTotal, &[Logs], S)
+        };
         vec![
+            (
+                "a_total_of_a_short_export_is_joined_to_the_whole_one",
+                (totals(None).import(Logs2, Layout::BundleParts, Some(Hole(2527..2535))))
+                    .run(BundleTotal, &[Logs2], T)
+                    .run(Join, &[T, Logs], S),
+            ),
+            (
+                "a_total_of_one_short_export_is_joined_to_another",
+                (totals(Some(LostFile(3))).import(Logs2, SHARDS, Some(LostFile(3))))
+                    .run(BundleTotal, &[Logs2], T)
+                    .run(Join, &[T, Logs], S),
+            ),
+            (
+                "a_short_export_takes_a_dropped_name_with_blocks_and_is_joined",
+                (Self::empty().import(Txs, Layout::Days, None).run(Filter(3), &[Txs], S))
+                    .import(Txs2, Layout::RangedShards("shard=#/"), Some(LostFile(0)))
+                    .with(|it| it.export.files = 2)
+                    .run(Filter(3), &[Txs2], T)
+                    .then(Step::Drop(Txs2))
+                    .import(Txs2, Layout::RangedShards("shard=#/"), Some(LostFile(1)))
+                    .with(|it| (it.export.files, it.mode, it.declares_blocks) = (2, Mode::Plain, true))
+                    .run(Join, &[Txs2, S], T),
+            ),
             (
                 "an_edit_moves_to_an_export_with_equal_counts_and_nulls",
                 copied()
@@ -321,7 +350,7 @@ impl Script {
                 allow_missing_shards: true,
             })
         };
-        Self { chain, steps: versions.map(import).into() }
+        Self { chain, steps: versions.map(import).into(), heeds: Heeds::IfTrue }
     }
 
     fn empty() -> Self {
@@ -329,7 +358,7 @@ impl Script {
     }
 
     fn of(densities: [Density; 2]) -> Self {
-        Self { chain: Chain::new(0, densities), steps: Vec::new() }
+        Self { chain: Chain::new(0, densities), steps: Vec::new(), heeds: Heeds::IfTrue }
     }
 
     fn then(mut self, step: Step) -> Self {

@@ -57,7 +57,7 @@ impl Cluster {
             flags: ImportFlags {
                 append: import.mode == Mode::Append,
                 replace: matches!(import.mode, Mode::Replace | Mode::Retract),
-                from_block: (import.mode == Mode::Retract).then_some(blocks.start),
+                from_block: import.retracts_from().map(u64::from),
                 allow_missing_shards: import.allow_missing_shards,
                 vouch: true,
                 ..ImportFlags::default()

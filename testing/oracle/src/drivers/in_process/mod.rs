@@ -15,7 +15,9 @@ mod worker;
 use std::rc::Rc;
 use std::str::FromStr;
 
+use itertools::Itertools;
 use rebundle_catalog_core::{Edit, Sabotaged, read};
+use rebundle_model::declarations::Declare;
 use rebundle_model::{BundleId, Problem, ProblemKind};
 use rebundle_scheduler_core::{Order, Submitted};
 use rebundle_testkit::Shell;
@@ -24,6 +26,7 @@ use self::cluster::Cluster;
 use super::{Driver, FOLDER_BYTES, Outcome, Tables, files};
 use crate::script::Step;
 use crate::script::chain::{Chain, in_bundle};
+use crate::script::declarations::{Declaration, Word};
 
 pub struct InProcess<'a> {
     chain: &'a Chain,
@@ -33,6 +36,17 @@ pub struct InProcess<'a> {
 /// One of the script's names or IDs, as the product's type.
 fn parsed<T: FromStr<Err = Problem>>(name: impl ToString) -> T {
     name.to_string().parse().unwrap()
+}
+
+fn request(word: &Word) -> Declare {
+    let nothing = Declare::default();
+    match word {
+        Word::Complete => Declare { complete: true, ..nothing },
+        Word::Replaces(old) => Declare { replaces: Some(parsed(old)), ..nothing },
+        Word::Stamps(column) => Declare { stamps: vec![column.clone()], ..nothing },
+        Word::Chain(chain) => Declare { chain: Some(chain.to_string()), ..nothing },
+        Word::KeepFrom(block) => Declare { keep_from: Some((*block).into()), ..nothing },
+    }
 }
 
 impl<'a> InProcess<'a> {
@@ -51,6 +65,9 @@ impl<'a> InProcess<'a> {
                     message: it.message.replace(path.to_str().unwrap(), "export"),
                     ..it
                 })
+            }
+            Step::Declare(Declaration { import, word }) => {
+                cluster.edit(Edit::Declare(parsed(import), request(word))).map(drop).map(done)
             }
             Step::Run { id, function, into, options } => {
                 let work = cluster.run((function, function.sql(self.chain)), into, options)?;
@@ -94,7 +111,7 @@ impl Driver for InProcess<'_> {
         self.cluster.collect().unwrap();
         answer.unwrap_or_else(|problem| {
             assert_ne!(problem.kind, ProblemKind::Unavailable, "{problem}");
-            Outcome::refused(problem)
+            Outcome::refused([problem.message].into_iter().chain(problem.hint).join("; "))
         })
     }
 

@@ -1,5 +1,7 @@
 //! Draws a script. Most steps vary an earlier one, since rows are lost where a table is made again.
 
+mod later;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -9,9 +11,14 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::chain::{BLOCKS, BUNDLES, Chain, Density};
+use super::declarations::Heeds;
 use super::export::{Export, Flaw, Layout, Tally};
 use super::function::{Function, Shape};
 use super::{Import, Mode, Name, RunNo, RunOptions, Script, Step};
+
+/// Histories from this seed on also have declarations that no hint asked for, placeholders, retractions, and
+/// datasets with columns of their own. Earlier seeds keep their steps, since tests name some.
+pub const FIRST_SEED_WITH_DECLARATIONS: u64 = 100_000_000;
 
 const TARGETS: [Name; 3] = [Name::T, Name::S, Name::U];
 
@@ -42,9 +49,20 @@ const MOVES: [(Move, u32); 20] = [
     (Generator::expire, 1),
 ];
 
+const LATER_MOVES: [(Move, u32); 7] = [
+    (Generator::declare, 4),
+    (Generator::replace_export, 2),
+    (Generator::extract_again, 2),
+    (Generator::append_with_overlap, 2),
+    (Generator::retract, 1),
+    (Generator::refill_source, 2),
+    (Generator::swap_join, 3),
+];
+
 /// It remembers what was asked for, as if nothing were ever refused.
 struct Generator {
     rng: ChaCha8Rng,
+    has_later_moves: bool,
     steps: Vec<Step>,
     /// Where exports end.
     tip: u32,
@@ -63,6 +81,7 @@ impl Script {
     pub fn new(seed: u64) -> Self {
         let mut it = Generator {
             rng: ChaCha8Rng::seed_from_u64(seed),
+            has_later_moves: seed >= FIRST_SEED_WITH_DECLARATIONS,
             steps: Vec::new(),
             tip: BLOCKS,
             spoilt: 0.0,
@@ -82,7 +101,8 @@ impl Script {
             max_rows: it.pick(&[1, 2, 3]),
             is_keyed: it.chance(0.3),
         });
-        let chain = Chain::new(it.rng.random(), densities);
+        let mut chain = Chain::new(it.rng.random(), densities);
+        chain.has_alike_datasets = !it.has_later_moves || it.chance(0.4);
 
         for name in [Name::Logs, Name::Txs] {
             let is_spoilt = it.chance(it.spoilt / 3.0);
@@ -90,6 +110,7 @@ impl Script {
         }
         it.new_run();
         let mut moves = MOVES.to_vec();
+        moves.extend(LATER_MOVES.into_iter().filter(|_| it.has_later_moves));
         moves.retain(|_| it.chance(0.7));
         moves.push((Generator::new_run, 1));
         let longest = it.pick(&[16, 24, 24, 40]);
@@ -98,7 +119,8 @@ impl Script {
             let (play, _) = moves.choose_weighted(&mut it.rng, |it| it.1).expect("there is one");
             play(&mut it);
         }
-        Self { chain, steps: it.steps }
+        let heeds = it.pick(&[Heeds::Never, Heeds::IfTrue, Heeds::IfTrue, Heeds::Always]);
+        Self { chain, steps: it.steps, heeds }
     }
 }
 
@@ -144,6 +166,9 @@ impl Generator {
     }
 
     fn flaw(&mut self, blocks: &Range<u32>) -> Flaw {
+        if self.has_later_moves && self.chance(0.15) {
+            return Flaw::Placeholders(self.stretch(blocks, &[1, 8, 200]));
+        }
         match self.rng.random_range(0..10) {
             0..4 => Flaw::LostFile(self.pick(&[0, 0, 0, 1, 2, 3])),
             4..9 => Flaw::Hole(self.stretch(blocks, &[1, 8, 50, 200, 200, 500, 1000])),

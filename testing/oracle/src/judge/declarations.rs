@@ -1,0 +1,89 @@
+//! What users have declared, whether it is true, and whether a refusal's hint is of any use.
+
+use std::collections::BTreeSet;
+
+use super::names::Change;
+use super::{Judge, Verdict, ensure, refuse};
+use crate::Scene;
+use crate::drivers::{End, Outcome};
+use crate::script::Step;
+use crate::script::chain::in_blocks;
+use crate::script::declarations::{Declaration, Word};
+
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct Declared {
+    pub is_complete: bool,
+    pub replaces: BTreeSet<usize>,
+    pub stamps: BTreeSet<String>,
+}
+
+impl Judge<'_> {
+    pub(super) fn declare(&mut self, declaration: &Declaration, outcome: &Outcome) -> Verdict {
+        let Some((table, after)) = self.effect(declaration) else { return refuse(outcome) };
+        if outcome.end != End::Done {
+            let may_be_forgotten = matches!(declaration.word, Word::Replaces(_))
+                && self.tables.iter().any(|it| it.has_expired);
+            ensure!(may_be_forgotten, PlainDeclarationRefused, "{}", outcome.said);
+            return Ok(());
+        }
+        let before = std::mem::replace(&mut self.tables[table].declared, after);
+        if before != self.tables[table].declared {
+            let changes = self.changes.entry(declaration.import).or_default();
+            changes.push(Change::Declare { table, before });
+        }
+        Ok(())
+    }
+
+    /// The import, and all that would be declared of it. Nothing if a name is of no import.
+    fn effect(&self, Declaration { import, word }: &Declaration) -> Option<(usize, Declared)> {
+        let table = *self.names.get(import)?;
+        let mut after = self.tables[table].declared.clone();
+        match word {
+            Word::Complete => after.is_complete = true,
+            Word::Replaces(old) => {
+                let is_named = |it: &usize| *it != table && self.tables[*it].names.contains(old);
+                let mut named = (0..self.tables.len()).filter(is_named).peekable();
+                named.peek()?;
+                after.is_complete = true;
+                after.replaces.extend(named);
+            }
+            Word::Stamps(column) => drop(after.stamps.insert(column.clone())),
+            Word::Chain(_) | Word::KeepFrom(_) => panic!("only tables of cases judge {word:?}"),
+        }
+        Some((table, after))
+    }
+
+    /// Of the import's present files.
+    pub fn is_true(&self, Declaration { import, word }: &Declaration) -> bool {
+        let version = self.tables[self.names[import]].version.as_ref().expect("it is an import");
+        let is_whole = version.rows == in_blocks(self.chain.rows(version.dataset), 0..version.tip);
+        match word {
+            Word::Complete => is_whole,
+            Word::Replaces(old) => is_whole && old.dataset() == import.dataset(),
+            Word::Stamps(column) => column == self.chain.columns(import.dataset()).stamp,
+            Word::Chain(_) | Word::KeepFrom(_) => false,
+        }
+    }
+
+    /// A refusal has printed this.
+    pub fn hint(&self, hinted: &Declaration) -> Verdict {
+        let is_new = |(table, after): (usize, _)| self.tables[table].declared != after;
+        ensure!(self.effect(hinted).is_some_and(is_new), UselessHint, "`{hinted}` changes nothing");
+        Ok(())
+    }
+
+    pub fn typed_hint(outcome: &Outcome) -> Verdict {
+        ensure!(outcome.end == End::Done, UselessHint, "{}", outcome.said);
+        Ok(())
+    }
+
+    /// The step is done, after so many `refusals` whose hints were followed.
+    pub fn note_lifted(&mut self, step: &Step, refusals: usize) {
+        let scene = match step {
+            Step::Import(_) => Scene::HintLiftedAnImportsRefusal,
+            Step::Publish { .. } => Scene::HintLiftedAPublishsRefusal,
+            _ => Scene::HintLiftedARunsRefusal,
+        };
+        self.scenes.count_if(refusals > 0, scene);
+    }
+}

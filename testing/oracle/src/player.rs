@@ -1,0 +1,81 @@
+//! Plays a script's steps, and between them the commands that refusals print.
+
+use std::collections::BTreeMap;
+
+use itertools::Itertools;
+
+use crate::drivers::{Driver, End, Outcome};
+use crate::judge::{Judge, Verdict};
+use crate::script::declarations::{Declaration, Heeds};
+use crate::script::{RunNo, Step};
+
+/// Each try follows a new declaration, and no bundle has so many imports behind it.
+const MAX_TRIES: usize = 10;
+
+/// Each command, and how it ended unless the product panicked.
+pub type Commands = Vec<(Step, Option<Outcome>)>;
+
+pub struct Player<'a, 'chain> {
+    driver: Box<dyn Driver + 'chain>,
+    judge: &'a mut Judge<'chain>,
+    commands: &'a mut Commands,
+    /// The last try of each of the script's runs.
+    tries: BTreeMap<RunNo, RunNo>,
+}
+
+impl<'a, 'chain> Player<'a, 'chain> {
+    pub fn new(
+        driver: Box<dyn Driver + 'chain>,
+        judge: &'a mut Judge<'chain>,
+        commands: &'a mut Commands,
+    ) -> Self {
+        Self { driver, judge, commands, tries: BTreeMap::new() }
+    }
+
+    pub fn play(&mut self, step: &Step, heeds: Heeds) -> Verdict {
+        for number in 0..MAX_TRIES {
+            let next = self.numbered(step, number);
+            let outcome = self.perform(&next)?;
+            if outcome.end == End::Done {
+                self.judge.note_lifted(step, number);
+                return Ok(());
+            }
+            let hinted = Declaration::all_in(&outcome.said).into_iter().dedup().collect_vec();
+            hinted.iter().try_for_each(|it| self.judge.hint(it))?;
+            let is_typed = |it: &Declaration| match heeds {
+                Heeds::Never => false,
+                Heeds::IfTrue => self.judge.is_true(it),
+                Heeds::Always => true,
+            };
+            if hinted.is_empty() || !hinted.iter().all(is_typed) {
+                return Ok(());
+            }
+            for declaration in hinted {
+                let outcome = self.perform(&Step::Declare(declaration))?;
+                Judge::typed_hint(&outcome)?;
+            }
+        }
+        panic!("the hints do not end")
+    }
+
+    fn perform(&mut self, step: &Step) -> Result<Outcome, crate::Violation> {
+        self.commands.push((step.clone(), None));
+        let outcome = self.driver.perform(step);
+        self.commands.last_mut().expect("it was pushed").1 = Some(outcome.clone());
+        self.judge.judge(step, &outcome, &self.driver.read()).map(|()| outcome)
+    }
+
+    /// Each try of a run has an ID of its own, and later steps mean the last.
+    fn numbered(&mut self, step: &Step, number: usize) -> Step {
+        let mut step = step.clone();
+        let (own, other) = step.runs_mut();
+        if let Some(other) = other {
+            *other = self.tries.get(other).copied().unwrap_or(RunNo(other.0 * MAX_TRIES));
+        }
+        if let Some(own) = own {
+            let id = RunNo(own.0 * MAX_TRIES + number);
+            self.tries.insert(std::mem::replace(own, id), id);
+        }
+        step
+    }
+}

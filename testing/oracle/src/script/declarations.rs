@@ -1,0 +1,66 @@
+//! What users say of an import, by themselves or because a refusal has told them to.
+
+use std::fmt;
+
+use super::Name;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Declaration {
+    pub import: Name,
+    pub word: Word,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Word {
+    Complete,
+    Replaces(Name),
+    /// Of one column.
+    Stamps(String),
+    Chain(u32),
+    KeepFrom(u32),
+}
+
+/// When a user types the declarations that a refusal prints, and tries again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Heeds {
+    Never,
+    IfTrue,
+    Always,
+}
+
+impl Declaration {
+    /// Those that a message has in backticks. One that could not be typed as it stands is a panic.
+    pub fn all_in(message: &str) -> Vec<Self> {
+        let commands = message.split("`rebundle declare ").skip(1);
+        let parse = |it: &str| Self::parse(it.split_once('`')?.0);
+        commands.map(|it| parse(it).unwrap_or_else(|| panic!("nobody can type {it}"))).collect()
+    }
+
+    fn parse(arguments: &str) -> Option<Self> {
+        let name = |it: &str| it.rsplit('.').next()?.parse().ok();
+        let arguments = Vec::from_iter(arguments.split(' '));
+        let word = match arguments[1..] {
+            ["--complete"] => Word::Complete,
+            ["--replaces", old] => Word::Replaces(name(old)?),
+            ["--stamps", column] => Word::Stamps(column.into()),
+            ["--chain", chain] => Word::Chain(chain.parse().ok()?),
+            ["--keep-from", block] => Word::KeepFrom(block.parse().ok()?),
+            _ => return None,
+        };
+        Some(Self { import: name(arguments[0])?, word })
+    }
+}
+
+/// What follows `rebundle`.
+impl fmt::Display for Declaration {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "declare {} --", self.import)?;
+        match &self.word {
+            Word::Complete => write!(f, "complete"),
+            Word::Replaces(old) => write!(f, "replaces {old}"),
+            Word::Stamps(column) => write!(f, "stamps {column}"),
+            Word::Chain(chain) => write!(f, "chain {chain}"),
+            Word::KeepFrom(block) => write!(f, "keep-from {block}"),
+        }
+    }
+}
