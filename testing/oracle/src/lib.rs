@@ -17,13 +17,12 @@ mod scenes;
 mod script;
 
 use std::fmt;
-use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use rayon::prelude::*;
 
-pub use self::drivers::Product;
 use self::drivers::End;
+pub use self::drivers::Product;
 use self::judge::Judge;
 pub use self::judge::{Broken, Violation};
 use self::player::{Commands, Player};
@@ -125,7 +124,11 @@ pub struct Survey {
 }
 
 /// Plays each seed, on all threads of the current pool. It tells `failed` of each that fails, at once.
-pub fn survey(product: &Product, seeds: Range<u64>, failed: fn(u64, &Violation)) -> Survey {
+pub fn survey(
+    product: &Product,
+    seeds: impl Iterator<Item = u64> + Send,
+    failed: fn(u64, &Violation),
+) -> Survey {
     let of_seed = |seed| {
         let History { violation, scenes, .. } = play(product, Script::new(seed));
         violation.iter().for_each(|it| failed(seed, it));

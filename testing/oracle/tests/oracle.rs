@@ -3,15 +3,18 @@ use std::ops::Range;
 use itertools::Itertools;
 use rayon::prelude::*;
 use rebundle_catalog_core::{Sabotage, Sabotaged};
-use rebundle_oracle::{Broken, Product, Scene, Script, Survey, play, survey};
+use rebundle_oracle::{
+    Broken, FIRST_SEED_WITH_DECLARATIONS, Product, Scene, Script, Survey, play, survey,
+};
 use strum::IntoEnumIterator;
 
 const SEEDS: Range<u64> = 0..600;
+const LATER_SEEDS: Range<u64> = FIRST_SEED_WITH_DECLARATIONS..FIRST_SEED_WITH_DECLARATIONS + 600;
 const SOUND: &Product = &Product::InProcess(Sabotaged(None));
 
 #[test]
-fn no_row_is_lost_or_doubled_and_no_plain_work_refused_in_any_scene() {
-    let Survey { violations, scenes } = survey(SOUND, SEEDS, |_, _| {});
+fn no_row_is_lost_or_doubled_and_nothing_refused_without_a_rule_in_any_scene() {
+    let Survey { violations, scenes } = survey(SOUND, SEEDS.chain(LATER_SEEDS), |_, _| {});
     if let Some((seed, _)) = violations.first() {
         panic!("seed {seed}:\n{}", play(SOUND, Script::new(*seed)).shrunk(SOUND));
     }
@@ -20,7 +23,8 @@ fn no_row_is_lost_or_doubled_and_no_plain_work_refused_in_any_scene() {
 
 #[test]
 fn the_code_for_large_tables_loses_doubles_and_refuses_nothing_either() {
-    let survey = rebundle_oracle::with_low_thresholds(|| survey(SOUND, 0..200, |_, _| {}));
+    let seeds = SEEDS.take(200).chain(LATER_SEEDS.take(100));
+    let survey = rebundle_oracle::with_low_thresholds(|| survey(SOUND, seeds, |_, _| {}));
     assert!(survey.violations.is_empty(), "{:?}", survey.violations);
 }
 
@@ -116,7 +120,7 @@ fn a_seed_has_one_history() {
 fn assert_caught(bug: Sabotage, broken: Broken) {
     let product = &Product::InProcess(Sabotaged(Some(bug)));
     let verdict = |seed| play(product, Script::new(seed)).violation;
-    let is_caught = SEEDS.par_bridge().filter_map(verdict).any(|it| it.broken == broken);
+    let is_caught = LATER_SEEDS.par_bridge().filter_map(verdict).any(|it| it.broken == broken);
     assert!(is_caught, "no seed notices {bug}");
 }
 

@@ -130,7 +130,9 @@ impl<'a> CommandLine<'a> {
     fn query(&self, tables: &[Name], filter: &str) -> Option<BTreeMap<Name, Vec<Row>>> {
         let select = |name: &Name| {
             let Columns { index, value, .. } = self.chain.columns(name.dataset());
-            format!("select '{name}' as name, block_number, {index} as k, {value} as v from {name} {filter}")
+            format!(
+                "select '{name}' as name, block_number, {index} as k, {value} as v from {name} {filter}"
+            )
         };
         let sql = tables.iter().map(select).join(" union all ");
         let output = self.cluster.run(&format!("query --csv \"{sql}\""));
@@ -175,9 +177,11 @@ impl Driver for CommandLine<'_> {
                 self.submit(&line, &id.to_string(), is_cancelled)
             }
             Step::Resume(id) => run(&self.cluster).unwrap_or_else(|| self.wait(&id.to_string())),
-            Step::Close(_) | Step::Declare(_) | Step::Publish { .. } | Step::Drop(_) | Step::Restore(_) => {
-                run(&self.cluster).unwrap_or_default()
-            }
+            Step::Close(_)
+            | Step::Declare(_)
+            | Step::Publish { .. }
+            | Step::Drop(_)
+            | Step::Restore(_) => run(&self.cluster).unwrap_or_default(),
             Step::Lose { table, bundle } => self.lose(*table, *bundle),
             Step::Repair { id, .. } => self.repair(&line, &id.to_string(), is_cancelled),
             Step::Expire => {

@@ -25,10 +25,10 @@ use self::losses::Loss;
 use self::names::Change;
 use self::runs::Run;
 use self::version::Version;
+use crate::Scenes;
 use crate::drivers::{End, Outcome, Tables};
 use crate::script::chain::{BUNDLES, Chain, Row};
 use crate::script::{Name, RunNo, Step};
-use crate::Scenes;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::Display)]
 #[strum(serialize_all = "snake_case")]

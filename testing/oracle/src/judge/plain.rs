@@ -13,7 +13,12 @@ use crate::script::chain::blocks_of;
 
 impl<'a> Judge<'a> {
     /// Nothing if the table lacks the bundle.
-    pub(super) fn swap(&'a self, table: usize, bundle: usize, new: &'a Content) -> Option<Swap<'a>> {
+    pub(super) fn swap(
+        &'a self,
+        table: usize,
+        bundle: usize,
+        new: &'a Content,
+    ) -> Option<Swap<'a>> {
         let old = self.tables[table].bundles[bundle].as_ref()?;
         let is_publish = new.making.as_ref().is_some_and(|it| it.table != table);
         Some(Swap { judge: self, table, bundle, old, new, is_publish })

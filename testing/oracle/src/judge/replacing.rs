@@ -188,8 +188,11 @@ impl Swap<'_> {
         let is_vouched = |it: &Version| own.iter().all(|row| it.block(row.block).has_users_word());
         // Rows after its last may be those of later blocks.
         let reached = own.last().map_or(0, |it| it.block);
-        let gained =
-            self.rows(present).iter().filter(|it| it.block < reached).dedup_by(|a, b| a.block == b.block);
+        let gained = self
+            .rows(present)
+            .iter()
+            .filter(|it| it.block < reached)
+            .dedup_by(|a, b| a.block == b.block);
         (self.judge.tables[version.table].declared.is_complete
             || is_vouched(version)
             || is_vouched(present))

@@ -195,7 +195,14 @@ impl Judge<'_> {
         let (work, committed) = (Work::Function(Rc::new(plan)), BTreeSet::new());
         self.runs.insert(
             id,
-            Run { table, work, bundles: outcome.bundles.clone(), committed, written: Bundles::default(), is_settled: false },
+            Run {
+                table,
+                work,
+                bundles: outcome.bundles.clone(),
+                committed,
+                written: Bundles::default(),
+                is_settled: false,
+            },
         );
         self.commit(id, outcome)
     }
@@ -228,8 +235,9 @@ impl Judge<'_> {
                     && held[bundle + 1..].iter().any(Option::is_some)
             })
         };
-        let has_input =
-            |it: &usize| plan.outputs[*it].as_ref().is_some_and(|new| self.has_no_gap(table, *it, new));
+        let has_input = |it: &usize| {
+            plan.outputs[*it].as_ref().is_some_and(|new| self.has_no_gap(table, *it, new))
+        };
         self.is_settled(table)
             && !plan.sources.iter().any(has_gap)
             && plan.sources.iter().all(is_sound)
@@ -249,7 +257,8 @@ impl Judge<'_> {
     /// Sources are read to their lowest end. Only the rows show which ends the product can see in the files.
     fn as_written(&self, table: usize, bundle: usize, whole: &Rc<Content>) -> Rc<Content> {
         let seen = self.seen.get(self.tables[table].names.last().expect("it has had a name"));
-        let is_seen = |it: &Content| seen.is_none_or(|all| all[bundle].as_deref() == Some(&it.rows));
+        let is_seen =
+            |it: &Content| seen.is_none_or(|all| all[bundle].as_deref() == Some(&it.rows));
         let ends = whole.reads.iter().map(|it| it.tip).sorted().dedup();
         let ends = ends.filter(|it| blocks_of(bundle..bundle + 1).contains(it) && !is_seen(whole));
         let making = whole.making.as_ref().expect("a run makes it");

@@ -98,7 +98,8 @@ impl Version {
         if import.export.layout.has_parts_that_name_blocks() {
             import.export.blocks.clone().for_each(|it| blocks[it as usize].is_named = true);
         }
-        let is_tidy = !adds_among_old_blocks && !matches!(import.export.flaw, Some(Flaw::Overlap(_)));
+        let is_tidy =
+            !adds_among_old_blocks && !matches!(import.export.flaw, Some(Flaw::Overlap(_)));
         let declared = import.declares_blocks.then(|| import.export.blocks.clone());
         for block in new.iter().filter_map(|file| file.named.clone()).chain(declared).flatten() {
             blocks[block as usize].is_vouched = true;
@@ -116,8 +117,16 @@ impl Version {
         let dataset = import.dataset();
         rows.iter().for_each(|row| blocks[row.block as usize].rows += 1);
         let tip = import.export.blocks.end.max(kept.map_or(0, |it| it.tip.min(until)));
-        let mut version =
-            Self { table, dataset, is_keyed: chain.is_keyed(dataset), files, rows, tip, retractions, blocks };
+        let mut version = Self {
+            table,
+            dataset,
+            is_keyed: chain.is_keyed(dataset),
+            files,
+            rows,
+            tip,
+            retractions,
+            blocks,
+        };
         version.mark_silences();
         if let Some(previous) = previous.filter(|_| import.mode == Mode::Replace) {
             version.replace(previous);
@@ -155,7 +164,9 @@ impl Version {
             });
             let ordinary = (ORDINARY_STEPS * mean_step).min(BUNDLE_BLOCKS / 10 - 1);
             let is_silent = end - start > ordinary || !is_inside_a_file;
-            self.blocks[start as usize..end as usize].iter_mut().for_each(|it| it.is_silent = is_silent);
+            self.blocks[start as usize..end as usize]
+                .iter_mut()
+                .for_each(|it| it.is_silent = is_silent);
         }
     }
 

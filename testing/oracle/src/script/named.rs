@@ -75,7 +75,9 @@ impl Script {
                     .run(Filter(3), &[Txs2], T)
                     .then(Step::Drop(Txs2))
                     .import(Txs2, Layout::RangedShards("shard=#/"), Some(LostFile(1)))
-                    .with(|it| (it.export.files, it.mode, it.declares_blocks) = (2, Mode::Plain, true))
+                    .with(|it| {
+                        (it.export.files, it.mode, it.declares_blocks) = (2, Mode::Plain, true)
+                    })
                     .run(Join, &[Txs2, S], T),
             ),
             (
