@@ -25,9 +25,7 @@ use xxhash_rust::xxh3::xxh3_128;
 use super::bucket::{DATA_BUCKET, Uploads};
 use super::cluster::Cluster;
 use super::parsed;
-use crate::drivers::Outcome;
-use crate::script::chain::in_blocks;
-use crate::script::export::Folder;
+use crate::drivers::{Outcome, files};
 use crate::script::{self, Mode, Name};
 
 thread_local! {
@@ -38,17 +36,11 @@ thread_local! {
 struct Importer<'a> {
     cluster: RefCell<&'a mut Cluster>,
     uploads: Uploads,
-    folder: &'a Folder,
 }
 
 impl Cluster {
-    /// The `folder` has been written to `path`.
-    pub fn import(
-        &mut self,
-        import: &script::Import,
-        folder: &Folder,
-        path: &Path,
-    ) -> Result<Outcome, Problem> {
+    /// Its export has been written to `path`.
+    pub fn import(&mut self, import: &script::Import, path: &Path) -> Result<Outcome, Problem> {
         let (name, blocks) = (parsed(import.name), &import.export.blocks);
         let blocks = BlockRange { start: blocks.start.into(), end: blocks.end.into() };
         let draft = DraftOptions {
@@ -67,7 +59,7 @@ impl Cluster {
         let options = ImportOptions { location: path.display().to_string(), only: None, draft };
         let before = read::find_table(&self.records, &name)?.map(|it| it.version);
         let importer =
-            Importer { uploads: self.bucket.uploads.clone(), cluster: RefCell::new(self), folder };
+            Importer { uploads: self.bucket.uploads.clone(), cluster: RefCell::new(self) };
         let imported = RUNTIME
             .with(|it| it.block_on(rebundle_tables::import(&importer, &name, &options, &())))
             .map_err(|error| error.downcast::<Problem>().unwrap())?;
@@ -133,13 +125,14 @@ impl Destination for Importer<'_> {
         _: &dyn Progress,
     ) -> anyhow::Result<Vec<SourceFile>> {
         let mut placed = Vec::new();
-        for File { name, input, .. } in files {
+        for File { input, .. } in files {
             let mut file = input.file;
             if file.bucket.is_empty() {
                 let (bytes, store) = (
                     input.store.get(&file.key.as_str().into()).await?.bytes().await?,
                     &self.uploads.0,
                 );
+                let rows = files::read(bytes.clone()).into();
                 file.bucket = DATA_BUCKET.into();
                 file.key = self.cluster.borrow_mut().upload_key(table, xxh3_128(&bytes))?;
                 let etag = match store.head(&file.key.as_str().into()).await {
@@ -147,17 +140,6 @@ impl Destination for Importer<'_> {
                     Err(_) => store.put(&file.key.as_str().into(), bytes.into()).await?.e_tag,
                 };
                 file.etag = etag.unwrap();
-                let written =
-                    self.folder.files.iter().find(|it| Path::new(&name).ends_with(&it.name));
-                let rows = match written {
-                    Some(written) => written.rows.as_slice().into(),
-                    // It is a copy of the rows before a retraction.
-                    None => {
-                        let cluster = self.cluster.borrow();
-                        let all = cluster.bucket.read_whole(&cluster.files(table)?).unwrap();
-                        in_blocks(&all, file.blocks.start as u32..file.blocks.end as u32).into()
-                    }
-                };
                 self.cluster.borrow_mut().bucket.rows.insert(file.key.clone(), rows);
             }
             placed.push(file);

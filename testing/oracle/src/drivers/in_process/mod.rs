@@ -60,8 +60,8 @@ impl<'a> InProcess<'a> {
             Step::Import(import) => {
                 let scratch = Shell::with_binary("").in_memory(FOLDER_BYTES);
                 let path = scratch.path(files::folder_name(import));
-                let folder = files::write(self.chain, import, &path);
-                cluster.import(import, &folder, &path).map_err(|it| Problem {
+                files::write(self.chain, import, &path);
+                cluster.import(import, &path).map_err(|it| Problem {
                     message: it.message.replace(path.to_str().unwrap(), "export"),
                     ..it
                 })
