@@ -4,7 +4,7 @@
 //! import's revision is out of date, and the core refuses it.
 
 mod forks;
-mod lost_values;
+mod kept_rows;
 mod other_chains;
 pub mod pages;
 mod retraction;
@@ -26,11 +26,11 @@ use rebundle_model::inspection_link::Asker;
 use rebundle_model::{Problem, ProblemKind, TableId, TableName, layout, size};
 use rebundle_node::settings::KeyPair;
 use rebundle_node::{Caller, Settings};
-use rebundle_sources::chains::are_shown_by;
 use rebundle_sources::checksums::{self, Recorded};
 use uuid::Uuid;
 
 use self::forks::Versions;
+use self::kept_rows::Workers;
 use crate::inspector::batches;
 use crate::{Shared, chains, listings, stored, upgrade};
 
@@ -74,10 +74,9 @@ pub async fn check(
     }
     size::check_columns("the files'", &import.columns, size::MAX_TABLE_COLUMN_BYTES)?;
     let keys = keys_of(caller, shared.node.settings())?;
-    let hashed =
-        previous.as_ref().filter(|it| [it, &&import].iter().any(|it| are_shown_by(&it.columns)));
-    let rehashed =
-        hashed.map(|it| block_hashes::with_other_files([it, &import])).unwrap_or_default();
+    let rehashed = previous.as_ref().map(|it| block_hashes::with_other_files([it, &import]));
+    let uncompared = retraction.as_ref().map(|it| it.uncompared.clone());
+    let rehashed = rehashed.unwrap_or_default().union(&uncompared.unwrap_or_default());
     let in_new_files = block_hashes::in_new_files(&import, previous.as_ref());
     let found = precheck(shared, caller, (&import, previous.as_ref()), flags).await?;
     let import = Abridged::new(import, previous.as_ref());
@@ -90,9 +89,6 @@ pub async fn check(
     let reader = (keys, Asker::User(caller.name()));
     crate::decimals::check_import(shared, reader.clone(), name, &mut import, previous.as_ref())
         .await?;
-    let to_sum = rebundle_catalog_core::likeness::to_sum(&import, previous.as_ref(), &recount);
-    let recount =
-        Recount { values: crate::likeness::sum(shared, reader.clone(), to_sum).await?, ..recount };
 
     let named = recount.vouching.whole.clone();
     let (new_table, coverage) = (TableId(Uuid::new_v4()), import.listing.coverage());
@@ -108,19 +104,19 @@ pub async fn check(
     }
     chains::record_hashes(shared, reader.clone(), id, &import, &new, &in_new_files).await?;
     retraction::refuse_to_pass_over(shared, (id, name), (&import, &stamps), passed_over).await?;
-    let mut renewal = Renewal::default();
-    if let Some((table, old)) = source.1.as_ref().zip(unretracted.as_ref().or(previous.as_ref())) {
+    let present = source.1.as_ref().zip(unretracted.as_ref().or(previous.as_ref()));
+    let workers = Workers(shared, &reader);
+    if let Some((table, old)) = present.filter(|_| !may_lose_blocks) {
         let versions = Versions { table, old, new: &import, stamps: &stamps };
-        if let Some(start) = flags.from_block.filter(|_| !may_lose_blocks) {
-            retraction::refuse_repeat_in_other_files(shared, caller, &versions, start).await?;
-            let previous = table.clone();
-            let find = move |it: &dyn Records| {
-                Ok((block_hashes::refuse_short_overlap(it, &previous, &changed, flags)?, changed))
-            };
-            let overlap;
-            (overlap, changed) = stored::read(&shared.state, find).await?;
-            lost_values::refuse(shared, caller, &versions, overlap).await?;
+        if let Some(from) = flags.from_block {
+            retraction::refuse_repeat_in_other_files(shared, caller, &versions, from).await?;
         }
+        kept_rows::refuse_losses(workers, &versions, &changed, flags.from_block).await?;
+    }
+    let last_sums = kept_rows::add_sums(workers, present, &import, &mut changed).await?;
+    let mut renewal = Renewal::default();
+    if let Some((table, old)) = present {
+        let versions = Versions { table, old, new: &import, stamps: &stamps };
         (renewal, changed) =
             versions.renewal(shared, caller, (&mut retraction, named), changed).await?;
     }
@@ -129,6 +125,7 @@ pub async fn check(
     shared.inbox.commands(censuses::batches(id, changed)).await?;
     let mut import = Box::new(tokio::task::block_in_place(|| PagedImport::new(import))?);
     (import.pending, import.retraction, import.renewal) = (pending, retraction, renewal);
+    import.last_sums = last_sums;
     Ok(Edit::Import {
         name: name.clone(),
         import,

@@ -1,45 +1,17 @@
 //! Has workers read the values of exports, as the core's [`likeness`] plans it.
 
 use std::collections::BTreeSet;
-use std::mem::take;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use rebundle_catalog_core::Result;
 use rebundle_catalog_core::likeness::{self, Move};
-use rebundle_model::connection::KeyPair;
 use rebundle_model::inspection_link::Asker;
-use rebundle_model::likeness::{Excerpt, SumsByBundle};
 use rebundle_model::{Problem, ProblemKind};
 
-use crate::inspector::batches;
 use crate::{Shared, stored};
 
 const QUESTIONS_AT_ONCE: usize = 128;
-
-/// For an import, which goes on without them if workers cannot make them.
-pub async fn sum<const N: usize>(
-    shared: &Shared,
-    (keys, asker): (Option<KeyPair>, Asker),
-    excerpts: Option<[Excerpt; N]>,
-) -> Result<Option<SumsByBundle>> {
-    let Some(excerpts) = excerpts else { return Ok(None) };
-    let mut asks = Vec::new();
-    for mut all in excerpts {
-        for files in batches(take(&mut all.files), |it| it.bytes) {
-            let blocks = all.blocks.intersection(&files.iter().map(|it| it.blocks).collect());
-            let question = Excerpt { files, blocks, ..all.clone() };
-            asks.push(shared.inspector.send(keys.clone(), asker.clone(), question));
-        }
-    }
-    let mut answers = stream::iter(asks).buffer_unordered(QUESTIONS_AT_ONCE);
-    let mut all = SumsByBundle::default();
-    while let Some(answer) = answers.next().await {
-        let Some(sums) = unless_failed(answer)? else { return Ok(None) };
-        all.merge(sums);
-    }
-    Ok(Some(all))
-}
 
 /// Records whatever can be found out about these `moves`.
 pub async fn settle(shared: &Shared, moves: BTreeSet<Move>) -> Result<()> {

@@ -13,8 +13,8 @@ use serde_with::{DeserializeFromStr, SerializeDisplay};
 use utoipa::ToSchema;
 
 use crate::flow::Flow;
-use crate::likeness::{ColumnsRead, SumsByBundle, ValueSums};
-use crate::losses::Losses;
+use crate::likeness::{ColumnsRead, ValueSums};
+use crate::row_sums::RowSums;
 use crate::table::{TablePin, TableVersion};
 use crate::{BUNDLE_BLOCKS, BlockSet, BundleId, BundleSet, TableId, TableName, list_ranges};
 
@@ -169,6 +169,9 @@ pub struct Census {
     /// None if they are not known.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub values: Option<ValueSums>,
+    /// Only if one of its files could be overwritten. Releases before 0.8.0 recorded none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sums: Option<RowSums>,
 }
 
 impl Census {
@@ -191,9 +194,7 @@ pub struct Recount {
     pub rows: RowCounts,
     /// In these bundles, `rows` are all the rows. In others, they are those of the new files.
     pub afresh: BundleSet,
-    /// Of the same rows, but of all in the bundles that are retracted. None if they were not read.
-    pub values: Option<SumsByBundle>,
-    /// These may have other block hashes, and so get a new census whatever their counts.
+    /// These have other files, and so get a new census whatever their counts.
     pub rehashed: BundleSet,
     pub vouching: Vouching,
     /// The blocks of the new files that lack a column.
@@ -202,8 +203,6 @@ pub struct Recount {
     pub withdrawn: BlockSet,
     /// It is meant to lack the rows that it takes away from the version before.
     pub replaces: bool,
-    /// If it is to lose nothing, what its files have shown that it lacks. The censuses show the rest.
-    pub losses: Option<Losses>,
 }
 
 /// What a pass finds in files that were imported without being counted.

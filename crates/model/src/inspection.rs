@@ -26,7 +26,8 @@ use crate::diff::DiffRows;
 use crate::digest::{DigestKey, RowDigest};
 use crate::hash_keys::HashInspection;
 use crate::job::DataFile;
-use crate::likeness::{CompareExports, Excerpt, MatchValues};
+use crate::likeness::{CompareExports, MatchValues};
+use crate::row_sums::{FindRows, SumRows};
 use crate::schema::{Column, ColumnType, SourceColumn};
 use crate::table::SourceFile;
 use crate::{BlockSet, BundleSet, Problem};
@@ -55,14 +56,14 @@ pub enum Inspection {
     CompareRows(CompareRows),
     #[from(CompareCopies)]
     CompareCopies(Box<CompareCopies>),
-    #[from(FindLostValues)]
-    FindLostValues(Box<FindLostValues>),
+    #[from(SumRows)]
+    SumRows(Box<SumRows>),
+    #[from(FindRows)]
+    FindRows(Box<FindRows>),
     #[from(CompareExports)]
     CompareExports(Box<CompareExports>),
     #[from(MatchValues)]
     MatchValues(Box<MatchValues>),
-    #[from]
-    SumValues(Excerpt),
     #[from(CountImport)]
     CountImport(Box<CountImport>),
     #[from]
@@ -123,24 +124,6 @@ pub struct CompareCopies {
 
 impl Question for CompareCopies {
     type Facts = crate::chains::Divergence;
-}
-
-/// Compares them column by column.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct FindLostValues(pub CompareCopies);
-
-impl Question for FindLostValues {
-    type Facts = Vec<LostValues>;
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct LostValues {
-    pub column: String,
-    /// Those in which the copies have fewer values that are not null.
-    pub blocks: BlockSet,
-    pub first_other_change: Option<u64>,
-    /// Those of the originals that cannot be read.
-    pub unread: BlockSet,
 }
 
 /// Reads imported files that have no checksums.

@@ -194,7 +194,7 @@ impl SumsByBundle {
     }
 }
 
-/// The rows that some files of an import have in some blocks. As a question, it asks for their sums.
+/// The rows that some files of an import have in some blocks.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Excerpt {
     pub files: Vec<SourceFile>,
@@ -203,8 +203,17 @@ pub struct Excerpt {
     pub blocks: BlockSet,
 }
 
-impl Question for Excerpt {
-    type Facts = SumsByBundle;
+impl Excerpt {
+    /// Of these `blocks`, which are among its own.
+    #[must_use]
+    pub fn within(&self, blocks: &BlockSet) -> Self {
+        Self {
+            files: self.files.iter().filter(|it| blocks.overlaps(it.blocks)).cloned().collect(),
+            columns: self.columns.clone(),
+            block_column: self.block_column.clone(),
+            blocks: blocks.clone(),
+        }
+    }
 }
 
 /// Compares two exports in some bundles.

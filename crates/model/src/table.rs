@@ -116,6 +116,11 @@ impl SourceFile {
         Some(FileMark { bytes: self.bytes, footer_crc: self.footer_crc?, chunks })
     }
 
+    /// Those of the files that an import should take for this one.
+    pub fn marks(&self) -> impl Iterator<Item = FileMark> + use<> {
+        self.mark().into_iter().chain(self.origin.cut_from.as_deref().copied())
+    }
+
     /// Differs whenever the same key may give other rows.
     pub fn version(&self) -> Cow<'_, str> {
         match self.origin.projection.as_deref().filter(|it| !it.is_empty()) {
@@ -158,6 +163,9 @@ pub struct Origin {
     /// A digest of the cells of the CSV that it was made from. Its own bytes depend on the lookup's types.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub csv_digest: Option<Box<str>>,
+    /// The file whose later rows it has. An append dropped that one's leading blocks, which the source had.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cut_from: Option<Box<FileMark>>,
     /// A manifest, or a count in its name, showed that all the files of its export were imported.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_counted: bool,

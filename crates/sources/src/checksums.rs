@@ -9,7 +9,7 @@ use rebundle_model::layout::UploadKey;
 use rebundle_model::table::SourceFile;
 use rebundle_model::{Problem, ProblemKind};
 
-use crate::losses::have_same_checksums;
+use crate::identity::have_same_checksums;
 use crate::stores::{Content, footer, read_problem, unless_unreadable};
 
 /// The files of the previous version that have checksums.

@@ -13,11 +13,11 @@ mod coverage;
 pub mod digits;
 pub mod draft;
 pub mod earlier_rows;
+mod identity;
+pub mod kept_rows;
 pub mod likeness;
 mod listed;
 pub mod lookups;
-mod losses;
-pub mod lost_values;
 mod meanings;
 pub mod names;
 mod passes;
@@ -33,15 +33,13 @@ use itertools::Itertools;
 use rebundle_columnar::{Content, Footer, Input};
 use rebundle_model::api::tables::{Import, ImportFlags};
 use rebundle_model::inspection::Precheck;
-use rebundle_model::layout::UploadKey;
-use rebundle_model::losses::Losses;
 use rebundle_model::schema::SourceColumn;
 use rebundle_model::table::{NO_BLOCK_COLUMN, SourceFile};
 use rebundle_model::{Coverage, Problem};
 
 pub use self::coverage::{Survey, counting, vouching};
+pub use self::identity::{is_same_file, outline};
 pub use self::listed::{check_listing, with_previous};
-pub use self::losses::{is_same_file, likeness};
 pub use self::meanings::with_bytes;
 pub use self::shards::mark_counted;
 use self::steps::Progress;
@@ -61,9 +59,7 @@ pub struct File {
 
 impl File {
     pub fn kept(input: Input) -> Self {
-        let file = &input.file;
-        let local = file.origin.name.clone().filter(|_| UploadKey::parse(&file.key).is_some());
-        let name = local.unwrap_or_else(|| format!("s3://{}/{}", file.bucket, file.key));
+        let name = names::shown(&input.file);
         Self { name, input, schema: None, contents: Vec::new() }
     }
 
@@ -137,7 +133,7 @@ impl Version<'_> {
             return false;
         };
         let identity = |it: &SourceFile| {
-            (it.mark(), likeness(it), names::path(it).rsplit('/').next().map(String::from))
+            (it.mark(), outline(it), names::path(it).rsplit('/').next().map(String::from))
         };
         let now = self.files.iter().map(|it| identity(&it.input.file)).sorted();
         self.files.iter().any(|it| it.schema.is_some() && it.input.file.origin.name.is_some())
@@ -145,23 +141,20 @@ impl Version<'_> {
             && now.eq(previous.listing.files.iter().map(identity).sorted())
     }
 
-    /// Refuses what would lose, double or misread rows, unless `flags` say that it is meant.
-    ///
-    /// Where only the catalog can tell all that is lost, this gives what it has found of that instead.
+    /// Refuses what would double or misread rows, or lacks a shard, unless `flags` say that it is meant.
     pub async fn check(
         &self,
         previous: Option<&Import>,
         flags: ImportFlags,
         progress: &dyn Progress,
-    ) -> anyhow::Result<Losses> {
+    ) -> anyhow::Result<()> {
         // It passed as it is, and its other files may be lost too.
         if self.only_mends(previous, flags) {
-            return Ok(Losses::default());
+            return Ok(());
         }
         meanings::check(self, previous).await?;
         if self.block_column == NO_BLOCK_COLUMN {
-            lookups::check(self, previous, flags).await?;
-            return Ok(Losses::default());
+            return lookups::check(self, previous, flags).await;
         }
         if !flags.allow_duplicates {
             copies::refuse_by_name(self).await?;
@@ -175,15 +168,9 @@ impl Version<'_> {
             let earlier = copies::Earlier { files, is_appended_to: flags.append };
             copies::refuse(self, earlier, progress).await?;
         }
-        if let Some(previous) = previous.filter(|_| !flags.replace)
-            && let losses = losses::find(previous, self, progress).await?
-            && losses != Losses::default()
-        {
-            return Ok(losses);
-        }
         if !flags.allow_missing_shards {
             shards::refuse(self, flags.allow_duplicates).await?;
         }
-        Ok(Losses::default())
+        Ok(())
     }
 }

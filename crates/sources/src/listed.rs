@@ -62,14 +62,19 @@ pub fn with_previous(mut import: Import, previous: &Import) -> Result<Import, Pr
     let of_csv = |(file, at): (&SourceFile, usize)| Some((file.origin.csv_digest.clone()?, at));
     let converted: HashMap<_, _> = files.iter().zip(0..).filter_map(of_csv).collect();
     let mut taken = HashSet::new();
-    for file in import.listing.files {
+    for mut file in import.listing.files {
         let near =
             |it: u128| it.saturating_sub(UPLOAD_PLACES - 1)..it.saturating_add(UPLOAD_PLACES);
         let same = || Some(uploads.range(near(digest(&file)?)).next()?.1);
         let same_csv = || converted.get(file.origin.csv_digest.as_ref()?);
         let earlier = places.get(&place(&file)).or_else(same).or_else(same_csv);
         match earlier.copied().filter(|at| taken.insert(*at)) {
-            Some(at) => files[at] = file,
+            Some(at) => {
+                if file.mark() == files[at].mark() && file.origin.cut_from.is_none() {
+                    file.origin.cut_from = files[at].origin.cut_from.take();
+                }
+                files[at] = file;
+            }
             None => added.push(file),
         }
     }
@@ -187,7 +192,7 @@ pub async fn check_listing(
     let found = precheck::of(found, new);
     let version =
         Version { access, files: &files, columns, block_column, coverage: &coverage, found };
-    let losses = version.check(previous, flags, &()).await?;
+    version.check(previous, flags, &()).await?;
     let mut checked: HashMap<_, _> =
         files.iter().map(|it| (place(&it.input.file), &it.input.file)).collect();
     let in_order = listing.files.iter().filter_map(|file| checked.remove(&place(file)).cloned());
@@ -230,7 +235,6 @@ pub async fn check_listing(
         vouching,
         withdrawn,
         replaces: flags.replace,
-        losses: (!flags.replace).then_some(losses),
         ..Recount::default()
     };
     let mut listing = Listing::new(&coverage, in_order);

@@ -1,6 +1,8 @@
 //! The checks of a lookup's next version. It has no blocks, so only its rows can show a mistake.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+mod turnover;
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::slice::from_ref;
 use std::sync::Arc;
 
@@ -9,11 +11,11 @@ use itertools::Itertools;
 use rebundle_columnar::{Input, Scan, ScanOptions, little_endian_columns, to_text};
 use rebundle_model::Problem;
 use rebundle_model::api::tables::{Import, ImportFlags};
-use rebundle_model::losses::Losses;
 use rebundle_model::schema::{Columns, SourceColumn};
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::losses::Turnover;
+use self::turnover::Turnover;
+use crate::kept_rows::list_files;
 use crate::stores::{footer, read_problem};
 use crate::{File, Version, columns};
 
@@ -141,8 +143,20 @@ async fn refuse_vanished_files(files: &Turnover<'_>) -> Result<(), Problem> {
     if !unfound(&files.columns, &readable, &files.added).await?.0.is_empty() {
         lost.extend(unfound(&lasting_columns(files).await?, &readable, &files.added).await?.0);
     }
-    let files = lost.iter().map(|it| it.name.clone()).sorted().dedup().collect();
-    Losses { files, ..Losses::default() }.refuse()
+    let lost = BTreeSet::from_iter(lost.iter().map(|it| it.name.clone()));
+    let (which, whose) = match lost.len() {
+        0 => return Ok(()),
+        1 => ("shard", "its"),
+        _ => ("shards", "their"),
+    };
+    Err(Problem::conflict(format!(
+        "this import lacks the {which} {}, and nothing shows that the new files hold {whose} rows",
+        list_files(&lost)
+    ))
+    .hint(
+        "add files to the source with `--append`, or pass `--replace` if this version is meant to \
+         have less; nothing was imported",
+    ))
 }
 
 /// Those that have kept most of their values in the partitions that stay, if they tell all rows apart. Otherwise all.

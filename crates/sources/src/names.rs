@@ -5,6 +5,7 @@
 
 use std::sync::LazyLock;
 
+use rebundle_model::layout::UploadKey;
 use rebundle_model::table::SourceFile;
 use rebundle_model::{BUNDLE_BLOCKS, BlockRange};
 use regex::Regex;
@@ -48,6 +49,12 @@ pub fn reaches(file: &SourceFile, block: u64) -> bool {
 /// As much as is recorded.
 pub(crate) fn path(file: &SourceFile) -> &str {
     file.origin.name.as_ref().unwrap_or(&file.key)
+}
+
+/// As the user knows it.
+pub fn shown(file: &SourceFile) -> String {
+    let local = file.origin.name.clone().filter(|_| UploadKey::parse(&file.key).is_some());
+    local.unwrap_or_else(|| format!("s3://{}/{}", file.bucket, file.key))
 }
 
 /// The blocks of a listed file's rows and of its name.

@@ -81,6 +81,17 @@ impl Passes<'_> {
         wanted: &BlockSet,
         columns: &[SourceColumn],
         tally: T,
+        visit: impl FnMut(&Entries<T::Key, T::Value>) -> Result<(), Problem>,
+    ) -> anyhow::Result<()> {
+        self.run_by_file(wanted, |_| columns.to_vec(), tally, visit).await
+    }
+
+    /// The same, where the file at each place is read with its own `columns`.
+    pub async fn run_by_file<T: Tally>(
+        &self,
+        wanted: &BlockSet,
+        columns: impl Fn(usize) -> Vec<SourceColumn>,
+        tally: T,
         mut visit: impl FnMut(&Entries<T::Key, T::Value>) -> Result<(), Problem>,
     ) -> anyhow::Result<()> {
         let room = PASS_BYTES / size_of::<((u64, T::Key), T::Value)>();
@@ -93,7 +104,7 @@ impl Passes<'_> {
             let places = places.sorted_by_key(bounds).collect_vec();
             self.progress.begin("comparing", places.len());
             let read = |place: usize| {
-                let (input, columns) = (self.files[place].input.clone(), columns.to_vec());
+                let (input, columns) = (self.files[place].input.clone(), columns(place));
                 let (pass, wanted, tally) = (pass.clone(), wanted.clone(), tally.clone());
                 let block_column = self.block_column.to_owned();
                 async move {

@@ -5,10 +5,11 @@
 
 mod copy;
 mod csv;
+mod cut;
 mod destination;
 mod find;
 mod lakes;
-mod retraction;
+mod overlap;
 mod snapshot;
 mod upload;
 mod wanted;
@@ -18,15 +19,16 @@ use std::mem::take;
 
 use itertools::Itertools;
 use rebundle_model::api::drafts::{Draft, DraftOptions, DraftRequest, StoredFile};
-use rebundle_model::api::tables::{Import, TableSummary};
+use rebundle_model::api::tables::{Import, ImportFlags, TableSummary};
 use rebundle_model::table::{NO_BLOCK_COLUMN, SourceFile};
-use rebundle_model::{BlockRange, BlockSet, TableName, size};
+use rebundle_model::{BlockRange, BlockSet, Problem, TableName, size};
 use rebundle_sources::draft::{self, Found};
 use rebundle_sources::names::reaches;
 use serde::Serialize;
 
+use self::cut::Cut;
 pub use self::destination::Destination;
-use self::retraction::Cut;
+use self::overlap::Source;
 use crate::steps::Progress;
 
 /// A worker's draft repeats each file's projection in one request and one answer. With more, the
@@ -70,10 +72,44 @@ pub async fn import(
     options: &ImportOptions,
     progress: &dyn Progress,
 ) -> anyhow::Result<Imported> {
+    let ImportFlags { append, from_block, .. } = options.draft.flags;
+    let mut cut = None;
+    let mut outcome = attempt(cluster, table, options, (&mut cut, None), progress).await;
+    // Only an append that is refused pays for reading its overlap.
+    if let Some(refused) = refusal_of_copies(&outcome).filter(|_| append && from_block.is_none()) {
+        outcome = attempt(cluster, table, options, (&mut cut, Some(&refused)), progress).await;
+    }
+    match refusal_of_copies(&outcome).zip(cut) {
+        Some((refused, cut)) => Err(cut.explain(refused, from_block.is_some()).into()),
+        None => outcome,
+    }
+}
+
+/// One that `--allow-duplicates` would lift.
+fn refusal_of_copies(outcome: &anyhow::Result<Imported>) -> Option<Problem> {
+    let error = outcome.as_ref().err()?;
+    let problem = match error.downcast_ref() {
+        Some(rebundle_client::Error::Refused(problem)) => problem,
+        _ => error.downcast_ref::<Problem>()?,
+    };
+    problem.hint.as_ref()?.contains("--allow-duplicates").then(|| problem.clone())
+}
+
+/// Leaves the `cut` that it makes. An append that was `refused` for its copies drops its leading blocks.
+async fn attempt(
+    cluster: &impl Destination,
+    table: &TableName,
+    options: &ImportOptions,
+    (cut, refused): (&mut Option<Cut>, Option<&Problem>),
+    progress: &dyn Progress,
+) -> anyhow::Result<Imported> {
     let (revision, mut previous) = cluster.current(table).await?;
     let earlier = previous.as_ref().map(|it| &it.block_column);
     let block_column = options.draft.block_column.as_ref().or(earlier);
     let is_lookup = block_column.is_some_and(|it| it == NO_BLOCK_COLUMN);
+    if let Some(refused) = refused.filter(|_| is_lookup || previous.is_none()) {
+        return Err(refused.clone().into());
+    }
     let snapshot = snapshot::find(cluster.buckets(), options, is_lookup, progress).await?;
     let is_snapshot = snapshot.is_some();
     let (mut found, mut options, _copies) = match snapshot {
@@ -93,11 +129,17 @@ pub async fn import(
     options.flags.allow_missing_shards |= is_snapshot;
     options.flags.allow_missing_columns |= is_snapshot;
     let mut flags = options.flags;
-    let (mut cut, mut copies, mut passed_over) = (None, Vec::new(), Vec::new());
+    let (access, mut copies, mut passed_over) = (cluster.buckets(), Vec::new(), Vec::new());
     let (mut left_out, mut retracted, mut retracted_rows) = (Vec::new(), BlockSet::default(), 0);
     if let Some(from) = flags.from_block {
         let previous = Import::to_retract(previous.as_mut(), table)?;
-        let cut = cut.insert(Cut::at(from, cluster.buckets(), previous, found).await?);
+        let source = Source {
+            name: table,
+            access,
+            version: previous,
+            stamps: &cluster.stamps(table).await?,
+        };
+        let cut = cut.insert(Cut::at(from, source, found).await?);
         (found, passed_over) = (take(&mut cut.found), take(&mut cut.passed_over));
         copies = cluster.place(table, (false, revision), take(&mut cut.copies), progress).await?;
         let later = BlockRange { start: from, end: u64::MAX };
@@ -107,20 +149,30 @@ pub async fn import(
         retracted_rows = had.saturating_sub(kept);
         options.blocks.iter_mut().for_each(|it| it.start = it.start.max(from));
         (options.flags.append, options.flags.replace) = (true, false);
-    } else if let Some(source @ Import { listing, block_column, .. }) =
+    } else if let Some(version @ Import { listing, block_column, .. }) =
         previous.as_ref().filter(|_| flags.append)
     {
         // One that the source has again is like any other: a damaged copy of it is mended.
         let listed = BTreeSet::from_iter(listing.files.iter().filter_map(SourceFile::mark));
-        let marks = listing.passed_over.iter().filter(|it| !listed.contains(it)).copied();
+        let taken = listing.files.iter().filter_map(|it| it.origin.cut_from.as_deref());
+        let taken = BTreeSet::from_iter(taken);
+        let marks =
+            listing.passed_over.iter().chain(taken.clone()).filter(|it| !listed.contains(it));
         let mut originals = found.clone();
-        let (others, passed) = retraction::without(found, marks.collect(), block_column).await?;
+        let (others, mut passed) =
+            cut::without(found, marks.copied().collect(), block_column).await?;
+        originals.retain(|it| passed.iter().any(|(name, _)| *name == it.name));
+        passed.retain(|(_, mark)| !taken.contains(mark));
         (found, (left_out, passed_over)) = (others, passed.into_iter().unzip());
-        originals.retain(|it| left_out.contains(&it.name));
-        let mut again = Cut::again(cluster.buckets(), source, originals).await?;
-        if !again.found.is_empty() {
+        let mut again = Cut::again(access, version, originals).await?;
+        if let Some(refused) = refused {
+            let source =
+                Source { name: table, access, version, stamps: &cluster.stamps(table).await? };
+            again.drop_leading_blocks(source, &mut found, refused).await?;
+        }
+        if refused.is_some() || !again.found.is_empty() {
             found.append(&mut again.found);
-            cut = Some(again);
+            *cut = Some(again);
         }
     }
 
@@ -144,6 +196,7 @@ pub async fn import(
     };
 
     let Draft { mut import, partial_columns, bundles_dropped, unplaced } = draft;
+    cut.iter().for_each(|it| it.note_originals(&mut import.listing.files));
     import.listing.files.extend(copies);
     import.listing.passed_over = passed_over;
     let table = cluster.record(table, &import, flags, revision).await?;

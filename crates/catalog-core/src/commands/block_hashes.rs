@@ -3,16 +3,16 @@
 //! They are read a page at a time, so that no message or process holds those of a whole chain, and
 //! are stored before the change that makes their censuses count.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::iter::zip;
 
 use itertools::{Itertools, izip};
-use rebundle_model::api::tables::{Import, ImportFlags};
+use rebundle_model::api::tables::Import;
 use rebundle_model::chains::{BundleChains, ChainName, ChainsByBundle};
 use rebundle_model::inspection::ReadChains;
-use rebundle_model::likeness::ValueSums;
+use rebundle_model::row_sums::Recorded;
 use rebundle_model::table::SourceFile;
-use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BlockSet, BundleId, BundleSet, Problem, TableId};
+use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BlockSet, BundleId, BundleSet, TableId};
 
 use crate::commands::censuses::NewCensus;
 use crate::guards::chains::Tally;
@@ -73,7 +73,7 @@ pub fn in_new_files(import: &Import, previous: Option<&Import>) -> BlockSet {
     new_files(import, previous).iter().map(|it| it.blocks).collect()
 }
 
-pub(super) fn new_files(import: &Import, previous: Option<&Import>) -> Vec<SourceFile> {
+fn new_files(import: &Import, previous: Option<&Import>) -> Vec<SourceFile> {
     let [new, old] = import.unshared(previous);
     let old = BTreeSet::from_iter(with_rows(old).map(identity));
     with_rows(new).filter(|it| !old.contains(&identity(it))).cloned().collect()
@@ -193,87 +193,34 @@ pub fn find_reorg(
     Ok(Some(Retraction { rehashed: Some(rehashed), former, ..Retraction::of(blocks) }))
 }
 
-/// The retracted blocks that both versions have rows in.
-pub struct Overlap {
-    /// Without those that are meant to lack columns.
-    pub blocks: BlockSet,
-    /// Those that keep their hashes.
-    pub confirmed: BlockSet,
-    /// The first block that has more or fewer rows, or another hash.
-    pub first_change: Option<u64>,
-    /// Those of their bundles that have as many rows as they had.
-    pub as_full: BlockSet,
-    /// As the previous version has recorded them.
-    pub sums: BTreeMap<BundleId, ValueSums>,
-}
-
-/// For a retraction, which lifts every guard. A block that comes again with its old hash has had no
-/// reorg, and so no cause to lose rows or columns.
-pub fn refuse_short_overlap(
+/// The blocks that the hashes of the `changed` bundles show to be on the fork of the `previous` version.
+pub fn unforked(
     records: &dyn Records,
     previous: &Table,
+    recorded: &Recorded,
     changed: &[NewCensus],
-    flags: ImportFlags,
-) -> Result<Overlap> {
+) -> Result<BlockSet> {
     let (id, former) = (previous.id, Stamps::load(records, previous.id, previous.version)?);
-    let (mut short, mut narrow, mut absent) = (Vec::new(), Vec::new(), Vec::new());
-    let (mut confirmed, mut shared, mut is_forked) = (Vec::new(), Vec::new(), false);
-    let (mut changes, mut as_full, mut sums) = (Vec::new(), Vec::new(), BTreeMap::new());
+    let (mut confirmed, mut emptied, mut is_forked) = (Vec::new(), Vec::new(), false);
     for NewCensus { id: next, bundle, census: new } in changed {
-        let Some(stamp) = former.at(*bundle) else { continue };
-        let Some(old) = records.find(&keys::census(id, stamp.census, *bundle))? else { continue };
+        let Some((stamp, old)) = former.at(*bundle).zip(recorded.censuses.get(bundle)) else {
+            continue;
+        };
         let hashes = records
             .find_many([stamp.census, *next].map(|it| keys::block_hashes(id, it, *bundle)))?;
-        let (had, has) = (old.rows.unpack(), new.rows.unpack());
-        let recounted = izip!(bundle.first_block().., &had, &has).find(|it| it.1 != it.2);
-        changes.extend(recounted.map(|it| it.0));
-        as_full.extend(
-            izip!(bundle.first_block().., &had, &has).filter(|it| it.1 == it.2).map(|it| it.0),
-        );
-        sums.extend(old.values.map(|it| (*bundle, it)));
-        let both = izip!(bundle.first_block().., &had, &has).filter(|it| *it.1 > 0 && *it.2 > 0);
-        shared.extend(both.map(|it| it.0).filter(|it| {
-            Some(*it) >= flags.from_block
-                && !(flags.allow_missing_columns && new.narrow.contains(*it))
-        }));
-        let [Some(was), Some(now)] = &hashes[..] else { continue };
+        let [was, now] = [0, 1].map(|at| hashes[at].clone().unwrap_or_default());
+        // A block's hash covers all before it, even those that have no rows left to show theirs.
+        is_forked |= was.0.len() > 1 || !was.orphaned_by(&now).is_empty();
+        confirmed
+            .extend(was.confirmed_by(&now).into_iter().map(|at| bundle.first_block() + at as u64));
         let vouched = new.vouching.whole.union(&new.vouching.named);
-        let emptied = zip(bundle.first_block().., zip(&had, &has))
-            .filter(|(_, (had, has))| **had > 0 && **has == 0);
-        absent.extend(emptied.map(|it| it.0).filter(|it| !vouched.contains(*it)));
-        let orphan = was.orphaned_by(now).first().map(|at| bundle.first_block() + *at as u64);
-        is_forked |= was.0.len() > 1 || orphan.is_some();
-        changes.extend(orphan);
-        for at in was.confirmed_by(now) {
-            let block = bundle.first_block() + at as u64;
-            confirmed.push(block);
-            short.extend((has[at] < had[at]).then_some(block));
-            narrow.extend(
-                (new.narrow.contains(block) && !old.narrow.contains(block)).then_some(block),
-            );
-        }
+        let counts = izip!(bundle.first_block().., old.rows.unpack(), new.rows.unpack());
+        emptied.extend(
+            counts.filter(|it| it.1 > 0 && it.2 == 0 && !vouched.contains(it.0)).map(|it| it.0),
+        );
     }
-    let confirmed = BlockSet::of_blocks(confirmed);
-    short.extend(absent.into_iter().filter(|it| *it < confirmed.end() && !is_forked));
-    short.sort_unstable();
-    let (blocks, what) = match [short, narrow].map(|it| BlockSet::of_blocks(it).hull()) {
-        [Some(blocks), _] => (blocks, "rows"),
-        [_, Some(blocks)] if !flags.allow_missing_columns => (blocks, "columns"),
-        _ => {
-            let (blocks, first_change) = (BlockSet::of_blocks(shared), changes.into_iter().min());
-            return Ok(Overlap {
-                blocks,
-                confirmed,
-                first_change,
-                as_full: BlockSet::of_blocks(as_full),
-                sums,
-            });
-        }
-    };
-    Err(Problem::conflict(format!(
-        "the files have fewer {what} in blocks {blocks} than `{}`, though their hashes show no reorg", previous.name
-    ))
-    .hint("extract those blocks again, or pass `--replace` too if that is meant"))
+    let end = confirmed.last().copied().filter(|_| !is_forked).unwrap_or(0);
+    Ok(BlockSet::of_blocks(confirmed.into_iter().chain(emptied.into_iter().filter(|it| *it < end))))
 }
 
 /// Each stretch ends before the next block that has kept its hash.

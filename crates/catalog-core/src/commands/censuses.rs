@@ -3,22 +3,22 @@
 //! They are planned from a snapshot, beside the catalog's loop, and stored in small batches. Only the
 //! change that gives a version its [`Stamps`] makes them count.
 
+use std::collections::BTreeMap;
 use std::iter::zip;
 
 use itertools::Itertools;
 use rebundle_model::census::{BlockCounts, Census, Recount, RowCounts, Vouching};
-use rebundle_model::likeness::ColumnSums;
-use rebundle_model::losses::LostRows;
+use rebundle_model::row_sums::Recorded;
 use rebundle_model::{BlockRange, BlockSet, BundleId, BundleSet, Coverage, Problem, TableId};
 
 use crate::lineage::coverage;
 pub use crate::state::censuses::{CensusId, Stamp, Stamps, Trust};
-use crate::state::keys;
 use crate::state::records::Table;
 use crate::state::retractions::Retractions;
 use crate::state::store::Typed;
 use crate::state::thresholds::lowered;
 use crate::state::txn::Txn;
+use crate::state::{keys, load};
 use crate::{Command, Records, Result};
 
 /// About 1 MB, for a busy chain.
@@ -39,7 +39,7 @@ impl NewCensus {
 }
 
 /// For the version that follows the `previous` one and has this `coverage`: the censuses that it
-/// changes, which get this `id`, and all of its stamps. Refuses one that loses rows unasked.
+/// changes, which get this `id`, and all of its stamps. They keep their sums for now.
 pub fn plan(
     records: &dyn Records,
     previous: Option<&Table>,
@@ -47,18 +47,8 @@ pub fn plan(
     recount: Recount,
     id: CensusId,
 ) -> Result<(Vec<NewCensus>, Stamps)> {
-    let Recount {
-        mut rows,
-        afresh,
-        values,
-        rehashed,
-        vouching,
-        withdrawn,
-        replaces,
-        retracted,
-        narrow,
-        losses,
-    } = recount;
+    let Recount { mut rows, afresh, rehashed, vouching, withdrawn, replaces, retracted, narrow } =
+        recount;
     let (covered, known) = (coverage.blocks.bundles(), &coverage.known);
     let (mut stamps, mut was_known) = (Stamps::default(), BlockSet::default());
     let (mut earlier, cut) = (Retractions::default(), BundleSet::covering(retracted));
@@ -79,7 +69,7 @@ pub fn plan(
     let untouched = touched.iter().fold(stamps.bundles(), |left, it| left.difference(it));
     let touched = if replaces { covered } else { covered.difference(&untouched) };
 
-    let (mut changed, mut uncounted, mut lost) = (Vec::new(), Vec::new(), LostRows::default());
+    let (mut changed, mut uncounted) = (Vec::new(), Vec::new());
     for bundles in &touched.iter().chunks(lowered(CENSUSES_PER_CHANGE)) {
         let key = |it| Some(keys::census(previous?.id, stamps.at(it)?.census, it));
         let bundles = bundles.collect_vec();
@@ -101,12 +91,6 @@ pub fn plan(
             }
             let kept = old.iter().filter(|_| !is_afresh).map(|it| &it.rows);
             let rows: BlockCounts = kept.chain(&added).sum();
-            if let Some((old, losses)) = old.as_ref().zip(losses.as_ref()).filter(|_| is_afresh) {
-                let both = zip(bundle.first_block().., zip(old.rows.unpack(), rows.unpack()));
-                for (start, (had, has)) in both.filter(|it| !losses.blocks.contains(it.0)) {
-                    lost.add(BlockRange { start, end: start + 1 }, had.saturating_sub(has));
-                }
-            }
             let carried = match &old {
                 Some(old) => carried(bundle, old, &rows, replaces),
                 None if replaces && was_uncounted => where_rows(bundle.blocks().into()),
@@ -120,34 +104,22 @@ pub fn plan(
                 all.union(&it.narrow)
             });
             let narrow = narrow.difference(&vouching.whole);
-            let kept = old.as_ref().filter(|_| !is_afresh && !cut.contains(bundle));
-            let values =
-                values.as_ref().and_then(|it| it.of(bundle)).and_then(|added| match kept {
-                    Some(old) => {
-                        let (mut had, nulls) =
-                            (old.values.clone()?, old.rows.unpack().iter().sum());
-                        // The earlier files read as null in a column that they lack.
-                        for name in added.0.keys() {
-                            had.0.entry(name.clone()).or_insert(ColumnSums {
-                                nulls,
-                                blanks: nulls as u32,
-                                ..ColumnSums::default()
-                            });
-                        }
-                        Some(had.plus(added))
-                    }
-                    None => Some(added),
-                });
-            let census =
-                Census { retractions, narrow, values, ..census(bundle, rows, &vouching, known) };
+            let values = old
+                .as_ref()
+                .filter(|_| !rehashed.contains(bundle))
+                .and_then(|it| it.values.clone());
+            let sums = old.as_ref().and_then(|it| it.sums.clone());
+            let census = Census {
+                retractions,
+                narrow,
+                values,
+                sums,
+                ..census(bundle, rows, &vouching, known)
+            };
             if old.as_ref() != Some(&census) || rehashed.contains(bundle) {
                 changed.push(NewCensus { id, bundle, census });
             }
         }
-    }
-    if let Some(mut losses) = losses {
-        losses.rows.merge(lost);
-        losses.refuse()?;
     }
     let stamps =
         stamps.iter().chain(uncounted).chain(changed.iter().map(NewCensus::stamp)).collect();
@@ -188,6 +160,31 @@ pub(super) fn census(
         unsure,
         ..Census::default()
     }
+}
+
+/// With the censuses of these `bundles`.
+pub fn recorded(records: &dyn Records, source: &Table, bundles: &BundleSet) -> Result<Recorded> {
+    let stamps = load::declarations(records, source.id)?.stamps;
+    if bundles.is_empty() {
+        return Ok(Recorded { stamps, ..Recorded::default() });
+    }
+    let own = Stamps::load(records, source.id, source.version)?;
+    let ids = bundles.iter().filter_map(|it| Some((it, own.at(it)?.census))).collect_vec();
+    let found = records.find_many(ids.iter().map(|it| keys::census(source.id, it.1, it.0)))?;
+    let censuses = zip(ids, found).filter_map(|((bundle, _), it)| Some((bundle, it?))).collect();
+    let last = records.find(&keys::last_sums(source.id))?.unwrap_or_default();
+    Ok(Recorded { stamps, censuses, last })
+}
+
+/// Those that the `recorded` bundles have in a version which has `changed` these, and `covered` those.
+pub fn next_counts(
+    recorded: &Recorded,
+    changed: &[NewCensus],
+    covered: &BundleSet,
+) -> BTreeMap<BundleId, BlockCounts> {
+    let kept = recorded.censuses.iter().filter(|it| covered.contains(*it.0));
+    let all = kept.chain(changed.iter().map(|it| (&it.bundle, &it.census)));
+    all.map(|(bundle, it)| (*bundle, it.rows.clone())).collect()
 }
 
 /// Refuses unless these `rows` are what a source has in `bundles`, before that block.

@@ -4,13 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::iter::zip;
 
 use itertools::Itertools;
-use rebundle_model::api::tables::Import;
-use rebundle_model::census::Recount;
 use rebundle_model::likeness::{CompareExports, Excerpt, Likeness, Measure};
 use rebundle_model::table::{SourceFile, TableVersion};
-use rebundle_model::{BlockSet, BundleId, BundleSet, TableId};
+use rebundle_model::{BlockSet, BundleId, TableId};
 
-use crate::commands::block_hashes::new_files;
 use crate::lineage::moves::Evidence;
 pub use crate::lineage::moves::Move;
 use crate::state::censuses::{CensusId, Stamps};
@@ -20,39 +17,10 @@ use crate::state::txn::Txn;
 use crate::state::{keys, listings};
 use crate::{Command, Records, Result};
 
-/// With more, the sums would be most of each census. They are then read when a move needs them.
-const MAX_COLUMNS: usize = 200;
 /// Their censuses are in memory together.
 const BUNDLES_AT_ONCE: usize = 500;
 /// A question is cut once its files have this many, at the next bundle that brings another.
 const QUESTION_BYTES: u64 = 1 << 30;
-
-/// What has to be summed for [`Recount::values`], if a version is to have them.
-pub fn to_sum(
-    import: &Import,
-    previous: Option<&Import>,
-    recount: &Recount,
-) -> Option<[Excerpt; 2]> {
-    let afresh = BlockSet::from(&recount.afresh.union(&BundleSet::covering(recount.retracted)));
-    let spans = |files: &[SourceFile]| BlockSet::from_iter(files.iter().map(|it| it.blocks));
-    let excerpt = |files: &[SourceFile], blocks: BlockSet| Excerpt {
-        files: files
-            .iter()
-            .filter(|it| it.rows > 0 && blocks.overlaps(it.blocks))
-            .cloned()
-            .collect(),
-        columns: import.columns.clone(),
-        block_column: import.block_column.clone(),
-        blocks,
-    };
-    let (new, all) = (new_files(import, previous), &import.listing.files);
-    (!import.is_lookup() && import.columns.len() <= MAX_COLUMNS).then(|| {
-        [
-            excerpt(&new, spans(&new).difference(&afresh)),
-            excerpt(all, spans(all).intersection(&afresh)),
-        ]
-    })
-}
 
 /// By [`Move::id`].
 #[derive(Clone, Debug, PartialEq, Eq)]

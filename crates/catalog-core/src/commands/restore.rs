@@ -189,6 +189,7 @@ pub(crate) fn restore(
                 request: None,
                 retraction: None,
                 renewal: Renewal::default(),
+                last_sums: None,
             };
             let stamps = &Stamps::load(txn, table.id, before)?;
             let table =

@@ -7,6 +7,7 @@ use rebundle_model::api::revisions::Collection;
 use rebundle_model::api::tables::Import;
 use rebundle_model::catalog_link::RowCount;
 use rebundle_model::layout::{Digest, UploadKey};
+use rebundle_model::row_sums::BlockSums;
 use rebundle_model::schema::SourceColumn;
 use rebundle_model::table::{Listing, NO_BLOCK_COLUMN, TableVersion};
 use rebundle_model::{
@@ -46,6 +47,8 @@ pub struct PagedImport {
     pub request: Option<u128>,
     pub retraction: Option<Retraction>,
     pub renewal: Renewal,
+    /// Those of its last blocks, unless they stay as they are.
+    pub last_sums: Option<BlockSums>,
 }
 
 impl PagedImport {
@@ -75,6 +78,7 @@ impl PagedImport {
             request: None,
             retraction: None,
             renewal: Renewal::default(),
+            last_sums: None,
         })
     }
 }
@@ -181,6 +185,9 @@ pub fn import(
     }
     doubts::renew(txn, &table, &import.renewal)?;
     note_request(txn, &table, import);
+    if let Some(sums) = &import.last_sums {
+        txn.put(keys::last_sums(table.id), sums);
+    }
     late_counts::store_stamps(txn, &table, stamps)?;
     uploads::list(txn, &table, table.version, &import.files)?;
     // Any other import that is under way will be refused, since the source has moved on.

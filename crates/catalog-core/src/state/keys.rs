@@ -13,6 +13,7 @@ use rebundle_model::hash_keys::{HashColumn, HashFact, IndexPart};
 use rebundle_model::layout::Digest;
 use rebundle_model::likeness::Likeness;
 use rebundle_model::refresh::Choice;
+use rebundle_model::row_sums::BlockSums;
 use rebundle_model::table::TableVersion;
 use rebundle_model::{
     BundleId, BundleSet, RunId, RunSeq, TableId, TableName, UnixMillis, UserName,
@@ -288,6 +289,11 @@ pub fn doubts(import: TableId) -> Key<Doubts> {
 /// The furthest end of a bundle that an import has lost without a retraction.
 pub fn former_end(import: TableId) -> Key<u64> {
     key(format!("in/{import}/former-end"))
+}
+
+/// The sums of each of an import's last blocks, while it has files that could be overwritten.
+pub fn last_sums(import: TableId) -> Key<BlockSums> {
+    key(format!("in/{import}/last-sums"))
 }
 
 /// The version that an import's last request left, and that request's fingerprint.

@@ -16,6 +16,7 @@ use rebundle_model::digest::DigestKey;
 use rebundle_model::hash_keys::{HashFact, IndexPart};
 use rebundle_model::likeness::Likeness;
 use rebundle_model::refresh::Choice;
+use rebundle_model::row_sums::BlockSums;
 use rebundle_model::{BundleSet, RunId, RunSeq, TableId, UnixMillis, stored_records};
 
 use crate::state::censuses::{PendingCensus, StampsRecord, Uncounted};
@@ -44,6 +45,7 @@ pub use tables::{InheritedChecks, Retired, Schema, Table, TableKind, Target, Tot
 
 stored_records![
     Application,
+    BlockSums,
     BundleSet,
     BundleChains,
     Census,

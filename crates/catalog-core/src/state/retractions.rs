@@ -35,11 +35,11 @@ pub struct Retraction {
     /// Those that it added from its first block on. Releases before 0.7.0 did not record them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub brought: Option<Vec<FileMark>>,
-    /// For each that it took rows from, the blocks in which other rows would show that those were orphans.
-    /// They are empty if its own files have shown that.
+    /// For each that it took rows from, the blocks of those rows. Releases before 0.8.0 recorded more, or
+    /// only their end.
     pub vacated: Vec<BlockRange>,
-    /// Those of its files that were no shard or partition, so that any rows of their blocks take their
-    /// place. Releases before 0.7.0 did not record that.
+    /// Those of its files that were no shard or partition, so that files of all their blocks take
+    /// their place. Releases before 0.7.0 did not record that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub alone: Option<Vec<FileMark>>,
     /// What its bundles had before it, if that was recorded.
@@ -111,14 +111,12 @@ impl Retraction {
         let gone = previous.retract(from, goes, copies.clone());
         let changed = gone.iter().chain(&copies).map(|it| it.blocks).collect::<BlockSet>();
         let files =
-            gone.iter().filter_map(SourceFile::mark).chain(new.passed_over.drain(..)).collect();
+            gone.iter().flat_map(SourceFile::marks).chain(new.passed_over.drain(..)).collect();
         let brought = Some(new.files.iter().filter_map(SourceFile::mark).collect());
-        let came = BlockSet::from_iter(new.files.iter().map(|it| it.blocks));
-        let marked = gone.iter().filter(|it| it.mark().is_some());
-        let vacated = marked.map(|SourceFile { blocks, .. }| {
-            let before = came.intersection(&BlockRange { start: 0, ..*blocks }.into());
-            let start = if came.overlaps(*blocks) { blocks.end } else { before.end().max(from) };
-            BlockRange { start: start.min(blocks.end), ..*blocks }
+        let vacated = gone.iter().flat_map(|file @ SourceFile { blocks, .. }| {
+            // Its name alone may have reached the block.
+            let rows = BlockRange { start: blocks.start.max(from), end: blocks.end.max(from) };
+            file.marks().map(move |_| rows)
         });
         Ok((
             Self { files, brought, vacated: vacated.collect(), ..Self::of(blocks) },

@@ -57,7 +57,7 @@ pub async fn apply(
         other_chains::refuse_losses(shared, caller, table, [previous, import], from).await?;
     }
     let alone = alone(previous.listing.files.iter().filter(|it| reaches(it, from)));
-    let alone = Some(alone.filter_map(SourceFile::mark).collect());
+    let alone = Some(alone.flat_map(SourceFile::marks).collect());
     let earlier = |it: &&SourceFile| it.rows > 0 && it.blocks.start < from;
     let originals = previous.listing.files.iter().filter(earlier).filter(|it| reaches(it, from));
     let copies = CompareCopies {
@@ -202,8 +202,8 @@ pub async fn refuse_to_pass_over(
     let files = &import.listing.files;
     let alone = BTreeSet::from_iter(alone(files.iter()).map(|it| (&it.bucket, &it.key)));
     let present = PresentFiles {
-        marks: files.iter().filter_map(SourceFile::mark).collect(),
-        blocks: files.iter().map(span).collect(),
+        marks: files.iter().flat_map(SourceFile::marks).collect(),
+        blocks: import.listing.coverage().known,
         shared: files
             .iter()
             .filter(|it| !alone.contains(&(&it.bucket, &it.key)))

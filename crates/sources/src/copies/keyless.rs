@@ -13,10 +13,10 @@ use rebundle_model::{BlockSet, Problem};
 use super::stretch::Stretch;
 use super::tallies::{NO_KEY, Row};
 use super::{Comparison, Earlier};
-use crate::losses::have_same_checksums;
+use crate::identity::have_same_checksums;
 use crate::passes::Entries;
 use crate::shards::exports;
-use crate::{File, likeness};
+use crate::{File, outline};
 
 impl Comparison<'_> {
     /// Refuses two exports that have rows of one block, unless the `key`, which several rows may
@@ -28,11 +28,11 @@ impl Comparison<'_> {
         earlier: Earlier<'_>,
     ) -> anyhow::Result<()> {
         let places = exports::places(&self.files).await?;
-        let before = earlier.files.iter().into_group_map_by(|file| likeness(file));
+        let before = earlier.files.iter().into_group_map_by(|file| outline(file));
         let is_earlier = |file: &&File| {
             let file = &file.input.file;
             let is_it = |it: &&SourceFile| have_same_checksums(it, file);
-            before.get(&likeness(file)).is_some_and(|alike| alike.iter().any(is_it))
+            before.get(&outline(file)).is_some_and(|alike| alike.iter().any(is_it))
         };
         let is_earlier = self.files.iter().map(is_earlier).collect_vec();
         let may_share = |a: usize, b: usize| match (is_earlier[a], is_earlier[b]) {

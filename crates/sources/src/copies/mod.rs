@@ -214,8 +214,7 @@ fn refusal([(a, ours), (b, theirs)]: [(&str, &SchemaRef); 2], what: &str) -> Pro
     }
     Problem::invalid(format!("two copies of one range: {a} and {b} both hold {what}")).hint(
         "remove one, or choose files with `--only`. To swap a file of the source, import them all \
-         without `--append`. To go on with files that begin in its last blocks, pass `--from-block` \
-         and the next block. If both are meant, pass `--allow-duplicates`; nothing was imported",
+         without `--append`. If both are meant, pass `--allow-duplicates`; nothing was imported",
     )
 }
 

@@ -16,7 +16,7 @@ use rebundle_model::{Problem, ProblemKind};
 
 use crate::columns::{self, as_declared, fields_as_declared, find, merge};
 use crate::stores::{Buckets, inputs, read_problem};
-use crate::{File, likeness, with_bytes};
+use crate::{File, outline, with_bytes};
 
 /// The columns of the `new` files and the `kept` ones. Each means what the options say, or else
 /// what it did in the `previous` version, or else what its values show.
@@ -48,8 +48,8 @@ pub async fn columns(
     }
 
     // Files that share nothing with the last ones may have been converted since.
-    let old: HashSet<_> = previous.iter().flat_map(|it| &it.listing.files).map(likeness).collect();
-    let goes_on = flags.append || new.iter().any(|file| old.contains(&likeness(&file.input.file)));
+    let old: HashSet<_> = previous.iter().flat_map(|it| &it.listing.files).map(outline).collect();
+    let goes_on = flags.append || new.iter().any(|file| old.contains(&outline(&file.input.file)));
     let (mut marks, mut retyped) = (BTreeMap::new(), BTreeMap::new());
     for (name, (content, ty)) in found {
         let was = |ty: &str| find(before, name).is_some_and(|column| column.ty == ty);

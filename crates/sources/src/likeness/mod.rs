@@ -3,7 +3,7 @@
 //! The sums pair the columns. Files are read again only for what those leave open.
 
 mod blanks;
-mod hashes;
+pub(crate) mod hashes;
 mod rows;
 mod shared_values;
 mod sums;

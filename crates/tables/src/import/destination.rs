@@ -1,5 +1,7 @@
 //! All that an import asks of a cluster.
 
+use std::collections::BTreeSet;
+
 use rebundle_client::{Client, Error};
 use rebundle_model::api::drafts::{Draft, DraftRequest};
 use rebundle_model::api::revisions::Collection;
@@ -19,6 +21,9 @@ pub trait Destination {
 
     /// The tables' revision, and a version of the source that is no older.
     async fn current(&self, table: &TableName) -> anyhow::Result<(u64, Option<Import>)>;
+
+    /// The columns of a source that are declared to describe its extraction.
+    async fn stamps(&self, table: &TableName) -> anyhow::Result<BTreeSet<String>>;
 
     /// Of files that are in the store.
     async fn draft(&self, table: &TableName, request: DraftRequest) -> anyhow::Result<Draft> {
@@ -60,6 +65,10 @@ impl Destination for Client {
             Err(Error::Refused(it)) if it.kind == ProblemKind::NotFound => Ok((revision, None)),
             Err(error) => Err(error.into()),
         }
+    }
+
+    async fn stamps(&self, table: &TableName) -> anyhow::Result<BTreeSet<String>> {
+        Ok(self.table(table).await?.declared.stamps)
     }
 
     async fn draft(&self, table: &TableName, request: DraftRequest) -> anyhow::Result<Draft> {

@@ -16,7 +16,7 @@ use crate::{Records, Result};
 /// The files of a source's next version.
 pub struct PresentFiles {
     pub marks: BTreeSet<FileMark>,
-    /// Those of their rows and names.
+    /// Those that it is sure of.
     pub blocks: BlockSet,
     /// Those of the shards and partitions among them.
     pub shared: BlockSet,
@@ -38,7 +38,8 @@ impl Retraction {
             .collect())
     }
 
-    /// The blocks of those of the `passed` files that the `present` ones do not show to be orphans.
+    /// The blocks of those of the `passed` files that are not proved to be orphans. Hashes prove it, and so
+    /// do `present` files of all the blocks of one that was no shard.
     pub fn unreplaced(
         (records, source): (&dyn Records, TableId),
         passed: &[FileMark],
@@ -63,10 +64,12 @@ impl Retraction {
                 if !own.contains(mark) || it.added_in_part().contains(mark) || is_orphan {
                     continue;
                 }
+                let all = BlockRange { start: it.blocks.start, ..vacated };
                 if alone.contains(mark) {
-                    found.extend(Some(vacated).filter(|it| !present.blocks.overlaps(*it)));
+                    let blocks = if vacated.start < vacated.end { vacated } else { all };
+                    found.extend(BlockSet::from(blocks).difference(&present.blocks).ranges());
                 } else {
-                    found.push(BlockRange { start: it.blocks.start, ..vacated });
+                    found.push(all);
                 }
             }
         }

@@ -1,21 +1,24 @@
 //! The product's own import, of real files. Only the requests between its parts are left out.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use object_store::ObjectStoreExt;
 use rebundle_catalog_core::censuses::{self, CensusId};
 use rebundle_catalog_core::erasure::Findings;
 use rebundle_catalog_core::{
-    Answer, Command, Edit, PagedImport, Records, Retraction, likeness, read,
+    Answer, Command, Edit, PagedImport, Records, Retraction, block_hashes, likeness, read,
 };
 use rebundle_model::api::drafts::DraftOptions;
 use rebundle_model::api::tables::{Import, ImportFlags, TableSummary};
 use rebundle_model::census::Recount;
 use rebundle_model::layout::{Digest, UploadKey};
+use rebundle_model::row_sums::{FindRows, Missing, SumRows, Summed};
 use rebundle_model::table::{NO_BLOCK_COLUMN, SourceFile};
-use rebundle_model::{BlockRange, Problem, TableName};
+use rebundle_model::{BlockRange, BlockSet, BundleSet, Problem, TableName};
 use rebundle_sources::File;
+use rebundle_sources::kept_rows::{self, Change, Readers, Reorg};
 use rebundle_sources::names::reaches;
 use rebundle_sources::stores::Buckets;
 use rebundle_tables::{Destination, ImportOptions, Progress};
@@ -107,6 +110,16 @@ impl Cluster {
     }
 }
 
+impl Readers for Importer<'_> {
+    async fn sum(&self, question: SumRows) -> Result<Summed, Problem> {
+        Ok(kept_rows::sum(&self.uploads, question).await.unwrap())
+    }
+
+    async fn find_rows(&self, question: FindRows) -> Result<Missing, Problem> {
+        Ok(kept_rows::find_rows(&self.uploads, question).await.unwrap())
+    }
+}
+
 impl Destination for Importer<'_> {
     fn buckets(&self) -> &dyn Buckets {
         &self.uploads
@@ -115,6 +128,12 @@ impl Destination for Importer<'_> {
     async fn current(&self, table: &TableName) -> anyhow::Result<(u64, Option<Import>)> {
         let cluster = self.cluster.borrow();
         Ok((read::revision(&cluster.records)?, cluster.version(table)?))
+    }
+
+    async fn stamps(&self, table: &TableName) -> anyhow::Result<BTreeSet<String>> {
+        let records = &self.cluster.borrow().records;
+        Ok(censuses::recorded(records, &read::table(records, table)?, &BundleSet::default())?
+            .stamps)
     }
 
     async fn place(
@@ -155,7 +174,7 @@ impl Destination for Importer<'_> {
         revision: u64,
     ) -> anyhow::Result<TableSummary> {
         let (mut import, mut previous) = (import.clone(), self.cluster.borrow().version(table)?);
-        let mut retraction = None;
+        let (old, may_lose_rows, mut retraction) = (previous.clone(), flags.replace, None);
         if let Some(from) = flags.from_block {
             let listings =
                 [&mut Import::to_retract(previous.as_mut(), table)?.listing, &mut import.listing];
@@ -170,24 +189,33 @@ impl Destination for Importer<'_> {
         let (listing, recount) =
             rebundle_sources::check_listing(&self.uploads, &import, previous.as_ref(), flags, None)
                 .await?;
-        let mut recount = Recount { retracted: retraction.as_ref().map(|it| it.blocks), ..recount };
         let import = Import { listing, ..import };
-        for excerpt in likeness::to_sum(&import, previous.as_ref(), &recount).into_iter().flatten()
-        {
-            let sums = rebundle_sources::likeness::sums(&self.uploads, excerpt).await?;
-            recount.values.get_or_insert_default().merge(sums);
-        }
+        let rehashed = previous.map(|it| block_hashes::with_other_files([&it, &import]));
+        let retracted = retraction.as_ref().map(|it| it.blocks);
+        let recount = Recount { rehashed: rehashed.unwrap_or_default(), retracted, ..recount };
 
+        let (new_table, known, new, stamps) = {
+            let mut cluster = self.cluster.borrow_mut();
+            let (new_table, id) = (cluster.new_table(), CensusId(cluster.next_serial() << 32));
+            let (known, coverage) =
+                (read::find_table(&cluster.records, table)?, import.listing.coverage());
+            let (new, stamps) =
+                censuses::plan(&cluster.records, known.as_ref(), &coverage, recount, id)?;
+            (new_table, known, new, stamps)
+        };
+        if let Some((known, old)) =
+            known.as_ref().zip(old.as_ref()).filter(|_| !may_lose_rows && !import.is_lookup())
+        {
+            let bundles = kept_rows::at_issue(old, &import);
+            let recorded = &censuses::recorded(&self.cluster.borrow().records, known, &bundles)?;
+            let counts = &censuses::next_counts(recorded, &new, &import.listing.covered);
+            // No hashes are recorded here.
+            let reorg = flags.from_block.map(|from| Reorg { from, unforked: BlockSet::default() });
+            let change =
+                Change { name: table, old, new: &import, recorded, counts, reorg: reorg.as_ref() };
+            change.refuse_losses(self).await?;
+        }
         let mut cluster = self.cluster.borrow_mut();
-        let (new_table, id) = (cluster.new_table(), CensusId(cluster.next_serial() << 32));
-        let known = read::find_table(&cluster.records, table)?;
-        let (new, stamps) = censuses::plan(
-            &cluster.records,
-            known.as_ref(),
-            &import.listing.coverage(),
-            recount,
-            id,
-        )?;
         for batch in censuses::batches(known.map_or(new_table, |it| it.id), new) {
             cluster.command(batch)?;
         }

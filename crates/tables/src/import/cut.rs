@@ -1,29 +1,25 @@
-//! `--from-block`: cuts the source's files and the new ones at that block.
+//! Cuts the source's files and the new ones at a block, for `--from-block` or an append that overlaps.
 //!
 //! What is left is an append, of files that have only later rows, to a source that has only earlier ones.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 
 use itertools::{Either, Itertools};
 use rebundle_columnar::Input;
 use rebundle_model::api::tables::Import;
-use rebundle_model::schema::SourceColumn;
 use rebundle_model::table::{FileMark, SourceFile};
 use rebundle_model::{BlockRange, BlockSet, Problem, ProblemKind};
 use rebundle_sources::columns::chain_in;
 use rebundle_sources::draft::{Found, inspect};
-use rebundle_sources::earlier_rows::row_hashes;
 use rebundle_sources::names::{self, reaches};
 use rebundle_sources::{File, Survey, blocks, checksums};
 use tempfile::TempDir;
 
 use super::copy::copy_rows;
+use super::overlap::Source;
 use crate::steps::concurrently;
 use crate::stores::{Buckets, inputs};
-
-/// Their hashes are held in memory.
-const MAX_EARLIER_ROWS: usize = 20_000_000;
 
 pub struct Cut {
     /// The new files' rows from the block on.
@@ -33,6 +29,12 @@ pub struct Cut {
     /// The new files that had earlier rows, and so are not listed as they are. Each is followed by the
     /// copy of its later rows, if it has any.
     pub passed_over: Vec<FileMark>,
+    /// The mark of each copy that an append makes, and that of its original.
+    originals: Vec<[FileMark; 2]>,
+    /// The name of each copy of later rows, and that of its original.
+    names: Vec<[String; 2]>,
+    /// The files that reach the block, and that the source does not have.
+    unlisted: Vec<String>,
     folder: TempDir,
 }
 
@@ -62,10 +64,43 @@ async fn examine(found: Found, block_column: String) -> anyhow::Result<File> {
     inspect(Found { bucket: None, ..found }, None, block_column, Survey::default()).await
 }
 
+/// Those that are none of the `listed` files.
+async fn unlisted(
+    mut found: Vec<Found>,
+    listed: &[&SourceFile],
+    block_column: &str,
+) -> anyhow::Result<Vec<Found>> {
+    let in_place: HashSet<_> =
+        listed.iter().map(|it| (Some(&it.bucket), &*it.key, Some(&it.etag))).collect();
+    found.retain(|Found { bucket, meta, .. }| {
+        !in_place.contains(&(bucket.as_ref(), meta.location.as_ref(), meta.e_tag.as_ref()))
+    });
+    Ok(without(found, listed.iter().flat_map(|it| it.marks()).collect(), block_column).await?.0)
+}
+
+/// Those of its name and its rows.
+fn spans(file: &File) -> BlockSet {
+    let SourceFile { rows, blocks, .. } = file.input.file;
+    let named = names::parse(&file.name).map(|it| it.blocks);
+    named.into_iter().chain((rows > 0).then_some(blocks)).collect()
+}
+
+fn file_name(path: &str) -> &str {
+    path.rsplit('/').next().unwrap_or(path)
+}
+
 impl Cut {
     fn new() -> std::io::Result<Self> {
-        let (found, copies, passed_over) = Default::default();
-        Ok(Self { found, copies, passed_over, folder: tempfile::tempdir()? })
+        let (found, copies, passed_over, originals, names, unlisted) = Default::default();
+        Ok(Self {
+            found,
+            copies,
+            passed_over,
+            originals,
+            names,
+            unlisted,
+            folder: tempfile::tempdir()?,
+        })
     }
 
     /// Finds the copies that earlier cuts made of these `originals`, by making each again that is lost or damaged.
@@ -97,12 +132,80 @@ impl Cut {
         Ok(cut)
     }
 
-    pub async fn at(
-        from: u64,
-        access: &dyn Buckets,
-        previous: &Import,
-        mut found: Vec<Found>,
-    ) -> anyhow::Result<Self> {
+    /// For an append that was `refused` for its copies. Drops the blocks before the source's end from the
+    /// files that are `found`, if it has exactly those rows.
+    pub async fn drop_leading_blocks(
+        &mut self,
+        source @ Source { version, .. }: Source<'_>,
+        found: &mut Vec<Found>,
+        refused: &Problem,
+    ) -> anyhow::Result<()> {
+        let listed = version.listing.files.iter().collect_vec();
+        let end = listed.iter().map(|it| names::span(it).end).max().unwrap_or(0);
+        let (earlier, later) =
+            (BlockRange { start: 0, end }, BlockRange { start: end, end: u64::MAX });
+        let inspect = |found| examine(found, version.block_column.clone());
+        let new = unlisted(found.clone(), &listed, &version.block_column).await?;
+        let mut files = concurrently(new, || (), inspect).await?;
+        let go_on = files.iter().any(|it| spans(it).overlaps(later));
+        // One that overwrites a file of the source takes its place.
+        let keys: HashSet<_> = listed.iter().map(|it| &it.key).collect();
+        files.retain(|it| spans(it).overlaps(earlier) && !keys.contains(&it.input.file.key));
+        let blocks = BlockSet::from_iter(files.iter().flat_map(|it| spans(it).hull()));
+        let blocks = blocks.intersection(&earlier.into());
+        if blocks.is_empty() {
+            return Err(refused.clone().into());
+        }
+        let is_decided =
+            |it: &Problem| it.kind == ProblemKind::Unavailable || it.message == refused.message;
+        // Where the rows cannot be compared, nothing is dropped.
+        source.refuse_other_rows((&files, go_on), &blocks, refused).await.map_err(|error| {
+            if error.downcast_ref().is_some_and(is_decided) {
+                error
+            } else {
+                refused.clone().into()
+            }
+        })?;
+        let cut: HashSet<_> = files.iter().map(|it| &it.input.file.key).collect();
+        found.retain(|it| !cut.contains(&it.meta.location.to_string()));
+        for file in files.iter().filter(|it| spans(it).overlaps(later)) {
+            let copy = self.copy(file, version, later).await?;
+            let marks = inspect(copy.clone()).await?.input.file.mark().zip(file.input.file.mark());
+            self.originals.extend(marks.map(<[_; 2]>::from));
+            self.names.push([copy.name.clone(), file.name.clone()]);
+            found.push(copy);
+        }
+        Ok(())
+    }
+
+    /// So that a later append of the same folder knows the files that were cut.
+    pub fn note_originals(&self, files: &mut [SourceFile]) {
+        for file in files {
+            let own = self.originals.iter().find(|it| file.mark() == Some(it[0]));
+            file.origin.cut_from = own.map(|it| it[1].into());
+        }
+    }
+
+    /// A refusal of copies, as it concerns the user's own files.
+    pub fn explain(&self, mut problem: Problem, is_retraction: bool) -> Problem {
+        for [copy, original] in &self.names {
+            problem.message = problem.message.replace(file_name(copy), file_name(original));
+        }
+        if !is_retraction {
+            return problem;
+        }
+        let only = match &self.unlisted[..] {
+            [one] => format!("`--only '{}'`", file_name(one)),
+            _ => "`--only`".into(),
+        };
+        problem.hint(format!(
+            "every file that reaches the block is taken for the new fork. Leave out those of the old \
+             one, as with {only}. If both are meant, pass `--allow-duplicates`; nothing was imported"
+        ))
+    }
+
+    pub async fn at(from: u64, source: Source<'_>, found: Vec<Found>) -> anyhow::Result<Self> {
+        let Source { access, version: previous, .. } = source;
         let (earlier, later) =
             (BlockRange { start: 0, end: from }, BlockRange { start: from, end: u64::MAX });
         let mut cut = Self::new()?;
@@ -110,24 +213,16 @@ impl Cut {
         let (gone, kept): (Vec<_>, Vec<_>) =
             previous.listing.files.iter().partition(|it| reaches(it, from));
 
-        let in_place: HashSet<_> =
-            kept.iter().map(|it| (Some(&it.bucket), &*it.key, Some(&it.etag))).collect();
-        found.retain(|Found { bucket, meta, .. }| {
-            !in_place.contains(&(bucket.as_ref(), meta.location.as_ref(), meta.e_tag.as_ref()))
-        });
-        let (found, _) = without(
-            found,
-            kept.iter().filter_map(|it| it.mark()).collect(),
-            &previous.block_column,
-        )
-        .await?;
+        let found = unlisted(found, &kept, &previous.block_column).await?;
+        let marks: BTreeSet<_> = gone.iter().flat_map(|it| it.marks()).collect();
         let mut with_earlier_rows = Vec::new();
         for (file, found) in
             concurrently(found.clone(), || (), inspect).await?.into_iter().zip(found)
         {
             let SourceFile { rows, blocks, .. } = file.input.file;
-            let named = names::parse(&file.name).map(|it| it.blocks);
-            let spans = named.into_iter().chain((rows > 0).then_some(blocks)).collect::<BlockSet>();
+            let (spans, is_listed) =
+                (spans(&file), file.input.file.mark().is_some_and(|it| marks.contains(&it)));
+            cut.unlisted.extend((spans.overlaps(later) && !is_listed).then(|| file.name.clone()));
             if !spans.overlaps(earlier) {
                 cut.found.push(found);
                 continue;
@@ -137,24 +232,27 @@ impl Cut {
             if spans.overlaps(later) {
                 let copy = cut.copy(&file, previous, later).await?;
                 cut.passed_over.extend(mark(&inspect(copy.clone()).await?));
+                cut.names.push([copy.name.clone(), file.name.clone()]);
                 cut.found.push(copy);
             }
             with_earlier_rows.extend((rows > 0 && blocks.start < from).then_some(file));
         }
 
-        // The rows of a file that was overwritten in place are gone. The catalog still compares their counts.
-        let mut source = previous.clone();
+        // The rows of a file that was overwritten in place are gone. The catalog compares their sums.
+        let mut readable = previous.clone();
         let is_overwritten = |old: &SourceFile, new: &File| old.key == new.input.file.key;
-        source
+        readable
             .listing
             .files
             .retain(|old| !with_earlier_rows.iter().any(|new| is_overwritten(old, new)));
         let (mut to_copy, others): (Vec<_>, Vec<_>) = with_earlier_rows
             .into_iter()
             .partition(|new| gone.iter().any(|old| is_overwritten(old, new)));
-        refuse_new_rows(access, &source, &others, earlier).await?;
+        let blocks = BlockSet::from_iter(others.iter().map(|it| it.input.file.blocks));
+        let source = Source { version: &readable, ..source };
+        source.refuse_new_rows(&others, &blocks.intersection(&earlier.into())).await?;
 
-        let straddling = source
+        let straddling = readable
             .listing
             .files
             .into_iter()
@@ -197,53 +295,4 @@ impl Cut {
         };
         Ok(Found { name, ..copy })
     }
-}
-
-/// Refuses new `files` that have a row, in the `earlier` blocks, which the source lacks. The reorg is then
-/// deeper than was said.
-async fn refuse_new_rows(
-    access: &dyn Buckets,
-    source: &Import,
-    files: &[File],
-    earlier: BlockRange,
-) -> anyhow::Result<()> {
-    let is_in_all = |column: &&SourceColumn| {
-        files.iter().all(|file| file.contents().any(|(it, _)| *it.name() == column.name))
-    };
-    let columns = source.columns.iter().filter(is_in_all).cloned().collect_vec();
-    let spans = BlockSet::from_iter(files.iter().map(|it| it.input.file.blocks))
-        .intersection(&earlier.into());
-    let own = source.listing.files.iter().filter(|it| spans.overlaps(it.blocks)).cloned();
-    let new = files.iter().map(|it| (it.input.clone(), true));
-    // By block and hash, how many more the new files have.
-    let mut surplus = HashMap::<(i64, u64), u64>::new();
-    for (input, is_new) in new.chain(inputs(access, own)?.into_iter().map(|it| (it, false))) {
-        let count = |batch: &arrow::array::RecordBatch, blocks: &[i64]| {
-            let rows = row_hashes(batch)?;
-            for (row, &block) in rows.iter().zip(blocks).filter(|it| (*it.1 as u64) < earlier.end) {
-                let key = (block, *row);
-                if is_new {
-                    *surplus.entry(key).or_default() += 1;
-                } else if let Some(more) = surplus.get_mut(&key) {
-                    *more = more.saturating_sub(1);
-                }
-            }
-            if surplus.len() > MAX_EARLIER_ROWS {
-                let message =
-                    format!("the new files have over {MAX_EARLIER_ROWS} rows before that block");
-                return Err(Problem::invalid(message).hint("choose the last files with `--only`"));
-            }
-            Ok(())
-        };
-        blocks::scan(input, columns.clone(), &source.block_column, None, count).await?;
-    }
-    let first =
-        surplus.into_iter().filter(|(_, more)| *more > 0).map(|((block, _), _)| block).min();
-    first.map_or(Ok(()), |block| {
-        let message = format!("the files have rows of block {block} that the source lacks");
-        let hint = format!(
-            "if that block has changed too, pass `--from-block {block}`; nothing was imported"
-        );
-        Err(Problem::conflict(message).hint(hint).into())
-    })
 }

@@ -1,28 +1,22 @@
-//! Which files of a source have gone, stayed and come between two versions.
+//! Which files of a lookup have gone, stayed and come between two versions.
 
 use std::collections::{BTreeSet, HashSet};
 
 use arrow::datatypes::SchemaRef;
 use itertools::Itertools;
+use rebundle_model::ProblemKind;
 use rebundle_model::api::tables::Import;
 use rebundle_model::schema::SourceColumn;
 use rebundle_model::table::SourceFile;
-use rebundle_model::{BlockRange, ProblemKind};
 
-use super::{have_same_checksums, likeness};
 use crate::columns::{chain_in, is_stamp};
-use crate::names::{self, path};
-use crate::shards::exports::is_a_share;
+use crate::identity::{have_same_checksums, outline};
+use crate::names::path;
 use crate::steps::concurrently;
 use crate::stores::{footer, inputs};
 use crate::{File, Version};
 
-/// With more, a shard all but surely spans some row of the others.
-const FEW_ROWS: u64 = 16;
-
-type Series = (String, Option<BlockRange>);
-
-pub(crate) struct Turnover<'a> {
+pub(super) struct Turnover<'a> {
     /// The same bytes, under any name.
     pub kept: Vec<&'a File>,
     pub added: Vec<&'a File>,
@@ -30,28 +24,23 @@ pub(crate) struct Turnover<'a> {
     pub gone: Vec<Gone>,
     /// Those that all the added files have, and all the gone ones that can be read, but for stamps.
     pub columns: Vec<SourceColumn>,
-    /// Each has a name that stays, and a new one.
-    growing_series: BTreeSet<Series>,
-    /// The places in [`above`] of the partitions that divide the files.
-    levels: Vec<usize>,
 }
 
-pub(crate) struct Gone {
+pub(super) struct Gone {
     /// With its schema, if it can still be read.
     pub file: File,
-    /// An added file has its name, as a corrected copy would.
-    pub is_rewritten: bool,
-    /// It is rewritten. Or every file has a new name, and one of them is in its partition.
+    /// An added file has its name, as a corrected copy would. Or every file has a new name, and one of
+    /// them is in its partition.
     pub has_successor: bool,
 }
 
 impl<'a> Turnover<'a> {
     pub async fn between(previous: &Import, next: &Version<'a>) -> anyhow::Result<Self> {
         let with_rows = || previous.listing.files.iter().filter(|file| file.rows > 0);
-        let mut gone = with_rows().into_group_map_by(|file| likeness(file));
+        let mut gone = with_rows().into_group_map_by(|file| outline(file));
         let (kept, added): (Vec<&File>, Vec<&File>) = next.files.iter().partition(|it| {
             let file = &it.input.file;
-            let alike = gone.get_mut(&likeness(file));
+            let alike = gone.get_mut(&outline(file));
             alike
                 .and_then(|alike| alike.extract_if(.., |old| have_same_checksums(old, file)).next())
                 .is_some()
@@ -82,8 +71,7 @@ impl<'a> Turnover<'a> {
         let succeeded = went.iter().filter(|(own, went)| {
             // A writer that draws its names has written a lookup's only file there again, beside others that came out the same.
             let is_rewritten = |came: &[&SourceFile]| {
-                previous.is_lookup()
-                    && went.len() == 1
+                went.len() == 1
                     && !untouched.contains(*own)
                     && rows(came) >= rows(went)
                     && went.iter().chain(came).all(|it| is_drawn(name(it, false).2))
@@ -91,17 +79,17 @@ impl<'a> Turnover<'a> {
             own.is_some() && came.get(*own).is_some_and(|it| are_all_renamed || is_rewritten(it))
         });
         let succeeded: HashSet<_> = succeeded.map(|it| it.0.clone()).collect();
-        let fates = gone.iter().zip(rewritten).map(|(file, is_rewritten)| {
-            (is_rewritten, is_rewritten || succeeded.contains(&partition(file)))
-        });
+        let fates = gone
+            .iter()
+            .zip(rewritten)
+            .map(|(file, is_rewritten)| is_rewritten || succeeded.contains(&partition(file)));
         let fates = fates.collect_vec();
-        let has_same_blocks = previous.block_column == next.block_column;
-        let try_to_read = |(input, (is_rewritten, has_successor))| async move {
+        let try_to_read = |(input, has_successor)| async move {
             let schema = match footer(&input).await {
                 Err(problem) if problem.kind == ProblemKind::Unavailable => Err(problem)?,
-                read => read.ok().filter(|_| has_same_blocks).map(|it| it.schema().clone()),
+                read => read.ok().map(|it| it.schema().clone()),
             };
-            Ok(Gone { file: File { schema, ..File::kept(input) }, is_rewritten, has_successor })
+            Ok(Gone { file: File { schema, ..File::kept(input) }, has_successor })
         };
         let gone = inputs(next.access, gone.clone())?.into_iter().zip(fates).collect();
         let gone = concurrently(gone, || (), try_to_read).await?;
@@ -115,19 +103,7 @@ impl<'a> Turnover<'a> {
                 && !is_stamp(&column.name)
         };
         let columns = next.columns.iter().filter(is_shared).cloned().collect();
-        let known: HashSet<_> =
-            previous.listing.files.iter().map(|it| name(it, is_one_folder)).collect();
-        let [stay, come] = [true, false].map(|was_there| {
-            let own =
-                |it: &&File| known.contains(&name(&it.input.file, is_one_folder)) == was_there;
-            BTreeSet::from_iter(
-                next.files.iter().filter(|_| !gone.is_empty()).filter(own).map(series),
-            )
-        });
-        let all = || with_rows().chain(next.files.iter().map(|it| &it.input.file));
-        let divides = |level: &usize| !all().map(|it| above(it)[*level]).all_equal();
-        let levels = levels.iter().copied().filter(divides).collect();
-        Ok(Self { kept, added, gone, columns, growing_series: &stay & &come, levels })
+        Ok(Self { kept, added, gone, columns })
     }
 
     /// The files whose bytes stay, or that have a successor.
@@ -139,40 +115,6 @@ impl<'a> Turnover<'a> {
     /// All the others.
     pub fn left_out(&self) -> impl Iterator<Item = &File> {
         self.gone.iter().filter(|it| !it.has_successor).map(|it| &it.file)
-    }
-
-    /// Those of which neither the bytes nor the name stay.
-    pub fn vanished(&self) -> impl Iterator<Item = &File> {
-        self.gone.iter().filter(|it| !it.is_rewritten).map(|it| &it.file)
-    }
-
-    /// Whether a `file` that is left out has too few rows to show that it lay among others, and a new one
-    /// differs from it and from one that stays only in its number.
-    pub fn may_be_a_small_shard(&self, file: &File) -> bool {
-        let SourceFile { blocks, rows, .. } = file.input.file;
-        let own = (rows < FEW_ROWS || blocks.end <= blocks.start + 2).then(|| series(file));
-        own.is_some_and(|it| self.growing_series.contains(&it))
-    }
-
-    /// For each partition or shard that has lost a file's name while another has gained a file: those of its
-    /// files that went and can be read, and those that came.
-    pub fn shares(&self) -> Vec<[Vec<&File>; 2]> {
-        let share = |file| share(file, &self.levels);
-        let readable = self.gone.iter().map(|it| &it.file).filter(|it| it.schema.is_some());
-        let went = readable.into_group_map_by(|it| share(it));
-        let came = self.added.iter().copied().into_group_map_by(|it| share(it));
-        let kept: HashSet<_> = self.kept.iter().map(|it| share(it)).collect();
-        let kind =
-            |folder: &str| without_digits(folder.split_inclusive('=').next().unwrap_or(folder));
-        let kinds: HashSet<_> = came.keys().flat_map(|it| &it.0).map(|it| kind(it)).collect();
-        let thinned = self.vanished().map(share).unique().filter(|own| {
-            let stays = came.contains_key(own) || kept.contains(own);
-            came.keys().any(|it| it != own)
-                && (own.0.iter().any(|it| kinds.contains(&kind(it))) || own.1.is_some() && stays)
-        });
-        thinned
-            .map(|own| [&went, &came].map(|it| it.get(&own).cloned().unwrap_or_default()))
-            .collect()
     }
 
     /// Whether a snapshot or a manifest shows that no file was left out.
@@ -209,25 +151,6 @@ fn is_drawn(name: &str) -> bool {
     let mut runs = name.split(|it: char| !it.is_ascii_hexdigit() && it != '-');
     // An address has more digits in a row.
     runs.any(|it| it.len() >= 32 && it.split('-').all(|it| it.len() <= 32))
-}
-
-/// Those of a file's partitions that have a share of each block's rows, or else what its name has before a range.
-fn share<'a>(file: &'a File, levels: &[usize]) -> (Vec<&'a str>, Option<&'a str>) {
-    let ((_, folder, name), above) = (name(&file.input.file, false), above(&file.input.file));
-    let is_share = |it: &&str| is_a_share(&format!("{it}/data"));
-    let own = folder.filter(is_share);
-    let partitions = own.into_iter().chain(levels.iter().map(|it| above[*it]).filter(is_share));
-    (partitions.collect(), names::parse(name).map(|it| it.dataset).filter(|_| own.is_none()))
-}
-
-/// What files have in common whose names differ only in a number that is no block's.
-fn series(file: &File) -> Series {
-    let name = name(&file.input.file, false).2;
-    (without_digits(name), names::parse(name).map(|it| it.blocks))
-}
-
-fn without_digits(name: &str) -> String {
-    name.replace(|it: char| it.is_ascii_digit(), "")
 }
 
 /// A file's chain, folder and name. The folder of an export that has but one is no part of that, unless

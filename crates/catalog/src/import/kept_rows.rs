@@ -1,0 +1,133 @@
+//! Has workers see to it that a source's next version holds its old rows, and sum those that could be overwritten.
+
+use std::collections::BTreeMap;
+use std::mem::take;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use rebundle_catalog_core::censuses::{self, NewCensus};
+use rebundle_catalog_core::records::Table;
+use rebundle_catalog_core::{Records, Result, block_hashes};
+use rebundle_model::api::tables::Import;
+use rebundle_model::connection::KeyPair;
+use rebundle_model::inspection::Question;
+use rebundle_model::inspection_link::Asker;
+use rebundle_model::likeness::Excerpt;
+use rebundle_model::row_sums::{BlockSums, FindRows, Missing, Recorded, SumRows, Summed};
+use rebundle_model::table::SourceFile;
+use rebundle_model::{BlockRange, BlockSet, BundleSet, Problem, ProblemKind};
+use rebundle_sources::kept_rows::{self, Change, Readers, Reorg};
+
+use super::forks::Versions;
+use crate::inspector::batches;
+use crate::{Shared, stored};
+
+const QUESTIONS_AT_ONCE: usize = 128;
+
+/// They read with the importer's keys.
+#[derive(Clone, Copy)]
+pub struct Workers<'a>(pub &'a Shared, pub &'a (Option<KeyPair>, Asker));
+
+/// The `changed` censuses are those of the new version, whose hashes have been recorded.
+pub async fn refuse_losses(
+    workers: Workers<'_>,
+    &Versions { table, old, new, .. }: &Versions<'_>,
+    changed: &[NewCensus],
+    from_block: Option<u64>,
+) -> Result<()> {
+    if new.is_lookup() {
+        return Ok(());
+    }
+    let bundles = tokio::task::block_in_place(|| kept_rows::at_issue(old, new));
+    let changed = Vec::from_iter(changed.iter().filter(|it| bundles.contains(it.bundle)).cloned());
+    let (source, covered) = (table.clone(), new.listing.covered.clone());
+    let find = move |records: &dyn Records| {
+        let recorded = censuses::recorded(records, &source, &bundles)?;
+        let reorg = from_block.map(|from| {
+            Ok::<_, Problem>(Reorg {
+                from,
+                unforked: block_hashes::unforked(records, &source, &recorded, &changed)?,
+            })
+        });
+        Ok((censuses::next_counts(&recorded, &changed, &covered), reorg.transpose()?, recorded))
+    };
+    let (counts, reorg, recorded) = &stored::read(&workers.0.state, find).await?;
+    let (name, reorg) = (&table.name, reorg.as_ref());
+    Change { name, old, new, recorded, counts, reorg }.refuse_losses(&workers).await
+}
+
+/// Gives the `changed` censuses the sums of their files. Also gives those of the last blocks, if they change.
+pub async fn add_sums(
+    workers: Workers<'_>,
+    present: Option<(&Table, &Import)>,
+    new: &Import,
+    changed: &mut [NewCensus],
+) -> Result<Option<BlockSums>> {
+    let mut renewed = BundleSet::from_iter(changed.iter().map(|it| it.bundle));
+    if let Some((_, old)) = present {
+        renewed = renewed.intersection(&block_hashes::with_other_files([old, new]));
+    }
+    let due = renewed.intersection(&kept_rows::overwritable(new));
+    let (mut sums, mut last) = (BTreeMap::new(), None);
+    if !due.is_empty() {
+        let (table, bundles) = (present.map(|it| it.0.clone()), due.clone());
+        let find = move |records: &dyn Records| match &table {
+            Some(table) => censuses::recorded(records, table, &bundles),
+            None => Ok(Recorded::default()),
+        };
+        let recorded = stored::read(&workers.0.state, find).await?;
+        match kept_rows::next_sums(&workers, (present.map(|it| it.1), new), &recorded, &due).await {
+            Ok(found) => (sums, last) = (found.0, Some(found.1)),
+            Err(outage @ Problem { kind: ProblemKind::Unavailable, .. }) => return Err(outage),
+            // Only a version that overwrites these files will miss them.
+            Err(problem) => tracing::warn!(%problem, "cannot sum an import's rows"),
+        }
+    }
+    for it in changed.iter_mut().filter(|it| renewed.contains(it.bundle)) {
+        it.census.sums = sums.remove(&it.bundle);
+    }
+    Ok(last)
+}
+
+impl Workers<'_> {
+    async fn ask_all<Q: Question<Facts: Default>>(
+        &self,
+        questions: Vec<Q>,
+        merge: impl Fn(&mut Q::Facts, Q::Facts),
+    ) -> Result<Q::Facts> {
+        let Self(shared, (keys, asker)) = self;
+        let asks =
+            questions.into_iter().map(|it| shared.inspector.send(keys.clone(), asker.clone(), it));
+        let mut answers = stream::iter(Vec::from_iter(asks)).buffer_unordered(QUESTIONS_AT_ONCE);
+        let mut all = Q::Facts::default();
+        while let Some(answer) = answers.try_next().await? {
+            merge(&mut all, answer);
+        }
+        Ok(all)
+    }
+}
+
+impl Readers for Workers<'_> {
+    async fn sum(&self, mut all: SumRows) -> Result<Summed> {
+        let (files, blocks) = (take(&mut all.excerpt.files), take(&mut all.excerpt.blocks));
+        let question = |files: Vec<SourceFile>| {
+            let blocks =
+                BlockSet::from_iter(files.iter().map(|it| it.blocks)).intersection(&blocks);
+            SumRows { excerpt: Excerpt { files, blocks, ..all.excerpt.clone() }, ..all.clone() }
+        };
+        let questions = batches(files, |it| it.bytes).into_iter().map(question).collect();
+        self.ask_all(questions, Summed::merge).await
+    }
+
+    /// A block's rows must meet in one worker, so unsorted files all go to the same.
+    async fn find_rows(&self, FindRows { old, new }: FindRows) -> Result<Missing> {
+        let batches = batches(old.files.iter().collect(), |it| it.bytes);
+        let mut starts = Vec::from_iter(batches.iter().map(|it| it[0].blocks.start));
+        starts.push(u64::MAX);
+        let ranges = starts.windows(2).map(|it| BlockRange { start: it[0], end: it[1] });
+        let parts = ranges.map(|it| BlockSet::from(it).intersection(&old.blocks));
+        let question =
+            |blocks: BlockSet| FindRows { old: old.within(&blocks), new: new.within(&blocks) };
+        self.ask_all(parts.filter(|it| !it.is_empty()).map(question).collect(), Missing::merge)
+            .await
+    }
+}
