@@ -30,7 +30,7 @@ pub use commands::{
 };
 pub use guards::staged::{Lookup, Sighting};
 pub use guards::{chains, checks, columns, erasure, redo};
-pub use lineage::{arms, coverage, inputs};
+pub use lineage::{coverage, ends, inputs};
 pub use machine::{Catalog, rehearse};
 pub use messages::{Action, CheckId, Event, Peer};
 pub use state::doubts::{Doubts, Renewal};

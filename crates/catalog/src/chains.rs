@@ -6,7 +6,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use rebundle_catalog_core::censuses::Stamps;
 use rebundle_catalog_core::chains::{Check, Memo, refuse_broken_links};
 use rebundle_catalog_core::records::{Table, TableKind};
-use rebundle_catalog_core::{Records, Result, arms, block_hashes, read, refresh};
+use rebundle_catalog_core::{Records, Result, block_hashes, read, refresh};
 use rebundle_model::api::tables::{Import, ImportFlags};
 use rebundle_model::chains::{ChainCheck, ChainQuestion};
 use rebundle_model::connection::KeyPair;
@@ -86,11 +86,7 @@ pub async fn of_submit(
     upgrade::wait_for(&shared, read.map(|it| it.0).collect()).await?;
     upgrade::wait_for_name(&shared, &name).await?;
     let checked = with_check(&shared, move |records, check| {
-        let target = target(records, &name)?;
-        let checked = check.submit(&question, target.as_ref())?;
-        let found = target.map(|it| arms::beyond(records, it.id, &question.reads.sources));
-        let found = found.transpose()?.unwrap_or_default();
-        Ok(ChainCheck { retracted: found.gone, kept_until: found.kept_until, ..checked })
+        check.submit(&question, target(records, &name)?.as_ref())
     });
     Ok(Json(checked.await?))
 }

@@ -11,6 +11,7 @@ mod comparisons;
 mod decimals;
 mod declare;
 mod driver;
+mod ends;
 mod erasure;
 mod file_checks;
 mod hash_keys;

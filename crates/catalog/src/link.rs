@@ -41,6 +41,7 @@ pub fn routes(shared: Shared) -> Router {
             link::REFRESHES_PATH,
             post(crate::api::refresh::plan).layer(DefaultBodyLimit::disable()),
         )
+        .route(link::ENDS_PATH, post(crate::ends::of_submit))
         .route(link::MAKERS_PATH, post(crate::hash_keys::makers))
         .route(link::AMENDMENTS_PATH, post(crate::api::refresh::amend))
         .route(link::UNDOS_PATH, post(crate::publish::checks::before_undo))

@@ -12,6 +12,7 @@ use crate::api::runs::Redo;
 use crate::chains::Clearance;
 use crate::checks::Checks;
 use crate::digest::{DigestKey, RowDigest};
+use crate::ends::Ends;
 use crate::flow::Flow;
 use crate::job::{DataFile, Manifest, Outcome};
 use crate::likeness::ColumnsRead;
@@ -157,8 +158,7 @@ pub enum OpenKind {
         evolve_schema: bool,
         /// None if it may replace the rows of any chain.
         clearance: Option<Clearance>,
-        /// As in a [`ChainCheck`](crate::chains::ChainCheck).
-        kept_until: Option<u64>,
+        ends: Box<Ends>,
         redo: Option<Redo>,
         /// For a redo, those that its function is also known by.
         other_digests: Vec<String>,

@@ -196,11 +196,6 @@ pub struct ChainQuestion {
 /// The answer, unless it is that the run would replace another chain's rows.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChainCheck {
-    /// The blocks that the target has beyond its sources, and only from blocks that were retracted.
-    pub retracted: BlockSet,
-    /// Up to this block the target has rows of a union's other arms, where a retraction has shortened
-    /// some sources. Those count as empty there.
-    pub kept_until: Option<u64>,
     pub forks: Vec<Fork>,
     /// None if the run may replace any chain's rows.
     pub clearance: Option<Clearance>,
@@ -210,8 +205,6 @@ pub struct ChainCheck {
     pub may_change_sides: bool,
     /// There are further forks if its plan has some sources' rows meet.
     pub may_join_forks: bool,
-    /// Each table that is read whole, with each source that is known to be of other chains.
-    pub strangers: Vec<[TableId; 2]>,
 }
 
 impl ChainCheck {

@@ -13,6 +13,7 @@ pub mod coverage;
 pub mod declarations;
 pub mod diff;
 pub mod digest;
+pub mod ends;
 pub mod error;
 pub mod flow;
 pub mod format;

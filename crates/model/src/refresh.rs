@@ -225,6 +225,9 @@ pub struct Pass {
     pub skip_gaps: bool,
     /// The bundles of its table that have rows of other recipes or of earlier input.
     pub others: BundleSet,
+    /// Of all its steps together.
+    pub arms: crate::ends::Arms,
+    pub spans: crate::ends::Spans,
     /// The table's, and those of its unfinished runs.
     pub checks: Checks,
     /// Oldest first.

@@ -93,6 +93,9 @@ pub struct Readable {
     pub versions: Vec<ReadableVersion>,
     /// Where one of them surely has those rows.
     pub exact: BundleSet,
+    /// The block at which its arm of a union ended.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub until: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -124,7 +127,7 @@ pub struct ReplayStep {
     pub submitted_at: UnixMillis,
     #[schema(value_type = Object)]
     pub task_timeout: Duration,
-    /// The block inside its last bundle at which a refresh ended its sources.
+    /// The block inside its last bundle at which its sources were ended.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub until: Option<u64>,
 }

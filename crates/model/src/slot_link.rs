@@ -116,6 +116,8 @@ pub struct FootprintQuestion {
     pub rows: Vec<u64>,
     /// Whether the answer may have stages.
     pub may_stage: bool,
+    /// It reads no table with blocks whole.
+    pub per_bundle: bool,
     /// The output's.
     pub block_column: String,
     pub submitted_at: UnixMillis,
@@ -128,6 +130,7 @@ pub struct Footprints {
     pub own: Vec<TableName>,
     pub whole: Vec<TableName>,
     pub stages: Vec<Stage>,
+    pub arms: crate::ends::Arms,
 }
 
 /// Plans a function and tries it on a small sample. Writes nothing.

@@ -289,13 +289,17 @@ impl Listing {
 
     /// Where the shortest ends inside a bundle, ends the others there too.
     pub fn end_together(all: &mut [Arc<Self>]) {
-        let end_of = |it: &Arc<Self>| it.coverage().blocks.end();
-        let end = all.iter().map(end_of).min().unwrap_or(0);
-        for listing in all.iter_mut().filter(|it| end % BUNDLE_BLOCKS != 0 && end_of(it) > end) {
-            let files = listing.files.iter().filter_map(|it| it.until(end)).collect();
-            let later = BlockRange { start: end, end: u64::MAX }.into();
-            *listing = Arc::new(Self::new(&listing.coverage().without(&later), files));
-        }
+        let end = all.iter().map(|it| it.coverage().blocks.end()).min();
+        let end = end.filter(|it| it % BUNDLE_BLOCKS != 0);
+        all.iter_mut().for_each(|it| Self::end_at(it, end));
+    }
+
+    /// Leaves the rows from that block on unread.
+    pub fn end_at(listing: &mut Arc<Self>, end: Option<u64>) {
+        let Some(end) = end.filter(|it| *it < listing.coverage().blocks.end()) else { return };
+        let files = listing.files.iter().filter_map(|it| it.until(end)).collect();
+        let later = BlockRange { start: end, end: u64::MAX }.into();
+        *listing = Arc::new(Self::new(&listing.coverage().without(&later), files));
     }
 
     /// Ends it at that block. Gives the files that `go`, whose earlier rows the `copies` have.

@@ -188,7 +188,7 @@ pub struct CheckedRun {
     pub watched: BundleSet,
     pub clearance: Option<Clearance>,
     /// As in a [`ChainCheck`](rebundle_model::chains::ChainCheck).
-    pub kept_until: Option<u64>,
+    pub ends: rebundle_model::ends::Ends,
     pub block_column: String,
     /// The target's identity, should this run create it.
     pub new_table: TableId,

@@ -11,6 +11,7 @@
 pub mod bundles;
 mod commits;
 mod config;
+pub mod ends;
 mod interface;
 mod job;
 mod meter;

@@ -122,6 +122,7 @@ impl Slot {
         may_stage: bool,
     ) -> Result<Footprints> {
         self.send(&ToSlot::Footprints(Box::new(FootprintQuestion {
+            per_bundle: false,
             // Queries are cut as they would be for large tables.
             rows: vec![1 << 40; used.len()],
             may_stage,
@@ -132,7 +133,12 @@ impl Slot {
         })))?;
         let FromSlot::Footprints(read) = self.next()? else { bail!("the slot gave no footprints") };
         let own = used.iter().map(|it| it.pin.name.clone()).collect();
-        Ok(read.unwrap_or(Footprints { own, whole: Vec::new(), stages: Vec::new() }))
+        Ok(read.unwrap_or(Footprints {
+            own,
+            whole: Vec::new(),
+            stages: Vec::new(),
+            arms: Vec::new(),
+        }))
     }
 
     /// Checks `text` over those of `tables` that it names, and tells the slot of the run.
@@ -192,7 +198,12 @@ impl Slot {
                     if !check.per_bundle && hint.contains("--per-bundle") =>
                 {
                     check.per_bundle = true;
-                    read = Footprints { own: names.clone(), whole: Vec::new(), stages: Vec::new() };
+                    read = Footprints {
+                        own: names.clone(),
+                        whole: Vec::new(),
+                        stages: Vec::new(),
+                        arms: Vec::new(),
+                    };
                 }
                 Err(problem) => return Ok(Err(problem)),
             }

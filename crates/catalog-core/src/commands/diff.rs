@@ -43,7 +43,8 @@ pub(crate) fn open(
             columns =
                 evolution::fit(txn, &mut it, &columns, left_null, block_column, *evolve_schema)?;
             rows_before = overwrites::rows(txn, &it, &request.bundles, RunSeq(u64::MAX))?;
-            let (_, is_at_tip) = asks::edges(txn, (sources, &[]), &request.bundles)?;
+            let (_, is_at_tip) =
+                asks::edges(txn, (sources, &[]), (&request.bundles, &Default::default()))?;
             if is_at_tip {
                 let gone = arms::gone_after(txn, &it, &request.bundles)?;
                 orphaned = removal::count(txn, &it, &gone.intersection(asked))?;

@@ -18,11 +18,13 @@ use crate::commands::{
 use crate::guards::erasure;
 use crate::guards::redo::Newcomer;
 use crate::guards::{chains, checks, columns, overwrites, redo, redo_sources, revisions, shrink};
+use crate::lineage::ends::unread;
 use crate::lineage::whole::unwritten::versions::left_behind;
 use crate::lineage::whole::{self, unwritten};
 use crate::lineage::{
     arms, asks, coverage, givers, ingredients, inputs, picks, provenance, retracted,
 };
+use crate::state::marks::Input;
 use crate::state::records::{
     Area, Diffing, FinishedRun, Guard, Progress, Run, Schema, Table, TableKind, Target, Totals, Use,
 };
@@ -128,7 +130,7 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
             block_column,
             evolve_schema,
             clearance,
-            kept_until,
+            ends,
             redo,
             other_digests,
             per_bundle,
@@ -148,7 +150,8 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
             let (mut inputs, mut whole) = (Vec::new(), Vec::new());
             for source in sources {
                 check_pin(txn, source, false)?;
-                inputs.push(input(source, request)?);
+                let span = ends.spans.get(&source.id).copied();
+                inputs.push(Input { span, ..input(source, request)? });
                 pins.insert(source.id, source.version);
             }
             for pin in whole_pins {
@@ -168,7 +171,8 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
             let origin =
                 redo.map(|it| redo::origin(txn, it, request, existing.as_ref(), is_update));
             let redo_of = origin.transpose()?.flatten();
-            let (edges, is_at_tip) = asks::edges(txn, (sources, whole_pins), &request.bundles)?;
+            let (edges, is_at_tip) =
+                asks::edges(txn, (sources, whole_pins), (&request.bundles, ends))?;
             let ended = existing.as_ref().filter(|_| is_at_tip);
             let gone = ended.map(|it| arms::gone_after(txn, it, &request.bundles));
             let asked = asks::of(txn, mandate.as_deref(), redo)?;
@@ -186,6 +190,7 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
                 is_update,
                 inputs,
                 whole,
+                arms: Some(ends.arms.clone()),
                 redo_of,
                 redo_from: redo.filter(|_| redo_of.is_none()).map(|it| it.run.clone()),
                 is_repair: false,
@@ -243,10 +248,11 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
                 None => create_target(txn, request, *new_table, columns, block_column),
             };
             let read: Vec<_> = sources.iter().map(|it| (it.id, it.version)).collect();
-            let holes = coverage::of_run(txn, &read, &request.bundles, *kept_until)?;
+            let holes = coverage::of_run(txn, &read, &request.bundles, ends)?;
             txn.put(keys::run_holes(&request.run), &holes);
             let mut behind = provenance::of_run(txn, &read, table.id, &request.bundles)?;
-            if kept_until.is_some() {
+            unread::record(txn, &read, (ends, &request.bundles), &mut behind)?;
+            if ends.kept_until.is_some() {
                 behind.voids.extend(&arms::beyond(txn, table.id, &read)?.voids);
             }
             // A table without blocks has no source that is read by the bundle.

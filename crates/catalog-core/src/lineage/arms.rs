@@ -20,16 +20,20 @@ type Source = (TableId, TableVersion);
 
 /// What retractions do to the blocks that a target has and some source lacks.
 #[derive(Default)]
-pub struct Shortening {
+pub(crate) struct Shortening {
     /// Nothing is left of their rows, so no guard keeps them.
     pub gone: BlockSet,
     /// The end of those that another arm keeps, beyond the end of the shortest source.
     pub kept_until: Option<u64>,
-    pub(crate) voids: Voids,
+    pub voids: Voids,
 }
 
 /// Beyond the end of one of these `sources`.
-pub fn beyond(records: &dyn Records, table: TableId, sources: &[Source]) -> Result<Shortening> {
+pub(crate) fn beyond(
+    records: &dyn Records,
+    table: TableId,
+    sources: &[Source],
+) -> Result<Shortening> {
     let mut ends = Vec::new();
     for &(id, version) in sources {
         let source = coverage::retained(records, id, version)?;
@@ -87,6 +91,17 @@ pub(crate) fn gone(records: &dyn Records, table: TableId, blocks: &BlockSet) -> 
     Ok(trace(records, table, blocks, None)?.1)
 }
 
+/// Those of `blocks` that have been retracted from any of the imports that some sources have `now`.
+pub(crate) fn retracted(
+    records: &dyn Records,
+    table: TableId,
+    blocks: &BlockSet,
+    now: (&Imports, &[TableId]),
+) -> Result<BlockSet> {
+    let imports = now.0.iter().map(|it| it.0).collect_vec();
+    Ok(trace(records, table, blocks, Some(now))?.0.of(&imports))
+}
+
 /// The bundles after these that a target has had, and of which it has no block but retracted ones.
 pub(crate) fn gone_after(
     records: &dyn Records,
@@ -130,10 +145,27 @@ fn trace(
         let since = voids.all();
         voids.extend(&run.voids.within(&blocks.intersection(&(&its).into())));
         for bundle in since.bundles().iter() {
-            let (arms, reached) = (arms(&run, bundle), since.intersection(&bundle.blocks().into()));
+            let reached = since.intersection(&bundle.blocks().into());
+            // The arms of other chains may have ended before these blocks.
+            let read = |import: &TableId| match run
+                .imports()
+                .any(|it| it.0 == *import && it.3.at(bundle).is_some())
+            {
+                true => reached.difference(&run.unread.of([import])),
+                false => BlockSet::default(),
+            };
+            let arms = arms(&run, bundle).into_iter().map(|arm| {
+                let mut had = arm.iter().fold(BlockSet::default(), |all, it| all.union(&read(it)));
+                if arm.iter().any(|id| run.spanned.iter().any(|it| it.0 == *id)) {
+                    had = reached.clone();
+                }
+                (arm, had)
+            });
+            let arms = arms.filter(|it| !it.1.is_empty()).collect_vec();
             // One arm goes with any import, also one that it only looks values up in.
             let several = arms.iter().filter(|_| arms.len() > 1);
-            gone.extend(several.fold(reached, |all, it| all.intersection(&voids.of(it))).ranges());
+            let kept = several.map(|(arm, had)| had.difference(&voids.of(arm)));
+            gone.extend(kept.fold(reached.clone(), |all, it| all.difference(&it)).ranges());
         }
         all.extend(&voids);
     }

@@ -1,6 +1,7 @@
 //! What a run records at its open, so that [recipes](super::recipes) can tell how far it was meant to go.
 
 use rebundle_model::api::runs::Redo;
+use rebundle_model::ends::Ends;
 use rebundle_model::refresh::{Ask, Mandate};
 use rebundle_model::table::TablePin;
 use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BlockSet, BundleSet, TableId};
@@ -41,7 +42,7 @@ pub(crate) fn of(
 pub(crate) fn edges(
     records: &dyn Records,
     (sources, whole): (&[TablePin], &[TablePin]),
-    bundles: &BundleSet,
+    (bundles, ends): (&BundleSet, &Ends),
 ) -> Result<(Edges, bool)> {
     let hulls = |pins: &[TablePin]| -> Result<Vec<_>> {
         let hull = |&TablePin { id, version, .. }: &TablePin| {
@@ -52,7 +53,9 @@ pub(crate) fn edges(
         pins.iter().filter(|it| !it.is_lookup()).map(hull).collect()
     };
     let own = BlockSet::from(bundles).hull().unwrap_or(NO_BLOCKS);
-    let (sources, whole) = (hulls(sources)?, hulls(whole)?);
+    // A union of chains goes as far as any of its arms.
+    let sources = ends.extent().map_or_else(|| hulls(sources), |it| Ok(vec![it]))?;
+    let whole = hulls(whole)?;
     let furthest = sources.iter().map(|it| it.end).max().unwrap_or(0);
     let next_end = furthest.min(own.end.saturating_add(BUNDLE_BLOCKS));
     let edges = Edges {
@@ -100,21 +103,23 @@ fn function_can_pass(records: &dyn Records, table: &Table, end: u64) -> Result<b
     can_pass(records, table.id, runs.flat_map(|it| it.0).map(|it| history.recipe(*it)), end)
 }
 
-/// Whether these functions of a `table` have sources, and all of those now go beyond that `end`.
+/// Whether these functions of a `table` have sources, and all of those now go beyond that `end`. Of the
+/// sources of a union of chains, any will do.
 pub(crate) fn can_pass<'a>(
     records: &dyn Records,
     table: TableId,
     recipes: impl IntoIterator<Item = &'a Recipe>,
     end: u64,
 ) -> Result<bool> {
-    let mut has_source = false;
+    let mut any_passes = false;
     for input in recipes.into_iter().flat_map(|it| &it.inputs).filter(|it| it.id != table) {
         match input.table_now(records)? {
-            Some(source) if goes_on(records, &source, end)? => has_source = true,
+            Some(source) if goes_on(records, &source, end)? => any_passes = true,
+            Some(_) if input.span.is_some() => {}
             Some(_) | None => return Ok(false),
         }
     }
-    Ok(has_source)
+    Ok(any_passes)
 }
 
 fn goes_on(records: &dyn Records, table: &Table, end: u64) -> Result<bool> {

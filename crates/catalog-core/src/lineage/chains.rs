@@ -86,6 +86,12 @@ pub(crate) fn differ(records: &dyn Records, a: &Chain, b: &Chain) -> Result<bool
     Ok(by_id)
 }
 
+/// Whether both sides have chains, and are known to share none.
+pub(crate) fn all_differ(records: &dyn Records, a: &[Chain], b: &[Chain]) -> Result<bool> {
+    let each = a.iter().cartesian_product(b).map(|(a, b)| differ(records, a, b));
+    Ok(!a.is_empty() && !b.is_empty() && each.process_results(|mut all| all.all(|it| it))?)
+}
+
 /// Of the first block in these `bundles` that both have a hash for. A hash covers all earlier blocks, so
 /// chains that differ there agree on no later one.
 fn first_hashes_agree(

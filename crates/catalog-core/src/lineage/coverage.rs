@@ -4,6 +4,7 @@
 //! partial, but any can have blocks that its sources were unsure of. One record for the run says
 //! which. A bundle finds it by the job that made its rows, which a rollback keeps.
 
+use rebundle_model::ends::Ends;
 use rebundle_model::table::{Listing, TableVersion};
 use rebundle_model::{BlockSet, BundleSet, Coverage, JobId, TableId};
 
@@ -84,15 +85,15 @@ pub(crate) fn of_run(
     records: &dyn Records,
     sources: &[(TableId, TableVersion)],
     bundles: &BundleSet,
-    kept_until: Option<u64>,
+    reach: &Ends,
 ) -> Result<Holes> {
     let (ends, blocks, mut holes) =
         (BlockSet::from(&ends(bundles)), bundles.into(), Holes::default());
     for &(id, version) in sources {
         // A shortened source may end before all of them.
-        let read = if kept_until.is_some() { &summaries::every_bundle() } else { bundles };
+        let read = if reach.kept_until.is_some() { &summaries::every_bundle() } else { bundles };
         let source = at(records, &retained(records, id, version)?, version, read)?;
-        let source = source.extended_to(kept_until.unwrap_or(0));
+        let source = reach.coverage(id, &source);
         holes.missing = holes.missing.union(&source.missing().intersection(&ends));
         holes.unsure = holes.unsure.union(&source.unsure().intersection(&blocks));
     }

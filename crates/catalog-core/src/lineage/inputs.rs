@@ -153,6 +153,7 @@ pub(crate) fn input(
         version: pin.version,
         marks: Marks::of(&marks::within(&marks, bundles)),
         ancestry,
+        span: None,
     };
     if matches!(source.kind, TableKind::Imported(_)) {
         return Ok(input(import_marks(records, pin.id, pin.version)?, Ancestry::default()));

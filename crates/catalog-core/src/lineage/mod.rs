@@ -4,11 +4,11 @@ pub mod ancestry;
 pub mod applied;
 pub mod arms;
 pub mod asks;
-#[allow(dead_code)]
 pub mod chains;
 pub mod copies;
 pub mod coverage;
 pub(crate) mod doubts;
+pub mod ends;
 pub mod givers;
 pub mod half_rewritten;
 pub mod history;

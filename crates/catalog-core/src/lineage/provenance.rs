@@ -54,6 +54,7 @@ pub fn of_run(
             all.spanned.extend(&behind.spanned, &summaries::every_bundle());
             all.inherit_uses(&behind);
             all.sizes.extend(behind.sizes.clone());
+            all.unread.extend(&behind.unread.within(&(&its).into()));
             all.voids.extend(&behind.voids.within(&(&its).into()));
             all.whole_blends.extend(behind.whole_blends.iter().cloned());
             // A table that the run reads itself comes with its own rows.

@@ -31,12 +31,10 @@ pub(crate) fn steps(
         }
         let whole = recipe.whole.iter().map(|then| whole::readable(records, then));
         let whole = whole.flatten_ok().try_collect()?;
-        let is_of_refresh = remake.is_some() || recipe.asked.is_some_and(|it| it.is_claim);
         let (run, step) = remake.map_or((writer.run.clone(), 0), |(run, step, _)| (run, step));
         let columns = records.require(&keys::run(&run))?.opened.columns;
         let last_hole = Holes::of_run(records, &run)?.missing.ranges().last().copied();
-        let until =
-            last_hole.filter(|it| is_of_refresh && it.end % BUNDLE_BLOCKS == 0).map(|it| it.start);
+        let until = last_hole.filter(|it| it.end % BUNDLE_BLOCKS == 0).map(|it| it.start);
         steps.push(PlannedStep { run, step, bundles, columns, sources, whole, until });
     }
     Ok(steps)
@@ -79,7 +77,7 @@ fn readable(
         versions.push(ReadableVersion { pin: now.pin(), bundles });
     }
     versions.retain(|it| !it.bundles.is_empty());
-    Ok(Readable { repaired, versions, exact })
+    Ok(Readable { repaired, versions, exact, until: then.span.map(|it| it.end) })
 }
 
 /// The files that have taken the place of those which `bundles` had at `version`.

@@ -34,6 +34,9 @@ pub struct Input {
     /// The targets behind the rows that it read, and this one unless it is the run's own.
     #[serde(default, skip_serializing_if = "Ancestry::is_empty")]
     pub ancestry: Ancestry,
+    /// In a union of different chains, the blocks of its arm. No others were read.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub span: Option<BlockRange>,
 }
 
 /// In block order. A bundle that the table lacks has no mark.
@@ -83,6 +86,11 @@ impl Marks {
 }
 
 impl Input {
+    /// The blocks that its arm could read.
+    pub(crate) fn read(&self) -> BlockRange {
+        self.span.unwrap_or(BlockRange { start: 0, end: u64::MAX })
+    }
+
     pub fn mark_of(&self, bundle: BundleId) -> Option<u64> {
         let (block, Marks(marks)) = (bundle.first_block(), &self.marks);
         let next = marks.get(marks.partition_point(|it| it.blocks.end <= block))?;

@@ -94,6 +94,10 @@ pub struct Provenance {
     /// Where its rows are only those of a union's other arms, here or in a table between.
     #[serde(default, skip_serializing_if = "Voids::is_empty")]
     pub voids: Voids,
+    /// Where an arm of a union of chains began or ended inside a bundle, here or in a table between: the
+    /// other blocks of that bundle.
+    #[serde(default, skip_serializing_if = "Voids::is_empty")]
+    pub unread: Voids,
     /// The imports behind what it, or a table between, has [subtracted](rebundle_model::flow::Flow::subtracted).
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub subtracted: BTreeSet<TableId>,
@@ -106,7 +110,7 @@ fn unrecorded() -> bool {
     true
 }
 
-/// Blocks that have been retracted from each of some imports.
+/// Blocks that each of some imports gives no rows, as after a retraction.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Voids(BTreeMap<TableId, BlockSet>);
 

@@ -46,6 +46,10 @@ pub struct Recipe {
     /// The tables that it read whole, with the marks of all their rows.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub whole: Vec<Input>,
+    /// Of its `inputs`. None if they were not recorded.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Vec<Vec<TableId>>>)]
+    pub arms: Option<rebundle_model::ends::Arms>,
     /// The run of this table whose function it applies again.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub redo_of: Option<RunSeq>,

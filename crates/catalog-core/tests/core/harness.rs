@@ -313,7 +313,7 @@ impl Harness {
             kind: OpenKind::Function {
                 mandate: None,
                 clearance: None,
-                kept_until: None,
+                ends: Default::default(),
                 flow: None,
                 columns_read: Default::default(),
                 form: None,

@@ -145,7 +145,7 @@ impl Cluster {
             kind: OpenKind::Function {
                 mandate: None,
                 clearance: None,
-                kept_until: None,
+                ends: Default::default(),
                 flow: None,
                 columns_read: Default::default(),
                 form: None,

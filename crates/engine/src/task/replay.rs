@@ -95,11 +95,11 @@ impl<L: AsyncFn(&Arc<RunPlan>) -> Result<Loaded, Problem>> Replay<'_, L> {
         let (runner, outer) = (self.runner, self.lease);
         let (sources, mut inputs): (_, Vec<Vec<_>>) =
             reading.into_iter().map(|it| self.input(it)).unzip();
-        if let Some(end) = step.until.filter(|it| *it > outer.task.bundle.first_block()) {
-            inputs = inputs
-                .iter()
-                .map(|its| its.iter().filter_map(|it| it.until(end)).collect())
-                .collect();
+        let until = step.until.filter(|it| *it > outer.task.bundle.first_block());
+        for (files, source) in inputs.iter_mut().zip(&step.sources) {
+            if let Some(end) = source.readable.until.or(until) {
+                *files = files.iter().filter_map(|it| it.until(end)).collect();
+            }
         }
         let plan = Arc::new(self.plan_of(step, sources));
         let loaded = outer.stop.run_until_cancelled((self.load)(&plan)).await;

@@ -55,6 +55,7 @@ impl Chain {
             // Too many for each slot to total them.
             rows: vec![u64::from(u32::MAX); 2],
             may_stage: true,
+            per_bundle: false,
             block_column: "block_number".into(),
             submitted_at: SUBMITTED_AT,
         })));

@@ -30,6 +30,8 @@ pub const LISTINGS_PATH: &str = "/link/v1/listings";
 pub const SHORTFALLS_PATH: &str = "/link/v1/shortfalls";
 /// Likewise, whether its sources are on one fork, and of its target's chain.
 pub const CHAINS_PATH: &str = "/link/v1/chains";
+/// How far a run is to read each of its sources.
+pub const ENDS_PATH: &str = "/link/v1/ends";
 /// A `POST` to `/{run}` below this tells the catalog that the run is about to be resumed.
 pub const RESUMES_PATH: &str = "/link/v1/resumes";
 /// Whether hashes can serve as a function's keys.

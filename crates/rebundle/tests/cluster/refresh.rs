@@ -2,6 +2,7 @@
 
 mod claims;
 mod clocks;
+mod ends;
 mod likeness;
 mod moved;
 mod order;

@@ -9,6 +9,7 @@ use std::time::Duration;
 use itertools::Itertools;
 use rebundle_model::api::runs::{BlockBounds, FunctionRun, RunStatus};
 use rebundle_model::checks::Checks;
+use rebundle_model::ends::{Arms, Spans};
 use rebundle_model::flow::Flow;
 use rebundle_model::plan::{Language, Splitting};
 use rebundle_model::refresh::{Mandate, Pass, PassStep};
@@ -114,6 +115,11 @@ impl PreparedPass {
     /// As in [`Pass::others`].
     pub fn others(&self) -> &BundleSet {
         &self.pass.others
+    }
+
+    /// The arms of all its steps, and their spans.
+    pub fn planned_ends(&self) -> (&Arms, &Spans) {
+        (&self.pass.arms, &self.pass.spans)
     }
 
     pub fn has_updates(&self) -> bool {
@@ -223,7 +229,7 @@ fn step(
         let (pin, bundles) =
             (planned(read).filter(|it| it.id != pass.target.id)?.clone(), pass.bundles.clone());
         let versions = vec![ReadableVersion { pin, bundles: bundles.clone() }];
-        Some((read.id, Readable { repaired: Vec::new(), versions, exact: bundles }))
+        Some((read.id, Readable { repaired: Vec::new(), versions, exact: bundles, until: None }))
     };
     let mut own = spec.clone();
     own.sources.retain(|it| planned(it).is_some());

@@ -148,7 +148,7 @@ impl Scheduler {
             skipped,
             watched,
             clearance,
-            kept_until,
+            ends,
         } = run;
         if !(1..=MAX_RUN_BUNDLES).contains(&bundles.len()) {
             let count = bundles.len();
@@ -202,7 +202,7 @@ impl Scheduler {
             rewrite: request.rewrite,
             evolve_schema: request.evolve_schema,
             clearance,
-            kept_until,
+            ends,
             watched,
             new_table,
             redo: request.redo.map(Into::into),
@@ -398,7 +398,7 @@ impl Scheduler {
                     block_column: function.block_column.clone(),
                     evolve_schema: function.evolve_schema,
                     clearance: function.clearance.clone(),
-                    kept_until: function.kept_until,
+                    ends: Box::new(function.ends.clone()),
                     new_table: function.new_table,
                     mandate: function.mandate.clone().map(Box::new),
                 },

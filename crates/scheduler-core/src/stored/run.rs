@@ -228,9 +228,8 @@ pub(crate) struct FunctionSpec {
     pub evolve_schema: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub clearance: Option<Clearance>,
-    /// As in a [`ChainCheck`](rebundle_model::chains::ChainCheck).
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub kept_until: Option<u64>,
+    #[serde(flatten)]
+    pub ends: rebundle_model::ends::Ends,
     #[serde(default, skip_serializing_if = "BundleSet::is_empty")]
     pub watched: BundleSet,
     pub new_table: TableId,

@@ -75,10 +75,10 @@ impl Sources {
         let whole = sources.split_off(function.sources.len());
         versions.truncate(sources.len());
         let is_refresh = function.mandate.as_ref().is_some_and(Mandate::is_of_a_refresh);
-        if is_refresh && function.staging.is_none() && sources.len() > 1 {
+        if function.staging.is_none() && sources.len() > 1 {
             let mut listings = sources.iter().map(|it| it.listing.clone()).collect_vec();
-            Listing::extend_to(&mut listings, function.kept_until);
-            Listing::end_together(&mut listings);
+            let ids = function.sources.iter().map(|it| it.id);
+            function.ends.cut(ids, &mut listings, is_refresh);
             for (source, listing) in sources.iter_mut().zip(listings) {
                 if !Arc::ptr_eq(&source.listing, &listing) {
                     *source = Source::new(listing);

@@ -9,16 +9,19 @@ use rebundle_catalog_core::columns;
 use rebundle_model::api::runs::FunctionRun;
 use rebundle_model::census::Forecast;
 use rebundle_model::chains::Clearance;
+use rebundle_model::ends::{Ends, EndsAnswer};
 use rebundle_model::flow::Flow;
 use rebundle_model::hash_keys::HashQuestion;
 use rebundle_model::plan::{Function, Language};
 use rebundle_model::slot_link::{Check, Checked, FootprintQuestion, PythonFacts, QueryQuestion};
 use rebundle_model::table::{Listing, NO_BLOCK_COLUMN, TablePin};
 use rebundle_model::{
-    BundleSet, DEFAULT_BLOCK_COLUMN, Problem, ProblemKind, TableId, TableName, UnixMillis, UserName,
+    BundleSet, Coverage, DEFAULT_BLOCK_COLUMN, Problem, ProblemKind, TableId, TableName,
+    UnixMillis, UserName,
 };
 
 use rebundle_scheduler_core::bundles::{self, Chosen};
+use rebundle_scheduler_core::ends::{self, Reach};
 use rebundle_scheduler_core::refresh::PreparedPass;
 use rebundle_scheduler_core::stored::Staging;
 use rebundle_scheduler_core::{CheckedRun, Described};
@@ -32,7 +35,7 @@ use super::{
 /// All that the check of one request found.
 pub(super) struct Examined {
     pub clearance: Option<Clearance>,
-    pub kept_until: Option<u64>,
+    pub ends: Ends,
     pub described: Described,
     pub listings: Vec<Arc<Listing>>,
     pub chosen: Chosen,
@@ -50,7 +53,7 @@ impl Examined {
             chosen,
             watched,
             clearance,
-            kept_until,
+            ends,
             block_column,
             checked,
             other_digests,
@@ -66,7 +69,7 @@ impl Examined {
             skipped: chosen.skipped_gaps.len(),
             watched,
             clearance,
-            kept_until,
+            ends,
             block_column,
             new_table: TableId(Uuid::new_v4()),
         })
@@ -122,13 +125,17 @@ impl Submitter {
         let named = request.block_column.clone().or(target.map(|it| it.block_column.clone()));
 
         let (mut footprints, mut uncut) = (None, None);
-        if let Some(sql) = sql.as_ref().filter(|_| !request.per_bundle) {
+        let has_several = described.sources.iter().filter(|it| !it.is_lookup()).count() > 1;
+        if let Some(sql) = sql.as_ref().filter(|_| !request.per_bundle || has_several) {
             let tables = &described.sources;
             let listings = try_join_all(tables.iter().map(|pin| self.listings.of(pin))).await?;
             let is_update = target.is_some_and(|target| tables.iter().any(|it| it.id == target.id));
             let question = FootprintQuestion {
                 rows: listings.iter().map(|it| it.files.iter().map(|it| it.rows).sum()).collect(),
-                may_stage: request.function.language == Language::Sql && !is_update,
+                may_stage: request.function.language == Language::Sql
+                    && !is_update
+                    && !request.per_bundle,
+                per_bundle: request.per_bundle,
                 function: sql.clone(),
                 tables: tables.clone(),
                 block_column: named.as_deref().unwrap_or(DEFAULT_BLOCK_COLUMN).into(),
@@ -145,6 +152,8 @@ impl Submitter {
                 Err(problem) => uncut = may_stage.then_some(problem),
             }
         }
+        let arms = footprints.as_ref().map(|it| it.arms.clone()).unwrap_or_default();
+        let footprints = footprints.filter(|_| !request.per_bundle);
         let stages = footprints.as_ref().map(|it| it.stages.clone()).unwrap_or_default();
         let block_column = match named {
             // The check will say what is wrong with the query.
@@ -166,49 +175,43 @@ impl Submitter {
         let staging = stages::staging(stages.clone(), &listings)?;
         let read = staging.as_ref().map(|it| BundleSet::covering([it.read]));
         let is_whole_table = staging.as_ref().is_some_and(Staging::makes_whole_table);
-        let coverages = listings.iter().map(|listing| listing.coverage()).collect_vec();
-        let sources = pins.iter().map(|pin| &pin.name).zip(&coverages).collect_vec();
-        let wanted =
-            if is_whole_table { BundleSet::default() } else { bundles::wanted(request, &sources)? };
         let all = [&pins[..], &described.whole].concat();
-        let (mut held, mut tables) = (Default::default(), (&[][..], &all[..]));
-        if !is_whole_table {
-            let relevant = target.filter(|_| bundles::needs_target(&request.blocks, &sources));
-            held = self.targets.coverage(relevant).await?;
-            // Stages read every source whole.
-            tables = (pins, if read.is_some() { &all } else { &described.whole });
+        // Stages read every source whole.
+        let read_whole = if read.is_some() { &all } else { &described.whole };
+        let question = ends::question((request, pass), target, (pins, read_whole), arms);
+        let EndsAnswer { mut ends, retracted, other_chains, without_chain } =
+            self.targets.ends(&question).await?;
+        if is_whole_table {
+            ends = Ends::default();
         }
+        let reach = Reach::new((pins, &mut listings), &ends, (pass.is_some(), read.is_some()));
+        let sources = reach.sources();
+        let (mut wanted, mut held) = (BundleSet::default(), Coverage::default());
+        if !is_whole_table {
+            wanted = bundles::wanted(request, &sources)?;
+            let relevant = target.filter(|_| bundles::needs_target(&request.blocks, &sources));
+            held = self.targets.coverage(relevant).await?.without(&retracted);
+        }
+        let tables = (if is_whole_table { &[][..] } else { pins }, &read_whole[..]);
         let mut chains =
             self.targets.check_chains(request, tables, wanted.clone(), (None, pass)).await?;
-        Listing::extend_to(&mut listings, chains.kept_until);
-        let entire = listings.iter().map(|listing| listing.coverage()).collect_vec();
-        let mut order = (0..pins.len()).collect_vec();
-        if pass.is_some() && stages.is_empty() {
-            // What the others lack once they are cut to its end is the shortest one's gap.
-            order.sort_by_key(|it| entire[*it].blocks.end());
-            Listing::end_together(&mut listings);
-        }
         if let Some(read) = &read {
             self.check_all_of(
                 (request, pass),
                 (pins, &described.whole),
                 &listings,
                 [read, &wanted],
-                &chains.strangers,
+                &other_chains,
             )
             .await?;
         }
-        let coverages = listings.iter().map(|listing| listing.coverage()).collect_vec();
-        let sources = order.iter().map(|it| (&pins[*it].name, &coverages[*it])).collect_vec();
-        let kept_until = chains.kept_until;
-        let held = rebundle_model::Coverage::without(&held, &chains.retracted);
         let choose = |shortfalls: &[_], forks: &[_]| match is_whole_table {
             true => Ok(Chosen::whole_table()),
             false => bundles::choose(request, &sources, &held, shortfalls, forks).map_err(|it| {
                 if pass.is_some() {
                     bundles::advise_refresh(
                         it,
-                        (pins, &entire),
+                        (pins, &reach.entire),
                         (&held, &wanted),
                         shortfalls,
                         forks,
@@ -219,19 +222,14 @@ impl Submitter {
             }),
         };
         // Shortfalls may leave fewer, but they depend on the function's plan.
-        let chosen = choose(&[], &chains.forks)?;
+        let chosen =
+            choose(&[], &chains.forks).map_err(|it| ends::advise_chains(it, &without_chain))?;
         let read = read.as_ref().unwrap_or(&chosen.bundles);
         limits::check_leases(listings.iter().flat_map(|listing| &listing.files), read)?;
         let (mut whole, written) = (Vec::new(), chosen.bundles.intersection(&wanted));
         for pin in &described.whole {
             let listing = self.listings.of(pin).await?;
-            whole.push(whole::input(
-                pin,
-                &listing,
-                (pins, &listings),
-                &chains.strangers,
-                &written,
-            )?);
+            whole.push(whole::input(pin, &listing, (pins, &listings), &other_chains, &written)?);
         }
 
         whole.truncate(own_whole);
@@ -311,11 +309,11 @@ impl Submitter {
             && request.blocks.last().is_none_or(|it| it.end.is_none())
             && request.redo.is_none()
             && pins.iter().all(|it| target.is_none_or(|target| it.id != target.id));
-        let removed = chains.retracted.bundles().difference(&held.blocks.bundles());
+        let removed = retracted.bundles().difference(&held.blocks.bundles());
         Ok(Examined {
             removed: if removes { removed } else { BundleSet::default() },
             clearance: chains.clearance,
-            kept_until,
+            ends,
             described: Described { staging: staging.map(Box::new), ..described },
             listings,
             chosen,
@@ -352,10 +350,10 @@ impl Submitter {
         (sources, whole): (&[TablePin], &[TablePin]),
         listings: &[Arc<Listing>],
         [read, written]: [&BundleSet; 2],
-        strangers: &[[TableId; 2]],
+        other_chains: &[([TableId; 2], u64)],
     ) -> Result<(), Problem> {
         for (pin, listing) in sources.iter().zip(listings) {
-            whole::input(pin, listing, (sources, listings), strangers, written)?;
+            whole::input(pin, listing, (sources, listings), other_chains, written)?;
         }
         if sources.len() + whole.len() < 2 {
             return Ok(());

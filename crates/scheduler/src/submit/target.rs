@@ -5,6 +5,7 @@ use rebundle_model::api::runs::{FunctionRun, Submit};
 use rebundle_model::census::{Forecast, Reads, ShortfallQuestion};
 use rebundle_model::chains::{ChainCheck, ChainQuestion};
 use rebundle_model::connection::Secret;
+use rebundle_model::ends::{EndsAnswer, EndsQuestion};
 use rebundle_model::flow::Flow;
 use rebundle_model::hash_keys::{HashQuestion, Repeats, SharedHashes};
 
@@ -15,7 +16,7 @@ use rebundle_model::table::TablePin;
 use rebundle_model::{BundleSet, Coverage, Problem, RunSeq, TableId, UserName};
 use rebundle_node::Settings;
 use rebundle_node::http::Catalogs;
-use rebundle_node::link::{HASHES_PATH, SHARED_HASHES_PATH, UNDOS_PATH};
+use rebundle_node::link::{ENDS_PATH, HASHES_PATH, SHARED_HASHES_PATH, UNDOS_PATH};
 use rebundle_scheduler_core::refresh::PreparedPass;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -61,6 +62,13 @@ impl Targets {
 
     pub async fn shared_hashes(&self, question: &SharedHashes) -> Result<Repeats, Problem> {
         self.catalogs.ask_about_hashes(SHARED_HASHES_PATH, question, &self.token).await
+    }
+
+    pub async fn ends(&self, question: &EndsQuestion) -> Result<EndsAnswer, Problem> {
+        if question.target.is_none() && question.sources.len() + question.whole.len() < 2 {
+            return Ok(EndsAnswer::default());
+        }
+        self.ask(ENDS_PATH, question).await
     }
 
     /// Nothing, if there is no table.

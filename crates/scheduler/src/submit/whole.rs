@@ -46,20 +46,23 @@ pub fn divide(
 }
 
 /// Refuses a table that has a hole, or ends before what the `sources` have of the `bundles` to write.
-/// A whole table has none, and needs all that they have. The blocks of `strangers` are not compared.
+/// A whole table has none, and needs all that they have. Those of `other_chains` are not compared.
 pub fn input(
     pin: &TablePin,
     listing: &Listing,
     sources: (&[TablePin], &[Arc<Listing>]),
-    strangers: &[[TableId; 2]],
+    other_chains: &[([TableId; 2], u64)],
     bundles: &BundleSet,
 ) -> Result<WholeInput, Problem> {
     let (name, blocks, written) = (&pin.name, listing.coverage().blocks, BlockSet::from(bundles));
     let end_of = |blocks: &BlockSet| blocks.hull().map_or(0, |it| it.end);
-    let peers = zip(sources.0, sources.1).filter(|it| !strangers.contains(&[pin.id, it.0.id]));
-    let ends = peers.map(|(_, it)| match it.coverage().known {
-        known if bundles.is_empty() => end_of(&known),
-        known => end_of(&known.intersection(&written)),
+    let ends = zip(sources.0, sources.1).map(|(source, listing)| {
+        let shared = other_chains.iter().find(|it| it.0 == [pin.id, source.id]);
+        let end = match listing.coverage().known {
+            known if bundles.is_empty() => end_of(&known),
+            known => end_of(&known.intersection(&written)),
+        };
+        shared.map_or(end, |it| end.min(it.1))
     });
     let (end, needed) = (end_of(&blocks), ends.max().unwrap_or(0));
     if !blocks.gaps().is_empty() {

@@ -242,7 +242,7 @@ pub(super) fn checked_run(
     CheckedRun {
         watched: Default::default(),
         clearance: None,
-        kept_until: None,
+        ends: Default::default(),
         other_digests: Vec::new(),
         request: as_sent(request),
         digest: request.function.text(),

@@ -206,15 +206,7 @@ impl<'a> Check<'a> {
         clearance.supplanted = supplanted.into();
         clearance.target = target.map(|it| (it.id, it.version));
         let clearance = (!allow_other_chain).then_some(clearance);
-        Ok(ChainCheck {
-            forks,
-            clearance,
-            overwrite,
-            may_change_sides,
-            may_join_forks,
-            strangers: whole.strangers,
-            ..ChainCheck::default()
-        })
+        Ok(ChainCheck { forks, clearance, overwrite, may_change_sides, may_join_forks })
     }
 
     /// Those that are gaps to a union too.

@@ -4,11 +4,10 @@ use std::mem::take;
 
 use itertools::Itertools;
 use rebundle_model::chains::{ChainQuestion, Clearance};
-use rebundle_model::{BundleSet, Problem, TableId, list_ranges};
+use rebundle_model::{BundleSet, Problem, list_ranges};
 
 use super::input::Input;
-use super::{Check, Kinship, Source, inputs_of, makers, occupants, spanned};
-use crate::lineage::provenance;
+use super::{Check, Source, inputs_of, makers, occupants, spanned};
 use crate::state::keys;
 use crate::state::provenance::Imports;
 use crate::state::records::Table;
@@ -23,8 +22,6 @@ pub(super) struct Whole {
     inputs: Vec<Input>,
     /// All that any of their rows rests on.
     pub spanned: Vec<Input>,
-    /// [`ChainCheck::strangers`](rebundle_model::chains::ChainCheck::strangers).
-    pub strangers: Vec<[TableId; 2]>,
 }
 
 impl Source {
@@ -60,42 +57,7 @@ impl Check<'_> {
         }
         let spanned =
             whole.iter().flat_map(|it| it.inputs.iter().chain(&it.spanned)).cloned().collect();
-        let mut strangers = Vec::new();
-        for (one, other) in whole.iter().cartesian_product(sources.iter().chain(&whole)) {
-            if self.are_strangers([one, other])? {
-                strangers.push([one.table.id, other.table.id]);
-            }
-        }
-        Ok(Whole {
-            inputs: whole.iter().flat_map(Source::all_inputs).collect(),
-            spanned,
-            strangers,
-        })
-    }
-
-    /// Whether every import behind two tables has a chain ID, and they share none.
-    fn are_strangers(&self, pair @ [one, other]: [&Source; 2]) -> Result<bool> {
-        for (a, b) in one.inputs.iter().cartesian_product(&other.inputs) {
-            if !a.chain.has_other_id_than(&b.chain)
-                || self.kinship([a, b], &every_bundle())? == Kinship::OneChain
-            {
-                return Ok(false);
-            }
-        }
-        for Source { table, version, inputs, .. } in pair {
-            let behind = provenance::of_run(
-                self.records,
-                &[(table.id, *version)],
-                table.id,
-                &every_bundle(),
-            )?;
-            if inputs.is_empty()
-                || behind.kept.iter().any(|it| inputs.iter().all(|own| own.import != it.0))
-            {
-                return Ok(false);
-            }
-        }
-        Ok(true)
+        Ok(Whole { inputs: whole.iter().flat_map(Source::all_inputs).collect(), spanned })
     }
 
     /// As [`Self::replace`], with what was and would be read `whole` among the inputs.

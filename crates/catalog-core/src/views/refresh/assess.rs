@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use itertools::Itertools;
+use rebundle_model::ends::Ends;
 use rebundle_model::refresh::PlanQuestion;
 use rebundle_model::{
     BlockRange, BlockSet, BundleId, BundleSet, Coverage, RunSeq, TableId, UnixMillis,
@@ -13,6 +14,7 @@ use super::Imports;
 use super::graph::{Graph, Node};
 use crate::lineage::applied::{self, Applied};
 use crate::lineage::arms::Shortening;
+use crate::lineage::ends::{Source, Target, Union};
 use crate::lineage::recipes::Unknown;
 use crate::lineage::stale::{Causes, Sources};
 use crate::lineage::{arms, coverage, inputs, stale};
@@ -45,6 +47,8 @@ pub(super) struct Assessment {
     pub later: BlockSet,
     /// The latest `now()` that had a say in its rows.
     pub clock: Option<UnixMillis>,
+    /// For each recipe, its arms and their spans.
+    pub ends: BTreeMap<Vec<RunSeq>, Ends>,
 }
 
 impl<'a> Assessor<'a> {
@@ -101,12 +105,13 @@ impl<'a> Assessor<'a> {
                 |basis: &[RunSeq]| !basis.iter().map(|it| history.age(*it)).eq(recipe.clone());
             let run = &history.get(recipe[0]).run;
             found.note(format!("run `{run}` claims it"), &bases.bundles(bundles, differs));
-            self.follow_inputs(node, (recipe, bundles), &has, &mut found)?;
+            let ends = self.follow_inputs(node, (recipe, bundles), (&has, &applied), &mut found)?;
+            found.ends.insert(recipe.clone(), ends);
         }
         for Unknown { bundles, claimed, rival } in &recipes.unknown {
             unclaimed = unclaimed.difference(bundles);
             for recipe in recipes.last_with(*rival).into_iter().chain([claimed]) {
-                self.follow_inputs(node, (recipe, bundles), &has, &mut found)?;
+                self.follow_inputs(node, (recipe, bundles), (&has, &applied), &mut found)?;
             }
             found.note("its function is unknown", &bundles.intersection(&found.blocks.bundles()));
         }
@@ -133,21 +138,22 @@ impl<'a> Assessor<'a> {
         &self,
         node: &Node,
         (recipe, bundles): (&[RunSeq], &BundleSet),
-        has: &BlockSet,
+        (has, applied): (&BlockSet, &[Applied]),
         found: &mut Assessment,
-    ) -> Result<()> {
-        let (made, mut bundled) = (has.bundles().intersection(bundles), Vec::new());
-        let mut skipped = BlockSet::default();
+    ) -> Result<Ends> {
+        let (made, mut bundled) = (has.bundles().intersection(bundles), Vec::<Source>::new());
+        let mut skipping = Vec::new();
         for step in recipe.iter().map(|it| node.history.recipe(*it)) {
             for (inputs, is_whole) in [(&step.inputs, false), (&step.whole, true)] {
                 for source in inputs.iter().filter_map(|it| node.source(it)) {
                     let Assessment { stale, blocks, .. } = &*self.assessed[&source.id];
                     let version =
                         self.imports.get(&source.id).map_or(source.version, |it| it.version);
-                    bundled.extend((!is_whole).then_some(((source.id, version), blocks)));
+                    if !is_whole && bundled.iter().all(|it| it.pin.0 != source.id) {
+                        bundled.push(Source { pin: (source.id, version), blocks: blocks.clone() });
+                    }
                     if !is_whole && step.asked.as_ref().is_some_and(|it| it.skip_gaps) {
-                        skipped =
-                            skipped.union(&BlockSet::from_iter(blocks.hull()).difference(blocks));
+                        skipping.push(source.id);
                     }
                     if !stale.is_empty() {
                         let reached =
@@ -159,34 +165,73 @@ impl<'a> Assessor<'a> {
             }
         }
         if node.obstacle.is_some() || bundled.is_empty() {
-            return Ok(());
+            return Ok(Ends::default());
         }
-        let growth = |end| {
-            let extended = |it: &BlockSet| Coverage::exactly(it.clone()).extended_to(end).blocks;
-            Growth::of(&bundled.iter().map(|it| extended(it.1)).collect_vec(), &bundles.into())
+        let mut ends = Ends { arms: node.arms(self.records, recipe)?, ..Ends::default() };
+        let reach = |ends: &Ends| {
+            let each = bundled.iter().map(|it| (it.pin.0, Coverage::exactly(it.blocks.clone())));
+            each.map(|(id, has)| ends.coverage(id, &has).blocks).collect_vec()
         };
-        let unfounded = has.intersection(&bundles.into()).difference(&growth(0).sound);
-        let ends = bundled.iter().map(|(source, blocks)| (*source, blocks.end())).collect_vec();
-        let Shortening { gone, kept_until, .. } =
-            arms::among(self.records, node.table.id, &ends, &unfounded)?;
-        let Growth { sound, gaps, later } = growth(kept_until.unwrap_or(0));
+        let gone = if let Some(union) = Union::of(self.records, &bundled, &ends.arms)? {
+            let target = Target::load(self.records, &node.table, applied, bundles)?;
+            ends.spans = union.spans(Some(&target))?;
+            union.gone(&target, &ends)?
+        } else {
+            let sound = Growth::of(&reach(&ends), &bundles.into()).sound;
+            let unfounded = has.intersection(&bundles.into()).difference(&sound);
+            let sources = bundled.iter().map(|it| (it.pin, it.blocks.end())).collect_vec();
+            let Shortening { gone, kept_until, .. } =
+                arms::among(self.records, node.table.id, &sources, &unfounded)?;
+            ends.kept_until = kept_until;
+            gone
+        };
+        let (reach, mut skipped) = (reach(&ends), BlockSet::default());
+        let Growth { sound, gaps, mut later } = Growth::of(&reach, &bundles.into());
+        for (Source { pin: (id, _), blocks }, own) in bundled.iter().zip(&reach) {
+            if skipping.contains(id) {
+                let within = if ends.spans.is_empty() { blocks } else { own };
+                skipped = skipped.union(&within.gaps());
+            }
+            let now = BlockRange { start: 0, end: ends.of(*id).unwrap_or(u64::MAX) };
+            later = later.union(&blocks.difference(&now.into()).intersection(&bundles.into()));
+            // An arm's end moves with its lowest source, though the others stay as they are.
+            for Applied { recipe, bundles: its, .. } in applied {
+                let same = recipe
+                    .inputs
+                    .iter()
+                    .filter(|it| node.source(it).is_some_and(|it| it.id == *id));
+                for then in same.map(|it| it.read().end).filter(|it| *it != now.end) {
+                    let between = BlockRange { start: then.min(now.end), end: then.max(now.end) };
+                    let moved = blocks.intersection(&between.into()).bundles();
+                    let moved = moved.intersection(its).intersection(&made);
+                    found.note_if_fresh("an arm of its union ends at another block", &moved);
+                }
+            }
+        }
         let lacking = sound.difference(has).bundles();
         found.note("it is due, and not made", &lacking.difference(&made));
-        let noted = found.causes.values().fold(lacking, |left, it| left.difference(it));
-        found.note("its sources have more of its blocks", &noted);
+        found.note_if_fresh("its sources have more of its blocks", &lacking);
         let gaps = gaps.difference(has).bundles().difference(&skipped.bundles());
         found.note("it is due, but a source has a gap", &gaps);
         found.gaps = found.gaps.union(&gaps);
         found.note("it was made from blocks that were retracted", &gone.bundles());
         found.blocks = found.blocks.difference(&gone).union(&sound);
         found.later = found.later.union(&later);
-        Ok(())
+        Ok(ends)
     }
 }
 
 impl Assessment {
     fn note(&mut self, cause: impl Into<String>, bundles: &BundleSet) {
         unite(&mut self.causes, cause.into(), bundles);
+    }
+
+    /// For those that have no cause yet.
+    fn note_if_fresh(&mut self, cause: &str, bundles: &BundleSet) {
+        self.note(
+            cause,
+            &self.causes.values().fold(bundles.clone(), |left, it| left.difference(it)),
+        );
     }
 }
 

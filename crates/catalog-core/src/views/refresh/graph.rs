@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use rebundle_model::api::runs::Redo;
+use rebundle_model::ends::Arms;
 use rebundle_model::refresh::PlanQuestion;
 use rebundle_model::{BlockRange, BundleSet, Problem, RunSeq, TableId, TableName};
 
@@ -11,7 +12,9 @@ use crate::guards::{redo, redo_sources};
 use crate::lineage::history::{Bases, History};
 use crate::lineage::recipes::{self, Recipes, Unknown, onwards};
 use crate::state::marks::Input;
+use crate::state::provenance::Provenance;
 use crate::state::records::{Table, TableKind};
+use crate::state::writers::Recipe;
 use crate::state::{load, succession, summaries};
 use crate::{Records, Result};
 
@@ -191,6 +194,38 @@ impl Node {
     /// None for an update's own table, and where there is an obstacle.
     pub fn source(&self, input: &Input) -> Option<&Table> {
         self.sources.get(&(input.name.clone(), input.id))
+    }
+
+    /// Those of a `recipe`'s functions together, by the tables that they would read now.
+    pub fn arms(&self, records: &dyn Records, recipe: &[RunSeq]) -> Result<Arms> {
+        let (mut all, mut has_union) = (Arms::new(), false);
+        for run in recipe.iter().rev() {
+            let Recipe { inputs, arms, .. } = self.history.recipe(*run);
+            has_union |= match arms {
+                Some(arms) => !arms.is_empty(),
+                // Earlier releases recorded only whose rows it returns.
+                None if inputs.len() > 1 => {
+                    let bases = Provenance::of_run(records, &self.history.get(*run).run)?.bases;
+                    !bases.iter().map(|it| &it.0).all_equal()
+                }
+                None => false,
+            };
+            let arm_of =
+                |input: &&Input| arms.iter().flatten().position(|it| it.contains(&input.id));
+            let earlier = BTreeSet::from_iter(all.iter().flatten().copied());
+            for (_, joined) in BTreeMap::from_iter(inputs.iter().into_group_map_by(arm_of)) {
+                let sources = joined.iter().filter_map(|it| self.source(it));
+                let mut arm = BTreeSet::from_iter(sources.map(|it| it.id));
+                // What an update joins to its own table is joined to all the arms of that.
+                if !arm.is_empty() && joined.iter().any(|it| it.id == self.table.id) {
+                    arm.extend(&earlier);
+                }
+                let overlapping = all.extract_if(.., |it| !it.is_disjoint(&arm)).collect_vec();
+                arm.extend(overlapping.into_iter().flatten());
+                all.extend((!arm.is_empty()).then_some(arm));
+            }
+        }
+        Ok(if has_union { all } else { Arms::new() })
     }
 
     /// The targets that it reads.

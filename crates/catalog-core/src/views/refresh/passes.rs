@@ -1,8 +1,11 @@
 //! The runs that would make a table's stale bundles, or why there can be none.
 
+use std::collections::BTreeMap;
+
 use itertools::Itertools;
 use rebundle_model::catalog_link::RowCount;
 use rebundle_model::checks::Checks;
+use rebundle_model::ends::Ends;
 use rebundle_model::refresh::{
     Amendment, Choice, Pass, PassStep, PlanQuestion, Premise, Remaking, RemakingStep, Removal, Work,
 };
@@ -30,6 +33,7 @@ struct Planner<'a> {
     imports: &'a Imports,
     node: &'a Node,
     gaps: &'a BundleSet,
+    ends: &'a BTreeMap<Vec<RunSeq>, Ends>,
 }
 
 pub(super) fn of(
@@ -37,9 +41,10 @@ pub(super) fn of(
     (question, after): (&PlanQuestion, RunSeq),
     imports: &Imports,
     node: &Node,
-    Assessment { causes, stale, has_stale_input, surplus, gaps, clock, .. }: &Assessment,
+    Assessment { causes, stale, has_stale_input, surplus, gaps, clock, ends, .. }: &Assessment,
 ) -> Result<Vec<Work>> {
-    let (Node { table, recipes, .. }, planner) = (node, Planner { records, imports, node, gaps });
+    let (Node { table, recipes, .. }, planner) =
+        (node, Planner { records, imports, node, gaps, ends });
     if let Some(obstacle) = &node.obstacle {
         return Err(obstacle.clone());
     }
@@ -206,11 +211,14 @@ impl Planner<'_> {
         let pending =
             checks::pending(self.records, &self.node.history, &unfinished.copied().collect_vec())?;
         let checks = checks.and(&pending);
+        let Ends { arms, spans, .. } = self.ends[recipe].clone();
         Ok(Work::Pass(Box::new(Pass {
             target,
             bundles,
             skip_gaps,
             others,
+            arms,
+            spans,
             checks,
             steps,
             remaking,

@@ -20,6 +20,7 @@ pub async fn footprints(
     runtime: &RuntimeEnv,
 ) -> Result<Footprints, Problem> {
     let FootprintQuestion { function, tables, rows, submitted_at: now, .. } = question;
+    let whole = if question.per_bundle { whole.only_lookups() } else { whole };
     let sources = tables.iter().filter(|it| !it.is_lookup()).cloned().collect_vec();
     let plan = Planned::new(function, &sources, &whole, *now, runtime).await?.plan;
     let plain = whole::footprints(&plan, &sources);

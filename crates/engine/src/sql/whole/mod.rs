@@ -5,6 +5,7 @@
 //! but its bundle. A side that is too large stays in the plan, and is cut down to each bundle's
 //! [`reach`].
 
+mod arms;
 mod bloom;
 mod cache;
 mod footprints;
@@ -253,7 +254,7 @@ pub fn footprints(plan: &LogicalPlan, sources: &[TablePin]) -> Footprints {
         !whole.contains(&pin.name) || any_node(plan, reads_it)
     };
     let own = sources.iter().enumerate().filter(is_own).map(|(_, pin)| pin.name.clone()).collect();
-    Footprints { own, whole, stages: Vec::new() }
+    Footprints { own, whole, stages: Vec::new(), arms: arms::of(plan, sources) }
 }
 
 /// The bundled tables that an assigned plan reads whole, for a group or a window.

@@ -240,7 +240,7 @@ impl World {
         };
         let checked = CheckedRun {
             clearance: None,
-            kept_until: None,
+            ends: Default::default(),
             other_digests: Vec::new(),
             request,
             digest: "digest".into(),

@@ -1,18 +1,19 @@
 //! The calls that the command line and the scheduler's server make for a run.
 
 use itertools::Itertools;
-use rebundle_catalog_core::arms::{self, Shortening};
 use rebundle_catalog_core::chains::{Check, Memo};
 use rebundle_catalog_core::{self as catalog, coverage, erasure, read, redo};
 use rebundle_model::api::runs::{BlockBounds, FunctionRun, Redo, RunState, RunStatus};
 use rebundle_model::census::{Reads, ShortfallQuestion};
 use rebundle_model::chains::ChainQuestion;
+use rebundle_model::ends::EndsAnswer;
 use rebundle_model::likeness::ColumnsRead;
 use rebundle_model::plan::Splitting;
 use rebundle_model::schema::{Column, ColumnType};
 use rebundle_model::slot_link::Checked;
-use rebundle_model::table::{Listing, TablePin};
+use rebundle_model::table::TablePin;
 use rebundle_model::{DEFAULT_BLOCK_COLUMN, Problem, RunId};
+use rebundle_scheduler_core::ends::{self, Reach};
 use rebundle_scheduler_core::refresh::PreparedPass;
 use rebundle_scheduler_core::{
     Answer, CheckedRun, Command, Lookup, Order, Submission, Submitted, bundles, stored,
@@ -93,15 +94,14 @@ impl Cluster {
         let listings = pins.iter().map(|it| read::listing(records, it.id, it.version, DATA_BUCKET));
         let mut listings: Vec<_> = listings.map_ok(std::sync::Arc::new).try_collect()?;
         let versions = pins.iter().map(|it| (it.id, it.version)).collect_vec();
-        let shortening =
-            described.target.as_ref().map(|it| arms::beyond(records, it.id, &versions));
-        let Shortening { gone, kept_until, .. } = shortening.transpose()?.unwrap_or_default();
-        Listing::extend_to(&mut listings, kept_until);
-        if pass.is_some() {
-            Listing::end_together(&mut listings);
-        }
-        let coverages = listings.iter().map(|it| it.coverage()).collect_vec();
-        let sources = pins.iter().map(|it| &it.name).zip(&coverages).collect_vec();
+        let each = pins.iter().map(|it| [it.id].into());
+        let arms = each.filter(|_| shape == Shape::Union).collect();
+        let (target, tables) = (described.target.as_ref(), (&pins[..], &described.whole[..]));
+        let question = ends::question((&request, pass), target, tables, arms);
+        let EndsAnswer { ends, retracted: gone, .. } =
+            catalog::ends::of_submit(records, &question)?;
+        let reach = Reach::new((pins, &mut listings), &ends, (pass.is_some(), false));
+        let sources = reach.sources();
         let (mut held, mut found) = (Default::default(), erasure::Findings::default());
         let reads = Reads { sources: versions, bundles: bundles::wanted(&request, &sources)? };
         let target = read::find_table(records, &request.into)?;
@@ -162,7 +162,7 @@ impl Cluster {
             skipped: chosen.skipped_gaps.len(),
             watched,
             clearance: chains.clearance,
-            kept_until,
+            ends,
             block_column: DEFAULT_BLOCK_COLUMN.into(),
             new_table: self.new_table(),
         }))

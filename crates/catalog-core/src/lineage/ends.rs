@@ -1,0 +1,143 @@
+//! Where a table begins and ends.
+//!
+//! Sources that are read by the bundle are read to their lowest end. In a union of different chains that
+//! holds for [each arm](unions) by itself. Submits and refresh plans ask here, so they agree.
+
+mod spans;
+mod unions;
+pub(crate) mod unread;
+
+use itertools::{Itertools, iproduct};
+use rebundle_model::ends::{Ends, EndsAnswer, EndsQuestion};
+use rebundle_model::table::TableVersion;
+use rebundle_model::{BlockRange, BlockSet, Coverage, TableId, TableName};
+
+pub(crate) use self::spans::Target;
+pub(crate) use self::unions::Union;
+use crate::lineage::arms::{self, Shortening};
+use crate::lineage::{applied, chains, coverage, provenance};
+use crate::state::load;
+use crate::state::provenance::Provenance;
+use crate::state::summaries::every_bundle;
+use crate::{Records, Result};
+
+/// A version of a table, and the blocks that it has or will have once it is fresh.
+pub(crate) struct Source {
+    pub pin: (TableId, TableVersion),
+    pub blocks: BlockSet,
+}
+
+impl Source {
+    fn load(records: &dyn Records, pin: (TableId, TableVersion)) -> Result<Self> {
+        Ok(Self { pin, blocks: coverage_of(records, pin)?.blocks })
+    }
+}
+
+fn coverage_of(records: &dyn Records, (id, version): (TableId, TableVersion)) -> Result<Coverage> {
+    coverage::at(records, &coverage::retained(records, id, version)?, version, &every_bundle())
+}
+
+/// Its imports are the `kept` ones.
+fn behind(records: &dyn Records, pin: (TableId, TableVersion)) -> Result<Provenance> {
+    provenance::of_run(records, &[pin], pin.0, &every_bundle())
+}
+
+pub fn of_submit(records: &dyn Records, question: &EndsQuestion) -> Result<EndsAnswer> {
+    let EndsQuestion { target, sources: pins, whole, arms, asked, planned } = question;
+    let load = |pins: &[_]| pins.iter().map(|it| Source::load(records, *it)).try_collect();
+    let (sources, whole): (Vec<_>, Vec<_>) = (load(pins)?, load(whole)?);
+    let table = target.map(|it| load::table_with_id(records, it)).transpose()?.flatten();
+    let union = Union::of(records, &sources, arms)?;
+    let other_chains = other_chains(records, &whole, &sources, union.as_ref())?;
+    let is_tied = union.is_none() && !arms.is_empty();
+    let without_chain = if is_tied { without_chain(records, &sources)? } else { Vec::new() };
+    let (mut ends, mut retracted) = (Ends { arms: arms.clone(), ..Ends::default() }, None);
+    if let Some(union) = union.filter(|_| planned.as_ref().is_none_or(|it| !it.is_empty())) {
+        let applied = table.as_ref().map(|it| applied::present(records, it)).transpose()?;
+        let target = table.as_ref().zip(applied.as_deref());
+        let target = target.map(|(it, applied)| Target::load(records, it, applied, asked));
+        let target = target.transpose()?;
+        ends.spans = planned.clone().map_or_else(|| union.spans(target.as_ref()), Ok)?;
+        retracted = target.map(|it| union.gone(&it, &ends)).transpose()?;
+    } else if let Some(table) = &table {
+        let Shortening { gone, kept_until, .. } = arms::beyond(records, table.id, pins)?;
+        ends.kept_until = kept_until;
+        if planned.is_none() && sources.len() > 1 {
+            ends.until = stop(&sources, kept_until, &coverage::of(records, table)?, &gone);
+        }
+        retracted = Some(gone);
+    }
+    Ok(EndsAnswer { ends, retracted: retracted.unwrap_or_default(), other_chains, without_chain })
+}
+
+/// Where a rerun stops, if its `sources` end apart. A first run's are to end together, since nothing else
+/// shows that their exports are whole. Nor does one stop that would leave later blocks of its `target` behind.
+fn stop(
+    sources: &[Source],
+    kept_until: Option<u64>,
+    target: &Coverage,
+    gone: &BlockSet,
+) -> Option<u64> {
+    let ends = sources.iter().map(|it| it.blocks.end().max(kept_until.unwrap_or(0)));
+    let (lowest, highest) = ends.minmax().into_option()?;
+    let (before, left) =
+        (BlockSet::from(BlockRange { start: 0, end: lowest }), target.without(gone));
+    let goes_on = left.known.end() > lowest || left.blocks.end() > before.widened().end();
+    (0 < lowest && lowest < highest && !target.blocks.is_empty() && !goes_on).then_some(lowest)
+}
+
+/// [`EndsAnswer::without_chain`].
+fn without_chain(records: &dyn Records, sources: &[Source]) -> Result<Vec<TableName>> {
+    let (mut found, end_apart) =
+        (Vec::new(), !sources.iter().map(|it| it.blocks.hull()).all_equal());
+    for source in sources.iter().filter(|_| end_apart) {
+        for (import, name, _, stamps) in behind(records, source.pin)?.kept.iter() {
+            let has_id = chains::of(records, import, stamps)?.iter().any(|it| it.name.is_id());
+            found.extend((!has_id && !found.contains(name)).then(|| name.clone()));
+        }
+    }
+    Ok(found)
+}
+
+/// [`EndsAnswer::other_chains`], where a source goes further than the table.
+fn other_chains(
+    records: &dyn Records,
+    whole: &[Source],
+    sources: &[Source],
+    union: Option<&Union>,
+) -> Result<Vec<([TableId; 2], u64)>> {
+    let mut found = Vec::new();
+    for (table, source) in iproduct!(whole, sources) {
+        let pair = [table.pin.0, source.pin.0];
+        if union.is_some_and(|it| it.keeps_apart(pair)) {
+            found.push((pair, 0));
+        } else if !table.blocks.is_empty() && table.blocks.end() < source.blocks.end() {
+            found.extend(shared_until(records, table, source)?.map(|end| (pair, end)));
+        }
+    }
+    Ok(found)
+}
+
+/// The end of a `source`'s blocks that may be of a `table`'s chains. None unless it also has others.
+fn shared_until(records: &dyn Records, table: &Source, source: &Source) -> Result<Option<u64>> {
+    let imports = behind(records, table.pin)?.kept;
+    let own = chains::behind(records, &imports)?;
+    if imports.iter().any(|(import, ..)| own.iter().all(|it| it.import != import)) {
+        return Ok(None);
+    }
+    let Provenance { kept, unread, .. } = behind(records, source.pin)?;
+    let (mut end, mut has_others) = (0, false);
+    for (import, .., stamps) in kept.iter() {
+        let its = chains::of(records, import, stamps)?;
+        let mut shared = Vec::from_iter(its.is_empty().then(|| stamps.bundles()));
+        for chain in its {
+            match chains::all_differ(records, std::slice::from_ref(&chain), &own)? {
+                true => has_others = true,
+                false => shared.push(chain.with_rows),
+            }
+        }
+        let read = shared.iter().map(|it| BlockSet::from(it).difference(&unread.of(&[import])));
+        end = read.map(|it| it.end()).fold(end, u64::max);
+    }
+    Ok(has_others.then_some(end))
+}
