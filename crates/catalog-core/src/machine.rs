@@ -22,8 +22,7 @@ use crate::commands::config::Config;
 use crate::commands::faults::{Fate, FaultPlayer};
 use crate::commands::{
     amendments, block_hashes, censuses, checksums, collect, declare, expire, faults, hash_keys,
-    late_counts, likeness, pending_censuses, repair, reservations, restore, runs, tables,
-    unchanged, uploads,
+    late_counts, pending_censuses, repair, reservations, restore, runs, tables, unchanged, uploads,
 };
 use crate::guards::staged::{Suspects, ToCheck};
 use crate::panics::{self, Panics};
@@ -411,10 +410,6 @@ impl Catalog {
                 Command::AbandonCensus(id) => pending_censuses::abandon(txn, id),
                 Command::RecordCensuses(import, new) => {
                     censuses::record(txn, import, &new);
-                    Ok(Answer::Done)
-                }
-                Command::RecordLikeness(verdicts) => {
-                    likeness::record(txn, &verdicts);
                     Ok(Answer::Done)
                 }
                 Command::RecordHashes(new) => {

@@ -339,14 +339,12 @@ async fn publish(
     crate::upgrade::wait_for_name(&shared, &table).await?;
     crate::upgrade::wait_for_name(&shared, &name).await?;
     // A run that changes the table after this look also makes the revision too old.
-    if !allow_other_chain {
-        chains::refuse_to_publish(&shared, &table, &name).await?;
-    }
+    let changes = chains::refuse_to_publish(&shared, &table, &name, allow_other_chain).await?;
     let credit = listings::credit(&shared, &caller.name(), &table).await?;
     crate::publish::refuse_if_damaged(&shared, Asker::User(caller.name()), &table, &name).await?;
     if !allow_shrink {
         let asker = Asker::User(caller.name());
-        erasure::refuse_to_publish(&shared, asker, &table, &name, allow_other_chain).await?;
+        erasure::refuse_to_publish(&shared, asker, &table, &name, changes).await?;
     }
     drop(credit);
     crate::publish::checks::refuse_to_publish(&shared, caller.name(), &table, &name).await?;

@@ -8,7 +8,7 @@ use rebundle_catalog_core::chains::{Check, Memo, refuse_broken_links};
 use rebundle_catalog_core::records::{Table, TableKind};
 use rebundle_catalog_core::{Records, Result, block_hashes, read, refresh};
 use rebundle_model::api::tables::{Import, ImportFlags};
-use rebundle_model::chains::{ChainCheck, ChainQuestion};
+use rebundle_model::chains::{ChainChanges, ChainCheck, ChainQuestion};
 use rebundle_model::connection::KeyPair;
 use rebundle_model::inspection_link::Asker;
 use rebundle_model::{BlockSet, TableId, TableName};
@@ -92,16 +92,23 @@ pub async fn of_submit(
 }
 
 /// Passes whatever the edit itself will refuse for its names.
-pub async fn refuse_to_publish(shared: &Shared, table: &TableName, name: &TableName) -> Result<()> {
+pub async fn refuse_to_publish(
+    shared: &Shared,
+    table: &TableName,
+    name: &TableName,
+    allow_other_chain: bool,
+) -> Result<ChainChanges> {
     let (table, name) = (table.clone(), name.clone());
     let checked = with_check(shared, move |records, check| {
         let both = target(records, &table)?.zip(target(records, &name)?);
-        both.map_or(Ok(()), |(new, old)| check.publish(&new, &old))
+        both.map_or(Ok(ChainChanges::default()), |(new, old)| {
+            check.publish(&new, &old, allow_other_chain)
+        })
     });
     checked.await
 }
 
-fn target(records: &dyn Records, name: &TableName) -> Result<Option<Table>> {
+pub fn target(records: &dyn Records, name: &TableName) -> Result<Option<Table>> {
     Ok(read::find_table(records, name)?.filter(|it| matches!(it.kind, TableKind::Target(_))))
 }
 

@@ -17,7 +17,6 @@ mod file_checks;
 mod hash_keys;
 mod import;
 mod inspector;
-mod likeness;
 mod link;
 mod listings;
 mod metrics;

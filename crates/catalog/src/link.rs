@@ -26,7 +26,7 @@ pub fn routes(shared: Shared) -> Router {
         .route(link::CATALOG_PATH, get(accept))
         .route(link::INSPECTIONS_PATH, get(accept_for_inspections))
         .route(&format!("{}/{{table}}/{{version}}", link::LISTINGS_PATH), get(listings::pinned))
-        .route(&format!("{}/{{table}}", link::SHORTFALLS_PATH), post(erasure::of_submit))
+        .route(&format!("{}/{{table}}", link::FORECASTS_PATH), post(erasure::of_submit))
         .route(&format!("{}/{{table}}", link::CHAINS_PATH), post(chains::of_submit))
         .route(&format!("{}/{{run}}", link::RESUMES_PATH), post(reservations::before_resume))
         .route(

@@ -15,7 +15,6 @@ use crate::digest::{DigestKey, RowDigest};
 use crate::ends::Ends;
 use crate::flow::Flow;
 use crate::job::{DataFile, Manifest, Outcome};
-use crate::likeness::ColumnsRead;
 use crate::refresh::{Mandate, Remaking};
 use crate::schema::Column;
 use crate::table::TablePin;
@@ -147,11 +146,6 @@ pub enum OpenKind {
         columns: Vec<Column>,
         /// None if it is not known.
         flow: Option<Box<Flow>>,
-        #[serde(default)]
-        columns_read: ColumnsRead,
-        /// A hash of what it does, whichever tables it reads. None if other rows than theirs have a say.
-        #[serde(default)]
-        form: Option<String>,
         /// The target's other columns.
         left_null: Vec<String>,
         block_column: String,

@@ -12,11 +12,14 @@ use serde::{Deserialize, Serialize};
 use serde_with::{DeserializeFromStr, SerializeDisplay};
 use utoipa::ToSchema;
 
+use crate::chains::ChainChanges;
+use crate::ends::Ends;
 use crate::flow::Flow;
-use crate::likeness::{ColumnsRead, ValueSums};
+use crate::inspection::Unproven;
+use crate::likeness::ValueSums;
 use crate::row_sums::RowSums;
 use crate::table::{TablePin, TableVersion};
-use crate::{BUNDLE_BLOCKS, BlockSet, BundleId, BundleSet, TableId, TableName, list_ranges};
+use crate::{BUNDLE_BLOCKS, BlockSet, BundleId, BundleSet, RunId, TableId};
 
 const BLOCKS: usize = BUNDLE_BLOCKS as usize;
 
@@ -175,6 +178,28 @@ pub struct Census {
 }
 
 impl Census {
+    /// Whether names, a manifest or `--blocks` vouch for all its blocks with rows, and none lacks a column or is
+    /// unsure. The blocks that its reader is `lacking` anyway may lie before or after all that is vouched for.
+    pub fn is_complete(&self, bundle: BundleId, lacking: &BlockSet) -> bool {
+        let Self { rows, vouching, unsure, narrow, .. } = self;
+        let ends_early = || {
+            let sure = BlockSet::from(bundle.blocks()).difference(unsure);
+            sure.ranges().len() == 1
+                && sure.difference(&vouching.whole).difference(&vouching.named).is_empty()
+                && unsure.difference(lacking).is_empty()
+        };
+        let mut blocks = zip(bundle.first_block().., rows.unpack());
+        narrow.is_empty()
+            && (unsure.is_empty() || ends_early())
+            && blocks.all(|(block, rows)| rows == 0 || vouching.covers(block, rows))
+    }
+
+    /// The blocks of its `bundle` in which the `other` has more rows.
+    pub fn fewer_than(&self, bundle: BundleId, other: &Self) -> BlockSet {
+        let counts = zip(bundle.first_block().., zip(self.rows.unpack(), other.rows.unpack()));
+        BlockSet::of_blocks(counts.filter(|(_, (own, its))| own < its).map(|it| it.0))
+    }
+
     /// Takes away what it says of these `blocks` of its `bundle`.
     pub fn retract(&mut self, bundle: BundleId, blocks: &BlockSet) {
         let kept = (bundle.first_block()..).zip(self.rows.unpack());
@@ -218,23 +243,34 @@ pub struct LateCount {
 
 /// What a submit asks of the catalog, which answers with a [`Forecast`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ShortfallQuestion {
+pub struct ForecastQuestion {
     pub reads: Reads,
     /// The tables that it would read whole.
     pub whole: Vec<TablePin>,
     pub flow: Flow,
-    pub columns_read: ColumnsRead,
+    pub ends: Ends,
+    pub functions: Functions,
+    pub chains: ChainChanges,
 }
 
+/// Those that a run would apply.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Functions {
+    /// By its digest.
+    Own(String),
+    /// It is a refresh of these runs' rows.
+    Replayed(Vec<RunId>),
+}
+
+/// The answer, unless it is a refusal.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Forecast {
-    pub shortfalls: Vec<Shortfall>,
-    /// The bundles in which only the run's output can show one.
+    /// The bundles whose rows workers will compare with the new ones.
     pub watched: BundleSet,
     /// Rows may move between the run's bundles, so it would double some if it wrote only a part.
     pub rows_move: bool,
-    /// Why some of the `watched` bundles must keep every row.
-    pub unproven: Option<crate::inspection::Unproven>,
+    /// Why some of those must keep every row.
+    pub unproven: Option<Unproven>,
 }
 
 /// What a run would read.
@@ -242,68 +278,6 @@ pub struct Forecast {
 pub struct Reads {
     pub sources: Vec<(TableId, TableVersion)>,
     pub bundles: BundleSet,
-}
-
-/// Blocks in which a table could lose rows, because an import that does not vouch for them may be
-/// incomplete.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Shortfall {
-    pub import: TableName,
-    pub sign: Sign,
-    pub blocks: BlockSet,
-}
-
-/// What suggests that an import is incomplete, the plainest first.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Sign {
-    NoRows,
-    Uncounted,
-    /// It comes through a table that was made before it gained rows.
-    Outdated,
-    FewerRows,
-    /// It takes the place of this other import, which had more rows.
-    InPlaceOf(TableName),
-    /// The function has made fewer rows from it.
-    LessOutput,
-    /// The function has changed a `column` in which it may take the place of a `former` import.
-    OtherValues {
-        former: TableName,
-        column: String,
-    },
-}
-
-impl Shortfall {
-    pub const WAY_ON: &str = "import the missing files, or say with `rebundle import --blocks` that \
-        none are missing. Then make any table between again, and start a new run. If the files are \
-        gone, write a new table, and `publish` it with `--allow-shrink`";
-
-    pub fn message(&self, target: &TableName) -> String {
-        let blocks = list_ranges(self.blocks.ranges());
-        let sign = match &self.sign {
-            Sign::NoRows => format!("it has no rows in blocks {blocks}, where `{target}` may"),
-            Sign::Outdated => format!(
-                "it has gained rows in blocks {blocks}, which a table between it and `{target}` lacks"
-            ),
-            Sign::FewerRows => {
-                format!("it has fewer rows in blocks {blocks} than `{target}` was made from")
-            }
-            Sign::InPlaceOf(former) => format!(
-                "nothing vouches for its blocks {blocks}, where `{target}` was made from `{former}`"
-            ),
-            Sign::OtherValues { former, column } => format!(
-                "nothing vouches for its blocks {blocks}, where `{target}` was made from `{former}`, \
-                 and column `{column}` would get other values"
-            ),
-            Sign::Uncounted => format!(
-                "its files of blocks {blocks} were lost before they could be counted, and \
-                 `{target}` was made from others"
-            ),
-            Sign::LessOutput => {
-                format!("nothing vouches for its blocks {blocks}, where `{target}` would lose rows")
-            }
-        };
-        format!("source `{}` may have a gap: {sign}", self.import)
-    }
 }
 
 #[cfg(test)]

@@ -1,6 +1,6 @@
 //! Which chain, and which fork of it, an import's blocks are of.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::num::NonZeroU64;
 use std::str::FromStr;
@@ -15,7 +15,8 @@ use crate::census::Reads;
 use crate::flow::Flow;
 use crate::table::TableVersion;
 use crate::{
-    BUNDLE_BLOCKS, BlockRange, BlockSet, BundleId, Problem, TableId, TableName, list_ranges,
+    BUNDLE_BLOCKS, BlockRange, BlockSet, BundleId, BundleSet, Problem, TableId, TableName,
+    list_ranges,
 };
 
 /// 32 bits of a block's hash. 0 stands for none.
@@ -181,39 +182,19 @@ pub struct ChainQuestion {
     /// The tables with blocks that it reads whole.
     pub whole: Vec<(TableId, TableVersion)>,
     pub allow_other_chain: bool,
-    /// Until it is known, the function is taken to overwrite all that it can.
+    /// None until it is known.
     pub flow: Option<Flow>,
     /// Once its plan is known, the pairs of tables whose rows never meet in it.
     pub apart: Option<Vec<[TableId; 2]>>,
-    /// Of the function, once it has been checked.
-    pub digest: Option<String>,
-    /// The sources to which the function is proved only to add.
-    pub extends: Vec<TableId>,
-    /// If it replays a recipe with updates: each run of that, with the other tables that it now reads.
-    pub replayed: Vec<(crate::RunId, Vec<(TableId, TableVersion)>)>,
 }
 
 /// The answer, unless it is that the run would replace another chain's rows.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChainCheck {
     pub forks: Vec<Fork>,
-    /// None if the run may replace any chain's rows.
-    pub clearance: Option<Clearance>,
-    /// Refuses an update that may overwrite one chain's values with another's.
-    pub overwrite: Option<Problem>,
-    /// It writes into a table from several imports, and only its plan says whose rows it returns.
-    pub may_change_sides: bool,
+    pub clearance: Clearance,
     /// There are further forks if its plan has some sources' rows meet.
     pub may_join_forks: bool,
-}
-
-impl ChainCheck {
-    /// Whether the function's plan may give another answer.
-    pub fn depends_on_plan(&self) -> bool {
-        self.may_change_sides
-            || self.may_join_forks
-            || self.clearance.as_ref().is_some_and(|it| !it.supplanted.is_empty())
-    }
 }
 
 /// What the check of a run's chains leaves for its open.
@@ -222,11 +203,37 @@ pub struct Clearance {
     /// Behind the rows that it was found free to replace. If its open finds others, the target has
     /// changed, and the run is checked again.
     pub censuses: Box<[u64]>,
-    /// The targets that it reads, and in place of whose rows it may return a new chain's.
-    pub supplanted: Box<[TableId]>,
+    #[serde(default, skip_serializing_if = "ChainChanges::is_empty")]
+    pub changes: ChainChanges,
     /// As the check found it. Each swap judges rows that have come since.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub target: Option<(TableId, TableVersion)>,
+}
+
+impl Clearance {
+    /// Before format 8, a run with `--allow-other-chain` had none.
+    pub fn changes(cleared: Option<&Self>) -> ChainChanges {
+        let allowed = || ChainChanges { is_allowed: true, ..ChainChanges::default() };
+        cleared.map_or_else(allowed, |it| it.changes.clone())
+    }
+}
+
+/// How the chains behind a table's rows would change.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default)]
+pub struct ChainChanges {
+    /// By `--allow-other-chain`.
+    pub is_allowed: bool,
+    /// Those to which a known chain comes, or from which one goes.
+    pub bundles: BundleSet,
+    /// The imports behind the rows that were judged.
+    pub compared: BTreeSet<TableId>,
+}
+
+impl ChainChanges {
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
 }
 
 /// An import, and the table through which it is read. That may be the import itself.

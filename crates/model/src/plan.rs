@@ -11,7 +11,7 @@ use crate::replay::ReplayStep;
 use crate::schema::Column;
 use crate::stages::Stage;
 use crate::table::{SourceFile, TablePin, WholeInput};
-use crate::{BUNDLE_BLOCKS, RunId, TableId, TableName, UnixMillis};
+use crate::{BUNDLE_BLOCKS, RunId, TableId, UnixMillis};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -57,25 +57,6 @@ impl Function {
     /// A query with the same ABI files, parameters and namespace, such as its `SOURCE`.
     pub fn with_sql(&self, text: &str) -> Self {
         Self { language: Language::Sql, text: text.to_owned(), ..self.clone() }
-    }
-
-    /// With a number for the name of each of these `tables`, so that it is the same if it only reads others.
-    #[must_use]
-    pub fn nameless(&self, tables: &[&TableName]) -> Self {
-        let is_word = |it: char| it.is_alphanumeric() || it == '_';
-        let (mut text, mut rest) = (String::new(), &self.text[..]);
-        while let Some(first) = rest.chars().next() {
-            let end = rest.find(|it| is_word(it) != is_word(first)).unwrap_or(rest.len());
-            let (word, after) = rest.split_at(end);
-            let is_namespace = tables.iter().any(|it| it.namespace().eq_ignore_ascii_case(word));
-            rest = after;
-            match tables.iter().position(|it| it.name().eq_ignore_ascii_case(word)) {
-                Some(place) => text += &format!("#{place}"),
-                None if is_namespace && after.starts_with('.') => rest = &after[1..],
-                None => text += word,
-            }
-        }
-        Self { text, namespace: None, ..self.clone() }
     }
 
     /// Of its text, ABI files and parameters.

@@ -5,7 +5,6 @@ use std::iter::zip;
 
 use itertools::Itertools;
 use rebundle_model::api::runs::{BlockBounds, FunctionRun, MAX_RUN_BUNDLES};
-use rebundle_model::census::Shortfall;
 use rebundle_model::chains::Fork;
 use rebundle_model::plan::Function;
 use rebundle_model::schema::Columns;
@@ -74,7 +73,7 @@ fn ending_with(blocks: &[BlockBounds], extent: BlockRange) -> Option<Vec<BlockBo
     Some(left)
 }
 
-/// The bundles that [`choose`] needs to know the shortfalls of.
+/// The bundles that [`choose`] needs to know the forks of.
 pub fn wanted(request: &FunctionRun, sources: &[Covered]) -> Result<BundleSet, Problem> {
     Ok(reach(request, extent(sources)?)?.0.bundles())
 }
@@ -83,12 +82,11 @@ pub fn wanted(request: &FunctionRun, sources: &[Covered]) -> Result<BundleSet, P
 ///
 /// A bundle is a gap if a source lacks any of its blocks, unless the sources begin or end together
 /// there. It is one even then if the target has those blocks. So is one with any of the catalog's
-/// `shortfalls` or `forks`.
+/// `forks`.
 pub fn choose(
     request: &FunctionRun,
     sources: &[Covered],
     target: &Coverage,
-    shortfalls: &[Shortfall],
     forks: &[Fork],
 ) -> Result<Chosen, Problem> {
     let extent = extent(sources)?;
@@ -117,9 +115,6 @@ pub fn choose(
     let lost = past_the_ends.intersection(&target.known);
     causes.push((fewer_blocks_refusal(&request.into, &shown(&lost)), lost));
     causes.extend(forks.iter().map(|it| (it.refusal(), it.blocks.clone())));
-    causes.extend(
-        shortfalls.iter().map(|it| (shortfall_refusal(it, &request.into), it.blocks.clone())),
-    );
     let left = beyond.intersection(&target.blocks).difference(&wanted);
     causes.push((left_behind_refusal(&request.into, &shown(&left), extent), left));
 
@@ -132,11 +127,6 @@ pub fn choose(
                 && let Some(fork) = forks.iter().find(|it| it.blocks == blocks) =>
         {
             Err(refusal.hint(fork.way_on()))
-        }
-        Some((refusal, blocks))
-            if bundles.is_empty() && shortfalls.iter().any(|it| it.blocks == blocks) =>
-        {
-            Err(refusal.hint(Shortfall::WAY_ON))
         }
         Some((refusal, _)) if bundles.is_empty() || !request.skip_gaps => {
             let nothing =
@@ -156,7 +146,6 @@ pub fn advise_refresh(
     refusal: Problem,
     (pins, sources): (&[TablePin], &[Coverage]),
     (target, wanted): (&Coverage, &BundleSet),
-    shortfalls: &[Shortfall],
     forks: &[Fork],
 ) -> Problem {
     // A retraction takes every later block too, so it is advised only from an import's end.
@@ -166,17 +155,16 @@ pub fn advise_refresh(
                 || it.blocks.widened().end() < BlockSet::from(wanted).end())
     });
     let fill = "import those blocks, or run the source's function over them";
-    refusal.hint(match (forks, shortfalls, ended) {
+    refusal.hint(match (forks, ended) {
         ([fork, ..], ..) => fork.way_on(),
-        (_, [_, ..], _) => Shortfall::WAY_ON.into(),
-        ([], [], Some((TablePin { name, .. }, source))) => {
+        ([], Some((TablePin { name, .. }, source))) => {
             let end = source.known.end();
             format!(
                 "{fill}. If the blocks of `{name}` from {end} on are gone for good, retract them: \
                  import an empty folder with `--from-block {end}`"
             )
         }
-        ([], [], None) => fill.into(),
+        ([], None) => fill.into(),
     })
 }
 
@@ -258,11 +246,6 @@ fn fewer_blocks_refusal(target: &TableName, lost: &BlockSet) -> Problem {
     .hint("import those blocks too, or pass `--skip-gaps` to leave those bundles alone")
 }
 
-fn shortfall_refusal(shortfall: &Shortfall, target: &TableName) -> Problem {
-    Problem::invalid(shortfall.message(target))
-        .hint(format!("pass `--skip-gaps` to leave those bundles alone, or {}", Shortfall::WAY_ON))
-}
-
 fn left_behind_refusal(target: &TableName, left: &BlockSet, extent: BlockRange) -> Problem {
     let shown = list_ranges(left.ranges());
     Problem::invalid(format!(
@@ -286,8 +269,6 @@ fn show(BlockBounds { start, end }: BlockBounds) -> String {
 
 #[cfg(test)]
 mod tests {
-    use rebundle_model::census::Sign;
-
     use super::*;
 
     fn set(ranges: &[(u64, u64)]) -> BundleSet {
@@ -329,12 +310,7 @@ mod tests {
         let covered = sources.iter().map(|source| coverage(source)).collect_vec();
         check_bounds(&request.blocks, request.skip_gaps)?;
         let (target, sources) = (coverage(target), names.iter().zip(&covered).collect_vec());
-        let shortfalls = sources.iter().map(|&(name, source)| Shortfall {
-            import: TableName::clone(name),
-            sign: Sign::NoRows,
-            blocks: source.unsure().intersection(&target.known),
-        });
-        choose(request, &sources, &target, &shortfalls.collect_vec(), &[])
+        choose(request, &sources, &target, &[])
     }
 
     /// Over `logs`, which lacks 3000:5000, and `blocks`, which ends earlier.
@@ -354,9 +330,9 @@ mod tests {
             (&["5:2000", "0:2000"], "", "0:1000"),
             (&["900:2100"], "0:3000", "0:1000, 2000:3000"),
             (&["0:2100"], "0:2101", "2000:3000"),
-            (&["0:1200 1700:3000 ? 1200:1700"], "0:3000", "1000:2000"),
+            (&["0:1200 1700:3000 ? 1200:1700"], "0:3000", "none"),
             (&["0:1200 1700:3000 ? 1200:1700"], "0:1200 1700:3000 ? 1200:1700", "none"),
-            (&["0:2020 ? 2020:3000"], "0:3000", "2000:3000"),
+            (&["0:2020 ? 2020:3000"], "0:3000", "none"),
             (&["1000:2000"], "0:2500 7000:8000", "0:1000, 2000:3000, 7000:8000"),
         ] {
             let chosen = choose_among(&request("", "", true), sources, target).unwrap();
@@ -390,12 +366,6 @@ mod tests {
             hint("select union_id from logs, blocks", &["0:3000", "0:2000"])
                 .contains("--skip-gaps")
         );
-    }
-
-    #[test]
-    fn a_source_that_is_unsure_of_every_bundle_is_refused_with_a_way_on() {
-        let refusal = choose_among(&request("", "", false), &["? 0:2000"], "0:2000").unwrap_err();
-        assert_eq!(refusal.hint.unwrap(), Shortfall::WAY_ON);
     }
 
     fn refusal(blocks: &str, skip_gaps: bool) -> String {

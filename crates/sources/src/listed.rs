@@ -211,7 +211,7 @@ pub async fn check_listing(
     let datasets = datasets(&files);
     let placed = files.iter().filter(|it| it.input.file.rows > 0 || it.is_like(&datasets, columns));
     let placed = placed.collect_vec();
-    let witnesses = placed.iter().map(|it| Witness::of(it, flags)).collect_vec();
+    let witnesses = placed.iter().map(|it| Witness::of(it)).collect_vec();
     let withdrawn = vouching::withdrawn(&witnesses);
     if !flags.vouch {
         let empty = placed.iter().filter(|file| file.input.file.rows == 0);

@@ -83,7 +83,7 @@ pub fn plan(
                 uncounted.extend(added.map(|_| (bundle.blocks(), stamp)));
                 continue;
             }
-            let (was_uncounted, mut old) = (old == Some(None), old.flatten());
+            let mut old = old.flatten();
             if let Some((old, blocks)) =
                 old.as_mut().zip(retracted).filter(|_| cut.contains(bundle))
             {
@@ -93,7 +93,6 @@ pub fn plan(
             let rows: BlockCounts = kept.chain(&added).sum();
             let carried = match &old {
                 Some(old) => carried(bundle, old, &rows, replaces),
-                None if replaces && was_uncounted => where_rows(bundle.blocks().into()),
                 None => Vouching::default(),
             };
             let carried = carried.within(&BlockSet::from(bundle.blocks()).difference(&withdrawn));
@@ -128,22 +127,16 @@ pub fn plan(
 
 /// What vouched for a bundle says nothing of the export that has given it other `rows` since.
 ///
-/// One that `replaces` it vouches for the rows that it has changed, if it has taken any away. It keeps
-/// no word that a block is empty.
+/// One that `replaces` it keeps no word that a block is empty.
 fn carried(bundle: BundleId, old: &Census, rows: &BlockCounts, replaces: bool) -> Vouching {
-    let mut counts = (bundle.first_block()..).zip(zip(old.rows.unpack(), rows.unpack()));
-    let changed = BlockSet::of_blocks(counts.clone().filter(|(_, (a, b))| a != b).map(|it| it.0));
+    let counts = (bundle.first_block()..).zip(zip(old.rows.unpack(), rows.unpack()));
+    let changed = BlockSet::of_blocks(counts.filter(|(_, (a, b))| a != b).map(|it| it.0));
     let changed = BlockSet::from_iter(changed.hull());
     let kept = old.vouching.within(&BlockSet::from(bundle.blocks()).difference(&changed));
     if !replaces {
         return kept;
     }
-    let meant = if counts.any(|(_, (was, now))| now < was) { changed } else { BlockSet::default() };
-    where_rows(kept.whole.union(&kept.where_rows).union(&meant))
-}
-
-fn where_rows(blocks: BlockSet) -> Vouching {
-    Vouching { where_rows: blocks, ..Vouching::default() }
+    Vouching { where_rows: kept.whole.union(&kept.where_rows), ..Vouching::default() }
 }
 
 pub(super) fn census(

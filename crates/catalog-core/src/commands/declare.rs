@@ -1,19 +1,17 @@
 //! Records what a user says of an import. Like an import, that is an edit which `restore` undoes.
 
 mod chain;
-
-use std::collections::BTreeMap;
+mod replaces;
 
 use rebundle_model::api::revisions::Collection;
 use rebundle_model::declarations::{Declarations, Declare};
 use rebundle_model::schema::SourceColumn;
-use rebundle_model::{Problem, TableId, TableName};
+use rebundle_model::{Problem, TableName};
 
 use crate::Result;
 use crate::commands::{decimals, restore};
 use crate::guards::revisions;
 use crate::state::records::{EditKind, Table, TableKind};
-use crate::state::store::Typed;
 use crate::state::txn::Txn;
 use crate::state::{keys, load};
 
@@ -41,7 +39,7 @@ pub(crate) fn declare(
     let mut after = before.clone();
     after.complete |= request.complete || request.replaces.is_some();
     if let Some(old) = &request.replaces {
-        after.replaces.extend(imports_named(txn, old, table.id)?);
+        after.replaces.extend(replaces::declare(txn, old, table.id)?);
     }
     for column in request.stamps.iter().chain(&request.decimal) {
         check_column(&table, columns, column)?;
@@ -63,27 +61,6 @@ pub(crate) fn declare(
 pub(super) fn undo(txn: &mut Txn, table: Table, before: &Declarations) -> Result<Table> {
     txn.put(keys::declarations(table.id), before);
     Ok(decimals::undo(txn, table, before))
-}
-
-/// The imports that have or had this name, but for the one that takes their place.
-fn imports_named(
-    txn: &Txn,
-    name: &TableName,
-    new: TableId,
-) -> Result<BTreeMap<TableId, TableName>> {
-    let edits = txn.all(keys::edits(name))?.into_iter();
-    let imported =
-        edits.filter(|it| matches!(it.kind, EditKind::FirstImport | EditKind::Imported { .. }));
-    let retained = load::every_table(txn)?.into_iter();
-    let retained =
-        retained.filter(|it| it.name == *name && matches!(it.kind, TableKind::Imported(_)));
-    let ids = imported.map(|it| it.table).chain(retained.map(|it| it.id));
-    let found: BTreeMap<_, _> = ids.filter(|id| *id != new).map(|id| (id, name.clone())).collect();
-    if found.is_empty() {
-        return Err(Problem::not_found(format!("no other import has had the name `{name}`"))
-            .hint("give `--replaces` the name of the import that tables were made from"));
-    }
-    Ok(found)
 }
 
 fn check_column(table: &Table, columns: &[SourceColumn], name: &str) -> Result<()> {

@@ -9,6 +9,7 @@ use rebundle_model::TableId;
 use rebundle_model::table::TableVersion;
 
 use crate::commands::{collect, repair, uploads};
+use crate::state::imports::ColumnNames;
 use crate::state::keys;
 use crate::state::records::{Area, Content, Step, StepKind, Table, TableKind};
 use crate::state::store::Typed;
@@ -108,6 +109,7 @@ fn purge(txn: &mut Txn, mut table: Table) -> Result<Answer> {
     let now = txn.now;
     txn.put(keys::purged(table.id), &now);
     succession::keep(txn, &table)?;
+    ColumnNames::keep(txn, &table);
     collect::schedule(txn, Area::Table(table.id));
     let end = TableVersion(table.version.0 + 1);
     let versions = end.0 - table.oldest.0;

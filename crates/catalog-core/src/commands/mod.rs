@@ -16,7 +16,6 @@ pub mod expire;
 pub mod faults;
 pub mod hash_keys;
 pub mod late_counts;
-pub mod likeness;
 pub mod pending_censuses;
 pub mod recheck;
 pub mod remake;

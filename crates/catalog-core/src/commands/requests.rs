@@ -16,7 +16,6 @@ use crate::commands::block_hashes::NewHashes;
 use crate::commands::censuses::{NewCensus, Stamps};
 use crate::commands::hash_keys::HashRecord;
 use crate::commands::late_counts::Counted;
-use crate::commands::likeness::Verdicts;
 use crate::state::censuses::CensusId;
 use crate::state::records::{Offer, Sweep};
 
@@ -54,7 +53,6 @@ pub enum Command {
     /// Stores censuses that a version of this import is about to name.
     RecordCensuses(TableId, Vec<NewCensus>),
     RecordHashes(NewHashes),
-    RecordLikeness(Verdicts),
     RecordHashKeys(HashRecord),
     /// Some bundles that were imported without censuses have them now.
     Counted(Counted),

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rebundle_model::api::runs::Redo;
 use rebundle_model::catalog_link::{Call, CallAnswer, Open, OpenKind, Opened, RequestId};
+use rebundle_model::chains::Clearance;
 use rebundle_model::flow::Flow;
 use rebundle_model::schema::Column;
 use rebundle_model::table::{TablePin, TableVersion};
@@ -22,7 +23,7 @@ use crate::lineage::ends::unread;
 use crate::lineage::whole::unwritten::versions::left_behind;
 use crate::lineage::whole::{self, unwritten};
 use crate::lineage::{
-    arms, asks, coverage, givers, ingredients, inputs, picks, provenance, retracted,
+    arms, asks, bases, coverage, ingredients, inputs, picks, provenance, retracted,
 };
 use crate::state::marks::Input;
 use crate::state::records::{
@@ -124,8 +125,6 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
             whole: whole_pins,
             columns,
             flow,
-            columns_read,
-            form,
             left_null,
             block_column,
             evolve_schema,
@@ -258,29 +257,18 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
             // A table without blocks has no source that is read by the bundle.
             let shown = if sources.is_empty() { &every_bundle() } else { &request.bundles };
             whole::add_imports(txn, whole_pins, shown, &mut behind.whole)?;
-            whole::add_spanned(txn, whole_pins, &mut behind)?;
-            behind.add_own_columns(sources.iter().chain(whole_pins).map(|it| it.id), columns_read);
-            behind.allows_other_chain = clearance.is_none();
+            whole::add_spanned(txn, whole_pins.iter().map(|it| (it.id, it.version)), &mut behind)?;
+            behind.chains = Clearance::changes(clearance.as_ref());
             whole::add_sizes(txn, whole_pins, &mut behind.sizes)?;
-            let versions = whole_pins.iter().map(|it| (it.id, it.version));
-            let apart = Flow::apart(flow.as_deref().filter(|_| sources.is_empty()), whole_pins);
-            behind.whole_blends.extend(whole::blends(txn, versions, &apart, &request.digest)?);
-            erasure::refuse_to_open(txn, &table, request, &behind)?;
+            erasure::open(txn, &table, (request, &recipe, &holes), &mut behind)?;
             let (planned, has_blocks) = (flow.as_deref(), !sources.is_empty());
             let flow = Flow::or_unknown(planned.filter(|_| has_blocks), columns, sources.len());
-            behind.roles = match planned.filter(|_| !has_blocks) {
-                Some(flow) => whole::roles(txn, whole_pins, flow, &request.bundles)?,
-                None => provenance::roles(txn, &read, &flow, block_column, &request.bundles)?,
-            };
-            retracted::record_growth(txn, [sources, whole_pins], planned, &mut behind)?;
-            behind.roles = behind.roles.signed(form.as_deref());
-            let (digest, bundles) = (&request.digest, &request.bundles);
-            let run =
-                givers::Planned { sources: &read, target: &table, flow: &flow, digest, bundles };
-            givers::record(txn, &run, &mut behind)?;
-            if let Some(cleared) = clearance {
+            behind.only_grows = retracted::only_grows(txn, [sources, whole_pins], planned)?;
+            let bundles = &request.bundles;
+            let run = bases::Planned { sources: &read, target: &table, flow: &flow, bundles };
+            bases::record(txn, &run, &mut behind)?;
+            if let Some(cleared) = clearance.as_ref().filter(|it| !it.changes.is_allowed) {
                 chains::refuse_if_outdated(txn, cleared, &table, &behind, &request.bundles)?;
-                behind.supplanted.extend(chains::supplanted(cleared, &recipe.inputs));
             }
             txn.put(keys::provenance(&request.run), &behind);
             ingredients::record(txn, request, &recipe)?;
@@ -352,7 +340,7 @@ pub(crate) fn record(
     rolls_back: Option<(RunId, RunSeq)>,
 ) -> Run {
     let cleared_in = match &request.kind {
-        OpenKind::Function { clearance: Some(cleared), .. } => {
+        OpenKind::Function { clearance: Some(cleared), .. } if !cleared.changes.is_allowed => {
             let seen = cleared.target.filter(|it| it.0 == opened.table);
             Some(seen.map(|it| it.1).unwrap_or_default())
         }

@@ -126,16 +126,14 @@ impl Suspects {
         sightings: &mut impl Iterator<Item = Sighting>,
     ) -> Verdict {
         match sightings.next() {
-            Some(Sighting::Compared(Difference::Found { fewer_rows, lost, column })) => {
-                comparison.reason(&fewer_rows, lost, column).map_or(Verdict::Sound, Verdict::Short)
+            Some(Sighting::Compared(Difference::Found { fewer_rows, lost, .. })) => {
+                comparison.reason(&fewer_rows, lost).map_or(Verdict::Sound, Verdict::Short)
             }
             Some(Sighting::Compared(Difference::Unreadable(key))) => {
                 if !self.has_missed(now, &key, Miss::Uncompared, MISSING_FOR) {
                     Verdict::Suspect
                 } else if !comparison.sides.held.has(&key) {
                     Verdict::Bad(format!("file {key} cannot be read"))
-                } else if comparison.is_replay {
-                    Verdict::Sound
                 } else {
                     Verdict::Short(comparison.unreadable(&key))
                 }

@@ -86,21 +86,14 @@ fn count_rows(
             found += lost_in(&same)?;
         } else {
             // One new row of what is read whole can take any other, as a null does from `NOT IN`.
-            let subtracted = stamps(&new.spanned)
-                .filter(|it| new.subtracted.contains(&it.0) || new.roles.may_subtract(it.0));
-            let may_be_taken = has_new_rows(records, &old.spanned, subtracted)?;
-            // Otherwise each retracted row may have been the only one behind one of the table's.
-            let share = |input: Input, rows: u64| {
-                input.share_of(rows).max(if may_be_taken { 0 } else { input.retracted.min(rows) })
-            };
             let (mut by_bundle, mut by_whole) = (0, 0);
             for bundle in own.intersection(&same).iter() {
                 let (input, rows) = of_bundle(bundle)?;
-                by_bundle += share(input, rows);
+                by_bundle += input.share_of(rows);
             }
             for import in stamps(&old.spanned).filter(|_| !is_local) {
                 let input = Input::count(records, once(import), &summaries::every_bundle())?;
-                by_whole += share(input, held_in(&same)?);
+                by_whole += input.share_of(held_in(&same)?);
             }
             found += lost_in(&same)?.min(by_bundle.max(by_whole));
         }
@@ -116,30 +109,23 @@ fn count_rows(
     Ok(found)
 }
 
-/// Records what new input can take from the rows of a run with this `flow`.
-pub(crate) fn record_growth(
+/// Whether new input can take none of the rows of a run with this `flow`, here or in any of these `tables`.
+pub(crate) fn only_grows(
     records: &dyn Records,
     tables: [&[TablePin]; 2],
     flow: Option<&Flow>,
-    run: &mut Provenance,
-) -> Result<()> {
-    run.only_grows = flow.is_some_and(|it| it.only_grows);
+) -> Result<bool> {
+    let mut only_grows = flow.is_some_and(|it| it.only_grows);
     for pin in tables.into_iter().flatten() {
-        let is_subtracted = flow.is_some_and(|it| it.subtracted.contains(&pin.name.to_string()));
         let table = coverage::retained(records, pin.id, pin.version)?;
-        if matches!(table.kind, TableKind::Imported(_)) {
-            run.subtracted.extend(is_subtracted.then_some(pin.id));
-            continue;
-        }
-        let held = summaries::at(records, &table, pin.version, &summaries::every_bundle())?;
-        for (maker, _) in summaries::by_maker(&held) {
-            let behind = Provenance::of_run(records, maker)?;
-            let imports = behind.imports().chain(behind.spanned.iter()).filter(|_| is_subtracted);
-            run.subtracted.extend(imports.map(|it| it.0).chain(behind.subtracted.clone()));
-            run.only_grows &= behind.only_grows;
+        if matches!(table.kind, TableKind::Target(_)) {
+            let held = summaries::at(records, &table, pin.version, &summaries::every_bundle())?;
+            for maker in summaries::by_maker(&held).into_keys() {
+                only_grows &= Provenance::of_run(records, maker)?.only_grows;
+            }
         }
     }
-    Ok(())
+    Ok(only_grows)
 }
 
 fn stamps(imports: &Imports) -> impl Iterator<Item = (TableId, &Stamps)> {

@@ -1,21 +1,18 @@
 //! The tables that a run reads whole. Each of its bundles rests on all of their rows.
 //!
-//! They give a run no blocks, so the rules on gaps pass them over, and erasure has a rule of its own.
+//! They give a run no blocks, so the rules on gaps pass them over.
 
 pub mod unwritten;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use itertools::Itertools;
-use rebundle_model::flow::Flow;
-use rebundle_model::table::{NO_BLOCK_COLUMN, TablePin, TableVersion};
+use rebundle_model::table::{TablePin, TableVersion};
 use rebundle_model::{BundleId, BundleSet, TableId};
 
 use crate::lineage::{coverage, inputs, provenance};
 use crate::state::marks::Input;
-use crate::state::provenance::{Blend, Imports, Provenance, Size};
+use crate::state::provenance::{Imports, Provenance, Size};
 use crate::state::records::TableKind;
-use crate::state::roles::Roles;
 use crate::state::store::Typed;
 use crate::state::{keys, listings, summaries};
 use crate::{Records, Result};
@@ -48,18 +45,14 @@ pub(crate) fn add_imports(
 /// Adds to a `run`'s provenance all bundles of the imports behind these tables.
 pub(crate) fn add_spanned(
     records: &dyn Records,
-    pins: &[TablePin],
+    pins: impl IntoIterator<Item = (TableId, TableVersion)>,
     run: &mut Provenance,
 ) -> Result<()> {
     let all = summaries::every_bundle();
     for pin in pins {
-        let behind = provenance::of_run(records, &[(pin.id, pin.version)], pin.id, &all)?;
+        let behind = provenance::of_table(records, pin, &all)?;
         run.spanned.extend(&behind.kept, &all);
         run.spanned.extend(&behind.spanned, &all);
-        behind.columns_read.iter().for_each(|(id, it)| run.add_columns(*id, it.as_ref()));
-        for (id, is_joined) in behind.joined_between {
-            *run.joined_between.entry(id).or_insert(true) &= is_joined;
-        }
     }
     Ok(())
 }
@@ -80,46 +73,6 @@ pub(crate) fn add_sizes(
         sizes.insert(pin.id, Size { name: pin.name.clone(), rows, is_lookup });
     }
     Ok(())
-}
-
-/// Of the `bundles` of a table without blocks, whose `flow` is of the first of these `pins`.
-pub(crate) fn roles(
-    records: &dyn Records,
-    pins: &[TablePin],
-    flow: &Flow,
-    bundles: &BundleSet,
-) -> Result<Roles> {
-    let read = pins.iter().map(|it| (it.id, it.version)).collect_vec();
-    let all = summaries::every_bundle();
-    Ok(provenance::roles(records, &read, flow, NO_BLOCK_COLUMN, &all)?.pooled(bundles))
-}
-
-/// Those behind these `tables`, and those of the function with this `digest`, which reads them whole.
-/// It blends no two whose rows stay `apart`.
-pub(crate) fn blends(
-    records: &dyn Records,
-    tables: impl IntoIterator<Item = (TableId, TableVersion)>,
-    apart: &[[TableId; 2]],
-    digest: &str,
-) -> Result<BTreeSet<Blend>> {
-    let (mut all, mut sides) = (BTreeSet::new(), Vec::new());
-    for pin in tables {
-        let behind = provenance::of_run(records, &[pin], pin.0, &summaries::every_bundle())?;
-        let imports = behind.imports().chain(behind.spanned.iter()).map(|it| it.0);
-        sides.push((pin.0, BTreeSet::from_iter(imports)));
-        all.extend(behind.whole_blends);
-    }
-    let is_apart = |pair: &[BTreeSet<TableId>]| {
-        let [a, b] =
-            [0, 1].map(|at| sides.iter().filter(move |it| it.1 == pair[at]).map(|it| it.0));
-        a.cartesian_product(b).all(|(a, b)| apart.contains(&[a, b]) || apart.contains(&[b, a]))
-    };
-    let pairs =
-        sides.iter().map(|it| it.1.clone()).filter(|it| !it.is_empty()).unique().combinations(2);
-    all.extend(
-        pairs.filter(|it| !is_apart(it)).map(|sides| Blend { digest: digest.into(), sides }),
-    );
-    Ok(all)
 }
 
 /// What a replay reads in the place of a table that was read whole, under the name that it had. If

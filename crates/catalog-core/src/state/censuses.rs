@@ -10,7 +10,7 @@ use derive_more::{From, Into};
 use rangemap::RangeMap;
 use rebundle_model::census::Census;
 use rebundle_model::table::TableVersion;
-use rebundle_model::{BlockRange, BundleId, BundleSet, TableId, UnixMillis};
+use rebundle_model::{BlockRange, BlockSet, BundleId, BundleSet, TableId, UnixMillis};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -36,18 +36,17 @@ pub enum Trust {
     /// There was no census when this was recorded. There may never be one.
     Uncounted,
     Unsure,
+    /// Before format 8, also where files' names vouched for it.
     Sure,
+    /// It is [complete](Census::is_complete).
     Vouched,
 }
 
 impl Trust {
     pub fn of(bundle: BundleId, census: &Census) -> Self {
-        let mut blocks = (bundle.first_block()..).zip(census.rows.unpack());
         if !census.unsure.is_empty() {
             Self::Unsure
-        } else if census.narrow.is_empty()
-            && blocks.all(|(block, rows)| census.vouching.covers_without_names(block, rows))
-        {
+        } else if census.is_complete(bundle, &BlockSet::default()) {
             Self::Vouched
         } else {
             Self::Sure

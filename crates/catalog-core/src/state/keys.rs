@@ -11,7 +11,6 @@ use rebundle_model::declarations::Declarations;
 use rebundle_model::digest::DigestKey;
 use rebundle_model::hash_keys::{HashColumn, HashFact, IndexPart};
 use rebundle_model::layout::Digest;
-use rebundle_model::likeness::Likeness;
 use rebundle_model::refresh::Choice;
 use rebundle_model::row_sums::BlockSums;
 use rebundle_model::table::TableVersion;
@@ -22,6 +21,7 @@ use rebundle_model::{
 use crate::state::censuses::{CensusId, PendingCensus, StampsRecord, Uncounted};
 use crate::state::chains::ChainIndex;
 use crate::state::doubts::Doubts;
+use crate::state::imports::{ColumnNames, Replacers};
 use crate::state::ingredients::Ingredients;
 use crate::state::listings::{Page, PageRef, PageUse};
 use crate::state::marks::MarksRecord;
@@ -166,6 +166,25 @@ pub fn successor(table: TableId) -> Key<Successor> {
     key(format!("successor/{table}"))
 }
 
+pub fn successors() -> Keys<Successor> {
+    under("successor")
+}
+
+/// The table that a [`successor`] key is of.
+pub fn purged_table(key: &str) -> TableId {
+    TableId(key.trim_start_matches("successor/").parse().expect("the key ends with an ID"))
+}
+
+/// Of a purged import.
+pub fn column_names(import: TableId) -> Key<ColumnNames> {
+    key(format!("column_names/{import}"))
+}
+
+/// Outside [`contents`], so that it is not purged.
+pub fn replacers(import: TableId) -> Key<Replacers> {
+    key(format!("replacers/{import}"))
+}
+
 /// The key from which a purge goes on. A scan from the start would pass all that it has deleted.
 pub fn purge_cursor(table: TableId) -> Key<String> {
     key(format!("purging/{table}"))
@@ -243,11 +262,6 @@ pub fn censuses(import: TableId, id: CensusId) -> Keys<Census> {
 
 pub fn all_block_hashes(import: TableId, id: CensusId) -> Keys<BundleChains> {
     under(&format!("hashes/{import}/{:x}", id.0))
-}
-
-/// By the ID of a move from one import to another.
-pub fn likeness(id: u128) -> Key<Likeness> {
-    key(format!("likeness/{id:032x}"))
 }
 
 pub fn pending_census(id: CensusId) -> Key<PendingCensus> {

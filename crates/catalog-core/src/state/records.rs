@@ -14,7 +14,6 @@ use rebundle_model::chains::BundleChains;
 use rebundle_model::declarations::Declarations;
 use rebundle_model::digest::DigestKey;
 use rebundle_model::hash_keys::{HashFact, IndexPart};
-use rebundle_model::likeness::Likeness;
 use rebundle_model::refresh::Choice;
 use rebundle_model::row_sums::BlockSums;
 use rebundle_model::{BundleSet, RunId, RunSeq, TableId, UnixMillis, stored_records};
@@ -22,6 +21,7 @@ use rebundle_model::{BundleSet, RunId, RunSeq, TableId, UnixMillis, stored_recor
 use crate::state::censuses::{PendingCensus, StampsRecord, Uncounted};
 use crate::state::chains::ChainIndex;
 use crate::state::doubts::Doubts;
+use crate::state::imports::{ColumnNames, Replacers};
 use crate::state::ingredients::Ingredients;
 use crate::state::listings::{Page, PageRef, PageUse};
 use crate::state::marks::MarksRecord;
@@ -51,6 +51,7 @@ stored_records![
     Census,
     ChainIndex,
     Choice,
+    ColumnNames,
     Declarations,
     DigestKey,
     FaultsRecord,
@@ -70,12 +71,12 @@ stored_records![
     PageRef,
     PageUse,
     PendingCensus,
-    Likeness,
     Progress,
     Provenance,
     RangeSummary,
     Refusal,
     Remake,
+    Replacers,
     Reserved,
     Retractions,
     Doubts,

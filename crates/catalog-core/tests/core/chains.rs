@@ -11,7 +11,9 @@ use rebundle_model::api::tables::Import;
 use rebundle_model::catalog_link::{Commit, JobAnswer, Open, OpenKind};
 use rebundle_model::census::{Reads, Recount, Vouching};
 use rebundle_model::chains::{BlockHashes, BundleChains, ChainCheck, ChainName, ChainQuestion};
+use rebundle_model::digest::RowDigest;
 use rebundle_model::job::{Manifest, Outcome};
+use rebundle_model::layout::Digest;
 use rebundle_model::schema::SourceColumn;
 use rebundle_model::state::Record;
 use rebundle_model::table::Listing;
@@ -81,9 +83,6 @@ impl Harness {
             reads,
             allow_other_chain: false,
             flow: None,
-            digest: None,
-            extends: Vec::new(),
-            replayed: Vec::new(),
         }
     }
 
@@ -110,7 +109,7 @@ impl Harness {
         let run = format!("run-{}", self.fresh().0.serial);
         let mut open = self.submit(&run, into, bundles, columns(), sources);
         let OpenKind::Function { clearance, .. } = &mut open.kind else { panic!() };
-        *clearance = checked.clearance;
+        *clearance = Some(checked.clearance);
         open
     }
 
@@ -120,7 +119,9 @@ impl Harness {
         self.try_open(&open).unwrap();
         for bundle in bundles {
             let job = format!("{}.{}.0", open.run, bundle * 1000);
-            let manifest = Manifest::Files(vec![self.upload(&job, 1, 5)]);
+            // Every run makes the same rows, so that none has to be compared.
+            let digest = RowDigest::of_unordered(5, Digest(1));
+            let manifest = Manifest::Digested { files: vec![self.upload(&job, 1, 5)], digest };
             let answer = self.commit(&Commit { job: id(&job), manifest });
             assert!(matches!(answer, JobAnswer::Recorded(Outcome::Committed { .. })), "{answer:?}");
         }
@@ -163,7 +164,7 @@ fn sparse_inputs_are_judged_by_the_few_blocks_that_they_share() {
     catalog.put_chain("d", 0..3, |it| if it == 1500 { MAIN(it) } else { 0 });
     assert_eq!(catalog.forks(&["a", "b", "c", "d"], 0..3), ["2500:2501"]);
     catalog.make_from(&["a"], "t", 0..3);
-    assert!(catalog.chain_refusal(&["c"], "t", 2..3).contains("blocks 2000:3000 to `c`"));
+    assert!(catalog.chain_refusal(&["c"], "t", 2..3).contains("blocks 2000:3000, and `c`"));
     catalog.make_from(&["d"], "t", 0..3);
 }
 
@@ -180,7 +181,7 @@ fn hashes_outlast_their_import_and_the_tables_between() {
     assert_eq!(catalog.forks(&["t", "reorged"], 0..3), ["2000:3000"]);
     assert_eq!(
         catalog.chain_refusal(&["other"], "t", 1..3),
-        "`t` (made from `main`) would lose its rows of blocks 1000:3000 to `other`, which is of \
+        "`t` would lose the chain of `main` in blocks 1000:3000, and `other` is of \
          another chain: their block hashes differ"
     );
 }
@@ -201,15 +202,16 @@ fn another_chain_may_fill_other_bundles_or_be_joined_by_an_update() {
     let mut catalog = imported();
     catalog.make_from(&["main"], "t", 0..3);
     catalog.make_from(&["t", "other"], "t", 0..3);
-    assert!(catalog.chain_refusal(&["other"], "t", 0..3).contains("made from `main`"));
-    catalog.make_from(&["main"], "t", 0..3);
+    assert!(catalog.chain_refusal(&["other"], "t", 0..3).contains("the chain of `main`"));
+    assert!(catalog.chain_refusal(&["main"], "t", 0..3).contains("the chain of `other`"));
 
+    catalog.make_from(&["main"], "u", 0..3);
     catalog.make_from(&["main"], "mixed", 0..2);
     catalog.make_from(&["other"], "mixed", 2..3);
-    let ([mixed, t], memo) = (["mixed", "t"].map(|it| catalog.table(it)), Memo::default());
-    let refusal = Check::new(&catalog.state, &memo).publish(&mixed, &t).unwrap_err();
+    let ([mixed, t], memo) = (["mixed", "u"].map(|it| catalog.table(it)), Memo::default());
+    let refusal = Check::new(&catalog.state, &memo).publish(&mixed, &t, false).unwrap_err();
     assert!(
-        refusal.message.contains("blocks 2000:3000 to `mixed` (made from `other`)"),
+        refusal.message.contains("blocks 2000:3000, and `mixed` (made from `other`)"),
         "{refusal}"
     );
 }
@@ -279,25 +281,6 @@ fn only_the_first_meeting_of_two_imports_reads_all_hashes_and_a_rerun_reads_none
         records.1.take()
     });
     assert_eq!(reads, [0, 2000, 0, 0]);
-}
-
-#[test]
-fn a_table_of_two_chains_from_before_an_upgrade_is_made_again_only_by_its_function() {
-    let mut catalog = imported();
-    catalog.make_from(&["main", "other"], "t", 0..2);
-    let mut records = catalog.state.records.iter_mut();
-    let (key, stored) = records.find(|it| it.0.starts_with("provenance/")).unwrap();
-    let mut older: serde_json::Map<_, _> = serde_json::from_slice(stored).unwrap();
-    older.retain(|field, _| !["givers", "bases", "blends"].contains(&field.as_str()));
-    *stored = serde_json::to_vec(&older).unwrap();
-    let own = key.replace("provenance/", "digest of ");
-    let check = |digest: &str| {
-        let question = catalog.question(&["main", "other"], 0..2);
-        let question = ChainQuestion { digest: Some(digest.into()), ..question };
-        Check::new(&catalog.state, &Memo::default()).submit(&question, Some(&catalog.table("t")))
-    };
-    check(&own).unwrap();
-    assert!(check("edited").unwrap_err().message.contains("whose rows it returns"));
 }
 
 #[test]

@@ -315,8 +315,6 @@ impl Harness {
                 clearance: None,
                 ends: Default::default(),
                 flow: None,
-                columns_read: Default::default(),
-                form: None,
                 sources: sources.iter().map(|source| self.table(source).pin()).collect(),
                 whole: Vec::new(),
                 columns: output,

@@ -147,8 +147,6 @@ impl Cluster {
                 clearance: None,
                 ends: Default::default(),
                 flow: None,
-                columns_read: Default::default(),
-                form: None,
                 sources: Vec::new(),
                 whole: Vec::new(),
                 columns: vec![Column::new("block_number", ColumnType::Long)],

@@ -17,7 +17,7 @@ use rebundle_model::api::repair::Repair;
 use rebundle_model::api::reservations::Withdrawal;
 use rebundle_model::api::tables::Written;
 use rebundle_model::api::undo::{Fate, fates_path};
-use rebundle_model::census::{Forecast, ShortfallQuestion};
+use rebundle_model::census::{Forecast, ForecastQuestion};
 use rebundle_model::chains::{ChainCheck, ChainQuestion};
 use rebundle_model::connection::Secret;
 
@@ -30,7 +30,7 @@ use url::Url;
 
 use super::peer::{PROBE_DEADLINE, Peer, bearer, only};
 use crate::Settings;
-use crate::link::{CHAINS_PATH, LISTINGS_PATH, REPAIRS_PATH, RESUMES_PATH, SHORTFALLS_PATH};
+use crate::link::{CHAINS_PATH, FORECASTS_PATH, LISTINGS_PATH, REPAIRS_PATH, RESUMES_PATH};
 
 const CALL_DEADLINE: Duration = Duration::from_secs(30);
 /// For half a million files, behind other large answers.
@@ -94,14 +94,14 @@ impl Catalogs {
         answer.map_err(|problem| outdated_if_gone(table, problem))
     }
 
-    /// The blocks in which a run could erase the table's rows. Two exports may be read for that.
-    pub async fn shortfalls(
+    /// The bundles whose rows a run must prove that it keeps. Refused if it could erase some.
+    pub async fn forecast(
         &self,
         table: &TableName,
-        question: &ShortfallQuestion,
+        question: &ForecastQuestion,
         token: &Secret,
     ) -> Result<Forecast, Problem> {
-        let path = format!("{SHORTFALLS_PATH}/{table}");
+        let path = format!("{FORECASTS_PATH}/{table}");
         let answer = self.ask_about_hashes(&path, question, token).await;
         answer.map_err(|problem| outdated_if_gone(table, problem))
     }

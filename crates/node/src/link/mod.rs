@@ -27,7 +27,7 @@ pub const INSPECTIONS_PATH: &str = "/link/v1/inspections";
 /// Where the scheduler asks the catalog for a list of files, which may be too large for a link.
 pub const LISTINGS_PATH: &str = "/link/v1/listings";
 /// With a target's name, and the versions of a run's sources as the body: where it could lose rows.
-pub const SHORTFALLS_PATH: &str = "/link/v1/shortfalls";
+pub const FORECASTS_PATH: &str = "/link/v1/forecasts";
 /// Likewise, whether its sources are on one fork, and of its target's chain.
 pub const CHAINS_PATH: &str = "/link/v1/chains";
 /// How far a run is to read each of its sources.

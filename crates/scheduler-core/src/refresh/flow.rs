@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::{Itertools, iproduct};
 use rebundle_model::flow::{Flow, Origin, Part};
-use rebundle_model::likeness::ColumnsRead;
 use rebundle_model::schema::Column;
 use rebundle_model::table::TablePin;
 
@@ -21,24 +20,6 @@ struct Traced {
 }
 
 impl PreparedPass {
-    /// Adds those of its updates to what its `first` step reads.
-    pub fn columns_read(&self, mut first: ColumnsRead) -> ColumnsRead {
-        let mut unknown = Vec::new();
-        for (update, spec) in self.updates.iter().zip_eq(&self.specs[1..]) {
-            let is_known = spec.sources.len() == update.sources.len();
-            for (at, source) in update.sources.iter().enumerate() {
-                let read = is_known.then(|| spec.columns_read.get(&spec.sources[at].id)).flatten();
-                for id in source.readable.versions.iter().map(|it| it.pin.id) {
-                    first.entry(id).or_default().extend(read.into_iter().flatten().cloned());
-                    unknown.extend(read.is_none().then_some(id));
-                }
-            }
-            unknown.extend(spec.whole.iter().map(|it| it.id));
-        }
-        first.retain(|id, _| !unknown.contains(id));
-        first
-    }
-
     /// From that of its `first` step, which reads so many of its `sources`. It is unknown but for its
     /// arms, its meetings and where its values come from.
     pub fn flow(&self, first: (&Flow, usize), columns: &[Column], sources: &[TablePin]) -> Flow {

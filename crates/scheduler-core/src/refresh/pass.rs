@@ -16,7 +16,7 @@ use rebundle_model::refresh::{Mandate, Pass, PassStep};
 use rebundle_model::replay::{PlannedStep, Readable, ReadableVersion, ReplayStep};
 use rebundle_model::schema::{Column, Columns};
 use rebundle_model::state::Record;
-use rebundle_model::table::{TablePin, TableVersion};
+use rebundle_model::table::TablePin;
 use rebundle_model::{BlockRange, BundleSet, Problem, RunId, TableId, UnixMillis};
 
 use crate::stored::{self, FunctionSpec};
@@ -126,14 +126,9 @@ impl PreparedPass {
         !self.updates.is_empty()
     }
 
-    /// Each of its runs, with the other tables that it reads. None unless it has updates.
-    pub fn replayed(&self) -> Vec<(RunId, Vec<(TableId, TableVersion)>)> {
-        let Pass { target, steps, .. } = &self.pass;
-        let of = |PassStep { run, tables, .. }: &PassStep| {
-            let others = tables.iter().filter(|it| it.id != target.id);
-            (run.clone(), others.map(|it| (it.id, it.version)).collect())
-        };
-        steps.iter().filter(|_| self.has_updates()).map(of).collect()
+    /// Those whose functions it applies.
+    pub fn runs(&self) -> Vec<RunId> {
+        self.pass.steps.iter().map(|it| it.run.clone()).collect()
     }
 
     /// Puts the planned versions in the place of the present ones.

@@ -3,7 +3,6 @@
 mod admission;
 mod calls;
 mod end;
-mod form;
 mod logs;
 mod recheck;
 mod review;

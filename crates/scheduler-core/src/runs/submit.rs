@@ -385,8 +385,6 @@ impl Scheduler {
                     whole: function.lineage().1,
                     columns: function.columns.clone(),
                     flow: function.flow.clone().map(Box::new),
-                    columns_read: function.columns_read.clone(),
-                    form: function.form(),
                     left_null: function.left_null.iter().map(|it| it.name.clone()).collect(),
                     redo: function.redo.clone().map(Into::into),
                     other_digests: function.other_digests.clone(),

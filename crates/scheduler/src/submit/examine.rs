@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 use itertools::Itertools;
 use rebundle_catalog_core::columns;
 use rebundle_model::api::runs::FunctionRun;
-use rebundle_model::census::Forecast;
+use rebundle_model::census::{Forecast, ForecastQuestion, Functions, Reads};
 use rebundle_model::chains::Clearance;
 use rebundle_model::ends::{Ends, EndsAnswer};
 use rebundle_model::flow::Flow;
@@ -205,25 +205,17 @@ impl Submitter {
             )
             .await?;
         }
-        let choose = |shortfalls: &[_], forks: &[_]| match is_whole_table {
+        let choose = |forks: &[_]| match is_whole_table {
             true => Ok(Chosen::whole_table()),
-            false => bundles::choose(request, &sources, &held, shortfalls, forks).map_err(|it| {
-                if pass.is_some() {
-                    bundles::advise_refresh(
-                        it,
-                        (pins, &reach.entire),
-                        (&held, &wanted),
-                        shortfalls,
-                        forks,
-                    )
-                } else {
-                    it
+            false => bundles::choose(request, &sources, &held, forks).map_err(|it| match pass {
+                Some(_) => {
+                    bundles::advise_refresh(it, (pins, &reach.entire), (&held, &wanted), forks)
                 }
+                None => it,
             }),
         };
-        // Shortfalls may leave fewer, but they depend on the function's plan.
-        let chosen =
-            choose(&[], &chains.forks).map_err(|it| ends::advise_chains(it, &without_chain))?;
+        // The forks of joins may leave fewer, but they depend on the function's plan.
+        let chosen = choose(&chains.forks).map_err(|it| ends::advise_chains(it, &without_chain))?;
         let read = read.as_ref().unwrap_or(&chosen.bundles);
         limits::check_leases(listings.iter().flat_map(|listing| &listing.files), read)?;
         let (mut whole, written) = (Vec::new(), chosen.bundles.intersection(&wanted));
@@ -266,27 +258,35 @@ impl Submitter {
         if let Some(pass) = pass.filter(|it| it.has_updates()) {
             let first = Flow::or_unknown(checked.flow.as_ref(), &checked.columns, own_sources);
             checked.flow = Some(pass.flow((&first, own_sources), &checked.columns, pins));
-            checked.extends.clear();
-            checked.columns_read = pass.columns_read(checked.columns_read);
         }
-        let flow = Flow::or_unknown(checked.flow.as_ref(), &checked.columns, pins.len());
-        let Forecast { shortfalls, watched, rows_move, .. } = self
-            .targets
-            .shortfalls(target, tables, wanted.clone(), (flow, checked.columns_read.clone()))
-            .await?;
         let guarded = async {
-            let mut chosen = choose(&shortfalls, &chains.forks)?;
-            if chains.depends_on_plan() {
+            if chains.may_join_forks {
                 let apart = Flow::apart(checked.flow.as_ref(), pins);
                 chains = self
                     .targets
                     .check_chains(request, tables, wanted.clone(), (Some((&checked, apart)), pass))
                     .await?;
-                chosen = choose(&shortfalls, &chains.forks)?;
             }
-            chains.overwrite.take().map_or(Ok(chosen), Err)
+            let chosen = choose(&chains.forks)?;
+            // A diff replaces nothing, and is how a user sees what a run would lose.
+            let Some(target) = target.filter(|_| !request.diff) else {
+                return Ok((chosen, Forecast::default()));
+            };
+            let sources = tables.0.iter().map(|it| (it.id, it.version)).collect();
+            let question = ForecastQuestion {
+                reads: Reads { sources, bundles: chosen.bundles.clone() },
+                whole: tables.1.into(),
+                flow: Flow::or_unknown(checked.flow.as_ref(), &checked.columns, pins.len()),
+                ends: ends.clone(),
+                functions: match pass {
+                    Some(pass) => Functions::Replayed(pass.runs()),
+                    None => Functions::Own(digest(request, &checked)),
+                },
+                chains: chains.clearance.changes.clone(),
+            };
+            Ok((chosen, self.targets.forecast(target, &question).await?))
         };
-        let chosen = match guarded.await {
+        let (chosen, Forecast { watched, rows_move, .. }) = match guarded.await {
             Err(refusal) if pass.is_none() => {
                 Err(self.unless_overtaken(refusal, request, &described).await)?
             }
@@ -312,7 +312,7 @@ impl Submitter {
         let removed = retracted.bundles().difference(&held.blocks.bundles());
         Ok(Examined {
             removed: if removes { removed } else { BundleSet::default() },
-            clearance: chains.clearance,
+            clearance: Some(chains.clearance),
             ends,
             described: Described { staging: staging.map(Box::new), ..described },
             listings,
@@ -401,7 +401,7 @@ impl Submitter {
 }
 
 /// A function's lock changes with its sources and the release, so it also has a hash without that.
-pub(super) fn digest(request: &FunctionRun, checked: &Checked) -> String {
+fn digest(request: &FunctionRun, checked: &Checked) -> String {
     let alone = hash(request, None);
     let PythonFacts { packages, query, listed_lock, .. } = &*checked.python;
     let pinned = packages.as_ref().map(|it| format!("{it}\n{}", query.as_deref().unwrap_or("")));

@@ -40,7 +40,7 @@ use rebundle_scheduler_core::bundles;
 use rebundle_scheduler_core::{CheckedRepair, Command, Submission, Submitted};
 
 pub use self::checker::Checker;
-use self::examine::{Examined, digest};
+use self::examine::Examined;
 pub use self::target::Targets;
 use crate::driver::{Core, stopping};
 use crate::listings::Listings;

@@ -2,14 +2,12 @@
 
 use rebundle_model::api::repair::Repair;
 use rebundle_model::api::runs::{FunctionRun, Submit};
-use rebundle_model::census::{Forecast, Reads, ShortfallQuestion};
+use rebundle_model::census::{Forecast, ForecastQuestion, Reads};
 use rebundle_model::chains::{ChainCheck, ChainQuestion};
 use rebundle_model::connection::Secret;
 use rebundle_model::ends::{EndsAnswer, EndsQuestion};
-use rebundle_model::flow::Flow;
 use rebundle_model::hash_keys::{HashQuestion, Repeats, SharedHashes};
 
-use rebundle_model::likeness::ColumnsRead;
 use rebundle_model::replay::ReplayPlan;
 use rebundle_model::slot_link::Checked;
 use rebundle_model::table::TablePin;
@@ -79,22 +77,12 @@ impl Targets {
         }
     }
 
-    pub async fn shortfalls(
+    pub async fn forecast(
         &self,
-        target: Option<&TablePin>,
-        (sources, whole): (&[TablePin], &[TablePin]),
-        bundles: BundleSet,
-        (flow, columns_read): (Flow, ColumnsRead),
+        target: &TablePin,
+        question: &ForecastQuestion,
     ) -> Result<Forecast, Problem> {
-        let Some(target) = target else { return Ok(Forecast::default()) };
-        let sources = sources.iter().map(|it| (it.id, it.version)).collect();
-        let question = ShortfallQuestion {
-            reads: Reads { sources, bundles },
-            whole: whole.into(),
-            flow,
-            columns_read,
-        };
-        self.catalogs.shortfalls(&target.name, &question, &self.token).await
+        self.catalogs.forecast(&target.name, question, &self.token).await
     }
 
     pub async fn check_chains(
@@ -107,9 +95,6 @@ impl Targets {
         let (checked, apart) = planned.unzip();
         let reads =
             Reads { sources: sources.iter().map(|it| (it.id, it.version)).collect(), bundles };
-        let is_extended =
-            |pin: &&TablePin| checked.is_some_and(|it| it.extends.contains(&pin.name));
-        let extends = sources.iter().filter(is_extended).map(|it| it.id).collect();
         // A Python function's flow shows only what its `SOURCE` picks.
         let is_planned = |it: &&Checked| {
             it.python.query.is_none() || pass.is_some_and(PreparedPass::has_updates)
@@ -119,16 +104,12 @@ impl Targets {
             .filter(is_planned)
             .and_then(|it| it.flow.clone())
             .filter(|_| !sources.is_empty());
-        let digest = checked.map(|it| super::digest(request, it));
         let question = ChainQuestion {
             reads,
             whole: whole.iter().map(|it| (it.id, it.version)).collect(),
             allow_other_chain: request.allow_other_chain,
             flow,
             apart,
-            digest,
-            extends,
-            replayed: pass.map(PreparedPass::replayed).unwrap_or_default(),
         };
         self.catalogs.check_chains(&request.into, &question, &self.token).await
     }

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 
 use itertools::Itertools;
 use rebundle_columnar::Input;
-use rebundle_model::api::tables::{Import, ImportFlags};
+use rebundle_model::api::tables::Import;
 use rebundle_model::census::{LateCount, RowCounts};
 use rebundle_model::connection::StoreAccess;
 use rebundle_model::schema::SourceColumn;
@@ -92,7 +92,7 @@ pub async fn late(access: &StoreAccess, import: &Import) -> anyhow::Result<LateC
     let column = block_column(&import.columns, &import.block_column);
     let with_rows = import.listing.files.iter().filter(|it| it.rows > 0).cloned();
     let files = inputs(access, with_rows)?.into_iter().map(File::kept).collect_vec();
-    let witness = |file| Witness { is_new: true, ..Witness::of(file, ImportFlags::default()) };
+    let witness = |file| Witness { is_new: true, ..Witness::of(file) };
     let vouching = vouching::of(files.iter().map(witness));
     let count = |File { name, input, .. }| {
         let (total, survey) = (total.clone(), survey.clone());

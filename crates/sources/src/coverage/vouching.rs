@@ -7,7 +7,6 @@
 //! missing, or end early, so none of their export's names vouches.
 
 use itertools::Itertools;
-use rebundle_model::api::tables::ImportFlags;
 use rebundle_model::census::Vouching;
 use rebundle_model::{BlockRange, BlockSet};
 
@@ -23,16 +22,16 @@ pub struct Witness<'a> {
     pub name: &'a str,
     /// From its lowest row to its highest.
     pub rows: Option<BlockRange>,
-    /// A manifest or a count of parts shows that its export lacks no file, or its importer says so.
+    /// A manifest or a count of parts shows that its export lacks no file.
     pub is_counted: bool,
     /// A file that is kept from the version before has had its say.
     pub is_new: bool,
 }
 
 impl<'a> Witness<'a> {
-    pub fn of(file: &'a File, flags: ImportFlags) -> Self {
+    pub fn of(file: &'a File) -> Self {
         let (listed, is_new) = (&file.input.file, file.schema.is_some());
-        let is_counted = listed.origin.is_counted || is_new && flags.allow_missing_shards;
+        let is_counted = listed.origin.is_counted;
         Self {
             name: &file.name,
             rows: (listed.rows > 0).then_some(listed.blocks),

@@ -122,12 +122,12 @@ pub async fn begin(
         decimals::narrow(&mut columns, &earlier.columns, (&files, &kept)).await?;
     }
     let (datasets, mut unplaced) = (datasets(files.iter().chain(&kept)), Vec::new());
-    let mut witnesses = kept.iter().chain(&files).map(|it| Witness::of(it, flags)).collect_vec();
+    let mut witnesses = kept.iter().chain(&files).map(Witness::of).collect_vec();
     for file in empty.iter().filter(|_| !is_lookup) {
         match names::parse(&file.name).filter(|_| file.is_like(&datasets, &columns)) {
             Some(named) => {
                 survey.add_empty(named);
-                witnesses.push(Witness::of(file, flags));
+                witnesses.push(Witness::of(file));
             }
             None => unplaced.push(file.name.clone()),
         }

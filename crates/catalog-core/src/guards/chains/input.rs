@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use itertools::Itertools;
-use rebundle_model::census::BlockCounts;
 use rebundle_model::chains::{BlockHashes, ChainName, InputName};
 use rebundle_model::table::TableVersion;
 use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BundleId, BundleSet, TableId, TableName};
@@ -13,20 +12,16 @@ use crate::lineage::chains::{self, Chain};
 use crate::state::censuses::{CensusId, Stamp, Stamps};
 use crate::state::chains::ChainIndex;
 use crate::state::keys;
-use crate::state::provenance::{Dataset, Imports};
+use crate::state::provenance::Imports;
 use crate::state::retractions::Retractions;
 use crate::state::store::Typed;
 use crate::{Records, Result};
-
-/// About 1 MB of censuses, for a busy chain.
-const COUNTED_BUNDLES: usize = 250;
 
 /// The rows that one import has of one chain, as some table read them.
 #[derive(Clone)]
 pub struct Input {
     pub name: InputName,
     pub import: TableId,
-    pub dataset: Option<Dataset>,
     pub chain: ChainName,
     /// As in a [`Chain`].
     pub label: ChainName,
@@ -47,9 +42,9 @@ pub struct Input {
 impl Input {
     /// It leaves out the `imports` that show no chain.
     pub fn all(records: &dyn Records, table: &TableName, imports: &Imports) -> Result<Vec<Self>> {
-        let each = imports.iter().map(|(import, name, dataset, stamps)| {
+        let each = imports.iter().map(|(import, name, _, stamps)| {
             let name = InputName { import: name.clone(), table: table.clone() };
-            Self::of_import(records, &name, import, dataset, stamps)
+            Self::of_import(records, &name, import, stamps)
         });
         each.flatten_ok().collect()
     }
@@ -58,7 +53,6 @@ impl Input {
         records: &dyn Records,
         name: &InputName,
         import: TableId,
-        dataset: Option<Dataset>,
         stamps: &Stamps,
     ) -> Result<Vec<Self>> {
         let censuses = stamps.iter().map(|it| it.1.census).unique_by(|it| it.0).collect_vec();
@@ -76,7 +70,6 @@ impl Input {
             Self {
                 name,
                 import,
-                dataset,
                 chain,
                 label,
                 is_only_chain,
@@ -128,7 +121,7 @@ impl Input {
     }
 
     fn with_stamps(&self, records: &dyn Records, stamps: &Stamps) -> Result<Option<Self>> {
-        let chains = Self::of_import(records, &self.name, self.import, self.dataset, stamps)?;
+        let chains = Self::of_import(records, &self.name, self.import, stamps)?;
         Ok(chains.into_iter().find(|it| it.chain == self.chain))
     }
 
@@ -144,29 +137,6 @@ impl Input {
     /// Whether they are one input, though perhaps of two versions.
     pub fn is(&self, other: &Self) -> bool {
         (self.import, &self.chain) == (other.import, &other.chain)
-    }
-
-    /// Whether they hold the same kind of rows, of any chains.
-    pub fn is_like(&self, other: &Self) -> bool {
-        self.import == other.import || self.dataset.is_some() && self.dataset == other.dataset
-    }
-
-    /// Whether they have the same rows in each block of a bundle, as two exports of one dataset do under
-    /// any columns. It looks among the first of `these`.
-    pub fn counts_like(
-        &self,
-        other: &Self,
-        records: &dyn Records,
-        these: &BundleSet,
-    ) -> Result<bool> {
-        let both = these.intersection(&self.with_rows).intersection(&other.with_rows);
-        let keys = both.iter().take(COUNTED_BUNDLES).flat_map(|bundle| {
-            [self, other].map(|it| {
-                keys::census(it.import, it.stamps.at(bundle).expect("it has rows").census, bundle)
-            })
-        });
-        let found = records.find_many(keys)?.into_iter().map(|it| it.unwrap_or_default().rows);
-        Ok(found.tuples().any(|(own, its)| own == its && own != BlockCounts::default()))
     }
 
     /// The bundles that both have read from the same files.
@@ -191,7 +161,7 @@ impl Input {
             let Some(last) = own.ranges().last() else { continue };
             let before = BlockRange { start: 0, end: last.end - BUNDLE_BLOCKS };
             let stamps = whole.overlapping(before).filter(|it| it.0.start < it.0.end).collect();
-            let chains = Self::of_import(records, &self.name, self.import, self.dataset, &stamps)?;
+            let chains = Self::of_import(records, &self.name, self.import, &stamps)?;
             found.extend(chains.into_iter().find(|it| it.chain == self.chain));
             left = left.difference(&own);
         }
@@ -245,8 +215,7 @@ impl Input {
             let whole = Stamps::load(records, self.import, TableVersion(version))?;
             if whole.shared_with(&self.stamps).intersects(these) {
                 let stamps = whole.iter().chain(self.stamps.iter()).collect();
-                let chains =
-                    Self::of_import(records, &self.name, self.import, self.dataset, &stamps)?;
+                let chains = Self::of_import(records, &self.name, self.import, &stamps)?;
                 return Ok(chains
                     .into_iter()
                     .find(|it| it.chain == self.chain)

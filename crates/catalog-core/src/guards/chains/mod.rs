@@ -6,7 +6,7 @@
 //! A submit and a publish compare hashes from a snapshot, beside the catalog's loop. An open only sees
 //! to it that its target has gained no input since.
 
-mod blends;
+mod changes;
 mod compare;
 mod continuity;
 mod doubts;
@@ -14,39 +14,33 @@ mod input;
 mod joins;
 mod mixed;
 mod orphans;
-mod overwrites;
 mod retracted;
-mod rows;
 mod spanned;
-mod succession;
 mod whole;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use rebundle_model::census::Reads;
-use rebundle_model::chains::{ChainCheck, ChainQuestion, Clearance, Evidence, Fork};
-use rebundle_model::flow::Flow;
+use rebundle_model::chains::{ChainChanges, ChainCheck, ChainQuestion, Clearance, Evidence, Fork};
 use rebundle_model::table::TableVersion;
-use rebundle_model::{BlockSet, BundleSet, Problem, RunId, TableId, TableName};
+use rebundle_model::{BlockSet, BundleSet, Problem, TableId, TableName};
 
 pub use self::compare::Memo;
 pub(crate) use self::compare::Tally;
 pub use self::continuity::refuse_broken_links;
 pub use self::doubts::{divergence, neighbours};
 use self::input::Input;
-use self::overwrites::Update;
 pub(crate) use self::retracted::Orphans;
 use self::retracted::Way;
-use self::whole::Whole;
-use crate::lineage::givers::{Givers, Planned};
+use self::whole::{Whole, at_risk};
+use crate::lineage::making::makers;
 use crate::lineage::{self, coverage, provenance};
-use crate::state::provenance::{Blend, Imports, Provenance};
-use crate::state::records::{Table, TableKind};
-use crate::state::retractions::Retractions;
+use crate::state::keys;
+use crate::state::provenance::{Imports, Provenance};
+use crate::state::records::Table;
 use crate::state::store::Typed;
-use crate::state::summaries::{self, every_bundle};
-use crate::state::{keys, marks};
+use crate::state::summaries::every_bundle;
 use crate::{Records, Result};
 
 /// Hashes that differ over this many blocks are no reorg, unless others agree.
@@ -70,8 +64,6 @@ struct Source {
     whole: Vec<Input>,
     /// Those again, also in the blocks that it does not have.
     spanned: Vec<Input>,
-    whole_blends: BTreeSet<Blend>,
-    supplanted: BTreeSet<TableId>,
 }
 
 fn inputs_of<'a>(sources: impl IntoIterator<Item = &'a Source>) -> Vec<Input> {
@@ -84,21 +76,13 @@ pub struct Check<'a> {
     memo: &'a Memo,
     /// A target's other bundles have the rows of the present fork, whichever they were made from.
     pub stale: fn(&dyn Records, &TableName) -> Result<BundleSet>,
-    /// The imports that it has met whose hashes may have yet to be read.
-    pub uncounted: BTreeSet<TableId>,
     /// The tables that it has read, each with that version.
     read: BTreeMap<TableName, (Table, TableVersion)>,
 }
 
 impl<'a> Check<'a> {
     pub fn new(records: &'a dyn Records, memo: &'a Memo) -> Self {
-        Self {
-            records,
-            memo,
-            stale: |_, _| Ok(every_bundle()),
-            uncounted: BTreeSet::new(),
-            read: BTreeMap::new(),
-        }
+        Self { records, memo, stale: |_, _| Ok(every_bundle()), read: BTreeMap::new() }
     }
 
     pub fn submit(
@@ -110,103 +94,46 @@ impl<'a> Check<'a> {
             reads: Reads { sources, bundles },
             whole,
             allow_other_chain,
-            flow,
-            digest,
-            extends,
-            replayed,
             apart,
+            ..
         } = question;
         whole.iter().try_for_each(|it| self.refuse_mixed_forks(*it))?;
         let mut clearance = Clearance::default();
-        let target = target.filter(|_| !allow_other_chain);
+        clearance.changes.is_allowed = *allow_other_chain;
         if sources.len() + whole.len() < 2 && target.is_none() {
-            let clearance = (!allow_other_chain).then_some(clearance);
             return Ok(ChainCheck { clearance, ..ChainCheck::default() });
         }
-        let pins = sources;
-        let sources: Vec<_> = pins.iter().map(|it| self.source(*it)).try_collect()?;
+        let sources: Vec<_> = sources.iter().map(|it| self.source(*it)).try_collect()?;
         let whole = self.read_whole(question, &sources)?;
-        let spanned =
-            sources.iter().flat_map(|it| &it.spanned).chain(&whole.spanned).cloned().collect_vec();
         let mut forks = self.forks(&sources, bundles)?;
         forks.retain(|it| !(it.is_presumed() && *allow_other_chain));
-        let of_joins = self.forks_of_joins(question, target)?;
+        let guarded = target.filter(|_| !allow_other_chain);
+        let of_joins = self.forks_of_joins(question, guarded)?;
         let may_join_forks = !of_joins.is_empty();
         forks.extend(of_joins.into_iter().filter(|_| apart.is_some()));
-        let refusal = |cause| {
-            Problem::conflict(cause).hint(
-                "write each chain `--into` a table of its own, or pass `--allow-other-chain` if \
-                 those rows are meant to be replaced",
-            )
-        };
         if let Some(target) = target {
+            let hint = "write each chain `--into` a table of its own, or pass `--allow-other-chain` if \
+                        those rows are meant to be replaced";
+            let (old, new) =
+                ((target, &at_risk(target, bundles)), (&sources[..], &whole.spanned[..]));
+            clearance.changes = self.changes(old, new, (*allow_other_chain, hint))?;
+        }
+        if let Some(target) = guarded {
             let gaps = BundleSet::covering(forks.iter().flat_map(|it| it.blocks.ranges()).copied());
-            let flow = Flow::or_unknown(flow.as_ref(), &[], pins.len());
-            let run = Planned {
-                sources: pins,
-                target,
-                flow: &flow,
-                digest: digest.as_deref().unwrap_or_default(),
-                bundles,
-            };
-            let new = Givers::of_run(self.records, &run)?;
-            clearance = self.replace(target, (&sources, &new), bundles, &gaps)?.map_err(refusal)?;
-            self.replace_whole(
-                target,
-                (&sources, &whole),
-                &bundles.difference(&gaps),
-                &mut clearance,
-            )?
-            .map_err(refusal)?;
+            let written = bundles.difference(&gaps);
+            let own = self.refuse_earlier_forks(target, &sources, [bundles, &written])?;
+            let of_whole = self.refuse_earlier_whole_forks(target, (&sources, &whole), &written)?;
+            clearance.censuses = own.into_iter().chain(of_whole).sorted().dedup().collect();
+            clearance.target = Some((target.id, target.version));
             for source in &sources {
-                self.refuse_retracted(target, (source, Way::ByBundle), &bundles.difference(&gaps))?;
+                self.refuse_retracted(target, (source, Way::ByBundle), &written)?;
             }
             for pin in &question.whole {
                 let source = self.source(*pin)?;
                 self.refuse_retracted(target, (&source, Way::Whole), bundles)?;
             }
-            if digest.is_some() && pins.iter().all(|it| it.0 != target.id) {
-                let same = self.replayed_alike(replayed)?;
-                self.refuse_other_blends(target, (&inputs_of(&sources), &new), &same, bundles)?;
-                // Otherwise its flow is of its bundled sources.
-                let apart =
-                    question.apart.as_deref().filter(|_| sources.is_empty()).unwrap_or_default();
-                let mut blends = lineage::whole::blends(
-                    self.records,
-                    question.whole.clone(),
-                    apart,
-                    run.digest,
-                )?;
-                blends.extend(sources.iter().flat_map(|it| it.whole_blends.clone()));
-                self.refuse_other_whole_blends(target, (&spanned, blends), bundles)?;
-            }
         }
-        let (mut overwrite, mut supplanted) = (None, Vec::new());
-        let is_judged = |(_, it): &(usize, &Source)| {
-            matches!(it.table.kind, TableKind::Target(_)) && !extends.contains(&it.table.id)
-        };
-        for (at, own) in sources.iter().enumerate().filter(is_judged).filter(|_| !allow_other_chain)
-        {
-            let read = sources.iter().enumerate().filter(|it| it.0 != at).collect();
-            let update = Update {
-                read,
-                whole: &whole.spanned,
-                intact: Vec::new(),
-                flow: flow.as_ref().map(|it| (it, at)),
-            };
-            if let Some(cause) = self.update(own, &update, bundles)? {
-                supplanted.push(own.table.id);
-                if target.is_some_and(|it| it.id == own.table.id) {
-                    overwrite = Some(refusal(cause));
-                }
-            }
-        }
-        let may_change_sides = target.is_some()
-            && (are_of_several_imports(&inputs_of(&sources)) || are_of_several_imports(&spanned));
-        clearance.supplanted = supplanted.into();
-        clearance.target = target.map(|it| (it.id, it.version));
-        let clearance = (!allow_other_chain).then_some(clearance);
-        Ok(ChainCheck { forks, clearance, overwrite, may_change_sides, may_join_forks })
+        Ok(ChainCheck { forks, clearance, may_join_forks })
     }
 
     /// Those that are gaps to a union too.
@@ -253,28 +180,22 @@ impl<'a> Check<'a> {
     }
 
     /// For a table that would take the place of the `old` one.
-    pub fn publish(&mut self, new: &Table, old: &Table) -> Result<()> {
-        let sources = [self.source((new.id, new.version))?];
-        let new = Givers::load(self.records, (new.id, new.version), &every_bundle())?;
-        let refusal = |cause| {
-            Problem::conflict(cause).hint(
-                "publish it `--as` another name, or pass `--allow-other-chain` if those rows are \
-                 meant to be replaced",
-            )
-        };
-        self.replace(old, (&sources, &new), &every_bundle(), &BundleSet::default())?
-            .map_err(refusal)?;
-        self.replace_whole(
-            old,
-            (&sources, &Whole::default()),
-            &every_bundle(),
-            &mut Clearance::default(),
-        )?
-        .map_err(refusal)?;
-        self.refuse_retracted(old, (&sources[0], Way::Publish), &every_bundle())?;
-        let blends = sources[0].whole_blends.clone();
-        self.refuse_other_whole_blends(old, (&sources[0].spanned, blends), &every_bundle())?;
-        self.refuse_other_blends(old, (&sources[0].inputs, &new), &[], &every_bundle())
+    pub fn publish(
+        &mut self,
+        new: &Table,
+        old: &Table,
+        allow_other_chain: bool,
+    ) -> Result<ChainChanges> {
+        let (sources, all) = ([self.source((new.id, new.version))?], &every_bundle());
+        let hint = "publish it `--as` another name, or pass `--allow-other-chain` if those rows are \
+                    meant to be replaced";
+        let changes = self.changes((old, all), (&sources, &[]), (allow_other_chain, hint))?;
+        if !allow_other_chain {
+            self.refuse_earlier_forks(old, &sources, [all, all])?;
+            self.refuse_earlier_whole_forks(old, (&sources, &Whole::default()), all)?;
+            self.refuse_retracted(old, (&sources[0], Way::Publish), all)?;
+        }
+        Ok(changes)
     }
 
     fn source(&mut self, (id, version): (TableId, TableVersion)) -> Result<Source> {
@@ -284,13 +205,10 @@ impl<'a> Check<'a> {
         let inputs = self.load(&table.name, &behind.kept)?;
         let whole = self.load(&table.name, &behind.whole)?;
         let spanned = self.load(&table.name, &behind.spanned)?;
-        let Provenance { whole_blends, supplanted, .. } = behind;
-        Ok(Source { table, version, inputs, whole, spanned, whole_blends, supplanted })
+        Ok(Source { table, version, inputs, whole, spanned })
     }
 
-    fn load(&mut self, table: &TableName, imports: &Imports) -> Result<Vec<Input>> {
-        let uncounted = self.records.find_many(imports.iter().map(|it| keys::uncounted(it.0)))?;
-        self.uncounted.extend(uncounted.iter().flatten().map(|it| it.import));
+    fn load(&self, table: &TableName, imports: &Imports) -> Result<Vec<Input>> {
         Input::all(self.records, table, imports)
     }
 
@@ -361,63 +279,24 @@ impl<'a> Check<'a> {
         Ok(left.is_empty())
     }
 
-    /// The `old` inputs in the bundles that have been retracted whole from an import that is still read. No
-    /// other chain has taken their place.
-    fn emptied(&self, old: &[Input], new: &[Input]) -> Result<Vec<Input>> {
-        let still_read = old.iter().filter(|old| new.iter().any(|it| old.is(it)));
-        let each = still_read.map(|old| {
-            let retracted = Retractions::load(self.records, old.import)?.bundles();
-            let now = new.iter().filter(|it| it.import == old.import);
-            Ok(old.within(&now.fold(retracted, |all, it| all.difference(&it.stamps.bundles()))))
-        });
-        each.filter_ok(|it: &Input| !it.with_rows.is_empty()).collect()
-    }
-
-    /// The inner error says which input of the `target` would give way to another chain. The run
-    /// will write none of the `gaps`.
-    fn replace(
+    /// Of the `bundles` that are asked for, those that would be `written` may not go back to an earlier fork.
+    /// Gives the censuses behind the rows that it has judged.
+    fn refuse_earlier_forks(
         &mut self,
         target: &Table,
-        (sources, givers): (&[Source], &Givers),
-        bundles: &BundleSet,
-        gaps: &BundleSet,
-    ) -> Result<std::result::Result<Clearance, String>> {
+        sources: &[Source],
+        [bundles, written]: [&BundleSet; 2],
+    ) -> Result<Vec<u64>> {
         let new = &inputs_of(sources);
         if new.is_empty() {
-            return Ok(Ok(Clearance::default()));
+            return Ok(Vec::new());
         }
         let (imports, with_rows) = occupants(self.records, target, &every_bundle())?;
-        let (old, bundles) = (self.load(&target.name, &imports)?, bundles.intersection(&with_rows));
-        let emptied = self.emptied(&old, new)?;
-        let read = &[&new[..], &emptied].concat();
-        let mut cause = match self.displaced(&old, read, &bundles)? {
-            None => self.left_out(&old, read, &bundles)?,
-            cause => cause,
-        };
-        // An update that was staged in another table.
-        let is_staged = |it: &Source| it.supplanted.contains(&target.id);
-        if cause.is_none() && sources.iter().any(is_staged) {
-            let intact = inputs_of(sources.iter().filter(|it| !is_staged(it)));
-            let own = self.source((target.id, target.version))?;
-            let update = Update {
-                read: sources.iter().enumerate().collect(),
-                whole: &[],
-                intact,
-                flow: None,
-            };
-            cause = self.update(&own, &update, &bundles)?;
-        }
-        if cause.is_none() {
-            let left =
-                emptied.iter().fold(bundles.clone(), |all, it| all.difference(&it.with_rows));
-            cause = self.demoted(target, (new, givers), &left)?;
-        }
-        if let Some(cause) = cause {
-            return Ok(Err(cause));
-        }
-        self.refuse_orphans(target, &old, new, &bundles.difference(gaps))?;
+        let old = self.load(&target.name, &imports)?;
+        self.refuse_orphans(target, &old, new, &written.intersection(&with_rows))?;
         // Of two states of an import, the open may count only the later.
-        Ok(Ok(clearance(&old, if new.len() > 1 { &[] } else { new }, &bundles)))
+        let new = if new.len() > 1 { &[][..] } else { new };
+        Ok(censuses_at_stake(&old, new, &bundles.intersection(&with_rows)))
     }
 }
 
@@ -443,8 +322,7 @@ pub(crate) fn refuse_if_outdated(
     }
     new.extend(inputs(&behind.kept)?);
     let (imports, with_rows) = occupants(records, target, bundles)?;
-    match clearance(&inputs(&imports)?, &new, &with_rows)
-        .censuses
+    match censuses_at_stake(&inputs(&imports)?, &new, &with_rows)
         .iter()
         .all(|it| cleared.contains(it))
     {
@@ -453,30 +331,15 @@ pub(crate) fn refuse_if_outdated(
     }
 }
 
-/// With the targets behind them, but for those that the run reads itself and leaves intact.
-pub(crate) fn supplanted(cleared: &Clearance, read: &[marks::Input]) -> Vec<TableId> {
-    let (changed, intact): (Vec<_>, Vec<_>) =
-        read.iter().partition(|it| cleared.supplanted.contains(&it.id));
-    let behind = changed.iter().flat_map(|it| it.ancestry.tables()).map(|it| it.0);
-    behind.filter(|id| intact.iter().all(|it| it.id != *id)).collect()
-}
-
 /// Those of `bundles` in which an `old` input has rows that none of the `new` reads again.
 fn at_stake(old: &Input, new: &[Input], bundles: &BundleSet) -> BundleSet {
     let own = bundles.intersection(&old.with_rows);
     new.iter().fold(own, |left, new| left.difference(&old.shared_with(new)))
 }
 
-fn are_of_several_imports(inputs: &[Input]) -> bool {
-    !inputs.iter().map(|it| it.import).all_equal()
-}
-
-fn clearance(old: &[Input], new: &[Input], bundles: &BundleSet) -> Clearance {
-    // Among several, one that is read again may still have lost its place.
-    let new = if are_of_several_imports(new) { &[] } else { new };
+fn censuses_at_stake(old: &[Input], new: &[Input], bundles: &BundleSet) -> Vec<u64> {
     let stamps = old.iter().map(|it| it.stamps.within(&at_stake(it, new, bundles))).collect_vec();
-    let censuses = stamps.iter().flat_map(|it| it.iter()).map(|(_, stamp)| stamp.census.0);
-    Clearance { censuses: censuses.sorted().dedup().collect(), ..Clearance::default() }
+    stamps.iter().flat_map(|it| it.iter()).map(|(_, stamp)| stamp.census.0).collect()
 }
 
 /// The imports behind the rows that a target has in these `bundles`, or that unfinished runs may yet
@@ -496,26 +359,4 @@ fn occupants(
         imports.extend(if kept.is_empty() { &read } else { &kept }, bundles);
     }
     Ok((imports, BundleSet::covering(makers.iter().flat_map(|it| it.1.ranges()).copied())))
-}
-
-/// The runs that have given a target its rows in these `bundles`, or may yet.
-fn makers(
-    records: &dyn Records,
-    target: &Table,
-    bundles: &BundleSet,
-) -> Result<Vec<(RunId, BundleSet)>> {
-    let mut held = summaries::held(records, target.id, bundles)?;
-    let uses = records.all(keys::uses(target.id))?;
-    let runs = records.find_many(uses.iter().map(|it| keys::run(&it.run)))?;
-    let mut makers = Vec::new();
-    for (used, run) in uses.iter().zip(runs) {
-        if let Some(run) = run.filter(|it| it.opened.table == target.id) {
-            let taken = held.iter().filter(|it| it.by.seq >= run.opened.seq).map(|it| it.blocks);
-            let due = run.bundles.intersection(bundles).difference(&BundleSet::covering(taken));
-            makers.push((used.run.clone(), due));
-        }
-    }
-    held.retain(|it| it.rows > 0);
-    makers.extend(summaries::by_maker(&held).into_iter().map(|(run, its)| (run.clone(), its)));
-    Ok(makers)
 }

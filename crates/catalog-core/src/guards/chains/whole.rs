@@ -1,9 +1,7 @@
 //! The tables that a run reads whole, and those that were read whole to make its sources.
 
-use std::mem::take;
-
 use itertools::Itertools;
-use rebundle_model::chains::{ChainQuestion, Clearance};
+use rebundle_model::chains::ChainQuestion;
 use rebundle_model::{BundleSet, Problem, list_ranges};
 
 use super::input::Input;
@@ -60,28 +58,24 @@ impl Check<'_> {
         Ok(Whole { inputs: whole.iter().flat_map(Source::all_inputs).collect(), spanned })
     }
 
-    /// As [`Self::replace`], with what was and would be read `whole` among the inputs.
-    pub(super) fn replace_whole(
+    /// As [`Self::refuse_earlier_forks`], with what was and would be read `whole` among the inputs.
+    pub(super) fn refuse_earlier_whole_forks(
         &mut self,
         target: &Table,
         (sources, whole): (&[Source], &Whole),
         bundles: &BundleSet,
-        cleared: &mut Clearance,
-    ) -> Result<std::result::Result<(), String>> {
+    ) -> Result<Vec<u64>> {
         let bundles = &at_risk(target, bundles);
         let made = spanned::read_for(self.records, target, bundles)?;
-        let censuses = made.iter().flat_map(|it| spanned::censuses(&it.0));
-        cleared.censuses = censuses.chain(take(&mut cleared.censuses)).sorted().dedup().collect();
-        if let Some(cause) = self.replace_spanned(target, (sources, &whole.spanned), &made)? {
-            return Ok(Err(cause));
-        }
+        let censuses = made.iter().flat_map(|it| spanned::censuses(&it.0)).collect();
+        self.refuse_earlier_spanned_forks(target, (sources, &whole.spanned), &made)?;
         let imports = read_for(self.records, target, bundles)?;
         // No record says which columns they gave, so an update may overwrite them all.
         let others = sources.iter().filter(|it| it.table.id != target.id);
         let whole = others.flat_map(|it| &it.whole).chain(&whole.inputs).cloned().collect_vec();
         let was_whole = self.load(&target.name, &imports)?;
         if whole.is_empty() && was_whole.is_empty() {
-            return Ok(Ok(()));
+            return Ok(censuses);
         }
         let (imports, with_rows) = occupants(self.records, target, bundles)?;
         let bundles = was_whole.iter().fold(with_rows, |all, it| all.union(&it.stamps.bundles()));
@@ -94,10 +88,8 @@ impl Check<'_> {
             old.push(input);
         }
         let new = [inputs_of(sources), whole].concat();
-        match self.displaced(&old, &new, &bundles)? {
-            Some(cause) => Ok(Err(cause)),
-            None => self.refuse_orphans(target, &old, &new, &bundles).map(Ok),
-        }
+        self.refuse_orphans(target, &old, &new, &bundles)?;
+        Ok(censuses)
     }
 }
 

@@ -2,17 +2,35 @@
 //! name has passed no such check, so it is made here.
 
 use itertools::iproduct;
-use rebundle_model::{Problem, TableName};
+use rebundle_model::{BundleSet, Problem, TableName};
 
-use crate::Result;
 use crate::state::provenance::Provenance;
+use crate::state::records::Table;
+use crate::state::summaries;
+use crate::{Records, Result};
 
-/// If rows of the `target` with that `old` provenance were to give way to ones with the `new`.
-pub(super) fn refuse_smaller_namesake(
-    target: &TableName,
-    old: &Provenance,
+/// If these `bundles` of the `target` were to give way to rows with the `new` provenance.
+pub(super) fn refuse_smaller_namesakes(
+    records: &dyn Records,
+    (target, bundles): (&Table, &BundleSet),
     new: &Provenance,
 ) -> Result<()> {
+    if new.sizes.is_empty() {
+        return Ok(());
+    }
+    let mut held = summaries::at(records, target, target.version, bundles)?;
+    // A total may move here from a bundle that the run leaves alone.
+    if held.iter().all(|it| it.rows == 0) {
+        held = summaries::current(records, target)?;
+    }
+    held.retain(|it| it.rows > 0);
+    for maker in summaries::by_maker(&held).into_keys() {
+        refuse(&target.name, &Provenance::of_run(records, maker)?, new)?;
+    }
+    Ok(())
+}
+
+fn refuse(target: &TableName, old: &Provenance, new: &Provenance) -> Result<()> {
     let added = new.sizes.iter().filter(|(id, _)| !old.sizes.contains_key(id)).map(|(_, it)| it);
     let mut pairs = iproduct!(old.sizes.values(), added).filter(|(was, is)| was.name == is.name);
     match pairs.find(|(was, is)| (was.is_lookup || is.is_lookup) && is.rows < was.rows) {

@@ -1,233 +1,248 @@
-//! Rows are never replaced by rows that were made from less input, unless that input is vouched for.
+//! New rows replace a bundle's old ones only on a proof, or on the user's word.
 //!
 //! [`rule`] says what that means for one bundle. A submit and a publish ask for many bundles at once,
-//! from a snapshot beside the catalog's loop. Each swap asks again, since the bundle may have changed.
+//! from a snapshot beside the catalog's loop. Each [swap](swaps) asks again, with the present declarations.
 
-mod between;
-mod input;
+mod complete;
+mod fewer;
+mod import;
 mod lookups;
-mod moves;
-mod names;
 mod output;
 mod overhang;
-mod rivals;
+mod reasons;
 mod rule;
-mod signs;
-mod succession;
 mod swaps;
-mod whole;
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::iter::zip;
+use std::collections::BTreeMap;
+use std::rc::Rc;
 
-use itertools::{Itertools, iproduct};
+use itertools::Itertools;
 use rebundle_model::catalog_link::Open;
-use rebundle_model::census::{Census, Reads, Shortfall, ShortfallQuestion};
-use rebundle_model::{BlockSet, BundleId, BundleSet, Problem, RunId, TableId, TableName};
+use rebundle_model::census::{ForecastQuestion, Functions, Reads};
+use rebundle_model::chains::ChainChanges;
+use rebundle_model::inspection::Unproven;
+use rebundle_model::{BundleId, BundleSet, TableId};
 
-use self::moves::Moves;
+use self::complete::Censuses;
+use self::import::KnownImports;
 pub use self::output::Comparison;
-use self::rivals::Stake;
-use self::rule::{Finding, Replacement};
+use self::output::MustKeep;
+use self::reasons::Reasons;
+use self::rule::{NewRows, Replacement, Verdict};
 pub(crate) use self::swaps::{Objection, Swaps};
-use crate::lineage::moves::Move;
-use crate::lineage::whole::add_spanned;
-use crate::lineage::{provenance, retracted};
-use crate::state::censuses::Trust;
-use crate::state::keys::{self, Key};
-use crate::state::provenance::{Holes, Provenance, Reading};
+use crate::lineage::making::{self, Made, Making, Source};
+use crate::lineage::survey::{self, BUNDLES_PER_READ};
+use crate::lineage::{coverage, provenance, retracted, whole};
+use crate::state::provenance::{Holes, Provenance};
 use crate::state::records::{Content, Table};
-use crate::state::retractions::Retractions;
-use crate::state::roles::{self, Cast};
 use crate::state::store::Typed;
-use crate::state::summaries;
 use crate::state::thresholds::lowered;
+use crate::state::writers::Recipe;
+use crate::state::{keys, load, summaries};
 use crate::{Records, Result};
-
-/// Their censuses are in memory together.
-const BUNDLES_PER_READ: usize = 500;
 
 /// What the rule finds in the bundles of a table that have rows.
 #[derive(Debug, Default)]
 pub struct Findings {
-    /// One for each import and sign.
-    pub shortfalls: Vec<Shortfall>,
     /// Only a publish knows its output beforehand.
     pub comparisons: Vec<Comparison>,
     /// The bundles for which a run will need one.
     pub watched: BundleSet,
-    /// As in a [`Forecast`](rebundle_model::census::Forecast).
+    /// These two are as in a [`Forecast`](rebundle_model::census::Forecast).
     pub rows_move: bool,
-    pub unproven: Option<rebundle_model::inspection::Unproven>,
-    /// The imports that lack a census which it asked for.
-    pub uncounted: BTreeSet<TableId>,
-    /// Until workers have [compared](crate::likeness) their exports, those count as differing.
-    pub moves: BTreeSet<Move>,
+    pub unproven: Option<Unproven>,
 }
 
 /// For a run into `target`.
 pub fn of_submit(
     records: &dyn Records,
-    question: &ShortfallQuestion,
+    question: &ForecastQuestion,
     target: &Table,
 ) -> Result<Findings> {
-    let ShortfallQuestion { reads: Reads { sources, bundles }, whole, flow, columns_read } =
-        question;
-    let mut new = provenance::of_run(records, sources, target.id, bundles)?;
-    add_spanned(records, whole, &mut new)?;
-    new.add_own_columns(
-        sources.iter().map(|it| it.0).chain(whole.iter().map(|it| it.id)),
-        columns_read,
-    );
-    // A table without blocks has one commit, which needs no forecast.
-    if sources.is_empty() {
-        new.roles = crate::lineage::whole::roles(records, whole, flow, bundles)?;
-        let mut found = Findings::default();
-        for maker in summaries::by_maker(&summaries::current(records, target)?).into_keys() {
-            let old = Provenance::of_run(records, maker)?;
-            found.moves.extend(Moves::of_whole(records, [&old, &new])?.unsettled);
-        }
-        return Ok(found);
+    let ForecastQuestion {
+        reads: Reads { sources, bundles }, whole, ends, functions, chains, ..
+    } = question;
+    let whole = whole.iter().map(|it| (it.id, it.version)).collect_vec();
+    let mut behind = provenance::of_run(records, sources, target.id, bundles)?;
+    whole::add_spanned(records, whole.iter().copied(), &mut behind)?;
+    behind.chains = chains.clone();
+    let read = [(sources, false), (&whole, true)].into_iter().flat_map(|(all, is_whole)| {
+        all.iter().map(move |&(id, version)| (Source { id, is_whole }, version))
+    });
+    let making = Making {
+        functions: match functions {
+            Functions::Own(digest) => vec![digest.clone()],
+            Functions::Replayed(runs) => {
+                runs.iter().map(|it| load::run(records, it).map(|it| it.digest)).try_collect()?
+            }
+        },
+        sources: read.filter(|it| it.0.id != target.id).collect(),
+        is_update: sources.iter().any(|it| it.0 == target.id),
+    };
+    let holes = coverage::of_run(records, sources, bundles, ends)?;
+    take_survey(records, (target, bundles), (&making, &holes), &mut behind)?;
+    let new = Rc::new(NewRows { making, behind: behind.into(), holes, bundles: bundles.clone() });
+    let (mut found, mut watched) = (Findings::default(), Vec::new());
+    let (mut edits, mut others) = (Reasons::default(), Reasons::default());
+    examine(records, target, &new, |it| {
+        if it.is_edit { &mut edits } else { &mut others }.absorb(it.reasons);
+        watched.push(it.held.made_by().bundle);
+        Ok(())
+    })?;
+    if !edits.is_empty() {
+        return Err(edits.edit_refusal(&target.name));
     }
-    new.roles = provenance::roles(records, sources, flow, &target.block_column, bundles)?;
-    let is_update = sources.iter().any(|(id, _)| *id == target.id);
-    let mut found = examine(records, (target, bundles), &new, is_update, None)?;
-    let moving = overhang::watched(records, question, target)?;
-    (found.watched, found.rows_move) = (found.watched.union(&moving), !moving.is_empty());
+    found.unproven = (!others.is_empty()).then(|| others.unproven());
+    found.watched = watched.into_iter().sorted().collect();
+    if !sources.is_empty() {
+        let moving = overhang::watched(records, question, target)?;
+        (found.watched, found.rows_move) = (found.watched.union(&moving), !moving.is_empty());
+    }
     Ok(found)
 }
 
-/// For a table that would take the place of the `old` one.
+/// For a table that would take the place of the `old` one, with that change of `chains`.
 pub fn of_publish(
     records: &dyn Records,
     new: &Table,
     old: &Table,
-    allow_other_chain: bool,
+    chains: &ChainChanges,
 ) -> Result<Findings> {
-    let all = summaries::every_bundle();
-    let mut behind = provenance::of_run(records, &[(new.id, new.version)], old.id, &all)?;
-    behind.roles = provenance::roles_in(records, new, new.version, &all)?;
-    if allow_other_chain {
-        behind.roles = behind.roles.signed(None);
+    let (pin, extents) = ((new.id, new.version), summaries::current(records, new)?);
+    let (mut found, mut unproven, mut reasons) =
+        (Findings::default(), Vec::new(), Reasons::default());
+    for (maker, own) in summaries::by_maker(&extents) {
+        for made in Made::by(records, maker)? {
+            let bundles = made.bundles.intersection(&own);
+            let mut behind = provenance::of_run(records, &[pin], old.id, &bundles)?;
+            behind.chains = chains.clone();
+            lookups::refuse_smaller_namesakes(records, (old, &bundles), &behind)?;
+            let source = Source { id: new.id, is_whole: false };
+            let making = Making { sources: [(source, new.version)].into(), ..made.making };
+            let holes = Holes::of_run(records, maker)?;
+            take_survey(records, (old, &bundles), (&making, &holes), &mut behind)?;
+            let rows = Rc::new(NewRows { making, behind: behind.into(), holes, bundles });
+            examine(records, old, &rows, |it| {
+                reasons.absorb(it.reasons);
+                let bundle = BundleSet::from_iter([it.held.made_by().bundle]);
+                unproven.push((it.held, retracted::behind(records, it.recorded, &bundle)?));
+                Ok(())
+            })?;
+        }
     }
-    behind.allows_other_chain = allow_other_chain;
-    let made = BundleSet::covering(summaries::current(records, new)?.iter().map(|it| it.blocks));
-    let mut found = examine(records, (old, &made), &behind, false, Some(new))?;
-    found.shortfalls.extend(of_whole_tables(records, old, &all, &behind, false)?);
+    let why = reasons.unproven();
+    for some in unproven.chunks(lowered(BUNDLES_PER_READ)) {
+        let made = contents(records, new.id, some.iter().map(|it| it.0.made_by().bundle))?;
+        for (held, except) in some {
+            let rows = (&made[&held.made_by().bundle], output::columns_of(new), &*new.block_column);
+            let keep = MustKeep { why: why.clone(), except: except.clone() };
+            found.comparisons.extend(Comparison::new(records, old, held, rows, Some(keep), None)?);
+        }
+    }
     Ok(found)
 }
 
-/// For the open of a run, if an import behind a table that it reads whole is short.
-pub(crate) fn refuse_to_open(
+/// Adds to what is `behind` a run that is being opened all that its commits will be judged by.
+pub(crate) fn open(
     records: &dyn Records,
     target: &Table,
-    Open { bundles, guarded, .. }: &Open,
-    behind: &Provenance,
+    (request, recipe, holes): (&Open, &Recipe, &Holes),
+    behind: &mut Provenance,
 ) -> Result<()> {
-    let found = of_whole_tables(records, target, bundles, behind, !guarded)?;
-    found.map_or(Ok(()), |it| Err(whole::refusal(&it, &target.name, behind)))
-}
-
-/// The first, if rows with this `new` provenance were to replace these `bundles` of the `target`.
-fn of_whole_tables(
-    records: &dyn Records,
-    target: &Table,
-    bundles: &BundleSet,
-    new: &Provenance,
-    may_shrink: bool,
-) -> Result<Option<Shortfall>> {
-    if new.spanned.is_empty() && new.sizes.is_empty() {
-        return Ok(None);
+    if request.guarded {
+        lookups::refuse_smaller_namesakes(records, (target, &request.bundles), behind)?;
     }
-    let mut held = summaries::at(records, target, target.version, bundles)?;
-    // A total may move here from a bundle that the run leaves alone, and would then be there twice.
-    if held.iter().all(|it| it.rows == 0) {
-        held = summaries::current(records, target)?;
+    let mut making =
+        Making { is_update: recipe.is_update, ..Making::of_recipes(target.id, [recipe]) };
+    if let Some(remaking) = request.remaking() {
+        let steps =
+            records.find_many(remaking.steps.iter().map(|it| keys::writer(target.id, it.run)))?;
+        making.functions =
+            steps.iter().flatten().filter_map(|it| Some(it.recipe()?.digest.clone())).collect();
     }
-    held.retain(|it| it.rows > 0);
-    let mut spanned = whole::Spanned::default();
-    for maker in summaries::by_maker(&held).into_keys() {
-        let old = Provenance::of_run(records, maker)?;
-        if !may_shrink {
-            lookups::refuse_smaller_namesake(&target.name, &old, new)?;
-        }
-        spanned.add(&old.spanned, &new.spanned);
-    }
-    spanned.shortfall(records, new)
+    take_survey(records, (target, &request.bundles), (&making, holes), behind)
 }
 
-pub fn publish_refusal(new: &TableName, old: &TableName, shortfall: &Shortfall) -> Problem {
-    let cause = shortfall.message(old);
-    Problem::conflict(format!("`{new}` may lack rows that `{old}` has, since {cause}")).hint(format!(
-        "import the missing files, or say with `rebundle import --blocks` that there are none, and \
-         make `{new}` again. Or pass `--allow-shrink` if `{old}` is meant to lose those rows"
-    ))
-}
-
-/// Why a job has left its bundle alone.
-pub(crate) fn reason(shortfall: &Shortfall, target: &TableName) -> String {
-    format!("{}; {}", shortfall.message(target), Shortfall::WAY_ON)
-}
-
-/// The new rows are those of the table `output`, if they exist yet.
-fn examine(
+/// It may read a census of each bundle, and so is spared where no rows could need it.
+fn take_survey(
     records: &dyn Records,
     (target, bundles): (&Table, &BundleSet),
-    new: &Provenance,
-    is_update: bool,
-    output: Option<&Table>,
-) -> Result<Findings> {
-    // An update may move one of its table's imports into another's column.
-    let has_several = new.kept.iter().nth(1).is_some();
-    let kept = new
-        .kept
-        .iter()
-        .filter(|_| has_several)
-        .map(|(.., stamps)| stamps.bundles().difference(&stamps.with_trust(Trust::Vouched)));
-    let beside_whole = (!new.spanned.is_empty()).then(|| bundles.clone());
-    let open = kept.chain(beside_whole).fold(new.unvouched(), |all, it| all.union(&it));
-    let mut held = summaries::at(records, target, target.version, &open)?;
-    held.retain(|it| it.rows > 0);
-    let (mut found, mut short) = (Findings::default(), BTreeMap::<_, Vec<_>>::new());
-    let mut unknown = Vec::new();
-    let authors = held.iter().map(|it| ((it.maker(), it.changed_by()), it.blocks));
-    for ((maker, changed_by), blocks) in BTreeMap::from_iter(authors.into_group_map()) {
-        let (maker, bundles) = (Behind::load(records, maker)?, BundleSet::covering(blocks));
-        for bundles in &bundles.iter().chunks(lowered(BUNDLES_PER_READ)) {
-            let each =
-                bundles.map(|it| maker.replaced_by(new, is_update, (it, changed_by))).collect_vec();
-            let mut findings = judge(records, &each, &mut found)?;
-            findings.retain(|(_, it)| *it != Finding::Safe);
-            let bundles = || findings.iter().map(|(bundle, _)| *bundle);
-            let old = contents(records, target.id, bundles())?;
-            let made =
-                output.map(|it| contents(records, it.id, bundles())).transpose()?.zip(output);
-            for (bundle, finding) in findings.into_iter().filter(|it| old[&it.0].rows() > 0) {
-                match (finding, &made) {
-                    (Finding::Short(Shortfall { import, sign, blocks }), _) => {
-                        short.entry((sign, import)).or_default().extend(blocks.ranges());
+    (making, holes): (&Making, &Holes),
+    behind: &mut Provenance,
+) -> Result<()> {
+    let is_import = |id| behind.read.iter().any(|it| it.0 == id);
+    if making.sources.keys().all(|it| is_import(it.id)) && behind.spanned.is_empty() {
+        return Ok(());
+    }
+    for (run, own) in making::makers(records, target, bundles)? {
+        for old in Made::by(records, &run)?.iter().filter(|it| it.bundles.intersects(&own)) {
+            if !NewRows::repeat(making, old, old.sources_now(records, target.id)?.as_ref()) {
+                behind.survey = survey::of_run(records, (making, behind), bundles, &holes.missing)?;
+                return Ok(());
+            }
+        }
+    }
+    Ok(())
+}
+
+/// A bundle that must keep the rows which it has `held`.
+struct UnprovenBundle<'a> {
+    held: Content,
+    recorded: &'a Provenance,
+    reasons: Reasons,
+    is_edit: bool,
+}
+
+/// Judges each bundle with rows that the `new` ones would replace.
+fn examine(
+    records: &dyn Records,
+    target: &Table,
+    new: &Rc<NewRows>,
+    mut take: impl FnMut(UnprovenBundle) -> Result<()>,
+) -> Result<()> {
+    let mut extents = summaries::at(records, target, target.version, &new.bundles)?;
+    extents.retain(|it| it.rows > 0);
+    let known = KnownImports::default();
+    for (maker, own) in summaries::by_maker(&extents) {
+        let recorded = Rc::new(Provenance::of_run(records, maker)?);
+        if NewRows::have_sole_import(&new.behind, &recorded) {
+            continue;
+        }
+        for old in Made::by(records, maker)? {
+            let Some(rule) = Replacement::of((records, &known), target.id, new, (&old, &recorded))?
+            else {
+                continue;
+            };
+            for bundles in old
+                .bundles
+                .intersection(&own)
+                .iter()
+                .collect_vec()
+                .chunks(lowered(BUNDLES_PER_READ))
+            {
+                let censuses = Censuses::load(
+                    records,
+                    bundles.iter().flat_map(|it| rule.needs(*it)).collect(),
+                )?;
+                let each = bundles
+                    .iter()
+                    .map(|it| Result::Ok((*it, rule.judge(records, *it, &censuses)?)));
+                let verdicts: Vec<_> =
+                    each.filter_ok(|it| !matches!(it.1, Verdict::Free)).try_collect()?;
+                let mut contents = contents(records, target.id, verdicts.iter().map(|it| it.0))?;
+                for (bundle, verdict) in verdicts {
+                    match (verdict, contents.remove(&bundle).filter(|it| it.rows() > 0)) {
+                        (Verdict::Free, _) | (_, None) => {}
+                        (Verdict::Fewer(it), Some(_)) => return Err(it.refusal(&target.name)),
+                        (Verdict::Unproven { reasons, is_edit }, Some(held)) => {
+                            take(UnprovenBundle { held, recorded: &recorded, reasons, is_edit })?;
+                        }
                     }
-                    (Finding::DependsOnOutput(_), None) => unknown.push(bundle),
-                    (Finding::DependsOnOutput(watches), Some((made, table))) => {
-                        let new = (&made[&bundle], output::columns_of(table), &*table.block_column);
-                        found.comparisons.extend(Comparison::of(
-                            target,
-                            &old[&bundle],
-                            new,
-                            watches,
-                            None,
-                        ));
-                    }
-                    (Finding::Safe, _) => {}
                 }
             }
         }
     }
-    found.watched = unknown.into_iter().collect();
-    for ((sign, import), blocks) in short {
-        found.shortfalls.push(Shortfall { import, sign, blocks: blocks.into() });
-    }
-    Ok(found)
+    Ok(())
 }
 
 fn contents(
@@ -237,190 +252,4 @@ fn contents(
 ) -> Result<BTreeMap<BundleId, Content>> {
     let held = records.find_many(bundles.map(|it| keys::partition(table, it)))?;
     Ok(held.into_iter().flatten().filter_map(|it| Some((it.job.bundle, it.content?))).collect())
-}
-
-/// All are of one run's rows by another's. What the records lack for that is added to `lacks`.
-fn judge(
-    records: &dyn Records,
-    replacements: &[Replacement],
-    lacks: &mut Findings,
-) -> Result<Vec<(BundleId, Finding)>> {
-    let mut censuses = records.find_many(replacements.iter().flat_map(census_keys))?.into_iter();
-    let of_whole = replacements.first().map(|it| Moves::of_whole(records, it.behind));
-    let mut of_whole = of_whole.transpose()?.unwrap_or_default();
-    lacks.moves.append(&mut of_whole.unsettled);
-    let each = replacements.iter().map(|replacement| {
-        let needs = replacement.needs();
-        let mut found = censuses.by_ref().take(needs.len()).collect_vec();
-        let moves = Moves::in_bundle(records, replacement, &found)?;
-        names::discount(replacement, &mut found);
-        let by_arm = leave_out_retracted(records, replacement, &mut found)?;
-        let lacking = needs.iter().zip(&found).filter(|(_, census)| census.is_none());
-        lacks.uncounted.extend(lacking.map(|(reading, _)| reading.import));
-        let rule = |censuses: &[Option<Census>]| -> Result<Finding> {
-            let key =
-                |it: &&Reading| keys::block_hashes(it.import, it.stamp.census, replacement.bundle);
-            Ok(match replacement.judge(censuses, &moves, &[]) {
-                Finding::Short(_) => {
-                    replacement.judge(censuses, &moves, &records.find_many(needs.iter().map(key))?)
-                }
-                other => other,
-            })
-        };
-        // The output does not say which arm a row is of, so only their inputs are judged apart.
-        let mut finding = match by_arm.as_deref().map(rule).transpose()? {
-            Some(short @ Finding::Short(_)) => short,
-            _ => rule(&found)?,
-        };
-        if let Finding::DependsOnOutput(watches) = &mut finding {
-            for it in watches.iter_mut().filter(|it| it.stake == Stake::Rows) {
-                let emptied = emptied(records, replacement, &found, &it.shortfall.import)?;
-                it.shortfall.blocks = it.shortfall.blocks.difference(&emptied);
-            }
-            watches.retain(|it| !it.shortfall.blocks.is_empty());
-            if watches.is_empty() {
-                finding = Finding::Safe;
-            }
-        }
-        if finding != Finding::Safe {
-            lacks.moves.extend(moves.unsettled);
-        }
-        match (&mut finding, whole::watches(replacement, &of_whole)) {
-            (Finding::DependsOnOutput(watches), whole) => watches.extend(whole),
-            (Finding::Safe, whole) if !whole.is_empty() => {
-                finding = Finding::DependsOnOutput(whole)
-            }
-            (Finding::Safe | Finding::Short(_), _) => {}
-        }
-        Ok((replacement.bundle, finding))
-    });
-    each.collect()
-}
-
-/// The old input counts as having had no rows in the blocks that have been retracted since. For a
-/// union, it also gives the censuses with the rows of the other arms left in.
-fn leave_out_retracted(
-    records: &dyn Records,
-    it: &Replacement,
-    censuses: &mut [Option<Census>],
-) -> Result<Option<Vec<Option<Census>>>> {
-    if censuses.iter().flatten().all(|it| it.retractions == 0) {
-        return Ok(None);
-    }
-    let mut by_arm = censuses.to_vec();
-    let before = &mut censuses[..it.before.len()];
-    for (place, reading) in it.before.iter().enumerate() {
-        let retractions = Retractions::load(records, reading.import)?;
-        let is_in = |all: &[Reading], import| all.iter().any(|it| it.import == import);
-        let heirs = it
-            .now
-            .iter()
-            .map(|it| it.import)
-            .filter(|heir| !is_in(&it.before, *heir) && !is_in(&it.now, reading.import));
-        let blocks = retracted::from_heirs(
-            records,
-            heirs,
-            (reading.import, reading.stamp.census),
-            it.bundle,
-        )?;
-        let blocks =
-            blocks.union(&retractions.since(it.bundle, before[place].as_ref()).unwrap_or_default());
-        if !blocks.is_empty() {
-            let is_apart = |other: &Reading| {
-                it.arms
-                    .iter()
-                    .any(|arm| arm.contains(&other.import) && !arm.contains(&reading.import))
-            };
-            let own = it.before.iter().zip(&mut by_arm).filter(|it| !is_apart(it.0)).map(|it| it.1);
-            for census in before.iter_mut().chain(own).flatten() {
-                census.retract(it.bundle, &blocks);
-            }
-        }
-    }
-    Ok((it.arms.len() > 1).then_some(by_arm))
-}
-
-/// The blocks that have been retracted from an import which is read again, and in which that has no rows now.
-/// In a union, that must be the `watched` one.
-fn emptied(
-    records: &dyn Records,
-    it: &Replacement,
-    censuses: &[Option<Census>],
-    watched: &TableName,
-) -> Result<BlockSet> {
-    let (before, now) = censuses.split_at(it.before.len());
-    let mut found = BlockSet::default();
-    for ((was, had), (is, has)) in iproduct!(zip(&it.before, before), zip(&it.now, now)) {
-        let Some(has) = has.as_ref().filter(|it| was.import == is.import && it.retractions > 0)
-        else {
-            continue;
-        };
-        if is.name != *watched && (it.arms.len() > 1 || !it.voids.is_empty()) {
-            continue;
-        }
-        let since = Retractions::load(records, is.import)?.since(it.bundle, had.as_ref());
-        let retracted = since.unwrap_or_default().union(&it.voids.of(&[is.import]));
-        let empty = zip(it.bundle.first_block().., has.rows.unpack()).filter(|it| it.1 == 0);
-        found = found.union(&retracted.intersection(&BlockSet::of_blocks(empty.map(|it| it.0))));
-    }
-    Ok(found)
-}
-
-fn census_keys(replacement: &Replacement) -> impl Iterator<Item = Key<Census>> {
-    let needs = replacement.needs().into_iter();
-    needs.map(|it| keys::census(it.import, it.stamp.census, replacement.bundle))
-}
-
-/// What one run has recorded of its input.
-struct Behind {
-    provenance: Provenance,
-    holes: Holes,
-}
-
-impl Behind {
-    fn load(records: &dyn Records, run: &RunId) -> Result<Self> {
-        Ok(Self {
-            provenance: Provenance::of_run(records, run)?,
-            holes: Holes::of_run(records, run)?,
-        })
-    }
-
-    fn holes_in(&self, bundle: BundleId) -> Holes {
-        self.holes.within(&bundle.blocks().into())
-    }
-
-    /// The `bundle`'s rows were last `changed_by` that run.
-    fn replaced_by<'a>(
-        &'a self,
-        new: &'a Provenance,
-        is_update: bool,
-        (bundle, changed_by): (BundleId, &RunId),
-    ) -> Replacement<'a> {
-        static NOBODY: Cast = Cast::new();
-        let old = &self.provenance;
-        let casts = [old, new].map(|it| it.roles.at(bundle).unwrap_or(&NOBODY));
-        let [was, is] = casts.map(roles::route);
-        let mut it = Replacement {
-            bundle,
-            before: old.at(bundle),
-            arms: old.bases.iter().filter(|it| it.1.contains(bundle)).map(|it| &it.0).collect(),
-            missing: self.holes_in(bundle).missing,
-            voids: &old.voids,
-            now: new.read.at(bundle),
-            latest: new.latest.at(bundle),
-            is_update,
-            has_same_root: new.root(bundle) == Some(old.root(bundle).unwrap_or(changed_by)),
-            is_same_work: was.is_some() && was == is && whole::is_as_large(old, new),
-            casts,
-            rivalries: Vec::new(),
-            behind: [old, new],
-        };
-        it.rivalries = it.rivalries_of(it.casts[1]);
-        let mut moved = new.kept.at(bundle);
-        moved.retain(|kept| {
-            it.is_rival(kept.import) && it.now.iter().all(|own| own.import != kept.import)
-        });
-        it.now.extend(moved);
-        it
-    }
 }

@@ -6,7 +6,7 @@ mod lag;
 
 use std::iter::repeat;
 
-use rebundle_model::census::ShortfallQuestion;
+use rebundle_model::census::ForecastQuestion;
 use rebundle_model::flow::Drift;
 use rebundle_model::{BlockSet, BundleSet, RunId, RunSeq, TableName, list_ranges};
 
@@ -132,7 +132,7 @@ fn may_shrink(records: &dyn Records, run: &Run) -> Result<bool> {
 /// The bundles that a run would replace, if it may have one.
 pub(super) fn watched(
     records: &dyn Records,
-    question @ ShortfallQuestion { reads, whole, .. }: &ShortfallQuestion,
+    question @ ForecastQuestion { reads, whole, .. }: &ForecastQuestion,
     target: &Table,
 ) -> Result<BundleSet> {
     let replaced = || Ok(reads.bundles.difference(&lacking(records, target, &reads.bundles)?));

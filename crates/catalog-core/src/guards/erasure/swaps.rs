@@ -1,17 +1,18 @@
-//! The check of one swap. It reads the records of two runs, and at most that bundle's censuses.
+//! The check of one swap. It reads the records of a few runs and tables, and at most that bundle's censuses.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
-use std::slice::from_ref;
 
-use rebundle_model::{JobId, RunId, list_ranges};
+use rebundle_model::{BundleId, BundleSet, JobId, RunId, list_ranges};
 
+use super::complete::{self, Censuses};
+use super::import::KnownImports;
+use super::output::{Comparison, MustKeep};
 use super::overhang::Overhang;
-use super::rule::{Finding, Replacement};
-use super::{Behind, Comparison, Findings, between, census_keys, judge, reason};
+use super::rule::{NewRows, Replacement, Verdict};
+use crate::lineage::making::{Made, Making};
 use crate::lineage::{arms, retracted};
-use crate::state::censuses::Trust;
 use crate::state::keys;
 use crate::state::provenance::{Holes, Provenance};
 use crate::state::records::{Content, Held, Run, Table};
@@ -34,8 +35,18 @@ pub(crate) enum Objection {
 #[derive(Default)]
 pub(crate) struct Swaps {
     behind: RefCell<BTreeMap<RunId, Rc<Behind>>>,
-    /// By the makers of the held rows and of the new ones.
+    imports: KnownImports,
+    /// Both are by the makers of the held rows and of the new ones. Bundles without a rule are free.
+    rules: RefCell<BTreeMap<[RunId; 2], Rules>>,
     overhangs: RefCell<BTreeMap<[RunId; 2], Option<Overhang>>>,
+}
+
+type Rules = Vec<(BundleSet, Rc<Replacement>)>;
+
+/// What one run has recorded of its input.
+struct Behind {
+    provenance: Rc<Provenance>,
+    holes: Holes,
 }
 
 impl Swaps {
@@ -45,21 +56,17 @@ impl Swaps {
         txn: &mut Txn,
         jobs: impl Iterator<Item = (&'a JobId, &'a Run)>,
     ) -> Result<()> {
-        let mut censuses = Vec::new();
-        for (job, run) in jobs {
-            let new = &self.behind(txn, job)?.provenance;
-            let Provenance { read, latest, .. } = new;
-            let is_open = read.at(job.bundle).iter().any(|it| it.stamp.trust < Trust::Vouched);
-            if (is_open || !latest.at(job.bundle).is_empty())
-                && let Some(Held { content: Some(held), .. }) =
-                    txn.find(&keys::partition(run.opened.table, job.bundle))?
+        let mut wanted = Vec::new();
+        for (job, run) in jobs.filter(|(_, run)| run.repairs.is_none() && run.diff.is_none()) {
+            if let Some(Held { content: Some(held), seq, .. }) =
+                txn.find(&keys::partition(run.opened.table, job.bundle))?
+                && seq < run.opened.seq
+                && let Some(rule) = self.rule(txn, (job, run), &held)?
             {
-                let (old, rows) =
-                    (self.behind(txn, held.made_by())?, (job.bundle, held.changed_by()));
-                censuses.extend(census_keys(&old.replaced_by(new, run.builds_on_target(), rows)));
+                wanted.extend(rule.needs(job.bundle));
             }
         }
-        txn.preload(censuses)
+        txn.preload(wanted.iter().map(complete::key))
     }
 
     /// To the `new` rows of a function `run`, in the place of those that `target` has `held`.
@@ -73,54 +80,73 @@ impl Swaps {
     ) -> Result<Option<Objection>> {
         let job = new.made_by();
         let (old, behind) = (self.behind(records, held.made_by())?, self.behind(records, job)?);
-        let Holes { missing, unsure } = old.holes_in(job.bundle);
-        let lacking = behind.holes_in(job.bundle).missing;
-        let lacking = lacking.difference(&missing.union(&unsure));
-        let mut lacking =
-            lacking.difference(&retracted::behind(records, &old.provenance, &lacking.bundles())?);
-        if !lacking.is_empty() {
-            let [had, now] = [&old, &behind].map(|it| it.provenance.within(&every_bundle()));
-            let of_heirs = retracted::behind_heirs(records, [&had, &now], &[], &lacking.bundles())?;
-            let abandoned = arms::abandoned(&old.provenance, &now, job.bundle);
-            lacking = lacking.difference(&of_heirs.all()).difference(&abandoned);
-        }
-        if !lacking.is_empty() {
-            let blocks = list_ranges(lacking.ranges());
-            let reason = format!("the input lacks blocks {blocks}, which the table has");
+        if let Some(reason) = behind.lacks_blocks_of(records, &old, job.bundle)? {
             return Ok(Some(Objection::Refused(reason)));
         }
+        let mut keep = None;
+        if let Some(rule) = self.rule(records, (job, run), held)? {
+            let censuses = Censuses::load(records, rule.needs(job.bundle))?;
+            for import in censuses.uncounted() {
+                if records.find(&keys::uncounted(import))?.is_some_and(|it| !it.was_tried) {
+                    return Ok(Some(Objection::Uncounted));
+                }
+            }
+            match rule.judge(records, job.bundle, &censuses)? {
+                Verdict::Fewer(it) if !sabotaged.by(Sabotage::NoInputRule) => {
+                    let refusal = it.refusal(&target.name);
+                    let hint = refusal.hint.unwrap_or_default();
+                    let reason = format!("{}; {hint}, and start a new run", refusal.message);
+                    return Ok(Some(Objection::Refused(reason)));
+                }
+                // An edit that has lost its declaration since the submit may still prove itself.
+                Verdict::Unproven { reasons, .. } if !sabotaged.by(Sabotage::NoOutputRule) => {
+                    let bundle = BundleSet::from_iter([job.bundle]);
+                    let except = retracted::behind(records, &old.provenance, &bundle)?;
+                    keep = Some(MustKeep { why: reasons.unproven(), except });
+                }
+                Verdict::Free | Verdict::Fewer(_) | Verdict::Unproven { .. } => {}
+            }
+        }
+        let overhang = match held.files.is_empty() {
+            true => None,
+            false if behind.provenance.spanned.is_empty() && run.sources.len() < 2 => None,
+            false => self.overhang(records, (run, target), [held, new])?,
+        };
+        let new = (new, &run.opened.columns[..], &*target.block_column);
+        Ok(Comparison::new(records, target, held, new, keep, overhang)?.map(Objection::Uncompared))
+    }
+
+    /// None if the `job` may replace the `held` rows whatever its imports hold.
+    fn rule(
+        &self,
+        records: &dyn Records,
+        (job, run): (&JobId, &Run),
+        held: &Content,
+    ) -> Result<Option<Rc<Replacement>>> {
         if held.files.is_empty() {
             return Ok(None);
         }
-        let (rows, mut lacks) = ((job.bundle, held.changed_by()), Findings::default());
-        let replacement = old.replaced_by(&behind.provenance, run.builds_on_target(), rows);
-        let (_, finding) = judge(records, from_ref(&replacement), &mut lacks)?.remove(0);
-        for import in lacks.uncounted {
-            if records.find(&keys::uncounted(import))?.is_some_and(|it| !it.was_tried) {
-                return Ok(Some(Objection::Uncounted));
+        let (mut known, makers) =
+            (self.rules.borrow_mut(), [held.made_by(), job].map(|it| it.run.clone()));
+        if !known.contains_key(&makers) {
+            let (old, behind) = (self.behind(records, held.made_by())?, self.behind(records, job)?);
+            let mut rules = Vec::new();
+            if !NewRows::have_sole_import(&behind.provenance, &old.provenance) {
+                let new = Rc::new(NewRows {
+                    making: Making::of_run(records, run)?,
+                    behind: behind.provenance.clone(),
+                    holes: behind.holes.clone(),
+                    bundles: run.bundles.clone(),
+                });
+                for made in Made::by(records, &makers[0])? {
+                    let (known, table) = ((records, &self.imports), run.opened.table);
+                    let rule = Replacement::of(known, table, &new, (&made, &old.provenance))?;
+                    rules.extend(rule.map(|it| (made.bundles, Rc::new(it))));
+                }
             }
+            known.insert(makers.clone(), rules);
         }
-        let mut watches = match finding {
-            Finding::Short(it) if !sabotaged.by(Sabotage::NoInputRule) => {
-                return Ok(Some(Objection::Refused(reason(&it, &target.name))));
-            }
-            Finding::DependsOnOutput(watches) if !sabotaged.by(Sabotage::NoOutputRule) => watches,
-            Finding::Safe | Finding::Short(_) | Finding::DependsOnOutput(_) => Vec::new(),
-        };
-        between::review(records, (run, &behind.provenance), held, &mut watches)?;
-        let overhang = match behind.provenance.spanned.is_empty() && run.sources.len() < 2 {
-            true => None,
-            false => self.overhang(records, (run, target), [held, new])?,
-        };
-        if watches.is_empty() && overhang.is_none() {
-            return Ok(None);
-        }
-        let is_replay = overhang.is_none() && is_replay(records, run, held, &replacement)?;
-        let new = (new, &run.opened.columns[..], &*target.block_column);
-        Ok(Comparison::of(target, held, new, watches, overhang).map(|mut it| {
-            it.is_replay |= is_replay;
-            Objection::Uncompared(it)
-        }))
+        Ok(known[&makers].iter().find(|it| it.0.contains(job.bundle)).map(|it| it.1.clone()))
     }
 
     fn overhang(
@@ -140,18 +166,33 @@ impl Swaps {
     fn behind(&self, records: &dyn Records, job: &JobId) -> Result<Rc<Behind>> {
         let mut known = self.behind.borrow_mut();
         if !known.contains_key(&job.run) {
-            known.insert(job.run.clone(), Rc::new(Behind::load(records, &job.run)?));
+            let provenance = Rc::new(Provenance::of_run(records, &job.run)?);
+            let holes = Holes::of_run(records, &job.run)?;
+            known.insert(job.run.clone(), Rc::new(Behind { provenance, holes }));
         }
         Ok(known[&job.run].clone())
     }
 }
 
-/// Its sources must be imports, since a table between may have been made in another way.
-fn is_replay(records: &dyn Records, run: &Run, held: &Content, it: &Replacement) -> Result<bool> {
-    let is_import = |source| it.now.iter().any(|it| it.import == source);
-    Ok(it.has_same_input()
-        && run.sources.iter().copied().all(is_import)
-        && records
-            .find(&keys::run(&held.made_by().run))?
-            .is_some_and(|maker| (&maker.digest, &maker.sources) == (&run.digest, &run.sources)))
+impl Behind {
+    /// Why it may not replace the `old` rows of a bundle, if those have blocks that it lacks.
+    fn lacks_blocks_of(
+        &self,
+        records: &dyn Records,
+        old: &Self,
+        bundle: BundleId,
+    ) -> Result<Option<String>> {
+        let [had, has] = [old, self].map(|it| it.holes.within(&bundle.blocks().into()));
+        let lacking = has.missing.difference(&had.missing.union(&had.unsure));
+        let mut lacking =
+            lacking.difference(&retracted::behind(records, &old.provenance, &lacking.bundles())?);
+        if !lacking.is_empty() {
+            let [had, now] = [old, self].map(|it| it.provenance.within(&every_bundle()));
+            let of_heirs = retracted::behind_heirs(records, [&had, &now], &[], &lacking.bundles())?;
+            let abandoned = arms::abandoned(&old.provenance, &now, bundle);
+            lacking = lacking.difference(&of_heirs.all()).difference(&abandoned);
+        }
+        let blocks = (!lacking.is_empty()).then(|| list_ranges(lacking.ranges()));
+        Ok(blocks.map(|it| format!("the input lacks blocks {it}, which the table has")))
+    }
 }

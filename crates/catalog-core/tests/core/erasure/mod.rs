@@ -1,32 +1,32 @@
-//! Rows are not replaced by rows that were made from less input. The tables here have two bundles,
+//! New rows replace old ones only on a proof, or on the user's word. The tables here have two bundles,
 //! with a real count of rows in each block.
 
 mod costs;
+mod declarations;
 mod functions;
-mod imports;
-mod joins;
-mod known_issues;
+mod losses;
 mod older_tables;
-mod totals;
+mod sources;
 mod trials;
-mod updates;
 mod upgrades;
 
 use std::ops::Range;
 
 use rebundle_catalog_core::censuses::{self, CensusId};
-use rebundle_catalog_core::{Edit, PagedImport, erasure, likeness, read};
+use rebundle_catalog_core::{Edit, PagedImport, Result, erasure, read};
 use rebundle_model::api::tables::Import;
 use rebundle_model::catalog_link::{Commit, JobAnswer, OpenKind};
-use rebundle_model::census::{BlockCounts, Reads, Recount, RowCounts, ShortfallQuestion, Vouching};
+use rebundle_model::census::{
+    BlockCounts, ForecastQuestion, Functions, Reads, Recount, RowCounts, Vouching,
+};
+use rebundle_model::chains::ChainChanges;
+use rebundle_model::declarations::Declare;
 use rebundle_model::digest::RowDigest;
-use rebundle_model::inspection::Difference;
 use rebundle_model::job::{Manifest, Outcome};
 use rebundle_model::layout::Digest;
-use rebundle_model::likeness::{Likeness, Measure};
-use rebundle_model::schema::{Column, ColumnType, SourceColumn};
+use rebundle_model::schema::SourceColumn;
 use rebundle_model::table::{Listing, SourceFile};
-use rebundle_model::{BlockRange, BlockSet, BundleId, Coverage, list_ranges};
+use rebundle_model::{BlockRange, BlockSet, BundleId, Coverage};
 
 use self::functions::*;
 use crate::harness::{DATA_BUCKET, Harness, RETENTION, columns, id};
@@ -74,6 +74,12 @@ impl Export {
         self
     }
 
+    /// As cryo's files are.
+    fn named(mut self) -> Self {
+        self.vouching.named = self.coverage.known.clone();
+        self
+    }
+
     fn of(self, column: &'static str) -> Self {
         Self { column, ..self }
     }
@@ -94,6 +100,15 @@ fn rare() -> Export {
 
 fn counts(rows: &[u64]) -> BlockCounts {
     RowCounts::of((0..).zip(rows.iter().copied())).0.values().sum()
+}
+
+fn digest(function: Function, sources: &[&str]) -> String {
+    format!("{} of {sources:?}", function.name)
+}
+
+/// As for the harness's runs, which have no clearance.
+fn no_chains() -> ChainChanges {
+    ChainChanges { is_allowed: true, ..ChainChanges::default() }
 }
 
 impl Harness {
@@ -158,12 +173,10 @@ impl Harness {
     /// Opens a run, and stages what it makes of both bundles.
     fn begin(&mut self, function: Function, sources: &[&str], into: &str) -> [Commit; 2] {
         let run = format!("run-{}", self.fresh().0.serial);
-        let joined = COLUMNS[1..].iter().map(|it| Column::new(*it, ColumnType::Long));
-        let mut open =
-            self.submit(&run, into, 0..2, columns().into_iter().chain(joined).collect(), sources);
-        open.digest = function.digest.map_or(open.digest, Into::into);
-        let OpenKind::Function { flow, .. } = &mut open.kind else { panic!() };
-        *flow = Some(self.flow(function, sources).into());
+        let mut open = self.submit(&run, into, 0..2, columns(), sources);
+        open.digest = digest(function, sources);
+        let OpenKind::Function { sources: pins, whole, .. } = &mut open.kind else { panic!() };
+        whole.extend(pins.iter().filter(|_| function.reads_whole).cloned());
         self.try_open(&open).unwrap();
         [0, 1].map(|bundle| {
             let inputs: Vec<_> = sources.iter().map(|it| self.rows_in(it, bundle)).collect();
@@ -187,25 +200,28 @@ impl Harness {
     }
 
     /// What a submit is told.
-    fn shortfalls(&self, function: Function, sources: &[&str], into: &str) -> Vec<String> {
-        let found = self.findings(function, sources, into).shortfalls;
-        found.iter().map(|it| it.message(&id(into))).collect()
-    }
-
-    fn findings(&self, function: Function, sources: &[&str], into: &str) -> erasure::Findings {
+    fn forecast(
+        &self,
+        function: Function,
+        sources: &[&str],
+        into: &str,
+    ) -> Result<erasure::Findings> {
         let Some(target) = read::find_table(&self.state, &id(into)).unwrap() else {
-            return erasure::Findings::default();
+            return Ok(erasure::Findings::default());
         };
-        let flow = self.flow(function, sources);
-        let sources: Vec<_> =
-            sources.iter().map(|it| self.table(it)).map(|it| (it.id, it.version)).collect();
-        let reads = Reads { sources, bundles: ALL.bundles().collect() };
-        erasure::of_submit(
-            &self.state,
-            &ShortfallQuestion { reads, whole: Vec::new(), flow, columns_read: Default::default() },
-            &target,
-        )
-        .unwrap()
+        let pins = Vec::from_iter(sources.iter().map(|it| self.table(it).pin()));
+        let question = ForecastQuestion {
+            reads: Reads {
+                sources: pins.iter().map(|it| (it.id, it.version)).collect(),
+                bundles: ALL.bundles().collect(),
+            },
+            whole: if function.reads_whole { pins } else { Vec::new() },
+            flow: Default::default(),
+            ends: Default::default(),
+            functions: Functions::Own(digest(function, sources)),
+            chains: no_chains(),
+        };
+        erasure::of_submit(&self.state, &question, &target)
     }
 
     #[track_caller]
@@ -217,81 +233,89 @@ impl Harness {
         self.close(&commits[0].job.run.to_string());
     }
 
+    /// Freely, or by keeping every row.
     #[track_caller]
     fn accepts(&mut self, function: Function, sources: &[&str], into: &str) {
-        assert_eq!(self.shortfalls(function, sources, into), [""; 0]);
+        self.forecast(function, sources, into).unwrap();
         let commits = self.begin(function, sources, into);
         self.finish(&commits);
     }
 
-    /// The commit is refused for these `blocks`, and the table keeps its rows. Gives the reason.
+    /// It reads no old file.
     #[track_caller]
-    fn turns_away(&mut self, commit: &Commit, into: &str, blocks: &str) -> String {
+    fn frees(&mut self, function: Function, sources: &[&str], into: &str) {
+        let (found, before) = (self.forecast(function, sources, into).unwrap(), self.comparisons);
+        assert_eq!(found.unproven, None);
+        self.accepts(function, sources, into);
+        assert_eq!(self.comparisons, before);
+    }
+
+    /// The commit is refused, and the table keeps its rows. Gives the reason.
+    #[track_caller]
+    fn turns_away(&mut self, commit: &Commit, into: &str) -> String {
         let (before, answer) = (self.rows_in(into, 1), self.commit(commit));
         let JobAnswer::Recorded(Outcome::Conflicted { reason }) = answer else {
             panic!("{answer:?}")
         };
-        assert!(reason.contains(&format!("blocks {blocks}")), "{reason}");
         assert_eq!(self.rows_in(into, 1), before);
         self.close(&commit.job.run.to_string());
         reason
     }
 
-    /// Both the submit and the second bundle's commit are. Gives what the submit is told.
+    /// The submit is refused or announces a comparison, and the second bundle's commit is turned away. Gives
+    /// what the submit is told.
     #[track_caller]
-    fn stops(&mut self, function: Function, sources: &[&str], into: &str, blocks: &str) -> String {
-        let [told] =
-            <[_; 1]>::try_from(self.shortfalls(function, sources, into)).expect("one shortfall");
+    fn stops(&mut self, function: Function, sources: &[&str], into: &str) -> String {
+        let told = match self.forecast(function, sources, into) {
+            Ok(found) => {
+                assert!(found.watched.contains(BundleId(1)), "it is free");
+                let it = found.unproven.unwrap();
+                format!("compared: {} / {}", it.cause, it.way_on)
+            }
+            Err(it) => format!("refused: {} / {}", it.message, it.hint.unwrap()),
+        };
         let [_, second] = self.begin(function, sources, into);
-        assert!(self.turns_away(&second, into, blocks).starts_with(&told), "{told}");
+        self.turns_away(&second, into);
         told
     }
 
-    /// Only its output shows that the second bundle would lose rows.
-    #[track_caller]
-    fn fails(&mut self, function: Function, sources: &[&str], into: &str, blocks: &str) {
-        assert_eq!(self.shortfalls(function, sources, into), [""; 0]);
-        let [_, second] = self.begin(function, sources, into);
-        assert!(self.turns_away(&second, into, blocks).contains("would lose rows"));
+    fn may_publish(&mut self, new: &str, old: &str) -> bool {
+        let found =
+            erasure::of_publish(&self.state, &self.table(new), &self.table(old), &no_chains());
+        found.is_ok_and(|it| {
+            it.comparisons
+                .iter()
+                .all(|it| it.publish_refusal(&id(new), &self.compare(&it.sides)).is_none())
+        })
     }
 
-    /// Or values.
-    #[track_caller]
-    fn alters(&mut self, function: Function, sources: &[&str], into: &str, blocks: &str) {
-        assert!(self.findings(function, sources, into).watched.contains(BundleId(1)));
-        let [_, second] = self.begin(function, sources, into);
-        assert!(self.turns_away(&second, into, blocks).contains("would get other values"));
+    fn declare(&mut self, name: &str, request: Declare) -> Result<()> {
+        self.edit(Edit::Declare(id(name), request)).map(drop)
     }
 
-    /// By its input or by its output.
+    /// Types each `rebundle declare` and `rebundle restore` that a submit was `told` of.
     #[track_caller]
-    fn withstands(&mut self, function: Function, sources: &[&str], into: &str, blocks: &str) {
-        match self.shortfalls(function, sources, into).is_empty() {
-            true => self.alters(function, sources, into, blocks),
-            false => _ = self.stops(function, sources, into, blocks),
+    fn follow(&mut self, told: &str) {
+        for command in told.split('`').filter_map(|it| it.strip_prefix("rebundle ")) {
+            match Vec::from_iter(command.split(' '))[..] {
+                ["declare", name, "--complete"] => self.declare_complete(name),
+                ["declare", name, "--replaces", old] => {
+                    self.declare(name, Declare { replaces: Some(id(old)), ..Declare::default() })
+                        .unwrap();
+                }
+                ["restore", name] => self.undo_edit(name),
+                _ => panic!("{command}"),
+            }
         }
     }
 
-    /// The blocks that stand in the way of a publish.
-    fn unpublishable(&mut self, new: &str, old: &str) -> String {
-        let find = |it: &Self| {
-            erasure::of_publish(&it.state, &it.table(new), &it.table(old), false).unwrap()
-        };
-        // Here, exports with equal counts have the same values.
-        for (question, subjects) in likeness::questions(&self.state, &find(self).moves).unwrap() {
-            let equal = question.bundles.into_iter().filter(|it| it.1 != Measure::Rows);
-            self.command(subjects.command(equal.map(|it| (it.0, Likeness::Wholly)).collect()))
-                .unwrap();
-        }
-        let found = find(self);
-        let compared = found.comparisons.iter().filter_map(|it| {
-            let Difference::Found { fewer_rows, column, .. } = self.compare(&it.sides) else {
-                panic!()
-            };
-            it.shortfall(&fewer_rows, column)
-        });
-        let all = found.shortfalls.into_iter().chain(compared);
-        list_ranges(all.fold(BlockSet::default(), |all, it| all.union(&it.blocks)).ranges())
+    fn declare_complete(&mut self, name: &str) {
+        self.declare(name, Declare { complete: true, ..Declare::default() }).unwrap();
+    }
+
+    fn undo_edit(&mut self, name: &str) {
+        self.edit(Edit::Restore { name: id(name), other: None, data_bucket: DATA_BUCKET.into() })
+            .unwrap();
     }
 
     fn outlast_retention(&mut self) {

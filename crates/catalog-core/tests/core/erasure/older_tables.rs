@@ -19,9 +19,8 @@ fn a_sparse_join_and_its_copy_are_made_again_but_not_from_a_new_hole() {
         let mut catalog = joined().counted_after(format);
         catalog.accepts(COPY, &["joined"], "copy");
         catalog.accepts(COPY, &["logs", "rare"], "joined");
-        catalog.load("logs", logs().unsure_of(HOLE));
         for table in ["joined", "copy"] {
-            catalog.stops(COPY, &["logs", "rare"], table, "1200:1400");
+            catalog.stops(COPY, &["holey", "rare"], table);
         }
     }
 }
@@ -35,24 +34,24 @@ fn a_new_hole_in_a_joins_own_source_erases_nothing_through_another_join() {
             catalog.outlast_retention();
         }
         catalog.accepts(JOIN, &["logs", "whole"], "staging");
-        catalog.stops(COPY, &["staging", "rare"], "joined", "1200:1400");
+        catalog.stops(COPY, &["staging", "rare"], "joined");
         let [_, second] = catalog.begin(COPY, &["staging"], "joined");
-        catalog.turns_away(&second, "joined", "1200:1400");
+        catalog.turns_away(&second, "joined");
     }
 }
 
 #[test]
-fn a_copy_that_is_made_again_keeps_what_its_joins_other_source_has_filled_in() {
+fn a_copy_that_is_made_again_keeps_what_another_import_has_filled_in() {
     for format in FORMATS.map(Some).chain([None]) {
         let mut catalog = joined();
         catalog.accepts(JOIN, &["holey", "whole"], "staging");
         catalog.accepts(COPY, &["staging"], "t");
-        catalog.accepts(FILL, &["t", "whole"], "t");
+        catalog.accepts(FILL, &["t", "logs"], "t");
         if let Some(format) = format {
             catalog = catalog.counted_after(format);
         }
         let [_, second] = catalog.begin(COPY, &["staging"], "t");
-        catalog.turns_away(&second, "t", "1200:1400");
+        catalog.turns_away(&second, "t");
     }
 }
 
@@ -70,8 +69,8 @@ fn runs_that_format_4_took_for_sure_erase_nothing() {
         catalog.state.records.insert(format!("holes/{run}"), holes.into());
     }
     let mut catalog = catalog.counted_after(4);
-    catalog.turns_away(&unfinished, "sound", "1200:1400");
-    catalog.stops(COPY, &["third"], "sound", "1200:1400");
+    catalog.turns_away(&unfinished, "sound");
+    catalog.stops(COPY, &["third"], "sound");
 }
 
 #[test]
@@ -100,7 +99,7 @@ fn a_mend_that_was_stopped_counts_for_no_copy() {
         let [stopped, _] = catalog.begin(COPY, &["logs"], "staging");
         catalog.close(&stopped.job.run.to_string());
         catalog.accepts(COPY, &["staging"], "late");
-        catalog.counted_after(format).stops(COPY, &["late"], "sound", "1200:1400");
+        catalog.counted_after(format).stops(COPY, &["late"], "sound");
     }
 }
 
@@ -113,10 +112,10 @@ fn a_hole_is_traced_through_a_table_that_has_been_purged() {
         if format == 1 {
             // It has no marks, so the input is unknown and gives way only where its source is sure.
             let [_, second] = catalog.begin(COPY, &["second"], "sound");
-            catalog.turns_away(&second, "sound", "1000:2000");
+            catalog.turns_away(&second, "sound");
             catalog.load("holey", logs());
         } else {
-            catalog.stops(COPY, &["second"], "sound", "1200:1400");
+            catalog.stops(COPY, &["second"], "sound");
         }
         catalog.accepts(COPY, &["holey"], "second");
     }
@@ -143,31 +142,14 @@ fn a_table_whose_files_are_gone_can_be_updated_and_so_can_those_that_were_made_f
         catalog.load("holey", Export { column: "gas", ..logs().unsure_of(HOLE) });
         for table in ["third", "second"] {
             let [_, second] = catalog.begin(JOIN, &["second", "holey"], table);
-            catalog.turns_away(&second, table, "1200:1400");
+            catalog.turns_away(&second, table);
         }
         catalog.load("sound", logs());
         catalog.accepts(COPY, &["sound"], "other");
         for source in ["staging", "second"] {
-            let [_, second] = catalog.begin(COPY, &[source], "other");
-            catalog.turns_away(&second, "other", "1000:2000");
+            let [_, second] = catalog.begin(FILTER, &[source], "other");
+            catalog.turns_away(&second, "other");
         }
-    }
-}
-
-#[test]
-fn one_expired_version_of_an_import_does_not_replace_the_rows_of_another() {
-    for format in FORMATS {
-        let mut catalog = Harness::new();
-        catalog.load("logs", logs());
-        catalog.accepts(COPY, &["logs"], "staging");
-        catalog.accepts(TOTAL, &["staging"], "second");
-        catalog.load("logs", exported_again(6).vouched());
-        catalog.accepts(COPY, &["logs"], "staging");
-        catalog.load("logs", exported_again(9));
-        catalog.outlast_retention();
-        let mut catalog = catalog.counted_after(format);
-        let [_, second] = catalog.begin(TOTAL, &["staging"], "second");
-        catalog.turns_away(&second, "second", "1000:2000");
     }
 }
 
@@ -179,15 +161,14 @@ fn a_join_whose_files_are_gone_is_made_again_from_sound_ones_and_not_from_a_hole
         catalog.outlast_retention();
         let mut catalog = catalog.counted_after(format);
         let [_, second] = catalog.begin(JOIN, &["holey", "whole"], "joined");
-        catalog.turns_away(&second, "joined", "1200:1400");
+        catalog.turns_away(&second, "joined");
         catalog.accepts(COPY, &["logs", "rare"], "joined");
         catalog.accepts(JOIN, &["holey", "whole"], "staging");
         catalog.load("logs", logs().unsure_of(HOLE));
         catalog.accepts(COPY, &["logs", "rare"], "anew");
         for source in ["staging", "anew"] {
-            assert!(catalog.shortfalls(COPY, &[source], "copy").concat().contains("1200:1400"));
             let [_, second] = catalog.begin(COPY, &[source], "copy");
-            catalog.turns_away(&second, "copy", "1200:1400");
+            catalog.turns_away(&second, "copy");
         }
     }
 }
@@ -206,9 +187,8 @@ fn lost_files_do_not_replace_the_rows_that_a_table_has_from_others_too() {
         }
         let mut catalog = catalog.counted_after(format);
         for table in ["patched", "united"] {
-            assert_ne!(catalog.shortfalls(COPY, &["staging"], table), [""; 0]);
             let [_, second] = catalog.begin(COPY, &["staging"], table);
-            catalog.turns_away(&second, table, "1000:2000");
+            catalog.turns_away(&second, table);
         }
         if !is_patch_lost {
             catalog.accepts(UNION, &["staging", "patch"], "united");
@@ -223,6 +203,6 @@ fn a_table_whose_file_cannot_be_read_keeps_its_rows_from_another_imports_hole() 
         catalog.lose_files_of("logs");
         let mut catalog = catalog.counted_after(format);
         let [_, second] = catalog.begin(COPY, &["holey"], "sound");
-        catalog.turns_away(&second, "sound", "1200:1400");
+        catalog.turns_away(&second, "sound");
     }
 }

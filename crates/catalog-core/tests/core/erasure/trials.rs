@@ -18,7 +18,7 @@ impl Harness {
 #[test]
 fn a_trial_names_the_bundles_that_would_lose_rows_and_records_nothing() {
     let mut catalog = joined();
-    let commits = catalog.begin(JOIN, &["logs", "rare"], "joined");
+    let commits = catalog.begin(COPY, &["holey"], "joined");
     let before = catalog.state.records.clone();
     assert_eq!(catalog.refused_in_trial(&commits), [1]);
     assert!(catalog.state.records == before);
@@ -27,19 +27,10 @@ fn a_trial_names_the_bundles_that_would_lose_rows_and_records_nothing() {
 #[test]
 fn a_verdict_holds_only_for_the_rows_that_were_counted() {
     let mut catalog = joined();
-    catalog.accepts(FILTER, &["logs", "rare"], "t");
-    let full = catalog.begin(UNION, &["logs", "rare"], "t");
-    let half = catalog.begin(FILTER, &["logs", "rare"], "t");
+    catalog.accepts(FILTER, &["logs"], "t");
+    let full = catalog.begin(COPY, &["logs"], "t");
+    let half = catalog.begin(FILTER, &["whole"], "t");
     assert_eq!(catalog.refused_in_trial(&half), [0; 0]);
     catalog.finish(&full);
-    assert_eq!(catalog.refused_in_trial(&half), [1]);
-}
-
-#[test]
-fn a_submit_is_told_which_bundles_only_their_output_can_clear() {
-    let catalog = joined();
-    let watched = |function| {
-        Vec::from_iter(catalog.findings(function, &["logs", "rare"], "joined").watched.iter())
-    };
-    assert_eq!([watched(JOIN), watched(COPY)], [vec![BundleId(1)], vec![]]);
+    assert_eq!(catalog.refused_in_trial(&half), [0, 1]);
 }

@@ -3,7 +3,6 @@
 use rebundle_catalog_core::{Command, late_counts};
 use rebundle_model::census::LateCount;
 
-use super::joins::*;
 use super::*;
 
 impl Harness {
@@ -78,10 +77,16 @@ impl Harness {
 #[test]
 fn older_joins_are_judged_as_new_ones_are() {
     for format in 2..=5 {
-        the_doubt_moves_to_the_other_source(joined().counted_after(format));
-        a_filter_below_the_join(joined().counted_after(format));
-        a_hole_comes_through_another_join(joined().counted_after(format));
-        the_doubts_stay_with_the_sparse_source(joined().counted_after(format));
+        let mut catalog = joined().counted_after(format);
+        catalog.frees(COPY, &["logs", "rare"], "joined");
+        for (sources, table) in
+            itertools::iproduct!([&["holey", "rare"][..], &["holey"]], ["joined", "copy"])
+        {
+            catalog.stops(COPY, sources, table);
+        }
+        let told = catalog.stops(FILTER, &["joined"], "copy");
+        catalog.follow(&told);
+        catalog.frees(FILTER, &["joined"], "copy");
     }
 }
 
@@ -97,27 +102,24 @@ pub(super) fn staged() -> Harness {
 #[test]
 fn an_older_table_with_a_hole_erases_nothing_whatever_is_left_of_its_sources() {
     type Loss = fn(&mut Harness);
-    let losses: [(Loss, _); 6] = [
-        (|_| (), "1200:1400"),
-        (|it| it.drop_for_good("staging"), "1200:1400"),
-        (|it| it.load("holey", logs()), "1200:1400"),
-        (|it| it.lose_files_of("holey"), "1000:2000"),
-        (
-            |it| {
-                it.load("holey", logs());
-                it.outlast_retention()
-            },
-            "1000:2000",
-        ),
-        (|it| ["staging", "holey"].into_iter().for_each(|table| it.drop_for_good(table)), "0:2000"),
+    let losses: [Loss; 6] = [
+        |_| (),
+        |it| it.drop_for_good("staging"),
+        |it| it.load("holey", logs()),
+        |it| it.lose_files_of("holey"),
+        |it| {
+            it.load("holey", logs());
+            it.outlast_retention()
+        },
+        |it| ["staging", "holey"].into_iter().for_each(|table| it.drop_for_good(table)),
     ];
-    for ((lose, blocks), format) in itertools::iproduct!(losses, 2..=5) {
+    for (lose, format) in itertools::iproduct!(losses, 2..=5) {
         let mut catalog = staged();
         lose(&mut catalog);
         let mut catalog = catalog.counted_after(format);
-        assert_eq!(catalog.unpublishable("second", "sound"), blocks);
+        assert!(!catalog.may_publish("second", "sound"));
         let [_, commit] = catalog.begin(COPY, &["second"], "sound");
-        catalog.turns_away(&commit, "sound", if blocks == "0:2000" { "1000:2000" } else { blocks });
+        catalog.turns_away(&commit, "sound");
         catalog.accepts(FILTER, &["second"], "second");
         catalog.accepts(COPY, &["second"], "third");
         catalog.accepts(FILTER, &["second"], "third");
@@ -130,7 +132,7 @@ fn a_late_count_outlasts_its_import() {
     catalog.accepts(COPY, &["sound"], "t");
     catalog.drop_for_good("holey");
     catalog.drop_for_good("logs");
-    catalog.stops(COPY, &["second"], "t", "1200:1400");
+    catalog.stops(COPY, &["second"], "t");
     catalog.accepts(COPY, &["sound"], "second");
 }
 
@@ -144,7 +146,7 @@ fn an_unfinished_older_run_waits_for_the_count() {
     assert_eq!(catalog.commit(&second), JobAnswer::Doubted);
     catalog.count_imports();
     assert!(matches!(catalog.commit(&first), JobAnswer::Recorded(Outcome::Committed { .. })));
-    catalog.turns_away(&second, "sound", "1200:1400");
+    catalog.turns_away(&second, "sound");
 }
 
 #[test]
@@ -158,28 +160,25 @@ fn a_mend_that_was_under_way_does_not_count_for_a_copy_of_the_rows_before_it() {
             catalog.outlast_retention();
         }
         let mut catalog = catalog.counted_after(2);
-        catalog.stops(COPY, &["early"], "sound", "1200:1400");
+        catalog.stops(COPY, &["early"], "sound");
         catalog.accepts(COPY, &["staging"], "early");
         catalog.accepts(COPY, &["early"], "sound");
     }
 }
 
 #[test]
-fn an_unknown_input_gives_way_to_its_own_source_where_that_is_sure_or_to_one_that_vouches() {
+fn an_unknown_input_gives_way_to_its_own_source_or_to_one_that_replaces_that() {
     let mut catalog = staged();
     catalog.accepts(COPY, &["logs"], "t");
     catalog.load("rare", export(1));
     catalog.load("logs", logs().unsure_of(HOLE));
     catalog.outlast_retention();
     let mut catalog = catalog.counted_after(5);
-    catalog.stops(COPY, &["logs", "rare"], "joined", "1200:1400");
-    catalog.stops(COPY, &["logs"], "t", "1200:1400");
-    catalog.load("other", logs());
-    catalog.alters(COPY, &["other"], "t", "1000:2000");
-    catalog.load("other", logs().vouched());
-    catalog.accepts(COPY, &["other"], "t");
-    catalog.load("logs", logs());
-    catalog.accepts(COPY, &["logs", "rare"], "joined");
+    catalog.stops(COPY, &["holey", "rare"], "joined");
+    let told = catalog.stops(COPY, &["holey"], "t");
+    catalog.follow(&told);
+    catalog.frees(COPY, &["holey"], "t");
+    catalog.frees(COPY, &["logs", "rare"], "joined");
 }
 
 #[test]
@@ -191,11 +190,11 @@ fn lost_files_replace_neither_a_patch_nor_other_lost_files_until_they_are_back()
     catalog.lose_files_of("holey");
     catalog.lose_files_of("logs");
     let mut catalog = catalog.counted_after(2);
-    catalog.accepts(FILL, &["staging", "sound"], "patched");
+    catalog.accepts(FILL, &["staging", "logs"], "patched");
     let [_, commit] = catalog.begin(COPY, &["staging"], "patched");
-    catalog.turns_away(&commit, "patched", "1000:2000");
-    catalog.stops(COPY, &["staging"], "t", "1000:2000");
-    assert!(catalog.stops(COPY, &["sound"], "second", "1000:2000").contains("were lost"));
+    catalog.turns_away(&commit, "patched");
+    catalog.stops(COPY, &["staging"], "t");
+    catalog.stops(Function { keeps_values: false, ..COPY }, &["sound"], "second");
 
     catalog.counts.extend(files);
     catalog.count_imports();
@@ -235,8 +234,7 @@ fn a_run_without_marks_erases_nothing_and_can_be_made_again() {
     writer["act"]["function"]["inputs"][0]["marks"] = serde_json::json!([]);
     *record = serde_json::to_vec(&writer).unwrap();
     let mut catalog = catalog.counted_after(2);
-    assert_eq!(catalog.unpublishable("late", "sound"), "0:2000");
-    catalog.stops(COPY, &["staging"], "late", "1200:1400");
+    assert!(!catalog.may_publish("late", "sound"));
     catalog.load("holey", logs());
     catalog.accepts(COPY, &["holey"], "staging");
     catalog.accepts(COPY, &["staging"], "late");
@@ -252,7 +250,7 @@ fn what_an_earlier_release_doubted_is_counted_again() {
     catalog.state.records.extend(keys.clone().map(|key| (key, doubts.clone())));
     catalog.migrate("surveys");
     let mut catalog = catalog.counted_after(5);
-    catalog.stops(COPY, &["second"], "sound", "1200:1400");
+    catalog.stops(COPY, &["second"], "sound");
     assert!(!keys.iter().any(|key| catalog.state.records.contains_key(key)));
 }
 
@@ -274,12 +272,10 @@ fn an_unknown_input_may_have_had_rows_where_its_run_had_written_none() {
             catalog.finish(&run);
         }
         catalog.accepts(COPY, &[table], "below");
-        for (name, table) in itertools::iproduct!(["holey", "logs"], [table, "below"]) {
-            catalog.load(name, logs().unsure_of(HOLE));
-            let [_, second] = catalog.begin(function, &[name], table);
-            catalog.turns_away(&second, table, "1200:1400");
+        catalog.load("holey", logs().unsure_of(HOLE));
+        for table in [table, "below"] {
+            catalog.stops(function, &["holey"], table);
         }
-        catalog.load("logs", logs());
         catalog.accepts(function, &["logs"], table);
     }
 }

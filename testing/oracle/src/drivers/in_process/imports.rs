@@ -6,10 +6,7 @@ use std::path::Path;
 
 use object_store::ObjectStoreExt;
 use rebundle_catalog_core::censuses::{self, CensusId};
-use rebundle_catalog_core::erasure::Findings;
-use rebundle_catalog_core::{
-    Answer, Command, Edit, PagedImport, Records, Retraction, block_hashes, likeness, read,
-};
+use rebundle_catalog_core::{Answer, Command, Edit, PagedImport, Retraction, block_hashes, read};
 use rebundle_model::api::drafts::DraftOptions;
 use rebundle_model::api::tables::{Import, ImportFlags, TableSummary};
 use rebundle_model::census::Recount;
@@ -68,24 +65,6 @@ impl Cluster {
             .map_err(|error| error.downcast::<Problem>().unwrap())?;
         let is_new_version = before != Some(imported.table.pin.version);
         Ok(Outcome { is_new_version, ..Outcome::default() })
-    }
-
-    /// What `find` gives once the exports of its moves have been compared.
-    pub fn once_compared(
-        &mut self,
-        find: impl Fn(&dyn Records) -> Result<Findings, Problem>,
-    ) -> Result<Findings, Problem> {
-        let found = find(&self.records)?;
-        if found.moves.is_empty() {
-            return Ok(found);
-        }
-        for (question, subjects) in likeness::questions(&self.records, &found.moves)? {
-            let compared = rebundle_sources::likeness::compare(&self.bucket.uploads, question);
-            let answer = RUNTIME.with(|it| it.block_on(compared)).unwrap();
-            self.command(subjects.command(answer))?;
-        }
-        self.command(likeness::conclusion(&self.records, &found.moves)?)?;
-        find(&self.records)
     }
 
     fn version(&self, name: &TableName) -> Result<Option<Import>, Problem> {

@@ -4,7 +4,7 @@ use itertools::Itertools;
 use rebundle_catalog_core::chains::{Check, Memo};
 use rebundle_catalog_core::{self as catalog, coverage, erasure, read, redo};
 use rebundle_model::api::runs::{BlockBounds, FunctionRun, Redo, RunState, RunStatus};
-use rebundle_model::census::{Reads, ShortfallQuestion};
+use rebundle_model::census::{ForecastQuestion, Functions, Reads};
 use rebundle_model::chains::ChainQuestion;
 use rebundle_model::ends::EndsAnswer;
 use rebundle_model::likeness::ColumnsRead;
@@ -114,27 +114,31 @@ impl Cluster {
             allow_other_chain: false,
             flow: Some(flow.clone()),
             apart: None,
-            digest: Some(digest.clone()),
-            extends: Vec::new(),
-            replayed: pass.map(PreparedPass::replayed).unwrap_or_default(),
         };
         let memo = Memo::default();
         let mut check = Check::new(records, &memo);
         check.stale = rebundle_catalog_core::refresh::stale_bundles;
         let chains = check.submit(&question, target.as_ref())?;
+        if let Some(target) =
+            target.as_ref().filter(|_| bundles::needs_target(&request.blocks, &sources))
+        {
+            held = coverage::of(records, target)?.without(&gone);
+        }
+        let chosen = bundles::choose(&request, &sources, &held, &[])?;
         if let Some(target) = target {
-            if bundles::needs_target(&request.blocks, &sources) {
-                held = coverage::of(records, &target)?.without(&gone);
-            }
-            let question = ShortfallQuestion {
-                reads,
+            let question = ForecastQuestion {
+                reads: Reads { bundles: chosen.bundles.clone(), ..reads },
                 whole: described.whole.clone(),
                 flow: flow.clone(),
-                columns_read: columns_read.clone(),
+                ends: ends.clone(),
+                functions: match pass {
+                    Some(pass) => Functions::Replayed(pass.runs()),
+                    None => Functions::Own(digest.clone()),
+                },
+                chains: chains.clearance.changes.clone(),
             };
-            found = self.once_compared(|it| erasure::of_submit(it, &question, &target))?;
+            found = erasure::of_submit(records, &question, &target)?;
         }
-        let chosen = bundles::choose(&request, &sources, &held, &found.shortfalls, &[])?;
         let checked = Checked {
             columns: columns.into(),
             splitting: Splitting::Never,
@@ -161,7 +165,7 @@ impl Cluster {
             bundles: chosen.bundles,
             skipped: chosen.skipped_gaps.len(),
             watched,
-            clearance: chains.clearance,
+            clearance: Some(chains.clearance),
             ends,
             block_column: DEFAULT_BLOCK_COLUMN.into(),
             new_table: self.new_table(),

@@ -1,8 +1,8 @@
 //! The calls that the catalog's server makes for a table.
 
 use itertools::Itertools;
+use rebundle_catalog_core::chains::{Check, Memo};
 use rebundle_catalog_core::{Answer, Command, Edit, collect, erasure, read, restore};
-use rebundle_model::inspection::Difference;
 use rebundle_model::table::SourceFile;
 use rebundle_model::{BundleId, Problem, TableName};
 
@@ -29,16 +29,9 @@ impl Cluster {
         }
         if let Some(old) = read::find_table(&self.records, &name)?.filter(|_| !allow_shrink) {
             let new = read::table(&self.records, &table)?;
-            let mut found = self.once_compared(|it| erasure::of_publish(it, &new, &old, false))?;
-            for it in found.comparisons {
-                let Difference::Found { fewer_rows, column, .. } = self.bucket.compare(&it.sides)
-                else {
-                    return Err(damaged());
-                };
-                found.shortfalls.extend(it.shortfall(&fewer_rows, column));
-            }
-            if let Some(shortfall) = found.shortfalls.first() {
-                return Err(erasure::publish_refusal(&table, &name, shortfall));
+            let changes = Check::new(&self.records, &Memo::default()).publish(&new, &old, false)?;
+            for it in erasure::of_publish(&self.records, &new, &old, &changes)?.comparisons {
+                it.publish_refusal(&table, &self.bucket.compare(&it.sides)).map_or(Ok(()), Err)?;
             }
         }
         self.edit(Edit::Publish { table, name, allow_shrink }).map(drop)

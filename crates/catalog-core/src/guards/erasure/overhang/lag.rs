@@ -1,6 +1,6 @@
 //! Rows that another table moves may go to blocks that one of a function's sources lacks.
 
-use rebundle_model::census::ShortfallQuestion;
+use rebundle_model::census::ForecastQuestion;
 use rebundle_model::table::TableVersion;
 use rebundle_model::{BlockRange, BlockSet, BundleSet, TableId, TableName};
 
@@ -58,7 +58,7 @@ pub(super) fn of_run(
 /// For a run that is being submitted.
 pub(super) fn is_possible(
     records: &dyn Records,
-    ShortfallQuestion { reads, whole, flow, .. }: &ShortfallQuestion,
+    ForecastQuestion { reads, whole, flow, .. }: &ForecastQuestion,
 ) -> Result<bool> {
     let sources = pinned(records, reads.sources.iter().map(|it| (None, *it)))?;
     let whole = pinned(records, whole.iter().map(|it| (Some(&it.name), (it.id, it.version))))?;

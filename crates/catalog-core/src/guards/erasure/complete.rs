@@ -1,0 +1,83 @@
+//! Which of the imports behind new rows are complete.
+//!
+//! One is complete in a bundle if it is declared so, or if [its files vouch](Census::is_complete) for that
+//! bundle. It is not complete through a table that was made before it gained rows there.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rebundle_model::census::Census;
+use rebundle_model::{BundleId, TableId};
+
+use super::rule::Replacement;
+use crate::state::censuses::{CensusId, Trust};
+use crate::state::keys::{self, Key};
+use crate::state::store::Typed;
+use crate::state::survey::Lag;
+use crate::{Records, Result};
+
+/// Why an import is not complete.
+pub enum Flaw<'a> {
+    Unvouched,
+    Outdated(&'a Lag),
+}
+
+/// Names the census of one bundle of an import.
+pub type Wanted = (TableId, CensusId, BundleId);
+
+pub fn key(&(import, census, bundle): &Wanted) -> Key<Census> {
+    keys::census(import, census, bundle)
+}
+
+pub struct Censuses(BTreeMap<Wanted, Option<Census>>);
+
+impl Censuses {
+    pub fn load(records: &dyn Records, wanted: Vec<Wanted>) -> Result<Self> {
+        let found = if wanted.is_empty() {
+            Vec::new()
+        } else {
+            records.find_many(wanted.iter().map(key))?
+        };
+        Ok(Self(wanted.into_iter().zip(found).collect()))
+    }
+
+    /// The imports that lack one.
+    pub fn uncounted(&self) -> BTreeSet<TableId> {
+        self.0.iter().filter(|it| it.1.is_none()).map(|it| it.0.0).collect()
+    }
+}
+
+impl Replacement {
+    /// The censuses by which a bundle is judged. Most need none, since their stamps tell.
+    pub fn needs(&self, bundle: BundleId) -> Vec<Wanted> {
+        let mut wanted = self.unstamped(bundle);
+        wanted.retain(|_| self.asks_for_proof(bundle));
+        wanted
+    }
+
+    pub fn flaws(&self, bundle: BundleId, censuses: &Censuses) -> Vec<(TableId, Flaw<'_>)> {
+        let (behind, holes) = (&self.new.behind, &self.new.holes);
+        // What no source covers is a gap or an end, and not in doubt.
+        let lacking = rebundle_model::BlockSet::from(bundle.blocks()).difference(&holes.unsure);
+        let is_complete = |it: &Wanted| {
+            censuses.0[it].as_ref().is_some_and(|it| it.is_complete(bundle, &lacking))
+        };
+        let own = self.unstamped(bundle).into_iter().filter(|it| !is_complete(it)).map(|it| it.0);
+        let whole = behind.spanned.iter().map(|it| it.0);
+        let whole =
+            whole.filter(|it| !self.is_declared(*it) && !behind.survey.vouched.contains(it));
+        let lags = behind.survey.lags.iter().filter(|it| it.outdated.contains(bundle));
+        let outdated = lags.map(|it| (it.import, Flaw::Outdated(it)));
+        own.chain(whole).map(|it| (it, Flaw::Unvouched)).chain(outdated).collect()
+    }
+
+    /// Of the imports that are read by the bundle, those that neither a declaration nor a stamp shows complete.
+    fn unstamped(&self, bundle: BundleId) -> Vec<Wanted> {
+        let stamps = self.new.behind.imports().filter_map(|it| Some((it.0, it.3.at(bundle)?)));
+        let open = stamps.filter(|(id, it)| it.trust != Trust::Vouched && !self.is_declared(*id));
+        open.map(|(id, it)| (id, it.census, bundle)).collect()
+    }
+
+    fn is_declared(&self, import: TableId) -> bool {
+        self.imports[&self.stand_in(import)].is_declared_complete
+    }
+}

@@ -1,0 +1,151 @@
+//! Says why new rows do not replace the old freely, and which commands would let them.
+
+use std::collections::BTreeSet;
+
+use itertools::Itertools;
+use rebundle_model::inspection::Unproven;
+use rebundle_model::{Problem, TableName, list_ranges};
+
+use super::fewer::Fewer;
+use super::import::{Import, Standing};
+
+/// Those of any number of bundles.
+#[derive(Default)]
+pub struct Reasons {
+    unvouched: BTreeSet<(Standing, TableName)>,
+    outdated: BTreeSet<Remedy>,
+    /// Each with the import that goes.
+    second_exports: BTreeSet<[TableName; 2]>,
+    pub changes_chains: bool,
+}
+
+/// For a derived `source` that is older than an `import`.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Remedy {
+    pub source: TableName,
+    pub import: TableName,
+    /// A refresh would read that import.
+    pub is_read: bool,
+}
+
+impl Remedy {
+    fn step(&self) -> String {
+        let Self { source, import, is_read } = self;
+        match is_read {
+            true => format!("run `rebundle refresh {source}`"),
+            false => format!("make `{source}` again from all of `{import}`"),
+        }
+    }
+}
+
+impl Reasons {
+    pub fn is_empty(&self) -> bool {
+        self.unvouched.is_empty()
+            && self.outdated.is_empty()
+            && self.second_exports.is_empty()
+            && !self.changes_chains
+    }
+
+    pub fn add_unvouched(&mut self, import: &Import) {
+        self.unvouched.insert((import.standing, import.name.clone()));
+    }
+
+    pub fn add_outdated(&mut self, remedy: Remedy) {
+        self.outdated.insert(remedy);
+    }
+
+    pub fn add_second_export(&mut self, new: &Import, old: &Import) {
+        match new.standing {
+            Standing::Named => _ = self.second_exports.insert([new, old].map(|it| it.name.clone())),
+            Standing::Displaced | Standing::Dropped | Standing::Gone => {
+                self.unvouched.insert((Standing::Gone, new.name.clone()));
+            }
+        }
+    }
+
+    pub fn absorb(&mut self, mut other: Self) {
+        self.unvouched.append(&mut other.unvouched);
+        self.outdated.append(&mut other.outdated);
+        self.second_exports.append(&mut other.second_exports);
+        self.changes_chains |= other.changes_chains;
+    }
+
+    pub fn unproven(&self) -> Unproven {
+        // That option frees the bundle, so the other reasons would only distract.
+        if self.changes_chains {
+            return Unproven {
+                cause: "the chains behind its rows change".into(),
+                way_on: "if that is meant, pass `--allow-other-chain`".into(),
+            };
+        }
+        let (mut causes, mut commands, mut steps) = (Vec::new(), Vec::new(), Vec::new());
+        for [new, old] in &self.second_exports {
+            let earlier = if new == old { "an earlier " } else { "" };
+            causes.push(format!("`{new}` may be a second export of {earlier}`{old}`"));
+            commands.push(format!("`rebundle declare {new} --replaces {old}`"));
+        }
+        // `--replaces` declares it complete too.
+        let is_open = |it: &&(Standing, TableName)| {
+            it.0 != Standing::Named || self.second_exports.iter().all(|own| own[0] != it.1)
+        };
+        let mut names = Vec::new();
+        for (standing, name) in self.unvouched.iter().filter(is_open) {
+            let complete = format!("`rebundle declare {name} --complete`");
+            let earlier = if *standing == Standing::Named { "" } else { "the dropped " };
+            names.push(format!("{earlier}`{name}`"));
+            match standing {
+                Standing::Named => commands.push(complete),
+                Standing::Displaced => {
+                    commands.push(format!("`rebundle declare {name} --replaces {name}`"))
+                }
+                Standing::Dropped => {
+                    commands.extend([format!("`rebundle restore {name}`"), complete])
+                }
+                Standing::Gone => steps.push(format!(
+                    "make the sources again from an import that takes the place of `{name}`"
+                )),
+            }
+        }
+        if !names.is_empty() {
+            let verb = if names.len() == 1 { "is" } else { "are" };
+            causes.push(format!("nothing says that {} {verb} complete", listed(names)));
+        }
+        for it @ Remedy { source, import, .. } in &self.outdated {
+            causes.push(format!("`{import}` has gained rows since `{source}` was made"));
+            steps.push(it.step());
+        }
+        if !commands.is_empty() {
+            let commands = listed(commands.into_iter().unique().collect());
+            steps.push(format!("if no rows are missing from those files, run {commands}"));
+        }
+        Unproven { cause: listed(causes), way_on: steps.into_iter().unique().join("; ") }
+    }
+
+    /// Of an edited function on the old imports.
+    pub fn edit_refusal(&self, target: &TableName) -> Problem {
+        let Unproven { cause, way_on } = self.unproven();
+        Problem::conflict(format!(
+            "the function of `{target}` has changed, and could lose rows that one of its imports lacks: {cause}"
+        ))
+        .hint(way_on)
+    }
+}
+
+impl Fewer {
+    pub fn refusal(&self, target: &TableName) -> Problem {
+        let (Remedy { source, import, .. }, blocks) =
+            (&self.remedy, list_ranges(self.blocks.ranges()));
+        Problem::conflict(format!(
+            "`{source}` has fewer rows of `{import}` in blocks {blocks} than `{target}` was made from"
+        ))
+        .hint(format!(
+            "{}, or run its function on those blocks if it was given other `--blocks`",
+            self.remedy.step()
+        ))
+    }
+}
+
+fn listed(mut all: Vec<String>) -> String {
+    let last = all.pop().unwrap_or_default();
+    if all.is_empty() { last } else { format!("{} and {last}", all.join(", ")) }
+}

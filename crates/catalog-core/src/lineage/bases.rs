@@ -1,0 +1,98 @@
+//! Whose rows a table's are, through any tables. A reorg of one arm of a union then leaves the others.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use itertools::Itertools;
+use rebundle_model::flow::Flow;
+use rebundle_model::table::TableVersion;
+use rebundle_model::{BundleSet, TableId};
+
+use crate::lineage::coverage::retained;
+use crate::state::ancestry::unite;
+use crate::state::provenance::{Blend, Provenance};
+use crate::state::records::{Table, TableKind};
+use crate::state::summaries;
+use crate::{Records, Result};
+
+/// What is known of a run before it opens.
+pub struct Planned<'a> {
+    pub sources: &'a [(TableId, TableVersion)],
+    pub target: &'a Table,
+    pub flow: &'a Flow,
+    pub bundles: &'a BundleSet,
+}
+
+/// Those of some bundles of a table, as in a [`Provenance`].
+#[derive(Default)]
+struct Arms {
+    bases: BTreeMap<BTreeSet<TableId>, BundleSet>,
+    blends: BTreeMap<Blend, BundleSet>,
+}
+
+/// Adds them to what is `behind` a `run`. None are needed for one import.
+pub fn record(records: &dyn Records, run: &Planned, behind: &mut Provenance) -> Result<()> {
+    if imports(behind).len() < 2 {
+        return Ok(());
+    }
+    let &Planned { sources, target, flow, bundles } = run;
+    let read: Vec<_> = sources.iter().map(|it| Arms::of(records, *it, bundles)).try_collect()?;
+    let rows = read.iter().map(|it| BTreeSet::from_iter(it.bases.keys().flatten().copied()));
+    let (rows, mut all) = (rows.collect_vec(), Arms::default());
+    for arm in flow.arms(read.len()) {
+        for &source in &arm {
+            // An arm of one source is still an arm after a join, and its rows may then be the others' too.
+            let others = arm.iter().filter(|it| **it != source).flat_map(|it| &rows[*it]);
+            let (others, Arms { bases, blends }) = (others.copied().collect(), &read[source]);
+            bases.iter().for_each(|(group, its)| unite(&mut all.bases, group | &others, its));
+            blends.iter().for_each(|(blend, its)| unite(&mut all.blends, blend.clone(), its));
+        }
+    }
+    for (a, b) in flow.blends(&target.block_column) {
+        if rows[a].is_disjoint(&rows[b]) && sources[a].0 != target.id && sources[b].0 != target.id {
+            unite(
+                &mut all.blends,
+                Blend { sides: vec![rows[a].clone(), rows[b].clone()] },
+                bundles,
+            );
+        }
+    }
+    (behind.bases, behind.blends) = (Vec::from_iter(all.bases), Vec::from_iter(all.blends));
+    Ok(())
+}
+
+impl Arms {
+    /// It reads one record for each run that made these `bundles`.
+    fn of(
+        records: &dyn Records,
+        (id, version): (TableId, TableVersion),
+        bundles: &BundleSet,
+    ) -> Result<Self> {
+        let (table, mut all) = (retained(records, id, version)?, Self::default());
+        if matches!(table.kind, TableKind::Imported(_)) {
+            unite(&mut all.bases, [id].into(), bundles);
+            return Ok(all);
+        }
+        for (run, made) in summaries::by_maker(&summaries::at(records, &table, version, bundles)?) {
+            let behind = Provenance::of_run(records, run)?;
+            // Where a run has no record of its plan, any of its imports may have met.
+            if behind.bases.is_empty() {
+                let imports = imports(&behind);
+                for [a, b] in imports.iter().array_combinations() {
+                    unite(&mut all.blends, Blend { sides: vec![[*a].into(), [*b].into()] }, &made);
+                }
+                unite(&mut all.bases, imports, &made);
+            }
+            for (group, its) in behind.bases {
+                unite(&mut all.bases, group, &its.intersection(&made));
+            }
+            for (blend, its) in behind.blends {
+                unite(&mut all.blends, blend, &its.intersection(&made));
+            }
+        }
+        Ok(all)
+    }
+}
+
+fn imports(behind: &Provenance) -> BTreeSet<TableId> {
+    behind.imports().map(|it| it.0).collect()
+}

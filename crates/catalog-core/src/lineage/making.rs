@@ -1,0 +1,188 @@
+//! The functions and sources that made a bundle's rows, and the imports behind those sources now.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rebundle_model::table::TableVersion;
+use rebundle_model::{BundleSet, RunId, RunSeq, TableId};
+
+use crate::lineage::history::History;
+use crate::lineage::{applied, provenance, whole};
+use crate::state::provenance::Provenance;
+use crate::state::records::{Run, Table};
+use crate::state::store::Typed;
+use crate::state::writers::{Recipe, is_one_function};
+use crate::state::{keys, load, marks, succession, summaries};
+use crate::{Records, Result};
+
+/// A table, and how it is read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Source {
+    pub id: TableId,
+    pub is_whole: bool,
+}
+
+/// How some rows were made, or would be.
+#[derive(Clone, Debug, Default)]
+pub struct Making {
+    /// Their digests.
+    pub functions: Vec<String>,
+    /// Each with the version that was read. An update's own table is not among them.
+    pub sources: BTreeMap<Source, TableVersion>,
+    pub is_update: bool,
+}
+
+/// The bundles of one run that were all made in one way.
+pub struct Made {
+    pub bundles: BundleSet,
+    /// With the runs beneath an update.
+    pub making: Making,
+    /// The place of the first of those runs.
+    since: RunSeq,
+}
+
+impl Making {
+    /// Of the `run` itself, without the runs beneath an update.
+    pub fn of_run(records: &dyn Records, run: &Run) -> Result<Self> {
+        let (table, seq) = (run.opened.table, run.opened.seq);
+        let recipes = match records.find(&keys::remake(table, seq))? {
+            Some(remake) => remake.steps.into_iter().map(|it| it.1).collect(),
+            None => Vec::from_iter(
+                records.find(&keys::writer(table, seq))?.and_then(|it| it.recipe().cloned()),
+            ),
+        };
+        Ok(Self { is_update: run.builds_on_target(), ..Self::of_recipes(table, &recipes) })
+    }
+
+    pub fn of_recipes<'a>(table: TableId, recipes: impl IntoIterator<Item = &'a Recipe>) -> Self {
+        let mut all = Self::default();
+        for recipe in recipes {
+            all.functions.push(recipe.digest.clone());
+            for (inputs, is_whole) in [(&recipe.inputs, false), (&recipe.whole, true)] {
+                let others = inputs.iter().filter(|it| it.id != table);
+                all.sources.extend(others.map(|it| (Source { id: it.id, is_whole }, it.version)));
+            }
+        }
+        all
+    }
+
+    /// Whether the rows that it makes from the `old` ones, or in their place, have the same functions behind them.
+    pub fn has_functions_of(&self, old: &Self) -> bool {
+        let are_among = |own: &Self, other: &Self| {
+            own.functions.iter().all(|a| other.functions.iter().any(|b| is_one_function(a, b)))
+        };
+        are_among(self, old) && (self.is_update || are_among(old, self))
+    }
+
+    /// Whether they have just these `sources` behind them.
+    pub fn has_sources(&self, sources: &BTreeSet<Source>) -> bool {
+        self.sources.keys().all(|it| sources.contains(it)) && self.keeps_sources(sources)
+    }
+
+    pub fn keeps_sources(&self, sources: &BTreeSet<Source>) -> bool {
+        self.is_update || sources.iter().all(|it| self.sources.contains_key(it))
+    }
+}
+
+impl Made {
+    /// All the bundles of a run. An undo makes none.
+    pub fn by(records: &dyn Records, run: &RunId) -> Result<Vec<Self>> {
+        let run = load::run(records, run)?;
+        let (table, seq) = (run.opened.table, run.opened.seq);
+        if run.rolls_back.is_some() {
+            return Ok(Vec::new());
+        } else if !run.builds_on_target() {
+            let making = Making::of_run(records, &run)?;
+            return Ok(vec![Self { bundles: run.bundles, making, since: seq }]);
+        }
+        let history = History::load(records, table)?;
+        let steps =
+            applied::of(records, &history, &history.bases_of(marks::marked(&run.bundles, seq)))?;
+        let mut parts = vec![run.bundles];
+        for step in &steps {
+            let halves =
+                |it: &BundleSet| [it.intersection(&step.bundles), it.difference(&step.bundles)];
+            parts = parts.iter().flat_map(halves).filter(|it| !it.is_empty()).collect();
+        }
+        let each = parts.into_iter().map(|bundles| {
+            let own = || steps.iter().filter(|it| it.bundles.intersects(&bundles));
+            let making = Making::of_recipes(table, own().map(|it| &it.recipe));
+            Self { making, since: own().map(|it| it.run).fold(seq, Ord::min), bundles }
+        });
+        Ok(each.collect())
+    }
+
+    /// Its sources, or the tables that were published over them. Every change to those has been judged itself,
+    /// unless one is gone or has had a run undone since. Then there are none.
+    pub fn sources_now(
+        &self,
+        records: &dyn Records,
+        target: TableId,
+    ) -> Result<Option<BTreeSet<Source>>> {
+        let mut all = BTreeSet::new();
+        for source in self.making.sources.keys() {
+            let line = succession::line(records, source.id)?;
+            let id = line[line.len() - 1];
+            if id == target
+                || load::table_with_id(records, id)?.is_none_or(|it| it.retired.is_some())
+            {
+                return Ok(None);
+            }
+            for table in line {
+                let later = records.all(keys::writers_after(table, self.since))?;
+                if later.iter().any(|it| it.recipe().is_none()) {
+                    return Ok(None);
+                }
+            }
+            all.insert(Source { id, ..*source });
+        }
+        // The earliest releases may not have recorded any.
+        Ok(Some(all).filter(|it| !it.is_empty()))
+    }
+}
+
+/// What these `sources` would give some `bundles`. One that a `reader` reads counts as it is read, so that
+/// nothing changes under a run.
+pub fn behind(
+    records: &dyn Records,
+    sources: &BTreeSet<Source>,
+    reader: &Making,
+    bundles: &BundleSet,
+) -> Result<Provenance> {
+    let mut all = Provenance::default();
+    for &Source { id, is_whole } in sources {
+        let version = match reader.sources.iter().find(|it| it.0.id == id) {
+            Some((_, version)) => *version,
+            None => records.require(&keys::table(id))?.version,
+        };
+        if is_whole {
+            whole::add_spanned(records, [(id, version)], &mut all)?;
+        } else {
+            let its = provenance::of_table(records, (id, version), bundles)?;
+            all.read.inherit(&its, bundles);
+            all.spanned.extend(&its.spanned, &summaries::every_bundle());
+        }
+    }
+    Ok(all)
+}
+
+/// The runs that have given a target its rows in these `bundles`, or may yet.
+pub fn makers(
+    records: &dyn Records,
+    target: &Table,
+    bundles: &BundleSet,
+) -> Result<Vec<(RunId, BundleSet)>> {
+    let mut held = summaries::held(records, target.id, bundles)?;
+    let uses = records.all(keys::uses(target.id))?;
+    let runs = records.find_many(uses.iter().map(|it| keys::run(&it.run)))?;
+    let mut makers = Vec::new();
+    for (used, run) in uses.iter().zip(runs) {
+        if let Some(run) = run.filter(|it| it.opened.table == target.id) {
+            let taken = held.iter().filter(|it| it.by.seq >= run.opened.seq).map(|it| it.blocks);
+            let due = run.bundles.intersection(bundles).difference(&BundleSet::covering(taken));
+            makers.push((used.run.clone(), due));
+        }
+    }
+    held.retain(|it| it.rows > 0);
+    makers.extend(summaries::by_maker(&held).into_iter().map(|(run, its)| (run.clone(), its)));
+    Ok(makers)
+}

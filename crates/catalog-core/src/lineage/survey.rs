@@ -1,0 +1,216 @@
+//! Takes the [`Survey`] of a run: where its derived sources are older than their imports, and which of the
+//! imports that it reads whole are vouched for.
+
+use std::iter::zip;
+
+use itertools::Itertools;
+use rebundle_model::census::Census;
+use rebundle_model::{BlockSet, BundleId, BundleSet, TableId};
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::lineage::making::{Making, Source};
+use crate::lineage::provenance::followed;
+use crate::lineage::{coverage, provenance};
+use crate::state::censuses::{Stamps, Trust};
+use crate::state::long_reads::long_read;
+use crate::state::provenance::{Imports, Provenance};
+use crate::state::records::{Table, TableKind};
+use crate::state::store::Typed;
+use crate::state::summaries::every_bundle;
+use crate::state::survey::{Lag, Survey};
+use crate::state::thresholds::lowered;
+use crate::state::{imports, keys, load};
+use crate::{Records, Result};
+
+/// Their censuses are in memory together.
+pub const BUNDLES_PER_READ: usize = 500;
+
+/// Of a run over these `bundles`. It will lack the `missing` blocks, whatever its imports have there.
+pub fn of_run(
+    records: &dyn Records,
+    (making, behind): (&Making, &Provenance),
+    bundles: &BundleSet,
+    missing: &BlockSet,
+) -> Result<Survey> {
+    let mut survey = Survey::default();
+    for (&Source { id, is_whole }, &version) in &making.sources {
+        let table = Table { version, ..coverage::retained(records, id, version)? };
+        if matches!(table.kind, TableKind::Imported(_)) {
+            continue;
+        }
+        let read = if is_whole { every_bundle() } else { bundles.clone() };
+        let its = provenance::of_table(records, (id, version), &read)?;
+        let source = Derived { records, table: &table, its: &its, read: &read };
+        let missing = if is_whole { &BlockSet::default() } else { missing };
+        source.survey(Way::Own { is_whole }, missing, &mut survey)?;
+        source.survey(Way::Spanned, &BlockSet::default(), &mut survey)?;
+    }
+    for import in behind.spanned.iter().map(|it| it.0).unique() {
+        if !load::declarations(records, import)?.complete
+            && is_vouched(records, import, &behind.spanned)?
+        {
+            survey.vouched.insert(import);
+        }
+    }
+    Ok(survey)
+}
+
+/// A target, with the provenance of the bundles that are `read`.
+struct Derived<'a> {
+    records: &'a dyn Records,
+    table: &'a Table,
+    its: &'a Provenance,
+    read: &'a BundleSet,
+}
+
+/// How an import is behind a derived source.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Way {
+    /// Bundle by bundle, though the run may read the source whole.
+    Own { is_whole: bool },
+    /// It was read whole for the source.
+    Spanned,
+}
+
+impl Derived<'_> {
+    fn survey(&self, way: Way, missing: &BlockSet, survey: &mut Survey) -> Result<()> {
+        let (records, is_whole) = (self.records, way != Way::Own { is_whole: false });
+        let all = if way == Way::Spanned { &self.its.spanned } else { &self.its.kept };
+        for (import, .., stamps) in all.iter() {
+            let lag = |bundles: BundleSet, outdated| Lag {
+                source: self.table.id,
+                source_name: self.table.name.clone(),
+                import,
+                is_whole,
+                stamps: stamps.within(&bundles),
+                bundles,
+                outdated,
+            };
+            let replacer = imports::replacer(records, import)?;
+            survey.replacers.extend(replacer.iter().map(|it| (import, it.id)));
+            let Some(now) = replacer.or(load::whole_table(records, import)?) else {
+                // Nothing says any more what it had in the end.
+                let bundles = if is_whole { every_bundle() } else { stamps.bundles() };
+                survey.lags.push(lag(bundles, BundleSet::default()));
+                continue;
+            };
+            let present = Stamps::load(records, now.id, now.version)?;
+            let has = all.bundles_of(import).union(&all.bundles_of(now.id));
+            let absent =
+                if is_whole { present.bundles().difference(&has) } else { Default::default() };
+            let changed = stamps.bundles().intersection(&present.bundles());
+            let changed = changed.difference(&stamps.shared_with(&present));
+            let mut stale = changed.union(&absent);
+            // A table that still reads a replaced import is no fresher for that.
+            if !stale.is_empty()
+                && (now.id == import
+                    || !followed::by_any(records, [self.table.id])?.contains(&import))
+            {
+                stale = stale.difference(&self.fresh(way, &stale, &present)?);
+            }
+            let sides = [(import, stamps.within(&changed.intersection(&stale))), (now.id, present)];
+            let [amid, beyond] = gains(records, sides, missing)?;
+            // Where it is fresh and has another import's rows, it has moved to that one.
+            let moved = all.iter().fold(BundleSet::default(), |all, it| all.union(&it.3.bundles()));
+            let absent = absent.difference(&moved.difference(&stale));
+            let bundles = amid.union(&beyond).union(&absent);
+            let outdated = match is_whole && !amid.is_empty() {
+                true => every_bundle(),
+                false => bundles.intersection(&stale),
+            };
+            if !bundles.is_empty() {
+                survey.lags.push(lag(bundles, outdated));
+            }
+        }
+        Ok(())
+    }
+
+    /// Those of an import's `bundles` of which the table has what a refresh would give it.
+    fn fresh(&self, way: Way, bundles: &BundleSet, present: &Stamps) -> Result<BundleSet> {
+        let pin = (self.table.id, self.table.version);
+        if way != Way::Spanned {
+            return provenance::fresh(self.records, pin, bundles, present);
+        }
+        let held = coverage::at(self.records, self.table, pin.1, self.read)?.blocks.bundles();
+        let is_fresh = provenance::fresh(self.records, pin, &held, present)? == held;
+        Ok(if is_fresh { bundles.clone() } else { BundleSet::default() })
+    }
+}
+
+/// The bundles in which the second state of an import has more rows than the first: among the blocks that
+/// the first was sure of or spanned, and only beyond them.
+fn gains(
+    records: &dyn Records,
+    sides: [(TableId, Stamps); 2],
+    missing: &BlockSet,
+) -> Result<[BundleSet; 2]> {
+    let (bundles, missing) = (sides[0].1.bundles(), missing.clone());
+    let subject = ("gains", xxh3_128(format!("{sides:?} {missing:?}").as_bytes()));
+    long_read(records, 2 * bundles.len(), subject, move |records| {
+        let (mut amid, mut beyond) = (Vec::new(), Vec::new());
+        for bundles in bundles.iter().collect_vec().chunks(lowered(BUNDLES_PER_READ)) {
+            let [was, is] = sides.each_ref().map(|it| censuses(records, it.0, &it.1, bundles));
+            for (&bundle, (was, is)) in zip(bundles, zip(was?, is?)) {
+                let Some((was, is)) = was.zip(is) else {
+                    // Files that were never counted may have had any rows.
+                    amid.push(bundle);
+                    continue;
+                };
+                let gained = was.fewer_than(bundle, &is).difference(&missing);
+                let sure = BlockSet::from(bundle.blocks()).difference(&was.unsure);
+                match gained.hull() {
+                    Some(it) if it.start < sure.end() => amid.push(bundle),
+                    Some(_) => beyond.push(bundle),
+                    None => {}
+                }
+            }
+        }
+        Ok([amid, beyond].map(BundleSet::from_iter))
+    })
+}
+
+/// In all its states among these `imports`.
+fn is_vouched(records: &dyn Records, import: TableId, imports: &Imports) -> Result<bool> {
+    let all = imports.bundles_of(import);
+    for (.., stamps) in imports.iter().filter(|it| it.0 == import) {
+        // Stamps from before format 8 took no file's name for a proof.
+        let open = stamps.within(&stamps.bundles().difference(&stamps.with_trust(Trust::Vouched)));
+        let ends = coverage::ends(&all);
+        let are_complete = move |records: &dyn Records, bundles: &[BundleId], open: &Stamps| {
+            let each = zip(bundles, censuses(records, import, open, bundles)?);
+            Result::Ok(each.into_iter().all(|(bundle, census)| {
+                // Only where the import begins or ends may it lack blocks.
+                let lacking = BlockSet::from_iter(ends.contains(*bundle).then(|| bundle.blocks()));
+                census.is_some_and(|it| it.is_complete(*bundle, &lacking))
+            }))
+        };
+        let bundles = open.bundles().iter().collect_vec();
+        // An export that nothing vouches for shows that at once, and needs no long read.
+        let (first, size) = (bundles.len().min(2), bundles.len() as u64);
+        if !are_complete(records, &bundles[..first], &open)? {
+            return Ok(false);
+        }
+        let subject = ("vouched", import, xxh3_128(format!("{open:?} {all:?}").as_bytes()));
+        let rest = move |records: &dyn Records| {
+            let chunks = bundles[first..].chunks(lowered(BUNDLES_PER_READ));
+            chunks
+                .map(|it| are_complete(records, it, &open))
+                .process_results(|mut it| it.all(|it| it))
+        };
+        if !long_read(records, size, subject, rest)? {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+/// One for each of these `bundles`, which all have a stamp.
+fn censuses(
+    records: &dyn Records,
+    import: TableId,
+    stamps: &Stamps,
+    bundles: &[BundleId],
+) -> Result<Vec<Option<Census>>> {
+    let key = |it: &BundleId| keys::census(import, stamps.at(*it).expect("it has one").census, *it);
+    records.find_many(bundles.iter().map(key))
+}
