@@ -27,7 +27,6 @@ const KEPT_FOR: Duration = Duration::from_mins(10);
 const BUNDLES_AT_ONCE: usize = 2048;
 
 /// Refuses to publish a `new` table that lacks rows of the old one.
-#[allow(dead_code)]
 pub async fn refuse_losses(
     shared: &Shared,
     asker: Asker,

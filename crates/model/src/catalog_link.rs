@@ -146,6 +146,9 @@ pub enum OpenKind {
         columns: Vec<Column>,
         /// None if it is not known.
         flow: Option<Box<Flow>>,
+        /// As in its [check](crate::slot_link::Checked).
+        #[serde(default)]
+        stamps: Vec<String>,
         /// The target's other columns.
         left_null: Vec<String>,
         block_column: String,

@@ -1,13 +1,13 @@
 //! What a function's rows and columns are made from, as its plan shows.
 
-pub mod picks;
+pub mod proof;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use self::picks::Picks;
+use self::proof::Proof;
 use crate::TableId;
 use crate::schema::Column;
 use crate::table::TablePin;
@@ -32,9 +32,9 @@ pub struct Flow {
     /// It is known that further input takes none of its rows away, though it may change their totals.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub only_grows: bool,
-    /// None if they are not known.
+    /// None if it has no plan.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub picks: Option<Box<Picks>>,
+    pub proof: Option<Box<Proof>>,
     /// The tables of which one new row is known to be able to take any others away, as under a `NOT IN`.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub subtracted: BTreeSet<String>,
@@ -67,12 +67,12 @@ pub struct ColumnFlow {
 pub enum Drift {
     /// Both stay, as the block of a running sum does.
     Fixed,
-    /// The row stays, and the value can only get lower, as the block of a first sighting does.
+    /// Only earlier blocks can change either, as they can the block of a first sighting.
     Falls,
     /// The row may go, or the value change.
     #[default]
     Unknown,
-    /// It is a total, or an order of blocks or times chooses its row, as for a key's latest.
+    /// It is a total, or a total chooses its row, as for a key's latest.
     Moves,
 }
 
@@ -205,7 +205,7 @@ impl Flow {
         let mut flow = Self { meetings, required, ..Self::unknown(columns, sources) };
         flow.only_grows = self.only_grows;
         flow.decided_by = Some(self.deciding().into_iter().collect());
-        flow.picks.clone_from(&self.picks);
+        flow.proof.clone_from(&self.proof);
         flow.subtracted.clone_from(&self.subtracted);
         for (name, column) in &mut flow.columns {
             column.drift = self.drift(name);
@@ -227,7 +227,7 @@ impl Flow {
             bases: BTreeSet::new(),
             required: None,
             only_grows: false,
-            picks: None,
+            proof: None,
             subtracted: BTreeSet::new(),
             meetings: (0..sources).flat_map(|b| (0..=b).map(move |a| (a, b))).collect(),
             columns: columns.iter().map(|it| (it.name.clone(), column())).collect(),

@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub use self::abridged::Abridged;
-pub use self::comparison::{KeptRows, Unproven};
+pub use self::comparison::{CompareRows, Difference, KeptRows, Side, Sides, Unproven};
 pub use self::precheck::{Precheck, PrecheckFiles};
 use crate::api::drafts::{Draft, DraftRequest};
 use crate::api::tables::{Import, ImportFlags};
@@ -28,7 +28,7 @@ use crate::hash_keys::HashInspection;
 use crate::job::DataFile;
 use crate::likeness::{CompareExports, MatchValues};
 use crate::row_sums::{FindRows, SumRows};
-use crate::schema::{Column, ColumnType, SourceColumn};
+use crate::schema::{Column, SourceColumn};
 use crate::table::SourceFile;
 use crate::{BlockSet, BundleSet, Problem};
 
@@ -135,116 +135,6 @@ pub struct FindChecksums {
 impl Question for FindChecksums {
     /// Those that could be read, with their checksums.
     type Facts = Vec<SourceFile>;
-}
-
-/// Finds what the new rows of some bundles lack of their held ones.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct CompareRows {
-    pub bundles: Vec<Sides>,
-    /// As in [`CheckFiles`].
-    pub patience: Option<Duration>,
-}
-
-impl Question for CompareRows {
-    /// By [`Sides::key`].
-    type Facts = BTreeMap<String, Difference>;
-}
-
-/// A bundle's held rows, and those that would replace them.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Sides {
-    /// Stands for all the rest.
-    pub key: String,
-    pub held: Side,
-    pub new: Side,
-    /// A held row without a null in any of them must keep its values together, too.
-    pub columns: Vec<Survival>,
-    /// Without it, the rows are only counted.
-    pub kept: Option<KeptRows>,
-}
-
-impl Sides {
-    pub fn files(&self) -> impl Iterator<Item = &DataFile> {
-        self.held.files.iter().chain(&self.new.files)
-    }
-
-    pub fn bytes(&self) -> u64 {
-        self.files().map(|it| it.bytes).sum()
-    }
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Side {
-    pub files: Vec<DataFile>,
-    /// Without one, all rows count as block 0's.
-    pub block_column: Option<Column>,
-}
-
-impl Side {
-    pub fn has(&self, key: &str) -> bool {
-        self.files.iter().any(|it| it.key == key)
-    }
-}
-
-/// It holds if one of the new columns `heirs` has each value of the `held` one, in the same block and at
-/// least as often. A null is no value.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Survival {
-    pub held: Column,
-    pub heirs: Vec<Column>,
-    /// It must have no others.
-    pub is_exact: bool,
-    pub leeway: Leeway,
-    /// It is compared only if there are held rows in these blocks.
-    pub if_rows_in: Option<BlockSet>,
-}
-
-/// When other values will do.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Leeway {
-    None,
-    /// Each block has just as many of them, and as many nulls.
-    AsMany,
-    /// No block has both fewer of them and more nulls.
-    AnyButNulls,
-    /// Floats may be rounded otherwise, as their sums depend on the order of their rows. Other types have none.
-    Rounding,
-    /// That, and whatever else the order decides: which row of a block has a value, and the order within a
-    /// list or a text. A time may be the run's own, so only its nulls count.
-    Order,
-    /// The column may be gone. An heir that has only some of its values, and nulls for the rest, shows that it
-    /// was renamed.
-    Dropped,
-}
-
-impl Survival {
-    pub fn minds_only_nulls(&self) -> bool {
-        let is_time = matches!(self.held.ty, ColumnType::Timestamp | ColumnType::Timestamptz);
-        self.leeway == Leeway::AnyButNulls || self.leeway == Leeway::Order && is_time
-    }
-
-    /// By how much of their size its floats may differ.
-    pub fn rounding(&self) -> Option<f64> {
-        let error = match self.held.ty {
-            ColumnType::Float => 1e-4,
-            ColumnType::Double => 1e-6,
-            _ => return None,
-        };
-        matches!(self.leeway, Leeway::Rounding | Leeway::Order).then_some(error)
-    }
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Difference {
-    Found {
-        fewer_rows: BlockSet,
-        /// The block of a row that had to be [kept](Sides::kept), and is not.
-        lost: Option<u64>,
-        /// The first of [`Sides::columns`] that does not hold.
-        column: Option<usize>,
-    },
-    /// The file with this key is lost or damaged.
-    Unreadable(String),
 }
 
 /// One of several things that a question asks about, whose fact comes under its key.

@@ -186,6 +186,7 @@ pub struct CheckedRun {
     pub skipped: u64,
     /// As in a [`Forecast`](rebundle_model::census::Forecast).
     pub watched: BundleSet,
+    pub unproven: Option<Box<rebundle_model::inspection::Unproven>>,
     pub clearance: Option<Clearance>,
     /// As in a [`ChainCheck`](rebundle_model::chains::ChainCheck).
     pub ends: rebundle_model::ends::Ends,

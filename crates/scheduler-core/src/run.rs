@@ -15,7 +15,7 @@ use rebundle_model::{
 
 use crate::job::{Job, Stage, Verdict, Working};
 use crate::meter::Meter;
-use crate::runs::{Comparison, HeldBack, Recheck};
+use crate::runs::{Comparison, HeldBack, Recheck, Trial};
 use crate::stored::{self, FunctionSpec, Header, Purpose, Spec};
 use crate::work::{Inputs, Seat, TrackRecord};
 use crate::{CallId, LinkId};
@@ -53,6 +53,7 @@ pub(crate) struct Run {
     pub jobs: BTreeMap<BundleId, Job>,
     /// Known once it has `inputs`.
     pub held_back: HeldBack,
+    pub trial: Trial,
     pub comparison: Comparison,
     /// While it is set, only committed jobs are computed.
     pub recheck: Option<Recheck>,
@@ -101,6 +102,7 @@ impl Run {
             cost_saved_at: now,
             jobs,
             held_back: HeldBack::default(),
+            trial: Trial::default(),
             comparison,
             reviews: BTreeMap::new(),
             to_restore: None,
@@ -131,6 +133,7 @@ impl Run {
                 }
             }
         }
+        run.prepare_trial();
         run.record.proven = run.rows > 0;
         // The stored count may include jobs that are still sealed, and are about to be counted again.
         run.header.cost.work.ever_unresolved =
@@ -236,7 +239,10 @@ impl Run {
             _ if !self.is_due(bundle) => false,
             _ if bundle.as_partial().is_some() => true,
             Some(_) => self.jobs.get(&bundle).is_some_and(Job::is_rechecked),
-            None => self.record.probes.as_ref().is_none_or(|probes| probes.contains(&bundle)),
+            None => match &self.record.probes {
+                Some(probes) => probes.contains(&bundle),
+                None => !self.comes_after_trial(bundle),
+            },
         }
     }
 

@@ -102,8 +102,7 @@ pub(crate) fn record(
         let (inputs, whole) = (own(&read.inputs), own(&read.whole));
         // Its origin may be of a release that did not record these.
         let planned = if remaking.steps.len() == 1 { read } else { &origin };
-        let (drift, picks, meaning) =
-            (planned.drift, read.picks.clone().or(origin.picks.clone()), *meaning);
+        let (drift, filters, meaning) = (planned.drift, planned.filters.clone(), *meaning);
         let may_read_clock = reads_clock.filter(|_| origin.asked.is_none());
         let (left_behind, unwritten_input) =
             (read.left_behind.clone(), read.unwritten_input.clone());
@@ -113,7 +112,7 @@ pub(crate) fn record(
                 inputs,
                 whole,
                 drift,
-                picks,
+                filters,
                 meaning,
                 may_read_clock,
                 left_behind,

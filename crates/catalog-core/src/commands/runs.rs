@@ -23,7 +23,7 @@ use crate::lineage::ends::unread;
 use crate::lineage::whole::unwritten::versions::left_behind;
 use crate::lineage::whole::{self, unwritten};
 use crate::lineage::{
-    arms, asks, bases, coverage, ingredients, inputs, picks, provenance, retracted,
+    arms, asks, bases, coverage, drift, ingredients, inputs, provenance, retracted,
 };
 use crate::state::marks::Input;
 use crate::state::records::{
@@ -125,6 +125,7 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
             whole: whole_pins,
             columns,
             flow,
+            stamps: _,
             left_null,
             block_column,
             evolve_schema,
@@ -182,8 +183,14 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
             let stops_short = ended.map(|it| {
                 asks::stops_short(txn, it, (asked.as_ref(), is_update), &request.bundles)
             });
-            let picks = flow.as_ref().and_then(|it| it.picks.as_ref());
-            let picks = picks.map(|it| picks::to_record(txn, it, [&inputs, &whole])).transpose()?;
+            let is_filter = |name: &TableName| {
+                flow.iter()
+                    .flat_map(|it| &it.proof)
+                    .any(|it| it.filters.contains(&name.to_string()))
+            };
+            let filters = whole.iter().map(|it| it.name.clone()).filter(is_filter).collect();
+            let plan = (flow.as_deref(), &**block_column);
+            let drifts = drift::of_run(txn, [sources, whole_pins], &request.bundles, plan)?;
             let mut recipe = Recipe {
                 digest: request.digest.clone(),
                 is_update,
@@ -204,13 +211,14 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
                 left_behind: BundleSet::default(),
                 unwritten_input: unwritten::of_sources(txn, sources)?,
                 drift: flow.as_ref().map(|it| it.drift(block_column)).unwrap_or_default(),
-                picks,
+                filters,
                 gone: gone.transpose()?.unwrap_or_default(),
                 builds_on: remake::read_by(txn, sources, existing.as_ref(), &request.bundles)?,
             };
             let table = match existing {
                 Some(mut table) => {
-                    recipe.left_behind = left_behind(txn, &table, &recipe, &request.bundles)?;
+                    recipe.left_behind =
+                        left_behind(txn, &table, (&recipe, drifts.as_ref()), &request.bundles)?;
                     written = Some(evolution::fit(
                         txn,
                         &mut table,
@@ -270,6 +278,7 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
             if let Some(cleared) = clearance.as_ref().filter(|it| !it.changes.is_allowed) {
                 chains::refuse_if_outdated(txn, cleared, &table, &behind, &request.bundles)?;
             }
+            behind.proven = drifts;
             txn.put(keys::provenance(&request.run), &behind);
             ingredients::record(txn, request, &recipe)?;
             (table, Act::Function(recipe), None, None)
@@ -355,6 +364,11 @@ pub(crate) fn record(
         bundles: request.bundles.clone(),
         sources: pins.keys().copied().collect(),
         rolls_back,
+        may_shrink: !request.guarded,
+        stamps: match &request.kind {
+            OpenKind::Function { stamps, .. } => stamps.clone(),
+            _ => Vec::new(),
+        },
         remakes: request.remaking().map(|it| Terms::of(it, opened.seq)),
         diff: if let OpenKind::Diff(it) = &request.kind {
             Some(Diffing { compared: it.compared.map(|id| (id, pins[&id])) })

@@ -68,7 +68,7 @@ fn read_whole(
     let present = stale::direct_of(records, old)?;
     // A list that has filtered the present table too makes a rebuild no copy of what it was totalled from.
     let is_shared_list = |recipe: &Recipe, list: &Input| -> Result<bool> {
-        Ok(recipe.picks.as_ref().is_some_and(|it| it.filters.contains(&list.name.to_string()))
+        Ok(recipe.filters.contains(&list.name)
             && present.iter().any(|it| it.input.id == list.id && it.input.marks == list.marks)
             && list.name != old.name
             && !succession::line(records, list.id)?.contains(&old.id))

@@ -126,7 +126,7 @@ impl Suspects {
         sightings: &mut impl Iterator<Item = Sighting>,
     ) -> Verdict {
         match sightings.next() {
-            Some(Sighting::Compared(Difference::Found { fewer_rows, lost, .. })) => {
+            Some(Sighting::Compared(Difference::Found { fewer_rows, lost })) => {
                 comparison.reason(&fewer_rows, lost).map_or(Verdict::Sound, Verdict::Short)
             }
             Some(Sighting::Compared(Difference::Unreadable(key))) => {

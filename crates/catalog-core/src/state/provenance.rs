@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use rebundle_model::chains::ChainChanges;
+use rebundle_model::flow::Drift;
 use rebundle_model::{BlockSet, BundleId, BundleSet, RunId, TableId, TableName};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -78,6 +79,32 @@ pub struct Provenance {
     /// It and all tables between are known [only to grow](rebundle_model::flow::Flow::only_grows).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub only_grows: bool,
+    /// For [`Self::drifts`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub proven: Option<Drifts>,
+}
+
+/// What further blocks of its imports can do to a run's rows, through any tables.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Drifts {
+    pub rows: Drift,
+    /// Any other is unknown.
+    pub columns: BTreeMap<String, Drift>,
+    /// Those of the run's tables whose later blocks may take rows away, and the imports behind them. None
+    /// are named if it is not known which.
+    pub movers: BTreeSet<TableId>,
+    /// Where each import ended, in the tables that were read whole.
+    pub ends: BTreeMap<TableId, u64>,
+}
+
+impl Drifts {
+    pub fn end_of(&self, import: TableId) -> u64 {
+        self.ends.get(&import).copied().unwrap_or(u64::MAX)
+    }
+
+    pub fn is_moved_by(&self, table: TableId) -> bool {
+        self.rows > Drift::Falls && (self.movers.is_empty() || self.movers.contains(&table))
+    }
 }
 
 /// Blocks that each of some imports gives no rows, as after a retraction.
@@ -136,6 +163,12 @@ pub struct Blend {
 impl Provenance {
     pub fn of_run(records: &dyn Records, run: &RunId) -> Result<Self> {
         Ok(records.find(&keys::provenance(run))?.unwrap_or_default())
+    }
+
+    /// None if further blocks change nothing. Releases before 0.8.0 recorded no proof.
+    pub fn drifts(&self) -> Option<Drifts> {
+        let has_read_whole = !self.spanned.is_empty() || !self.whole.is_empty();
+        self.proven.clone().or_else(|| has_read_whole.then(Drifts::default))
     }
 
     pub fn imports(&self) -> impl Iterator<Item = (TableId, &TableName, Option<Dataset>, &Stamps)> {

@@ -1,9 +1,8 @@
 //! The record of each run that has written a target. [`crate::lineage::history`] says what they add up to.
 
 use rebundle_model::flow::Drift;
-use rebundle_model::flow::picks::Picks;
 use rebundle_model::refresh::Ask;
-use rebundle_model::{BundleSet, RunId, RunSeq, TableId};
+use rebundle_model::{BundleSet, RunId, RunSeq, TableId, TableName};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -80,9 +79,9 @@ pub struct Recipe {
     /// Of its rows' blocks.
     #[serde(default, skip_serializing_if = "Drift::is_unknown")]
     pub drift: Drift,
-    /// With the values of only the tables that it read whole. None if they are not known.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub picks: Option<Box<Picks>>,
+    /// Those of the `whole` tables that are known only to have chosen its rows, and to have given them no values.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub filters: Vec<TableName>,
     /// None if they were not recorded.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub edges: Option<Edges>,

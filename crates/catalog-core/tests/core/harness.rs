@@ -17,7 +17,7 @@ use rebundle_model::catalog_link::{
     RequestId,
 };
 use rebundle_model::census::{BlockCounts, RowCounts};
-use rebundle_model::inspection::{Difference, Leeway, Sides};
+use rebundle_model::inspection::{Difference, Sides};
 use rebundle_model::job::{DataFile, Manifest, Outcome};
 use rebundle_model::plan::Language;
 use rebundle_model::schema::{Column, ColumnType, SourceColumn};
@@ -195,13 +195,7 @@ impl Harness {
             let blocks = |it: &DataFile| (it.blocks.start..).zip(self.counts[&it.key].unpack());
             RowCounts::of(side.files.iter().flat_map(blocks))
         });
-        let (fewer_rows, has_more) = (new.fewer_than(&held), held != new);
-        let has_all = fewer_rows.is_empty()
-            && sides.new.files.iter().all(|it| self.with_held_values.contains(&it.key));
-        let column = sides.columns.iter().position(|it| {
-            !matches!(it.leeway, Leeway::AnyButNulls | Leeway::Dropped)
-                && (!has_all || it.is_exact && has_more)
-        });
+        let fewer_rows = new.fewer_than(&held);
         let lost = sides.kept.as_ref().and_then(|kept| {
             let has_values =
                 sides.new.files.iter().all(|it| self.with_held_values.contains(&it.key));
@@ -212,7 +206,7 @@ impl Harness {
             };
             Some(lost.difference(&kept.except).hull()?.start)
         });
-        Difference::Found { fewer_rows, lost, column }
+        Difference::Found { fewer_rows, lost }
     }
 
     fn finish_write(&mut self) -> Option<Event> {
@@ -320,6 +314,7 @@ impl Harness {
                 columns: output,
                 block_column: "block_number".into(),
                 evolve_schema: false,
+                stamps: Vec::new(),
                 left_null: Vec::new(),
                 redo: None,
                 other_digests: self.other_digests.clone(),

@@ -152,6 +152,7 @@ impl Cluster {
                 columns: vec![Column::new("block_number", ColumnType::Long)],
                 block_column: "block_number".into(),
                 evolve_schema: false,
+                stamps: Vec::new(),
                 left_null: Vec::new(),
                 redo: None,
                 other_digests: Vec::new(),

@@ -13,8 +13,6 @@ use arrow::datatypes::SchemaRef;
 use arrow::datatypes::{FieldRef, Schema};
 use itertools::Itertools;
 use rebundle_model::Problem;
-use rebundle_model::flow::Flow;
-use rebundle_model::flow::picks::Picks;
 use rebundle_model::plan::Splitting;
 use rebundle_model::slot_link::{Check, Checked, PythonFacts, QueryQuestion};
 use rebundle_python::{Description, Entry, Host, Session, Terms};
@@ -204,11 +202,6 @@ pub async fn check(
         lock.prepared = Some(listed);
         as_text(&lock)
     });
-    let picks = sql.filter(|_| !check.whole.is_empty()).and_then(|it| it.flow()?.picks);
-    let flow = picks.map(|it| Flow {
-        picks: Some(Picks { is_partial: true, filters: [].into(), ..*it }.into()),
-        ..Flow::unknown(&columns, check.sources.len())
-    });
     Ok(Checked {
         reads_clock: select.is_some_and(|it| it.calls_clock()),
         stamps: Box::default(),
@@ -218,7 +211,7 @@ pub async fn check(
         lock: Some(full_lock),
         explain: explain.join("\n"),
         extends: Vec::new(),
-        flow,
+        flow: None,
         columns_read: function.columns_read(&check.sources),
         hashes: Default::default(),
         python: Box::new(PythonFacts {

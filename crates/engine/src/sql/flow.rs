@@ -6,7 +6,6 @@
 mod bases;
 mod drift;
 mod kept;
-mod picks;
 mod strict;
 mod subtracted;
 
@@ -79,13 +78,11 @@ pub fn of(plan: &LogicalPlan) -> Option<Flow> {
         },
     );
     let subtracted = subtracted::of(plan);
-    let picks = picks::of(plan, !subtracted.is_empty());
-    let leads = picks.columns.values().map(BTreeSet::len).sum::<usize>();
     Some(Flow {
         bases: bases::of(plan),
         meetings: bases::meetings(plan),
-        only_grows: drifts.rows == Drift::Fixed,
-        picks: (leads <= MAX_ORIGINS).then(|| picks.into()),
+        only_grows: drifts.of_rows() == Drift::Fixed,
+        proof: Some(drifts.proof(plan.schema()).into()),
         subtracted,
         decided_by: None,
         required: Some(bases::required(plan).into_iter().collect()),

@@ -24,6 +24,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::repair::Repair;
 use super::reservations::Withdrawal;
 use crate::diff::Diff;
+use crate::inspection::Unproven;
 use crate::plan::{Function, Splitting};
 use crate::schema::Column;
 use crate::worker_link::Failure;
@@ -171,6 +172,9 @@ pub struct DryRun {
     /// None if the output has no block column, and replaces its table whole.
     pub bundles: BundleSet,
     pub skipped_gaps: BundleSet,
+    /// Why some bundles must keep every row that they have. Nothing is committed until workers have found that they do.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unproven: Option<Box<Unproven>>,
     /// An estimate, from the sample.
     pub bytes_to_read: u64,
     /// The tables that are read whole, and not by the bundle. That estimate leaves out those that are only looked up.
@@ -315,6 +319,9 @@ pub struct RunStatus {
     /// Bundles that `skip_gaps` left out of the run, and so of its counts.
     #[serde(default)]
     pub skipped: u64,
+    /// Why some bundles must keep every row that they have. Nothing is committed until workers have found that they do.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unproven: Option<Box<Unproven>>,
     /// Rows in committed bundles.
     pub rows: u64,
     /// Rows that its range had before it, but for bundles that newer runs held. Null for a run

@@ -9,6 +9,7 @@ use std::time::Duration;
 use rand::seq::IndexedRandom;
 use rebundle_model::api::repair::Repair;
 use rebundle_model::api::runs::{BlockBounds, DryRun, FunctionRun, Redo, Submit};
+use rebundle_model::inspection::Unproven;
 use rebundle_model::plan::Splitting;
 use rebundle_model::{Problem, RunId, TableName, list_ranges};
 use serde_json::json;
@@ -307,6 +308,9 @@ async fn start(
         if status.diff.is_some() { "to compare with" } else { "into" },
         status.table
     ));
+    if let Some(why) = status.unproven.as_deref().filter(|_| !status.state.has_ended()) {
+        note(describe_comparison(why));
+    }
     if status.state.has_ended() {
         if let Some(undone) = client.undone(&id).await? {
             let message = format!("run {id} has ended already, and since then {}", undone.reason);
@@ -341,6 +345,10 @@ pub fn sample_cell(value: &Option<String>) -> String {
     console::truncate_str(value.as_deref().unwrap_or("null"), SAMPLE_WIDTH, "…").into_owned()
 }
 
+fn describe_comparison(Unproven { cause, way_on }: &Unproven) -> String {
+    format!("Every old row must be kept, since {cause}. Workers compare them first; {way_on}")
+}
+
 fn describe_dry_run(dry: &DryRun) -> String {
     let splitting = match dry.splitting {
         Splitting::Rows => "anywhere",
@@ -363,6 +371,9 @@ fn describe_dry_run(dry: &DryRun) -> String {
     }
     if !dry.skipped_gaps.is_empty() {
         facts.push(("skips", list_ranges(dry.skipped_gaps.ranges())));
+    }
+    if let Some(why) = &dry.unproven {
+        facts.push(("compares", describe_comparison(why)));
     }
     let columns = dry.columns.iter().map(|column| [column.name.clone(), column.ty.to_string()]);
     let sample = output::table(

@@ -1,6 +1,6 @@
 //! Runs with stages, and tables with no block column, on a real cluster.
 
-mod picks;
+mod lag;
 mod unfinished;
 
 use std::collections::BTreeSet;

@@ -41,11 +41,6 @@ impl PreparedPass {
         }
         let steps = self.flows.iter().flatten().chain([first.0]);
         flow.subtracted = steps.flat_map(|it| it.subtracted.clone()).collect();
-        // An update that reads no table whole picks nothing.
-        let picking = self.specs[1..].iter().filter(|it| !it.whole.is_empty());
-        let picks =
-            picking.map(|it| it.flow.as_ref()).chain([Some(first.0)]).map(|it| it?.picks.clone());
-        flow.picks = picks.reduce(|a, b| Some(a?.and(*b?).into())).flatten();
         Flow { bases: made.arms, meetings: made.meetings.into_iter().collect(), ..flow }
     }
 }

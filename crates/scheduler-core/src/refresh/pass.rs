@@ -168,7 +168,7 @@ impl PreparedPass {
     /// Makes the run of its checked [`Self::request`] the run of the whole pass.
     pub(crate) fn apply_to(self, spec: &mut FunctionSpec, at: UnixMillis) -> Result<(), Problem> {
         self.refuse_unseen_columns()?;
-        let Self { pass, updates, mut rebound, .. } = self;
+        let Self { pass, updates, mut rebound, specs, .. } = self;
         // A source may have grown too large to do without.
         refuse_stages(&pass, spec)?;
         let mut remaking = pass.remaking.clone();
@@ -186,6 +186,7 @@ impl PreparedPass {
             spec.checks = pass.checks.clone();
             spec.left_null = lacking(&pass.target, &last.columns).collect();
             spec.columns.clone_from(&last.columns);
+            spec.stamps = specs.last().map(|it| it.stamps.clone()).unwrap_or_default();
             // Each of those columns was added by a run of the recipe.
             (spec.splitting, spec.evolve_schema) = (Splitting::Never, true);
             spec.replay = [first].into_iter().chain(updates).collect();

@@ -17,4 +17,5 @@ pub(crate) use recheck::Recheck;
 pub(crate) use review::Review;
 pub(crate) use shrink::{HeldBack, Offer};
 pub(crate) use submit::RecentWrites;
+pub(crate) use trial::Trial;
 pub(crate) use unchanged::Comparison;

@@ -6,7 +6,7 @@
 //!
 //! An older run that resumes can fill the range after that. The rest of the jobs are then held back again.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use itertools::Itertools;
 use rebundle_model::catalog_link::RowCount;
@@ -25,8 +25,6 @@ use crate::{Rare, Scheduler};
 #[derive(Default)]
 pub(crate) struct HeldBack {
     jobs: BTreeMap<BundleId, u64>,
-    /// Those of them that have yet to pass their [trial](super::trial).
-    pub(super) untried: BTreeSet<BundleId>,
     rows: u64,
     /// Of those, the rows that the catalog last found to be in newer runs' bundles.
     overtaken_rows: u64,
@@ -51,7 +49,6 @@ impl HeldBack {
 
     pub fn remove(&mut self, bundle: BundleId) {
         if let Some(rows) = self.jobs.remove(&bundle) {
-            self.untried.remove(&bundle);
             self.rows -= rows;
             self.departures += 1;
         }
@@ -85,9 +82,6 @@ impl Run {
 
     fn hold_back(&mut self, bundle: BundleId) {
         self.held_back.insert(bundle, self.jobs[&bundle].working().expect("it is not sealed"));
-        if self.needs_trial(bundle) {
-            self.held_back.untried.insert(bundle);
-        }
     }
 
     pub(super) fn has_held_back_all_it_has_left(&self) -> bool {
@@ -131,6 +125,7 @@ impl Scheduler {
             return self.seal_results(id, bundle);
         }
         run.hold_back(bundle);
+        self.note_computed(id, bundle, true);
         if self.has_nothing_to_replace(id) || sabotaged!(self.config, NoHoldBack) {
             return self.lift_guard(id);
         }
@@ -144,15 +139,18 @@ impl Scheduler {
     /// For a run that has just been given its inputs, after a takeover or a resume.
     pub(super) fn recover_held_back(&mut self, id: &RunId) {
         let run = self.runs.get_mut(id).expect("only an unfinished run starts");
+        run.begin_trial();
         let Some(inputs) = run.inputs.as_ref().filter(|_| run.holds_back()) else { return };
         let tiled = run.jobs.keys().filter(|it| run.is_tiled(**it) && !run.needs_review(**it));
         for (bundle, has_rows) in tiled.map(|it| (*it, inputs.has_rows(*it))).collect_vec() {
             self.out.count(Rare::HeldBackRecovered);
+            let run = self.runs.get_mut(id).expect("it was just there");
             run.hold_back(bundle);
             // Or it could be chosen as a probe, which would never be leased.
             run.record.proven |= has_rows;
+            self.note_computed(id, bundle, true);
         }
-        if sabotaged!(self.config, GuardLostOnRecovery) && run.held_back.len() > 0 {
+        if sabotaged!(self.config, GuardLostOnRecovery) && self.runs[id].held_back.len() > 0 {
             self.lift_guard(id);
         }
         self.ask_for_release(id);
@@ -264,9 +262,10 @@ impl Scheduler {
 
     /// In one write with the seals, so no run has a manifest of files before its release.
     pub(super) fn lift_guard(&mut self, id: &RunId) {
+        self.end_trial(id);
         let run = self.runs.get_mut(id).expect("only an unfinished run seals");
         run.header.was_released |= run.header.guarded;
-        (run.header.guarded, run.header.awaits_trial) = (false, false);
+        run.header.guarded = false;
         self.out.write(run.header.save());
         for bundle in std::mem::take(&mut run.held_back).jobs.into_keys() {
             self.seal_results(id, bundle);

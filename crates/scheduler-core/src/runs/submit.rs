@@ -68,6 +68,10 @@ impl Scheduler {
         let awaits_trial = matches!(&work, Submitted::Function(run) | Submitted::Pass(run, _) if run.watched.intersects(&run.bundles));
         let repairs =
             if let Submitted::Repair(it) = &work { Some(it.request.run.clone()) } else { None };
+        let unproven = match &work {
+            Submitted::Function(run) | Submitted::Pass(run, _) => run.unproven.clone(),
+            _ => None,
+        };
         let Particulars { target, digest, priority, skipped, spec } = match work {
             Submitted::Function(checked) => self.check_function(*checked, false, submitted_at)?,
             Submitted::Pass(checked, pass) => self.check_pass(*checked, *pass, submitted_at)?,
@@ -114,6 +118,8 @@ impl Scheduler {
             guarded: guarded && !is_diff,
             was_released: false,
             awaits_trial: awaits_trial && !is_diff,
+            has_forecast: true,
+            unproven: unproven.filter(|_| !is_diff),
             diff: is_diff.then(Box::default),
             cost: Cost::default(),
             summary: None,
@@ -147,6 +153,7 @@ impl Scheduler {
             new_table,
             skipped,
             watched,
+            unproven: _,
             clearance,
             ends,
         } = run;
@@ -385,6 +392,7 @@ impl Scheduler {
                     whole: function.lineage().1,
                     columns: function.columns.clone(),
                     flow: function.flow.clone().map(Box::new),
+                    stamps: function.stamps.clone(),
                     left_null: function.left_null.iter().map(|it| it.name.clone()).collect(),
                     redo: function.redo.clone().map(Into::into),
                     other_digests: function.other_digests.clone(),

@@ -9,6 +9,7 @@ use rebundle_model::chains::Clearance;
 use rebundle_model::checks::Checks;
 use rebundle_model::diff::Diff;
 use rebundle_model::flow::Flow;
+use rebundle_model::inspection::Unproven;
 use rebundle_model::likeness::ColumnsRead;
 use rebundle_model::plan::{Function, Splitting};
 use rebundle_model::refresh::Mandate;
@@ -82,6 +83,12 @@ pub(crate) struct Header {
     /// Nor until its watched bundles have passed their trial.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub awaits_trial: bool,
+    /// The catalog has said which those are, by the present rules. Otherwise all of them are watched.
+    #[serde(default)]
+    pub has_forecast: bool,
+    /// Why some of them must keep every row.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unproven: Option<Box<Unproven>>,
     pub cost: Cost,
     pub summary: Option<Summary>,
     /// Forbids resuming. Durable before the close is sent.
@@ -404,6 +411,7 @@ impl Header {
             counts: summary.map(|summary| summary.counts.into()).unwrap_or_default(),
             unchanged: summary.map_or(0, |summary| summary.unchanged),
             skipped: self.skipped,
+            unproven: self.unproven.clone(),
             rows: summary.map_or(0, |summary| summary.rows),
             rows_before: self.opened.as_ref()?.rows_before,
             rows_refused: if let Some(Stop::Shrinks { rows }) = self.stop {

@@ -178,6 +178,7 @@ impl Scheduler {
         let weight = run.inputs.as_ref().map_or(0, |inputs| inputs.weight(bundle));
         run.record.weight_left = run.record.weight_left.saturating_sub(weight);
         self.out.write(run.save_job(bundle));
+        self.note_computed(id, bundle, false);
         self.refresh(id, bundle);
     }
 }

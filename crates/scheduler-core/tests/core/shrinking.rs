@@ -1,3 +1,4 @@
+use itertools::Itertools;
 use rebundle_model::ProblemKind;
 use rebundle_model::api::nodes::Faults;
 use rebundle_model::api::runs::{RunState, RunStatus};
@@ -222,6 +223,21 @@ fn a_run_with_watched_bundles_commits_none_before_their_trial_whatever_stops_it(
         world.finish("r");
         assert_eq!(world.holders("t"), vec!["r"; 40]);
     }
+}
+
+#[test]
+fn watched_bundles_are_computed_first_and_the_run_commits_as_soon_as_they_pass() {
+    let mut world = world(|_| true);
+    let earlier = world.leases.len();
+    world.submit(Ask { allow_shrink: true, watched: 30..36, ..Ask::new("r").table("t") });
+    world.until(|world| world.status("r").counts.committed > 0);
+    let leased = world.leases[earlier..].iter().map(|it| it.1.bundle.0);
+    let mut leased = Vec::from_iter(leased.dedup());
+    assert!(leased.len() < 40, "{leased:?}");
+    leased.truncate(leased.iter().position(|it| !(30..36).contains(it)).unwrap_or(leased.len()));
+    assert_eq!(Vec::from_iter(leased.into_iter().sorted().dedup()), Vec::from_iter(30..36));
+    world.finish("r");
+    assert_eq!(world.holders("t"), vec!["r"; 40]);
 }
 
 #[test]

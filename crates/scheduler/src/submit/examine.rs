@@ -12,6 +12,7 @@ use rebundle_model::chains::Clearance;
 use rebundle_model::ends::{Ends, EndsAnswer};
 use rebundle_model::flow::Flow;
 use rebundle_model::hash_keys::HashQuestion;
+use rebundle_model::inspection::Unproven;
 use rebundle_model::plan::{Function, Language};
 use rebundle_model::slot_link::{Check, Checked, FootprintQuestion, PythonFacts, QueryQuestion};
 use rebundle_model::table::{Listing, NO_BLOCK_COLUMN, TablePin};
@@ -40,6 +41,7 @@ pub(super) struct Examined {
     pub listings: Vec<Arc<Listing>>,
     pub chosen: Chosen,
     pub watched: BundleSet,
+    pub unproven: Option<Box<Unproven>>,
     pub removed: BundleSet,
     pub block_column: String,
     pub checked: Checked,
@@ -52,6 +54,7 @@ impl Examined {
             described,
             chosen,
             watched,
+            unproven,
             clearance,
             ends,
             block_column,
@@ -68,6 +71,7 @@ impl Examined {
             bundles: chosen.bundles,
             skipped: chosen.skipped_gaps.len(),
             watched,
+            unproven,
             clearance,
             ends,
             block_column,
@@ -286,7 +290,7 @@ impl Submitter {
             };
             Ok((chosen, self.targets.forecast(target, &question).await?))
         };
-        let (chosen, Forecast { watched, rows_move, .. }) = match guarded.await {
+        let (chosen, Forecast { watched, rows_move, unproven }) = match guarded.await {
             Err(refusal) if pass.is_none() => {
                 Err(self.unless_overtaken(refusal, request, &described).await)?
             }
@@ -319,6 +323,7 @@ impl Submitter {
             chosen,
             // With `--skip-gaps`, the user has asked for whichever bundles can be written.
             watched: if request.skip_gaps && !rows_move { BundleSet::default() } else { watched },
+            unproven: unproven.map(Box::new),
             block_column,
             checked,
             other_digests,

@@ -146,7 +146,7 @@ impl Submitter {
             self.keep_run_unique(user, request, None, &mut examined).await?;
             Ok(examined)
         };
-        let Examined { described, listings, chosen, block_column, checked, .. } =
+        let Examined { unproven, described, listings, chosen, block_column, checked, .. } =
             until_current(examine).await?;
         // What the catalog would refuse when the run opened.
         columns::check(&checked.columns, &block_column)?;
@@ -168,6 +168,7 @@ impl Submitter {
         Ok(DryRun {
             bundles: if is_whole_table { BundleSet::default() } else { chosen.bundles },
             skipped_gaps: chosen.skipped_gaps,
+            unproven,
             bytes_to_read: (bytes as f64 * checked.read_share) as u64,
             read_whole: staged.chain(described.whole).map(|it| it.name).unique().collect(),
             splitting: checked.python.query.map_or(checked.splitting, |_| Splitting::Never),

@@ -240,6 +240,7 @@ pub(super) fn checked_run(
     bundles: BundleSet,
 ) -> CheckedRun {
     CheckedRun {
+        unproven: None,
         watched: Default::default(),
         clearance: None,
         ends: Default::default(),

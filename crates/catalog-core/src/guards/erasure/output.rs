@@ -28,7 +28,7 @@ pub struct Comparison {
     why: Option<Box<Unproven>>,
     /// A column of the held rows that the new ones lack.
     dropped: Option<String>,
-    overhang: Option<Overhang>,
+    overhang: Option<Box<Overhang>>,
 }
 
 /// A bundle's rows, with their columns and the name of their block column.
@@ -59,7 +59,11 @@ impl Comparison {
         let (mut kept, mut why, mut dropped) = (None, None, None);
         if let Some(keep) = keep {
             let mut pairs = Vec::new();
-            for old in load::run(records, &held.made_by().run)?.opened.columns {
+            let maker = |it: &Content| load::run(records, &it.made_by().run);
+            let (then, now) = (maker(held)?, maker(new)?);
+            // No input shows in the time of a run.
+            let is_stamp = |name| then.stamps.contains(name) || now.stamps.contains(name);
+            for old in then.opened.columns.iter().filter(|it| !is_stamp(&it.name)).cloned() {
                 match named(new_columns, &old.name) {
                     Some(new) => pairs.push((old, new)),
                     None => dropped = dropped.or(Some(old.name)),
@@ -77,9 +81,9 @@ impl Comparison {
         let new = side(new, new_columns, new_block_column);
         let keys = [&held, &new].map(|it| it.files.iter().map(|it| &it.key).collect_vec());
         let key = format!("{:x}", xxh3_128(format!("{keys:?}{kept:?}").as_bytes()));
-        let sides = Sides { key, held, new, columns: Vec::new(), kept }.into();
+        let sides = Sides { key, held, new, kept }.into();
         let target = target.name.clone();
-        Ok(Some(Self { target, sides, why, dropped, overhang }))
+        Ok(Some(Self { target, sides, why, dropped, overhang: overhang.map(Box::new) }))
     }
 
     /// Why the table `new` may not be published over these rows, if that is so by what was `found`.
@@ -127,7 +131,11 @@ impl Comparison {
                  `rebundle verify {target}` says. Or, {way_on}, and repeat this run"
             );
         }
-        format!("{key} cannot be read; repair it as `rebundle verify {target}` says")
+        let command = &self.overhang.as_ref().expect("it has one of the two").command;
+        format!(
+            "`{target}` may lose no rows while a source lags, but {key} cannot be read; repair it as \
+             `rebundle verify {target}` says. Or let it lose some: `{command}`"
+        )
     }
 
     /// Why the bundle stays as it is, if it does.

@@ -1,33 +1,53 @@
-//! A run reads all of a source whose rows it groups or orders, but writes only its table's blocks.
-//! Where that source has changed beyond them, a row that leaves a block may have nowhere to go.
-//! So it is where another table moves the rows, and a source that lags ends the run before their new blocks.
+//! A table that is read whole is never cut, but a run writes only its target's blocks. Where an import
+//! behind such a table has changed outside those, a row that leaves a block may have nowhere to go.
+//!
+//! So no block may then lose rows, unless the [plans prove](crate::lineage::drift) that none has left for that reason.
 
-mod lag;
+use std::collections::BTreeSet;
 
-use std::iter::repeat;
-
+use itertools::{Itertools, chain, iproduct};
 use rebundle_model::census::ForecastQuestion;
 use rebundle_model::flow::Drift;
-use rebundle_model::{BlockSet, BundleSet, RunId, RunSeq, TableName, list_ranges};
+use rebundle_model::table::{TablePin, TableVersion};
+use rebundle_model::{
+    BlockRange, BlockSet, BundleSet, RunId, RunSeq, TableId, TableName, list_ranges,
+};
 
+use crate::lineage::half_rewritten::moved::can_move_rows;
 use crate::lineage::history::History;
 use crate::lineage::recipes::{self, onwards};
-use crate::lineage::{coverage, retracted};
-use crate::state::marks::{self, Input};
-use crate::state::provenance::Provenance;
+use crate::lineage::whole::add_spanned;
+use crate::lineage::{applied, chains, coverage, drift, provenance, retracted};
+use crate::state::censuses::Stamps;
+use crate::state::provenance::{Drifts, Holes, Imports, Provenance};
 use crate::state::records::{Run, Table};
 use crate::state::store::Typed;
-use crate::state::writers::{Recipe, is_one_function};
-use crate::state::{keys, load, summaries};
+use crate::state::summaries::{self, every_bundle};
+use crate::state::writers::Recipe;
+use crate::state::{keys, load};
 use crate::{Records, Result};
 
-/// The `blocks` of a `source` that rows may have moved to, and that the table will not have.
+/// The `blocks` of an `import` that rows may have moved to, and that the table will not have.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Overhang {
-    source: TableName,
+    import: TableName,
     blocks: BlockSet,
     /// The table may lose its rows of these all the same.
     excused: BlockSet,
+    /// It does the same work, and may lose rows.
+    pub command: String,
+}
+
+/// A run that is to replace rows.
+struct NewRows<'a> {
+    provenance: &'a Provenance,
+    drifts: &'a Drifts,
+    /// All that it reads, but for its target.
+    tables: Vec<(TableId, TableVersion)>,
+    /// The blocks that it writes.
+    written: BlockSet,
+    /// The target's others, and those that it was never meant to have.
+    elsewhere: BlockSet,
 }
 
 impl Overhang {
@@ -38,120 +58,201 @@ impl Overhang {
         run: &Run,
         maker: &RunId,
     ) -> Result<Option<Self>> {
-        if run.repairs.is_some() || target.pin().is_lookup() {
+        if run.may_shrink || run.repairs.is_some() || target.pin().is_lookup() {
             return Ok(None);
         }
-        let (new, old) =
-            (recipes_of(records, run)?, recipes_of(records, &load::run(records, maker)?)?);
-        // Even a retracted block's total may count blocks that still stand.
-        if let Some((source, bundles)) = of_own_total(records, (target, run), [&old, &new])? {
-            return Ok(Some(Self {
-                source,
-                blocks: (&bundles).into(),
-                excused: BlockSet::default(),
-            }));
-        }
-        let held = Provenance::of_run(records, maker)?;
-        let Some(mut found) = lag::of_run(records, run, [&old, &new], &held)? else {
+        let id = applied::marker(records, target.id, run.opened.seq)?.expect("it has a function");
+        let provenance = Provenance::of_run(records, &id)?;
+        let Some(drifts) = provenance.drifts().filter(|it| it.rows > Drift::Fixed) else {
             return Ok(None);
         };
-        let retracted = retracted::behind(records, &held, &run.bundles)?;
-        found.excused = found.excused.union(&retracted);
-        Ok(Some(found))
+        let recipes = recipes_of(records, run)?;
+        let tables = recipes.iter().flat_map(Recipe::tables).map(|it| (it.id, it.version));
+        let asked = recipes[0].asked.as_ref().and_then(|it| it.blocks.ranges().first());
+        let mut elsewhere = other_blocks(records, target, &run.bundles)?
+            .union(&BlockRange { start: 0, end: asked.map_or(0, |it| it.start) }.into());
+        if let Some(terms) = &run.remakes {
+            let others = of_other_passes(records, target, &terms.remade.recipe)?;
+            elsewhere = elsewhere.union(&(&others.difference(&run.bundles)).into());
+        }
+        let new = NewRows {
+            provenance: &provenance,
+            drifts: &drifts,
+            tables: tables.filter(|it| it.0 != target.id).collect(),
+            written: BlockSet::from(&run.bundles).difference(&Holes::of_run(records, &id)?.missing),
+            elsewhere,
+        };
+        let Some((import, blocks)) = new.overhang(records, maker)? else { return Ok(None) };
+        // Even a retracted block's total may count blocks that still stand.
+        let excused = match recipes.iter().any(can_move_rows) {
+            true => BlockSet::default(),
+            false => {
+                retracted::behind(records, &Provenance::of_run(records, maker)?, &run.bundles)?
+            }
+        };
+        let command = match run.remakes {
+            Some(_) => format!("rebundle refresh {} --allow-shrink", target.name),
+            None => format!("rebundle redo {id} --allow-shrink"),
+        };
+        Ok(Some(Self { import, blocks, excused, command }))
     }
 
     /// Why the `target` may not have `fewer_rows` of those blocks.
     pub fn reason(&self, target: &TableName, fewer_rows: &BlockSet) -> Option<String> {
         let blocks = fewer_rows.difference(&self.excused).hull()?;
-        let (source, beyond) = (&self.source, list_ranges(self.blocks.ranges()));
+        let Self { import, command, .. } = self;
+        let beyond = list_ranges(self.blocks.ranges());
         Some(format!(
             "`{target}` would lose rows of blocks {blocks}, which may have moved to blocks {beyond}: \
-             `{source}` has those, but another source or the table's `--blocks` leaves them out; import them \
-             for every source and refresh, or run the function without `--blocks`, or with a `WHERE` that \
-             leaves them out. An edit that is meant to drop rows needs `--allow-shrink`"
+             `{import}` has those, but another source or the table's `--blocks` leaves them out; import \
+             them for every source and refresh, or total a table that ends where `{target}` does, or run \
+             the function without `--blocks`, or with a `WHERE` that leaves them out. A fix that is meant \
+             to drop rows needs `--allow-shrink`: `{command}`"
         ))
     }
 }
 
-/// The functions of the held rows, and of the new ones.
-type Functions<'a> = [&'a [Recipe]; 2];
-
-/// The changed bundles of a source that a function also reads whole.
-fn of_own_total(
-    records: &dyn Records,
-    (target, run): (&Table, &Run),
-    [old, new]: Functions,
-) -> Result<Option<(TableName, BundleSet)>> {
-    for (recipe, input) in new.iter().flat_map(|it| repeat(it).zip(moving_inputs(it))) {
-        let (read, mut unchanged) = (old.iter().flat_map(moving_inputs), run.bundles.clone());
-        let then = read.clone().find(|it| it.id == input.id);
-        if is_edit(run, old, recipe) {
-            if read.clone().next().is_none() || may_shrink(records, run)? {
+impl NewRows<'_> {
+    /// The first import that has changed since that `maker` read it, in blocks that the target will not have.
+    fn overhang(
+        &self,
+        records: &dyn Records,
+        maker: &RunId,
+    ) -> Result<Option<(TableName, BlockSet)>> {
+        let (old, new) = (Provenance::of_run(records, maker)?.spanned, &self.provenance.spanned);
+        // An edit that brings in such a table is meant to choose other rows. An update of only its own
+        // table reads nothing that has changed.
+        if old.is_empty() || self.tables.is_empty() {
+            return Ok(None);
+        }
+        let changed = |id, stamps: &Stamps| {
+            let then = old.iter().filter(|it| it.0 == id);
+            then.fold(stamps.bundles(), |all, it| all.difference(&stamps.shared_with(it.3)))
+        };
+        // Nothing says in which blocks a fix of a table between has changed it.
+        let is_fix = new.iter().all(|it| changed(it.0, it.3).is_empty())
+            && self.has_changed_between(records, maker)?;
+        for (id, name, _, stamps) in new.iter() {
+            let changed = if is_fix { stamps.bundles() } else { changed(id, stamps) };
+            if changed.is_empty() {
                 continue;
             }
-            // The marks of two tables cannot be compared.
-            for other in read.filter(|_| then.is_none()) {
-                unchanged = unchanged.union(&marks::bundles_of(&other.marks.map()));
+            let Some(written) = self.written_in_chain_of(records, id, stamps)? else { continue };
+            let has = written.union(&self.elsewhere);
+            let read = BlockRange { start: 0, end: self.drifts.end_of(id) };
+            let outside = BlockSet::from(&changed).intersection(&read.into()).difference(&has);
+            let later = BlockSet::from(&onwards(0)).difference(&up_to_the_end(&has));
+            let mut blocks = BlockSet::default();
+            if self.drifts.is_moved_by(id) {
+                blocks = outside.intersection(&later);
+            }
+            // Sources often begin at different blocks, so only new files count before the end.
+            if !is_fix && old.iter().any(|it| it.0 == id) {
+                blocks = blocks.union(&outside.difference(&later));
+            }
+            if !blocks.is_empty() {
+                let lacking = blocks.bundles().difference(&has.bundles());
+                return Ok(Some((name.clone(), blocks.union(&(&lacking).into()))));
             }
         }
-        let then = then.map(|it| marks::by_mark(&it.marks.map())).unwrap_or_default();
-        let mut changed = Vec::new();
-        for (mark, its) in marks::by_mark(&input.marks.map()) {
-            changed.extend(then.get(&mark).map_or(its.clone(), |it| its.difference(it)).ranges());
-        }
-        let changed = BundleSet::covering(changed).difference(&unchanged);
-        // The table was never meant to have the rows before its `--blocks`.
-        let asked = recipe.asked.as_ref().and_then(|it| it.blocks.ranges().first());
-        let mut changed = changed.intersection(&onwards(asked.map_or(0, |it| it.start)));
-        if let (Drift::Falls, Some(last)) = (recipe.drift, run.bundles.ranges().last()) {
-            changed = changed.difference(&onwards(last.end));
-        }
-        let mut bundles = lacking(records, target, &changed)?;
-        if let Some(terms) = run.remakes.as_ref().filter(|_| !bundles.is_empty()) {
-            bundles = bundles.difference(&of_other_passes(records, target, &terms.remade.recipe)?);
-        }
-        if !bundles.is_empty() {
-            return Ok(Some((input.name.clone(), bundles)));
-        }
+        Ok(None)
     }
-    Ok(None)
+
+    /// Whether it reads another version than that `maker` of a target that may move its rows.
+    fn has_changed_between(&self, records: &dyn Records, maker: &RunId) -> Result<bool> {
+        let old = recipes_of(records, &load::run(records, maker)?)?;
+        let is_import = |id| self.provenance.spanned.iter().any(|it| it.0 == id);
+        Ok(iproduct!(old.iter().flat_map(Recipe::tables), &self.tables).any(|(then, now)| {
+            then.id == now.0
+                && then.version != now.1
+                && self.drifts.is_moved_by(then.id)
+                && !is_import(then.id)
+        }))
+    }
+
+    /// The blocks that it writes of an `import`'s chain. None if all its rows are of other chains, whose
+    /// heights say nothing of that one's.
+    fn written_in_chain_of(
+        &self,
+        records: &dyn Records,
+        import: TableId,
+        stamps: &Stamps,
+    ) -> Result<Option<BlockSet>> {
+        let its = chains::of(records, import, stamps)?;
+        let mut own = Imports::default();
+        for (id, name, dataset, stamps) in self.provenance.imports() {
+            own.add(id, name, dataset, stamps.clone());
+        }
+        let all = BTreeSet::from_iter(own.iter().map(|it| it.0));
+        let mut same = all.clone();
+        let known = chains::behind(records, &own)?.into_iter().filter(|_| !its.is_empty());
+        for (id, chains) in known.into_group_map_by(|it| it.import) {
+            let differ = iproduct!(&chains, &its).map(|(a, b)| chains::differ(records, a, b));
+            if differ.process_results(|mut it| it.all(|it| it))? {
+                same.remove(&id);
+            }
+        }
+        if same == all {
+            return Ok(Some(self.written.clone()));
+        }
+        // An arm of a union ends with its own sources.
+        let mut written = (!same.is_empty()).then(|| self.written.clone());
+        for id in same {
+            let mut has = BlockSet::from(&own.bundles_of(id));
+            if let Some(table) = load::table_with_id(records, id)?.filter(|it| it.retired.is_none())
+            {
+                has = has.intersection(&coverage::of(records, &table)?.blocks);
+            }
+            written = written.map(|it| it.intersection(&has));
+        }
+        Ok(written)
+    }
 }
 
-fn is_edit(run: &Run, old: &[Recipe], new: &Recipe) -> bool {
-    run.remakes.is_none()
-        && new.redo_of.is_none()
-        && !old.iter().any(|it| is_one_function(&it.digest, &new.digest))
-}
-
-/// For a user's run.
-fn may_shrink(records: &dyn Records, run: &Run) -> Result<bool> {
-    let writer = records.require(&keys::writer(run.opened.table, run.opened.seq))?;
-    Ok(records.require(&keys::progress(&writer.run))?.guard.is_none())
-}
-
-/// The bundles that a run would replace, if it may have one.
+/// The bundles that a run would replace, if it may have an overhang.
 pub(super) fn watched(
     records: &dyn Records,
-    question @ ForecastQuestion { reads, whole, .. }: &ForecastQuestion,
+    ForecastQuestion { reads, whole, flow, ends, .. }: &ForecastQuestion,
     target: &Table,
 ) -> Result<BundleSet> {
-    let replaced = || Ok(reads.bundles.difference(&lacking(records, target, &reads.bundles)?));
-    if reads.sources.iter().all(|it| it.0 != target.id) && lag::is_possible(records, question)? {
-        return replaced();
-    }
-    for &(id, version) in reads.sources.iter().filter(|own| whole.iter().any(|it| it.id == own.0)) {
-        let source = coverage::retained(records, id, version)?;
-        let has = coverage::at(records, &source, version, &summaries::every_bundle())?.blocks;
-        if !lacking(records, target, &has.bundles().difference(&reads.bundles))?.is_empty() {
-            return replaced();
+    let pin = |&(id, version): &(TableId, TableVersion)| {
+        Ok(TablePin { version, ..coverage::retained(records, id, version)?.pin() })
+    };
+    let sources = reads.sources.iter().map(pin).collect::<Result<Vec<_>>>()?;
+    let plan = (Some(flow), &*target.block_column);
+    let drifts = drift::of_run(records, [&sources, whole], &reads.bundles, plan)?;
+    let Some(drifts) = drifts.filter(|it| it.rows > Drift::Fixed) else {
+        return Ok(BundleSet::default());
+    };
+    let mut provenance = provenance::of_run(records, &reads.sources, target.id, &reads.bundles)?;
+    add_spanned(records, whole.iter().map(|it| (it.id, it.version)), &mut provenance)?;
+    let missing = coverage::of_run(records, &reads.sources, &reads.bundles, ends)?.missing;
+    let tables = chain(&sources, whole).map(|it| (it.id, it.version));
+    let new = NewRows {
+        provenance: &provenance,
+        drifts: &drifts,
+        tables: tables.filter(|it| it.0 != target.id).collect(),
+        written: BlockSet::from(&reads.bundles).difference(&missing),
+        elsewhere: other_blocks(records, target, &reads.bundles)?,
+    };
+    let held = summaries::at(records, target, target.version, &reads.bundles)?;
+    let mut watched = BundleSet::default();
+    for (maker, bundles) in summaries::by_maker(&held) {
+        if new.overhang(records, maker)?.is_some() {
+            watched = watched.union(&bundles);
         }
     }
-    Ok(BundleSet::default())
+    Ok(watched)
 }
 
-fn lacking(records: &dyn Records, table: &Table, bundles: &BundleSet) -> Result<BundleSet> {
-    let held = summaries::at(records, table, table.version, bundles)?;
-    Ok(bundles.difference(&BundleSet::covering(held.iter().map(|it| it.blocks))))
+fn up_to_the_end(blocks: &BlockSet) -> BlockSet {
+    BlockRange { start: 0, end: blocks.hull().map_or(0, |it| it.end) }.into()
+}
+
+/// Those that a `table` has outside these `bundles`.
+fn other_blocks(records: &dyn Records, table: &Table, bundles: &BundleSet) -> Result<BlockSet> {
+    let others = every_bundle().difference(bundles);
+    Ok(coverage::at(records, table, table.version, &others)?.blocks.difference(&bundles.into()))
 }
 
 /// The bundles that a refresh can make with other recipes than its pass's `own`.
@@ -172,12 +273,6 @@ fn of_other_passes(records: &dyn Records, table: &Table, own: &[RunSeq]) -> Resu
             .union(&lags.fold(claimed.intersection(&any.bundles()), |due, it| due.difference(&it)));
     }
     Ok(all)
-}
-
-/// The tables that give a function its blocks, and that it reads whole too, if that can move rows.
-fn moving_inputs(recipe: &Recipe) -> impl Iterator<Item = &Input> + Clone {
-    let whole = recipe.whole.iter().filter(|_| recipe.drift >= Drift::Falls);
-    whole.filter(|it| recipe.inputs.iter().any(|own| own.id == it.id))
 }
 
 /// Oldest first.

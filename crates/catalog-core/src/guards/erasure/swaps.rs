@@ -107,9 +107,8 @@ impl Swaps {
                 Verdict::Free | Verdict::Fewer(_) | Verdict::Unproven { .. } => {}
             }
         }
-        let overhang = match held.files.is_empty() {
+        let overhang = match held.files.is_empty() || behind.provenance.spanned.is_empty() {
             true => None,
-            false if behind.provenance.spanned.is_empty() && run.sources.len() < 2 => None,
             false => self.overhang(records, (run, target), [held, new])?,
         };
         let new = (new, &run.opened.columns[..], &*target.block_column);

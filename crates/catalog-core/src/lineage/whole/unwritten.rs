@@ -12,7 +12,8 @@ use rebundle_model::{BundleSet, Problem, RunId, TableId, TableName, list_ranges}
 use crate::lineage::applied::{self, Applied};
 use crate::lineage::half_rewritten::moved::can_move_rows;
 use crate::lineage::history::History;
-use crate::lineage::{coverage, picks, reach};
+use crate::lineage::{coverage, drift, reach};
+use crate::state::provenance::Provenance;
 use crate::state::records::{Progress, Run, Table, TableKind};
 use crate::state::summaries::Extent;
 use crate::state::writers::Recipe;
@@ -102,7 +103,7 @@ pub(crate) fn of_sources(records: &dyn Records, sources: &[TablePin]) -> Result<
     let mut all = BundleSet::default();
     for pin in sources {
         let table = coverage::retained(records, pin.id, pin.version)?;
-        if picks::has_moving_rows(records, &table)? {
+        if drift::has_moving_rows(records, &table)? {
             let history = History::load(records, table.id)?;
             let held = summaries::at(records, &table, pin.version, &summaries::every_bundle())?;
             let Gaps { found, .. } = gaps(records, &table, &history, &held, &mut BTreeMap::new())?;
@@ -184,8 +185,9 @@ fn gaps(
             ))
         };
         let mut drift = if can_move_rows(recipe) { recipe.drift } else { Drift::Fixed };
+        let proven = Provenance::of_run(records, id)?.drifts();
         let (movers, watched) =
-            (picks::movers(records, recipe)?, run.bundles.union(&recipe.left_behind));
+            (versions::movers(recipe, proven.as_ref()), run.bundles.union(&recipe.left_behind));
         if !movers.is_empty() {
             drift = Drift::Moves;
         }
@@ -198,10 +200,8 @@ fn gaps(
                 found.push(mixed(*read, &watched)?);
             }
         }
-        // No plan shows every way in which time can choose among the rows of a whole table.
-        let may_move =
-            !movers.is_empty() || !recipe.whole.is_empty() || picks::filters_periods(recipe);
-        if may_move && !can_move_rows(recipe) {
+        // No plan shows every way in which time can choose among rows.
+        if !can_move_rows(recipe) {
             let timed = versions::of_another_time(own, older.clone(), &run.bundles);
             found.push(gap(timed, true, true));
         }

@@ -22,6 +22,12 @@ pub struct Run {
     pub sources: Vec<TableId>,
     /// The run that a rollback undoes, or that a restore goes back to.
     pub rolls_back: Option<(RunId, RunSeq)>,
+    /// Its user has passed `--allow-shrink`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_shrink: bool,
+    /// The columns that it fills from `now()` alone.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub stamps: Vec<String>,
     /// The run whose files a repair replaces. A repair is in no table's history.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub repairs: Option<RunId>,

@@ -256,7 +256,11 @@ fn an_edited_total_moves_no_rows_beyond_its_end() {
     run(&cluster, &edited("n >= 0"), "--into t --blocks :3k").exits(1).says("`--allow-shrink`");
     assert_eq!(cluster.numbers("t"), numbers(0..3, |n| n)[5..]);
 
-    run(&cluster, &edited("n < 20"), "--into t --blocks :3k --allow-shrink").exits(0);
+    run(&cluster, &edited("n < 20"), "--into t --blocks :3k --id fix")
+        .exits(1)
+        .says("`rebundle redo fix --allow-shrink`");
+    cluster.ok("redo fix --allow-shrink");
+    assert_eq!(cluster.numbers("t"), numbers(0..3, |n| n)[..20]);
     run(&cluster, &edited("n < 15"), "--into t --blocks :3k").exits(0);
     assert_eq!(cluster.numbers("t"), numbers(0..3, |n| n)[..15]);
     run(&cluster, LATEST, "--into copy --blocks :3k").exits(0);
@@ -280,14 +284,17 @@ fn rows_that_another_table_moves_wait_for_a_lagging_source() {
     run(&cluster, &(from("numbers") + " join bound on x.n > least"), "--into filtered").exits(0);
     run(&cluster, &from("latest"), "--into ended --blocks :2k").exits(0);
     cluster.import_numbers("numbers", 0..4);
-    for table in ["a", "b", "c"] {
+    for table in ["a", "b", "c", "filtered"] {
         cluster.run(&format!("refresh {table}")).exits(1).says("moved to blocks 3000:4000");
         assert_eq!(cluster.numbers(table), numbers(0..3, |n| n)[5..]);
     }
-    cluster.ok("refresh filtered ended");
+    cluster.run("refresh ended").exits(1).says("`rebundle refresh ended --allow-shrink`");
+    assert_eq!(cluster.numbers("ended"), numbers(0..2, |n| n)[5..]);
+    cluster.ok("refresh ended --allow-shrink");
+    assert_eq!(cluster.numbers("ended"), numbers(0..2, |n| n)[15..]);
     cluster.import_numbers("late", 0..4);
-    cluster.ok("refresh a b c");
-    for table in ["a", "b", "c"] {
+    cluster.ok("refresh a b c filtered");
+    for table in ["a", "b", "c", "filtered"] {
         assert_eq!(cluster.numbers(table), numbers(0..4, |n| n)[15..]);
     }
 }

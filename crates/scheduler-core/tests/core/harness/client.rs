@@ -248,6 +248,7 @@ impl World {
             described,
             bundles: bundles.map(BundleId).collect(),
             skipped: 0,
+            unproven: None,
             watched: ask.watched.clone().map(BundleId).collect(),
             block_column: "block_number".into(),
             new_table: TableId(Uuid::from_u128(call.0.into())),

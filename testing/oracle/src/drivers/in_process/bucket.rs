@@ -10,13 +10,13 @@ use object_store::memory::InMemory;
 use object_store::{ObjectStore, ObjectStoreExt};
 use rebundle_catalog_core::{Lookup, Sighting};
 use rebundle_model::census::RowCounts;
-use rebundle_model::inspection::{Difference, Leeway, Side, Sides, Survival};
+use rebundle_model::inspection::{Difference, Side, Sides};
 use rebundle_model::job::DataFile;
 use rebundle_model::table::SourceFile;
 use rebundle_model::{BlockRange, BundleId, Problem};
 use rebundle_sources::stores::Buckets;
 
-use crate::script::chain::{NULL, Row, in_bundle};
+use crate::script::chain::{Row, in_bundle};
 
 pub const DATA_BUCKET: &str = "data";
 
@@ -92,35 +92,6 @@ impl Bucket {
         let both = [&sides.held, &sides.new].map(rows);
         let [held, new] =
             both.each_ref().map(|it| RowCounts::of(it.iter().map(|it| (it.block.into(), 1))));
-        let keeps = |names: &[&str], is_exact: bool| {
-            let has = |name| names.contains(&name);
-            let value =
-                |it: &&Row| (it.block, has("k").then_some(it.index), has("v").then_some(it.value));
-            let [held, new] = both.each_ref().map(|it| it.iter().map(value).counts());
-            held == new || !is_exact && held.iter().all(|(it, times)| new.get(it) >= Some(times))
-        };
-        let is_kept = |it: &Survival| keeps(&[&it.held.name], it.is_exact);
-        let kept = sides.columns.iter().filter(|it| {
-            matches!(it.leeway, Leeway::None | Leeway::Rounding | Leeway::AsMany) && is_kept(it)
-        });
-        let names = kept.map(|it| &*it.held.name).collect_vec();
-        let [values, nulls] = [false, true].map(|is_null| {
-            both.each_ref().map(|rows| {
-                let own = rows.iter().filter(|it| (it.value == NULL) == is_null);
-                RowCounts::of(own.map(|it| (it.block.into(), 1)))
-            })
-        });
-        let clears_values = !values[1]
-            .fewer_than(&values[0])
-            .intersection(&nulls[0].fewer_than(&nulls[1]))
-            .is_empty();
-        let column = sides.columns.iter().position(|it| match it.leeway {
-            Leeway::None | Leeway::Rounding | Leeway::Order => !is_kept(it),
-            Leeway::AsMany => !is_kept(it) && held != new,
-            Leeway::AnyButNulls => it.held.name == "v" && clears_values,
-            Leeway::Dropped => unreachable!("every function has the same columns"),
-        });
-        let column = column.or((names.len() > 1 && !keeps(&names, false)).then_some(0));
         let lost = sides.kept.as_ref().and_then(|kept| {
             let has = |name| kept.held.iter().any(|it| it.name == name);
             let value =
@@ -129,7 +100,7 @@ impl Bucket {
             let lost = held.iter().filter(|(it, times)| new.get(*it) < Some(*times));
             lost.map(|(it, _)| u64::from(it.0)).filter(|it| !kept.except.contains(*it)).min()
         });
-        Difference::Found { fewer_rows: new.fewer_than(&held), lost, column }
+        Difference::Found { fewer_rows: new.fewer_than(&held), lost }
     }
 
     pub fn sight(&self, Lookup { file, sides, .. }: Lookup) -> Sighting {

@@ -164,6 +164,7 @@ impl Cluster {
             described,
             bundles: chosen.bundles,
             skipped: chosen.skipped_gaps.len(),
+            unproven: None,
             watched,
             clearance: Some(chains.clearance),
             ends,

@@ -6,29 +6,36 @@ use std::collections::BTreeMap;
 use rebundle_model::BundleSet;
 
 use crate::lineage::applied::{self, Applied};
+use crate::lineage::drift;
 use crate::lineage::half_rewritten::moved::can_move_rows;
 use crate::lineage::history::History;
-use crate::lineage::picks;
 use crate::lineage::stale::Sources;
 use crate::state::marks::Input;
+use crate::state::provenance::Drifts;
 use crate::state::records::{Dependence, Table};
 use crate::state::summaries;
 use crate::state::writers::Recipe;
 use crate::{Records, Result};
 
+/// The inputs whose changes may move a function's rows between bundles, with whether each is read whole.
+pub(super) fn movers<'a>(recipe: &'a Recipe, proven: Option<&Drifts>) -> Vec<(&'a Input, bool)> {
+    let all = recipe.tables().enumerate().map(|(at, it)| (it, at >= recipe.inputs.len()));
+    all.filter(|(input, _)| proven.is_some_and(|it| it.is_moved_by(input.id))).collect()
+}
+
 /// For a run of `bundles` that is about to open. Later, the versions that show it may have expired.
 pub(crate) fn left_behind(
     records: &dyn Records,
     table: &Table,
-    recipe: &Recipe,
+    (recipe, proven): (&Recipe, Option<&Drifts>),
     bundles: &BundleSet,
 ) -> Result<BundleSet> {
     // A table that totals its own source is half rewritten instead.
-    let mut moving = picks::movers(records, recipe)?;
+    let mut moving = movers(recipe, proven);
     moving.retain(|_| !can_move_rows(recipe));
     for input in &recipe.inputs {
         if let Some(source) = input.table_now(records)?
-            && picks::has_moving_rows(records, &source)?
+            && drift::has_moving_rows(records, &source)?
         {
             moving.push((input, false));
         }

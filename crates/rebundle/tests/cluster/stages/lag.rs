@@ -1,4 +1,4 @@
-//! Rows that follow a total's pick wait for a lagging source, and other joins do not.
+//! While a source lags, no block loses rows unless the plans prove that later blocks remove none.
 
 use super::*;
 
@@ -125,52 +125,126 @@ fn an_updated_table_of_latest_rows_waits_for_a_lagging_source() {
     wait_for_the_lag(&cluster, &tables);
 }
 
+/// `late` loses its row of this number, while `a` is ahead. Only the `proven` joins take that unasked.
+fn take_a_fix(cluster: &Cluster, number: i64, proven: &[&str], others: &[&str]) {
+    let tables = join_each(cluster, &[proven, others].concat());
+    let has_it = |table: &String| cluster.numbers(table).iter().any(|it| it.1 == number);
+    let (free, waiting) = tables.split_at(proven.len());
+    assert!(tables.iter().all(has_it));
+    let before = waiting.iter().map(|it| cluster.numbers(it)).collect_vec();
+    cluster.import_numbers("numbers", 0..4);
+    decode(cluster, &format!("slow where n <> {number}"), "late");
+    cluster.ok(&format!("refresh {}", free.join(" ")));
+    for (table, before) in waiting.iter().zip(before) {
+        let way_on = format!("refresh {table} --allow-shrink");
+        cluster.run(&format!("refresh {table}")).exits(1).says(&format!("`rebundle {way_on}`"));
+        assert_eq!(cluster.numbers(table), before, "{table}");
+        cluster.ok(&way_on);
+    }
+    assert!(!tables.iter().any(has_it));
+}
+
 #[test]
-fn a_fix_reaches_joins_by_keys_and_plain_filters_while_a_source_lags() {
+fn a_fix_reaches_joins_to_pools_prices_and_first_sightings_while_a_source_lags() {
     let tables = [
-        ("newest", NEWEST),
-        ("found", "select a.* from a join m on a.k = m.k and block_number = last"),
         ("ranked", RANKED),
-        ("above", "select * from a where n >= (select avg(n) - 10 from a)"),
-        ("peaks", "select * from a qualify n = max(n) over (partition by k)"),
         (
             "pools",
-            "select k, max(n % 5) as token, count(*) as c, count(hash) as d, min(n) as least from a group by k",
+            "select k, min(block_number) as created, arg_min(n % 5, block_number) as token, count(*) as c from a group by k",
         ),
         ("tokens", "select distinct n % 5 as token from slow"),
         ("named", "select k, pools.token from pools join tokens on pools.token = tokens.token"),
-        ("top", "select k from m order by size desc, k limit 25"),
-        ("largest", "select k from a group by k order by sum(n) desc limit 25"),
+        ("prices", "select block_number / 500 as day, avg(n) as price from a group by 1"),
+        ("priced", "select late.*, price from late join prices on block_number / 500 = day"),
+        ("running", "select *, sum(n) over (order by block_number) as total from a"),
+        ("fixed", "select k, max(n) as top from list group by k"),
     ];
-    let cluster = with_totals("", &tables);
-    let joins = [
+    let cluster = with_totals("", &[]);
+    cluster.write("list.csv", "k,n\n10,10\n11,11\n");
+    cluster.ok("import list list.csv --lookup");
+    for (table, sql) in tables {
+        run(&cluster, sql, &format!("--into {table}")).exits(0);
+    }
+    let proven = [
         "BOTH join m on x.k = m.k",
-        "late x join m on x.k = m.k and x.block_number between first and last",
-        "late x join m on x.k = m.k and x.n >= mean",
-        "late x join m on x.k = m.k and x.block_number >= last - 5000",
-        "late x join m on x.k = m.k where size = 1",
         "late x join m on x.hash = first_hash",
         "BOTH join m on x.block_number = first",
-        "late x join newest on x.k = newest.k",
-        "late x join found on x.k = found.k",
-        "late x join ranked on x.k = ranked.k and place = 1",
         "late x join ranked on x.block_number = ranked.block_number where ranked.k < 12",
-        "late x join above on x.block_number = above.block_number",
-        "late x join peaks on x.k = peaks.k",
+        "late x join pools on x.k = pools.k and x.block_number >= created",
         "late x join pools on x.k = pools.k join tokens on pools.token = tokens.token",
-        "late x join pools on x.k = pools.k where c = d",
-        "late x join pools on x.n = least",
         "late x join named on x.k = named.k",
-        "late x join top on x.k = top.k",
-        "late x where k in (select k from largest)",
+        "late x join prices on x.block_number / 500 = day",
+        "late x left join prices on x.block_number / 500 = day",
+        "late x asof join a match_condition (x.block_number >= a.block_number) on x.k = a.k",
+        "priced x where n > 3",
+        "late x join running on x.block_number = running.block_number where total > 5",
+        "late x join fixed on x.n = top join pools on x.k = pools.k",
+        "late x join pools on x.k = pools.k where x.n not in (select n + 50 from list)",
     ];
-    let tables = join_each(&cluster, &joins);
-    let has_ten = |table: &String| cluster.numbers(table).iter().any(|it| it.1 == 10);
-    assert!(tables.iter().all(has_ten));
+    take_a_fix(&cluster, 10, &proven, &["priced x where price > 1"]);
+}
+
+#[test]
+fn a_fix_of_a_filter_by_a_total_waits_or_takes_the_printed_command() {
+    let tables = [
+        ("newest", NEWEST),
+        ("ranked", RANKED),
+        ("above", "select * from a where n >= (select avg(n) - 10 from a)"),
+        ("top", "select k from m order by size desc, k limit 25"),
+        ("lows", "select min(n) as least from a group by k"),
+    ];
+    let others = [
+        "late x join m on x.k = m.k and x.n >= mean",
+        "late x join m on x.k = m.k where size = 1",
+        "late x join newest on x.k = newest.k",
+        "ranked x join late using (block_number) where until is null",
+        "late x join above on x.block_number = above.block_number",
+        "late x join top on x.k = top.k",
+        "late x join lows on x.n = least",
+    ];
+    take_a_fix(&with_totals("", &tables), 10, &["late x join m on x.k = m.k"], &others);
+}
+
+#[test]
+fn rows_move_freely_beside_a_join_to_prices_that_are_ahead() {
+    let cluster = with_totals("", &[]);
+    cluster.import_numbers("quotes", 0..4);
+    let prices = "select block_number / 1000 as day, avg(n) as price from quotes group by 1";
+    run(&cluster, prices, "--into prices").exits(0);
+    join_each(&cluster, &["a x join m on x.n = serial join prices on block_number / 1000 = day"]);
+    cluster.import_numbers("quotes", 0..6);
     cluster.import_numbers("numbers", 0..4);
-    decode(&cluster, "slow where n <> 10", "late");
-    cluster.ok(&format!("refresh {}", tables.join(" ")));
-    assert!(!tables.iter().any(has_ten));
+    cluster.ok("refresh t0");
+    assert_eq!(cluster.numbers("t0"), numbers(0..4, |n| n)[15..]);
+}
+
+#[test]
+fn a_fix_between_moves_no_rows_beyond_a_lagging_source() {
+    let cluster = with_totals("", &[]);
+    cluster.import_numbers("numbers", 0..4);
+    decode(&cluster, "numbers where n < 30", "a");
+    cluster.ok("refresh m");
+    join_each(&cluster, &["late x join m on n = serial"]);
+    decode(&cluster, "numbers", "a");
+    cluster.run("refresh t0").exits(1).says("moved to blocks 3000:4000");
+    assert_eq!(cluster.numbers("t0"), numbers(0..3, |n| n)[5..]);
+}
+
+#[test]
+fn only_the_blocks_of_one_chain_are_compared() {
+    let cluster = with_totals("", &[]);
+    cluster.import_numbers("other", 0..5);
+    for (import, chain) in [("numbers", 1), ("slow", 1), ("other", 8453)] {
+        cluster.ok(&format!("declare {import} --chain {chain}"));
+    }
+    let largest = "select max(n) - 25 as bound from other";
+    run(&cluster, largest, "--into bounds").exits(0);
+    let sql = "select block_number, n from late join bounds on n > bound";
+    run(&cluster, sql, "--into t --allow-other-chain").exits(0);
+    cluster.import_numbers("slow", 0..4);
+    cluster.import_numbers("other", 0..6);
+    cluster.ok("refresh t");
+    assert_eq!(cluster.numbers("t"), numbers(0..4, |n| n)[35..]);
 }
 
 #[test]
@@ -178,11 +252,7 @@ fn a_total_that_ends_with_the_lagging_source_holds_no_join_up() {
     let joined = format!("select x.* from {BOTH}");
     let total = "select max(n) as wanted from joined group by k";
     let cluster = with_totals("", &[("joined", &joined), ("total", total)]);
-    let joins = [
-        "BOTH join total on x.n = wanted",
-        "late x where n in (select max(n) from a
-         where block_number <= (select max(block_number) from late) group by k)",
-    ];
+    let joins = ["BOTH join total on x.n = wanted", "late x join total on x.n = wanted"];
     let tables = join_each(&cluster, &joins);
     cluster.import_numbers("numbers", 0..5);
     cluster.import_numbers("slow", 0..4);
@@ -271,14 +341,14 @@ fn latest_rows_move_on_past_a_gap_that_their_table_was_made_with() {
 }
 
 #[test]
-fn an_update_hides_no_picks_of_a_function_without_a_plan() {
+fn an_updated_python_function_waits_for_a_lagging_source() {
     let cluster = with_python_of("late join m on n = serial");
     run(&cluster, "select block_number, abs(n) as n from t", "--into t").exits(0);
     wait_for_the_lag(&cluster, &["t".into()]);
 }
 
 #[test]
-fn a_block_in_a_total_counts_as_picked_however_its_row_was_chosen() {
+fn a_join_to_a_totals_block_waits_however_its_row_was_chosen() {
     let tables = [
         (
             "listed",
@@ -303,7 +373,7 @@ fn a_block_in_a_total_counts_as_picked_however_its_row_was_chosen() {
 }
 
 #[test]
-fn a_bound_that_is_computed_from_a_pick_waits_for_a_lagging_source() {
+fn a_bound_that_is_computed_from_a_total_waits_for_a_lagging_source() {
     let times = "select k, max(to_timestamp(block_number)) as seen from a group by k";
     let tables = [("cuts", "select k, last - 1 as cut from m"), ("times", times)];
     let cluster = with_totals("", &tables);
@@ -340,7 +410,7 @@ fn any_test_of_a_stored_rank_or_lead_waits_for_a_lagging_source() {
 }
 
 #[test]
-fn a_pick_is_followed_through_a_table_with_blocks_that_renames_it() {
+fn a_rank_is_followed_through_a_table_with_blocks_that_renames_it() {
     let tables = [
         ("ranked", RANKED),
         (
@@ -382,14 +452,39 @@ fn a_lead_with_a_low_default_waits_for_a_lagging_source() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_rows_without_a_later_one_in_another_table_wait_for_a_lagging_source() {
-    let cluster = with_totals("", &[]);
-    let later = "select 1 from a where a.k = x.k and a.block_number > x.block_number";
-    join_each(&cluster, &[&format!("late x where not exists ({later})")]);
-    cluster.import_numbers("numbers", 0..4);
-    cluster.run("refresh t0");
-    assert_eq!(cluster.numbers("t0").len(), 25, "known issue");
+fn a_bound_by_another_tables_row_waits_for_a_lagging_source() {
+    let tables = [
+        ("newest", NEWEST),
+        ("ranked", RANKED),
+        (
+            "numbered",
+            "select *, row_number() over (partition by k order by block_number) as nth from late",
+        ),
+        ("tips", "select max(block_number) as tip from a"),
+    ];
+    let cluster = with_totals("", &tables);
+    let joins = [
+        "late x where not exists (select 1 from a where a.k = x.k and a.block_number > x.block_number)",
+        "late x left join a on a.k = x.k and a.block_number > x.block_number where a.k is null",
+        "late x join newest on x.k = newest.k where x.n >= newest.n",
+        "ranked x join late using (block_number), tips
+         where block_number <= tip and (until is null or tip < until)",
+        "late x join m on x.k = m.k where x.block_number >= last - 10",
+        "numbered x join m on x.k = m.k where nth >= size",
+    ];
+    wait_for_the_lag(&cluster, &join_each(&cluster, &joins));
+}
+
+#[test]
+fn a_stored_rank_that_python_filters_waits_for_a_lagging_source() {
+    let python = format!("--python {}", rebundle_testkit::python());
+    let cluster = with_totals(&python, &[("ranked", RANKED)]);
+    let function = "import pyarrow.compute as pc
+def transform(batch):
+    return batch.filter(pc.equal(batch['place'], 1)).select(['block_number', 'n'])";
+    cluster.write("f.py", function);
+    cluster.ok("run f.py --from ranked --into kept");
+    wait_for_the_lag(&cluster, &join_each(&cluster, &["kept x join late using (block_number)"]));
 }
 
 fn waits_for_a_rank_as_p(rename: impl Fn(&Cluster)) {
@@ -401,7 +496,7 @@ fn waits_for_a_rank_as_p(rename: impl Fn(&Cluster)) {
 }
 
 #[test]
-fn a_pick_is_followed_through_python_that_renames_it() {
+fn a_rank_is_followed_through_python_that_renames_it() {
     waits_for_a_rank_as_p(|cluster| {
         let function = "def transform(batch):
     return batch.select(['block_number', 'n', 'place']).rename_columns(['block_number', 'n', 'p'])";
@@ -411,7 +506,7 @@ fn a_pick_is_followed_through_python_that_renames_it() {
 }
 
 #[test]
-fn a_pick_is_followed_through_a_replayed_update_that_renames_it() {
+fn a_rank_is_followed_through_a_replayed_update_that_renames_it() {
     waits_for_a_rank_as_p(|cluster| {
         for rest in ["0 as p from ranked", "place::bigint as p from renamed"] {
             let sql = format!("select block_number, n, place, {rest}");
@@ -425,83 +520,21 @@ fn a_pick_is_followed_through_a_replayed_update_that_renames_it() {
 }
 
 #[test]
-fn a_pick_is_followed_through_a_total_of_each_block_that_renames_it() {
+fn a_rank_is_followed_through_a_total_of_each_block_that_renames_it() {
     let sql = "select block_number, n, min(place) as p from ranked group by 1, 2";
     waits_for_a_rank_as_p(|cluster| _ = run(cluster, sql, "--into renamed").exits(0));
 }
 
 #[test]
-fn a_rolling_window_does_not_wait_for_a_lagging_source() {
+fn a_rolling_window_waits_for_a_lagging_source_only_if_it_would_lose_rows() {
     let cluster = with_totals("", &[]);
-    let joins = [
-        "late x join m on x.k = m.k and x.block_number > last - 2000",
-        "late x join m on x.k = m.k and last - x.block_number < 2000",
-    ];
-    let tables = join_each(&cluster, &joins);
+    let joins =
+        [2000, 9000].map(|it| format!("late x join m on x.k = m.k and block_number > last - {it}"));
+    join_each(&cluster, &joins.each_ref().map(String::as_str));
+    let before = cluster.numbers("t0");
     cluster.import_numbers("numbers", 0..4);
-    for table in &tables[..2] {
-        cluster.ok(&format!("refresh {table}"));
-        assert_eq!(cluster.numbers(table), numbers(0..3, |n| n)[15..]);
-    }
-}
-
-#[test]
-#[should_panic(expected = "may have moved")]
-fn known_issue_a_rolling_window_in_python_does_not_wait_for_a_lagging_source() {
-    let cluster = with_python_of("late join m on late.k = m.k and block_number > last - 2000");
-    cluster.import_numbers("numbers", 0..4);
-    cluster.ok("refresh t");
-}
-
-#[test]
-fn a_fix_reaches_plain_filters_of_stored_leads_and_ranks_while_a_source_lags() {
-    let gaps = "select *, lead(block_number) over w - block_number as gap, lead(n) over w as next
-        from a window w as (partition by k order by block_number)";
-    let spans = "select block_number, n, until - block_number as span from ranked";
-    let cluster = with_totals("", &[("ranked", RANKED), ("gaps", gaps), ("spans", spans)]);
-    let joins = [
-        "ranked x join late using (block_number) where until - block_number <= 3000",
-        "ranked x join late using (block_number) where until - block_number > 25",
-        "ranked x join late using (block_number) where until < 9000",
-        "ranked x join late using (block_number) where place > 1",
-        "ranked x join late using (block_number) where x.k = 1 or x.n > 3",
-        "gaps x join late using (block_number) where gap between 25 and 3000",
-        "gaps x join late using (block_number) where next > 3",
-        "spans x join late using (block_number) where span between 25 and 3000",
-        "late x join ranked r on x.k = r.k and x.block_number >= r.block_number
-         and (until is null or x.block_number < until)",
-    ];
-    let tables = join_each(&cluster, &joins);
-    let has_one = |table: &String| cluster.numbers(table).iter().any(|it| it.1 == 1);
-    assert!(tables.iter().all(has_one));
-    cluster.import_numbers("numbers", 0..4);
-    decode(&cluster, "slow where n <> 1", "late");
-    cluster.ok(&format!("refresh {}", tables.join(" ")));
-    assert!(!tables.iter().any(has_one));
-}
-
-#[test]
-#[should_panic(expected = "may have moved")]
-fn known_issue_a_fix_reaches_a_filter_by_a_column_that_python_adds_beside_a_rank() {
-    let python = format!("--python {}", rebundle_testkit::python());
-    let cluster = with_totals(&python, &[("ranked", RANKED)]);
-    cluster.write("f.py", "def transform(batch): return batch.append_column('p', batch['k'])");
-    cluster.ok("run f.py --from ranked --into wider");
-    join_each(&cluster, &["wider x join late using (block_number) where p < 20"]);
-    cluster.import_numbers("numbers", 0..4);
-    decode(&cluster, "slow where n <> 1", "late");
-    cluster.ok("refresh t0");
-}
-
-#[test]
-#[should_panic(expected = "may have moved")]
-fn known_issue_a_shorter_list_reaches_a_join_to_a_minimum_while_a_source_lags() {
-    let cluster = with_totals("", &[("lows", "select min(n) as least from a group by k")]);
-    let list =
-        |of| _ = run(&cluster, &format!("select distinct k from {of}"), "--into list").exits(0);
-    list("late");
-    join_each(&cluster, &["late x join lows on n = least join list on x.k = list.k"]);
-    cluster.import_numbers("numbers", 0..4);
-    list("late where k <> 1");
-    cluster.ok("refresh t0");
+    cluster.run("refresh t0").exits(1).says("moved to blocks 3000:4000");
+    assert_eq!(cluster.numbers("t0"), before);
+    cluster.ok("refresh t1");
+    assert_eq!(cluster.numbers("t1"), numbers(0..3, |n| n));
 }
