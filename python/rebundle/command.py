@@ -35,6 +35,8 @@ def flags(options: Mapping[str, object]) -> Iterator[str]:
         values = [given]
         if isinstance(given, Sequence) and not isinstance(given, str | range):
             values = list(given)
+        elif isinstance(given, Mapping):
+            values = [f"{key}={value}" for key, value in given.items()]
         # Without the flag, a list that happened to be empty would overwrite the whole table.
         if name == "blocks" and not values:
             raise Refused("`blocks` is empty; leave it out to mean all blocks")

@@ -1,6 +1,6 @@
 """The types of options and results. Results also have the other fields of `--json`."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from datetime import timedelta
 from os import PathLike
 from typing import Any, Literal, NotRequired, TypedDict
@@ -36,6 +36,7 @@ class ImportOptions(TypedDict, total=False):
     """The flags of `rebundle import`."""
 
     block_column: str
+    lookup: bool
     only: str
     blocks: Blocks | None
     append: bool
@@ -46,6 +47,8 @@ class ImportOptions(TypedDict, total=False):
     allow_missing_shards: bool
     little_endian: str | Sequence[str]
     raw_bytes: str | Sequence[str]
+    types: Mapping[str, Literal["text", "number", "mdy", "dmy"]]
+    partition_zone: str
 
 
 class RefreshOptions(TypedDict, total=False):

@@ -116,11 +116,46 @@ pub struct SourceColumn {
     /// What its Iceberg or Delta table knows it by, under any name. Only if an option gave it a meaning.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub identity: Option<String>,
+    /// How a lookup's CSV files are read, if `--types` has said so.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub csv_type: Option<CsvType>,
+}
+
+/// What a column of CSV holds, where its values leave that open.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    Serialize,
+    Deserialize,
+    ToSchema,
+    strum::Display,
+    strum::EnumString,
+)]
+#[serde(rename_all = "lowercase")]
+#[strum(serialize_all = "lowercase")]
+pub enum CsvType {
+    Text,
+    /// Commas mark its thousands.
+    Number,
+    /// Dates or times, with the month before the day.
+    Mdy,
+    /// With the day first.
+    Dmy,
 }
 
 impl SourceColumn {
     pub fn new(name: impl Into<String>, ty: impl Into<String>) -> Self {
-        Self { name: name.into(), ty: ty.into(), raw_bytes: false, kind: None, identity: None }
+        Self {
+            name: name.into(),
+            ty: ty.into(),
+            raw_bytes: false,
+            kind: None,
+            identity: None,
+            csv_type: None,
+        }
     }
 
     /// Whether a file gives the same values as either. Their kinds depend on other files too.

@@ -148,6 +148,7 @@ pub fn merge(
     for column in &mut merged {
         column.raw_bytes =
             earlier.iter().chain(added).any(|it| it.name == column.name && it.raw_bytes);
+        column.csv_type = [added, earlier].iter().find_map(|it| find(it, &column.name)?.csv_type);
     }
     Ok(merged)
 }

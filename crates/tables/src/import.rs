@@ -14,12 +14,13 @@ mod snapshot;
 mod upload;
 mod wanted;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 
 use itertools::Itertools;
 use rebundle_model::api::drafts::{Draft, DraftOptions, DraftRequest, StoredFile};
 use rebundle_model::api::tables::{Import, ImportFlags, TableSummary};
+use rebundle_model::schema::CsvType;
 use rebundle_model::table::{NO_BLOCK_COLUMN, SourceFile};
 use rebundle_model::{BlockRange, BlockSet, Problem, TableName, size};
 use rebundle_sources::draft::{self, Found};
@@ -36,12 +37,16 @@ use crate::steps::Progress;
 const MAX_PROJECTION_BYTES: usize = 16 << 20;
 
 /// Where the files are, and the [`DraftOptions`].
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct ImportOptions {
     /// A file, a folder, or `s3://bucket/prefix` on the cluster's store.
     pub location: String,
     /// Only files whose name or relative path matches this pattern.
     pub only: Option<String>,
+    /// What the columns of a lookup's CSV files hold, by their names.
+    pub types: BTreeMap<String, CsvType>,
+    /// That of a Delta table's partition times, where its files name none.
+    pub partition_zone: Option<String>,
     pub draft: DraftOptions,
 }
 
@@ -64,6 +69,41 @@ pub struct Imported {
     /// The blocks that `--from-block` took, whether or not other rows came in their place.
     pub retracted: BlockSet,
     pub retracted_rows: u64,
+}
+
+impl ImportOptions {
+    /// The command that imports this `table` so, for a hint to add to.
+    fn command(&self, table: &TableName) -> String {
+        let Self { location, only, draft, .. } = self;
+        let DraftOptions { block_column, blocks, little_endian, raw_bytes, flags, .. } = draft;
+        let is_lookup = block_column.as_deref() == Some(NO_BLOCK_COLUMN);
+        let switches = [
+            ("--lookup", is_lookup),
+            ("--append", flags.append),
+            ("--replace", flags.replace),
+            ("--allow-duplicates", flags.allow_duplicates),
+            ("--allow-missing-columns", flags.allow_missing_columns),
+            ("--allow-missing-shards", flags.allow_missing_shards),
+            ("--allow-other-chain", flags.allow_other_chain),
+        ];
+        let values = [
+            ("--only", Vec::from_iter(only.clone())),
+            ("--block-column", Vec::from_iter(block_column.clone().filter(|_| !is_lookup))),
+            ("--blocks", blocks.iter().map(ToString::to_string).collect()),
+            ("--little-endian", little_endian.clone()),
+            ("--raw-bytes", raw_bytes.clone()),
+        ];
+        let switches = switches.iter().filter(|it| it.1).map(|it| format!(" {}", it.0));
+        let values = values
+            .iter()
+            .flat_map(|(flag, all)| all.iter().map(move |it| format!(" {flag} {}", quoted(it))));
+        format!("rebundle import {table} {}{}", quoted(location), switches.chain(values).join(""))
+    }
+}
+
+/// For a shell.
+fn quoted(text: &str) -> String {
+    shlex::try_quote(text).map_or_else(|_| text.into(), String::from)
 }
 
 pub async fn import(
@@ -110,8 +150,12 @@ async fn attempt(
     if let Some(refused) = refused.filter(|_| is_lookup || previous.is_none()) {
         return Err(refused.clone().into());
     }
-    let snapshot = snapshot::find(cluster.buckets(), options, is_lookup, progress).await?;
-    let is_snapshot = snapshot.is_some();
+    let snapshot = snapshot::find(cluster.buckets(), (table, options), is_lookup, progress).await?;
+    let (is_snapshot, given) = (snapshot.is_some(), options);
+    if !given.types.is_empty() && (is_snapshot || !is_lookup) {
+        let problem = Problem::invalid("`--types` is for the CSV files of a lookup");
+        return Err(problem.hint("pass `--lookup` too, or leave it out").into());
+    }
     let (mut found, mut options, _copies) = match snapshot {
         Some((found, options, copies)) => (found, options, Some(copies)),
         None => (
@@ -121,9 +165,11 @@ async fn attempt(
         ),
     };
     let converted = (is_lookup && !is_snapshot).then(tempfile::tempdir).transpose()?;
-    if let Some(folder) = &converted {
-        let (access, is_append) = (cluster.buckets(), options.flags.append);
-        csv::convert(&mut found, access, previous.as_mut(), is_append, folder.path()).await?;
+    let mut chosen = csv::Choices::new();
+    if let Some(folder) = converted.as_ref().map(|it| it.path()) {
+        chosen =
+            csv::convert(&mut found, cluster.buckets(), (table, given), previous.as_mut(), folder)
+                .await?;
     }
     // A snapshot records which files and columns its table has, so nothing is guessed from names.
     options.flags.allow_missing_shards |= is_snapshot;
@@ -197,6 +243,9 @@ async fn attempt(
 
     let Draft { mut import, partial_columns, bundles_dropped, unplaced } = draft;
     cut.iter().for_each(|it| it.note_originals(&mut import.listing.files));
+    for column in &mut import.columns {
+        column.csv_type = chosen.get(&column.name).copied().or(column.csv_type);
+    }
     import.listing.files.extend(copies);
     import.listing.passed_over = passed_over;
     let table = cluster.record(table, &import, flags, revision).await?;

@@ -1,5 +1,6 @@
 //! The commands that read a table's files: `import`, `export` and `verify`.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
@@ -7,7 +8,7 @@ use rebundle_model::api::drafts::DraftOptions;
 use rebundle_model::api::repair::Repair;
 use rebundle_model::api::runs::BlockBounds;
 use rebundle_model::api::tables::ImportFlags;
-use rebundle_model::schema::Columns;
+use rebundle_model::schema::{Columns, CsvType};
 use rebundle_model::table::NO_BLOCK_COLUMN;
 use rebundle_model::{BlockRange, BundleSet, Problem, TableName, list_ranges};
 use rebundle_tables::{Damage, ImportOptions, Progress, Verified};
@@ -26,6 +27,7 @@ Examples:
   rebundle import logs ./today --append
   rebundle import logs ./fork --from-block 18000123
   rebundle import tokens tokens.csv --lookup
+  rebundle import prices prices.csv --lookup --types day=mdy,usd=number
 
 Importing again makes a new version, of exactly the files that are there now. It is refused if that
 loses blocks or rows.")]
@@ -78,6 +80,12 @@ pub struct ImportArgs {
     /// Columns to read as the bytes that are stored: not as such integers, hex text or decimals
     #[arg(long, value_name = "COLUMNS", value_delimiter = ',')]
     raw_bytes: Vec<String>,
+    /// What columns of CSV hold: text, number, or dates as mdy or dmy. Later imports keep it
+    #[arg(long, value_name = "COLUMN=TYPE", value_parser = csv_types)]
+    types: Vec<BTreeMap<String, CsvType>>,
+    /// The time zone in which a Delta table's partitions were written, such as UTC or Europe/Paris
+    #[arg(long, value_name = "ZONE", allow_hyphen_values = true)]
+    partition_zone: Option<String>,
 }
 
 #[derive(clap::Args)]
@@ -97,6 +105,25 @@ fn source_name(text: &str) -> Result<TableName, Problem> {
             problem
         }
     })
+}
+
+/// A comma divides two only after a type, since a column's name may have one.
+fn csv_types(text: &str) -> Result<BTreeMap<String, CsvType>, Problem> {
+    let (mut all, mut start) = (BTreeMap::new(), 0);
+    for end in text.match_indices(',').map(|it| it.0).chain([text.len()]) {
+        if let Some((name, ty)) = text[start..end].rsplit_once('=')
+            && let Ok(ty) = ty.parse()
+        {
+            all.insert(name.to_owned(), ty);
+            start = end + 1;
+        }
+    }
+    match start > text.len() {
+        true => Ok(all),
+        false => {
+            Err(Problem::invalid("write COLUMN=text, COLUMN=number, COLUMN=mdy or COLUMN=dmy"))
+        }
+    }
 }
 
 fn closed_range(text: &str) -> Result<BlockRange, Problem> {
@@ -167,7 +194,8 @@ pub async fn import(global: &Global, args: ImportArgs) -> anyhow::Result<()> {
         flags,
         ..Default::default()
     };
-    let options = ImportOptions { location, only, draft };
+    let (types, partition_zone) = (args.types.into_iter().flatten().collect(), args.partition_zone);
+    let options = ImportOptions { location, only, types, partition_zone, draft };
     let client = global.client()?.with_live_store().await?;
     let imported =
         on_workers(&client, rebundle_tables::import(&client, &name, &options, &Bar::new())).await?;

@@ -4,6 +4,7 @@ mod any_cut;
 pub mod chains;
 mod copies_out;
 mod coverage;
+mod csv_types;
 mod digits;
 mod doubles;
 mod erasures;

@@ -160,24 +160,21 @@ pub async fn forget_unshown_types(
     Ok(())
 }
 
-/// Whether all `files` were made from CSV, and have only such text in `column`.
-pub async fn csvs_have_only(
+/// Shows each text in a `column` of these `files` to `see`. False if one of them is lost.
+pub async fn read_texts(
     access: &dyn Buckets,
     files: &[SourceFile],
     column: &str,
-    is_such: fn(&str) -> bool,
+    mut see: impl FnMut(&str),
 ) -> Result<bool, Problem> {
-    if files.iter().any(|it| it.origin.csv_digest.is_none()) {
-        return Ok(false);
-    }
     let schema = Arc::new(Schema::new(vec![Field::new(column, DataType::Utf8View, true)]));
     let mut scan = Scan::start(inputs(access, files.to_vec())?, ScanOptions::new(schema));
     loop {
         match scan.next().await.map_err(read_problem) {
             Ok(None) => return Ok(true),
-            Ok(Some(it)) if it.batch[column].as_string_view().iter().flatten().all(is_such) => {}
+            Ok(Some(it)) => it.batch[column].as_string_view().iter().flatten().for_each(&mut see),
             Err(problem) if problem.kind == ProblemKind::Unavailable => return Err(problem),
-            Ok(Some(_)) | Err(_) => return Ok(false),
+            Err(_) => return Ok(false),
         }
     }
 }

@@ -20,7 +20,7 @@ use rebundle_model::table::{Listing, NO_BLOCK_COLUMN, Projection, SourceFile};
 use rebundle_model::{BlockRange, BlockSet, Coverage, DEFAULT_BLOCK_COLUMN, Problem, list_ranges};
 
 pub use self::inspect::inspect;
-pub use self::meanings::{csvs_have_only, forget_unshown_types};
+pub use self::meanings::{forget_unshown_types, read_texts};
 use crate::checksums::Recorded;
 use crate::steps::{Progress, for_each_file};
 use crate::stores::{Buckets, inputs};

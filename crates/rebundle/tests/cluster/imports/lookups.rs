@@ -11,7 +11,7 @@ fn rows(cluster: &Cluster, table: &str) -> serde_json::Value {
     cluster.ok(&format!("query --json 'select * from {table} order by 1'")).json()
 }
 
-fn types(cluster: &Cluster, table: &str) -> Vec<String> {
+pub fn types(cluster: &Cluster, table: &str) -> Vec<String> {
     let detail: TableDetail = cluster.json(&format!("table {table}"));
     let Columns::Imported(columns) = detail.summary.pin.columns else { panic!("it is a target") };
     columns.into_iter().map(|it| it.ty).collect()
@@ -31,8 +31,9 @@ fn a_csv_column_is_text_unless_all_its_values_are_plain_numbers_or_times() {
              4,,,,,,,,\n"
         ),
     );
+    cluster.run("import a a.csv --lookup").exits(2).says("`code` (with `007`) and `wider`");
     cluster
-        .ok("import a a.csv --lookup")
+        .ok("import a a.csv --lookup --types code=text,wider=text")
         .says("id long, address string, code string, price decimal(38, 2)");
     let (text, time) = ("Utf8View", "Timestamp(µs, \"+00:00\")");
     let (price, wide) = ("Decimal128(38, 2)", "Decimal128(38, 0)");
@@ -177,13 +178,13 @@ fn a_decimal_that_is_written_with_an_exponent_stays_one() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn known_issue_a_decimal_may_gain_39_places_by_an_append() {
     let cluster = Cluster::start("");
     cluster.write("a.csv", "id,price\n1,1.25\n");
     cluster.write("b.csv", "id,price\n2,5.551115123125783e-26\n");
     cluster.ok("import k a.csv --lookup");
-    assert_eq!(cluster.run("import k b.csv --append").code, 0, "known issue");
+    cluster.run("import k b.csv --append").exits(2).says("`price`");
+    assert_eq!(rows(&cluster, "k").as_array().unwrap().len(), 1);
 }
 
 #[test]
@@ -193,7 +194,7 @@ fn a_lookup_keeps_its_types_and_loses_or_repeats_no_row_unasked() {
         cluster.write("k.csv", format!("n,code,price\n{text}"));
         cluster.run(&format!("import k k.csv {options}"))
     };
-    import("1,007,1.5\n2,8,2\n", "--lookup").exits(0);
+    import("1,007,1.5\n2,8,2\n", "--lookup --types code=text").exits(0);
     let first = rows(&cluster, "k");
     import("1,7,1.5\n", "--lookup").exits(2).says("1 rows, where the lookup has 2");
     import("1,007,1.5\n2,8,2\n", "--append").exits(2).says("has these files already");
@@ -241,42 +242,6 @@ fn parquet_with_or_without_blocks_is_a_lookup_whose_export_imports_again() {
     cluster.ok("export numbers blocks");
     cluster.ok("import flat blocks --lookup");
     assert_eq!(rows(&cluster, "flat"), rows(&cluster, "numbers"));
-}
-
-#[test]
-fn a_first_row_of_words_that_recur_below_it_is_no_header() {
-    let cluster = Cluster::start("");
-    let import = |table: usize, text: &str| {
-        cluster.write("k.csv", text);
-        cluster.run(&format!("import k{table} k.csv --lookup"))
-    };
-    let list = "USDC,stable\nWETH,wrapped\nDAI,stable\n";
-    import(0, list).exits(2).says("no column names: `stable` is also a value");
-    for (table, sound) in [
-        &format!("symbol,kind\n{list}"),
-        "name,type\nname,string\nsymbol,string\nowner,address\n",
-        "ISO,Country\nUS,America\nDE,Germany\nFR,France\n",
-        "address,token\n0xab,token\n0xcd,token\n0xef,pool\n",
-        "token,kind\nUSDC,token\nDAI,token\nCurve,pool\n",
-    ]
-    .into_iter()
-    .enumerate()
-    {
-        import(table, sound).exits(0);
-        assert_eq!(rows(&cluster, &format!("k{table}")).as_array().unwrap().len(), 3);
-    }
-    import(0, &format!("symbol,kind\n{list}X,kind\n")).exits(0);
-    import(9, "ID,kind\nA,b\n").exits(0);
-    import(9, "ID,kind\nA,b\nB,kind\n").exits(0);
-}
-
-/// The same bytes are a list of one row, with the columns `USDC` and `stable`.
-#[test]
-#[should_panic(expected = "exit code 0")]
-fn known_issue_a_row_of_nothing_but_words_is_taken_for_a_header() {
-    let cluster = Cluster::start("");
-    cluster.write("a.csv", "USDC,stable\nWETH,wrapped\n");
-    cluster.run("import a a.csv --lookup").exits(2);
 }
 
 #[test]
@@ -335,7 +300,12 @@ fn no_number_of_a_csv_loses_digits() {
         "k.csv",
         format!("a,b,c\n1e18,NaN,1e18\n5,1234567890123456789,{}\n", "1".repeat(78)),
     );
-    cluster.ok("import k k.csv --lookup");
+    for (column, value) in [("b", "NaN"), ("c", "11111")] {
+        let other = if column == "b" { "c" } else { "b" };
+        let import = format!("import k k.csv --lookup --types {column}=number,{other}=text");
+        cluster.run(&import).exits(2).says(&format!("cannot hold `{value}"));
+    }
+    cluster.ok("import k k.csv --lookup --types b=text,c=text");
     assert_eq!(types(&cluster, "k"), ["Float64", "Utf8View", "Utf8View"]);
     cluster.write("k.csv", "a,b,c\n123456789012345678901,,\n");
     cluster.run("import k k.csv --append").exits(2).says("cannot hold `123456789012345678901`");
@@ -425,62 +395,6 @@ fn a_number_beyond_a_floats_range_does_not_become_infinite() {
 }
 
 #[test]
-fn a_bare_decimal_comma_is_refused_with_both_ways_on() {
-    let cluster = Cluster::start("");
-    let import = |table: &str, value: &str| {
-        cluster.write("k.csv", format!("id;places\n1;9\n2;{value}\n3;18\n4;NA\n"));
-        cluster.run(&format!("import {table} k.csv --lookup"))
-    };
-    for value in ["1,5", "-1.234,50", "9,5E-06"] {
-        import("k", value).exits(2).says("`places` has values like `1,5`");
-    }
-    for (table, value, most) in [
-        ("numbers", "1.5", "18.0"),
-        ("lists", "\"1,5\"", "NA"),
-        ("longer", "1,5,7", "NA"),
-        ("lists", "1,5", "NA"),
-    ] {
-        import(table, value).exits(0);
-        let found = cluster.ok(&format!("query --csv 'select max(places) m from {table}'"));
-        assert_eq!(found.stdout, format!("m\n{most}\n"));
-    }
-}
-
-#[test]
-fn quotes_that_a_decimal_comma_needs_do_not_make_it_text() {
-    let cluster = Cluster::start("");
-    let import = |table: usize, name: &str, value: &str| {
-        cluster.write("k.csv", format!("id,{name}\n1,9\n2,\"1,125\"\n3,\"{value}\"\n4,18\n"));
-        cluster.run(&format!("import k{table} k.csv --lookup"))
-    };
-    for value in ["1,5", "0,125", "-1.234,50"] {
-        import(0, "places", value).exits(2).says("values like `1,5`").says("name in quotes");
-    }
-    for (table, name, value) in [
-        (0, "\"places\"", "1,5"),
-        (0, "places", "2,5"),
-        (1, "places", "1,500"),
-        (2, "places", "1,234.5"),
-        (3, "places", "1,10,137"),
-        (4, "places", "1, 10"),
-    ] {
-        import(table, name, value).exits(0);
-        assert_eq!(rows(&cluster, &format!("k{table}"))[2]["places"], value);
-    }
-}
-
-/// The same bytes are a list of two numbers, and a thousand times less in another country.
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_numbers_with_a_comma_in_quotes_are_ordered_as_numbers() {
-    let cluster = Cluster::start("");
-    cluster.write("k.csv", "id,places\n1,9\n2,18\n3,\"1,500\"\n");
-    cluster.ok("import k k.csv --lookup");
-    let most = cluster.ok("query --csv 'select max(places) m from k'").stdout;
-    assert_ne!(most, "m\n9\n", "known issue: the column is text");
-}
-
-#[test]
 fn words_for_null_do_not_make_later_numbers_text() {
     let cluster = Cluster::start("");
     let import = |table: &str, rows: &str, options: &str| {
@@ -490,7 +404,7 @@ fn words_for_null_do_not_make_later_numbers_text() {
     let most = |table| cluster.ok(&format!("query --csv 'select max(x) m from {table}'")).stdout;
     for (table, first) in [("a", "1,NA\n"), ("b", "1,\"\"\n")] {
         import(table, first, "").exits(0);
-        import(table, "1,\"9,5\"\n", "").exits(2).says("values like `1,5`");
+        import(table, "1,\"9,5\"\n", "").exits(2).says("`x` (with `9,5`)");
         import(table, "2,9\n3,18\n", "--append").exits(2).says("without `--append`");
         import(table, &format!("{first}2,9\n3,18\n"), "").exits(0);
         assert_eq!(most(table), "m\n18\n");
@@ -501,7 +415,8 @@ fn words_for_null_do_not_make_later_numbers_text() {
     import("codes", "1,NA\n", "").exits(0);
     import("codes", "2,DE\n", "--append").exits(0);
     import("codes", "3,18\n", "--append").exits(0);
-    import("codes", "1,NA\n2,9\n3,18\n", "--replace").exits(0);
+    import("codes", "1,NA\n2,9\n3,18\n", "--replace").exits(2).says("--types x=number");
+    import("codes", "1,NA\n2,9\n3,18\n", "--replace --types x=text").exits(0);
     assert_eq!(most("codes"), "m\nNA\n");
 }
 
@@ -519,7 +434,7 @@ fn a_column_of_only_nulls_takes_the_type_of_its_first_values() {
     cluster.write("k.csv", "A,NULL\nB,<nil>\n");
     cluster.run("import k k.csv --lookup").exits(2).says("`NULL` is a value");
     cluster.write("k.csv", "token,price\nA,NULL\nB,<nil>\n");
-    cluster.ok("import k k.csv --lookup");
+    cluster.ok("import k k.csv --lookup --types token=text");
     cluster.write("more.csv", "token,price\nC,9\nD,10\n");
     cluster.ok("import k more.csv --append");
     assert_eq!(cluster.ok("query --csv 'select max(price) as p from k'").stdout, "p\n10\n");
@@ -581,7 +496,6 @@ fn quoted_blanks_and_bare_fractions_leave_a_column_numbers() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn known_issue_a_reader_takes_the_first_type_of_a_column_without_values() {
     let cluster = crate::with_numbers("", 1);
     cluster.write("k.csv", "id,note\n1,\n");
@@ -590,5 +504,7 @@ fn known_issue_a_reader_takes_the_first_type_of_a_column_without_values() {
     cluster.ok("run f.sql --into t");
     cluster.write("k.csv", "id,note\n1,2024\n");
     cluster.ok("import k k.csv");
-    assert_eq!(cluster.run("refresh t").code, 0, "known issue: the table has it as text");
+    let before = rows(&cluster, "t");
+    cluster.run("refresh t").exits(1).says("`note`");
+    assert_eq!(rows(&cluster, "t"), before);
 }

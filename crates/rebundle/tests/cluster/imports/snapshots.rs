@@ -340,7 +340,8 @@ fn a_delta_partitions_time_is_in_the_zone_that_its_file_records() {
     write(&cluster, "delta_with_recorded_zones", "lake");
     upload_folder(&cluster, "lake");
     for (table, location) in [("a", "lake"), ("b", "s3://rebundle/lake")] {
-        cluster.ok(&format!("import {table} {location}"));
+        // The first file records none.
+        cluster.ok(&format!("import {table} {location} --partition-zone UTC"));
         let sql = format!("query --csv 'select t.at, count(*) n from {table} t group by 1'");
         assert_eq!(cluster.ok(&sql).stdout, "at,n\n2026-07-01T12:00:00Z,7\n");
     }
@@ -348,11 +349,15 @@ fn a_delta_partitions_time_is_in_the_zone_that_its_file_records() {
 
 /// deltalake logs 13:00 UTC with the same text.
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_delta_partitions_time_is_read_in_its_writers_zone() {
+fn a_delta_partitions_time_of_an_unknown_zone_is_refused_until_that_is_named() {
     let cluster = start();
     write(&cluster, "delta_written_in_paris", "lake");
-    cluster.ok("import t lake");
-    let found = cluster.ok("query --csv 'select t.at from t'").stdout;
-    assert_eq!(found, "at\n2026-01-01T12:00:00Z\n", "known issue: it is read as UTC");
+    cluster.run("import t lake").exits(2).says("`rebundle import t lake --partition-zone UTC`");
+    cluster.run("import t lake --partition-zone Paris").exits(2).says("is no time zone");
+    cluster.run("table t").exits(2);
+    for (table, zone, hour) in [("a", "UTC", 13), ("b", "Europe/Paris", 12), ("c", "-03:00", 16)] {
+        cluster.ok(&format!("import {table} lake --partition-zone {zone}"));
+        let found = cluster.ok(&format!("query --csv 'select t.at from {table} t'")).stdout;
+        assert_eq!(found, format!("at\n2026-01-01T{hour}:00:00Z\n"));
+    }
 }

@@ -149,6 +149,17 @@ cluster.run('triple.sql', 't', drop_checks=True)";
 }
 
 #[test]
+fn an_import_names_the_types_of_a_csvs_columns() {
+    let cluster = Cluster::start("--workers 1");
+    cluster.write("k.csv", "day,\"usd, net\"\n1/2/2024,\"1,500\"\n");
+    let script = "
+cluster.import_table('k', 'k.csv', lookup=True, types={'day': 'dmy', 'usd, net': 'number'})
+[row] = cluster.query('select * from k').to_pylist()
+assert (str(row['day']), row['usd, net']) == ('2024-02-01', 1500), row";
+    passes(&cluster, script);
+}
+
+#[test]
 fn every_typed_option_is_a_flag_of_its_command() {
     let cluster = Cluster::start("--workers 0");
     let script = "

@@ -90,6 +90,15 @@ impl Numbers {
         }
     }
 
+    /// For those that are said to be numbers. It may not hold them all.
+    pub fn numeric_type(self) -> DataType {
+        match self.data_type() {
+            DataType::Utf8 if self.has_finite => self.decimal(),
+            DataType::Utf8 => DataType::Float64,
+            it => it,
+        }
+    }
+
     pub fn decimal(self) -> DataType {
         let scale = self.scale.min(MAX_WIDE_DIGITS) as i8;
         match self.whole_digits + self.scale {

@@ -2,7 +2,6 @@
 //! quotes that would otherwise swallow or merge rows.
 
 use std::borrow::Cow;
-use std::ops::Deref;
 
 use itertools::Itertools;
 
@@ -10,26 +9,7 @@ const MAX_COLUMNS: usize = 10_000;
 const DELIMITERS: [u8; 3] = *b",;\t";
 
 /// None for an empty field without quotes.
-pub type Record<'a> = Vec<Option<Cell<'a>>>;
-
-pub struct Cell<'a> {
-    text: Cow<'a, str>,
-    pub is_quoted: bool,
-}
-
-impl Deref for Cell<'_> {
-    type Target = str;
-
-    fn deref(&self) -> &str {
-        &self.text
-    }
-}
-
-impl PartialEq for Cell<'_> {
-    fn eq(&self, other: &Self) -> bool {
-        self.text == other.text
-    }
-}
+pub type Record<'a> = Vec<Option<Cow<'a, str>>>;
 
 /// What is wrong, and where in the text.
 pub struct Flaw {
@@ -95,10 +75,6 @@ impl<'a> Sheet<'a> {
         Ok(Self { header: rows.next().ok_or_else(empty)??.1, rows })
     }
 
-    pub fn is_divided_by_commas(&self) -> bool {
-        self.rows.delimiter == b','
-    }
-
     fn flaw(&self) -> Option<Flaw> {
         self.rows().find_map(Result::err)
     }
@@ -129,7 +105,7 @@ struct Records<'a> {
 
 impl<'a> Records<'a> {
     /// Stops at what ends the field.
-    fn field(&mut self) -> Result<Option<Cell<'a>>, Flaw> {
+    fn field(&mut self) -> Result<Option<Cow<'a, str>>, Flaw> {
         let (start, rest, delimiter) = (self.at, &self.text[self.at..], self.delimiter);
         let is_end = |byte: u8| [delimiter, b'\r', b'\n'].contains(&byte);
         let Some(quoted) = rest.strip_prefix('"') else {
@@ -140,7 +116,7 @@ impl<'a> Records<'a> {
                 return Err(Flaw { at: start, cause, hint: QUOTING });
             }
             self.at += length;
-            return Ok((length > 0).then(|| Cell { text: field.into(), is_quoted: false }));
+            return Ok((length > 0).then(|| field.into()));
         };
         let (flaw, mut from) =
             (|cause: &str| Flaw { at: start, cause: cause.into(), hint: QUOTING }, 0);
@@ -161,7 +137,7 @@ impl<'a> Records<'a> {
         } else {
             quoted[..end].replace("\"\"", "\"").into()
         };
-        Ok(Some(Cell { text, is_quoted: true }))
+        Ok(Some(text))
     }
 }
 

@@ -1,6 +1,8 @@
 //! Finds the rows of totals that a spreadsheet puts in a table, which would double each sum.
 
-use super::records::{Cell, Flaw, Record};
+use std::borrow::Cow;
+
+use super::records::{Flaw, Record};
 
 /// As spreadsheets write them, in the commonest languages.
 const LABELS: &str = "grand total|subtotal|sub-total|sum|total|totals|gesamt|gesamtergebnis|\
@@ -63,7 +65,7 @@ fn is_labelled(row: &Record) -> bool {
 }
 
 /// With the most by which it may have been rounded. An integer is taken to be exact.
-fn number(field: &Option<Cell>) -> Option<(f64, f64)> {
+fn number(field: &Option<Cow<str>>) -> Option<(f64, f64)> {
     let text = field.as_deref()?;
     let value = text.parse().ok().filter(|it: &f64| it.is_normal())?;
     let fraction = text.split_once('.').filter(|_| !text.contains(['e', 'E']));

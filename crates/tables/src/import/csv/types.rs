@@ -1,4 +1,4 @@
-//! The type of a column of CSV. It is text unless every value is a number, or an ISO time.
+//! The type that holds a column of CSV. It is text unless every value is a plain number, or an ISO time.
 
 use std::sync::{Arc, LazyLock};
 
@@ -8,10 +8,10 @@ use arrow::array::{
 use arrow::compute::{CastOptions, cast, cast_with_options};
 use arrow::datatypes::{DataType, Float64Type, TimeUnit};
 use chrono::{DateTime, NaiveDate, NaiveDateTime, NaiveTime, TimeDelta};
+use rebundle_model::schema::CsvType;
 use regex::Regex;
 
 use super::numbers::{Number, Numbers, is_not_finite};
-use super::records::Cell;
 
 /// How databases, R and spreadsheets write a missing value. Only a column of text keeps them.
 pub const NULLS: [&str; 6] = ["NULL", "null", "\\N", "#N/A", "<nil>", "<NA>"];
@@ -20,16 +20,12 @@ const LIKELY_NULLS: [&str; 5] = ["", "NA", "N/A", "n/a", "None"];
 
 /// What all values so far have been.
 #[derive(Clone, Copy, Default)]
-pub enum Guess {
+pub enum Shape {
     #[default]
     Nothing,
     /// Each is one of [`LIKELY_NULLS`], or null.
     Nulls,
     Numbers(Numbers),
-    /// Numbers, if a comma is a decimal point.
-    DecimalCommas,
-    /// The same, but each comma is in quotes and may as well mark thousands.
-    Thousands,
     Times(Form),
     Text,
 }
@@ -41,10 +37,8 @@ pub struct Form {
     needs_nanoseconds: bool,
 }
 
-impl Guess {
-    /// `quotes_show_text` is false if any value with a comma would need them.
-    pub fn add(&mut self, cell: &Cell, quotes_show_text: bool) {
-        let value = &**cell;
+impl Shape {
+    pub fn add(&mut self, value: &str) {
         let times = |a: Form| {
             time(value).map(|(_, b)| {
                 Self::Times(Form {
@@ -54,24 +48,9 @@ impl Guess {
                 })
             })
         };
-        let guess = match *self {
+        let shape = match *self {
             Self::Nothing if LIKELY_NULLS.contains(&value) => Some(Self::Nulls),
             so_far if is_null(value, &DataType::Null) => Some(so_far),
-            Self::Nothing
-            | Self::Nulls
-            | Self::Numbers(_)
-            | Self::DecimalCommas
-            | Self::Thousands
-                if !(cell.is_quoted && quotes_show_text) && has_decimal_comma(value) =>
-            {
-                let is_open = !matches!(self, Self::DecimalCommas) && cell.is_quoted;
-                Some(if is_open && may_be_thousands(value) {
-                    Self::Thousands
-                } else {
-                    Self::DecimalCommas
-                })
-            }
-            so_far @ (Self::DecimalCommas | Self::Thousands) => Numbers::of(value).map(|_| so_far),
             Self::Nothing | Self::Nulls => {
                 Numbers::of(value).map(Self::Numbers).or_else(|| Some(Self::Times(time(value)?.1)))
             }
@@ -79,23 +58,24 @@ impl Guess {
             Self::Times(so_far) => times(so_far),
             Self::Text => None,
         };
-        *self = guess.unwrap_or(Self::Text);
+        *self = shape.unwrap_or(Self::Text);
     }
 
     /// A column keeps its `earlier` type. A decimal may gain digits.
-    pub fn data_type(self, earlier: Option<&DataType>) -> DataType {
+    pub fn data_type(self, earlier: Option<&DataType>, chosen: Option<CsvType>) -> DataType {
         match (earlier.filter(|it| !it.is_null()), self) {
             (
                 Some(DataType::Decimal128(_, old) | DataType::Decimal256(_, old)),
                 Self::Numbers(new),
             ) if new.scale > *old as usize => new.decimal(),
-            (None, Self::Nothing) => DataType::Null,
-            (Some(DataType::Utf8View), _)
-            | (None, Self::Text | Self::Nulls | Self::DecimalCommas | Self::Thousands) => {
-                DataType::Utf8
-            }
+            (Some(DataType::Utf8View), _) => DataType::Utf8,
             (Some(DataType::BinaryView), _) => DataType::Binary,
             (Some(earlier), _) => earlier.clone(),
+            (None, _) if chosen == Some(CsvType::Text) => DataType::Utf8,
+            (None, Self::Nothing) => DataType::Null,
+            (None, Self::Nulls) if chosen.is_some() => DataType::Null,
+            (None, Self::Text | Self::Nulls) => DataType::Utf8,
+            (None, Self::Numbers(it)) if chosen.is_some() => it.numeric_type(),
             (None, Self::Numbers(it)) => it.data_type(),
             (None, Self::Times(Form { has_time: false, .. })) => DataType::Date32,
             (None, Self::Times(it)) => DataType::Timestamp(
@@ -106,36 +86,14 @@ impl Guess {
     }
 }
 
-fn has_decimal_comma(text: &str) -> bool {
-    static NUMBER: LazyLock<Regex> = LazyLock::new(|| {
-        Regex::new(r"(?i-u)^-?(0|[1-9]\d*(\.\d{3})*),\d+(e[-+]?\d+)?$").expect("it is valid")
-    });
-    text.contains(',') && NUMBER.is_match(text)
-}
-
-fn may_be_thousands(number: &str) -> bool {
-    let parts = number.trim_start_matches('-').split_once(',');
-    parts.is_some_and(|(first, last)| first != "0" && first.len() <= 3 && last.len() == 3)
-}
-
 pub fn is_null(text: &str, ty: &DataType) -> bool {
     *ty != DataType::Utf8 && (NULLS.contains(&text) || LIKELY_NULLS.contains(&text))
 }
 
-/// Whether it is no column's name: a number, a time, hex or a truth value, in any usual spelling.
-pub fn is_value(text: &str) -> bool {
-    static VALUE: LazyLock<Regex> = LazyLock::new(|| {
-        let figures = r"[-+$]?\.?\d([-+.,:/ ]|t?\d)*(e[-+]?\d+|%|z|utc|[ap]m)?";
-        let hex = r"[0\\]x[[:xdigit:]]+";
-        Regex::new(&format!("(?i-u)^({figures}|{hex}|true|false)$")).expect("it is valid")
-    });
-    VALUE.is_match(text)
-}
-
 /// In UTC, as a time without a zone is taken to be.
-fn time(text: &str) -> Option<(NaiveDateTime, Form)> {
+pub fn time(text: &str) -> Option<(NaiveDateTime, Form)> {
     static ISO: LazyLock<Regex> = LazyLock::new(|| {
-        let zone = r"(Z|([+-])([01]\d|2[0-3])(?::?([0-5]\d))?)";
+        let zone = r"(Z| ?\+?(?:UTC|GMT)| ?([+-])([01]\d|2[0-3])(?::?([0-5]\d))?)";
         let time = format!(r"[T ](\d\d):(\d\d)(?::(\d\d)(?:\.(\d{{1,9}}))?)?{zone}?");
         Regex::new(&format!(r"(?-u)^(\d{{4}})-(\d\d)-(\d\d)(?:{time})?$")).expect("it is valid")
     });

@@ -14,9 +14,9 @@ use arrow::array::BooleanArray;
 use arrow::buffer::BooleanBuffer;
 use parquet::arrow::parquet_to_arrow_schema;
 use rebundle_columnar::Footer;
-use rebundle_model::Problem;
 use rebundle_model::api::drafts::DraftOptions;
 use rebundle_model::schema::Column;
+use rebundle_model::{Problem, TableName};
 use rebundle_sources::draft::Found;
 use roaring::RoaringTreemap;
 use tempfile::TempDir;
@@ -50,11 +50,11 @@ struct LiveFile {
 /// and the folder of those that are copies.
 pub async fn find(
     access: &dyn Buckets,
-    options: &ImportOptions,
+    (table, options): (&TableName, &ImportOptions),
     is_lookup: bool,
     progress: &dyn Progress,
 ) -> anyhow::Result<Option<(Vec<Found>, DraftOptions, TempDir)>> {
-    let ImportOptions { location, only, draft } = options;
+    let ImportOptions { location, only, draft, partition_zone, .. } = options;
     let mut stores = Stores::new(access);
     // The search for plain files explains what is wrong with a location.
     let Ok(root) = stores.given(location) else { return Ok(None) };
@@ -83,9 +83,10 @@ pub async fn find(
     };
     let identities = columns.iter().filter_map(identity).collect();
     let (columns, scratch) = (Arc::new(columns), tempfile::tempdir()?);
+    let zones = Arc::new(delta::Zones::new(partition_zone.as_deref(), options.command(table))?);
     let open = |file: LiveFile| {
-        let (columns, scratch) = (columns.clone(), scratch.path().to_owned());
-        async move { file.open(&columns, &scratch).await }
+        let (columns, zones, scratch) = (columns.clone(), zones.clone(), scratch.path().to_owned());
+        async move { file.open(&columns, &zones, &scratch).await }
     };
     let found = for_each_file("listing", files, progress, open).await?;
     let mut found: Vec<_> = found.into_iter().flatten().collect();
@@ -103,6 +104,7 @@ impl LiveFile {
     async fn open(
         self,
         columns: &[TableColumn],
+        zones: &delta::Zones,
         scratch: &std::path::Path,
     ) -> anyhow::Result<Option<Found>> {
         let (meta, name) = (self.object.head().await?, self.object.to_string());
@@ -122,7 +124,7 @@ impl LiveFile {
         let schema =
             parquet_to_arrow_schema(footer.metadata().file_metadata().schema_descr(), None)?;
         let mut projection = columns::project(&name, &schema, columns, self.fills)?;
-        delta::add_offsets(&mut projection.constants, &footer)?;
+        zones.add_offsets(&mut projection.constants, &footer)?;
         let projection = Some(projection.into());
         if self.deleted.is_empty() {
             return Ok(Some(Found { name, bucket, store, meta, projection, csv_digest: None }));

@@ -56,7 +56,11 @@ impl Cluster {
             },
             ..DraftOptions::default()
         };
-        let options = ImportOptions { location: path.display().to_string(), only: None, draft };
+        let options = ImportOptions {
+            location: path.display().to_string(),
+            draft,
+            ..ImportOptions::default()
+        };
         let before = read::find_table(&self.records, &name)?.map(|it| it.version);
         let importer =
             Importer { uploads: self.bucket.uploads.clone(), cluster: RefCell::new(self) };

@@ -145,9 +145,11 @@ fn reorgs_from_different_blocks_leave_a_gap_and_the_same_block_clears_it_in_eith
 #[test]
 fn a_restore_leaves_an_import_behind_the_blocks_that_another_has_gained_on_the_undone_fork() {
     let cluster = Cluster::start("");
-    load(&cluster, "logs", (0, 2000), 9000, "");
-    load(&cluster, "txs", (0, 1980), 9000, "");
+    for name in ["logs", "txs"] {
+        load(&cluster, name, (0, 1980), 9000, "");
+    }
     runs(&cluster, &join("txs"), "t");
+    load(&cluster, "logs", (1980, 2000), 9000, "--append");
     load(&cluster, "logs", (1990, 2000), 1990, "--from-block 1990");
     load(&cluster, "txs", (1980, 2000), 1990, "--append");
     cluster.ok("restore logs");
@@ -379,9 +381,11 @@ fn two_reorgs_from_one_block_without_a_shared_column_are_taken_for_one() {
 #[test]
 fn a_source_that_reached_the_new_fork_by_an_append_repeats_that_from_the_block() {
     let cluster = Cluster::start("");
-    load(&cluster, "blocks", (0, 2000), 9000, "");
-    load(&cluster, "logs", (0, 1990), 9000, "");
+    for name in ["logs", "blocks"] {
+        load(&cluster, name, (0, 1990), 9000, "");
+    }
     runs(&cluster, &join("blocks"), "t");
+    load(&cluster, "blocks", (1990, 2000), 9000, "--append");
     load(&cluster, "logs", (1990, 2000), 1990, "--append");
     load(&cluster, "blocks", (1990, 2000), 1990, "--from-block 1990");
     waits_for(&cluster, "logs", 1990);

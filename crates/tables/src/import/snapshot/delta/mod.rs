@@ -14,7 +14,7 @@ use serde::Deserialize;
 use self::deletion_vector::DeletionVector;
 pub use self::log::Log;
 use self::schema::Table;
-pub use self::zones::add_offsets;
+pub use self::zones::Zones;
 use super::objects::{Object, Stores};
 use super::{LiveFile, Snapshot, check_count, unreadable, unsupported};
 use crate::steps::concurrently;
