@@ -52,7 +52,7 @@ fn options(method: &str, path: &str) -> Vec<String> {
         ("PUT", ["tables", _, "import"]) => {
             [names::<RevisionQuery>(), names::<ImportFlags>(), names::<PagesQuery>()].concat()
         }
-        ("POST", ["runs", _, _] | ["tables", _, "publish" | "restore"])
+        ("POST", ["runs", _, _] | ["tables", _, "declare" | "publish" | "restore"])
         | ("DELETE", ["tables" | "users", _])
         | ("PUT", ["faults"]) => names::<RevisionQuery>(),
         _ => Vec::new(),
