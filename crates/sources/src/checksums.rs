@@ -10,7 +10,7 @@ use rebundle_model::table::SourceFile;
 use rebundle_model::{Problem, ProblemKind};
 
 use crate::identity::have_same_checksums;
-use crate::stores::{Content, footer, read_problem, unless_unreadable};
+use crate::stores::{Content, as_problem, footer, read_problem, unless_unreadable};
 
 /// The files of the previous version that have checksums.
 pub struct Recorded<'a>(HashMap<(&'a str, &'a str, &'a str), &'a SourceFile>);
@@ -58,9 +58,6 @@ pub async fn record(input: &mut Input, footer: &Footer) -> Result<(), Problem> {
 async fn is_spoilt_upload(Input { store, file }: &Input) -> Result<bool, Problem> {
     let Some(key) = UploadKey::parse(&file.key) else { return Ok(false) };
     let content = Content::read(&**store, &file.key, Some(&file.etag), |_| Ok(())).await;
-    let as_problem = |error: anyhow::Error| {
-        error.downcast().unwrap_or_else(|error| Problem::unavailable(format!("{error:#}")))
-    };
     match content.map_err(as_problem) {
         Ok(content) => Ok(!key.is_for(content.hash.digest128())),
         // Every reader compares an upload that has another ETag with its digest.

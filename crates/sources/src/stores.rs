@@ -133,6 +133,11 @@ pub fn store_problem(error: impl Borrow<object_store::Error>) -> Problem {
     }
 }
 
+/// Any other error is taken for an outage.
+pub(crate) fn as_problem(error: anyhow::Error) -> Problem {
+    error.downcast().unwrap_or_else(|error| Problem::unavailable(format!("{error:#}")))
+}
+
 pub fn read_problem(error: rebundle_columnar::Error) -> Problem {
     use rebundle_columnar::Error::{Changed, Corrupt, Denied, Output, Scratch, Store, TooLarge};
     match error {

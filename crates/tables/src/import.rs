@@ -24,6 +24,7 @@ use rebundle_model::schema::CsvType;
 use rebundle_model::table::{NO_BLOCK_COLUMN, SourceFile};
 use rebundle_model::{BlockRange, BlockSet, Problem, TableName, size};
 use rebundle_sources::draft::{self, Found};
+use rebundle_sources::kept_rows::refuse_short_export;
 use rebundle_sources::names::reaches;
 use serde::Serialize;
 
@@ -230,8 +231,18 @@ async fn attempt(
         cluster.draft(table, DraftRequest { bucket, files, options }).await?
     } else {
         let is_new = previous.is_none();
+        let is_replaced = !(options.flags.append || flags.replace || is_lookup || is_snapshot);
+        let replaced = previous.as_ref().filter(|_| is_replaced).cloned();
         let (draft, files) =
             draft::begin(cluster.buckets(), found, previous, &options, progress).await?;
+        if let Some(old) = replaced.filter(|_| files.iter().any(draft::is_local)) {
+            let new = draft::finish(
+                draft.clone(),
+                files.iter().map(|it| it.input.file.clone()).collect(),
+            );
+            let source = (table, cluster.stamps(table).await?);
+            refuse_short_export(access, source, [&old, &new.import], &files).await?;
+        }
         if !files.is_empty() {
             // A worker cannot see which of the folder's files are empty, or were left out.
             flags.allow_missing_shards = true;

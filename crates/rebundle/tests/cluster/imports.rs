@@ -11,6 +11,7 @@ mod erasures;
 mod exports;
 mod extractors;
 mod incomplete;
+mod kept_rows;
 mod lakes;
 mod listings;
 mod lookups;

@@ -5,6 +5,7 @@
 //! snapshot is judged by its counts, and by its rows' index.
 
 mod hashes;
+mod local;
 mod overwritten;
 mod recording;
 mod refusal;
@@ -22,6 +23,7 @@ use rebundle_model::row_sums::{FindRows, Missing, Recorded, SumRows, Summed};
 use rebundle_model::table::SourceFile;
 use rebundle_model::{BlockRange, BlockSet, BundleId, BundleSet, Problem, TableName};
 
+pub use self::local::refuse_short_export;
 pub use self::recording::{next_sums, overwritable};
 use self::refusal::Losses;
 pub(crate) use self::refusal::list_files;
@@ -109,7 +111,10 @@ pub struct Change<'a> {
 
 impl Change<'_> {
     pub async fn refuse_losses(&self, readers: &impl Readers) -> Result<(), Problem> {
-        let losses = self.losses(readers).await?;
+        self.refuse(&self.losses(readers).await?)
+    }
+
+    fn refuse(&self, losses: &Losses) -> Result<(), Problem> {
         let Some(first) = losses.first_block() else { return Ok(()) };
         let otherwise = match self.reorg {
             None => {
@@ -226,6 +231,8 @@ fn lost_blocks(old: &Import, new: &Import, files: &Turnover) -> BlockSet {
         new.listing.files.iter().filter(|it| it.rows > 0 && !came.contains(&(&it.bucket, &it.key)));
     let lost = lost.difference(&kept.map(|it| it.blocks).collect());
     // The new files may be taken to reach a little way into them.
-    let doubted = before.known.difference(&after.known);
-    lost.union(&doubted.ranges().iter().copied().filter(|it| lost.overlaps(*it)).collect())
+    let doubted = before.known.difference(&new.listing.files.iter().map(names::span).collect());
+    let with_rows = spans(&files.gone)
+        .intersection(&doubted.ranges().iter().copied().filter(|it| lost.overlaps(*it)).collect());
+    lost.union(&with_rows)
 }

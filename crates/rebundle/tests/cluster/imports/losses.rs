@@ -22,11 +22,12 @@ fn an_overwritten_file_may_not_trade_some_blocks_rows_for_others() {
     };
     import(&logs("1000", "1")).exits(0);
     import(&(logs("1000", "2") + " where b < 300 or b >= 700")).exits(2).says("300:700");
-    import(&logs("1000", "2")).exits(0);
+    import(&logs("1000", "2")).exits(2).says("can no longer be read");
+    import(&logs("1500", "1")).exits(0);
 }
 
 #[test]
-fn a_new_partition_hides_no_lost_one_and_a_corrected_export_is_none() {
+fn a_new_partition_hides_no_lost_one_and_only_a_lookup_is_corrected_unasked() {
     let cluster = Cluster::start("");
     for (name, key, options) in
         [("keyless", "id", ""), ("keyed", "transaction_hash", ""), ("lookup", "id", "--lookup")]
@@ -43,8 +44,10 @@ fn a_new_partition_hides_no_lost_one_and_a_corrected_export_is_none() {
         import(1, "data_0", &[("dai", 1), ("uni", 1)]).exits(0);
         import(2, "data_0", &[("dai", 1), ("weth", 1)]).exits(2).says("token=uni/data_0");
         import(3, "data_0", &[("dai", 2), ("weth", 1)]).exits(2).says("token=uni/data_0");
-        import(4, "data_0", &[("dai", 1), ("uni", 2)]).exits(0);
-        import(5, "part_0", &[("dai", 3), ("uni", 3)]).exits(0);
+        let corrected = if name == "lookup" { 0 } else { 2 };
+        import(4, "data_0", &[("dai", 1), ("uni", 2)]).exits(corrected);
+        import(5, "part_0", &[("dai", 3), ("uni", 3)]).exits(corrected);
+        import(6, "part_0", &[("dai", 1), ("uni", 1), ("weth", 1)]).exits(0);
     }
 }
 
@@ -130,8 +133,8 @@ fn new_names_for_all_files_hide_no_lost_partition() {
             cluster.run(&format!("import {name} {name}{export} {options}"))
         };
         import(1, &["dai", "uni"]).exits(0);
-        import(2, &["dai", "usdc", "weth"]).exits(2).says("the shard token=uni/x");
-        import(3, &["dai", "uni", "weth"]).exits(0);
+        import(2, &["dai", "usdc", "weth"]).exits(2).says("token=uni/x");
+        import(3, &["dai", "uni", "weth"]).exits(if name == "lookup" { 0 } else { 2 });
     }
 }
 
@@ -155,7 +158,7 @@ fn the_rows_of_a_lookups_partition_may_move_to_another_while_their_prices_change
 }
 
 #[test]
-fn a_new_export_may_fill_in_or_pad_its_keys() {
+fn a_new_export_neither_fills_in_nor_pads_its_keys_unasked() {
     let cluster = Cluster::start("");
     let (short, padded) = ("'0x' || to_hex(i)", "'0x' || lpad(to_hex(i), 4, '0')");
     let codes = [
@@ -173,7 +176,7 @@ fn a_new_export_may_fill_in_or_pad_its_keys() {
         };
         [import("old", old, "3"), import("other", new, "1, 4"), import("new", new, "3")]
     });
-    assert_eq!(codes, [[0, 2, 0]; 2]);
+    assert_eq!(codes, [[0, 2, 2]; 2]);
 }
 
 #[test]

@@ -32,14 +32,15 @@ fn another_partitions_rows_make_up_for_none_unless_they_are_the_same() {
     assert_eq!(second_import(old, &[("token=b/0_to_449", &[(7, 1)]), stays]), 2);
     assert_eq!(second_import(old, &[("token=b/0_to_449", &[(7, 0)]), stays]), 0);
     let corrected: (_, &[_]) = ("token=a/0_to_449", &[(7, 2)]);
-    assert_eq!(second_import(old, &[("token=b/0_to_449", &[(7, 1)]), corrected, stays]), 0);
+    assert_eq!(second_import(old, &[("token=b/0_to_449", &[(7, 1)]), corrected, stays]), 2);
 }
 
 #[test]
-fn a_corrected_export_may_be_divided_in_another_way() {
+fn an_export_may_be_divided_in_another_way() {
     let old: Files = &[("token=a/x_0_to_999", &[(7, 0)]), ("token=b/x_0_to_999", &[(8, 0)])];
     for [a, b] in [["shard_0/x_0_to_999", "shard_1/x_0_to_999"], ["token=a/data", "token=b/data"]] {
-        assert_eq!(second_import(old, &[(a, &[(7, 0)]), (b, &[(8, 1)])]), 0);
+        assert_eq!(second_import(old, &[(a, &[(7, 0)]), (b, &[(8, 1)])]), 2);
+        assert_eq!(second_import(old, &[(a, &[(8, 0)]), (b, &[(7, 0)])]), 0);
     }
 }
 
@@ -58,7 +59,7 @@ fn nor_do_another_shards_for_those_of_a_very_small_one() {
     let old: Files = &[("part-0", &[(7, 0)]), stays];
     assert_eq!(second_import(old, &[stays, ("part-2", &[(7, 1)])]), 2);
     assert_eq!(second_import(old, &[stays, ("part-2", &[(7, 0)])]), 0);
-    assert_eq!(second_import(old, &[("part-0", &[(7, 1)]), stays]), 0);
+    assert_eq!(second_import(old, &[("part-0", &[(7, 1)]), stays]), 2);
 }
 
 #[test]
@@ -97,23 +98,4 @@ fn no_other_makes_up_for_a_partition_above_a_day() {
     let (grown, other) = (("token=a/day=2/y", &a[..]), [(500, 2), (900, 2), (901, 2)]);
     assert_eq!(second_import(old, &[stays, grown, ("token=c/day=2/y", &other)]), 2);
     assert_eq!(second_import(old, &[stays, grown, ("token=b/day=2/y", &b)]), 0);
-}
-
-#[test]
-#[should_panic(expected = "the correction is refused")]
-fn known_issue_a_sources_partition_may_be_corrected_under_a_drawn_name() {
-    let stays: (_, &[_]) = ("dex=a/data", &[(1, 0), (900, 0)]);
-    let [old, new] = ["a", "b"].map(|it| format!("dex=b/{}-0", it.repeat(32)));
-    let new: Files = &[stays, (&new, &[(2, 5), (901, 5)])];
-    let code = second_import(&[stays, (&old, &[(2, 1), (901, 1)])], new);
-    assert_eq!(code, 0, "the correction is refused");
-}
-
-#[test]
-fn a_partition_that_has_all_files_is_no_share() {
-    let old: Files =
-        &[("set=logs/token=a/x", &[(7, 0), (601, 0)]), ("set=logs/token=b/x", &[(8, 0), (600, 0)])];
-    let new: Files =
-        &[("set=logs/day=1/y", &[(7, 0), (8, 0)]), ("set=logs/day=2/y", &[(600, 1), (601, 1)])];
-    assert_eq!(second_import(old, new), 0);
 }

@@ -97,7 +97,7 @@ fn appending_adds_only_what_is_new() {
     cluster.ok("run f.sql --into t");
     assert_eq!(cluster.numbers("t"), rows(0..3000, 1));
 
-    write(&cluster, "again/part", 2990..3500);
+    write(&cluster, "again/part", (2990..3500).step_by(2));
     for location in both_ways(&cluster, "again") {
         cluster.run(&format!("import logs {location} --append")).exits(2).says("two copies");
     }

@@ -16,12 +16,13 @@ fn a_refresh_follows_all_of_a_file_that_was_overwritten_in_place() {
     let extract = |rows: &[_], options| {
         write(&cluster, "logs/logs__0_to_2999.parquet", rows, false);
         upload_folder(&cluster, "logs");
-        cluster.ok(&format!("import logs s3://rebundle/logs {options}"));
+        cluster.run(&format!("import logs s3://rebundle/logs {options}"))
     };
-    extract(&rows(0..3000, 1, 0), "");
+    extract(&rows(0..3000, 1, 0), "").exits(0);
     runs(&cluster, "select * from logs", "t");
     let chain = [rows(0..1998, 1, 0), rows(1998..3000, 1, 1)].concat();
-    extract(&chain, "--from-block 2001");
+    extract(&chain, "--from-block 2001").exits(2).says("--from-block 1998");
+    extract(&chain, "--from-block 2001 --replace").exits(0);
     cluster.ok(DAILY);
     assert!(cluster.numbers("t") == chain);
 }

@@ -40,8 +40,7 @@ fn a_reorg_does_not_excuse_what_an_appended_null_takes() {
     cluster.write("t.sql", "select block_number, n from logs where n not in (select n from spam)");
     cluster.ok("import spam spam");
     cluster.ok("run t.sql --into t");
-    cluster.run("import spam fork --from-block 3195").exits(2).says("fewer values of `n`");
-    cluster.ok("import spam fork --from-block 3195 --replace");
+    cluster.ok("import spam fork --from-block 3195");
     for (name, chain) in [("logs", 1), ("spam", 10)] {
         cluster.ok(&format!("declare {name} --chain {chain}"));
     }
@@ -307,12 +306,13 @@ fn blocks_that_keep_their_hashes_keep_their_rows_and_columns() {
         cluster.run(&format!("import logs {folder} {options}"))
     };
     import("old", "0, 300", (2, ", 5 as n"), "").exits(0);
-    for (shape, what) in [((1, ", 5 as n"), "fewer rows"), ((2, ""), "fewer columns")] {
+    for (shape, what) in
+        [((1, ", 5 as n"), "lacks 64 of the rows"), ((2, ""), "other values of `n`")]
+    {
         import("day", "236, 400", shape, "--from-block 236").exits(2).says(what).says("236:300");
     }
     import("day", "250, 400", (2, ", 5 as n"), "--from-block 236").exits(2).says("236:250");
-    import("day", "299, 400", (2, ", 5 as n"), "--append").exits(2).says("--from-block");
-    cluster.ok("import logs day --from-block 300");
+    import("day", "299, 400", (2, ", 5 as n"), "--append").exits(0);
     assert_eq!(cluster.numbers("logs").len(), 800);
     import("thinned", "390, 400", (1, ", 5 as n"), "--from-block 390 --replace").exits(0);
     assert_eq!(cluster.numbers("logs").len(), 790);
@@ -331,33 +331,25 @@ fn the_rows_before_a_reorg_keep_their_folders_chain() {
 }
 
 #[test]
-fn blocks_that_show_no_reorg_keep_their_values() {
+fn blocks_that_keep_their_hashes_keep_their_values() {
     let cluster = Cluster::start("");
-    // Another column may change in a block that keeps its hash.
-    for (name, more) in
-        [("hashed", ", sha256(x::text) as block_hash, tip - b as age"), ("plain", "")]
-    {
-        let import = |(start, end): (u32, u32), fork: u32, nulls: &str, options: &str| {
-            let query = format!(
-                "select b as block_number, case when not {nulls} then 5 end as n, x{more} from \
-                 (select b, b * 10 + (b >= {fork})::int as x, {end} as tip from range({start}, {end}) r(b))"
-            );
-            write_query(&cluster, &format!("{name}{start}/x"), &query);
-            cluster.run(&format!("import {name} {name}{start} {options}"))
-        };
-        import((0, 300), 900, "b = 240", "").exits(0);
-        for (fork, lost) in [(900, "250:300"), (290, "250:290")] {
-            let day = import((236, 400), fork, "(b = 240 or b >= 250)", "--from-block 236");
-            day.exits(2).says("fewer values of `n`").says(lost).says("--replace");
-        }
-        import((236, 400), 290, "(b = 240 or b between 290 and 299)", "--from-block 236").exits(0);
-        import((390, 400), 290, "b = 395", "--from-block 390").exits(2);
-        import((390, 400), 290, "b = 395", "--from-block 390 --replace").exits(0);
-        assert_eq!(
-            cluster.ok(&format!("query --csv 'select count(n) n from {name}'")).stdout,
-            "n\n388\n"
+    let import = |(start, end): (u32, u32), fork: u32, nulls: &str, options: &str| {
+        let query = format!(
+            "select b as block_number, case when not {nulls} then 5 end as n, sha256(x::text) as block_hash \
+             from (select b, b * 10 + (b >= {fork})::int as x from range({start}, {end}) r(b))"
         );
+        write_query(&cluster, &format!("logs{start}/x"), &query);
+        cluster.run(&format!("import logs logs{start} {options}"))
+    };
+    import((0, 300), 900, "b = 240", "").exits(0);
+    for (fork, lost) in [(900, "250:300"), (290, "250:290")] {
+        let day = import((236, 400), fork, "(b = 240 or b >= 250)", "--from-block 236");
+        day.exits(2).says("other values of `n`").says(lost).says("--replace");
     }
+    import((236, 400), 290, "(b = 240 or b between 290 and 299)", "--from-block 236").exits(0);
+    import((390, 400), 290, "b = 395", "--from-block 390").exits(2);
+    import((390, 400), 290, "b = 395", "--from-block 390 --replace").exits(0);
+    assert_eq!(cluster.ok("query --csv 'select count(n) n from logs'").stdout, "n\n388\n");
 }
 
 /// The last command may be for a second reorg, or be the first one's job again.
@@ -397,21 +389,24 @@ fn a_deeper_reorg_that_only_empties_blocks_is_no_repeat() {
 }
 
 #[test]
-fn nulls_count_in_a_sole_column_and_in_fields_but_not_beside_new_values() {
+fn nulls_count_in_fields_and_elements_of_blocks_that_keep_their_hashes() {
     let cluster = Cluster::start("");
     for (name, column) in
         [("plain", "n"), ("fields", "named_struct('n', n) as s"), ("lists", "[n] as l")]
     {
-        let import = |start: u32, n: &str, options: &str| {
+        let import = |start: u32, n: &str, fork: u8, options: &str| {
             let rows =
                 format!("select b, i, {n} as n from range({start}, 300) r(b), range(4) s(i)");
-            let query =
-                format!("select b as block_number, i, {column} from ({rows}) order by 1, 2");
+            let hash = format!("sha256((b * 10 + {fork})::text) as block_hash");
+            let query = format!(
+                "select b as block_number, i, {hash}, {column} from ({rows}) order by 1, 2"
+            );
             write_query(&cluster, &format!("{name}{start}/x"), &query);
             cluster.run(&format!("import {name} {name}{start} {options}"))
         };
-        import(0, "b + i", "").exits(0);
-        import(290, "case when i > 0 then b + i end", "--from-block 290").exits(2).says("290:300");
-        import(290, "case when i > 0 then -b - i end", "--from-block 290").exits(0);
+        import(0, "b + i", 0, "").exits(0);
+        let spoilt = "case when i > 0 then b + i end";
+        import(290, spoilt, 0, "--from-block 290").exits(2).says("290:300");
+        import(290, spoilt, 1, "--from-block 290").exits(0);
     }
 }

@@ -5,33 +5,16 @@ use rebundle_testkit::Cluster;
 use crate::imports::source_versions::both_ways;
 use crate::imports::write_query;
 
-#[test]
-fn nulls_count_beside_constant_columns_and_in_an_overlap_of_one_block() {
-    let cluster = Cluster::start("--workers 1");
-    for (name, other, from) in [("constant", "1", 250), ("single", "b", 299)] {
-        let import = |start: u32, n: &str, options: &str| {
-            let query = format!(
-                "select b as block_number, {other} as x, {n}::bigint as n from range({start}, 300) r(b)"
-            );
-            write_query(&cluster, &format!("{name}{start}/x"), &query);
-            cluster.run(&format!("import {name} {name}{start} {options}"))
-        };
-        import(0, "5", "").exits(0);
-        import(from, "null", &format!("--from-block {from}")).exits(2).says("fewer values of `n`");
-        import(from, "6", &format!("--from-block {from}")).exits(0);
-    }
-}
-
 /// Overwrites in place the file of blocks `200:300` with a longer one, and gives the exit code of its import.
 /// The old files have a null in every tenth block.
-fn overwrite(has_hashes: bool, fork: u32, is_null: &str) -> i32 {
+fn overwrite(fork: u32, is_null: &str) -> i32 {
     let cluster = Cluster::start("--workers 1");
     let write = |file: &str, blocks: &str, fork: u32, is_null: &str| {
         let x = format!("sha256((b * 10 + (b >= {fork})::int)::text)");
-        let name = if has_hashes { "block_hash" } else { "x" };
         let n = format!("case when not (b % 10 = 0 or {is_null}) then b end");
-        let query =
-            format!("select b as block_number, {x} as {name}, {n} as n from range({blocks}) r(b)");
+        let query = format!(
+            "select b as block_number, {x} as block_hash, {n} as n from range({blocks}) r(b)"
+        );
         write_query(&cluster, &format!("{file}/{file}"), &query);
         let [_, in_place] = both_ways(&cluster, file);
         in_place
@@ -42,7 +25,7 @@ fn overwrite(has_hashes: bool, fork: u32, is_null: &str) -> i32 {
     let import = cluster.run(&format!("import logs {tip} --from-block 200"));
     let code = import.code;
     if code != 0 {
-        import.says("fewer values of `n`").says("--replace");
+        import.says("can no longer be read").says("--replace");
         cluster.ok(&format!("import logs {tip} --from-block 200 --replace"));
     }
     assert_eq!(cluster.ok("query --csv 'select count(*) n from logs'").stdout, "n\n400\n");
@@ -51,34 +34,33 @@ fn overwrite(has_hashes: bool, fork: u32, is_null: &str) -> i32 {
 
 #[test]
 fn nulls_count_in_a_file_that_was_overwritten_in_place() {
-    for has_hashes in [true, false] {
-        assert_eq!(overwrite(has_hashes, 900, "b = 255"), 2);
-        assert_eq!(overwrite(has_hashes, 280, "b between 251 and 259"), 2);
-        assert_eq!(overwrite(has_hashes, 280, "b >= 300"), 0);
-    }
-    assert_eq!(overwrite(true, 280, "b >= 280"), 0);
+    assert_eq!(overwrite(900, "b = 255"), 2);
+    assert_eq!(overwrite(280, "b between 251 and 259"), 2);
+    // The orphaned blocks had more nulls than that.
+    assert_eq!(overwrite(280, "b = 255"), 2);
+    assert_eq!(overwrite(280, "b >= 300"), 0);
+    assert_eq!(overwrite(280, "b >= 280"), 0);
 }
 
 #[test]
-fn an_overwritten_file_may_bring_the_nulls_of_further_rows_columns_and_fields() {
+fn an_overwritten_file_may_bring_the_nulls_of_further_columns_and_fields() {
     let cluster = Cluster::start("--workers 1");
     let [narrow, wide] = [", named_struct('a', 1) as s", ", named_struct('a', 1, 'b', 2) as s"];
     let cases = [
-        ("cut", ["", "", ""], "b < 299 or i < 2"),
-        ("added", ["", ", 1 as fee", ", 1 as fee"], "true"),
-        ("field", [narrow, narrow, wide], "true"),
-        ("earlier", [narrow, wide, wide], "true"),
+        ("added", ["", ", 1 as fee", ", 1 as fee"]),
+        ("field", [narrow, narrow, wide]),
+        ("earlier", [narrow, wide, wide]),
     ];
-    for (name, more, old_tip) in cases {
+    for (name, more) in cases {
         let steps = [
-            ("first", "0, 200", "true", ""),
-            ("tip", "200, 300", old_tip, "--append"),
-            ("tip", "200, 400", "true", "--from-block 200"),
+            ("first", "0, 200", ""),
+            ("tip", "200, 300", "--append"),
+            ("tip", "200, 400", "--from-block 200"),
         ];
-        for (more, (file, blocks, filter, option)) in more.into_iter().zip(steps) {
+        for (more, (file, blocks, option)) in more.into_iter().zip(steps) {
             let query = format!(
                 "select b as block_number, i as log_index, sha256(b::text) as block_hash, \
-                 nullif(i, 3) as n{more} from range({blocks}) r(b), range(4) s(i) where {filter}"
+                 nullif(i, 3) as n{more} from range({blocks}) r(b), range(4) s(i)"
             );
             write_query(&cluster, &format!("{name}_{file}/{file}"), &query);
             let [_, in_place] = both_ways(&cluster, &format!("{name}_{file}"));
@@ -88,17 +70,11 @@ fn an_overwritten_file_may_bring_the_nulls_of_further_rows_columns_and_fields() 
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_the_nulls_of_orphaned_blocks_hide_none_of_an_overwritten_file() {
-    assert_eq!(overwrite(true, 280, "b = 255"), 2, "known issue");
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_fork_without_hashes_may_differ_only_by_nulls() {
+fn a_fork_without_hashes_may_differ_only_by_nulls() {
     let cluster = Cluster::start("--workers 1");
     write_query(&cluster, "old/x", "select b as block_number, 5 as n from range(300) r(b)");
     write_query(&cluster, "fork/y", "select 299 as block_number, null::bigint as n");
     cluster.ok("import list old");
-    assert_eq!(cluster.run("import list fork --from-block 299").code, 0, "known issue");
+    cluster.ok("import list fork --from-block 299");
+    assert_eq!(cluster.ok("query --csv 'select count(n) n from list'").stdout, "n\n299\n");
 }
