@@ -173,7 +173,7 @@ async fn add_checksums(
         let known = recorded.find(&file.bucket, &file.key, &file.etag).cloned();
         checksums::inherit(file, known.as_ref());
     }
-    let due = files.iter().filter(|it| it.origin.chunk_crcs.is_empty());
+    let due = files.iter().filter(|it| it.origin.chunk_crcs.is_empty() || checksums::is_due(it));
     let questions = batches(due.cloned().collect(), |it| it.bytes).into_iter();
     let questions = questions.map(|files| FindChecksums { files }).collect();
     let keys = keys_of(caller, shared.node.settings())?;
@@ -183,6 +183,7 @@ async fn add_checksums(
         if let Some(read) = read.get(&(&file.bucket, &file.key)).copied() {
             file.footer_crc = file.footer_crc.or(read.footer_crc);
             file.origin.chunk_crcs.clone_from(&read.origin.chunk_crcs);
+            file.origin.is_unverified = read.origin.is_unverified;
         }
     }
     Ok(())

@@ -19,7 +19,7 @@ pub use io::{Io, Limits};
 pub use partial::{PartialWriter, read_partials};
 pub use read::{
     ColumnPredicate, Footer, Footers, Input, Keep, Prune, Route, Scan, ScanBatch, ScanOptions,
-    belies_etag, chunk_crcs, is_true, rows_as_stored,
+    chunk_crcs, is_true, matches_etag, rows_as_stored,
 };
 pub use scratch::{Frame, OpenScratch, ScratchFile, ScratchReader, ScratchWriter};
 pub use types::{

@@ -172,6 +172,10 @@ pub struct Origin {
     /// Imported under stored format 1 or 2, so nobody is known to have said what ClickHouse's columns hold.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_unchecked: bool,
+    /// Imported in place by a release that may have recorded only its ETag, and not shown since to have the
+    /// bytes that it had then. Any checksums may be those of damaged ones.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_unverified: bool,
     /// It is among [`Listing::unordered_blocks`] by its looks, but its importer listed it in that place.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_in_order: bool,

@@ -38,7 +38,7 @@ pub use self::credentials::{
     BRIEF_KEYS_LAST, Lender, borrow_keys, brief_keys, current_keys, for_borrower, lend_keys,
 };
 pub use self::error::{ErrorKind, Missing, Refusal, cause, cause_of_answer, says_full};
-pub use self::etags::belies_etag;
+pub use self::etags::{hash_in_etag, matches_etag};
 pub use self::missing::{WITNESS, get, is_listed};
 pub use self::place::Place;
 pub use self::read::read_range;

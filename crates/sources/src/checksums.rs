@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use rebundle_columnar::{Footer, Input, belies_etag, chunk_crcs};
+use rebundle_columnar::{Footer, Input, chunk_crcs, matches_etag};
 use rebundle_model::api::tables::Import;
 use rebundle_model::connection::StoreAccess;
 use rebundle_model::layout::UploadKey;
@@ -34,6 +34,8 @@ pub fn inherit(file: &mut SourceFile, recorded: Option<&SourceFile>) {
     let agrees =
         |it: &&SourceFile| file.origin.chunk_crcs.is_empty() || have_same_checksums(it, file);
     if let Some(recorded) = recorded.filter(agrees) {
+        file.origin.is_unverified |=
+            recorded.origin.is_unverified && file.origin.chunk_crcs.is_empty();
         file.footer_crc = recorded.footer_crc;
         file.origin.chunk_crcs.clone_from(&recorded.origin.chunk_crcs);
     }
@@ -66,25 +68,35 @@ async fn is_spoilt_upload(Input { store, file }: &Input) -> Result<bool, Problem
     }
 }
 
-/// A file of an earlier release, with the checksums that it lacked. None if it cannot be read, or is
-/// damaged already. Readers go on comparing that with its digest or its ETag.
-pub async fn make_up(
-    access: &StoreAccess,
-    mut input: Input,
-) -> Result<Option<SourceFile>, Problem> {
+/// Whether [`make_up`] may find out more of a file.
+pub fn is_due(file: &SourceFile) -> bool {
+    let may_be_verified =
+        file.origin.is_unverified && rebundle_s3::hash_in_etag(&file.etag).is_some();
+    file.rows > 0 && (file.origin.chunk_crcs.is_empty() || may_be_verified)
+}
+
+/// A file of an earlier release, with the checksums that it lacked, or those of bytes that its ETag shows to be
+/// sound. None if it cannot be read, or is damaged already. Readers go on comparing that with its digest or its ETag.
+pub async fn make_up(access: &StoreAccess, input: Input) -> Result<Option<SourceFile>, Problem> {
     let read = || async {
-        let footer = footer(&input).await?;
-        if is_spoilt_upload(&input).await? || belies_etag(&input).await.map_err(read_problem)? {
+        let (mut file, footer) = (input.file.clone(), footer(&input).await?);
+        let matches = matches_etag(&input).await.map_err(read_problem)?;
+        let has_its_own = !file.origin.chunk_crcs.is_empty();
+        if is_spoilt_upload(&input).await?
+            || matches == Some(false)
+            || matches.is_none() && has_its_own
+        {
             return Ok(None);
         }
-        Ok(Some((footer.crc(), chunk_crcs(&input, &footer).await.map_err(read_problem)?)))
+        file.origin.is_unverified &= matches.is_none();
+        let found = chunk_crcs(&input, &footer).await.map_err(read_problem)?;
+        // Those that hold stay as they are, since they are what the file is known by.
+        if !has_its_own || !found.starts_with(&file.origin.chunk_crcs) {
+            file.origin.chunk_crcs = found;
+        }
+        Ok(Some(SourceFile { footer_crc: Some(footer.crc()), ..file }))
     };
-    let Some(Some((footer_crc, chunk_crcs))) = unless_unreadable(access, &input, read).await?
-    else {
-        return Ok(None);
-    };
-    (input.file.footer_crc, input.file.origin.chunk_crcs) = (Some(footer_crc), chunk_crcs);
-    Ok(Some(input.file))
+    Ok(unless_unreadable(access, &input, read).await?.flatten())
 }
 
 /// Whether the file has the checksums that were recorded, or else the digest in its key, if any.
@@ -92,7 +104,8 @@ pub async fn hold(input: &Input) -> Result<bool, Problem> {
     let (footer, SourceFile { footer_crc, origin, .. }) = (footer(input).await?, &input.file);
     let has_its_chunks = match origin.chunk_crcs.is_empty() {
         true => {
-            !is_spoilt_upload(input).await? && !belies_etag(input).await.map_err(read_problem)?
+            !is_spoilt_upload(input).await?
+                && matches_etag(input).await.map_err(read_problem)? != Some(false)
         }
         // Releases before 0.6.0 recorded none for windows, which come last.
         false => {

@@ -15,6 +15,7 @@ use rebundle_model::job::{Manifest, Outcome};
 use rebundle_model::table::{Listing, SourceFile, TableVersion};
 use rebundle_model::{BlockRange, BundleId, BundleSet, JobId, Problem, RunId, TableId, TableName};
 
+use crate::commands::checksums;
 use crate::guards::checks;
 use crate::lineage::history::{Bases, History};
 use crate::lineage::{coverage, stale};
@@ -58,6 +59,7 @@ pub fn detail(records: &dyn Records, name: &TableName) -> Result<TableDetail> {
         partial,
         gaps,
         unsure: coverage.unsure(),
+        unverified: checksums::unverified(records, &table)?,
         written,
         stale,
         checks: checks::kept(records, &table)?,

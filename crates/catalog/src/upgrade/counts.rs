@@ -48,7 +48,7 @@ async fn go_through_all(shared: &Shared) -> Result<()> {
     for uncounted in stored::read(&shared.state, late_counts::imports).await? {
         outcome = outcome.and(share_round(shared, uncounted.import).await);
     }
-    // Nothing shows earlier damage to these files, so no run waits for them.
+    // Readers compare these files with their ETags meanwhile, so no run waits for them.
     for (id, version) in stored::read(&shared.state, checksums::versions_in_use).await? {
         outcome = outcome.and(add_checksums(shared, id, version).await);
     }
@@ -62,7 +62,7 @@ async fn go_through_all(shared: &Shared) -> Result<()> {
 async fn add_checksums(shared: &Shared, id: TableId, version: TableVersion) -> Result<()> {
     let mut files =
         stored::read(&shared.state, move |it| read::listing(it, id, version, "")).await?.files;
-    files.retain(|file| file.rows > 0 && file.origin.chunk_crcs.is_empty());
+    files.retain(rebundle_sources::checksums::is_due);
     let add = |files| async move {
         let read = shared.inspector.ask(Asker::Upkeep, FindChecksums { files }).await?;
         if !read.is_empty() {
@@ -96,7 +96,21 @@ async fn share_round(shared: &Shared, import: TableId) -> Result<()> {
     shared_round.await.map_err(|error| Problem::unavailable(error.to_string()))?
 }
 
+/// Before the first round ends, so that no reader trusts the checksums of a damaged file.
+async fn doubt_old_files(shared: &Shared, import: TableId) -> Result<()> {
+    let find = move |records: &dyn Records| {
+        let is_first =
+            late_counts::imports(records)?.iter().any(|it| it.import == import && !it.was_tried);
+        let versions = checksums::versions_in_use(records)?
+            .into_iter()
+            .filter(|it| is_first && it.0 == import);
+        versions.filter_map(|(id, it)| checksums::doubt(records, id, it).transpose()).collect()
+    };
+    shared.inbox.commands(stored::read(&shared.state, find).await?).await
+}
+
 async fn round(shared: &Shared, import: TableId) -> Result<()> {
+    doubt_old_files(shared, import).await?;
     for version in stored::read(&shared.state, move |it| late_counts::versions(it, import)).await? {
         let plan = move |records: &dyn Records| late_counts::plan(records, import, version);
         let (taken, passes) = stored::read(&shared.state, plan).await?;

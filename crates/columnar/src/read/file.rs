@@ -62,17 +62,18 @@ pub(super) struct OpenFile {
     pub checksums: Checksums,
 }
 
-/// Whether its ETag shows damage to a file that was imported in place before checksums were recorded.
-pub async fn belies_etag(Input { store, file }: &Input) -> Result<bool, Error> {
-    if file.footer_crc.is_some() || !file.origin.chunk_crcs.is_empty() || file.is_unchecked_upload()
-    {
-        return Ok(false);
+/// Whether a file that was imported in place before checksums were recorded has the hash in its ETag.
+/// None for any other, or if that is no hash.
+pub async fn matches_etag(Input { store, file }: &Input) -> Result<Option<bool>, Error> {
+    let is_recorded = file.footer_crc.is_some() || !file.origin.chunk_crcs.is_empty();
+    if !file.origin.is_unverified && (is_recorded || file.is_unchecked_upload()) {
+        return Ok(None);
     }
     let path = Path::parse(&file.key).map_err(|error| Error::corrupt(&file.key, error))?;
-    rebundle_s3::belies_etag(&**store, &path, &file.etag).await.or_else(
+    rebundle_s3::matches_etag(&**store, &path, &file.etag).await.or_else(
         |error| match ErrorKind::of(&error) {
             // The read that follows says so.
-            ErrorKind::Changed | ErrorKind::Missing(_) => Ok(false),
+            ErrorKind::Changed | ErrorKind::Missing(_) => Ok(None),
             _ => Err(Error::store(&file.key, error)),
         },
     )
@@ -86,7 +87,7 @@ impl OpenFile {
         options: &ScanOptions,
         counts: Arc<Counts>,
     ) -> Result<Self, Error> {
-        if belies_etag(&input).await? {
+        if matches_etag(&input).await? == Some(false) {
             let reason = "its bytes are not those that its ETag is a hash of; write it anew, and import it again";
             return Err(Error::corrupt(&input.file.key, reason));
         }

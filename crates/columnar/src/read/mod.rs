@@ -50,7 +50,7 @@ use tokio_util::task::AbortOnDropHandle;
 pub use self::as_stored::rows_as_stored;
 pub use self::checksums::chunk_crcs;
 pub use self::file::Footers;
-pub use self::file::belies_etag;
+pub use self::file::matches_etag;
 pub use self::footer::Footer;
 use self::group::GroupReader;
 use self::object::Counts;

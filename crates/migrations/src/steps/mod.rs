@@ -16,6 +16,7 @@ mod replacements;
 mod replayed_arms;
 mod successors;
 mod summaries;
+mod unverified;
 mod witnesses;
 mod writers;
 
@@ -58,4 +59,5 @@ pub const MIGRATIONS: &[Migration] = &[
     Migration::new("decimals", "table/", decimals::declare),
     // No rule compares two exports any more.
     Migration::new("likenesses", "likeness/", runner::delete),
+    Migration::new("unverified", "table/", unverified::ask_for_a_round),
 ];

@@ -59,6 +59,9 @@ pub struct TableDetail {
     /// Blocks of those bundles that may be missing, or may just have no rows.
     #[serde(default, skip_serializing_if = "BlockSet::is_empty")]
     pub unsure: BlockSet,
+    /// The first files that may have been damaged unnoticed before their checksums were recorded.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unverified: Vec<String>,
     /// Empty for an imported source.
     pub written: Vec<Written>,
     /// Bundles whose inputs have changed since they were made, or that a run left half rewritten.

@@ -137,6 +137,7 @@ fn describe(detail: &TableDetail) -> String {
             facts.push(("unsure", list_ranges(detail.unsure.ranges())));
         }
     }
+    facts.extend(detail.unverified.iter().map(|it| ("unverified", it.clone())));
     facts.extend(super::declare::facts(&detail.declared));
     facts.extend(detail.checks.unique.iter().map(|key| ("unique", key.join(","))));
     facts.extend(detail.checks.check.iter().map(|it| ("check", it.clone())));

@@ -2,6 +2,7 @@
 
 use rebundle_testkit::{Cluster, python};
 
+use crate::imports::{upload_folder, write_query};
 use crate::upgrades::unpack;
 
 fn upgraded_twice() -> Cluster {
@@ -39,7 +40,18 @@ fn a_column_that_may_be_backwards_is_not_read() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_damage_that_an_earlier_upgrade_recorded_as_sound_is_found() {
-    assert_ne!(upgraded_twice().run("run copy.sql --into t").code, 0, "known issue");
+fn damage_that_an_earlier_upgrade_recorded_as_sound_is_found() {
+    let cluster = upgraded_twice();
+    cluster.run("run copy.sql --into t").exits(1).says("its ETag is a hash of");
+    assert!(cluster.ok("table amounts").stdout.contains("s3://rebundle/raw/a.parquet"));
+    // Importing the same bytes again does not make them sound.
+    cluster.ok("import amounts s3://rebundle/raw");
+    cluster.run("run copy.sql --into t").exits(1).says("its ETag is a hash of");
+
+    write_query(&cluster, "raw/a", "select 1 as block_number, 72623859790382856 as n");
+    upload_folder(&cluster, "raw");
+    cluster.ok("import amounts s3://rebundle/raw --replace");
+    cluster.ok("run copy.sql --into t");
+    assert_eq!(cluster.numbers("t"), [(1, 0x0102_0304_0506_0708)]);
+    assert!(!cluster.ok("table amounts").stdout.contains("unverified"));
 }

@@ -433,5 +433,14 @@ fn a_damaged_file_that_format_2_imported_in_place_gets_no_checksums() {
     let read = cluster.block_on(rebundle_sources::counting::of_file(input.clone(), blocks));
     assert!(read.unwrap_err().to_string().contains("ETag"));
     cluster.block_on(store.put(&"raw/a".into(), bytes.into())).unwrap();
-    assert!(recorded().unwrap().is_some());
+    let mut doubted = recorded().unwrap().unwrap();
+
+    // Only an ETag that is a hash shows that its checksums are of sound bytes.
+    doubted.origin.is_unverified = true;
+    let input = rebundle_sources::stores::inputs(&access, [doubted.clone()]).unwrap().remove(0);
+    let verified = cluster.block_on(rebundle_sources::checksums::make_up(&access, input));
+    assert!(!verified.unwrap().unwrap().origin.is_unverified);
+    assert!(rebundle_sources::checksums::is_due(&doubted));
+    doubted.etag = format!("\"{:032x}-2\"", 7);
+    assert!(!rebundle_sources::checksums::is_due(&doubted));
 }

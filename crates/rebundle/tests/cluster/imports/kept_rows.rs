@@ -79,14 +79,15 @@ fn a_new_version_holds_every_old_row_whether_or_not_the_old_file_is_left() {
 #[test]
 fn only_an_old_file_can_show_its_rows_among_more() {
     let cluster = Cluster::start("--workers 1");
-    let [local, in_place] = export(&cluster, "logs", &(logs("1200", "b as n") + " where i = 0"));
+    let [local, in_place] =
+        export(&cluster, "logs", &(logs("1200", "b + i as n") + " where i = 0"));
     cluster.ok(&format!("import uploaded {local}"));
     cluster.ok(&format!("import overwritten {in_place}"));
-    export(&cluster, "logs", &logs("1200", "if(b = 9 and i = 0, -1, b) as n"));
+    export(&cluster, "logs", &logs("1200", "if(b = 9 and i = 0, -1, b + i) as n"));
     let refused = cluster.run(&format!("import uploaded {local}")).exits(2);
     let refused = refused.says("lacks 1 of the rows").says("9:10").says("other values of `n`");
     assert!(!refused.stderr.contains("--stamps"), "{}", refused.stderr);
-    export(&cluster, "logs", &logs("1200", "b as n"));
+    export(&cluster, "logs", &logs("1200", "b + i as n"));
     cluster.ok(&format!("import uploaded {local}"));
     cluster.run(&format!("import overwritten {in_place}")).exits(2).says("can no longer be read");
 }
