@@ -16,7 +16,6 @@ use crate::chains::ChainChanges;
 use crate::ends::Ends;
 use crate::flow::Flow;
 use crate::inspection::Unproven;
-use crate::likeness::ValueSums;
 use crate::row_sums::RowSums;
 use crate::table::{TablePin, TableVersion};
 use crate::{BUNDLE_BLOCKS, BlockSet, BundleId, BundleSet, RunId, TableId};
@@ -169,10 +168,7 @@ pub struct Census {
     /// How often blocks of its bundle had been retracted.
     #[serde(default)]
     pub retractions: usize,
-    /// None if they are not known.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub values: Option<ValueSums>,
-    /// Only if one of its files could be overwritten. Releases before 0.8.0 recorded none.
+    /// Only if one of its files could be overwritten. What earlier releases recorded was no proof.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub sums: Option<RowSums>,
 }
@@ -205,7 +201,6 @@ impl Census {
         let kept = (bundle.first_block()..).zip(self.rows.unpack());
         let kept = kept.filter(|it| it.1 > 0 && !blocks.contains(it.0));
         let rows = RowCounts::of(kept.collect::<Vec<_>>()).0.remove(&bundle).unwrap_or_default();
-        self.values.take_if(|_| rows != self.rows);
         self.rows = rows;
         self.vouching = self.vouching.within(&BlockSet::from(bundle.blocks()).difference(blocks));
     }

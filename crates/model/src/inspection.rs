@@ -5,6 +5,7 @@
 
 mod abridged;
 mod comparison;
+mod excerpts;
 mod precheck;
 
 use std::collections::BTreeMap;
@@ -16,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::abridged::Abridged;
 pub use self::comparison::{CompareRows, Difference, KeptRows, Side, Sides, Unproven};
+pub use self::excerpts::{Excerpt, MatchValues};
 pub use self::precheck::{Precheck, PrecheckFiles};
 use crate::api::drafts::{Draft, DraftRequest};
 use crate::api::tables::{Import, ImportFlags};
@@ -26,7 +28,6 @@ use crate::diff::DiffRows;
 use crate::digest::{DigestKey, RowDigest};
 use crate::hash_keys::HashInspection;
 use crate::job::DataFile;
-use crate::likeness::{CompareExports, MatchValues};
 use crate::row_sums::{FindRows, SumRows};
 use crate::schema::{Column, SourceColumn};
 use crate::table::SourceFile;
@@ -60,8 +61,6 @@ pub enum Inspection {
     SumRows(Box<SumRows>),
     #[from(FindRows)]
     FindRows(Box<FindRows>),
-    #[from(CompareExports)]
-    CompareExports(Box<CompareExports>),
     #[from(MatchValues)]
     MatchValues(Box<MatchValues>),
     #[from(CountImport)]

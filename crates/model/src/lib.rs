@@ -23,7 +23,6 @@ pub mod inspection;
 pub mod inspection_link;
 pub mod job;
 pub mod layout;
-pub mod likeness;
 pub mod plan;
 pub mod refresh;
 pub mod release;

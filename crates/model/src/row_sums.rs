@@ -6,8 +6,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::census::Census;
-use crate::inspection::Question;
-use crate::likeness::Excerpt;
+use crate::inspection::{Excerpt, Question};
 use crate::schema::SourceColumn;
 use crate::table::SourceFile;
 use crate::{BUNDLE_BLOCKS, BlockRange, BlockSet, BundleId};

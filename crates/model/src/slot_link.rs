@@ -4,6 +4,7 @@
 //! A worker keeps one for each slot, and the scheduler starts one to check a submit. So no function
 //! can crash, hang or exhaust a node.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,13 +16,15 @@ use crate::connection::StoreAccess;
 use crate::flow::Flow;
 use crate::hash_keys::{HashUse, KeyedFunction};
 use crate::inspection_link::Encoded;
-use crate::likeness::ColumnsRead;
 use crate::plan::{Function, Language, RunPlan, Splitting};
 use crate::schema::Column;
 use crate::stages::Stage;
 use crate::table::{SourceFile, TablePin, WholeInput};
 use crate::worker_link::{Progress, Report, Task};
-use crate::{AttemptId, BundleId, Problem, RunId, TableName, TaskId, UnixMillis};
+use crate::{AttemptId, BundleId, Problem, RunId, TableId, TableName, TaskId, UnixMillis};
+
+/// The columns that are read of each table. Of any other table, all may be.
+pub type ColumnsRead = BTreeMap<TableId, BTreeSet<String>>;
 
 /// The first line that a slot reads. Keys travel here, never in arguments or the environment.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -86,21 +86,7 @@ pub(crate) fn is_stamp(name: &str) -> bool {
     STAMP.is_match(name)
 }
 
-/// A loader's own, or the time, ID or file of an extraction: `synced_at`, but not `sync_reserve`.
-pub fn is_surely_stamp(column: &SourceColumn) -> bool {
-    static END: LazyLock<Regex> = LazyLock::new(|| {
-        let ends = "(ed|_)at(_[mun]s)?|_on|_dt|version|time|timestamp|_ts|(ed|_)date|_id|modified|updated|batch|file|file_?name";
-        Regex::new(&format!("(?i)^_|({ends})$")).expect("it is valid")
-    });
-    static FUTURE: LazyLock<Regex> = LazyLock::new(|| {
-        let words = "expir|unlock|matur|vest|deadline|due_|starts_|ends_|opens_|closes_|settles_";
-        Regex::new(&format!("(?i)^([^_].*_)?({words})")).expect("it is valid")
-    });
-    is_stamp(&column.name.to_lowercase())
-        && !FUTURE.is_match(&column.name)
-        && (is_temporal(column) || END.is_match(&column.name))
-}
-
+/// This guess may refuse or advise. Only `declare --stamps` permits.
 pub fn may_be_stamp(column: &SourceColumn) -> bool {
     is_stamp(&column.name) || is_temporal(column)
 }
@@ -311,23 +297,4 @@ fn shape(schema: &Schema) -> Shape {
     let mut shape = Shape::new();
     add_fields(&mut shape, "", schema.fields());
     shape
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_stamp_is_known_in_any_usual_spelling() {
-        let is_stamp = |name| is_surely_stamp(&SourceColumn::new(name, "Utf8View".to_owned()));
-        assert!(
-            ["synced_at", "extractedAt", "last_updated", "etl_batch"].into_iter().all(is_stamp)
-        );
-        assert!(
-            ["extracted_on", "ingested_at_ms", "load_dt", "exporter_version"]
-                .into_iter()
-                .all(is_stamp)
-        );
-        assert!(!["sync_reserve", "sync_paid"].into_iter().any(is_stamp));
-    }
 }

@@ -15,7 +15,6 @@ pub mod draft;
 pub mod earlier_rows;
 mod identity;
 pub mod kept_rows;
-pub mod likeness;
 mod listed;
 pub mod lookups;
 mod meanings;
@@ -23,8 +22,10 @@ pub mod names;
 mod passes;
 pub mod precheck;
 mod shards;
+pub mod shared_values;
 pub mod steps;
 pub mod stores;
+mod value_hashes;
 
 use std::collections::HashMap;
 

@@ -103,18 +103,9 @@ pub fn plan(
                 all.union(&it.narrow)
             });
             let narrow = narrow.difference(&vouching.whole);
-            let values = old
-                .as_ref()
-                .filter(|_| !rehashed.contains(bundle))
-                .and_then(|it| it.values.clone());
             let sums = old.as_ref().and_then(|it| it.sums.clone());
-            let census = Census {
-                retractions,
-                narrow,
-                values,
-                sums,
-                ..census(bundle, rows, &vouching, known)
-            };
+            let census =
+                Census { retractions, narrow, sums, ..census(bundle, rows, &vouching, known) };
             if old.as_ref() != Some(&census) || rehashed.contains(bundle) {
                 changed.push(NewCensus { id, bundle, census });
             }

@@ -9,9 +9,8 @@ use rebundle_catalog_core::{
 };
 use rebundle_model::api::tables::Import;
 use rebundle_model::chains::Divergence;
-use rebundle_model::inspection::CompareCopies;
+use rebundle_model::inspection::{CompareCopies, Excerpt, MatchValues};
 use rebundle_model::inspection_link::Asker;
-use rebundle_model::likeness::{Excerpt, MatchValues};
 use rebundle_model::schema::SourceColumn;
 use rebundle_model::table::SourceFile;
 use rebundle_model::{BlockRange, BlockSet, TableId};

@@ -22,7 +22,7 @@ use rebundle_model::inspection::{Inspection, Question};
 use rebundle_model::inspection_link::Encoded;
 use rebundle_model::slot_link::SlotSetup;
 use rebundle_sources::stores::store_problem;
-use rebundle_sources::{chains, digits, kept_rows, likeness};
+use rebundle_sources::{chains, digits, kept_rows, shared_values};
 use tokio::runtime::Handle;
 
 use crate::budget::Budget;
@@ -81,8 +81,9 @@ pub(crate) async fn inspect_with(
         }
         Inspection::SumRows(it) => answer(*it, |it| kept_rows::sum(&store, it)).await,
         Inspection::FindRows(it) => answer(*it, |it| kept_rows::find_rows(&store, it)).await,
-        Inspection::CompareExports(it) => answer(*it, |it| likeness::compare(&store, it)).await,
-        Inspection::MatchValues(it) => answer(*it, |it| likeness::first_mismatch(&store, it)).await,
+        Inspection::MatchValues(it) => {
+            answer(*it, |it| shared_values::first_mismatch(&store, it)).await
+        }
         Inspection::CompareRows(it) => {
             answer(it, |it| comparisons::of_bundles(&store, stores.clone(), reader.memory, it))
                 .await

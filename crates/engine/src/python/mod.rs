@@ -17,8 +17,8 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::{Schema, SchemaRef};
 use futures::{StreamExt, TryStreamExt, future, stream};
 use parking_lot::Mutex;
-use rebundle_model::likeness::ColumnsRead;
 use rebundle_model::plan::{RunPlan, Splitting};
+use rebundle_model::slot_link::ColumnsRead;
 use rebundle_model::table::TablePin;
 use rebundle_model::{BUNDLE_BLOCKS, Problem, ProblemKind};
 use rebundle_python::{

@@ -1,6 +1,7 @@
 //! Hashes rows. A number is the same in any width, and text or bytes only if they are spelt alike.
 
 use std::iter::zip;
+use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
 use arrow::compute::cast;
@@ -8,7 +9,7 @@ use arrow::datatypes::{DataType, Field};
 use arrow::error::ArrowError;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::likeness::hashes::{self, mix};
+use crate::value_hashes::{self, mix};
 
 /// For each row, that of its value of this `column`, with the column's name. It is 0 for a null, so
 /// a file that lacks a column or a field has the same hashes under any schema.
@@ -60,17 +61,13 @@ fn of_values(values: &ArrayRef, like: &DataType) -> Result<Vec<Option<u64>>, Arr
         }
         (DataType::Map(..), DataType::Map(entry, _)) => {
             let maps = values.as_map();
-            of_lists(
-                maps.value_offsets(),
-                &(std::sync::Arc::new(maps.entries().clone()) as _),
-                entry,
-            )
+            of_lists(maps.value_offsets(), &(Arc::new(maps.entries().clone()) as _), entry)
         }
         (DataType::Dictionary(_, ty), _) => of_values(&cast(values, ty)?, like),
         (DataType::Boolean, _) => {
             Ok(values.as_boolean().iter().map(|it| it.map(u64::from)).collect())
         }
-        (ty, _) if ty.is_string() => hashes::of(&cast(values, &DataType::BinaryView)?),
-        _ => hashes::of(values),
+        (ty, _) if ty.is_string() => value_hashes::of(&cast(values, &DataType::BinaryView)?),
+        _ => value_hashes::of(values),
     }
 }

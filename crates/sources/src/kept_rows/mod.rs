@@ -18,7 +18,7 @@ use std::iter::zip;
 use itertools::Itertools;
 use rebundle_model::api::tables::Import;
 use rebundle_model::census::BlockCounts;
-use rebundle_model::likeness::Excerpt;
+use rebundle_model::inspection::Excerpt;
 use rebundle_model::row_sums::{FindRows, Missing, Recorded, SumRows, Summed};
 use rebundle_model::table::SourceFile;
 use rebundle_model::{BlockRange, BlockSet, BundleId, BundleSet, Problem, TableName};

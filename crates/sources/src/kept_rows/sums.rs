@@ -12,9 +12,9 @@ use rebundle_model::row_sums::{BlockSums, RowSums, SumRows, Summed};
 use rebundle_model::{BundleId, Problem};
 
 use super::hashes;
-use crate::likeness::hashes::mix;
 use crate::steps::scanning;
 use crate::stores::{Buckets, inputs, unless_unreadable};
+use crate::value_hashes::mix;
 use crate::{blocks, columns};
 
 /// With more, [`RowSums::columns`] would be most of each census.

@@ -7,10 +7,9 @@ use rebundle_model::api::runs::{BlockBounds, FunctionRun, Redo, RunState, RunSta
 use rebundle_model::census::{ForecastQuestion, Functions, Reads};
 use rebundle_model::chains::ChainQuestion;
 use rebundle_model::ends::EndsAnswer;
-use rebundle_model::likeness::ColumnsRead;
 use rebundle_model::plan::Splitting;
 use rebundle_model::schema::{Column, ColumnType};
-use rebundle_model::slot_link::Checked;
+use rebundle_model::slot_link::{Checked, ColumnsRead};
 use rebundle_model::table::TablePin;
 use rebundle_model::{DEFAULT_BLOCK_COLUMN, Problem, RunId};
 use rebundle_scheduler_core::ends::{self, Reach};

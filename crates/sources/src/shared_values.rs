@@ -8,11 +8,10 @@ use itertools::Itertools;
 use rebundle_columnar::Input;
 use rebundle_model::Problem;
 use rebundle_model::connection::StoreAccess;
-use rebundle_model::likeness::{Excerpt, MatchValues};
+use rebundle_model::inspection::{Excerpt, MatchValues};
 
-use super::{hashes, value_columns};
-use crate::blocks;
 use crate::stores::{inputs, unless_unreadable};
+use crate::{blocks, value_hashes};
 
 const VALUES_PER_SAMPLE: usize = 64;
 /// In fewer blocks with values of their own, two columns may agree by chance.
@@ -64,8 +63,10 @@ fn of_column(blocks: &[(u64, [&Sample; 2])], from: u64) -> Option<u64> {
 async fn samples(side: &Excerpt, input: &Input) -> Result<Samples, Problem> {
     let mut all = Samples::new();
     let add = |batch: &RecordBatch, blocks: &[i64]| {
-        for (place, column) in value_columns(side).enumerate() {
-            let hashes = hashes::of(&batch[&column.name])
+        for (place, column) in
+            side.columns.iter().filter(|it| it.name != side.block_column).enumerate()
+        {
+            let hashes = value_hashes::of(&batch[&column.name])
                 .map_err(|error| Problem::invalid(error.to_string()))?;
             let values = zip(blocks, hashes).filter_map(|it| Some((*it.0 as u64, it.1?)));
             for (block, hash) in values.filter(|it| side.blocks.contains(it.0)) {

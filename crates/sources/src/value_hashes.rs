@@ -1,7 +1,5 @@
 //! Hashes values, whichever type and spelling an export has given them.
 
-use std::sync::LazyLock;
-
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::compute::cast;
 use arrow::datatypes::{
@@ -52,46 +50,6 @@ pub fn of(values: &ArrayRef) -> Result<Vec<Option<u64>>, ArrowError> {
             rows.map(|at| Some(xxh3_64(printer.value(at?).to_string().as_bytes()))).collect()
         }
     })
-}
-
-/// Whether that is the `hash` of a value that extractors write where they have none.
-pub fn is_placeholder(hash: u64) -> bool {
-    static ALL: LazyLock<Vec<u64>> = LazyLock::new(|| {
-        let words = [
-            "null",
-            "NULL",
-            "None",
-            "nil",
-            "undefined",
-            "unknown",
-            "NA",
-            "N/A",
-            "n/a",
-            "nan",
-            "NaN",
-            "\\N",
-            "-",
-            " ",
-            "0.0",
-            "0x0",
-            "false",
-            "[]",
-            "{}",
-            "1970-01-01",
-        ];
-        let zeros = [0, 1, 4, 8, 20, 32].map(|it| xxh3_64(&[0; 32][..it]));
-        let floats = [0.0, -0.0, -1.0, f64::NAN, -f64::NAN].map(float);
-        let mut all = [
-            &words.map(|it| xxh3_64(it.as_bytes()))[..],
-            &zeros,
-            &floats,
-            &[number(0, 0), number(-1, 0)],
-        ]
-        .concat();
-        all.sort_unstable();
-        all
-    });
-    ALL.binary_search(&hash).is_ok()
 }
 
 pub fn mix(hash: u64, with: u64) -> u64 {
