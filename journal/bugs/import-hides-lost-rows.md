@@ -1,5 +1,7 @@
 # An import lost rows without naming them
 
+What this says of imports is replaced by [An import keeps its rows](../import-keeps-its-rows.md).
+
 **Found by:** An independent test of the known issues.
 
 **How it showed:** An overwritten file lacked 400 blocks, and had more rows in others. A lost partition was hidden by a new one. Both were imported without `--replace`. And a refusal named only a lost end, though `--replace` then took a shard too.

@@ -1,5 +1,7 @@
 # An overlap with nulls erased values
 
+What this says of imports is replaced by [An import keeps its rows](../import-keeps-its-rows.md).
+
 **Found by:** An independent review of the fixes for reorgs.
 
 **How it showed:** A `--from-block` overlap had equal counts and a null column. The refresh took those values from the table.

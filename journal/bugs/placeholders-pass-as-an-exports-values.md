@@ -1,5 +1,7 @@
 # Placeholders passed as corrections, or as filled nulls (partly open)
 
+What this says of imports is replaced by [An import keeps its rows](../import-keeps-its-rows.md).
+
 **Found by:** An independent review of the comparison of exports.
 
 **How it showed:** A table with a `log_index` moved to an unvouched export with zeros for missing values. One that asked `IS NULL` lost

@@ -1,5 +1,7 @@
 # Values in other rows, and other stamps, passed as the same export
 
+What this says of imports is replaced by [An import keeps its rows](../import-keeps-its-rows.md).
+
 **Found by:** An independent review of the promises.
 
 **How it showed:** An edit moved a table to an unvouched export, and it lost the rows of 200 blocks. In one export, an amount had changed places with a null in its block.

@@ -1,5 +1,7 @@
 # Small shuffled shards were refused as copies
 
+What this says of imports is replaced by [An import keeps its rows](../import-keeps-its-rows.md).
+
 **Found by:** The generator of queries, which had to pass `--allow-duplicates`.
 
 **How it showed:** Two files of a few shuffled logs, with a transaction's hash and no index, held different rows of two transactions.

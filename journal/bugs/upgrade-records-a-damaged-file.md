@@ -1,5 +1,7 @@
 # An upgrade recorded a damaged file as sound
 
+What this says of imports is replaced by [An import keeps its rows](../import-keeps-its-rows.md).
+
 **Found by:** An independent reading of the known issues.
 
 **How it showed:** A bit flipped in a file that 0.2.0 had imported in place. A run committed the wrong value.

@@ -45,8 +45,7 @@ fn damage_that_an_earlier_upgrade_recorded_as_sound_is_found() {
     cluster.run("run copy.sql --into t").exits(1).says("its ETag is a hash of");
     assert!(cluster.ok("table amounts").stdout.contains("s3://rebundle/raw/a.parquet"));
     // Importing the same bytes again does not make them sound.
-    cluster.ok("import amounts s3://rebundle/raw");
-    cluster.run("run copy.sql --into t").exits(1).says("its ETag is a hash of");
+    cluster.run("import amounts s3://rebundle/raw").exits(2).says("its ETag is a hash of");
 
     write_query(&cluster, "raw/a", "select 1 as block_number, 72623859790382856 as n");
     upload_folder(&cluster, "raw");

@@ -74,8 +74,8 @@ impl Search<'_> {
         let Some(first) = rows.blocks().hull() else { return Ok(Missing::default()) };
         let files = files.into_iter().map(|it| self.old.files[it as usize].name.clone()).collect();
 
-        let sample = rows.blocks().intersection(&BundleId::of_block(first.start).blocks().into());
-        let (sample, mut same) = (sample.intersection(blocks), Vec::new());
+        let (sample, mut same) =
+            (blocks.intersection(&BundleId::of_block(first.start).blocks().into()), Vec::new());
         let (mut columns, mut may_be_stamps) = (BTreeSet::new(), true);
         for column in all {
             let Found { lost, sought, .. } = self.in_columns(&sample, from_ref(&column)).await?;
