@@ -1,5 +1,7 @@
 # A decimal comma made a column text
 
+The rule that is described here has been replaced by that of [csv-types.md](../csv-types.md).
+
 **Found by:** An independent test of CSV lookups.
 
 **How it showed:** Of 9, 18 and `1,5` in a file with semicolons, `max` gave 9.

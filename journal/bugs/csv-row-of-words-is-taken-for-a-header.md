@@ -1,5 +1,7 @@
 # A CSV's first row of words was taken for a header
 
+The rule that is described here has been replaced by that of [csv-types.md](../csv-types.md).
+
 **Found by:** An independent test of CSV lookups.
 
 **How it showed:** A list without a header lost `USDC,stable`, and named its columns so.

@@ -1,5 +1,7 @@
 # A Delta partition's time was always read as UTC
 
+The rule that is described here has been replaced by that of [csv-types.md](../csv-types.md).
+
 **Found by:** An independent test of lake imports.
 
 **How it showed:** Noon in UTC, which a writer in Paris logs as `14:00:00`, was read as 14:00 in UTC.

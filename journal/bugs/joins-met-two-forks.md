@@ -1,5 +1,7 @@
 # Joins met two forks, and dropped their rows
 
+The rule that is described here has been replaced by that of [doubts.md](../doubts.md).
+
 Found by an independent test of the documented limits. Logs took a reorg and transactions did not, and neither had
 `block_hash`. Or two inputs shared only forked blocks, and named no chain. The join exited 0 without those rows.
 

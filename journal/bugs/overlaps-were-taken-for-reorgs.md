@@ -1,5 +1,7 @@
 # Any overlapping import was taken for the same reorg
 
+The rule that is described here has been replaced by that of [doubts.md](../doubts.md).
+
 **Found by:** Independent reviews, and an independent test of reorgs.
 
 **How it showed:** A join mixed two forks after a shallower retraction, a compaction or an unchanged overlap in the other source,

@@ -1,5 +1,7 @@
 # A sparse source that was ahead on the old fork was joined to the new one
 
+The rule that is described here has been replaced by that of [doubts.md](../doubts.md).
+
 **Found by:** An independent review of the fixes for reorgs.
 
 **How it showed:** Its orphans all lay beyond the other source's old end, and the join mixed forks.

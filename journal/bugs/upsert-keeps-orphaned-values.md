@@ -1,5 +1,7 @@
 # An upsert by `FULL JOIN` kept orphaned values
 
+The rule that is described here has been replaced by that of [doubts.md](../doubts.md).
+
 **Found by:** An independent review of the fixes for reorgs.
 
 **How it showed:** After a reorg without hashes, `coalesce(t.x, l.x)` gave the new fork's rows the old one's values. The other

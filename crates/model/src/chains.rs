@@ -153,8 +153,6 @@ pub type ChainsByBundle = BTreeMap<BundleId, BundleChains>;
 pub struct Divergence {
     /// The first block in which they differ.
     pub first_change: Option<u64>,
-    /// The last before that in which both have rows.
-    pub last_same: Option<u64>,
     /// Those that could not be compared.
     pub unread: BlockSet,
 }

@@ -38,8 +38,7 @@ pub async fn compare(access: &StoreAccess, question: CompareCopies) -> anyhow::R
     let unread = BlockSet::from(unread).intersection(&question.blocks);
     both.retain(|block, _| !unread.contains(*block));
     let first_change = both.iter().find(|(_, [was, is])| was != is).map(|it| *it.0);
-    let last_same = both.range(..first_change.unwrap_or(u64::MAX)).next_back().map(|it| *it.0);
-    Ok(Divergence { first_change, last_same, unread })
+    Ok(Divergence { first_change, unread })
 }
 
 /// Of the hashes of each block's rows.

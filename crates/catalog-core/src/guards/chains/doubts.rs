@@ -100,7 +100,6 @@ pub fn divergence(
     if [old, new].iter().any(|it| it.with_rows.difference(&it.with_hashes).intersects(&bundles)) {
         return Ok(None);
     }
-    let mut found = Divergence::default();
     let bundles = bundles.intersection(&old.with_hashes.union(&new.with_hashes));
     for page in &bundles.iter().chunks(lowered(BUNDLES_AT_ONCE)) {
         let page = BundleSet::from_iter(page);
@@ -108,17 +107,13 @@ pub fn divergence(
         for bundle in page.iter() {
             let [was, now] =
                 [&was, &now].map(|it| it.get(&bundle).map_or([0; _], |it| it.unpack()));
-            let all = izip!(bundle.first_block().., was, now).filter(|it| blocks.contains(it.0));
-            for (block, was, now) in all {
-                if was != now {
-                    return Ok(Some(Divergence { first_change: Some(block), ..found }));
-                } else if was != 0 {
-                    found.last_same = Some(block);
-                }
+            let mut all = izip!(bundle.first_block().., was, now);
+            if let Some((block, ..)) = all.find(|it| it.1 != it.2 && blocks.contains(it.0)) {
+                return Ok(Some(Divergence { first_change: Some(block), ..Divergence::default() }));
             }
         }
     }
-    Ok(Some(found))
+    Ok(Some(Divergence::default()))
 }
 
 /// Those of an import in the version with these `stamps`.

@@ -122,6 +122,9 @@ fn a_first_row_of_words_is_a_header_only_if_something_shows_it() {
     import("k", "symbol,kind\nUNI,kind\n", "--append").exits(0);
     import("k", "DAI,stable\nMKR,governance\n", "--append").exits(2).says("add a row of names");
     assert_eq!(column(&cluster, "k", "symbol"), "UNI USDC WETH");
+    follow(&cluster, import("pools", "id,fee\n", ""));
+    import("pools", "id,fee\n9,5\n18,30\n", "--append").exits(0);
+    assert_eq!(column(&cluster, "pools", "id"), "9 18");
     import("spam", "address,label\n0xab,fake\n", "").exits(0);
 }
 

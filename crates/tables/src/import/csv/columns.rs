@@ -143,6 +143,12 @@ impl Typing<'_> {
         let unsure = self.tables.iter().find(|table| !table.names().any(is_confirmed));
         let Some(table) = unsure else { return Ok(()) };
         let first = table.names().next().expect("it has a name");
+        // As text, a column without values would misorder its first numbers.
+        let has_words = |name: &&str| table.values(name).any(|it| !is_null(&it, &DataType::Null));
+        let answer = table
+            .names()
+            .find(has_words)
+            .map_or((first, CsvType::Number), |it| (it, CsvType::Text));
         Err(Problem::invalid(format!(
             "{}: nothing shows whether its first row, which begins with `{first:.MAX_SHOWN_CHARS$}`, names \
              the columns or is one of the list",
@@ -150,7 +156,7 @@ impl Typing<'_> {
         ))
         .hint(format!(
             "if it names them, run `{}`. Otherwise add a row of names",
-            self.command([(first, CsvType::Text)])
+            self.command([answer])
         )))
     }
 

@@ -1,0 +1,67 @@
+# Doubts: the block number names the reorg
+
+## The problem
+
+Where two imports lack hashes, nothing in their rows says whether they are on one fork. 0.7.0 guessed, and two of its guesses permitted:
+
+| Guess | What it let through |
+|---|---|
+| A sparse import whose overlap ends near the other's new end has had the reorg | A join of two forks, when the reorg came between the two extractions |
+| A column named like `updated_at` describes the extraction | An upsert that kept orphaned values |
+
+A third guess refused: a `--replace` of the last 1,000 blocks counted as a possible reorg. And only imports that named the same chain were
+compared at all, so two exports without `chain_id` joined two forks freely.
+
+## The rule
+
+A `--from-block N` that changes rows, or cannot compare them, puts each other import's rows from N on in doubt. So does a version whose hashes
+change, from the first that does. Pairs that both have hashes, or that have different chain IDs, are left out. A `--from-block` or `--blocks` ends
+a doubt in the blocks that it covers. An import that ends a doubt from the same N raises none on those that have taken that reorg.
+
+## Options
+
+| Question | Option | Finding |
+|---|---|---|
+| Who is spared by "the same N"? | Only the import that raised the doubt | With three imports, the last one doubts the second. If an undeclared stamp makes every import a change, that goes round for ever |
+| | Whoever has no such doubt open | It spares an import with hashes that was never doubted, because the first had hashes too. Its join to the third then mixes forks |
+| | **Whoever raised that doubt or has ended it** | Chosen. The new doubt is stored as ended, so that the next follower finds it there, and so that a `restore` opens it |
+| Does an unchanged `--from-block N` that comes first count? | Yes | A sparse import would never wait. But a daily job gives every import the same N, and a reorg between two extractions would pass |
+| | **No** | Chosen. That import is repeated, which changes nothing and ends the doubt |
+| Are new blocks beyond the old end a change? | Yes | Each daily overlap would block the joins to an import that is only appended to |
+| Does a `--replace` without hashes end a doubt? | As in 0.7.0 | Its files may be a correction of the old fork. Now it needs `--blocks` |
+| When are chains compared? | At the import | `declare --chain` would lift no doubt that exists. So the join asks again |
+
+These were reasoned. The chosen rule was then played in `state/doubts/tests.rs`: 5,000 random histories of two to five imports, with restores, after which
+hints are followed in random order and every import counts as a change. Each ends within the test's bound of eight imports for each source.
+
+**One loop remains, and its hint names the way out.** If a shared column differs though both imports are of the present fork, each `--from-block` passes
+the doubt back. Repeating unchanged files proves nothing, so only `--blocks` ends that, and the refusal says so.
+
+## Found on the way
+
+- A `restore` of the import that took a reorg dropped the doubts that it had raised. If another had meanwhile appended the new fork's blocks, their join
+  mixed forks. The restored import is now in doubt over those blocks.
+- An import that never follows would gather a doubt for each reorg. Beyond 32 from one import, the oldest two are merged into one that doubts no less.
+- An import beside the reorg's own may add rows after they were looked for. The commit then doubts all its blocks from N on.
+- Shared columns were compared in the 500 blocks after the first change. A doubt now begins at N, which may be well before the fork, so they are compared in 2,000.
+
+## What is still not seen
+
+- Two imports that take the same N at the same moment do not compare their shared columns, since neither has a doubt when it is checked.
+- An import with no rows from N on is not in doubt, though the new fork may have some.
+- A first import, and an append, are taken to be on the others' fork.
+
+## Stored records
+
+The record keeps its key, and 0.7.0's decode. Theirs have no N, so their first doubted block stands for it, as their hints said. Those that doubt no rows
+are dropped when they are read. Retractions with `revised` stay, and still make an update wait. None is made any more.
+
+## Tests
+
+In `imports/retractions/joins.rs`, these pinned a guess, and now assert the refusal and the way on: the sparse import that comes first, stamps by name,
+prices without a chain, and a reorg by `--replace` without hashes. The test that a replacement of the last blocks makes an upsert wait is gone, since that
+declares a correction. Six `known_issue` tests became ordinary ones, or were merged into one. Two more, here and in `upgraded.rs`, now state what is assumed.
+Three tests elsewhere joined an unrelated import across a reorg, and gained a `--blocks`, a `--chain` or a retraction at the true end.
+
+The generated histories of `testing/oracle/src/forks` accept a blocked refresh only if an import lacks hashes, and either the imports began at different
+blocks or the hinted one has the same rows on both forks. They type each hint, at most six times, and then demand the chain's rows.
