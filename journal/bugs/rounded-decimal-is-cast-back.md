@@ -15,3 +15,6 @@
 
 **Regression:** An independent review found exact decimals refused that equalled a cast which had overflowed, or dropped the digits in
 doubt. Those now pass. So does a frame with a list that has nulls.
+
+**Since 0.8.0** a short one is refused too, also in a function without `SCHEMA`. The case that pinned the excuse is gone: a function that
+has `.df()` round a decimal to 1, and gives an exact 1 from elsewhere, is now refused until it drops that `.df()`.

@@ -187,7 +187,7 @@ def from_duckdb(columns: Sequence[Sequence[Any]] | None, convert: Callable[[], A
 
 
 def check_declared_decimals(batch: pa.RecordBatch, schema: pa.Schema | None) -> None:
-    for field in schema or ():
+    for field in schema or batch.schema:
         place = batch.schema.get_field_index(field.name)
         if place >= 0 and rebundle_decimals.has_rounded(batch[place], field):
             raise Misuse(

@@ -29,13 +29,13 @@ FORMS = ("DOUBLE", "VARCHAR")
 # In a struct or a map, a decimal stays one.
 DECIMAL = re.compile(r"(?P<type>DECIMAL\((?P<digits>\d+), ?\d+\))(?P<lists>(\[\d*\])*)")
 NUMBER = re.compile(r"(U?(TINY|SMALL|BIG|HUGE)?INT(EGER)?|FLOAT|DOUBLE|DECIMAL\(.*\))(\[\d*\])*")
-# The function may declare decimals. That is unknown while its file is loaded.
+# The function may give decimals. Only its schema rules that out.
 is_needed = True
 
 
 def declare(schema: pa.Schema | None) -> None:
     global is_needed
-    is_needed = any(scale_of(field.type) is not None for field in schema or ())
+    is_needed = schema is None or any(scale_of(field.type) is not None for field in schema)
 
 
 def scale_of(kind: pa.DataType) -> int | None:
@@ -69,10 +69,10 @@ def has_rounded(column: pa.Array, declared: pa.Field) -> bool:
             double, value, decimal = (Decimal(str(it) if it.is_valid else "nan") for it in row)
             if float(value) != float(double):
                 continue  # The cast has dropped the digits in doubt, or has overflowed.
-            # Another column may have a short double by chance, and so may exact decimals.
+            # Another column may have a short double by chance.
             is_long = len(double.normalize().as_tuple().digits) > sys.float_info.dig
             is_shared = name != declared.name and float(double) in shared
-            is_its_own = is_long or not (is_cast or is_shared)
+            is_its_own = is_long or not is_shared
             if is_its_own and stored(value, unit) != stored(decimal, unit):
                 return True
     return False

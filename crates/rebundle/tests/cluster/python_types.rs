@@ -304,16 +304,22 @@ fn a_rounded_decimal_is_refused_though_the_function_casts_it_back() {
     let (cluster, wide) = (with_python("", 1), "decimal128(38, 18)");
     let (long, almost) = ("1.123456789012345678", "0.999999999999999999");
     let cast = "pa.Table.from_pandas(duckdb.sql(query).df()).cast(SCHEMA)";
-    let function = through_duckdbs_floats(long, cast, wide);
-    run(&cluster, "long", &function, "").exits(1).says("DuckDB has made a float");
+    for (at, value) in [long, almost, "2.000000000000000001"].into_iter().enumerate() {
+        let function = through_duckdbs_floats(value, cast, wide);
+        for (name, function) in [("t", function.clone()), ("u", function.replace("SCHEMA", "own"))]
+        {
+            let refusal = run(&cluster, &format!("{name}{at}"), &function, "");
+            assert_ne!(refusal.code, 0);
+            refusal.says("DuckDB has made a float");
+        }
+    }
     let own =
         "duckdb.sql(query).df()[['block_number']].assign(x=__import__('decimal').Decimal('1.00'))";
-    let beside =
-        "[duckdb.sql(query).df(), duckdb.sql(query + ' UNION ALL SELECT 101, 1').arrow()][1]";
+    let hinted = "pa.table(duckdb.sql(query + ' UNION ALL SELECT 101, 1').arrow())";
     for (table, value, frame, stored, found) in [
         ("exact", "1.5", cast, wide, "1.500000000000000000"),
         ("fewer_places", long, cast, "decimal128(38, 2)", "1.12"),
-        ("beside", almost, beside, wide, almost),
+        ("hinted", almost, hinted, wide, almost),
         ("near", "1.001234567890123456", own, wide, "1.000000000000000000"),
         (
             "huge",
