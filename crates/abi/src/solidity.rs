@@ -10,7 +10,6 @@ const KEYWORDS: &str = "abstract constructor contract enum error event fallback 
                         interface library modifier pragma receive struct type using";
 /// Those that hold other declarations.
 const CONTAINERS: [&str; 4] = ["abstract", "contract", "interface", "library"];
-const LOCATIONS: [&str; 3] = ["calldata", "memory", "storage"];
 
 struct Declaration {
     /// The head of the contract around it, or nothing.
@@ -34,8 +33,9 @@ pub fn signatures(text: &str) -> Result<Vec<Item>, String> {
         // A library's selectors keep the names of types.
         if first_word(container) != "library" || item.kind == Some(Kind::Event) {
             let contract = introduced(container).map_or("", |it| it.1);
-            item.signature =
-                item.signature.map(|it| types.write_out(&it, contract, 0).unwrap_or(it));
+            item.signature = item
+                .signature
+                .and_then(|it| types.write_out(&it, contract, 0).transpose().unwrap_or(Ok(it)));
         }
         items.push(item);
     }
@@ -169,8 +169,10 @@ struct Types<'a> {
     declared: BTreeMap<(&'a str, &'a str), String>,
     /// What each contract inherits directly.
     bases: BTreeMap<&'a str, Vec<&'a str>>,
-    /// The names that each contract uses as only a struct's can be.
-    structs: BTreeSet<(&'a str, &'a str)>,
+    /// The names that each contract uses as only a contract's can be.
+    created: BTreeSet<(&'a str, &'a str)>,
+    /// Without an import, a file that lacks a base was put together by hand, and means its own types.
+    has_imports: bool,
     bytes_left: usize,
 }
 
@@ -191,47 +193,78 @@ impl<'a> Types<'a> {
         });
         let heads = declarations.iter().filter_map(|it| introduced(&it.text));
         let bases = heads.filter(|it| CONTAINERS.contains(&it.0)).map(|it| (it.1, bases(it.2)));
-        let structs = declarations.iter().filter_map(|it| {
+        let created = declarations.iter().filter_map(|it| {
             let contract = introduced(&it.container)?.1;
-            Some(used_as_structs(&it.code).map(move |name| (contract, name)))
+            Some(created(&it.code).map(move |name| (contract, name)))
         });
         Self {
             declared: declared.collect(),
             bases: bases.collect(),
-            structs: structs.flatten().collect(),
+            created: created.flatten().collect(),
+            has_imports: declarations.iter().any(|it| first_word(&it.text) == "import"),
             bytes_left: MAX_WRITTEN_BYTES,
         }
     }
 
-    /// Where `contract` or one that it inherits declares `name`, and as what.
-    fn find(&self, contract: &str, name: &str) -> Option<(String, String)> {
-        let (mut pending, mut seen) = (vec![contract], BTreeSet::new());
+    /// `contract`, and all that it inherits.
+    fn family<'b>(&'b self, contract: &'b str) -> Vec<&'b str> {
+        let (mut pending, mut family, mut seen) = (vec![contract], Vec::new(), BTreeSet::new());
         while let Some(home) = pending.pop() {
-            if let Some(meaning) = self.declared.get(&(home, name)) {
-                return Some((home.to_owned(), meaning.clone()));
-            }
+            family.push(home);
             pending
                 .extend(self.bases.get(home).into_iter().flatten().filter(|it| seen.insert(**it)));
         }
-        None
+        family
     }
 
-    /// An imported name is left as it is, for the signature's parser to refuse.
-    fn write_out(&mut self, text: &str, contract: &str, depth: usize) -> Option<String> {
-        self.bytes_left = self.bytes_left.checked_sub(text.len()).filter(|_| depth < MAX_DEPTH)?;
+    /// Where `contract` or one that it inherits declares `name`, and as what.
+    fn find(&self, contract: &str, name: &str) -> Option<(String, String)> {
+        let meaning = |home: &str| Some((home.into(), self.declared.get(&(home, name))?.clone()));
+        self.family(contract).into_iter().find_map(meaning)
+    }
+
+    /// Takes a type of the file's own. In a contract, that of any base would be meant in its place.
+    fn refuse_if_shadowed(&self, contract: &str, name: &str) -> Result<(), String> {
+        let is_unseen = |it: &&str| !it.is_empty() && !self.bases.contains_key(it);
+        match self.family(contract).into_iter().find(is_unseen) {
+            Some(base) if self.has_imports && !self.created.contains(&(contract, name)) => {
+                Err(format!(
+                    "`{contract}` inherits `{base}`, which is not in the file and may have a `{name}` \
+                 of its own; add its source to the file, or `interface {base} {{}}` if it has none, \
+                 or give the compiler's JSON"
+                ))
+            }
+            Some(_) | None => Ok(()),
+        }
+    }
+
+    /// An imported name is left as it is, for the signature's parser to refuse. `None` if it grows
+    /// too large.
+    fn write_out(
+        &mut self,
+        text: &str,
+        contract: &str,
+        depth: usize,
+    ) -> Result<Option<String>, String> {
+        let left = self.bytes_left.checked_sub(text.len()).filter(|_| depth < MAX_DEPTH);
         let mut pieces = text.split_inclusive(['(', ',']);
-        let mut written = pieces.next()?.to_owned();
+        let (Some(left), Some(first)) = (left, pieces.next()) else { return Ok(None) };
+        self.bytes_left = left;
+        let mut written = first.to_owned();
         for piece in pieces.map(str::trim_start) {
             let (name, rest) = piece.split_at(piece.find(|c| !is_name(c) && c != '.').unwrap_or(0));
             let places =
                 name.split_once('.').map_or(vec![(contract, name), ("", name)], |it| vec![it]);
-            match places.iter().find_map(|(home, name)| self.find(home, name)) {
+            let found = places.iter().find_map(|(home, name)| self.find(home, name));
+            if found.as_ref().is_some_and(|(home, _)| home.is_empty()) {
+                self.refuse_if_shadowed(contract, name)?;
+            }
+            match found {
                 Some((home, tuple)) if tuple.starts_with('(') => {
-                    written += &self.write_out(&tuple, &home, depth + 1)?;
-                }
-                // An imported base's struct shadows the file's own type.
-                Some((home, _)) if home.is_empty() && self.structs.contains(&(contract, name)) => {
-                    written += name;
+                    let Some(tuple) = self.write_out(&tuple, &home, depth + 1)? else {
+                        return Ok(None);
+                    };
+                    written += &tuple;
                 }
                 Some((_, plain)) => written += &plain,
                 None => written += name,
@@ -239,20 +272,17 @@ impl<'a> Types<'a> {
             written += rest;
             written += if rest.ends_with(',') { " " } else { "" };
         }
-        Some(written)
+        Ok(Some(written))
     }
 }
 
-/// Those that have a data location, as in `Pool memory a`, or named members, as in `Pool({id: 1})`.
-fn used_as_structs(code: &str) -> impl Iterator<Item = &str> {
-    let (mut rest, mut before) = (code, "");
-    code.split_inclusive(|c| !is_name(c) && c != '.').filter_map(move |piece| {
-        let name = piece.trim_end_matches(|c| !is_name(c));
-        let after = &rest[name.len()..];
-        rest = &rest[piece.len()..];
-        let is_used = !name.is_empty() && std::mem::replace(&mut before, name) != "new";
-        let is_struct = || after.starts_with("({") || LOCATIONS.contains(&first_word(after));
-        (is_used && is_struct()).then_some(name)
+/// The names in `new Pool(...)` and `new Pool{salt: s}(...)`.
+fn created(code: &str) -> impl Iterator<Item = &str> {
+    code.match_indices("new").filter_map(|(at, word)| {
+        let rest = code[at + word.len()..].strip_prefix(char::is_whitespace)?.trim_start();
+        let name = first_word(rest);
+        let is_call = rest[name.len()..].trim_start().starts_with(['(', '{']);
+        (is_call && !code[..at].ends_with(is_name)).then_some(name)
     })
 }
 

@@ -229,44 +229,42 @@ async fn an_inherited_type_shadows_one_that_is_outside_any_contract() {
 }
 
 #[tokio::test]
-async fn a_name_that_is_used_as_a_struct_is_not_taken_for_a_contract() {
-    let with = |rest: &str| {
-        with_file(&format!(
+async fn a_type_that_an_unseen_base_could_shadow_is_refused_until_the_file_has_that_base() {
+    let file = |pool: &str, rest: &str| {
+        format!(
             "import {{IBase}} from 'base.sol';
-            contract Pool {{}}
-            contract Other is IOther {{ event Seen(Pool a); }}
-            contract Factory is IBase {{ event Made(Pool a); {rest} }}"
-        ))
+            {pool}
+            contract Other {{ event Seen(Pool a); }}
+            abstract contract Between is IBase {{ struct Held {{ Pool pool; }} struct Own {{ bool a; }} }}
+            contract Factory is Between {{
+                event Made(Pool a); event Kept(Held a); event Plain(Own a, address b); {rest}
+            }}"
+        )
     };
-    let is_address =
-        |it| format!("SELECT event_topic('token.{it}') = event_topic('{it}(address)')");
-    for rest in [
-        "function make(Pool calldata a) external;",
-        "function make() external { Pool storage a = pools[0]; emit Made(a); }",
-        "function make() external { emit Made(Pool({id: 1})); }",
+    let is = |name: &str, types: &str| {
+        format!("SELECT event_topic('token.{name}') = event_topic('{name}({types})')")
+    };
+    for (pool, ty) in [
+        ("contract Pool {}", "address"),
+        ("struct Pool { uint32 id; }", "(uint32)"),
+        ("enum Pool { A }", "uint8"),
+        ("type Pool is uint64;", "uint64"),
     ] {
-        let refusal = refusal(&with(rest), &is_address("Made")).await;
-        assert!(refusal.contains("write a struct as the tuple"), "{refusal}");
-        assert_eq!(rows(&with(rest), &is_address("Seen")).await, ["true"]);
+        let rest = "function f() { renew Pool(1); new Pool[](1); /* new Pool() */ Pool(a); }";
+        let session = with_file(&file(pool, rest));
+        assert_eq!(rows(&session, &is("Seen", ty)).await, ["true"]);
+        assert_eq!(rows(&session, &is("Plain", "(bool),address")).await, ["true"]);
+        for sql in [is("Made", ty), is("Kept", &format!("({ty})"))] {
+            let refusal = refusal(&session, &sql).await;
+            assert!(refusal.contains("inherits `IBase`, which is not in the file"), "{refusal}");
+            let added = refusal.split('`').find(|it| it.starts_with("interface")).unwrap();
+            assert_eq!(rows(&with_file(&(file(pool, rest) + added)), &sql).await, ["true"]);
+        }
+        let shadowed = file(pool, "") + "interface IBase { struct Pool { bytes4 id; } }";
+        assert_eq!(rows(&with_file(&shadowed), &is("Made", "(bytes4)")).await, ["true"]);
     }
-    for rest in [
-        "function make(Pool[] memory all, Pool memoryPool, Lib.Pool storage a, MyPool memory b) {}",
-        "function make() external { emit Made(new Pool({id: 1})); emit Made(Pool(a)); }",
-        "function make() external { /* Pool storage */ require(a, 'Pool storage is full'); }",
-    ] {
-        assert_eq!(rows(&with(rest), &is_address("Made")).await, ["true"], "{rest}");
+    for call in ["new Pool(1)", "new  Pool{salt: s}()"] {
+        let text = file("contract Pool {}", &format!("function make() {{ emit Made({call}); }}"));
+        assert_eq!(rows(&with_file(&text), &is("Made", "address")).await, ["true"], "{call}");
     }
-}
-
-/// `IBase` declares `struct Pool { uint32 id; }`. If it did not, this file would be the same.
-#[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_a_type_of_an_imported_base_shadows_a_contract_of_the_file() {
-    let session = with_file(
-        "import {IBase} from 'base.sol';
-        contract Pool {}
-        contract Factory is IBase { event Made(Pool a); }",
-    );
-    let same = "SELECT event_topic('token.Made') = event_topic('Made((uint32))')";
-    assert_eq!(rows(&session, same).await, ["true"], "known issue: it is taken for an address");
 }
