@@ -104,8 +104,7 @@ fn equal_nulls_are_found_without_their_patch() {
 }
 
 #[test]
-#[should_panic(expected = "WRONG --seed 1303005")]
-fn known_issue_a_limit_over_unnested_sorted_rows_keeps_the_same_in_each_use() {
+fn a_limit_over_unnested_sorted_rows_keeps_the_same_in_each_use() {
     let (right, report) = fuzz("--seed 1303005 --only 453 --by-commands 0");
-    assert!(right, "{report}");
+    assert!(right && report.contains("ran: 1 "), "{report}");
 }

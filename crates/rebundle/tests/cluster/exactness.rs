@@ -129,3 +129,32 @@ fn a_window_sees_the_rows_that_a_later_limit_leaves_out() {
         assert_eq!(cluster.numbers(&format!("t{at}")), [(0, n)], "{sql}");
     }
 }
+
+#[test]
+fn a_limit_that_is_read_twice_chooses_once() {
+    let cluster = with_column(UInt32Array::from(vec![7, 5, 3, 100, 1, 90, 2]));
+    let last = "(select block_number as id, v from odd order by id desc limit 4) c";
+    for (at, select) in [
+        "id as b, v from # cross join unnest([id, id]) with ordinality u(x, y)",
+        "id as b, unnest([v, id]) as v from #",
+        "block_number as b, unnest([v, block_number]) as v from (select * from odd order by 1 desc)",
+        "rank() over (order by v) as b, v from #",
+        "rank() over (order by v desc) as b, id as v from #",
+        "count(*) over (partition by v) as b, id as v from #",
+        "row_number() over () as b, v from #",
+        "row_number() over () as b, v from # cross join unnest([id, id]) u(x)",
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let function = format!(
+            "with w as (select {} limit 3) select block_number,
+                 (select sum(v::bigint) from w) - (select sum(v::bigint + b::bigint) - sum(b::bigint) from w) as n
+             from odd",
+            select.replace('#', last)
+        );
+        cluster.write("f.sql", &function);
+        cluster.ok(&format!("run f.sql --into t{at}"));
+        assert_eq!(cluster.rows(&format!("t{at}"), &["n"]), [["0"]; 7], "{select}");
+    }
+}

@@ -19,6 +19,8 @@ use datafusion::logical_expr::{
 };
 use itertools::Itertools;
 
+use super::subqueries::is_keyless;
+
 const PLACE: &str = "__place_";
 
 /// Whether its rows are sorted, or are written out in the query.
@@ -29,6 +31,8 @@ pub fn has_one_order(plan: &LogicalPlan) -> bool {
         TableScan(it) => {
             source_as_provider(&it.source).is_ok_and(|it| it.is::<GenerateSeriesTable>())
         }
+        // A window sorts by its keys, but only in a use that needs its value.
+        Window(it) if !is_keyless(&it.window_expr) => false,
         Filter(_) | Limit(_) | Projection(_) | SubqueryAlias(_) | Unnest(_) | Window(_) => {
             has_one_order(plan.inputs()[0])
         }

@@ -68,7 +68,7 @@ pub fn refuse_assumed_order<T>() -> Result<T> {
 }
 
 /// Whether a node with these expressions has no reason to sort or group its input.
-fn is_keyless(exprs: &[Expr]) -> bool {
+pub fn is_keyless(exprs: &[Expr]) -> bool {
     exprs.iter().all(|expr| match expr.clone().unalias() {
         Expr::AggregateFunction(call) => call.params.order_by.is_empty(),
         Expr::WindowFunction(call) => {

@@ -23,7 +23,7 @@ use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use datafusion::physical_plan::{ExecutionPlan, ExecutionPlanProperties};
 use futures::{StreamExt, TryStreamExt, stream};
-use rebundle_sql::any_node;
+use rebundle_sql::{any_node, has_one_order};
 
 use super::bounded::{Node, Operator, Rows};
 
@@ -65,19 +65,14 @@ pub struct Steady;
 impl Steady {
     /// Gives a limit a sort to read from. In a physical plan, any operator may have taken a limit in.
     pub fn limit(mut node: LogicalPlan) -> Result<LogicalPlan> {
-        fn is_sorted(node: &LogicalPlan) -> bool {
-            use LogicalPlan::{Filter, Limit, Projection, SubqueryAlias};
-            matches!(node, LogicalPlan::Sort(_) | Limit(_))
-                || matches!(node, Projection(_) | SubqueryAlias(_) | Filter(_))
-                    && is_sorted(node.inputs()[0])
-        }
         let by_all = |input: &LogicalPlan| {
             Vec::from_iter(input.schema().iter().map(|it| Expr::from(it).sort(true, false)))
         };
         match &mut node {
             LogicalPlan::TableScan(scan) => scan.fetch = None,
             LogicalPlan::Sort(sort) => sort.expr.extend(by_all(&sort.input)),
-            LogicalPlan::Limit(it) if !is_sorted(&it.input) => {
+            // Each use of a `WITH` has only its own columns left, so a sort by those would part them.
+            LogicalPlan::Limit(it) if !has_one_order(&it.input) => {
                 // Only the limit may end it, and then no sort would.
                 if any_node(&it.input, |it| matches!(it, LogicalPlan::RecursiveQuery(_))) {
                     return plan_err!(
