@@ -1,5 +1,7 @@
 # Bytes and digits with two readings
 
+What this says of text is replaced by [digits-in-text.md](digits-in-text.md).
+
 ## The problem
 
 32 bytes can be a hash, an unsigned number or a signed one, and 64 digits can be decimal or hex. Two guesses decided. A word counted as

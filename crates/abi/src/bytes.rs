@@ -171,7 +171,7 @@ fn parse_each<'a>(
     let (mut bytes, mut end) = (vec![0; size], 0);
     let (mut offsets, mut valid) = (vec![0], NullBufferBuilder::new(texts.len()));
     offsets.extend(texts.map(|text| {
-        let length = text.and_then(|text| {
+        let length = text.map(trimmed).and_then(|text| {
             let digits = match after_prefix(text) {
                 // A node's quantity, which no decoding takes.
                 Some(odd) if odd.len() % 2 == 1 && invalid.is_none() => &format!("0{odd}"),
@@ -233,9 +233,20 @@ pub fn has_leaf(ty: &DataType, test: fn(&DataType) -> bool) -> bool {
     }
 }
 
-/// What follows `0x`, if `text` starts so.
+/// What follows `0x`, or the `\x` that PostgreSQL writes, if `text` starts so.
+#[inline]
 pub fn after_prefix(text: &str) -> Option<&str> {
-    text.strip_prefix("0x").or_else(|| text.strip_prefix("0X"))
+    matches!(text.as_bytes(), [b'0', b'x' | b'X', ..] | [b'\\', b'x', ..]).then(|| &text[2..])
+}
+
+/// Without the spaces around it, as CSVs have them. Hex seldom has any, so that is found out first.
+#[inline]
+pub fn trimmed(text: &str) -> &str {
+    match text.as_bytes() {
+        [first, .., last] if first.is_ascii_graphic() && last.is_ascii_graphic() => text,
+        _ => text
+            .trim_matches(|it: char| it.is_whitespace() || matches!(it, '\u{200b}' | '\u{feff}')),
+    }
 }
 
 /// Item `index` of each list, or null where the list is shorter.

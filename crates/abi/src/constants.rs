@@ -61,12 +61,14 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
     Ok(tokens)
 }
 
-/// A whole number of over 64 bits would be read as a double. Where it is compared or made a word,
-/// this casts it from its digits.
+/// A whole number of over 64 bits would be read as a double. Where it is compared, made a word or
+/// part of a remainder, this casts it from its digits.
 pub fn keep_wide_numbers(expr: &mut Expr) -> ControlFlow<()> {
-    use BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
+    use BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, Modulo, NotEq};
     let operands: Vec<&mut Expr> = match expr {
-        Expr::BinaryOp { left, op: Eq | NotEq | Lt | LtEq | Gt | GtEq, right } => vec![left, right],
+        Expr::BinaryOp { left, op: Eq | NotEq | Lt | LtEq | Gt | GtEq | Modulo, right } => {
+            vec![left, right]
+        }
         Expr::Between { low, high, .. } => vec![low, high],
         Expr::Cast { expr: number, kind, data_type, .. }
             if word_cast(kind, data_type).is_some() =>

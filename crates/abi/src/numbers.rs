@@ -78,6 +78,11 @@ impl Convert {
         (self.target == Target::Text).then(dense)
     }
 
+    /// The same reading of its argument, for another result.
+    pub fn to(&self, target: Target) -> ScalarUDF {
+        conversion_from(self.form.clone(), self.signed, target)
+    }
+
     /// Whether it reads text as a decoding does.
     pub fn reads_words(&self) -> bool {
         self.form == Form::Width(WORD)

@@ -144,7 +144,10 @@ impl ExprPlanner for WordPlanner {
             _ => return Ok(PlannerResult::Original(raw)),
         };
         let mut operands = [&mut raw.left, &mut raw.right];
-        if !operands.iter().any(|it| types.is_bytes(it)) || types.words_as_doubles(&mut operands) {
+        // A remainder is made of just the digits that a double would drop.
+        if !operands.iter().any(|it| types.is_bytes(it))
+            || operator != Operator::Modulo && types.words_as_doubles(&mut operands)
+        {
             return Ok(PlannerResult::Original(raw));
         }
         let operation = Pending::Operation(Operation::Binary(operator));

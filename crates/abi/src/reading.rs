@@ -61,7 +61,7 @@ impl Reader<'_> {
         if !is_text(column.data_type()) {
             return self.integers(column);
         }
-        let parse = |text: &str| match after_prefix(text) {
+        let parse = |text: &str| match after_prefix(text.trim()) {
             Some(digits) => Ok(self.hex(digits)),
             None if let Some(digits) = self.form.hex_number(text)? => Ok(self.hex(digits)),
             None if Integer::floor(text).is_none() => Ok(self.hex(text)),
@@ -227,7 +227,7 @@ pub fn is_plain_decimal(text: &str) -> bool {
 }
 
 /// Numbers as the text of their values.
-fn texts(column: &dyn Array) -> Result<StringViewArray> {
+pub fn texts(column: &dyn Array) -> Result<StringViewArray> {
     if !column.data_type().is_floating() {
         return Ok(cast(column, &DataType::Utf8View)?.as_string_view().clone());
     }
@@ -237,7 +237,7 @@ fn texts(column: &dyn Array) -> Result<StringViewArray> {
 
 /// A large double counts by its bits, so `power(2, 96)` is exact. No double is 10^30, so one that is
 /// a rounder number in decimal than in binary counts by those digits.
-fn double_text(value: f64) -> String {
+pub fn double_text(value: f64) -> String {
     let shortest = value.to_string();
     let digits = shortest.trim_matches(['-', '0']).len() as u32;
     let bits =

@@ -18,6 +18,7 @@ use datafusion::optimizer::{AnalyzerRule, OptimizerConfig, OptimizerRule};
 
 use crate::arithmetic::Arithmetic;
 use crate::decode::{Bound, Decode, Output, holder};
+use crate::near_ties::UnlessClose;
 use crate::numbers::Convert;
 use crate::types::Type;
 
@@ -180,6 +181,7 @@ fn lifted(below: &Projection, node: &LogicalPlan) -> Result<Option<Projection>> 
 pub fn can_overflow(expr: &Expr) -> bool {
     let calculates = |expr: &Expr| {
         Ok(call_of::<Arithmetic>(expr).is_some_and(|it| it.0.may_fail())
+            || call_of::<UnlessClose>(expr).is_some()
             || call_of::<Convert>(expr).is_some_and(|it| it.0.may_fail()))
     };
     expr.exists(calculates).expect("the search cannot fail")

@@ -1,7 +1,8 @@
 //! One spelling for each address and hash, so that a comparison finds it however it was written.
 //!
 //! An address is the same in a word as alone. Hex text is the same in any case, and an address or a
-//! hash is the same without its `0x` or its leading zeros. Any other value is its own only spelling.
+//! hash is the same without its `0x` or its leading zeros. Spaces around it do not count. Any other
+//! value is its own only spelling.
 
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -19,7 +20,7 @@ use datafusion::logical_expr::{
 };
 use rebundle_kernels::hex::are_lower;
 
-use crate::bytes::{ByteColumn, after_prefix, in_layout, is_hex, list_item};
+use crate::bytes::{ByteColumn, after_prefix, in_layout, is_hex, list_item, trimmed};
 use crate::decode::any_arguments;
 use crate::types::{ADDRESS, WORD};
 
@@ -72,6 +73,7 @@ pub fn unpadded(word: &[u8]) -> Option<&[u8]> {
 
 /// Its digits, if `text` is hex with `0x`, or an address or a hash without.
 pub fn hex_digits(text: &str) -> Option<&str> {
+    let text = trimmed(text);
     let bare = || [2 * ADDRESS, 2 * WORD].contains(&text.len()).then_some(text);
     after_prefix(text).or_else(bare).filter(|digits| is_hex(digits))
 }
@@ -88,7 +90,7 @@ fn canonical_text(text: &str) -> Cow<'_, str> {
     let mut widths = [2 * ADDRESS, 2 * WORD].into_iter().filter(|_| is_number);
     let width = widths.find(|width| *width >= number.len()).unwrap_or(number.len());
     let is_lower = || text.starts_with("0x") && !text.bytes().any(|it| it.is_ascii_uppercase());
-    if width == digits.len() && is_lower() {
+    if width == digits.len() && text.len() == 2 + width && is_lower() {
         return text.into();
     }
     format!("0x{number:0>width$}").to_ascii_lowercase().into()

@@ -5,6 +5,7 @@ use datafusion::error::Result;
 use datafusion::functions_nested::expr_fn::make_array;
 use datafusion::logical_expr::Expr;
 
+use super::doubles::{compare_with_decimals, is_wide_decimal};
 use super::hex_text;
 use super::kind::{Convention, Kind};
 use super::operand::{Operand, binary};
@@ -87,16 +88,12 @@ fn align(operands: &mut [Operand], test: Test) -> Result<()> {
     // DataFusion would cast the text to the number's type, which an amount soon outgrows.
     let has_key = |it: &Operand| is_whole(&it.ty) || it.ty == DataType::Float64;
     if operands.iter().any(is_variable_text) && operands.iter().any(has_key) {
-        for operand in operands {
-            // A long constant counts by all of its digits.
-            if let Expr::Cast(cast) = &*operand.expr
-                && operand.ty == DataType::Float64
-                && constant_text(&cast.expr).is_some()
-            {
-                (*operand.expr, operand.kind) = ((*cast.expr).clone(), Kind::DecimalText);
-            }
-            operand.make_sort_key(false);
-        }
+        operands.iter_mut().for_each(|it| it.make_sort_key(false));
+    } else if operands.iter().any(|it| is_wide_decimal(&it.ty))
+        && operands.iter().any(|it| it.ty.is_floating())
+        && !operands.iter().any(|it| is_text(&it.ty))
+    {
+        compare_with_decimals(operands);
     } else if operands.iter().any(|it| it.ty.is_numeric()) {
         operands
             .iter_mut()
@@ -170,7 +167,9 @@ fn compare_numbers(operands: &mut [Operand], test: Test) -> Result<()> {
             if operand.kind.width().is_some_and(|width| width != WORD) {
                 let cause =
                     format!("`{}` is compared with a number, but is no word", operand.shown());
-                return refusal(cause, "a word has 32 bytes; `to_uint256(x)` reads fewer");
+                let hint = "a word has 32 bytes; `to_int256(x)` reads fewer with a sign, and \
+                            `to_uint256(x)` without";
+                return refusal(cause, hint);
             }
             if !plain || operand.kind == Kind::Mixed {
                 return operand.not_a_number();

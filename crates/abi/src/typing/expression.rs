@@ -16,10 +16,11 @@ use super::kind::Kind;
 use super::operand::{Operand, binary, shown};
 use super::order_guard::guard;
 use super::scope::{Scope, constant_bytes, constant_text};
-use super::{hex_text, project, text};
+use super::{doubles, hex_text, project, text};
 use crate::Leaves;
 use crate::arithmetic::{Arithmetic, Operation};
 use crate::bytes::{after_prefix, has_leaf, is_bytes, is_hex, is_text, list_item};
+use crate::integer::{is_whole, type_name};
 use crate::mixed::HEX_HINT;
 use crate::numbers::{Convert, Target, conversion, conversion_from};
 use crate::planner::{FINDING, PICKING, Pending, UNIFYING, Untyped};
@@ -50,10 +51,14 @@ pub fn resolve(expr: &mut Expr, scope: &Scope) -> Result<()> {
             }
         }
         Expr::BinaryExpr(it) if let Some(test) = test(it.op) => {
-            compare(&mut operands([&mut *it.left, &mut it.right], scope), test)?;
+            compare_in_row(operands([&mut *it.left, &mut it.right], scope), test)?;
         }
+        Expr::BinaryExpr(_) => doubles::round_last(expr, scope),
         Expr::Between(it) => {
-            compare(&mut operands([&mut *it.expr, &mut it.low, &mut it.high], scope), Test::Order)?;
+            compare_in_row(
+                operands([&mut *it.expr, &mut it.low, &mut it.high], scope),
+                Test::Order,
+            )?;
         }
         Expr::InSubquery(InSubquery { expr: value, subquery, .. }) => {
             compare_with_rows(value, subquery, Test::Equality, scope)?;
@@ -111,6 +116,7 @@ pub fn resolve(expr: &mut Expr, scope: &Scope) -> Result<()> {
             if let Some(replacement) = function(call, scope)? {
                 *expr = replacement;
             }
+            doubles::round_last(expr, scope);
         }
         _ => {}
     }
@@ -141,6 +147,14 @@ pub fn test(operator: Operator) -> Option<Test> {
 
 fn operands<'a>(exprs: impl IntoIterator<Item = &'a mut Expr>, scope: &Scope) -> Vec<Operand<'a>> {
     exprs.into_iter().map(|expr| Operand::new(expr, scope)).collect()
+}
+
+fn compare_in_row(mut operands: Vec<Operand>, test: Test) -> Result<()> {
+    // The sides of an equality must stay apart, for a join to be made of it.
+    if test == Test::Order {
+        doubles::watch_for_ties(&mut operands);
+    }
+    compare(&mut operands, test)
 }
 
 pub fn sort(keys: &mut [SortExpr], scope: &Scope) -> Result<()> {
@@ -215,15 +229,17 @@ fn unify(operands: &mut [Operand]) -> Result<()> {
 
 fn cast(value: &mut Expr, to: &DataType, scope: &Scope) -> Result<()> {
     let from = scope.data_type(value);
+    if from == DataType::Float64 && is_whole(to) {
+        doubles::before_whole_cast(value, to, scope);
+        return Ok(());
+    }
     if is_text(&from) && list_item(to).is_some() {
         let cause = format!("not supported: a cast of the text `{}` to a list", shown(value));
         return refusal(cause, "split it, as in `string_to_array(translate(x, '[]\" ', ''), ',')`");
     }
     if has_leaf(&from, is_text) && has_leaf(to, is_bytes) && !has_leaf(&from, is_bytes) {
-        let is_plain_text = constant_text(value).is_some_and(|text| {
-            text.is_empty()
-                || !(after_prefix(text).is_some() || text.starts_with("\\x") || is_hex(text))
-        });
+        let is_plain_text = constant_text(value)
+            .is_some_and(|text| text.is_empty() || !(after_prefix(text).is_some() || is_hex(text)));
         let cause = format!("a cast of `{}` gives the bytes of its characters", shown(value));
         let hint = format!("{HEX_HINT}; `unhex(encode(x, 'hex'))` gives the bytes of UTF-8");
         return if is_plain_text { Ok(()) } else { refusal(cause, hint) };
@@ -329,7 +345,8 @@ fn function(call: &mut ScalarFunction, scope: &Scope) -> Result<Option<Expr>> {
     if let Some(read) = function.inner().downcast_ref::<Arithmetic>()
         && let [value] = &mut call.args[..]
     {
-        let value = Operand::new(value, scope);
+        let mut value = Operand::new(value, scope);
+        value.unround();
         let from = value.kind.sign().filter(|_| is_bytes(&value.ty)).unwrap_or(read.signed);
         let read = Arithmetic::new(Operation::Read, [from; 2], read.signed);
         call.func = Arc::new(read.with_form(value.kind.form()).into());
@@ -352,7 +369,8 @@ fn function(call: &mut ScalarFunction, scope: &Scope) -> Result<Option<Expr>> {
                     function.name(),
                     shown(word)
                 );
-                return refusal(cause, "put it in `to_uint256(...)`, which reads fewer");
+                let read = type_name(convert.signed);
+                return refusal(cause, format!("put it in `to_{read}(...)`, which reads fewer"));
             }
             kind => {
                 call.func = Arc::new(conversion_from(kind.form(), convert.signed, convert.target))
@@ -457,20 +475,28 @@ fn bind(pending: Pending, arguments: &mut [Expr], scope: &Scope) -> Result<Optio
         Pending::Operation(operation) => Some(operation),
         Pending::Double => None,
     };
-    let operands = operands(&mut *arguments, scope);
+    let mut operands = operands(&mut *arguments, scope);
     let mut words = operands.iter().filter(|it| is_bytes(&it.ty));
     let unknown = words.clone().find(|it| !it.is_number());
     let (Some(signed), None) = (common_sign(&operands), unknown) else {
         return unknown.or(words.next()).unwrap_or(&operands[0]).not_a_number();
     };
-    operands.iter().try_for_each(Operand::check_whole)?;
+    for operand in &mut operands {
+        let constant = operand.computed.as_ref().and_then(|it| it.formula.constant());
+        match operand.ty.is_floating() && constant.is_none_or(|it| it.is_whole()) {
+            true => operand.unround(),
+            false => operand.check_whole()?,
+        }
+    }
     let sign = |it: &Operand| it.kind.sign().unwrap_or(signed && it.kind == Kind::Fixed(WORD));
     let signs = [0, operands.len() - 1].map(|at| sign(&operands[at]));
     let function = match operation {
         None => conversion(signed, Target::Double),
         Some(Operation::Negate) => Arithmetic::new(Operation::Negate, signs, true).into(),
         Some(Operation::Abs) => Arithmetic::new(Operation::Abs, signs, false).into(),
-        Some(operation) => Arithmetic::new(operation, signs, signed).into(),
+        Some(operation) => {
+            Arithmetic::new(operation, signs, signed).with_form(Form::Decimal).into()
+        }
     };
     Ok(Some(function.call(arguments.to_vec())))
 }

@@ -53,6 +53,8 @@ pub enum Kind {
     BareHex,
     /// Text of imports, which these commands would make decimal text.
     Undeclared(BTreeSet<String>),
+    /// A double that the query has computed, which may lack digits of the number that was meant.
+    Rounded,
     /// Also a map, whose fields are `key` and `value`.
     Struct(Vec<(String, Kind)>),
 }
@@ -187,6 +189,7 @@ impl Kind {
         match (self, other) {
             (Null, kind) | (kind, Null) => kind,
             (a, b) if a == b => a,
+            (Rounded, _) | (_, Rounded) => Rounded,
             (BareHex, _) | (_, BareHex) => BareHex,
             (CutText { .. }, CutText { .. }) => CutText { of_hex: true },
             (a, b) if a.is_hex() || b.is_hex() => Prefixed,

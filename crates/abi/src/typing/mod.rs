@@ -4,6 +4,7 @@
 //! Where a type cannot be told, such an expression is refused. No node's names or types change.
 
 mod comparison;
+mod doubles;
 mod expression;
 mod hex_text;
 mod kind;
@@ -289,6 +290,7 @@ fn project(
             kind: kind.clone(),
             ty: field.data_type().clone(),
             odd: false,
+            computed: None,
         })?;
         if !matches!(expr, Expr::Column(_)) {
             (expr, changed) = (expr.alias_qualified(table.cloned(), field.name()), true);
@@ -339,7 +341,7 @@ fn unite(union: &mut Union, inputs: &[Relation]) -> Result<Vec<Kind>> {
 fn lasting(first: &Kind) -> Kind {
     match first {
         Kind::Number { .. } | Kind::Mixed | Kind::Struct(_) | Kind::Untyped { .. } => first.clone(),
-        Kind::BareHex => first.clone(),
+        Kind::BareHex | Kind::Rounded => first.clone(),
         _ if first.is_hex() => Kind::Prefixed,
         _ => Kind::Unknown,
     }

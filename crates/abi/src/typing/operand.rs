@@ -5,11 +5,13 @@ use datafusion::common::ScalarValue;
 use datafusion::error::Result;
 use datafusion::logical_expr::{Expr, lit};
 
+use super::doubles::Computed;
 use super::kind::{Convention, Kind};
 use super::scope::{Scope, constant_bytes, constant_text};
 use crate::arithmetic::{Arithmetic, Operation};
 use crate::bytes::{describe, is_bytes};
 use crate::integer::{Integer, is_whole, type_name};
+use crate::near_ties::unless_close;
 use crate::planner::{Pending, Untyped};
 use crate::reading::{Form, Reader};
 use crate::rewrite::call_of;
@@ -25,6 +27,8 @@ pub struct Operand<'a> {
     pub ty: DataType,
     /// Whether it was written with an odd number of hex digits.
     pub odd: bool,
+    /// If it is a double.
+    pub computed: Option<Computed>,
 }
 
 impl<'a> Operand<'a> {
@@ -35,7 +39,9 @@ impl<'a> Operand<'a> {
             odd = *pending == Pending::OddHex;
             *expr = inner.clone();
         }
-        Self { kind: scope.kind(expr), ty: scope.data_type(expr), odd, expr }
+        let ty = scope.data_type(expr);
+        let computed = ty.is_floating().then(|| Computed::of(expr, scope)).flatten();
+        Self { kind: scope.kind(expr), ty, odd, computed, expr }
     }
 
     pub fn shown(&self) -> String {
@@ -50,13 +56,17 @@ impl<'a> Operand<'a> {
     }
 
     pub fn set_bytes(&mut self, bytes: &[u8]) {
-        (*self.expr, self.kind, self.odd) = (binary(bytes), Kind::Fixed(bytes.len()), false);
+        (*self.expr, self.kind) = (binary(bytes), Kind::Fixed(bytes.len()));
+        (self.odd, self.computed) = (false, None);
     }
 
     /// Its value, if it is a constant whole number. Only a full word of hex can have a sign.
     pub fn constant(&self, signed: bool) -> Option<Integer> {
         match constant_bytes(self.expr) {
             Some(bytes) => Integer::from_bytes(bytes, signed && bytes.len() == WORD),
+            None if let Some(computed) = &self.computed => {
+                Integer::parse(&computed.formula.constant()?.to_string())
+            }
             None => constant_number(self.expr),
         }
     }
@@ -104,11 +114,31 @@ impl<'a> Operand<'a> {
         }
     }
 
+    /// If it is a double, makes it the text of its exact value, or fail if that may have been lost.
+    pub fn unround(&mut self) {
+        if let Some(computed) = self.computed.take() {
+            self.wrap(|it| computed.digits(it));
+            self.kind = Kind::DecimalText;
+        } else if self.kind == Kind::Rounded {
+            self.wrap(|it| unless_close(it, Vec::new()));
+            self.kind = Kind::Unknown;
+        }
+    }
+
     pub fn make_sort_key(&mut self, signed: bool) {
+        self.unround();
+        *self.expr = self.key(signed);
+    }
+
+    /// Takes no double, and no constant word.
+    pub fn sort_key(&self) -> Expr {
+        self.key(false)
+    }
+
+    fn key(&self, signed: bool) -> Expr {
         let signed = self.kind.sign().unwrap_or(signed && self.kind == Kind::Fixed(WORD));
-        let key =
-            Arithmetic::new(Operation::SortKey, [signed; 2], signed).with_form(self.kind.form());
-        self.wrap(|it| key.call(vec![it]));
+        let key = Arithmetic::new(Operation::SortKey, [signed; 2], signed);
+        key.with_form(self.kind.form()).call(vec![self.expr.clone()])
     }
 
     /// If it is bytes of no known width, makes a word of each value that is a shorter number.
@@ -151,18 +181,13 @@ pub fn shown(expr: &Expr) -> String {
     }
 }
 
-/// A double stands for the digits that were written.
+/// Takes no double.
 fn constant_number(expr: &Expr) -> Option<Integer> {
     match expr {
-        Expr::Literal(value, _)
-            if value.data_type().is_integer() || value.data_type().is_floating() =>
-        {
+        Expr::Literal(value, _) if value.data_type().is_integer() => {
             Integer::parse(&value.to_string())
         }
-        Expr::Cast(cast)
-            if cast.field.data_type().is_decimal()
-                || *cast.field.data_type() == DataType::Float64 =>
-        {
+        Expr::Cast(cast) if cast.field.data_type().is_decimal() => {
             Integer::parse(constant_text(&cast.expr)?)
         }
         Expr::Negative(operand) => constant_number(operand).map(Integer::negated),

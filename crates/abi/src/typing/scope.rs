@@ -8,7 +8,7 @@ use datafusion::logical_expr::{Expr, ExprSchemable, Operator, Subquery};
 
 use super::kind::{Convention, Kind};
 use super::order_guard::OrderGuard;
-use super::text;
+use super::{doubles, text};
 use crate::arithmetic::{Arithmetic, Operation};
 use crate::bytes::{is_bytes, is_text};
 use crate::decode::Decode;
@@ -35,6 +35,15 @@ const PASSING: [&str; 14] = [
     "nth_value",
     "nullif",
 ];
+
+pub fn passes_on(function: &str) -> bool {
+    PASSING.contains(&function) || function.starts_with("array_")
+}
+
+/// Whether it gives a part of a struct or a map.
+fn takes_apart(expr: &Expr) -> bool {
+    matches!(expr, Expr::ScalarFunction(it) if it.name() == "get_field" || it.name().starts_with("map_"))
+}
 
 /// A plan's columns.
 #[derive(Clone)]
@@ -94,6 +103,10 @@ impl Scope<'_> {
             Expr::Literal(..) if let Some(bytes) = constant_bytes(expr) => Kind::Fixed(bytes.len()),
             Expr::Literal(..) if constant_text(expr).is_some_and(is_decimal_constant) => {
                 Kind::DecimalText
+            }
+            Expr::Literal(..) => Kind::Unknown,
+            _ if !takes_apart(expr) && base_type(&self.data_type(expr)).is_floating() => {
+                doubles::kind(expr, self)
             }
             Expr::Cast(cast) => self.cast(&cast.expr, cast.field.data_type()),
             Expr::TryCast(cast) => self.cast(&cast.expr, cast.field.data_type()),
@@ -204,9 +217,7 @@ impl Scope<'_> {
             ("keccak256" | "event_topic", _) => Kind::Named(Convention::Hash),
             ("unhex" | "decode", _) => Kind::untyped(true),
             ("call_selector", _) => Kind::Fixed(4),
-            (name, arguments) if PASSING.contains(&name) || name.starts_with("array_") => {
-                self.passed(name, arguments)
-            }
+            (name, arguments) if passes_on(name) => self.passed(name, arguments),
             (name, arguments) => {
                 text::of_call(expr, name, arguments, self).unwrap_or(Kind::Unknown)
             }
@@ -227,9 +238,7 @@ impl Scope<'_> {
             _ if name.starts_with("array_has") || name.starts_with("array_position") => {
                 Kind::Unknown
             }
-            _ if PASSING.contains(&name) || name.starts_with("array_") => {
-                kinds(&mut arguments.iter().filter(is_value))
-            }
+            _ if passes_on(name) => kinds(&mut arguments.iter().filter(is_value)),
             _ => Kind::Unknown,
         }
     }

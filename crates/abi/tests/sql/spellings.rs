@@ -480,3 +480,40 @@ async fn a_piece_of_hex_is_not_cast_as_decimal() {
     ])
     .await;
 }
+
+#[tokio::test]
+async fn an_address_may_have_spaces_around_it_or_the_prefix_of_postgresql() {
+    for spelt in ["' ' || low", "mixed || chr(9)", "bare || chr(160)", r"'\x' || bare"] {
+        let spelt = format!("({spelt})");
+        expect_true(&[
+            &format!("to_address({spelt}) = short AND unhex({spelt}) = short"),
+            &format!("{spelt} = low AND {spelt} = '$mixed' AND {spelt} IN (long, label)"),
+            &format!("array_has([{spelt}], low)"),
+            &format!(
+                "(SELECT count(*) FROM t a JOIN (SELECT {spelt} AS low FROM t) b USING (low)) = 1"
+            ),
+        ])
+        .await;
+    }
+    expect_true(&[
+        r"to_uint256('\x' || substr(amount, 3)) = 1000 AND uint256_to_double(' ' || amount) = 1000",
+        "label <> label || ' '",
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn the_hint_for_short_bytes_keeps_their_sign() {
+    let (session, half) = (table().await, "substr(ones, 1, 16)");
+    for (value, hint) in [
+        ("int256_to_decimal(#)", "put it in `to_int256"),
+        ("int256_to_text(#)", "put it in `to_int256"),
+        ("uint256_to_double(#)", "put it in `to_uint256"),
+        ("# < to_int256(n)", "`to_int256(x)` reads fewer with a sign"),
+    ] {
+        let sql = format!("SELECT {} FROM t", value.replace('#', half));
+        let refusal = refusal(&session, &sql).await;
+        assert!(refusal.contains(hint), "{refusal}");
+    }
+    expect(&[(&format!("int256_to_decimal(to_int256({half}))"), "-1")]).await;
+}

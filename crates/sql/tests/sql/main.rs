@@ -21,3 +21,4 @@ mod spill;
 mod subqueries;
 mod time_formats;
 mod using;
+mod wide_doubles;

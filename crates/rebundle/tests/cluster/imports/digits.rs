@@ -24,7 +24,7 @@ fn a_declared_column_is_decimal_until_that_is_undone() {
     let amounts = format!("n\n12\n-3\n-\n-\n{:0<64}\n", 8);
     cluster.ok("import t amounts");
     cluster.write("f.sql", "select block_number, x, to_int256(x) as amount from t");
-    let refusal = cluster.run("run f.sql --into copy").exits(2).says(UNCLEAR);
+    let refusal = cluster.run("run f.sql --into copy").exits(1).says(UNCLEAR);
     let refusal = refusal.says("`'0x' || x`").says("`'+' || x`");
     let signed = query("coalesce(to_int256('+' || x)::text, '-')", "t");
     assert_eq!(cluster.run(&signed).stdout, amounts);
