@@ -1,5 +1,7 @@
 # A join by any latest value lost keys while a source lagged
 
+Since 0.8.0, [a proof](../proof-under-lag.md) has replaced picks.
+
 - **Found by:** Independent reviews of the guard of moved rows.
 - **How it showed:** A join to a table of latest rows by a hash, a serial number, a period or `>=` lost the keys whose row had moved beyond the lagging source's end, and the refresh exited 0. So did any join whose only bundled source lagged.
 - **Cause:** Only the reader's text was judged, and it cannot tell a group's key from its `max`. Two such rules failed: any function of a time refused joins to daily averages, and only an equal block let these through.

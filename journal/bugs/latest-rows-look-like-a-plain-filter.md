@@ -1,5 +1,7 @@
 # Some ways to ask for a latest row looked like a plain filter
 
+Since 0.8.0, [a proof](../proof-under-lag.md) has replaced picks.
+
 - **Found by:** An independent review of [the rule of picks](join-by-a-latest-value-loses-keys.md).
 - **How it showed:** While a source lagged, a join lost keys and its refresh exited 0, if it asked `block_number > last - 1`, tested a stored rank or `lead` with `OR`, `IN` or `>`, or read it through a table with blocks that renamed it.
 - **Cause:** Any arithmetic hid a bound, only some tests of a constant counted, and no record said where the values of a bundled source went.

@@ -1,5 +1,7 @@
 # Other moving rows fell out of a join
 
+Since 0.8.0, [a proof](../proof-under-lag.md) has replaced picks.
+
 - **Found by:** Independent tests of refresh and of upgrades.
 - **How it showed:** A join lost keys, and the refresh exited 0, if its latest rows came from a stored rank or `lead`, a `NOT EXISTS` or a `LIMIT`; if rows moved before another source's start, or into its gap; and if a table of 0.6.0 had an update.
 - **Cause:** Only totals that were read whole had their picks followed, and only beyond the sources' end. A replay took its picks from its origins, which may have recorded none.

@@ -1,5 +1,7 @@
 # The rule of picks was too sure both ways
 
+Since 0.8.0, [a proof](../proof-under-lag.md) has replaced picks.
+
 - **Found by:** An independent review of that fix.
 - **How it showed:** A join by an equal block lost keys again if its total used an array, a count as a rank, or a distance. And a fix could not reach a join through a table of pools to one of tokens, while a source lagged.
 - **Cause:** What the plan did not recognise counted as safe, and any equality to a total as a pick.

@@ -1,5 +1,7 @@
 # Plain filters waited for a lagging source
 
+Since 0.8.0, [a proof](../proof-under-lag.md) has replaced picks.
+
 - **Found by:** Independent reviews of [the rule of picks](join-by-a-latest-value-loses-keys.md).
 - **How it showed:** A fix could not reach a join with `until - block_number <= 25`. A Python function is still blocked if its `SOURCE` has a rolling window. A join to a `min` is still blocked if a shorter list drops rows.
 - **Cause:** A `lead` counted as a rank, and the copy of a condition below a join as an equality of its columns. Nothing was recorded of a `SOURCE`.

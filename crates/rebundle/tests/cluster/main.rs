@@ -9,6 +9,7 @@ mod checks;
 mod clickhouse;
 mod commands;
 mod commits;
+mod comparisons;
 mod copies;
 mod diff;
 mod dry_runs;

@@ -149,7 +149,7 @@ impl Scheduler {
         // An earlier release let it commit, so it must stay resumable or its table is left half rewritten.
         let has_committed = run.sealed > 0 || run.committed().next().is_some();
         let state = match (has_committed, skips_gaps) {
-            (true, _) => format!("Then `rebundle resume {id}` goes on with this run"),
+            (true, _) => format!("`rebundle resume {id}` does that"),
             (false, true) => "The run has changed nothing".into(),
             (false, false) => {
                 "The run has changed nothing; `--skip-gaps` would write its other bundles".into()

@@ -1,0 +1,36 @@
+# A proof in place of picks
+
+## The problem
+
+While a source lags, a key's latest row can move to blocks that its table will not have. 0.7.0 looked for the forms of "the latest row" (*picks*, in 1,350 lines), and let
+all else pass. Six forms lost keys with exit code 0. `drift.rs` had the opposite logic, but took every stored column as fixed.
+
+## The choice
+
+No block may lose rows, unless the plans prove that later blocks remove none. A plan yields claims with premises: this table's rows stay, that column stays, these blocks
+gain no rows, or nothing changes at all. Whatever the walk does not understand gets the last. The catalog checks the premises at the open, and stores the result with the
+run's provenance, so no history is walked later. Old records need no migration: without a whole table behind them all is fixed, and otherwise nothing is known.
+
+The other option was to send each table's fixed columns to the planner. They would have had to travel with every pin, through checks, stages and replays. Premises also
+name the tables that are to blame, which is all that `unwritten` needed of picks.
+
+## Where the first design was wrong
+
+These were found by reading it against the old tests, before any ran.
+
+- **Any import behind a whole table** would let prices that are ahead block a table of latest rows at every refresh. Only the imports behind a failed premise count.
+- **Bundles are too coarse.** A total of a table that ends with the lagging source still names the import's last bundle. So each run records where its whole tables ended.
+- **Later blocks are not all.** A backfill moves a first sighting to before another source's start. New files before the target's end need a proof against any block.
+  Sources often begin apart, so there nothing but new files counts.
+- **A fix of a table between** moves rows though no import changes. It counts as a change of all later blocks.
+- **An order by block looks back only if later blocks add no earlier rows.** Over a join by another key they do. And a column named like a block's time was taken for an
+  order of blocks, which is a guess.
+
+## The price, and the tests that changed
+
+Of the 19 joins that a fix reached under lag in 0.7.0, 4 are proven, and of 9 filters of stored leads and ranks, 1. The others now need `--allow-shrink`, or the source.
+`stages/lag.rs`, formerly `picks.rs`, keeps every test in which rows wait. Its two tests of fixes became lists of proven joins, and of others that take the printed
+command. Rolling windows, a bound by the lagging source's own `max`, and a join to latest rows under `--blocks :2k` now wait. Three known issues about refusals under lag
+are the rule now, and their tests went.
+
+Only counts are compared. A fix that adds a row to a block can hide one that leaves it in the same run.
