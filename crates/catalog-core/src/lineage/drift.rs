@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::chain;
-use rebundle_model::flow::proof::{Claim, Premise, Proof, Stays};
+use rebundle_model::flow::proof::{Claim, Given, Proof, Stays};
 use rebundle_model::flow::{Drift, Flow};
 use rebundle_model::table::{NO_BLOCK_COLUMN, TablePin, TableVersion};
 use rebundle_model::{BundleSet, TableId};
@@ -67,7 +67,7 @@ fn check(
 ) -> Drifts {
     let check = |Claim { looks_back, premises }: &Claim| {
         let mut found = (if *looks_back { Drift::Falls } else { Drift::Fixed }, BTreeSet::new());
-        for Premise { table, stays } in premises {
+        for Given { table, stays } in premises {
             let input = inputs.iter().find(|it| it.pin.name.to_string() == *table);
             let drift = input.map_or(Drift::Unknown, |it| it.drift(stays));
             if drift > Drift::Falls {

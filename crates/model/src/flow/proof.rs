@@ -22,11 +22,11 @@ pub struct Claim {
     /// It holds only against later blocks, as that of a running sum does.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub looks_back: bool,
-    pub premises: BTreeSet<Premise>,
+    pub premises: BTreeSet<Given>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
-pub struct Premise {
+pub struct Given {
     /// The function's name for it.
     pub table: String,
     pub stays: Stays,
@@ -46,7 +46,7 @@ pub enum Stays {
 
 impl Claim {
     pub fn given<'a>(tables: impl IntoIterator<Item = &'a String>, stays: Stays) -> Self {
-        let premise = |table: &String| Premise { table: table.clone(), stays: stays.clone() };
+        let premise = |table: &String| Given { table: table.clone(), stays: stays.clone() };
         Self { looks_back: false, premises: tables.into_iter().map(premise).collect() }
     }
 

@@ -1,5 +1,6 @@
 //! Where nothing proves that a new export is whole, workers check that each bundle keeps every old row.
 
+use itertools::Itertools;
 use object_store::ObjectStoreExt;
 use rebundle_model::api::nodes::Role;
 use rebundle_model::state::Change;
@@ -26,8 +27,9 @@ fn run(cluster: &Cluster, sql: &str, source: &str, options: &str) -> Output {
     cluster.run(&format!("run f.sql {options}"))
 }
 
-fn rows(cluster: &Cluster, table: &str) -> String {
-    cluster.ok(&format!("query --csv 'select * from {table} order by all'")).stdout
+fn rows(cluster: &Cluster, table: &str) -> Vec<String> {
+    let csv = cluster.ok(&format!("query --csv 'select * from {table}'")).stdout;
+    csv.lines().skip(1).map(str::to_owned).sorted().collect()
 }
 
 fn with_old_export(options: &str) -> Cluster {
@@ -149,7 +151,7 @@ fn a_bundle_whose_hashes_outgrow_the_slot_is_compared_in_shares() {
     run(&cluster, COPY, "old", "--into t").exits(0);
     run(&cluster, COPY, "spoilt", "--into t").exits(1).says("rows or values of block 123");
     run(&cluster, COPY, "fuller", "--into t").exits(0);
-    assert_eq!(rows(&cluster, "(select count(n) as n from t)"), "n\n1500001\n");
+    assert_eq!(rows(&cluster, "(select count(n) as n from t)"), ["1500001"]);
 }
 
 #[test]
