@@ -20,6 +20,7 @@ use rebundle_model::{Problem, ProblemKind};
 
 pub use commands::commit::read_ahead;
 pub use commands::config::Config;
+pub use commands::declare::prune::plan as plan_declaration;
 pub use commands::requests::{Answer, Command, Edit};
 pub use commands::reservations::newest as newest_seq;
 pub use commands::tables::{PagedImport, left_by, refuse_if_written};

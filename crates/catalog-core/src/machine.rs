@@ -375,7 +375,11 @@ impl Catalog {
                     .map(changed)
                 }
                 Command::Edit(Edit::Declare(name, request), seen) => {
-                    declare::declare(txn, &name, &request, seen).map(Answer::Declared)
+                    declare::declare(txn, &name, (&request, None), seen).map(Answer::Declared)
+                }
+                Command::Edit(Edit::Prune(name, request, pruning), seen) => {
+                    declare::declare(txn, &name, (&request, Some(&pruning)), seen)
+                        .map(Answer::Declared)
                 }
                 Command::Edit(Edit::Drop(name), seen) => {
                     restore::logging(txn, &name, None, |txn| tables::drop(txn, &name, seen))

@@ -1,7 +1,7 @@
 //! Takes a user's word about an import.
 
 use axum::extract::State;
-use rebundle_catalog_core::{Answer, Command, Edit};
+use rebundle_catalog_core::{Answer, Command, plan_declaration};
 use rebundle_model::api::revisions::{Collection, RevisionQuery};
 use rebundle_model::declarations::{Declarations, Declare};
 use rebundle_model::{Problem, TableName};
@@ -29,8 +29,9 @@ pub async fn declare(
     let seen = revision.require(&Collection::Tables.source())?;
     crate::upgrade::wait_for_name(&shared, &name).await?;
     crate::decimals::check_declaration(&shared, &caller, &name, &request.decimal).await?;
+    let edit = shared.read(move |records| plan_declaration(records, name, request)).await?;
     bearer.caller().await?;
-    match shared.inbox.command(Command::Edit(Edit::Declare(name, request), seen)).await? {
+    match shared.inbox.command(Command::Edit(edit, seen)).await? {
         Answer::Declared(declarations) => Ok(Json(declarations)),
         other => unreachable!("a declaration was answered with {other:?}"),
     }

@@ -54,6 +54,11 @@ pub async fn check(
         return Err(problem.hint("a run can read that table by its name, with no import"));
     }
     let (table, mut previous) = current(shared, name).await?.unzip();
+    let keep_from = previous.as_ref().and_then(|it| it.listing.keep_from);
+    if let Some(from) = keep_from.filter(|from| flags.from_block.is_some_and(|it| it < *from)) {
+        let message = format!("the blocks of `{name}` before {from} have been pruned");
+        return Err(Problem::invalid(message).hint(format!("pass `--from-block {from}`")));
+    }
     // A file is recognised by its checksums, and one in the store comes without them.
     add_checksums(shared, caller, &mut import, previous.as_ref()).await?;
     let (mut retraction, mut passed_over) = (None, Vec::new());
@@ -72,6 +77,7 @@ pub async fn check(
     if let Some(previous) = previous.as_ref().filter(|_| flags.append) {
         import = rebundle_sources::with_previous(import, previous)?;
     }
+    keep_from.filter(|_| !import.is_lookup()).into_iter().for_each(|it| import.listing.prune(it));
     size::check_columns("the files'", &import.columns, size::MAX_TABLE_COLUMN_BYTES)?;
     let keys = keys_of(caller, shared.node.settings())?;
     let rehashed = previous.as_ref().map(|it| block_hashes::with_other_files([it, &import]));

@@ -178,6 +178,13 @@ impl Coverage {
         Self::new(self.blocks.difference(blocks), self.known.difference(blocks))
     }
 
+    /// Without the blocks before that one, but for those of the `files` that are left.
+    #[must_use]
+    pub fn pruned(&self, from: u64, files: impl Iterator<Item = BlockRange>) -> Self {
+        let end = files.map(|it| it.start).fold(from, u64::min);
+        self.without(&BlockRange { start: 0, end }.into())
+    }
+
     /// As if it were known to have no rows between its own end and that one.
     #[must_use]
     pub fn extended_to(&self, end: u64) -> Self {

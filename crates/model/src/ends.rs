@@ -33,6 +33,9 @@ pub struct Ends {
     /// some sources. Those count as empty there.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub kept_until: Option<u64>,
+    /// Nothing is written before this block, since a source has been pruned.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub pruned_until: Option<u64>,
 }
 
 impl Ends {
@@ -69,6 +72,11 @@ impl Ends {
         has.extended_to(self.kept_until.unwrap_or(0))
             .without(&BlockSet::from_iter(later))
             .union(&empty)
+            .without(&self.pruned())
+    }
+
+    pub fn pruned(&self) -> BlockSet {
+        self.pruned_until.map(|end| BlockRange { start: 0, end }).into_iter().collect()
     }
 }
 

@@ -248,6 +248,10 @@ pub struct Listing {
     /// With `from_block`, the new files that had earlier rows, each followed by any copy of its later ones.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub passed_over: Vec<FileMark>,
+    /// Only in a source's present files: the block before which it is pruned. An import passes over
+    /// the files that end before it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub keep_from: Option<u64>,
     /// Sorted by first block, and otherwise as they were named or written. This order defines
     /// positions in a bundle's input.
     pub files: Vec<SourceFile>,
@@ -263,6 +267,7 @@ impl Listing {
             unsure,
             vouching: None,
             passed_over: Vec::new(),
+            keep_from: None,
             files,
         }
     }
@@ -317,8 +322,16 @@ impl Listing {
             (self.coverage(), BlockRange { start: 0, end: from }.into());
         let (gone, kept): (Vec<_>, _) = self.files.drain(..).partition(goes);
         let coverage = Coverage::new(blocks.intersection(&earlier), known.intersection(&earlier));
-        *self = Self::new(&coverage, [kept, copies].concat());
+        *self = Self { keep_from: self.keep_from, ..Self::new(&coverage, [kept, copies].concat()) };
         gone
+    }
+
+    /// Leaves out the files that end before that block. One that reaches it stays whole.
+    pub fn prune(&mut self, from: u64) {
+        self.files.retain(|it| it.blocks.end > from);
+        let coverage = self.coverage().pruned(from, self.files.iter().map(|it| it.blocks));
+        (self.missing, self.unsure) = (coverage.missing(), coverage.unsure());
+        self.covered = coverage.blocks.bundles();
     }
 
     pub fn coverage(&self) -> Coverage {

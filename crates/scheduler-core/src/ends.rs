@@ -1,9 +1,10 @@
 //! What a submit asks about the ends of its sources, and what it makes of the answer.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use itertools::Itertools;
-use rebundle_model::api::runs::FunctionRun;
+use rebundle_model::api::runs::{BlockBounds, FunctionRun};
 use rebundle_model::ends::{Arms, Ends, EndsQuestion};
 use rebundle_model::table::{Listing, TablePin};
 use rebundle_model::{BlockRange, BundleSet, Coverage, Problem, TableName};
@@ -31,6 +32,26 @@ pub fn question(
         asked: BundleSet::covering(request.blocks.iter().map(|it| it.widest()).chain(all)),
         planned: planned.map(|it| it.1.clone()),
     }
+}
+
+/// The request by which a run's bundles are chosen: without the blocks that it is to leave, as they were pruned.
+pub fn without_pruned<'a>(
+    request: &'a FunctionRun,
+    ends: &Ends,
+) -> Result<Cow<'a, FunctionRun>, Problem> {
+    let Some(from) = ends.pruned_until.filter(|_| !request.blocks.is_empty()) else {
+        return Ok(Cow::Borrowed(request));
+    };
+    let left = request.blocks.iter().filter(|it| it.widest().end > from);
+    let blocks =
+        left.map(|it| BlockBounds { start: it.start.map(|it| it.max(from)), ..*it }).collect_vec();
+    if blocks.is_empty() {
+        return Err(Problem::invalid(format!("a source's blocks before {from} have been pruned"))
+            .hint(format!(
+                "the table keeps its rows there; pass `--blocks {from}:` for the others"
+            )));
+    }
+    Ok(Cow::Owned(FunctionRun { blocks, ..request.clone() }))
 }
 
 /// Adds to the `refusal` of a union's gap how to give these `imports` their chains.

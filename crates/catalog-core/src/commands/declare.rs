@@ -1,6 +1,7 @@
 //! Records what a user says of an import. Like an import, that is an edit which `restore` undoes.
 
 mod chain;
+pub mod prune;
 mod replaces;
 
 use rebundle_model::api::revisions::Collection;
@@ -19,7 +20,7 @@ use crate::state::{keys, load};
 pub(crate) fn declare(
     txn: &mut Txn,
     name: &TableName,
-    request: &Declare,
+    (request, pruning): (&Declare, Option<&prune::Pruning>),
     seen: u64,
 ) -> Result<Declarations> {
     if !revisions::claim(txn, &[keys::name_revision(name)], seen)? {
@@ -49,11 +50,16 @@ pub(crate) fn declare(
     if let Some(id) = &request.chain {
         after.chain = Some(chain::check(txn, &table, id)?);
     }
-    after.keep_from = request.keep_from.or(after.keep_from);
+    let mut pruned = None;
+    if let Some(pruning) = pruning {
+        after.keep_from = request.keep_from;
+        pruned =
+            (prune::apply(txn, &table, pruning)?.version != table.version).then_some(table.version);
+    }
     decimals::declare(txn, name, &request.decimal)?;
     if after != before {
         txn.put(keys::declarations(table.id), &after);
-        restore::append(txn, name, table.id, EditKind::Declared { before })?;
+        restore::append(txn, name, table.id, EditKind::Declared { before, pruned })?;
     }
     Ok(after)
 }

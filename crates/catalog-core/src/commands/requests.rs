@@ -89,7 +89,9 @@ pub enum Edit {
         name: TableName,
         allow_shrink: bool,
     },
+    /// Both are from [`crate::plan_declaration`].
     Declare(TableName, Declare),
+    Prune(TableName, Declare, Box<super::declare::prune::Pruning>),
     Drop(TableName),
     /// Undoes the name's last drop, publish, import or declaration.
     Restore {

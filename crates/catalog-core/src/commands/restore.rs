@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 
 use rebundle_model::api::revisions::Collection;
 use rebundle_model::api::undo::{Restored, TableEdit};
+use rebundle_model::schema::SourceColumn;
 use rebundle_model::table::{SourceFile, TableVersion};
 use rebundle_model::{Problem, TableId, TableName};
 
@@ -173,31 +174,14 @@ pub(crate) fn restore(
             (TableEdit::Import, None, give_name(txn, table, name))
         }
         (EditKind::Imported { before, columns, block_column }, Some(table)) => {
-            if !table.retains(before) {
-                return Err(expired(name));
-            }
-            let (coverage, seen) =
-                (coverage::of_import(txn, table.id, before)?, load::revision(txn)?);
-            let (files, uploads) = (Tree::of_version(txn, table.id, before)?, BTreeSet::new());
-            let import = &PagedImport {
-                columns,
-                block_column,
-                coverage,
-                files,
-                uploads,
-                pending: None,
-                request: None,
-                retraction: None,
-                renewal: Renewal::default(),
-                last_sums: None,
-            };
-            let stamps = &Stamps::load(txn, table.id, before)?;
-            let table =
-                tables::import(txn, name.clone(), import, stamps, table.id, data_bucket, seen)?;
-            inputs::mark_as(txn, &table, before)?;
+            let table = give_back(txn, &table, (before, columns, block_column), data_bucket)?;
             (TableEdit::Import, None, table)
         }
-        (EditKind::Declared { before }, Some(table)) => {
+        (EditKind::Declared { before, pruned }, Some(mut table)) => {
+            if let (Some(version), TableKind::Imported(columns)) = (pruned, &table.kind) {
+                let earlier = (version, columns.clone(), table.block_column.clone());
+                table = give_back(txn, &table, earlier, data_bucket)?;
+            }
             (TableEdit::Declaration, None, declare::undo(txn, table, &before)?)
         }
         (EditKind::FirstImport | EditKind::Imported { .. } | EditKind::Declared { .. }, None) => {
@@ -209,12 +193,49 @@ pub(crate) fn restore(
     Ok(Restored { undid, unpublished, table: table.summary() })
 }
 
+/// Gives an import the files that it had in an earlier version, with these columns.
+fn give_back(
+    txn: &mut Txn,
+    table: &Table,
+    (before, columns, block_column): (TableVersion, Vec<SourceColumn>, String),
+    data_bucket: &str,
+) -> Result<Table> {
+    let name = &table.name;
+    if !table.retains(before) {
+        return Err(expired(name));
+    }
+    let (coverage, seen) = (coverage::of_import(txn, table.id, before)?, load::revision(txn)?);
+    let (files, uploads) = (Tree::of_version(txn, table.id, before)?, BTreeSet::new());
+    let import = &PagedImport {
+        columns,
+        block_column,
+        coverage,
+        files,
+        uploads,
+        pending: None,
+        request: None,
+        retraction: None,
+        renewal: Renewal::default(),
+        last_sums: None,
+    };
+    let stamps = &Stamps::load(txn, table.id, before)?;
+    let table = tables::import(txn, name.clone(), import, stamps, table.id, data_bucket, seen)?;
+    inputs::mark_as(txn, &table, before)?;
+    Ok(table)
+}
+
 /// The files that would take the place of a source's current ones, if its last import were undone.
 pub fn earlier_files(records: &dyn Records, name: &TableName) -> Result<Vec<SourceFile>> {
     let (id, version) = match &records.all(keys::edits(name))?[..] {
-        [.., LoggedEdit { table, kind: EditKind::Imported { before, .. }, .. }] => {
-            (*table, Some(*before))
-        }
+        [
+            ..,
+            LoggedEdit {
+                table,
+                kind:
+                    EditKind::Imported { before, .. } | EditKind::Declared { pruned: Some(before), .. },
+                ..
+            },
+        ] => (*table, Some(*before)),
         [.., dropped, LoggedEdit { kind: EditKind::FirstImport, .. }] => (dropped.table, None),
         _ => return Ok(Vec::new()),
     };

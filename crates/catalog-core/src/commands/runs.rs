@@ -196,6 +196,7 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
                 is_update,
                 inputs,
                 whole,
+                pruned_until: ends.pruned_until,
                 arms: Some(ends.arms.clone()),
                 redo_of,
                 redo_from: redo.filter(|_| redo_of.is_none()).map(|it| it.run.clone()),

@@ -59,7 +59,9 @@ pub(crate) fn edges(
     let furthest = sources.iter().map(|it| it.end).max().unwrap_or(0);
     let next_end = furthest.min(own.end.saturating_add(BUNDLE_BLOCKS));
     let edges = Edges {
-        is_at_start: sources.iter().any(|it| it.start >= own.start),
+        is_at_start: sources
+            .iter()
+            .any(|it| it.start.max(ends.pruned_until.unwrap_or(0)) >= own.start),
         is_held_up: sources.iter().chain(&whole).any(|it| it.end < next_end),
     };
     Ok((edges, sources.iter().any(|it| it.end <= own.end)))

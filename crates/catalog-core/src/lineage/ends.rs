@@ -3,6 +3,7 @@
 //! Sources that are read by the bundle are read to their lowest end. In a union of different chains that
 //! holds for [each arm](unions) by itself. Submits and refresh plans ask here, so they agree.
 
+pub(crate) mod pruned;
 mod spans;
 mod unions;
 pub(crate) mod unread;
@@ -47,6 +48,7 @@ pub fn of_submit(records: &dyn Records, question: &EndsQuestion) -> Result<EndsA
     let load = |pins: &[_]| pins.iter().map(|it| Source::load(records, *it)).try_collect();
     let (sources, whole): (Vec<_>, Vec<_>) = (load(pins)?, load(whole)?);
     let table = target.map(|it| load::table_with_id(records, it)).transpose()?.flatten();
+    pruned::refuse_to_read_whole(records, &whole)?;
     let union = Union::of(records, &sources, arms)?;
     let other_chains = other_chains(records, &whole, &sources, union.as_ref())?;
     let is_tied = union.is_none() && !arms.is_empty();
@@ -55,11 +57,18 @@ pub fn of_submit(records: &dyn Records, question: &EndsQuestion) -> Result<EndsA
     if let Some(union) = union.filter(|_| planned.as_ref().is_none_or(|it| !it.is_empty())) {
         let applied = table.as_ref().map(|it| applied::present(records, it)).transpose()?;
         let target = table.as_ref().zip(applied.as_deref());
-        let target = target.map(|(it, applied)| Target::load(records, it, applied, asked));
-        let target = target.transpose()?;
-        ends.spans = planned.clone().map_or_else(|| union.spans(target.as_ref()), Ok)?;
+        let target = target.map(|(it, applied)| Target::load(records, it, applied));
+        let mut target = target.transpose()?;
+        ends.pruned_until = pruned::start(records, &sources, Some(target.as_ref()))?;
+        pruned::refuse_lower_chain(records, &sources, ends.pruned_until.unwrap_or(0))?;
+        target.iter_mut().for_each(|it| it.narrow(asked, &ends.pruned()));
+        ends.spans =
+            planned.clone().map_or_else(|| union.spans(target.as_ref(), &ends.pruned()), Ok)?;
         retracted = target.map(|it| union.gone(&it, &ends)).transpose()?;
-    } else if let Some(table) = &table {
+    } else {
+        ends.pruned_until = pruned::start(records, &sources, None)?;
+    }
+    if let Some(table) = table.as_ref().filter(|_| ends.spans.is_empty()) {
         let Shortening { gone, kept_until, .. } = arms::beyond(records, table.id, pins)?;
         ends.kept_until = kept_until;
         if planned.is_none() && sources.len() > 1 {

@@ -159,7 +159,10 @@ impl<'a> Claims<'a> {
             None if last >= self.end => run.writer.bundles.union(&onwards(self.unrecorded_end)),
             None => run.writer.bundles.clone(),
         };
-        let left = self.wrote.difference(&recipe.gone);
+        let left = self
+            .wrote
+            .difference(&recipe.gone)
+            .intersection(&onwards(recipe.pruned_until.unwrap_or(0)));
         let left = left.difference(&asked.intersection(&run.replaced));
         let unasked = self.taken().difference(&asked);
         if recipe.asked.as_ref().is_some_and(|it| it.is_claim) {

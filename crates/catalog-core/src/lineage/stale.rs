@@ -12,6 +12,7 @@ use rebundle_model::table::TableVersion;
 use rebundle_model::{BundleSet, RunSeq, TableId, TableName};
 
 use crate::lineage::applied::{self, Applied};
+use crate::lineage::ends::pruned;
 use crate::lineage::history::{Bases, History};
 use crate::lineage::same_rows::Digests;
 use crate::lineage::{ancestry, half_rewritten, inputs};
@@ -262,7 +263,15 @@ pub(crate) fn outdated(
         let left = causes.values().fold(leftover.bundles.clone(), |left, it| left.difference(it));
         unite(&mut causes, leftover.reason(history), &left);
     }
+    excuse(&mut causes, &pruned::made_from(sources, applied)?);
     Ok(causes)
+}
+
+pub(crate) fn excuse(causes: &mut Causes, bundles: &BundleSet) {
+    causes.retain(|_, its| {
+        *its = its.difference(bundles);
+        !its.is_empty()
+    });
 }
 
 /// Those of `bundles` in which that version of a target has the rows that the present imports would give it.
@@ -344,6 +353,7 @@ pub(crate) struct Sources<'a> {
     digests: Digests,
     tables: BTreeMap<(TableName, TableId), Option<Table>>,
     marks: BTreeMap<TableId, MarkMap>,
+    kept_from: BTreeMap<TableId, u64>,
 }
 
 impl<'a> Sources<'a> {
@@ -352,8 +362,8 @@ impl<'a> Sources<'a> {
     }
 
     pub fn at(records: &'a dyn Records, pinned: BTreeMap<TableId, TableVersion>) -> Self {
-        let (digests, tables, marks) = Default::default();
-        Self { records, pinned, digests, tables, marks }
+        let (digests, tables, marks, kept_from) = Default::default();
+        Self { records, pinned, digests, tables, marks, kept_from }
     }
 
     pub fn table(&mut self, input: &Input) -> Result<Option<Table>> {
@@ -369,10 +379,22 @@ impl<'a> Sources<'a> {
         })
     }
 
+    /// The block before which the table that would now be read has been pruned.
+    pub fn kept_from(&mut self, input: &Input) -> Result<u64> {
+        let Some(Table { id, kind: TableKind::Imported(_), .. }) = self.table(input)? else {
+            return Ok(0);
+        };
+        Ok(match self.kept_from.entry(id) {
+            Entry::Occupied(known) => *known.get(),
+            Entry::Vacant(place) => *place.insert(pruned::kept_from(self.records, id)?),
+        })
+    }
+
     /// A table that is gone, with nothing in its place, has not changed.
     pub fn changed_since(&mut self, dependence: &Dependence) -> Result<BundleSet> {
         let now = self.table(&dependence.input)?;
-        now.map_or(Ok(BundleSet::default()), |it| self.changed(dependence, &it))
+        let changed = now.map_or(Ok(BundleSet::default()), |it| self.changed(dependence, &it))?;
+        Ok(changed.difference(&pruned::before(self.kept_from(&dependence.input)?)))
     }
 
     /// `now` is the table that `dependence` read, or has taken its place.

@@ -88,6 +88,9 @@ pub struct Recipe {
     /// The later bundles that its table had lost by then, or had only from retracted blocks.
     #[serde(default, skip_serializing_if = "BundleSet::is_empty")]
     pub gone: BundleSet,
+    /// It could write nothing before this block, since a source had been pruned.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pruned_until: Option<u64>,
     /// The table's other bundles that it found stale in an input that moves rows.
     #[serde(default, skip_serializing_if = "BundleSet::is_empty")]
     pub left_behind: BundleSet,

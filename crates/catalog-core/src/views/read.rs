@@ -74,7 +74,8 @@ pub fn files(records: &dyn Records, name: &TableName) -> Result<TableFiles> {
         TableKind::Imported(_) => {
             let listing = coverage::import_listing(records, table.id, table.version)?;
             let passed_over = Retractions::load(records, table.id)?.files();
-            TableContent::Imported(Listing { passed_over, ..listing })
+            let keep_from = load::declarations(records, table.id)?.keep_from;
+            TableContent::Imported(Listing { passed_over, keep_from, ..listing })
         }
         TableKind::Target(_) => {
             let held = partitions(records, &table, table.version, EVERY_BUNDLE)?.into_iter();

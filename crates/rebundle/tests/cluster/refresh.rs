@@ -6,6 +6,7 @@ mod ends;
 mod likeness;
 mod moved;
 mod order;
+mod pruning;
 mod replays;
 mod sources;
 mod sparing;
@@ -53,8 +54,8 @@ fn append(cluster: &Cluster, table: &str, start: u64, end: u64) {
 
 /// Of `t`, whose last bundle a refresh has made. Gives the command that repairs it.
 fn lose_last_file(cluster: &Cluster, first_block: u64) -> String {
-    let remake =
-        cluster.json::<TableDetail>("table t").written.pop().unwrap().refreshed_by.unwrap();
+    let written = cluster.json::<TableDetail>("table t").written;
+    let remake = written.into_iter().rev().find_map(|it| it.refreshed_by).unwrap();
     let store = rebundle_s3::connect(&cluster.connection().store).unwrap();
     let lost = crate::reading::file_of(cluster, &format!("{remake}.{first_block}.0"));
     cluster.block_on(object_store::ObjectStoreExt::delete(&store, &lost)).unwrap();

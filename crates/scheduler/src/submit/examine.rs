@@ -189,12 +189,12 @@ impl Submitter {
             ends = Ends::default();
         }
         let reach = Reach::new((pins, &mut listings), &ends, (pass.is_some(), read.is_some()));
-        let sources = reach.sources();
+        let (sources, asked) = (reach.sources(), ends::without_pruned(request, &ends)?);
         let (mut wanted, mut held) = (BundleSet::default(), Coverage::default());
         if !is_whole_table {
-            wanted = bundles::wanted(request, &sources)?;
+            wanted = bundles::wanted(&asked, &sources)?;
             let relevant = target.filter(|_| bundles::needs_target(&request.blocks, &sources));
-            held = self.targets.coverage(relevant).await?.without(&retracted);
+            held = self.targets.coverage(relevant).await?.without(&retracted.union(&ends.pruned()));
         }
         let tables = (if is_whole_table { &[][..] } else { pins }, &read_whole[..]);
         let mut chains =
@@ -211,7 +211,7 @@ impl Submitter {
         }
         let choose = |forks: &[_]| match is_whole_table {
             true => Ok(Chosen::whole_table()),
-            false => bundles::choose(request, &sources, &held, forks).map_err(|it| match pass {
+            false => bundles::choose(&asked, &sources, &held, forks).map_err(|it| match pass {
                 Some(_) => {
                     bundles::advise_refresh(it, (pins, &reach.entire), (&held, &wanted), forks)
                 }

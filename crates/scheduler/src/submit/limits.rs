@@ -11,7 +11,7 @@ use rebundle_model::{BlockRange, BundleId, BundleSet, Problem, TableName};
 use rebundle_scheduler_core::bundles;
 
 /// The most tables that one function reads.
-pub const MAX_SOURCES: usize = 32;
+pub const MAX_SOURCES: usize = 500;
 /// A lease lists the files of its bundle, and must cross a link as one message.
 const MAX_LEASE_BYTES: i64 = 256 << 20;
 /// More than the field names and numbers of one file take in a message.

@@ -63,9 +63,6 @@ impl Targets {
     }
 
     pub async fn ends(&self, question: &EndsQuestion) -> Result<EndsAnswer, Problem> {
-        if question.target.is_none() && question.sources.len() + question.whole.len() < 2 {
-            return Ok(EndsAnswer::default());
-        }
         self.ask(ENDS_PATH, question).await
     }
 

@@ -183,6 +183,13 @@ pub async fn begin(
             origin.chunk_crcs.clear();
         }
     }
+    let mut coverage = coverage;
+    if let Some(from) = previous.as_ref().and_then(|it| it.listing.keep_from) {
+        files.retain(|it| it.input.file.blocks.end > from);
+        let listed = appended.iter().flat_map(|it| &it.listing.files);
+        let left = files.iter().map(|it| &it.input.file).chain(listed);
+        coverage = coverage.pruned(from, left.map(|it| it.blocks));
+    }
     let bundles_dropped = previous.map_or(0, |previous| dropped(&previous.listing, &coverage));
     let listing = Listing { vouching, ..Listing::new(&coverage, Vec::new()) };
     let import = Import { columns, block_column, listing };

@@ -26,14 +26,8 @@ pub(crate) struct Target {
 
 impl Target {
     /// The `applied` functions are those behind its rows.
-    pub fn load(
-        records: &dyn Records,
-        table: &Table,
-        applied: &[Applied],
-        asked: &BundleSet,
-    ) -> Result<Self> {
-        let all = coverage::of(records, table)?;
-        let has = all.without(&all.blocks.difference(&asked.into()));
+    pub fn load(records: &dyn Records, table: &Table, applied: &[Applied]) -> Result<Self> {
+        let has = coverage::of(records, table)?;
         let mut read = vec![(Some(table.id), has.blocks.clone())];
         let inputs =
             applied.iter().flat_map(|it| it.recipe.inputs.iter().map(move |own| (own, it)));
@@ -50,6 +44,18 @@ impl Target {
         Ok(Self { id: table.id, has, read })
     }
 
+    /// Whether it has rows from that `source`'s blocks before this `end`.
+    pub(super) fn has_read(&self, source: TableId, end: u64) -> bool {
+        self.read_of(|it| it == Some(source)).hull().is_some_and(|it| it.start < end)
+    }
+
+    /// Leaves only what it has in the bundles that are `asked` for, and not `pruned`.
+    pub fn narrow(&mut self, asked: &BundleSet, pruned: &BlockSet) {
+        let blocks = &self.has.blocks.difference(&asked.into()).union(pruned);
+        self.has = self.has.without(blocks);
+        self.read.iter_mut().for_each(|it| it.1 = it.1.difference(blocks));
+    }
+
     fn read_of(&self, is_wanted: impl Fn(Option<TableId>) -> bool) -> BlockSet {
         let wanted = self.read.iter().filter(|it| is_wanted(it.0));
         wanted.flat_map(|it| it.1.ranges()).copied().collect()
@@ -57,7 +63,7 @@ impl Target {
 }
 
 impl Union<'_> {
-    pub fn spans(&self, target: Option<&Target>) -> Result<Spans> {
+    pub fn spans(&self, target: Option<&Target>, pruned: &BlockSet) -> Result<Spans> {
         let hull = |at: &usize| self.sources[*at].blocks.hull().expect("each has blocks");
         let shared = |a: BlockRange, b: BlockRange| BlockRange {
             start: a.start.max(b.start),
@@ -76,7 +82,8 @@ impl Union<'_> {
             if hull(&at).start < span.start {
                 let earlier = BlockRange { end: span.start, ..hull(&at) };
                 let unsure = coverage_of(self.records, source.pin)?.unsure();
-                needed = needed.union(&BlockSet::from(earlier).difference(&unsure));
+                needed =
+                    needed.union(&BlockSet::from(earlier).difference(&unsure).difference(pruned));
             }
             let Some(needed) = needed.hull() else { continue };
             let first = places().min_by_key(|it| own[*it].1.start).expect("it is in an arm");

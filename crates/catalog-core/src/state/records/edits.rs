@@ -21,10 +21,22 @@ pub struct LoggedEdit {
 #[serde(rename_all = "snake_case")]
 pub enum EditKind {
     Dropped,
-    Published { from: TableName, replaced: Option<TableId> },
+    Published {
+        from: TableName,
+        replaced: Option<TableId>,
+    },
     FirstImport,
-    Imported { before: TableVersion, columns: Vec<SourceColumn>, block_column: String },
-    Declared { before: Declarations },
+    Imported {
+        before: TableVersion,
+        columns: Vec<SourceColumn>,
+        block_column: String,
+    },
+    Declared {
+        before: Declarations,
+        /// The version that it took earlier blocks from.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pruned: Option<TableVersion>,
+    },
 }
 
 /// Only a catalog that was started for testing stores these, so they follow the API's type.

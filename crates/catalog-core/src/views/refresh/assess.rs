@@ -14,7 +14,7 @@ use super::Imports;
 use super::graph::{Graph, Node};
 use crate::lineage::applied::{self, Applied};
 use crate::lineage::arms::Shortening;
-use crate::lineage::ends::{Source, Target, Union};
+use crate::lineage::ends::{Source, Target, Union, pruned};
 use crate::lineage::recipes::Unknown;
 use crate::lineage::stale::{Causes, Sources};
 use crate::lineage::{arms, coverage, inputs, stale};
@@ -98,7 +98,7 @@ impl<'a> Assessor<'a> {
                 found.note("its rows depend on `now()`", bundles);
             }
         }
-        let mut unclaimed = has.bundles();
+        let (mut unclaimed, mut kept) = (has.bundles(), BundleSet::default());
         for (recipe, bundles) in &recipes.bundles {
             unclaimed = unclaimed.difference(bundles);
             let differs =
@@ -106,15 +106,21 @@ impl<'a> Assessor<'a> {
             let run = &history.get(recipe[0]).run;
             found.note(format!("run `{run}` claims it"), &bases.bundles(bundles, differs));
             let ends = self.follow_inputs(node, (recipe, bundles), (&has, &applied), &mut found)?;
+            kept = kept.union(&ends.pruned().bundles().intersection(bundles));
             found.ends.insert(recipe.clone(), ends);
         }
         for Unknown { bundles, claimed, rival } in &recipes.unknown {
             unclaimed = unclaimed.difference(bundles);
+            let mut pruned = bundles.clone();
             for recipe in recipes.last_with(*rival).into_iter().chain([claimed]) {
-                self.follow_inputs(node, (recipe, bundles), (&has, &applied), &mut found)?;
+                let ends =
+                    self.follow_inputs(node, (recipe, bundles), (&has, &applied), &mut found)?;
+                pruned = pruned.intersection(&ends.pruned().bundles());
             }
+            kept = kept.union(&pruned);
             found.note("its function is unknown", &bundles.intersection(&found.blocks.bundles()));
         }
+        stale::excuse(&mut found.causes, &kept);
         found.note("no run that stands claims it", &unclaimed);
         found.blocks = found.blocks.difference(&(&unclaimed).into());
         found.surplus = has.bundles().difference(&found.blocks.bundles());
@@ -125,6 +131,7 @@ impl<'a> Assessor<'a> {
         for (cause, bundles) in
             stale::other_meanings(history, &applied, &due.copied().collect_vec())
         {
+            let bundles = bundles.difference(&kept);
             found.note(cause, &bundles.difference(&found.stale));
             found.stale = found.stale.union(&bundles);
         }
@@ -173,12 +180,16 @@ impl<'a> Assessor<'a> {
             each.map(|(id, has)| ends.coverage(id, &has).blocks).collect_vec()
         };
         let gone = if let Some(union) = Union::of(self.records, &bundled, &ends.arms)? {
-            let target = Target::load(self.records, &node.table, applied, bundles)?;
-            ends.spans = union.spans(Some(&target))?;
+            let mut target = Target::load(self.records, &node.table, applied)?;
+            ends.pruned_until = pruned::start(self.records, &bundled, Some(Some(&target)))?;
+            target.narrow(bundles, &ends.pruned());
+            ends.spans = union.spans(Some(&target), &ends.pruned())?;
             union.gone(&target, &ends)?
         } else {
+            ends.pruned_until = pruned::start(self.records, &bundled, None)?;
             let sound = Growth::of(&reach(&ends), &bundles.into()).sound;
-            let unfounded = has.intersection(&bundles.into()).difference(&sound);
+            let unfounded =
+                has.intersection(&bundles.into()).difference(&sound).difference(&ends.pruned());
             let sources = bundled.iter().map(|it| (it.pin, it.blocks.end())).collect_vec();
             let Shortening { gone, kept_until, .. } =
                 arms::among(self.records, node.table.id, &sources, &unfounded)?;

@@ -51,7 +51,7 @@ fn reorg(cluster: &Cluster, name: &str, blocks: Range<i64>, plus: i64) {
         true => "nothing".into(),
         false => export(cluster, blocks.clone(), plus + FORK, Shown::Id),
     };
-    cluster.ok(&format!("import {name} {files} --from-block {}", blocks.start));
+    cluster.ok(&format!("import {name} {files} --from-block {} --replace", blocks.start));
 }
 
 pub(super) fn run(

@@ -67,7 +67,12 @@ impl<'a> InProcess<'a> {
                 })
             }
             Step::Declare(Declaration { import, word }) => {
-                cluster.edit(Edit::Declare(parsed(import), request(word))).map(drop).map(done)
+                let edit = rebundle_catalog_core::plan_declaration(
+                    &cluster.records,
+                    parsed(import),
+                    request(word),
+                );
+                edit.and_then(|it| cluster.edit(it)).map(drop).map(done)
             }
             Step::Run { id, function, into, options } => {
                 let work = cluster.run((function, function.sql(self.chain)), into, options)?;

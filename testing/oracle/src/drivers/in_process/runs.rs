@@ -100,9 +100,10 @@ impl Cluster {
         let EndsAnswer { ends, retracted: gone, .. } =
             catalog::ends::of_submit(records, &question)?;
         let reach = Reach::new((pins, &mut listings), &ends, (pass.is_some(), false));
-        let sources = reach.sources();
+        let (sources, asked) =
+            (reach.sources(), ends::without_pruned(&request, &ends)?.into_owned());
         let (mut held, mut found) = (Default::default(), erasure::Findings::default());
-        let reads = Reads { sources: versions, bundles: bundles::wanted(&request, &sources)? };
+        let reads = Reads { sources: versions, bundles: bundles::wanted(&asked, &sources)? };
         let target = read::find_table(records, &request.into)?;
         let digest = format!("{:064x}", xxh3_128(request.function.text.as_bytes()));
         let read = |pin: &TablePin| (pin.id, ["k", "log_index", "v"].map(String::from).into());
@@ -121,9 +122,9 @@ impl Cluster {
         if let Some(target) =
             target.as_ref().filter(|_| bundles::needs_target(&request.blocks, &sources))
         {
-            held = coverage::of(records, target)?.without(&gone);
+            held = coverage::of(records, target)?.without(&gone.union(&ends.pruned()));
         }
-        let chosen = bundles::choose(&request, &sources, &held, &[])?;
+        let chosen = bundles::choose(&asked, &sources, &held, &[])?;
         if let Some(target) = target {
             let question = ForecastQuestion {
                 reads: Reads { bundles: chosen.bundles.clone(), ..reads },
