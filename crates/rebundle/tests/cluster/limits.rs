@@ -139,3 +139,18 @@ fn an_import_of_more_bundles_than_a_run_may_have_is_refused() {
     cluster.ok("import wide numbers --blocks 0:2000");
     assert_eq!(cluster.numbers("wide"), numbers(0..2, |n| n));
 }
+
+#[test]
+fn a_function_reads_more_than_32_tables_and_is_refused_past_500_before_any_is_looked_up() {
+    let cluster = Cluster::start("");
+    let union = |count| Vec::from_iter((0..count).map(|it| format!("select * from t{it}")));
+    (0..40).for_each(|it| cluster.import_numbers(&format!("t{it}"), 0..1));
+    cluster.write("u.sql", union(40).join(" union all "));
+    cluster.ok("run u.sql --into u");
+    assert_eq!(cluster.numbers("u").len(), 40 * cluster.numbers("t0").len());
+    cluster.write("u.sql", union(500).join(" union all "));
+    let refused = cluster.run("run u.sql --into u").exits(2);
+    assert!(!refused.stderr.contains("limit"), "{}", refused.stderr);
+    cluster.write("u.sql", union(501).join(" union all "));
+    cluster.run("run u.sql --into u").exits(2).says("reads 501 tables, and the limit is 500");
+}

@@ -222,6 +222,9 @@ impl Cut {
             let SourceFile { rows, blocks, .. } = file.input.file;
             let (spans, is_listed) =
                 (spans(&file), file.input.file.mark().is_some_and(|it| marks.contains(&it)));
+            if previous.listing.keep_from.is_some_and(|it| !spans.is_empty() && spans.end() <= it) {
+                continue;
+            }
             cut.unlisted.extend((spans.overlaps(later) && !is_listed).then(|| file.name.clone()));
             if !spans.overlaps(earlier) {
                 cut.found.push(found);

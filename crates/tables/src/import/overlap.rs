@@ -6,7 +6,7 @@ use itertools::Itertools;
 use rebundle_model::api::tables::Import;
 use rebundle_model::row_sums::Missing;
 use rebundle_model::schema::SourceColumn;
-use rebundle_model::{BUNDLE_BLOCKS, BlockSet, Problem, TableName};
+use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BlockSet, Problem, TableName};
 use rebundle_sources::File;
 use rebundle_sources::kept_rows::{Search, Side, advise_stamps};
 
@@ -69,13 +69,15 @@ impl Source<'_> {
         Ok(inputs(self.access, files.cloned())?.into_iter().map(File::kept).collect())
     }
 
-    /// The rows of the first files that the second lack.
+    /// The rows of the first files that the second lack. Pruned blocks are passed over.
     async fn missing(
         &self,
         files: [&[File]; 2],
         columns: &[SourceColumn],
         blocks: &BlockSet,
     ) -> anyhow::Result<Missing> {
+        let pruned = self.version.listing.keep_from.map(|end| BlockRange { start: 0, end });
+        let blocks = &blocks.difference(&BlockSet::from_iter(pruned));
         let [old, new] = files.map(|files| Side { files, columns });
         Search { old, new, block_column: &self.version.block_column }.run(blocks).await
     }

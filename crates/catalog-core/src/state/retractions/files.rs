@@ -9,8 +9,8 @@ use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BlockSet, TableId};
 
 use super::{Retraction, Retractions};
 use crate::state::censuses::Stamps;
-use crate::state::keys;
 use crate::state::store::Typed;
+use crate::state::{keys, load};
 use crate::{Records, Result};
 
 /// The files of a source's next version.
@@ -73,7 +73,8 @@ impl Retraction {
                 }
             }
         }
-        Ok(found.into())
+        let end = load::declarations(records, source)?.keep_from.unwrap_or(0);
+        Ok(BlockSet::from(found).difference(&BlockRange { start: 0, end }.into()))
     }
 
     fn added_in_part(&self) -> &[FileMark] {

@@ -217,7 +217,9 @@ fn an_arm_ends_with_its_lowest_source_but_not_before_the_rows_that_the_table_has
     let swapped = JOINED_ARMS.replace("eth_txs", "behind");
     let alone = JOINED_ARMS.replace("eth left join eth_txs t using (block_number)", "behind t");
     for sql in [added, swapped, alone] {
-        run(&cluster, "t", &sql, "").exits(2).says("`behind` has a gap").says("1000:2200");
+        run(&cluster, "t", &sql, "").exits(2);
+        let refused = run(&cluster, "t", &sql, "--allow-other-chain");
+        refused.exits(2).says("`behind` has a gap").says("1000:2200");
     }
     cluster.ok("restore eth_txs");
     cluster.run("refresh t").exits(1).says("`eth_txs` has a gap").says("1500:2200");

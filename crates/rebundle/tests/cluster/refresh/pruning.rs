@@ -54,6 +54,8 @@ fn after_pruning_a_fix_and_a_refresh_keep_old_rows_and_imports_pass_over_pruned_
         assert_eq!(version(), pruned, "{options}");
     }
     cluster.run(&format!("import logs {FOLDER} --from-block 1700")).exits(2).says("pruned");
+    cluster.ok(&format!("import logs {FOLDER} --from-block 2400"));
+    cluster.ok("refresh b");
     export(&cluster, 3000..4000, PLUS, Shown::Id);
     cluster.ok(&format!("import logs {FOLDER} --append"));
     cluster.ok(&format!("import txs {FOLDER}"));
