@@ -37,8 +37,6 @@ pub async fn sql(sql: SqlFunction, check: &Check, stores: &Stores) -> Result<Che
     let stamps = sql.stamps.iter().map(|place| columns[*place].name.clone()).collect();
     let lock = sql.lock.clone()?;
     let (splitting, flow, mut explain) = (sql.splitting, sql.flow(), sql.explain());
-    let extends = check.sources.iter().enumerate().filter(|(at, pin)| sql.extends(*at, pin));
-    let extends = extends.map(|(_, pin)| pin.name.clone()).collect();
     let columns_read = sql.columns_read(&check.sources);
     let hashes = match check.stages.is_empty() {
         true => sql.copied_hashes().into(),
@@ -74,7 +72,6 @@ pub async fn sql(sql: SqlFunction, check: &Check, stores: &Stores) -> Result<Che
         lock,
         explain,
         read_share,
-        extends,
         flow,
         columns_read,
         hashes,
@@ -109,7 +106,7 @@ pub fn in_stages(checked: Checked, sources: usize, stages: &str) -> Checked {
         let hidden = unseen.flat_map(|a| (0..sources).map(move |b| (a.min(b), a.max(b))));
         flow.meetings = flow.meetings.iter().copied().chain(hidden).collect();
     }
-    Checked { explain, extends: Vec::new(), flow, ..checked }
+    Checked { explain, flow, ..checked }
 }
 
 /// The columns that a function with this output would write.

@@ -25,22 +25,12 @@ pub struct Flow {
     /// The pairs of sources whose rows come together in a join, a window or a limit. A source may meet itself.
     #[serde(default)]
     pub meetings: Box<[(usize, usize)]>,
-    /// The sources for whose missing row it would lack one: its bases, and both sides of an inner or a semi
-    /// join. None if that is not known.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub required: Option<Box<[usize]>>,
     /// It is known that further input takes none of its rows away, though it may change their totals.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub only_grows: bool,
     /// None if it has no plan.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub proof: Option<Box<Proof>>,
-    /// The tables of which one new row is known to be able to take any others away, as under a `NOT IN`.
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    pub subtracted: BTreeSet<String>,
-    /// What was [deciding](Self::deciding) in a plan whose origins are not kept.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub decided_by: Option<Box<[Origin]>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -48,13 +38,6 @@ pub struct ColumnFlow {
     pub from: BTreeSet<Origin>,
     /// What gives it no values, but has a say in them: the keys of a join, or what repeats a total's rows.
     pub keyed_by: BTreeSet<Origin>,
-    /// The sources whose column of the same name it copies, and none of whose rows it leaves out.
-    pub keeps_all: BTreeSet<usize>,
-    #[serde(default)]
-    pub aggregation: Aggregation,
-    /// It is null where one of these is, and has no value of another row of that source.
-    #[serde(default)]
-    pub strict_in: BTreeSet<Origin>,
     #[serde(default, skip_serializing_if = "Drift::is_unknown")]
     pub drift: Drift,
 }
@@ -79,37 +62,6 @@ pub enum Drift {
 impl Drift {
     pub fn is_unknown(&self) -> bool {
         *self == Self::Unknown
-    }
-}
-
-/// What a further arm of a union can do to a value. One that is made from several has the greatest.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema,
-)]
-#[serde(rename_all = "snake_case")]
-pub enum Aggregation {
-    /// It is of one row, and stays.
-    #[default]
-    None,
-    /// It is added to.
-    Sum,
-    /// It still counts all the rows that it did, as a `min` of rows does.
-    Total,
-    /// It tells the arms apart.
-    Label,
-    /// The new arm's may take its place, as in a `min` of each arm's count.
-    Choice,
-}
-
-impl Aggregation {
-    /// This one, over values that have the `inner` one.
-    #[must_use]
-    pub fn over(self, inner: Self) -> Self {
-        match (self, inner) {
-            (Self::None, it) | (it, Self::None) => it,
-            (Self::Sum, Self::Sum | Self::Total) => Self::Total,
-            _ => Self::Choice,
-        }
     }
 }
 
@@ -177,40 +129,15 @@ impl Flow {
         self.columns.get(column).map(|it| it.drift).unwrap_or_default()
     }
 
-    /// What may choose or repeat its rows, or go into a value with another column.
-    pub fn deciding(&self) -> BTreeSet<Origin> {
-        if let Some(known) = &self.decided_by {
-            return known.iter().cloned().collect();
-        }
-        let mut all = &self.rows | &self.repeats;
-        for column in self.columns.values() {
-            let own = Vec::from_iter(
-                column.from.difference(&self.rows).filter(|it| it.part != Part::Rows),
-            );
-            let is_mixed = own.len() > 1;
-            all.extend(
-                own.into_iter()
-                    .filter(|it| is_mixed || it.part == Part::Any)
-                    .chain(&column.keyed_by)
-                    .cloned(),
-            );
-        }
-        all
-    }
-
     /// For stages, which take rows out of their bundles. Only how they combine their sources still holds.
     #[must_use]
     pub fn across_bundles(self, columns: &[Column], sources: usize) -> Self {
-        let (meetings, required) = (self.meetings.clone(), self.required.clone());
-        let mut flow = Self { meetings, required, ..Self::unknown(columns, sources) };
+        let meetings = self.meetings.clone();
+        let mut flow = Self { meetings, ..Self::unknown(columns, sources) };
         flow.only_grows = self.only_grows;
-        flow.decided_by = Some(self.deciding().into_iter().collect());
         flow.proof.clone_from(&self.proof);
-        flow.subtracted.clone_from(&self.subtracted);
         for (name, column) in &mut flow.columns {
             column.drift = self.drift(name);
-            column.aggregation =
-                self.columns.get(name).map_or(Aggregation::Choice, |it| it.aggregation);
         }
         flow
     }
@@ -218,17 +145,13 @@ impl Flow {
     /// Of a function that has no plan: anything may come from anywhere.
     pub fn unknown(columns: &[Column], sources: usize) -> Self {
         let all = || (0..sources).map(|source| Origin { source, part: Part::Any }).collect();
-        let column =
-            || ColumnFlow { from: all(), aggregation: Aggregation::Total, ..ColumnFlow::default() };
+        let column = || ColumnFlow { from: all(), ..ColumnFlow::default() };
         Self {
-            decided_by: None,
             rows: all(),
             repeats: BTreeSet::new(),
             bases: BTreeSet::new(),
-            required: None,
             only_grows: false,
             proof: None,
-            subtracted: BTreeSet::new(),
             meetings: (0..sources).flat_map(|b| (0..=b).map(move |a| (a, b))).collect(),
             columns: columns.iter().map(|it| (it.name.clone(), column())).collect(),
         }

@@ -191,9 +191,6 @@ pub struct Checked {
     /// The share of the sample's bytes that is in the columns that the function reads.
     /// It is measured only for a check with a preview.
     pub read_share: f64,
-    /// The sources whose rows the function is proved to replace with no others. It may add rows or
-    /// leave some out, but not both, and may add columns.
-    pub extends: Vec<TableName>,
     /// None if no plan shows it.
     pub flow: Option<Flow>,
     pub columns_read: ColumnsRead,

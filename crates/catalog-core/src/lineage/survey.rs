@@ -1,6 +1,7 @@
 //! Takes the [`Survey`] of a run: where its derived sources are older than their imports, and which of the
 //! imports that it reads whole are vouched for.
 
+use std::collections::BTreeSet;
 use std::iter::zip;
 
 use itertools::Itertools;
@@ -26,9 +27,9 @@ use crate::{Records, Result};
 pub const BUNDLES_PER_READ: usize = 500;
 
 /// Of a run over these `bundles`. It will lack the `missing` blocks, whatever its imports have there.
-pub fn of_run(
+pub fn of_sources(
     records: &dyn Records,
-    (making, behind): (&Making, &Provenance),
+    making: &Making,
     bundles: &BundleSet,
     missing: &BlockSet,
 ) -> Result<Survey> {
@@ -45,14 +46,18 @@ pub fn of_run(
         source.survey(Way::Own { is_whole }, missing, &mut survey)?;
         source.survey(Way::Spanned, &BlockSet::default(), &mut survey)?;
     }
-    for import in behind.spanned.iter().map(|it| it.0).unique() {
-        if !load::declarations(records, import)?.complete
-            && is_vouched(records, import, &behind.spanned)?
-        {
-            survey.vouched.insert(import);
+    Ok(survey)
+}
+
+/// Those of the imports that are read `whole` whose files vouch for all of them. It skips the declared ones.
+pub fn vouched(records: &dyn Records, whole: &Imports) -> Result<BTreeSet<TableId>> {
+    let mut all = BTreeSet::new();
+    for import in whole.iter().map(|it| it.0).unique() {
+        if !load::declarations(records, import)?.complete && is_vouched(records, import, whole)? {
+            all.insert(import);
         }
     }
-    Ok(survey)
+    Ok(all)
 }
 
 /// A target, with the provenance of the bundles that are `read`.
@@ -77,21 +82,26 @@ impl Derived<'_> {
         let (records, is_whole) = (self.records, way != Way::Own { is_whole: false });
         let all = if way == Way::Spanned { &self.its.spanned } else { &self.its.kept };
         for (import, .., stamps) in all.iter() {
-            let lag = |bundles: BundleSet, outdated| Lag {
+            let follows =
+                |id| followed::by_any(records, [self.table.id]).map(|it| it.contains(&id));
+            let replacer = match imports::replacer(records, import)? {
+                Some(it) if !follows(import)? => Some(it),
+                Some(_) | None => None,
+            };
+            survey.replacers.extend(replacer.iter().map(|it| (import, it.id)));
+            let lag = |bundles: BundleSet| Lag {
                 source: self.table.id,
                 source_name: self.table.name.clone(),
                 import,
                 is_whole,
                 stamps: stamps.within(&bundles),
                 bundles,
-                outdated,
+                present: None,
+                is_followed: false,
+                outdated: BundleSet::default(),
             };
-            let replacer = imports::replacer(records, import)?;
-            survey.replacers.extend(replacer.iter().map(|it| (import, it.id)));
             let Some(now) = replacer.or(load::whole_table(records, import)?) else {
-                // Nothing says any more what it had in the end.
-                let bundles = if is_whole { every_bundle() } else { stamps.bundles() };
-                survey.lags.push(lag(bundles, BundleSet::default()));
+                survey.lags.push(lag(if is_whole { every_bundle() } else { stamps.bundles() }));
                 continue;
             };
             let present = Stamps::load(records, now.id, now.version)?;
@@ -101,14 +111,11 @@ impl Derived<'_> {
             let changed = stamps.bundles().intersection(&present.bundles());
             let changed = changed.difference(&stamps.shared_with(&present));
             let mut stale = changed.union(&absent);
-            // A table that still reads a replaced import is no fresher for that.
-            if !stale.is_empty()
-                && (now.id == import
-                    || !followed::by_any(records, [self.table.id])?.contains(&import))
-            {
+            if !stale.is_empty() {
                 stale = stale.difference(&self.fresh(way, &stale, &present)?);
             }
-            let sides = [(import, stamps.within(&changed.intersection(&stale))), (now.id, present)];
+            let sides =
+                [(import, stamps.within(&changed.intersection(&stale))), (now.id, present.clone())];
             let [amid, beyond] = gains(records, sides, missing)?;
             // Where it is fresh and has another import's rows, it has moved to that one.
             let moved = all.iter().fold(BundleSet::default(), |all, it| all.union(&it.3.bundles()));
@@ -119,7 +126,13 @@ impl Derived<'_> {
                 false => bundles.intersection(&stale),
             };
             if !bundles.is_empty() {
-                survey.lags.push(lag(bundles, outdated));
+                let present = Some((now.id, present.within(&bundles)));
+                // A source that only ends early is common, and is seldom to blame.
+                let is_followed = match outdated.is_empty() {
+                    true => now.retired.is_none(),
+                    false => follows(now.id)?,
+                };
+                survey.lags.push(Lag { present, is_followed, outdated, ..lag(bundles) });
             }
         }
         Ok(())

@@ -8,7 +8,7 @@ use utoipa::ToSchema;
 
 use crate::state::censuses::Stamps;
 
-/// It is left empty by a run that only repeats what made its table.
+/// It is left empty where no rows could need it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(default)]
 pub struct Survey {
@@ -17,7 +17,7 @@ pub struct Survey {
     /// Of the imports that are read whole, those whose files vouch for every bundle.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub vouched: BTreeSet<TableId>,
-    /// From an import behind a derived source to the one that is declared to replace it.
+    /// From an import behind a derived source to the one that is declared to replace it, unless the source still reads it.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub replacers: BTreeMap<TableId, TableId>,
 }
@@ -34,6 +34,10 @@ pub struct Lag {
     pub bundles: BundleSet,
     /// What the source has of them.
     pub stamps: Stamps,
+    /// What the import, or the one that replaces it, had of them at the open. None if it had been purged.
+    pub present: Option<(TableId, Stamps)>,
+    /// A refresh of the source would read that one.
+    pub is_followed: bool,
     /// The run's bundles in which the import is not complete, since it has gained rows.
     pub outdated: BundleSet,
 }

@@ -210,7 +210,6 @@ pub async fn check(
         splitting,
         lock: Some(full_lock),
         explain: explain.join("\n"),
-        extends: Vec::new(),
         flow: None,
         columns_read: function.columns_read(&check.sources),
         hashes: Default::default(),

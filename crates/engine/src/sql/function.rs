@@ -27,7 +27,7 @@ use super::order::{Order, in_order_of_input};
 use super::pipeline::Pipeline;
 use super::table::SourceTable;
 use super::whole::{PerBundle, Whole, WholeTable, Witness, settle_shared};
-use super::{cross_bundle, extension, flow};
+use super::{cross_bundle, flow};
 use crate::{Batches, Call, Function, Route};
 
 /// The lock of a run that is right only while certain hashes are not null, and lie in one bundle.
@@ -237,11 +237,6 @@ impl SqlFunction {
             executor,
             witness,
         })
-    }
-
-    /// Whether it puts nothing in the place of the rows of the source with this `index`.
-    pub fn extends(&self, index: usize, source: &TablePin) -> bool {
-        extension::extends(&self.plan, index, source)
     }
 
     /// For each source, the columns that it reads or tests, as they were planned.

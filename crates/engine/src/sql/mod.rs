@@ -13,7 +13,6 @@ mod condition;
 mod cross_bundle;
 mod demands;
 mod direct;
-mod extension;
 mod fallible;
 mod flatten;
 mod flow;

@@ -252,7 +252,10 @@ fn a_unique_hash_is_compared_with_the_bundles_that_a_run_leaves() {
     cluster.ok("run a.sql --into t --unique tx_hash --blocks 0:1000");
     cluster.run("run b.sql --into t --blocks 1000:2000").exits(2).says("--blocks 0:1000");
     cluster.ok("run c.sql --into t --blocks 1000:2000");
-    cluster.ok("run b.sql --into t --blocks 1000:2000 --blocks 0:1000");
+    let everywhere = "run b.sql --into t --blocks 1000:2000 --blocks 0:1000";
+    cluster.run(everywhere).exits(1).says("--replaces");
+    ["a", "c"].iter().for_each(|it| _ = cluster.ok(&format!("declare b --replaces {it}")));
+    cluster.ok(everywhere);
     assert_eq!(
         cluster.ok("query --csv 'select count(distinct tx_hash) n from t'").stdout,
         "n\n2000\n"
@@ -293,6 +296,7 @@ fn import_hashes(cluster: &Cluster, (name, tx, end): (&str, &str, u64), options:
 fn a_run_that_fails_where_a_hash_was_does_not_double_it() {
     let cluster = with_hashes(&[("a", "value", 2000), ("b", "1999 - value", 2000)]);
     cluster.ok("run a.sql --into t --unique tx_hash");
+    cluster.ok("declare b --replaces a");
     cluster.run("run b.sql --into t --check 'block_number <> 1999'").exits(1);
     let counts = cluster.ok("query --csv 'select count(distinct tx_hash) n from t'");
     assert_eq!(counts.stdout, "n\n2000\n");
@@ -319,6 +323,8 @@ fn a_unique_hash_is_compared_with_what_an_unfinished_run_may_write() {
     second("b").exits(2).says("`rebundle close first`");
     second("c").exits(0);
     cluster.ok("close first");
+    second("b").exits(1).says("`rebundle declare b --replaces c`");
+    cluster.ok("declare b --replaces c");
     second("b").exits(0);
 }
 

@@ -39,8 +39,6 @@ impl PreparedPass {
         for (name, column) in &mut flow.columns {
             column.from = made.origins(&Part::Column(name.clone()));
         }
-        let steps = self.flows.iter().flatten().chain([first.0]);
-        flow.subtracted = steps.flat_map(|it| it.subtracted.clone()).collect();
         Flow { bases: made.arms, meetings: made.meetings.into_iter().collect(), ..flow }
     }
 }

@@ -257,7 +257,6 @@ pub(super) fn checked_run(
             stamps: Box::default(),
             hashes: Default::default(),
             read_share: 1.0,
-            extends: Vec::new(),
             flow: None,
             columns_read: Default::default(),
             python: Default::default(),

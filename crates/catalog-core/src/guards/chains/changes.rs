@@ -12,10 +12,11 @@ use super::input::Input;
 use super::{Check, Kinship, Source};
 use crate::Result;
 use crate::lineage::making::{self, Made, Making};
-use crate::state::imports;
+use crate::state::censuses::Stamps;
 use crate::state::provenance::Provenance;
 use crate::state::records::Table;
 use crate::state::summaries::every_bundle;
+use crate::state::{imports, load};
 
 /// An input, and the bundles of the target whose rows rest on it.
 #[derive(Clone)]
@@ -64,14 +65,14 @@ impl Check<'_> {
             let both = [&old[..], &new].concat();
             let (mut gone, mut came) = (Vec::new(), Vec::new());
             for it in &old {
+                let mut own = own.clone();
                 // An arm of a union that has got shorter is still read.
-                let has = new.iter().filter(|new| new.input.import == it.input.import);
-                let has = has.fold(BundleSet::default(), |all, it| all.union(&it.read));
-                let own = if still_read.contains(&it.input.import) {
-                    own.intersection(&has)
-                } else {
-                    own.clone()
-                };
+                if still_read.contains(&it.input.import)
+                    && let Some(now) = load::whole_table(self.records, it.input.import)?
+                {
+                    own = own
+                        .intersection(&Stamps::load(self.records, now.id, now.version)?.bundles());
+                }
                 gone.extend(self.alone(it, &new, &both, &own)?);
             }
             for it in &new {

@@ -1,9 +1,9 @@
 //! A derived source may not give fewer of an import's rows than a bundle had, unless the import itself gave
-//! them up. A source that the bundle was made from cannot, since its own rows were judged.
+//! them up.
 
+use itertools::Itertools;
 use rebundle_model::{BlockSet, BundleId, BundleSet, TableId};
 
-use super::import::Standing;
 use super::reasons::Remedy;
 use super::rule::Replacement;
 use crate::lineage::retracted;
@@ -60,42 +60,40 @@ impl Replacement {
         bundle: BundleId,
     ) -> Result<Option<Fewer>> {
         let own = lag.stamps.at(bundle).map(|it| it.census);
-        if let Some(sources) =
-            self.sources.as_ref().filter(|all| all.iter().any(|it| it.id == lag.source))
-        {
-            // Only a source that is left out can have given more.
-            let mut states =
-                self.new.behind.all_imports().filter(|it| self.are_one(it.0, lag.import));
-            if self.new.making.keeps_sources(sources)
-                || states.any(|it| it.3.at(bundle).is_some_and(|it| Some(it.census) != own))
-            {
-                return Ok(None);
-            }
+        let sources = self.sources.as_ref().filter(|all| all.iter().any(|it| it.id == lag.source));
+        let mut read = self.new.behind.all_imports().filter(|it| self.are_one(it.0, lag.import));
+        // The bundle may have had more rows by another way than this source, as it will again.
+        let has_its_place = sources.is_some_and(|all| {
+            self.new.making.keeps_sources(all)
+                || read.any(|it| it.3.at(bundle).is_some_and(|it| Some(it.census) != own))
+        });
+        if has_its_place && !lag.outdated.contains(bundle) {
+            return Ok(None);
         }
         let census = |import, id| records.find(&keys::census(import, id, bundle));
         let has = own.map_or(Ok(Some(Default::default())), |it| census(lag.import, it))?;
-        for &(import, stamps) in held.iter().filter(|it| self.are_one(lag.import, it.0)) {
-            let Some(stamp) = stamps.at(bundle).filter(|it| Some(it.census) != own) else {
-                continue;
-            };
-            let mut blocks = match has.as_ref().zip(census(import, stamp.census)?) {
-                Some((has, had)) => has.fewer_than(bundle, &had),
-                // Files that were never counted may have had any rows.
-                None => bundle.blocks().into(),
-            };
-            if !blocks.is_empty() {
-                let gone = retracted::since(
-                    records,
-                    held.iter().copied(),
-                    &BundleSet::from_iter([bundle]),
-                )?;
-                blocks = blocks.difference(&gone);
+        let fewer_than = |(import, stamps): State| match stamps.at(bundle) {
+            Some(it) if Some(it.census) != own => {
+                Ok(match has.as_ref().zip(census(import, it.census)?) {
+                    Some((has, other)) => has.fewer_than(bundle, &other),
+                    // Files that were never counted may have had any rows.
+                    None => bundle.blocks().into(),
+                })
             }
-            if let Some(blocks) = blocks.hull() {
-                return Ok(Some(Fewer { remedy: self.remedy(lag), blocks: blocks.into() }));
-            }
+            Some(_) | None => Result::Ok(BlockSet::default()),
+        };
+        let states =
+            held.iter().filter(|it| self.are_one(lag.import, it.0) && it.1.at(bundle).is_some());
+        let combine = if has_its_place { BlockSet::intersection } else { BlockSet::union };
+        let each = states.copied().map(fewer_than);
+        let mut blocks =
+            each.process_results(|it| it.reduce(|a, b| combine(&a, &b)))?.unwrap_or_default();
+        if let Some((import, stamps)) = lag.present.as_ref().filter(|_| !blocks.is_empty()) {
+            blocks = blocks.intersection(&fewer_than((*import, stamps))?);
         }
-        Ok(None)
+        let gone = retracted::since(records, held.iter().copied(), &blocks.bundles())?;
+        let blocks = blocks.difference(&gone).hull();
+        Ok(blocks.map(|it| Fewer { remedy: self.remedy(lag), blocks: it.into() }))
     }
 
     /// Whether an import that is behind the `new` rows is the `old` one, or is declared to be.
@@ -105,10 +103,7 @@ impl Replacement {
     }
 
     pub fn remedy(&self, lag: &Lag) -> Remedy {
-        let import = self.stand_in(lag.import);
-        let its = &self.imports[&import];
-        let is_read = its.standing == Standing::Named
-            && (import == lag.import || its.name == self.imports[&lag.import].name);
-        Remedy { source: lag.source_name.clone(), import: its.name.clone(), is_read }
+        let import = self.imports[&self.stand_in(lag.import)].name.clone();
+        Remedy { source: lag.source_name.clone(), import, is_read: lag.is_followed }
     }
 }

@@ -80,7 +80,8 @@ pub fn of_submit(
         is_update: sources.iter().any(|it| it.0 == target.id),
     };
     let holes = coverage::of_run(records, sources, bundles, ends)?;
-    take_survey(records, (target, bundles), (&making, &holes), &mut behind)?;
+    let is_refresh = matches!(functions, Functions::Replayed(_));
+    take_survey(records, (target, bundles), (&making, &holes, is_refresh), &mut behind)?;
     let new = Rc::new(NewRows { making, behind: behind.into(), holes, bundles: bundles.clone() });
     let (mut found, mut watched) = (Findings::default(), Vec::new());
     let (mut edits, mut others) = (Reasons::default(), Reasons::default());
@@ -120,7 +121,7 @@ pub fn of_publish(
             let source = Source { id: new.id, is_whole: false };
             let making = Making { sources: [(source, new.version)].into(), ..made.making };
             let holes = Holes::of_run(records, maker)?;
-            take_survey(records, (old, &bundles), (&making, &holes), &mut behind)?;
+            take_survey(records, (old, &bundles), (&making, &holes, false), &mut behind)?;
             let rows = Rc::new(NewRows { making, behind: behind.into(), holes, bundles });
             examine(records, old, &rows, |it| {
                 reasons.absorb(it.reasons);
@@ -160,27 +161,38 @@ pub(crate) fn open(
         making.functions =
             steps.iter().flatten().filter_map(|it| Some(it.recipe()?.digest.clone())).collect();
     }
-    take_survey(records, (target, &request.bundles), (&making, holes), behind)
+    take_survey(
+        records,
+        (target, &request.bundles),
+        (&making, holes, request.remaking().is_some()),
+        behind,
+    )
 }
 
-/// It may read a census of each bundle, and so is spared where no rows could need it.
+/// It may read a census of each bundle, and so is spared where no rows could need it. The sources of a refresh
+/// do not lag.
 fn take_survey(
     records: &dyn Records,
     (target, bundles): (&Table, &BundleSet),
-    (making, holes): (&Making, &Holes),
+    (making, holes, is_refresh): (&Making, &Holes, bool),
     behind: &mut Provenance,
 ) -> Result<()> {
     let is_import = |id| behind.read.iter().any(|it| it.0 == id);
     if making.sources.keys().all(|it| is_import(it.id)) && behind.spanned.is_empty() {
         return Ok(());
     }
-    for (run, own) in making::makers(records, target, bundles)? {
-        for old in Made::by(records, &run)?.iter().filter(|it| it.bundles.intersects(&own)) {
-            if !NewRows::repeat(making, old, old.sources_now(records, target.id)?.as_ref()) {
-                behind.survey = survey::of_run(records, (making, behind), bundles, &holes.missing)?;
-                return Ok(());
-            }
+    let (makers, mut is_repeat) = (making::makers(records, target, bundles)?, true);
+    for (run, own) in &makers {
+        for old in Made::by(records, run)?.iter().filter(|it| it.bundles.intersects(own)) {
+            is_repeat = is_repeat
+                && NewRows::repeat(making, old, old.sources_now(records, target.id)?.as_ref());
         }
+    }
+    if !(makers.is_empty() || is_repeat && is_refresh) {
+        behind.survey = survey::of_sources(records, making, bundles, &holes.missing)?;
+    }
+    if !is_repeat {
+        behind.survey.vouched = survey::vouched(records, &behind.spanned)?;
     }
     Ok(())
 }

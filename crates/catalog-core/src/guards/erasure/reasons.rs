@@ -74,7 +74,7 @@ impl Reasons {
         // That option frees the bundle, so the other reasons would only distract.
         if self.changes_chains {
             return Unproven {
-                cause: "the chains behind its rows change".into(),
+                cause: "another chain would be behind its rows".into(),
                 way_on: "if that is meant, pass `--allow-other-chain`".into(),
             };
         }
@@ -102,7 +102,8 @@ impl Reasons {
                     commands.extend([format!("`rebundle restore {name}`"), complete])
                 }
                 Standing::Gone => steps.push(format!(
-                    "make the sources again from an import that takes the place of `{name}`"
+                    "make the sources again without `{name}`, or write a new table and `publish` it with \
+                     `--allow-shrink`"
                 )),
             }
         }

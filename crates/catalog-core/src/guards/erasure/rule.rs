@@ -84,7 +84,8 @@ impl Replacement {
         (old, recorded): (&Made, &Rc<Provenance>),
     ) -> Result<Option<Self>> {
         let sources = old.sources_now(records, target)?;
-        if NewRows::repeat(&new.making, old, sources.as_ref()) {
+        if NewRows::repeat(&new.making, old, sources.as_ref()) && new.behind.survey.lags.is_empty()
+        {
             return Ok(None);
         }
         let now = match &sources {

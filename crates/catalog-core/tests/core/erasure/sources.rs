@@ -42,6 +42,16 @@ fn a_source_may_give_fewer_rows_once_the_import_has_given_them_up() {
 }
 
 #[test]
+fn a_source_gives_no_fewer_rows_once_its_import_has_taken_them_back() {
+    let mut catalog = outdated();
+    catalog.accepts(COPY, &["t", "logs"], "below");
+    catalog.load("logs", logs().with(HOLE, 0));
+    catalog.frees(COPY, &["logs"], "t");
+    catalog.undo_edit("logs");
+    assert!(catalog.stops(COPY, &["t", "logs"], "below").contains("`rebundle refresh t`"));
+}
+
+#[test]
 fn an_import_is_not_complete_through_a_table_that_was_made_before_it_gained_rows() {
     for function in [JOIN, RUNNING_TOTAL] {
         let mut catalog = outdated();

@@ -190,7 +190,6 @@ fn lost_files_replace_neither_a_patch_nor_other_lost_files_until_they_are_back()
     catalog.lose_files_of("holey");
     catalog.lose_files_of("logs");
     let mut catalog = catalog.counted_after(2);
-    catalog.accepts(FILL, &["staging", "logs"], "patched");
     let [_, commit] = catalog.begin(COPY, &["staging"], "patched");
     catalog.turns_away(&commit, "patched");
     catalog.stops(COPY, &["staging"], "t");

@@ -32,21 +32,6 @@ pub fn of(plan: &LogicalPlan) -> Arms {
     }
 }
 
-/// [`Flow::required`](rebundle_model::flow::Flow::required).
-pub fn required(plan: &LogicalPlan) -> BTreeSet<usize> {
-    let inputs = || plan.inputs().into_iter().flat_map(required).collect();
-    match plan {
-        LogicalPlan::TableScan(_) => of(plan).into_iter().flatten().collect(),
-        LogicalPlan::Join(join) => match join.join_type {
-            Left | LeftAnti | LeftMark => required(&join.left),
-            Right | RightAnti | RightMark => required(&join.right),
-            Full | Inner | LeftSemi | RightSemi => inputs(),
-        },
-        LogicalPlan::AsOfJoin(join) => required(&join.left),
-        _ => inputs(),
-    }
-}
-
 /// [`Flow::meetings`](rebundle_model::flow::Flow::meetings).
 pub fn meetings(plan: &LogicalPlan) -> Box<[(usize, usize)]> {
     let mut all = BTreeSet::new();

@@ -115,7 +115,7 @@ fn check(cluster: &Cluster, seed: u64) {
             return None;
         }
         let ran = run(&spoilt, &format!("{target} --skip-gaps"));
-        assert!(matches!(ran.code, 0 | 2), "{ran}");
+        assert!(matches!(ran.code, 0 | 2) || ran.stderr.contains("would lose"), "{ran}");
         assert_eq!(cluster.numbers(&target), truth);
         let blocks = cluster.json::<TableDetail>(&format!("table {spoilt}")).blocks;
         cluster.ok(&format!("drop {spoilt}"));

@@ -1,7 +1,5 @@
 //! No run mixes two forks, and one chain's rows replace another's only if that is meant.
 
-mod blends;
-mod rows;
 mod updates;
 mod whole;
 
@@ -12,6 +10,7 @@ use arrow::array::{ArrayRef, BinaryArray, Int64Array, RecordBatch, StringArray};
 use rebundle_model::api::tables::{TableDetail, TableSummary};
 use rebundle_testkit::{Cluster, write_parquet};
 
+use super::incomplete::changes_nothing;
 use super::source_versions::{Column, N, both_ways, logs, write_logs};
 
 /// The hash of each block. It is also the `n` of the block's row.
@@ -144,7 +143,7 @@ fn two_chains_may_be_joined_and_united() {
     cluster.ok("run all.sql --into united");
     import(&cluster, "ethereum", REORGED, BYTES);
     cluster.ok("run all.sql --into united");
-    cluster.run("run base.sql --into united").exits(2).says("made from `ethereum`");
+    cluster.run("run base.sql --into united").exits(2).says("the chain of `ethereum`");
     assert_eq!(cluster.numbers("united").len(), 6000);
 }
 
@@ -218,7 +217,7 @@ pub fn runs(cluster: &Cluster, sql: &str, into: &str) {
 #[track_caller]
 fn needs_the_option(cluster: &Cluster, sql: &str, into: &str) {
     cluster.write("f.sql", sql);
-    cluster.run(&format!("run f.sql --into {into}")).exits(2).says("--allow-other-chain");
+    changes_nothing(cluster, &format!("run f.sql --into {into}"), into).says("--allow-other-chain");
     cluster.ok(&format!("run f.sql --into {into} --allow-other-chain --dry-run"));
 }
 
@@ -230,12 +229,13 @@ fn two_chains() -> Cluster {
 fn with_two_chains(options: &str) -> Cluster {
     let cluster = Cluster::start(options);
     let ids: [Column; 2] = [("chain_id", |_, _| 1), ("chain_id", |_, _| 8453)];
-    for (chain, id) in ["eth", "base"].into_iter().zip(ids) {
+    let values: [Column; 2] = [N, ("n", |block, index| N.1(block, index) + 1)];
+    for (chain, id, n) in itertools::izip!(["eth", "base"], ids, values) {
         let time = ("time", N.1);
         for (name, columns) in [
-            ("logs", &[id, N][..]),
-            ("more", &[id, N]),
-            ("wide", &[id, N, time]),
+            ("logs", &[id, n][..]),
+            ("more", &[id, n]),
+            ("wide", &[id, n, time]),
             ("blocks", &[id, time]),
         ] {
             import_logs(&cluster, &format!("{chain}_{name}"), 0..1000, columns);
@@ -268,10 +268,8 @@ fn an_input_that_is_left_of_the_first_chain_does_not_let_a_second_take_its_place
     runs(&cluster, &union(&["eth_logs"]), "t");
     needs_the_option(&cluster, &join("base_logs", "eth_blocks"), "t");
     runs(&cluster, &join("eth_logs", "eth_blocks"), "t");
-    for (logs, blocks) in
-        [("base_logs", "eth_blocks"), ("base_wide", "eth_blocks"), ("eth_logs", "base_blocks")]
-    {
-        needs_the_option(&cluster, &join(logs, blocks), "t");
+    for logs in ["base_logs", "base_wide"] {
+        needs_the_option(&cluster, &join(logs, "eth_blocks"), "t");
     }
     runs(&cluster, &union(&["eth_logs", "eth_more"]), "t");
     needs_the_option(&cluster, &union(&["base_logs", "eth_more"]), "t");
@@ -281,9 +279,9 @@ fn an_input_that_is_left_of_the_first_chain_does_not_let_a_second_take_its_place
         &["eth_more", "base_logs"],
         &["eth_wide", "base_more"],
         &["eth_wide", "base_more", "eth_logs"],
-        &["eth_wide", "base_logs"],
+        &["eth_wide", "base_more"],
     ] {
-        runs(&cluster, &union(tables), "united --allow-shrink");
+        runs(&cluster, &union(tables), "united");
     }
 }
 
@@ -355,8 +353,9 @@ fn inputs_of_one_chain_id_that_share_only_a_few_differing_blocks_are_forks() {
     write_logs(&cluster, "rare/x__0_to_2999", &logs(2985..2990, 1), &columns);
     cluster.ok("import rare rare");
     let join = "select block_number, logs.n from logs join rare using (block_number, block_hash)";
-    needs_the_option(&cluster, join, "t");
-    cluster.run("run f.sql --into t").says("different forks").says("2985:2990");
+    cluster.write("f.sql", join);
+    cluster.run("run f.sql --into t").exits(2).says("different forks").says("2985:2990");
+    cluster.ok("run f.sql --into t --allow-other-chain --dry-run");
     // Deposits from two chains to a third have the same ID.
     runs(&cluster, &union(&["logs", "far"]), "deposits");
 }

@@ -10,6 +10,7 @@ use rebundle_model::{BundleId, list_ranges};
 use rebundle_testkit::Cluster;
 
 use super::coverage::{rows, write};
+use super::incomplete::{changes_nothing, follow};
 use super::source_versions::{INDEX, N, both_ways, logs, shard, write_logs};
 use super::upload_folder;
 
@@ -26,7 +27,7 @@ fn cluster() -> Cluster {
 
 #[track_caller]
 fn spares_the_target(cluster: &Cluster) {
-    cluster.run("run f.sql --into t").exits(2).says("gap");
+    changes_nothing(cluster, "run f.sql --into t", "t");
     cluster.run("run f.sql --into t --skip-gaps");
     assert!(cluster.numbers("t") == rows(0..6000, 1), "rows were erased");
     cluster.ok("drop logs");
@@ -71,7 +72,7 @@ fn a_short_tip_erases_nothing_nor_does_a_table_made_from_a_patch() {
     cluster.ok("import patch patch");
     cluster.write("patch.sql", "select * from patch");
     cluster.ok("run patch.sql --into logs");
-    cluster.run("publish logs --as t").exits(2).says("2200:2300");
+    cluster.run("publish logs --as t").exits(2).says("block 22");
     spares_the_target(&cluster);
 }
 
@@ -91,8 +92,9 @@ fn a_sparse_source_in_a_join_leaves_the_other_ones_rows_protected() {
     write(&cluster, "hole/part", (0..2200).chain(2300..6000));
     write(&cluster, "start/2000_to_2499", 2000..2500);
     for folder in ["hole", "start"] {
-        cluster.ok(&format!("import logs {folder} --replace"));
-        cluster.run("run f.sql --into joined --blocks 2000:3000").exits(2).says("gap");
+        cluster.ok("drop logs");
+        cluster.ok(&format!("import logs {folder}"));
+        changes_nothing(&cluster, "run f.sql --into joined --blocks 2000:3000", "joined");
     }
 }
 
@@ -107,11 +109,12 @@ fn a_join_with_a_sparse_source_is_updated_and_copied_and_its_rows_stay_protected
     cluster.write("join.sql", join);
     cluster.write("joined.sql", "select * from joined");
     cluster.ok("run join.sql --into joined");
+    follow(&cluster, &changes_nothing(&cluster, "run joined.sql --into joined", "joined"));
     for table in ["joined", "copy", "copy"] {
         cluster.ok(&format!("run joined.sql --into {table}"));
     }
     for table in ["joined", "copy"] {
-        cluster.run(&format!("run f.sql --into {table}")).exits(2).says("2200:2300");
+        cluster.run(&format!("run f.sql --into {table}")).exits(1).says("block 22");
         assert!(cluster.numbers(table) == rows(0..6000, 1), "rows were erased");
     }
 }
@@ -129,8 +132,10 @@ fn a_join_follows_its_sparse_source_and_keeps_its_rows_when_the_doubt_moves_to_t
         cluster.ok("run join.sql --into joined");
     }
     cluster.ok("import rare more --replace --blocks 0:6000");
-    cluster.ok("import whole hole --replace");
-    cluster.run("run join.sql --into joined").exits(2).says("2200:2300");
+    cluster.run("import whole hole").exits(2).says("--replace");
+    cluster.ok("drop whole");
+    cluster.ok("import whole hole");
+    cluster.run("run join.sql --into joined").exits(1).says("block 22");
     assert!(cluster.numbers("joined") == rows(0..6000, 1), "rows were erased");
 }
 
@@ -149,7 +154,7 @@ fn a_run_that_was_checked_before_the_target_had_rows_does_not_erase_them() {
     cluster.ok("resume whole");
     cluster.ok("wait whole");
     cluster.ok("resume f");
-    cluster.run("wait f").exits(1).says("no rows in blocks 2200:2300");
+    cluster.run("wait f").exits(1).says("block 22");
     assert!(cluster.numbers("u") == rows(0..6000, 1), "rows were erased");
 }
 
@@ -295,7 +300,7 @@ fn a_range_in_a_name_vouches_for_no_shard_or_partition() {
         }
         for location in both_ways(&cluster, &format!("in{at}")) {
             cluster.ok(&format!("import short {location}"));
-            cluster.run("run f.sql --into t").exits(2).says("was made from `whole`");
+            cluster.run("run f.sql --into t").exits(1).says("--replaces whole");
             cluster.ok("drop short");
         }
     }
@@ -319,7 +324,7 @@ fn a_second_partition_withdraws_what_the_first_ones_names_vouched_for() {
         cluster.ok(&format!("import short {first}"));
         cluster.ok("run f.sql --into own");
         cluster.ok(&format!("import short {second} --append"));
-        cluster.run("run f.sql --into t").exits(2).says("was made from `whole`");
+        cluster.run("run f.sql --into t").exits(1).says("--replaces whole");
         cluster.ok("run f.sql --into own");
         assert_eq!(cluster.numbers("own").len(), 3000);
         cluster.ok("drop own");
@@ -344,15 +349,16 @@ fn a_lone_partition_does_not_take_the_place_of_its_export() {
     cluster.write("f.sql", "select block_number, n from short");
     for location in both_ways(&cluster, "export/usdc") {
         cluster.ok(&format!("import short {location}"));
-        cluster.run("run f.sql --into t").exits(2).says("was made from `whole`");
+        cluster.run("run f.sql --into t").exits(1).says("--replaces whole");
         cluster.ok("run f.sql --into copy");
-        cluster.run("publish copy --as t").exits(2).says("was made from `whole`");
+        cluster.run("publish copy --as t").exits(2).says("--replaces whole");
         cluster.ok("drop copy");
         cluster.ok("drop short");
     }
     assert_eq!(cluster.numbers("t").len(), 4000);
 
     cluster.ok("import short export/usdc --blocks 0:2000");
+    follow(&cluster, &changes_nothing(&cluster, "run f.sql --into t", "t"));
     cluster.ok("run f.sql --into t");
     assert_eq!(cluster.numbers("t").len(), 2000);
 }

@@ -232,7 +232,6 @@ impl World {
             stamps: Box::default(),
             hashes: Default::default(),
             read_share: 1.0,
-            extends: Vec::new(),
             flow: None,
             columns_read: Default::default(),
             python: Box::new(PythonFacts { query: ask.query.clone(), ..Default::default() }),

@@ -148,7 +148,6 @@ impl Cluster {
             stamps: Box::default(),
             hashes: Default::default(),
             read_share: 1.0,
-            extends: Vec::new(),
             flow: Some(flow),
             columns_read,
             python: Default::default(),

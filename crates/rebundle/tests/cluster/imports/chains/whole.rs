@@ -2,7 +2,9 @@
 
 use rebundle_testkit::Cluster;
 
-use super::{BYTES, HEX, MAIN, N, OTHER, REORGED, import, import_logs, rows, runs};
+use super::{
+    BYTES, HEX, MAIN, N, OTHER, REORGED, changes_nothing, import, import_logs, rows, runs,
+};
 
 /// Writes `NAME.sql`, which gives each block of `logs` the `n` that `pools` has 2,999 blocks less it.
 fn mirror(cluster: &Cluster, name: &str, (logs, pools): (&str, &str)) {
@@ -49,7 +51,9 @@ fn a_second_chain_is_read_whole_in_the_place_of_the_first_only_if_that_is_meant(
         "run copy.sql --into swaps",
         "publish bridge --as swaps",
     ] {
-        cluster.run(command).exits(2).says("another chain").says("--allow-other-chain");
+        changes_nothing(&cluster, command, "swaps")
+            .says("another chain")
+            .says("--allow-other-chain");
     }
     assert_eq!(cluster.numbers("swaps"), rows(0..3000, |it| MAIN(2999 - it)));
     cluster.ok("run base.sql --into swaps --allow-other-chain");
@@ -94,7 +98,10 @@ fn a_table_without_blocks_keeps_its_chain_too() {
 
 fn refuses(cluster: &Cluster, cause: &str, commands: &[&str]) {
     for command in commands {
-        cluster.run(command).exits(2).says(cause).says("--allow-other-chain");
+        let mut words = command.split(' ').skip_while(|it| !["--into", "--as"].contains(it));
+        changes_nothing(cluster, command, words.nth(1).unwrap())
+            .says(cause)
+            .says("--allow-other-chain");
     }
 }
 
@@ -196,47 +203,19 @@ fn a_total_keeps_its_chain_though_the_other_has_none_of_its_blocks() {
 }
 
 #[test]
-fn a_total_of_two_chains_does_not_change_sides() {
-    let cluster = Cluster::start("");
-    import(&cluster, "logs", MAIN, HEX);
-    import(&cluster, "base", OTHER, HEX);
-    let top =
-        |a, b| format!("select max(a.n) as n from {a} a left join {b} b using (block_number)");
-    runs(&cluster, &top("logs", "base"), "top");
-    cluster.write("flip.sql", top("base", "logs"));
-    refuses(&cluster, "another chain", &["run flip.sql --into top"]);
-
-    cluster.write("copy.sql", "select * from staged");
-    cluster.ok("run flip.sql --into staged");
-    refuses(&cluster, "another chain", &["run copy.sql --into top", "publish staged --as top"]);
-    cluster.ok("run flip.sql --into top --allow-other-chain");
-    for command in ["run flip.sql --into", "run copy.sql --into", "publish staged --as"] {
-        cluster.ok(&format!("{command} top"));
-    }
-}
-
-#[test]
-fn a_total_may_gain_an_arm_of_a_union() {
+fn a_total_gains_an_arm_of_another_chain_with_the_option_once() {
     let cluster = Cluster::start("");
     import(&cluster, "logs", MAIN, HEX);
     import(&cluster, "base", OTHER, HEX);
     runs(&cluster, "select max(n) as n from logs", "top");
     let both = "(select n from logs union all select n from base)";
     cluster.write("both.sql", format!("select max(n) as n from {both}"));
-    cluster.ok("run both.sql --into top");
+    refuses(&cluster, "another chain", &["run both.sql --into top"]);
+    cluster.ok("run both.sql --into top --allow-other-chain");
     runs(&cluster, &format!("select min(n) as n from {both}"), "top");
     cluster.ok("refresh top");
-    cluster.ok("query 'select distinct block_number as k from logs' --out listed.parquet");
-    cluster.ok("import listed listed.parquet --lookup");
-    for from in [
-        "base where block_number in (select k from listed where k in (select block_number from logs))",
-        "base",
-        "base where block_number <= (select max(block_number) from logs)",
-        "(select base.n from base join logs using (block_number))",
-    ] {
-        cluster.write("flip.sql", format!("select min(n) as n from {from}"));
-        cluster.run("run flip.sql --into top").exits(2).says("--allow-other-chain");
-    }
+    cluster.write("one.sql", "select min(n) as n from base");
+    refuses(&cluster, "another chain", &["run one.sql --into top"]);
 }
 
 /// `t` was made by this `sql`, before `logs` lost its last bundle to a reorg.

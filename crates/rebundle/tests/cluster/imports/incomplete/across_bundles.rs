@@ -11,7 +11,7 @@ pub(super) fn with_a_short_export() -> Cluster {
 }
 
 #[test]
-fn a_short_export_that_is_read_whole_replaces_nothing_until_it_is_vouched_for() {
+fn a_short_export_that_is_read_whole_replaces_nothing_until_it_is_declared() {
     let cluster = with_a_short_export();
     import(&cluster, "equal", &whole(), "");
     import(&cluster, "first", &logs(0..1000, 5), "");
@@ -25,12 +25,13 @@ fn a_short_export_that_is_read_whole_replaces_nothing_until_it_is_vouched_for() 
         runs(&cluster, &sql.replace('$', "short"), "draft");
         cluster.write("copy.sql", "select * from draft");
         for command in ["run f.sql --into", "run copy.sql --into", "publish draft --as"] {
-            cluster.run(&format!("{command} {table}")).exits(2).says("blocks 2000:3000");
+            changes_nothing(&cluster, &format!("{command} {table}"), table).says("declare short");
         }
         cluster.ok("drop draft");
     }
-    cluster.ok("import short short --blocks 0:3000");
-    functions.iter().for_each(|(sql, table)| runs(&cluster, &sql.replace('$', "short"), table));
+    for (sql, table) in functions {
+        needs_declarations(&cluster, &sql.replace('$', "short"), table);
+    }
 }
 
 #[test]
@@ -40,7 +41,7 @@ fn a_total_under_one_block_does_not_fall_by_a_short_bundle_elsewhere() {
     runs(&cluster, &sql.replace('$', "logs"), "t");
     let before = cluster.numbers("t");
     cluster.write("f.sql", sql.replace('$', "short"));
-    cluster.run("run f.sql --into t").exits(2).says("blocks 2000:3000");
+    cluster.run("run f.sql --into t").exits(1).says("declare short --replaces logs");
     assert!(cluster.numbers("t") == before);
 }
 
@@ -52,51 +53,38 @@ fn a_new_import_that_is_read_whole_may_add_a_column_and_takes_nothing_away() {
     let joined =
         |columns| format!("select t.block_number, {columns} from t left join short s on s.n = t.n");
     for sql in [&filter, &joined("coalesce(s.n, 0) as n")] {
-        spares(&cluster, sql, "t", 1, "blocks 2000:3000");
+        spares(&cluster, sql, "t");
         runs(&cluster, sql, "draft");
-        cluster.run("publish draft --as t").exits(2).says("blocks 2000:3000");
+        cluster.run("publish draft --as t").exits(2).says("declare short --complete");
         cluster.ok("drop draft");
     }
     runs(&cluster, &joined("t.n, s.log_index"), "wider");
     runs(&cluster, &format!("{COPY} logs"), "u");
     cluster.ok("publish wider --as u");
     cluster.ok("import short short --blocks 0:3500");
+    cluster.ok("declare logs --complete");
     runs(&cluster, &filter, "t");
 }
 
 #[test]
-fn a_fuller_export_may_raise_totals() {
-    let cluster = decoded();
-    import(&cluster, "fuller", &logs(0..3000, 6), "");
-    cluster.write("f.sql", format!("{TOTAL} fuller group by 1"));
-    cluster.ok("run f.sql --into totals");
-    assert_eq!(cluster.numbers("totals"), [0, 1000, 2000].map(|block| (block, 6000)));
-}
-
-/// `t` has the rows of `logs` that `sides` has too. It must keep them through a `change`, and the run of
-/// the SQL that this returns.
-fn keeps_its_rows(sides: &str, change: fn(&Cluster) -> String) {
+fn one_of_two_imports_that_are_read_whole_is_not_left_out() {
     let cluster = with_a_short_export();
     import(&cluster, "side", &whole(), "");
-    runs(&cluster, &format!("{COPY} logs where n in ({sides})"), "t");
-    cluster.write("f.sql", change(&cluster));
-    cluster.run("run f.sql --into t").says("may have a gap");
-    assert_eq!(cluster.numbers("t").len(), whole().len());
+    let sql = |sides| format!("{COPY} logs where n in ({sides})");
+    runs(&cluster, &sql("select n from side union all select n from short"), "t");
+    spares(&cluster, &sql("select n from short"), "t");
 }
 
 #[test]
-fn a_hole_from_a_replace_erases_nothing_where_its_import_is_read_whole() {
-    keeps_its_rows("select n from side", |cluster| {
-        import(cluster, "side", &without(HOLE), "--replace");
-        format!("{COPY} logs where n in (select n from side)")
-    });
-}
-
-#[test]
-fn one_of_two_imports_that_are_read_whole_is_not_left_out() {
-    keeps_its_rows("select n from side union all select n from short", |_| {
-        format!("{COPY} logs where n in (select n from short)")
-    });
+fn a_total_does_not_move_to_a_table_that_lacks_bundles_of_its_import() {
+    let cluster = decoded();
+    runs(&cluster, "select count(*) as n from logs", "total");
+    runs(&cluster, &format!("{COPY} logs"), "first --blocks 0:2000");
+    cluster.write("total.sql", "select count(*) as n from first");
+    let refusal = changes_nothing(&cluster, "run total.sql --into total", "total");
+    refusal.exits(2).says("`first` has fewer rows of `logs` in blocks 2000:3000");
+    cluster.ok("run f.sql --into first");
+    cluster.ok("run total.sql --into total");
 }
 
 #[test]
@@ -117,7 +105,7 @@ fn a_new_join_to_a_short_export_lowers_no_total() {
         for command in ["run f.sql --into", "publish draft --as"] {
             let refused = cluster.run(&format!("{command} {table}"));
             assert_ne!(refused.code, 0, "{command} {table}");
-            refused.says("`short` may have a gap").says("import --blocks");
+            refused.says("declare short --complete");
         }
         let mut counts = *table;
         if counts == "by_index" {
@@ -128,7 +116,7 @@ fn a_new_join_to_a_short_export_lowers_no_total() {
         assert_eq!(cluster.numbers(counts).iter().map(|it| it.1).sum::<i64>(), 15_000);
         cluster.ok("drop draft");
     }
-    cluster.ok("import short short --blocks 0:3000");
+    ["logs", "short"].iter().for_each(|it| _ = cluster.ok(&format!("declare {it} --complete")));
     totals.iter().for_each(|(table, sql)| runs(&cluster, &sql.replace('$', join), table));
 }
 
@@ -138,19 +126,17 @@ fn totals_without_blocks_drop_no_arm_of_their_union() {
     let totals = |from| format!("select log_index, count(*) as n from {from} group by 1");
     runs(&cluster, &totals("(select * from logs union all select * from short)"), "t");
     cluster.write("f.sql", totals("short"));
-    cluster.run("run f.sql --into t").exits(1).says("was made from `logs`");
+    cluster.run("run f.sql --into t").exits(1).says("declare short --complete");
     assert!(cluster.ok("query 'select sum(n) from t'").stdout.contains("29000"));
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_smaller_import_may_be_read_whole_if_the_rows_stay_the_same() {
+fn a_smaller_import_may_be_read_whole_if_the_rows_stay_the_same() {
     let cluster = with_a_short_export();
     import(&cluster, "side", &whole(), "");
     let sql = |side| format!("{COPY} logs where log_index in (select log_index from {side})");
     runs(&cluster, &sql("side"), "t");
-    cluster.write("f.sql", sql("short"));
-    assert!(cluster.run("run f.sql --into t").code == 0, "known issue");
+    replaces(&cluster, &sql("short"), "t");
 }
 
 /// `t` joins `logs` to the lookup `rates`, whose file now has this `text`.
@@ -202,11 +188,12 @@ fn a_smaller_lookup_under_a_dropped_ones_name_takes_no_rows_unasked() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn known_issue_a_lookups_decimals_may_gain_digits() {
     let cluster = with_rates("k,rate\n0,1.255\n1,2.5\n2,3.5\n");
     cluster.ok("import rates rates.csv --lookup");
-    assert!(cluster.run("refresh t").code == 0, "known issue");
+    changes_nothing(&cluster, "refresh t", "t")
+        .exits(1)
+        .says("`n` is decimal(38,3), not decimal(38,1)");
 }
 
 #[test]
@@ -215,6 +202,6 @@ fn totals_that_a_comparison_has_spared_can_be_read() {
     let sql = "select min(block_number) as block_number, count(*) as n from logs $ group by block_number / 1500";
     runs(&cluster, &sql.replace('$', ""), "t");
     let joined = sql.replace('$', "join short using (block_number, log_index)");
-    spares(&cluster, &joined, "t", 1, "may have a gap");
+    spares(&cluster, &joined, "t");
     runs(&cluster, "select * from t", "copy");
 }

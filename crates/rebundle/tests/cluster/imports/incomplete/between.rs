@@ -91,6 +91,9 @@ fn changes_that_a_table_has_passed_one_by_one_block_no_table_below() {
     import(&cluster, "blocks", &logs(0..3000, 1), "");
     import(&cluster, "again", &whole(), "");
     runs(&cluster, &format!("{COPY} t"), "below");
+    for declared in ["logs --complete", "blocks --complete", "again --replaces logs"] {
+        cluster.ok(&format!("declare {declared}"));
+    }
     for (from, fix) in [("logs", "l.n * 2"), ("again", "nullif(l.n % 2, 0)")] {
         for n in ["l.n", fix] {
             let sql = format!(
@@ -115,7 +118,7 @@ fn a_join_that_a_table_has_passed_blocks_no_total_after_the_next_append() {
     };
     runs(&cluster, &sql("left join"), "t");
     runs(&cluster, "select count(*) as n from t", "total");
-    runs(&cluster, &sql("join"), "t");
+    needs_declarations(&cluster, &sql("join"), "t");
     for name in ["logs", "txs"] {
         load(&cluster, name, 3000..4000, "--append");
     }
@@ -133,7 +136,10 @@ fn a_total_is_not_shortened_by_a_rollback_beyond_its_sources_named_blocks() {
     runs(&cluster, join, "t --id longer");
     runs(&cluster, "select count(*) as n from t", "total");
     cluster.ok("rollback longer");
-    cluster.run("run f.sql --into total").exits(2).says("`t` lacks blocks 2000:3000");
+    cluster
+        .run("run f.sql --into total")
+        .exits(2)
+        .says("`t` has fewer rows of `logs` in blocks 2000:");
     assert_total(&cluster, 4010);
 }
 
@@ -154,7 +160,8 @@ fn a_table_that_is_made_anew_hides_no_nulls_from_those_below() {
         runs(&cluster, &sql("nulls"), m);
         cluster.run("refresh below").exits(1).says("`nulls`");
         assert_eq!(cluster.numbers("below").len(), 15_000);
-        runs(&cluster, &sql("again"), m);
+        runs(&cluster, &sql("again"), &format!("{m}_next"));
+        cluster.ok(&format!("publish {m}_next --as {m} --allow-shrink"));
         cluster.ok("refresh below total");
         assert_total(&cluster, 15_000);
         cluster.ok("drop below");

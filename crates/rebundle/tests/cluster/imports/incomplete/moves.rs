@@ -1,252 +1,137 @@
-//! A new export stands for an old one as far as it has that one's values, whatever the function does.
-
-use arrow::array::{BinaryArray, UInt32Array};
+//! A table moves to another export only if it keeps every row, or that export is declared to replace the old.
 
 use super::*;
+use crate::imports::write_query;
 
-const ZERO: Column = ("n", |_, _| 0);
-
-fn export(cluster: &Cluster, name: &str, rows: &[(i64, i64)], columns: &[Column]) {
-    write_logs(cluster, &format!("{name}/data"), rows, columns);
+/// With four rows `i` in each block `b` before the `end`.
+fn export(cluster: &Cluster, name: &str, end: u32, columns: &str) {
+    let query = format!(
+        "select b as block_number, {columns} from range({end}) r(b), range(4) s(i) order by b"
+    );
+    write_query(cluster, &format!("{name}/data"), &query);
     cluster.ok(&format!("import {name} {name}"));
 }
 
-fn rows_of(cluster: &Cluster, sql: &str) -> serde_json::Value {
-    cluster.json(&format!("query 'select count(*) as rows, sum(n) as n from ({sql})'"))
-}
-
-/// The table need not have blocks.
-#[track_caller]
-pub fn keeps(cluster: &Cluster, sql: &str, table: &str) {
-    let held = || rows_of(cluster, &format!("select * from {table}"));
-    let before = held();
-    cluster.write("f.sql", sql);
-    cluster.run(&format!("run f.sql --into {table}")).exits(1).says("import --blocks");
-    assert_eq!(held(), before);
-}
-
-#[track_caller]
-pub fn replaces(cluster: &Cluster, sql: &str, table: &str) {
-    runs(cluster, sql, table);
-    assert_eq!(rows_of(cluster, &format!("select * from {table}")), rows_of(cluster, sql));
+#[test]
+fn no_other_values_take_the_place_of_the_old_ones_though_the_counts_are_equal() {
+    let cluster = Cluster::start("--workers 1 --slots 2");
+    let columns = |n: &str| format!("i as log_index, {n} as n, 50 as updated_at");
+    let sound = "nullif(b * 10 + i, 5003)";
+    let in_one_block = |n| columns(&format!("case when b = 500 then {n} else {sound} end"));
+    export(&cluster, "logs", 1000, &columns(sound));
+    export(&cluster, "equal", 1000, &columns(sound));
+    let spoilt = [
+        ("nulls", in_one_block("null")),
+        ("zeros", in_one_block("0")),
+        ("nines", in_one_block("999999")),
+        ("filled", columns(&format!("coalesce({sound}, 999999)"))),
+        ("shuffled", columns("nullif(b * 10 + 3 - i, 5003)")),
+        ("restamped", columns(sound).replace("50 as", "49 as")),
+    ];
+    spoilt.iter().for_each(|(name, columns)| export(&cluster, name, 1000, columns));
+    let total = "sum(n * log_index) filter (where updated_at > 49) as n, count(n) as known from $";
+    let functions = [
+        "select * from $".to_owned(),
+        format!("select {total}"),
+        format!("select min(block_number) as block_number, {total} group by block_number / 700"),
+    ];
+    for (at, sql) in functions.iter().enumerate() {
+        let table = &format!("t{at}");
+        runs(&cluster, &sql.replace('$', "logs"), table);
+        for (name, _) in &spoilt {
+            let failure = spares(&cluster, &sql.replace('$', name), table);
+            failure.exits(1).says(&format!("`rebundle declare {name} --replaces logs`"));
+        }
+        replaces(&cluster, &sql.replace('$', "equal"), table);
+    }
+    needs_declarations(&cluster, "select * from nines", "t0");
 }
 
 #[test]
 fn an_edit_hides_no_missing_values_of_another_export() {
-    let cluster = decoded();
+    let cluster = decoded_with(&format!("--python {}", rebundle_testkit::python()));
     import_with_nulls(&cluster);
-    import(&cluster, "again", &whole(), "");
-    let edits = ["n from $ where n >= 0", "coalesce(n, 0) + 1 as n from $"];
-    for (at, edit) in edits.map(|it| format!("select block_number, {it}")).iter().enumerate() {
-        let table = &format!("t{at}");
-        runs(&cluster, &format!("{COPY} logs"), table);
-        keeps(&cluster, &edit.replace('$', "nulls"), table);
-        runs(&cluster, &edit.replace('$', "nulls"), "draft");
-        cluster.run(&format!("publish draft --as {table}")).exits(2).says("`nulls`");
-        replaces(&cluster, &edit.replace('$', "again"), table);
+    for edit in ["n from nulls where n >= 0", "coalesce(n, 0) + 1 as n from nulls"] {
+        spares_every_way(&cluster, &format!("select block_number, {edit}"), "t");
     }
-    cluster.ok("import nulls nulls --blocks 0:3000");
-    replaces(&cluster, &format!("{COPY} nulls where n >= 0"), "t");
+    runs(&cluster, "select block_number, n as amount from nulls", "renamed");
+    changes_nothing(&cluster, "publish renamed --as t", "t").says("the column `n`");
+    let code = "import pyarrow as pa
+def transform(b):
+    return pa.table(dict(block_number=b['block_number'], n=b['n'].fill_null(0)))";
+    cluster.write("f.py", code);
+    follow(&cluster, &changes_nothing(&cluster, "run f.py --from nulls --into t", "t"));
+    cluster.ok("run f.py --from nulls --into t");
+    assert_eq!(cluster.numbers("t").iter().filter(|it| *it == &(1500, 0)).count(), 5);
 }
 
 #[test]
-fn nor_does_one_below_a_table_that_was_made_anew() {
+fn a_fuller_export_takes_over_if_it_has_every_row_and_not_if_it_only_has_more() {
     let cluster = decoded();
-    import_with_nulls(&cluster);
-    import(&cluster, "again", &whole(), "");
-    runs(&cluster, &format!("{COPY} t where n >= 0"), "below");
-    let edit = format!("{COPY} t where n >= 0 and block_number <> 7");
-    for (source, outcome) in [("nulls", keeps as fn(&_, &_, &_)), ("again", replaces)] {
-        cluster.ok("drop t");
-        runs(&cluster, &format!("{COPY} {source}"), "t");
-        outcome(&cluster, &edit, "below");
-        let all: Vec<serde_json::Value> = cluster.json("runs");
-        for run in all.iter().filter(|it| it["state"] == "failed") {
-            cluster.ok(&format!("close {}", run["run"].as_str().or(run["id"].as_str()).unwrap()));
-        }
-    }
+    import(&cluster, "fuller", &logs(0..4000, 7), "");
+    let others = Vec::from_iter(logs(0..3000, 7).into_iter().filter(|it| *it != (1500, 2)));
+    import(&cluster, "others", &others, "");
+    spares_every_way(&cluster, &format!("{COPY} others"), "t");
+    replaces(&cluster, &format!("{COPY} fuller"), "t");
+    // No total keeps its old rows.
+    needs_declarations(&cluster, &format!("{TOTAL} fuller group by 1"), "totals");
 }
 
 #[test]
-fn a_longer_or_fuller_export_changes_totals_only_if_it_has_the_old_rows() {
-    let cluster = Cluster::start("--workers 1 --slots 2");
-    import(&cluster, "logs", &logs(0..2500, 5), "");
-    let last_is_zero: Column = ("n", |block, at| if block == 2499 { 0 } else { N.1(block, at) });
-    for (name, rows) in [("longer", logs(0..4000, 5)), ("fuller", logs(0..4000, 6))] {
-        export(&cluster, name, &rows, &[INDEX, N]);
-        export(&cluster, &format!("{name}_zeros"), &rows, &[INDEX, last_is_zero]);
-    }
-    let totals = [
-        "select sum(n) as n from $",
-        "select block_number / 1000 * 1000 as block_number, sum(n) as n from $ group by 1",
-        "select min(block_number) as block_number, sum(n) as n from $ group by log_index",
-    ];
-    for (at, sql) in totals.iter().enumerate() {
-        let table = &format!("t{at}");
-        runs(&cluster, &sql.replace('$', "logs"), table);
-        for name in ["longer", "fuller"] {
-            keeps(&cluster, &sql.replace('$', &format!("{name}_zeros")), table);
-            replaces(&cluster, &sql.replace('$', name), table);
-        }
-    }
-}
-
-#[test]
-fn the_values_of_appended_files_are_known_after_those_are_gone() {
-    let cluster = Cluster::start("--workers 1 --slots 2 --retention 0s");
-    import(&cluster, "logs", &logs(0..2200, 5), "");
-    write_logs(&cluster, "more/later", &logs(2200..2500, 5), &[INDEX, N]);
-    cluster.ok("import logs more --append");
-    runs(&cluster, "select sum(n) as n from logs", "total");
-    cluster.ok("drop logs");
-    cluster.ok("gc");
-    export(&cluster, "zeros", &whole(), &[INDEX, ZERO]);
-    import(&cluster, "longer", &whole(), "");
-    keeps(&cluster, "select sum(n) as n from zeros", "total");
-    replaces(&cluster, "select sum(n + 1) as n from longer", "total");
-}
-
-#[test]
-fn columns_that_were_not_read_may_differ_and_so_may_stamps() {
-    let cluster = Cluster::start(&format!("--workers 1 --python {}", rebundle_testkit::python()));
-    let columns = |it| [INDEX, N, ("node", it), ("extracted_at", it)];
-    export(&cluster, "logs", &logs(0..1500, 2), &columns(|_, _| 1));
-    export(&cluster, "again", &logs(0..2000, 2), &columns(|_, _| 2));
-    import(&cluster, "first", &logs(0..1000, 2), "");
-    let functions = [
-        "select sum(n) as n, count(extracted_at) as stamped from logs",
-        "select block_number, c.n from first join (select log_index, sum(n) as n from logs \
-         group by 1) c using (log_index)",
-    ];
-    for (at, sql) in functions.iter().enumerate() {
-        runs(&cluster, sql, &format!("t{at}"));
-        replaces(&cluster, &sql.replace("logs", "again"), &format!("t{at}"));
-    }
-    for (source, rows) in [("logs", 2), ("again", 1)] {
-        let code =
-            "BATCH_ROWS = 1\nCOLUMNS = ['block_number', 'n']\ndef transform(b):\n    return b";
-        cluster.write("f.py", format!("{code}[:{rows}]"));
-        cluster.ok(&format!("run f.py --from {source} --into python"));
-    }
-}
-
-#[test]
-fn a_longer_export_may_have_other_names_types_and_spellings() {
-    let cluster = Cluster::start("--workers 1 --slots 2");
-    let old: [(_, ArrayRef); 3] = [
-        ("block_number", Arc::new(UInt32Array::from_iter_values(0..1500))),
-        ("amount", Arc::new(UInt32Array::from_iter_values(0..1500))),
-        ("sender", Arc::new(BinaryArray::from_iter_values([[0xab; 20]; 1500]))),
-    ];
-    let new: [(_, ArrayRef); 3] = [
-        ("block_number", Arc::new(Int64Array::from_iter_values(0..2000))),
-        ("wei", Arc::new(StringArray::from_iter_values((0..2000).map(|it| it.to_string())))),
-        ("payer", Arc::new(StringArray::from(vec![format!("0x{}", "AB".repeat(20)); 2000]))),
-    ];
-    for (name, columns) in [("cryo", old), ("dune", new)] {
-        let path = cluster.path(format!("{name}/data.parquet"));
-        write_parquet(&path, &RecordBatch::try_from_iter(columns).unwrap());
-        cluster.ok(&format!("import {name} {name}"));
-    }
-    runs(&cluster, "select sum(amount::bigint) + count(sender) as n from cryo", "total");
-    replaces(&cluster, "select sum(wei::bigint) + count(payer) as n from dune", "total");
-}
-
-#[test]
-fn an_edit_may_follow_a_table_between_that_has_taken_corrected_values() {
+fn a_file_that_lacks_a_column_clears_no_values() {
     let cluster = decoded();
-    export(&cluster, "corrected", &whole(), &[INDEX, ("n", |_, _| 7)]);
-    runs(&cluster, "select * from logs", "keyed");
-    runs(&cluster, &format!("{COPY} keyed"), "below");
-    runs(&cluster, "select * from corrected", "keyed");
-    replaces(&cluster, "select block_number, n + 1 as n from keyed", "below");
-}
-
-#[test]
-fn a_join_may_move_to_a_longer_sparse_export_with_other_column_names() {
-    let cluster = Cluster::start("--workers 1 --slots 2");
-    let sparse = |end| Vec::from_iter((0..end).step_by(250).map(|block| (block + 9, 0)));
-    import(&cluster, "logs", &logs(0..1000, 2), "");
-    export(&cluster, "prices", &sparse(600), &[("price", N.1)]);
-    export(&cluster, "quotes", &sparse(1000), &[("quote", N.1)]);
-    let sql = "select block_number, coalesce(price, 0) as n from logs left join prices using (block_number)";
-    runs(&cluster, sql, "t");
-    replaces(&cluster, &sql.replace("price", "quote"), "t");
-}
-
-#[test]
-fn a_short_export_with_a_further_column_is_not_read_whole_for_the_old_one() {
-    let cluster = decoded();
-    import(&cluster, "side", &whole(), "");
-    export(
+    write_logs(
         &cluster,
-        "short",
-        &[logs(0..2000, 5), logs(2000..3000, 4)].concat(),
-        &[INDEX, N, ("more", N.1)],
+        "gas/x__0_to_1499",
+        &logs(0..1500, 5),
+        &[("place", INDEX.1), ("gas", N.1)],
     );
-    let sql = "select block_number, log_index, s.n from logs join (select distinct on (log_index) log_index, n \
-               from side order by log_index, block_number desc) s using (log_index)";
-    runs(&cluster, sql, "latest");
-    spares(&cluster, &sql.replace("side", "short"), "latest", 2, "blocks 2000:3000");
+    write_logs(&cluster, "gas/x__1500_to_2999", &logs(1500..3000, 5), &[("place", INDEX.1)]);
+    cluster.ok("import gas gas");
+    spares(&cluster, "select block_number, gas as n from gas", "t").says("declare gas --complete");
 }
 
 #[test]
-fn zeros_count_in_a_column_that_only_the_edit_reads_and_in_a_stamp() {
-    let cluster = Cluster::start("--workers 1 --slots 2");
-    let columns = |it| [INDEX, N, ("gas", it), ("updated_at", it)];
-    export(&cluster, "logs", &logs(0..1000, 2), &columns(|_, _| 1));
-    export(&cluster, "zeros", &logs(0..1000, 2), &columns(|block, _| (block != 7).into()));
-    for column in ["gas", "updated_at"] {
-        runs(&cluster, &format!("{COPY} logs"), column);
-        keeps(&cluster, &format!("{COPY} zeros where {column} > 0"), column);
+fn a_short_export_under_a_dropped_name_changes_nothing_whatever_is_said_of_it() {
+    for is_purged in [false, true] {
+        let cluster = decoded_with(if is_purged { "--retention 0s" } else { "" });
+        cluster.ok("drop logs");
+        cluster.ok("gc");
+        import(&cluster, "logs", &logs(0..3000, 4), "--blocks 0:3000");
+        cluster.ok("declare logs --complete");
+        changes_nothing(&cluster, "refresh totals", "totals").says("declare logs --replaces logs");
+        needs_declarations(&cluster, &format!("{COPY} logs"), "t");
+        cluster.ok("refresh totals");
+        assert_eq!(cluster.numbers("totals"), [0, 1000, 2000].map(|it| (it, 4000)));
     }
 }
 
 #[test]
-fn an_edit_takes_no_nulls_from_a_column_that_the_table_between_has_gained() {
+fn after_a_move_to_an_equal_export_totals_grow_and_tables_below_take_fixes() {
     let cluster = decoded();
-    import_with_nulls(&cluster);
-    runs(&cluster, "select block_number, log_index from logs", "m");
-    runs(&cluster, &format!("{COPY} logs join m using (block_number, log_index)"), "t");
-    runs(&cluster, "select * from nulls", "m --evolve-schema");
-    keeps(&cluster, &format!("{COPY} m"), "t");
+    runs(&cluster, &format!("{COPY} t"), "below");
+    runs(&cluster, "select count(*) as n from below", "total");
+    import(&cluster, "again", &whole(), "");
+    runs(&cluster, &format!("{COPY} again"), "t");
+    cluster.ok("drop logs");
+    replaces(&cluster, "select count(*) + 1 as n from below", "total");
+    write_logs(&cluster, "more/later", &logs(3000..3500, 5), &[INDEX, N]);
+    cluster.ok("import again more --append");
+    cluster.ok("refresh again --downstream");
+    assert_eq!(rows_of(&cluster, "select n from total"), ["17501", "n"]);
+    replaces(&cluster, "select block_number, n + 1 as n from t", "below");
+    replaces(&cluster, "select count(*) + 2 as n from below", "total");
 }
 
 #[test]
-fn a_longer_export_may_fill_nulls() {
-    let cluster = Cluster::start("--workers 1 --slots 2");
-    import_with_nulls(&cluster);
-    import(&cluster, "longer", &logs(0..4000, 5), "");
-    runs(&cluster, "select sum(n) as n from nulls", "total");
-    replaces(&cluster, "select sum(n) as n from longer", "total");
-    runs(&cluster, &format!("{COPY} nulls"), "t");
-    replaces(&cluster, "select block_number, n + 1 as n from longer", "t");
-}
-
-#[test]
-fn a_total_follows_appends_after_the_table_between_gains_or_loses_a_join() {
+fn the_retraction_of_an_equal_export_excuses_no_short_table() {
     let cluster = decoded();
-    import(&cluster, "fees", &logs(0..3000, 1), "");
-    runs(&cluster, "select sum(n) as n from t", "total");
-    let joined = |join| {
-        format!(
-            "select block_number, l.n, f.n as fee from logs l {join} fees f using (block_number)"
-        )
-    };
-    let alone = "select block_number, n, null::bigint as fee from logs".to_owned();
-    for (day, sql) in (3..).zip([joined("left join"), alone, joined("join")]) {
-        for (name, rows) in [("logs", 5), ("fees", 1)] {
-            let file = format!("{name}{day}/day{day}");
-            write_logs(&cluster, &file, &logs(day * 1000..day * 1000 + 1000, rows), &[INDEX, N]);
-            cluster.ok(&format!("import {name} {name}{day} --append"));
-        }
-        runs(&cluster, &sql, "next");
-        cluster
-            .ok(&format!("publish next --as t {}", if day == 4 { "--allow-shrink" } else { "" }));
-        cluster.ok("refresh total");
-        assert_eq!(
-            rows_of(&cluster, "select * from total")[0]["n"],
-            rows_of(&cluster, &sql)[0]["n"]
-        );
-    }
+    runs(&cluster, "select count(*) as n from logs", "total");
+    import(&cluster, "other", &whole(), "--blocks 0:3000");
+    import(&cluster, "short", &logs(0..2000, 5), "--blocks 0:2000");
+    runs(&cluster, &format!("{COPY} short"), "u");
+    std::fs::create_dir(cluster.path("empty")).unwrap();
+    cluster.ok("import other empty --from-block 2000");
+    runs(&cluster, &format!("{COPY} other"), "u --blocks 0:1000");
+    spares(&cluster, "select count(*) as n from u", "total");
 }

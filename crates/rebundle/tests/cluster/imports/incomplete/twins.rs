@@ -34,9 +34,9 @@ fn is_ambiguous(old: &str, new: &str) {
     let sum = |sql: &str| cluster.ok(&format!("query 'select sum(n) as n from ({sql})'")).stdout;
     runs(&cluster, old, "t");
     cluster.write("f.sql", new);
-    assert_ne!(cluster.run("run f.sql --into t").code, 0);
+    let refusal = changes_nothing(&cluster, "run f.sql --into t", "t");
     assert_eq!(sum("select n from t"), sum(old));
-    cluster.ok("import side in --blocks 0:3000");
+    follow(&cluster, &refusal);
     runs(&cluster, new, "t");
     assert_eq!(sum("select n from t"), sum(new));
     assert_ne!(sum("select n from t"), sum(&new.replace("side", "true_side")));

@@ -10,25 +10,54 @@ fn names_do_not_vouch_for_a_short_export_whose_columns_are_renamed() {
         write_logs(&cluster, &file, &rows, &[INDEX, ("renamed", N.1)]);
         cluster.ok(&format!("import {name} {name}"));
     }
-    spares(&cluster, &format!("{TOTAL} short group by 1"), "totals", 1, "was made from `logs`");
-    spares(&cluster, "select block_number, renamed as n from short", "t", 1, "made from `logs`");
-    runs(&cluster, &format!("{TOTAL} fuller group by 1"), "totals");
+    spares(&cluster, &format!("{TOTAL} short group by 1"), "totals");
+    spares(&cluster, "select block_number, renamed as n from short", "t");
+    needs_declarations(&cluster, &format!("{TOTAL} fuller group by 1"), "totals");
 }
 
 #[test]
-fn a_table_between_stops_vouching_once_a_fuller_import_has_its_dropped_ones_name() {
+fn only_names_a_count_of_parts_or_blocks_vouch_for_a_new_import() {
+    let cluster = decoded();
+    cluster.ok("declare logs --complete");
+    let cases = [
+        ("x__0_to_2999", "", true),
+        ("part-00000-of-00001", "", true),
+        ("data", "--blocks 0:3000", true),
+        ("data", "--allow-missing-shards", false),
+        ("data", "--replace", false),
+    ];
+    for (at, (file, options, is_complete)) in cases.into_iter().enumerate() {
+        let (name, columns) = (format!("in{at}"), [("place", INDEX.1), ("gas", N.1)]);
+        for per_block in [5, 4].into_iter().skip((options != "--replace").into()) {
+            write_logs(&cluster, &format!("{name}/{file}"), &logs(0..3000, per_block), &columns);
+            cluster.ok(&format!("import {name} {name} {options}"));
+        }
+        runs(&cluster, &format!("{COPY} logs"), &format!("t{at}"));
+        let sql = format!(
+            "select l.block_number, n from logs l join {name} s on s.block_number = l.block_number and gas = n"
+        );
+        match is_complete {
+            true => replaces(&cluster, &sql, &format!("t{at}")),
+            false => needs_declarations(&cluster, &sql, &format!("t{at}")),
+        }
+    }
+}
+
+#[test]
+fn a_table_of_a_dropped_export_is_not_complete_by_a_fuller_one_that_replaces_it() {
     let cluster = decoded();
     import(&cluster, "again", &logs(0..3000, 4), "--blocks 0:3000");
     runs(&cluster, &format!("{COPY} again"), "staged");
     cluster.ok("drop again");
-    runs(&cluster, &format!("{COPY} staged"), "t --dry-run");
     import(&cluster, "again", &whole(), "");
     runs(&cluster, &format!("{COPY} again"), "own");
-    for table in ["own", "t"] {
-        spares(&cluster, &format!("{COPY} staged"), table, 2, "has gained rows");
-    }
-    cluster.ok("drop again");
-    spares(&cluster, &format!("{COPY} staged"), "own", 2, "has gained rows");
+    cluster.write("f.sql", format!("{COPY} staged"));
+    changes_nothing(&cluster, "run f.sql --into own", "own");
+    cluster.ok("declare again --replaces again");
+    changes_nothing(&cluster, "run f.sql --into t", "t");
+    follow(&cluster, &changes_nothing(&cluster, "run f.sql --into own", "own").exits(2));
+    cluster.ok("run f.sql --into own");
+    assert_eq!(cluster.numbers("own").len(), whole().len());
 }
 
 #[test]
