@@ -62,10 +62,26 @@ and records the rest as promised. A swap conflicts if the run would then have re
 greater of its promised and its committed rows. That can only happen where an older run commits after the
 release, so the scheduler does not ask while one is at work there, unless it has nothing left to compute.
 
-Two things remain. A run that is released and then outgrown, by an older run that resumes or opens late,
-fails in some bundles instead of committing nothing; a sound one can too, if its first bundles are far
-sparser than the older run's. And a promise stands though a newer run later takes the promised bundles,
-which leaves the table as if the run had committed at its release.
+A promise stands though a newer run later takes the promised bundles, which leaves the table as if the run had committed at its release.
+
+## An older run that resumes
+
+A run that was released over an empty range, and then outgrown by an older one that resumed, was judged swap by swap. Over twelve bundles of
+1,000 rows, a bad run emptied some and failed in others, and a sound one whose first bundles were sparse failed in some.
+
+| Option | Verdict |
+|---|---|
+| Stop judging after the first swap | The outcome is that of one serial order, and the code shrinks. But rows that were reported committed would go with exit 0 |
+| The older run waits for the newer one's end | The newer one may be stuck, or stopped for a week |
+| **Hold the newer run's other jobs back, and release it again** | Chosen, and the only one built |
+
+The second release counts what the run has swapped too, so it judges the run whole. If it would shrink, its other bundles fail and keep the older
+run's rows. What it had committed stays, and replaced no more than its first release allowed. The older run starts only once the newer one's sealed
+jobs have settled, since those can no longer be held back. A released run that is itself resumed is guarded again too, which costs one request.
+
+The simulator's judge gained one permission for this, `may_be_refused_the_rest`: an older run has put rows in the range, and the run's rows are a
+tenth or less of the most that it has had at stake. The catalog's test of this issue expected swaps to pass with no second release, which only the
+first option gives. It now asks for that release, and a test of the scheduler plays both runs.
 
 A run with failed bundles that has made too few rows keeps the others held back, and can be resumed.
 Releasing them would let the resumed run empty the rest unguarded. A refused run is closed at once,

@@ -11,6 +11,7 @@ from .cluster import Cluster, connect
 from .errors import Error, OutcomeUnknown, Overloaded, RefreshFailed, Refused, RunFailed
 from .shapes import (
     Counts,
+    DeclareOptions,
     Diff,
     ImportOptions,
     Refresh,
@@ -25,6 +26,7 @@ from .shapes import (
 __all__ = [
     "Cluster",
     "Counts",
+    "DeclareOptions",
     "Diff",
     "Error",
     "ImportOptions",

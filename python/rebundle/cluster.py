@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, Any, Unpack, cast
 from .command import call, find_binary, flags, log
 from .errors import OutcomeUnknown, Overloaded, Refused
 from .shapes import (
+    DeclareOptions,
     Diff,
     Duration,
     ImportOptions,
@@ -97,6 +98,10 @@ class Cluster:
     def import_table(self, name: str, location: StrPath, **options: Unpack[ImportOptions]) -> Table:
         """Registers a file, a folder or an `s3://` prefix as a source."""
         return cast(Table, self._call("import", name, location, **options))
+
+    def declare(self, name: str, **options: Unpack[DeclareOptions]) -> dict[str, Any]:
+        """Says of an import what its files cannot show, and returns all that is declared of it."""
+        return cast(dict[str, Any], self._call("declare", name, **options))
 
     def query(self, sql: str) -> "pyarrow.Table":
         """Runs one SELECT over whole tables on this machine, and returns all of its rows."""

@@ -51,6 +51,17 @@ class ImportOptions(TypedDict, total=False):
     partition_zone: str
 
 
+class DeclareOptions(TypedDict, total=False):
+    """The flags of `rebundle declare`."""
+
+    complete: bool
+    replaces: str
+    stamps: str | Sequence[str]
+    chain: int | str
+    keep_from: int
+    decimal: str | Sequence[str]
+
+
 class RefreshOptions(TypedDict, total=False):
     """The flags of `rebundle refresh`."""
 

@@ -11,6 +11,7 @@ mod commands;
 mod commits;
 mod comparisons;
 mod copies;
+mod declare;
 mod diff;
 mod dry_runs;
 mod durability;

@@ -241,3 +241,16 @@ assert cluster.run('double.sql', 't', id='r', resume_failed=True)['state'] == 'd
     passes(&cluster, script);
     assert_eq!(cluster.numbers("t"), numbers([0], |n| n * 2));
 }
+
+#[test]
+fn a_task_declares_what_an_imports_files_cannot_show() {
+    let cluster = Cluster::start("");
+    cluster.import_numbers("numbers", 0..1);
+    passes(
+        &cluster,
+        "
+declared = cluster.declare('numbers', complete=True, stamps=['n'], chain=8453)
+assert declared == {'complete': True, 'stamps': ['n'], 'chain': '8453'}, declared
+raises(rebundle.Refused, 'no column `m`', cluster.declare, 'numbers', stamps='m')",
+    );
+}
