@@ -58,8 +58,11 @@ pub async fn check_import(
 ) -> Result<()> {
     let Some(previous) = previous else { return Ok(()) };
     let subject = name.clone();
-    let find = move |it: &dyn Records| read::declarations(it, read::table(it, &subject)?.id);
-    let declared = stored::read(&shared.state, find).await?.decimal;
+    // If it has been dropped meanwhile, the import's revision is out of date, and its refusal says so.
+    let find = move |it: &dyn Records| {
+        read::find_table(it, &subject)?.map(|table| read::declarations(it, table.id)).transpose()
+    };
+    let declared = stored::read(&shared.state, find).await?.unwrap_or_default().decimal;
     if declared.is_empty() {
         return Ok(());
     }
