@@ -8,7 +8,8 @@ sorted, limited subquery that was joined to `unnest ... WITH ORDINALITY`.
 **Cause:** Two places said whether rows have one order. The first saw through `unnest`, `VALUES` and windows, and left the limit alone. The
 second did not, and sorted the limit's input by all columns, after each use had dropped those that it did not need.
 
-**Fix:** Both ask `has_one_order`. That no longer sees through a window with keys, which sorts only in the uses that need its value.
+**Fix:** Both ask `always_has_one_order`. It sees through no window that sorts, since only the uses that need its value would. A first try
+exempted every window without keys, and failed: a run sorts for those too, unless they follow a sort.
 
 **Test:** `a_limit_over_unnested_sorted_rows_keeps_the_same_in_each_use`, `a_limit_that_is_read_twice_chooses_once`
 

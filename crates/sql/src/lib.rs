@@ -20,8 +20,8 @@ mod walk;
 
 pub use errors::{duplicate, problem};
 pub use exact::{
-    LISTING, Length, PICKING, canonical, canonical_keys, has_one_order, holds_all, keep_places,
-    key_at, settle, try_calls, with_as_of_ties, with_plain_keys,
+    LISTING, Length, PICKING, always_has_one_order, canonical, canonical_keys, holds_all,
+    keep_places, key_at, settle, try_calls, with_as_of_ties, with_plain_keys,
 };
 pub use params::bind_checks;
 pub use patch::{Patch, skips_first_try};

@@ -104,7 +104,7 @@ use self::order::OneOrder;
 pub use self::order::{canonical, canonical_keys};
 use self::overflow::{CheckedOperators, WideSums};
 use self::percentiles::ExactPercentile;
-pub use self::places::has_one_order;
+pub use self::places::always_has_one_order;
 use self::products::DecimalProducts;
 use self::ranges::WideRanges;
 pub use self::repeats::{PICKING, keep_places, settle, with_as_of_ties};

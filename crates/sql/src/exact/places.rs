@@ -2,6 +2,7 @@
 //! written. [Ties](super::repeats) are broken by those before any value.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::iter::successors;
 use std::sync::Arc;
 
 use arrow::array::{AsArray, ListArray};
@@ -38,6 +39,19 @@ pub fn has_one_order(plan: &LogicalPlan) -> bool {
         }
         _ => false,
     }
+}
+
+/// Whether they have that order also where a use drops a window. A run sorts the input of any window
+/// that follows no sort.
+pub fn always_has_one_order(plan: &LogicalPlan) -> bool {
+    use LogicalPlan::{Sort, Unnest, Window};
+    let below = successors(Some(plan), |it| match it {
+        Sort(_) => None,
+        _ => it.inputs().first().copied(),
+    });
+    let mut under_window = below.skip_while(|it| !matches!(it, Window(_)));
+    let is_origin = |it: &LogicalPlan| matches!(it, Unnest(_)) || it.inputs().is_empty();
+    has_one_order(plan) && !under_window.any(is_origin)
 }
 
 /// The columns that [`with_places`] has added to `plan`.

@@ -25,7 +25,7 @@ use datafusion::logical_expr::{
 use itertools::Itertools;
 
 use super::numbered_frames::numbered;
-use super::places::{has_one_order, places, with_places};
+use super::places::{always_has_one_order, has_one_order, places, with_places};
 use super::subqueries::assumes_order;
 use super::{LISTING, call_orders, distinct_orders, estimates, float_sums};
 use crate::any_node;
@@ -144,11 +144,18 @@ pub fn keep_places(node: LogicalPlan) -> Result<LogicalPlan> {
 fn settle_by(node: LogicalPlan, is_used: &dyn Fn(&str) -> bool) -> Result<LogicalPlan> {
     let [input] = node.inputs()[..] else { return Ok(node) };
     let by_values = break_ties(node.clone(), is_used)?;
-    if by_values == node || has_one_order(input) {
+    if by_values == node || reads_in_order(&node) {
         return Ok(by_values);
     }
     let Some(input) = with_places(input)? else { return Ok(by_values) };
     break_ties_over(node, &input, is_used)
+}
+
+fn reads_in_order(node: &LogicalPlan) -> bool {
+    match node {
+        LogicalPlan::Limit(it) => always_has_one_order(&it.input),
+        _ => has_one_order(node.inputs()[0]),
+    }
 }
 
 /// Takes the node's input with more columns.
@@ -165,7 +172,7 @@ fn break_ties_over(
 
 fn break_ties(mut node: LogicalPlan, is_used: &dyn Fn(&str) -> bool) -> Result<LogicalPlan> {
     let input = node.inputs()[0];
-    let (schema, is_in_order) = (Arc::clone(input.schema()), has_one_order(input));
+    let (schema, is_in_order) = (Arc::clone(input.schema()), reads_in_order(&node));
     let columns = schema.iter().filter(|(_, it)| {
         is_used(it.name())
             && RowConverter::supports_fields(&[SortField::new(it.data_type().clone())])

@@ -23,7 +23,7 @@ use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use datafusion::physical_plan::{ExecutionPlan, ExecutionPlanProperties};
 use futures::{StreamExt, TryStreamExt, stream};
-use rebundle_sql::{any_node, has_one_order};
+use rebundle_sql::{always_has_one_order, any_node};
 
 use super::bounded::{Node, Operator, Rows};
 
@@ -72,7 +72,7 @@ impl Steady {
             LogicalPlan::TableScan(scan) => scan.fetch = None,
             LogicalPlan::Sort(sort) => sort.expr.extend(by_all(&sort.input)),
             // Each use of a `WITH` has only its own columns left, so a sort by those would part them.
-            LogicalPlan::Limit(it) if !has_one_order(&it.input) => {
+            LogicalPlan::Limit(it) if !always_has_one_order(&it.input) => {
                 // Only the limit may end it, and then no sort would.
                 if any_node(&it.input, |it| matches!(it, LogicalPlan::RecursiveQuery(_))) {
                     return plan_err!(
