@@ -24,6 +24,8 @@ submit for a piece of what is known to be hex.
   and covers lists of text, as `topics` are.
 - **`bare_hex` now means a piece of hex**, so that a stored `right(output, 2)` is still refused in a cast. Old records mean the same.
 - **`'+' || x` takes `-5` and the empty text.** Otherwise the hint would be of no use for signed amounts that Python wrote.
+- **Beside constants, digits pass where both bases give one answer.** Failing them all stopped `value_string > 1000000000000000000` even for
+  30 ether, which is above it in either base.
 
 ## Weighed
 
@@ -36,4 +38,5 @@ submit for a piece of what is known to be hex.
 ## Tests
 
 `imports::digits` types the hinted command, and `spellings` has the tables of pieces and forms. Gone are the tests of the inference: six in
-`imports::meanings`, seven in `evolution` and two in `rechecks`, four of them known issues. Three tests that read bare digits now put `+` before them.
+`imports::meanings`, seven in `evolution` and two in `rechecks`, four of them known issues. Three tests that read bare digits now put `+` before them. One in
+`refresh::replays` expected twelve to be committed and later to become stale, and now expects it never to be committed.

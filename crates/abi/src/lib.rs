@@ -11,6 +11,7 @@ mod constants;
 mod decode;
 mod decoder;
 pub mod dense;
+mod either_base;
 mod equality;
 mod fit;
 mod formula;

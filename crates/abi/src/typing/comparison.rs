@@ -13,6 +13,7 @@ use super::order_guard::guard;
 use super::scope::{constant_bytes, constant_text};
 use crate::arithmetic::{Arithmetic, Operation};
 use crate::bytes::{after_prefix, has_leaf, is_bytes, is_text, list_item};
+use crate::either_base::decimal_if_alike;
 use crate::integer::is_whole;
 use crate::reading::{Form, is_plain_decimal};
 use crate::refusal;
@@ -88,7 +89,7 @@ fn align(operands: &mut [Operand], test: Test) -> Result<()> {
     // DataFusion would cast the text to the number's type, which an amount soon outgrows.
     let has_key = |it: &Operand| is_whole(&it.ty) || it.ty == DataType::Float64;
     if operands.iter().any(is_variable_text) && operands.iter().any(has_key) {
-        operands.iter_mut().for_each(|it| it.make_sort_key(false));
+        compare_text_with_numbers(operands);
     } else if operands.iter().any(|it| is_wide_decimal(&it.ty))
         && operands.iter().any(|it| it.ty.is_floating())
         && !operands.iter().any(|it| is_text(&it.ty))
@@ -103,6 +104,22 @@ fn align(operands: &mut [Operand], test: Test) -> Result<()> {
         hex_text::check_constants(operands)?;
     }
     Ok(())
+}
+
+fn compare_text_with_numbers(operands: &mut [Operand]) {
+    let is_constant = |it: &&mut Operand| match &it.computed {
+        Some(computed) => computed.formula.constant().is_some(),
+        None => it.constant(false).is_some(),
+    };
+    let (mut constants, mut others): (Vec<_>, Vec<_>) = operands.iter_mut().partition(is_constant);
+    constants.iter_mut().for_each(|it| it.make_sort_key(false));
+    if let [text] = &mut others[..]
+        && matches!(text.kind, Kind::Unknown | Kind::Undeclared(_))
+    {
+        let keys = constants.iter().map(|it| it.expr.clone()).collect();
+        text.wrap(|it| decimal_if_alike(it, keys));
+    }
+    others.iter_mut().for_each(|it| it.make_sort_key(false));
 }
 
 /// Takes text that is about to be cast to a number, which knows no hex. A cast of digits in quotes is

@@ -412,7 +412,7 @@ async fn several_digits_are_decimal_only_if_that_is_known() {
         "(' 12' || substr(label, 9))",
         "right(hex(unhex('0x0012')), 2)",
         "left(n::TEXT, 2)",
-        "(n::TEXT || n::TEXT)",
+        "((n / 1000)::TEXT || (n / 500)::TEXT)",
         &format!("coalesce({stored}, n::TEXT)"),
         &format!("substr('0x' || {stored}, 3, 64)"),
     ] {
@@ -421,13 +421,14 @@ async fn several_digits_are_decimal_only_if_that_is_known() {
             "#::INT256",
             "# > 15",
             "# IN (12, 18)",
-            "# < 1e18",
+            "# < 1.5e1",
             "# < 15::DECIMAL(9, 2)",
         ] {
             expect(&[(&form.replace('#', text), unclear)]).await;
         }
     }
     expect(&[
+        (&format!("{stored} BETWEEN 11 AND 19 AND {stored} <> 5 AND 1e18 > {stored}"), "true"),
         ("to_uint256('12')::TEXT", "12"),
         (&format!("to_uint256('{:0<50}') > 1e48", 1), "true"),
         ("to_uint256(coalesce(trim(n::TEXT), '0'))::TEXT", "1000"),

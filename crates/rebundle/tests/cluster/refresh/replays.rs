@@ -335,29 +335,26 @@ fn a_bare_name_neither_falls_to_an_outer_table_nor_is_taken_beside_a_union_by_na
 }
 
 #[test]
-fn an_append_that_shows_digits_to_be_hex_makes_earlier_bundles_stale() {
+fn digits_that_may_turn_out_hex_are_never_committed_as_decimal() {
     for digits in ["12", "012"] {
         let cluster = with_numbers("", 1);
         let add = |block: u64, amount: &str, mode: &str| {
-            cluster.ok(&format!(
-            "query \"select {block} as block_number, '{amount}' as amount\" --out {amount}.parquet"
-        ));
-            cluster.ok(&format!(
-                "import logs {amount}.parquet --blocks {block}:{} {mode}",
-                block + 1000
-            ));
+            let select = format!("select {block} as block_number, '{amount}' as amount");
+            cluster.ok(&format!("query \"{select}\" --out {amount}.parquet"));
+            let end = block + 1000;
+            cluster.ok(&format!("import logs {amount}.parquet --blocks {block}:{end} {mode}"));
         };
         let run = |amount: &str| {
-            cluster.write("f.sql", format!("select block_number, cast(to_uint256({amount}) as bigint) as n from logs where block_number = 0"));
-            cluster.ok("run f.sql --into t");
+            let n = format!("cast(to_uint256({amount}) as bigint) as n");
+            cluster.write("f.sql", format!("select block_number, {n} from logs"));
+            cluster.run("run f.sql --into t")
         };
         add(0, digits, "");
-        run("amount");
+        assert_ne!(run("amount").says("a decimal or a hex number").code, 0);
+        run("'0x' || amount").exits(0);
         add(1000, "ff", "--append");
-        cluster.run("refresh t").exits(1);
-        run("'0x' || amount");
         cluster.ok("refresh t");
-        assert_eq!(cluster.numbers("t"), [(0, 18)]);
+        assert_eq!(cluster.numbers("t"), [(0, 18), (1000, 255)]);
     }
 }
 
