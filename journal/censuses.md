@@ -1,5 +1,7 @@
 # Counting an import's rows
 
+The guard that this describes has given way to the rule in [Replacing a bundle](replacing-a-bundle.md).
+
 A run replaces whole bundles, so an incomplete input erases rows. 0.5.0 guessed at that from which blocks each source was unsure of, and
 walked the tables' histories to do so (commit 3973e37, 1,176 lines). Each fix added a case, and ten reproductions still lost rows: a
 `LEFT JOIN` that became a `JOIN`, a lost last shard, a hole that turned a total of 1,000 into 800. All had one cause. Nothing recorded how

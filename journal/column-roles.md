@@ -1,5 +1,7 @@
 # The imports behind each column
 
+The guard that this describes has given way to the rule in [Replacing a bundle](replacing-a-bundle.md).
+
 [The rule on less input](censuses.md) had to guess what an update does. It took an import with the same column names for another export
 of the table's source, and any other for an addition. So [totals fell](bugs/updates-lower-totals.md) when the names differed, and
 sound updates were refused when they did not.

@@ -1,5 +1,7 @@
 # Comparing two exports
 
+The guard that this describes has given way to the rule in [Replacing a bundle](replacing-a-bundle.md).
+
 ## The problem
 
 A new import with an old one's counts stood for it, and [the output](surviving-values.md) had to show whether it was a copy. That works only while

@@ -1,5 +1,7 @@
 # Forks and second chains
 
+What this says of one chain replacing another has given way to [Replacing a bundle](replacing-a-bundle.md).
+
 ## The problem
 
 A trial of a daily pipeline lost rows twice, each time with exit 0. After a reorg, logs were imported again and transactions were not, and their join kept 0 of the 53 rows in those blocks. And a run from a second chain, with the first one's `--into`, replaced every row. Counts show neither: both inputs were whole, and their files' names vouched for them.

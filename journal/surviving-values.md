@@ -1,5 +1,7 @@
 # Comparing a table's values
 
+The guard that this describes has given way to the rule in [Replacing a bundle](replacing-a-bundle.md).
+
 ## The problem
 
 [Roles](column-roles.md) decided from a plan and from counts whether a run takes anything away. The oracle and tests by hand found them wrong both ways.
