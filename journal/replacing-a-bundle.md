@@ -44,6 +44,13 @@ last bundle of cryo's files would never be complete. It is, if all its sure bloc
 or goes. A commit that meets an import which the submit did not see compares. A chain is left out only if some import is known to be of another.
 Otherwise a table could not drop its join to the only import that has hashes.
 
+**An update that reads only some of its table's chains counts as a change of chains.** By the three cases alone it is a free edit, and an upsert by block and
+index from Base took all of Ethereum's rows from their union, with exit 0. It must now keep every row, or have `--allow-other-chain` once. That holds in
+place and one table away. The old guard read the key for names of chains and hashes, which was a guess that permitted.
+
+**A retraction excuses a block only if it has reached every arm.** With "except in retracted blocks" as it stood, a reorg of one arm let the other move to an
+export that was short there, and an older test lost rows. Such a move now needs `--replaces`, or a refresh before it.
+
 **`--replaces` goes one way.** As an equivalence it would free the way back to the flawed export.
 
 **A commit compares an edit that a submit would refuse.** It meets one only after a `restore` of a declaration, or in a run from before the upgrade.
@@ -68,8 +75,7 @@ different bundles pass to the comparison. That now holds only where the import i
 ## What it costs
 
 - A move to another export that changes any value needs `--replaces`. So does every total that grows by it.
-- On complete imports an edit is free, whatever it does. The old guard refused a flipped join of two chains, and an upsert into their union whose key
-  does not tell them apart. Both now do what their SQL says.
+- On complete imports an edit is free, whatever it does. The old guard refused a flipped join of two chains, which now does what its SQL says.
 - An import that was purged undeclared can no longer be declared. A fix of a table with that and another import behind it needs a `publish --allow-shrink`.
 
 ## Tests

@@ -222,7 +222,7 @@ impl Clearance {
 pub struct ChainChanges {
     /// By `--allow-other-chain`.
     pub is_allowed: bool,
-    /// Those to which a known chain comes, or from which one goes.
+    /// Those to which a known chain comes, from which one goes, or in which an update may overwrite one.
     pub bundles: BundleSet,
     /// The imports behind the rows that were judged.
     pub compared: BTreeSet<TableId>,

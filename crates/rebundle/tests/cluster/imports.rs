@@ -10,7 +10,7 @@ mod doubles;
 mod erasures;
 mod exports;
 mod extractors;
-mod incomplete;
+pub mod incomplete;
 mod kept_rows;
 mod lakes;
 mod listings;

@@ -298,6 +298,8 @@ fn joins_repairs_and_copies_of_format_5_are_rerun_undone_and_published() {
     let joined = |n: i64| n + [0, 100, 0, 0, 200, 0, 0, 0, 300, 0][n as usize % 10];
     cluster.ok("run join.sql --into joined");
     assert_eq!(cluster.numbers("joined"), numbers(0..4, joined));
+    let refusal = cluster.run("publish draft --as joined").exits(2);
+    crate::imports::incomplete::follow(&cluster, &refusal);
     cluster.ok("publish draft --as joined");
     assert_eq!(cluster.numbers("joined"), numbers(0..4, |n| joined(n) + 1));
 

@@ -1,6 +1,6 @@
 //! Where a known chain would come to a table's rows, or be left out of them.
 //!
-//! That takes two chains which are known to differ. An import that shows no chain is neither.
+//! So it is where an update reads only some of its table's chains. Either takes two chains which are known to differ. An import that shows no chain is neither.
 
 use std::collections::BTreeSet;
 
@@ -14,7 +14,7 @@ use crate::Result;
 use crate::lineage::making::{self, Made, Making};
 use crate::state::censuses::Stamps;
 use crate::state::provenance::Provenance;
-use crate::state::records::Table;
+use crate::state::records::{Table, TableKind};
 use crate::state::summaries::every_bundle;
 use crate::state::{imports, load};
 
@@ -78,6 +78,8 @@ impl Check<'_> {
             for it in &new {
                 came.extend(self.alone(it, &old, &both, &own)?);
             }
+            let overwritten = self.beside_an_update((target, &own), &old, (sources, whole))?;
+            changes.bundles = changes.bundles.union(&overwritten);
             if gone.is_empty() && came.is_empty() {
                 continue;
             }
@@ -108,6 +110,51 @@ impl Check<'_> {
             }
         }
         Ok(changes)
+    }
+
+    /// Those of `bundles` in which an update of the `target` reads rows of only some of its `old` chains. Chains
+    /// share block numbers and indexes, so an upsert that was written for one takes the others' rows.
+    fn beside_an_update(
+        &mut self,
+        (target, bundles): (&Table, &BundleSet),
+        old: &[Behind],
+        (sources, whole): (&[Source], &[Input]),
+    ) -> Result<BundleSet> {
+        let mut found = BundleSet::default();
+        let each = old.iter().map(|it| self.alone(it, &[], old, bundles));
+        if !each.process_results(|mut it| it.any(|it| it.is_some()))? {
+            return Ok(found);
+        }
+        let (own, others): (Vec<_>, Vec<_>) =
+            sources.iter().partition(|it| it.table.id == target.id);
+        let mut updates = Vec::new();
+        if !own.is_empty() {
+            let spanned =
+                others.iter().flat_map(|it| &it.spanned).chain(whole).cloned().collect_vec();
+            updates.push(Behind::all(&super::inputs_of(others.iter().copied()), &spanned));
+        }
+        // It may have been staged in another table.
+        for staged in
+            others.iter().map(|it| &it.table).filter(|it| matches!(it.kind, TableKind::Target(_)))
+        {
+            for (run, _) in making::makers(self.records, staged, bundles)? {
+                for made in Made::by(self.records, &run)? {
+                    let mut read = made.sources_now(self.records, staged.id)?.unwrap_or_default();
+                    if read.extract_if(.., |it| it.id == target.id).count() > 0 {
+                        let read =
+                            making::behind(self.records, &read, &Making::default(), bundles)?;
+                        updates.push(self.behind(&staged.name, &read, bundles)?);
+                    }
+                }
+            }
+        }
+        for (read, it) in updates.iter().cartesian_product(old) {
+            found = self
+                .alone(it, read, read, bundles)?
+                .iter()
+                .fold(found, |all, it| all.union(&it.bundles));
+        }
+        Ok(found)
     }
 
     fn behind(

@@ -21,7 +21,7 @@ use rebundle_model::catalog_link::Open;
 use rebundle_model::census::{ForecastQuestion, Functions, Reads};
 use rebundle_model::chains::ChainChanges;
 use rebundle_model::inspection::Unproven;
-use rebundle_model::{BundleId, BundleSet, TableId};
+use rebundle_model::{BlockSet, BundleId, BundleSet, TableId};
 
 use self::complete::Censuses;
 use self::import::KnownImports;
@@ -32,7 +32,7 @@ use self::rule::{NewRows, Replacement, Verdict};
 pub(crate) use self::swaps::{Objection, Swaps};
 use crate::lineage::making::{self, Made, Making, Source};
 use crate::lineage::survey::{self, BUNDLES_PER_READ};
-use crate::lineage::{coverage, provenance, retracted, whole};
+use crate::lineage::{arms, coverage, provenance, retracted, whole};
 use crate::state::provenance::{Holes, Provenance};
 use crate::state::records::{Content, Table};
 use crate::state::store::Typed;
@@ -125,8 +125,8 @@ pub fn of_publish(
             let rows = Rc::new(NewRows { making, behind: behind.into(), holes, bundles });
             examine(records, old, &rows, |it| {
                 reasons.absorb(it.reasons);
-                let bundle = BundleSet::from_iter([it.held.made_by().bundle]);
-                unproven.push((it.held, retracted::behind(records, it.recorded, &bundle)?));
+                let except = excused(records, old, it.recorded, it.held.made_by().bundle)?;
+                unproven.push((it.held, except));
                 Ok(())
             })?;
         }
@@ -255,6 +255,18 @@ fn examine(
         }
     }
     Ok(())
+}
+
+/// The blocks of a bundle whose rows need not be kept, since all were made from retracted blocks. The output does
+/// not say which arm of a union a row is of, so one arm's reorg excuses none.
+fn excused(
+    records: &dyn Records,
+    target: &Table,
+    recorded: &Provenance,
+    bundle: BundleId,
+) -> Result<BlockSet> {
+    let retracted = retracted::behind(records, recorded, &BundleSet::from_iter([bundle]))?;
+    arms::gone(records, target.id, &retracted)
 }
 
 fn contents(

@@ -74,7 +74,7 @@ impl Reasons {
         // That option frees the bundle, so the other reasons would only distract.
         if self.changes_chains {
             return Unproven {
-                cause: "another chain would be behind its rows".into(),
+                cause: "one chain's rows may give way to those of another chain".into(),
                 way_on: "if that is meant, pass `--allow-other-chain`".into(),
             };
         }

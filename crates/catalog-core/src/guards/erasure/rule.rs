@@ -151,12 +151,11 @@ impl Replacement {
         }
         // Rows that have come since the submit may be of any chain.
         let is_unseen = |it: &TableId| !new.contains(it) && !chains.compared.contains(it);
-        reasons.changes_chains = !is_on_old_imports
-            && !chains.is_allowed
-            && (changes_chains || recorded.iter().any(is_unseen));
+        reasons.changes_chains = changes_chains
+            || !is_on_old_imports && !chains.is_allowed && recorded.iter().any(is_unseen);
         Ok(match reasons.is_empty() {
             true => Verdict::Free,
-            false => Verdict::Unproven { reasons, is_edit: is_on_old_imports },
+            false => Verdict::Unproven { reasons, is_edit: is_on_old_imports && !changes_chains },
         })
     }
 

@@ -100,8 +100,7 @@ impl Swaps {
                 }
                 // An edit that has lost its declaration since the submit may still prove itself.
                 Verdict::Unproven { reasons, .. } if !sabotaged.by(Sabotage::NoOutputRule) => {
-                    let bundle = BundleSet::from_iter([job.bundle]);
-                    let except = retracted::behind(records, &old.provenance, &bundle)?;
+                    let except = super::excused(records, target, &old.provenance, job.bundle)?;
                     keep = Some(MustKeep { why: reasons.unproven(), except });
                 }
                 Verdict::Free | Verdict::Fewer(_) | Verdict::Unproven { .. } => {}

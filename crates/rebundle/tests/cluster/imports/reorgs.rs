@@ -136,6 +136,7 @@ fn nor_does_one_of_an_earlier_export_or_of_one_that_is_gone() {
     cluster.ok("run copy.sql --into corrected");
     write(&cluster, "new", 0..500, &NEW);
     cluster.ok("import new new");
+    cluster.ok("declare new --replaces logs");
     runs(&cluster, "select * from new", "corrected --allow-other-chain");
     cluster
         .run("run copy.sql --into corrected")
@@ -156,6 +157,8 @@ fn two_imports_have_no_order_but_a_table_follows_its_source() {
     cluster.ok("import new new");
     cluster.write("new.sql", "select * from new");
     cluster.run("run new.sql --into t").exits(2).says("--allow-other-chain");
+    cluster.run("run new.sql --into t --allow-other-chain").exits(1).says("--replaces logs");
+    cluster.ok("declare new --replaces logs");
     cluster.ok("run new.sql --into t --allow-other-chain");
     write(&cluster, "later", 500..600, &OLD);
     cluster.ok("import logs later --append");

@@ -289,12 +289,15 @@ fn a_retraction_does_not_let_another_arm_of_a_union_be_short() {
         &[rows(0..3100, 1, 5), rows(3100..3200, 3, 5)].concat(),
         false,
     );
-    for (folder, code, left) in [("short", 1, 6400), ("other", 0, 6334)] {
+    for folder in ["short", "other"] {
         cluster.ok("drop other");
         cluster.ok(&format!("import other {folder}"));
-        cluster.run("refresh t").exits(code);
-        assert_eq!(cluster.numbers("t").len(), left);
+        cluster.run("refresh t").exits(1).says("declare other --replaces other");
+        assert_eq!(cluster.numbers("t").len(), 6400);
     }
+    cluster.ok("declare other --replaces other");
+    cluster.ok("refresh t");
+    assert_eq!(cluster.numbers("t").len(), 6334);
 }
 
 #[test]

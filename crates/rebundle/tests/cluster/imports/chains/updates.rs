@@ -59,6 +59,20 @@ fn a_union_loses_no_chain_that_an_update_added() {
 }
 
 #[test]
+fn an_upsert_from_one_chain_of_a_union_takes_no_rows_of_the_other() {
+    let cluster = two_chains();
+    runs(&cluster, &union(&["eth_logs", "base_logs"]), "t");
+    needs_it_every_way(&cluster, &upsert("base_logs"), "t");
+    runs(
+        &cluster,
+        &upsert("base_logs").replace("where p.", "where p.chain_id = t.chain_id and p."),
+        "t",
+    );
+    runs(&cluster, "select block_number, chain_id, n + 1 as n from t", "t");
+    assert_eq!(cluster.numbers("t").len(), 2000);
+}
+
+#[test]
 fn a_declared_chain_counts_as_a_known_one() {
     let cluster = Cluster::start("");
     for (name, id) in [("ethereum", 1), ("base", 8453)] {
