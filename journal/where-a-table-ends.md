@@ -44,3 +44,8 @@ Sources of an arm that begin apart stay a gap, since nothing mends that by itsel
 ## Tests
 
 `cluster/refresh/ends.rs` and `pruning.rs` are new.
+
+The moves in `refresh/claims.rs`, and the update of a union in `retractions/unions.rs`, now declare what rule 1 asks for, and one of each asserts the refusal without it.
+
+A union of 500 imports of 20 chains, with 30 columns, took 67 s to run and 71 s to rerun, in a debug build on a machine with a load of 180. Its total did not end within 90 s there.
+Neither has been timed in a release build.

@@ -275,7 +275,7 @@ fn the_end_of_a_patchs_own_source_is_not_the_tables() {
         "numbers join patch p using (block_number)",
     ] {
         let cluster = grown();
-        cluster.import_numbers("patch", 0..3);
+        second_export(&cluster, "patch", 0..3);
         cluster.write("f.sql", format!("select block_number, p.n from {from}"));
         cluster.ok("run f.sql --into t --blocks 0:3k");
         cluster.import_numbers("numbers", [4]);
@@ -292,6 +292,10 @@ fn a_table_moves_to_a_source_that_goes_as_far_as_its_old_one() {
     let cluster = grown();
     cluster.import_numbers("other", 0..4);
     cluster.write("f.sql", "select * from other");
+    let declare = "declare other --replaces numbers";
+    cluster.run("run f.sql --into t --blocks 0:4k").exits(1).says(&format!("`rebundle {declare}`"));
+    assert_eq!(cluster.numbers("t"), numbers(0..4, |n| n * 2));
+    cluster.ok(declare);
     cluster.ok("run f.sql --into t --blocks 0:4k");
     cluster.import_numbers("other", [4]);
     cluster.ok("refresh other --downstream");
@@ -302,7 +306,7 @@ fn a_table_moves_to_a_source_that_goes_as_far_as_its_old_one() {
 fn a_move_of_recent_blocks_leaves_no_later_ones_to_an_old_source_that_is_ahead() {
     let cluster = grown();
     cluster.import_numbers("numbers", [4]);
-    cluster.import_numbers("other", 0..4);
+    second_export(&cluster, "other", 0..4);
     cluster.write("f.sql", "select * from other");
     cluster.ok("run f.sql --into t --blocks 3k:4k --id move");
     cluster.import_numbers("other", [4]);
@@ -315,7 +319,7 @@ fn a_move_of_recent_blocks_leaves_no_later_ones_to_an_old_source_that_is_ahead()
 fn an_upgrade_tells_a_patch_from_a_move() {
     for (end, is_patch) in [(3, true), (4, false)] {
         let cluster = grown();
-        cluster.import_numbers("other", 0..end);
+        second_export(&cluster, "other", 0..end);
         cluster.write("f.sql", "select * from other");
         cluster.ok(&format!("run f.sql --into t --blocks 0:{end}k"));
         for name in ["numbers", "other"].into_iter().filter(|_| !is_patch) {
@@ -338,13 +342,18 @@ fn an_upgrade_tells_a_patch_from_a_move() {
 #[test]
 fn a_move_of_the_last_bundle_to_a_source_that_is_ahead_reaches_the_tables_end() {
     let cluster = grown();
-    cluster.import_numbers("other", 0..5);
+    second_export(&cluster, "other", 0..5);
     cluster.write("f.sql", "select * from other");
     cluster.ok("run f.sql --into t --blocks 3k:4k --id move");
     cluster.import_numbers("numbers", [4]);
     cluster.run("refresh t").exits(1).says("--using move");
     cluster.ok("refresh t --using move");
     assert_eq!(cluster.numbers("t"), numbers(0..5, |n| n * if n < 30 { 2 } else { 1 }));
+}
+
+fn second_export(cluster: &Cluster, name: &str, bundles: std::ops::Range<u64>) {
+    cluster.import_numbers(name, bundles);
+    cluster.ok(&format!("declare {name} --replaces numbers"));
 }
 
 /// As from format 6.
@@ -361,14 +370,14 @@ fn upgrade(cluster: &Cluster) {
 }
 
 #[test]
-#[should_panic(expected = "is unknown")]
 fn known_issue_an_upgrade_knows_a_move_to_a_source_that_now_lags() {
     let cluster = grown();
-    cluster.import_numbers("other", 0..4);
+    second_export(&cluster, "other", 0..4);
     cluster.write("f.sql", "select * from other");
     cluster.ok("run f.sql --into t --blocks 0:4k");
     cluster.import_numbers("numbers", [4]);
     upgrade(&cluster);
     cluster.import_numbers("other", [4]);
-    cluster.ok("refresh t");
+    cluster.run("refresh t").exits(1).says("the function for blocks 4000:5000 of `t` is unknown");
+    assert_eq!(cluster.numbers("t"), numbers(0..4, |n| n));
 }

@@ -81,6 +81,9 @@ fn a_replayed_join_shortens_with_either_of_its_sources() {
         cluster.ok(&format!(
             "import {t}_{retracted} {t}.parquet --from-block 1000 --blocks 1000:1001"
         ));
+        cluster.run(&format!("refresh {t}")).exits(1).says("`--blocks` that include 1000:2000");
+        let other = if retracted == "fees" { &logs } else { &fees };
+        cluster.ok(&format!("import {other} {other} --blocks 0:2000"));
         cluster.ok(&format!("refresh {t}"));
         let table: serde_json::Value = cluster.json(&format!("table {t}"));
         assert_eq!(table["blocks"][0]["end"], 1001, "{join}, {retracted}");

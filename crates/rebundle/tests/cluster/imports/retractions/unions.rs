@@ -29,7 +29,11 @@ fn a_union_keeps_the_last_blocks_of_the_arm_that_was_not_retracted() {
     let total = format!("select max(block_number) as block_number, n from ({between}) group by n");
     make(&cluster, "total", &total);
     make(&cluster, "updated", between);
-    make(&cluster, "updated", "select block_number, n + 0 as n from updated");
+    cluster.write("update.sql", "select block_number, n + 0 as n from updated");
+    let declare = "declare other --complete";
+    cluster.run("run update.sql --into updated").exits(2).says(&format!("`rebundle {declare}`"));
+    cluster.ok(declare);
+    cluster.ok("run update.sql --into updated");
     write(&cluster, "fork/logs__2900_to_3049.parquet", &rows(2900..3050, 1, 1), true);
     write(&cluster, "rest/logs__3050_to_3149.parquet", &rows(3050..3150, 1, 1), true);
     for (command, covered) in [
