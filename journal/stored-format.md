@@ -1,5 +1,7 @@
 # Letting the stored format change
 
+[Frozen migrations](frozen-migrations.md) replaces what this says of where the steps live.
+
 ## The problem
 
 Format 1 was whatever the Rust structs were at aba2809. A review showed three consequences:

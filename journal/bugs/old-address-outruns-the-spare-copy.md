@@ -1,5 +1,7 @@
 # An upload address of 0.1.0 could outrun the spare copy
 
+[Frozen migrations](../frozen-migrations.md#staying-in-format-1) has ended what this calls open.
+
 **Found by:** An independent test of recorded bugs.
 
 **How it showed:** Just after the upgrade, a revoked analyst overwrote a live file.

@@ -50,12 +50,11 @@ fn a_reader_doubts_a_later_bearer_of_a_dropped_name_also_after_an_upgrade() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn known_issue_a_reader_follows_the_successor_of_a_table_that_format_1_purged() {
     let mut catalog = with_a_purged_source();
     catalog.make_anew("edits", "edit/");
     for prefix in ["departure/", "successor/"] {
         catalog.make_anew("successors", prefix);
     }
-    assert_eq!(lineage(&catalog, "volume").sources, [id("swaps")], "known issue");
+    assert_eq!(lineage(&catalog, "volume").sources, [], "it should be `swaps`");
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use rebundle_model::api::nodes::Role;
+use rebundle_model::api::users::{NewUser, NewUserFlags};
 use rebundle_model::connection::StoreAccess;
 use rebundle_model::layout;
 use rebundle_model::state::Change;
@@ -12,7 +13,7 @@ use rebundle_node::{Halt, Node};
 use rebundle_testkit::{Condition, Proxy};
 use serde_json::json;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, id};
 
 /// Restarts the catalog as one that knows of addresses which last until then.
 async fn exposed_until(cluster: Cluster, until: u64) -> Cluster {
@@ -100,6 +101,8 @@ async fn the_state_stays_in_format_1_until_every_spare_is_made_or_the_addresses_
         }
         let spares = keys.map(|key| &*layout::spare(&key).leak());
         let has = async |spare: &str| store.head(&spare.into()).await.is_ok();
+        let analyst = NewUser { name: id("ann"), writable: vec![id("logs")] };
+        cluster.client.add_user(&analyst, NewUserFlags { direct: true }).await.unwrap();
         let now = rebundle_node::now().wall.0;
         as_left_by_the_first_release(&cluster, now).await;
         proxy.set(Condition::Refuses(("PUT", spares[1]), refusal));

@@ -9,12 +9,17 @@ use rebundle_testkit::{Cluster, Shell, Signal, eventually, numbers, processes};
 
 #[test]
 fn an_upgrade_that_is_killed_at_each_early_step_loses_nothing() {
-    kill_at(0..24, 1);
+    kill_at(0..18, 1);
+}
+
+#[test]
+fn an_upgrade_that_is_killed_at_each_middle_step_loses_nothing() {
+    kill_at(16..34, 1);
 }
 
 #[test]
 fn an_upgrade_that_is_killed_at_each_late_step_loses_nothing() {
-    kill_at(22..usize::MAX, 1);
+    kill_at(32..usize::MAX, 1);
 }
 
 #[test]
