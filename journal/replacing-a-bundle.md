@@ -65,7 +65,7 @@ Equal rows are a proof, and the failure has the same hint.
 The oracle's first 300 histories showed two:
 
 - *A source that the bundle was made from cannot have fewer rows, since its own run was judged.* An import gave rows up, the source followed, and a
-  `restore` gave them back (seed 100000250). Such a source is now refused if it has fewer than every state that the bundle had, in blocks that the import has again.
+  `restore` gave them back (seed 100000250). Such a source is now refused if it has changed, and has fewer than any state that the bundle had, in blocks that the import has again. "Fewer than every state" still lost that seed's rows.
 - *A replaced import counts as its replacement behind any table.* Equal counts made it complete, though it may have been replaced for its values
   (seeds 100000259 and 100000295). It now does only if the table no longer reads it.
 

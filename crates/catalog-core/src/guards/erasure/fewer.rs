@@ -84,7 +84,12 @@ impl Replacement {
         };
         let states =
             held.iter().filter(|it| self.are_one(lag.import, it.0) && it.1.at(bundle).is_some());
-        let combine = if has_its_place { BlockSet::intersection } else { BlockSet::union };
+        // No record says which state came through this source. If it has not changed, that was the least.
+        let mut pins = self.new.making.sources.iter().filter(|it| it.0.id == lag.source);
+        let is_as_before =
+            pins.all(|(source, version)| self.read_before.get(source) == Some(version));
+        let combine =
+            if has_its_place && is_as_before { BlockSet::intersection } else { BlockSet::union };
         let each = states.copied().map(fewer_than);
         let mut blocks =
             each.process_results(|it| it.reduce(|a, b| combine(&a, &b)))?.unwrap_or_default();

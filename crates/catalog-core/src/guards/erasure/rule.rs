@@ -15,6 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use itertools::{Itertools, iproduct};
+use rebundle_model::table::TableVersion;
 use rebundle_model::{BundleId, BundleSet, TableId};
 
 use super::complete::{Censuses, Flaw};
@@ -40,6 +41,8 @@ pub struct Replacement {
     pub recorded: Rc<Provenance>,
     /// Those of the old rows, unless one is gone or has had a run undone.
     pub sources: Option<BTreeSet<Source>>,
+    /// The versions of them that the old rows were made from.
+    pub read_before: BTreeMap<Source, TableVersion>,
     /// What is behind those now. None if they are the new rows' sources too.
     now: Option<Provenance>,
     is_unchanged: bool,
@@ -106,6 +109,7 @@ impl Replacement {
             is_unchanged: new.making.has_functions_of(&old.making),
             new: new.clone(),
             recorded: recorded.clone(),
+            read_before: old.making.sources.clone(),
             sources,
             now,
             imports,

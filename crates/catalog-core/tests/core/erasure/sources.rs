@@ -43,12 +43,17 @@ fn a_source_may_give_fewer_rows_once_the_import_has_given_them_up() {
 
 #[test]
 fn a_source_gives_no_fewer_rows_once_its_import_has_taken_them_back() {
-    let mut catalog = outdated();
-    catalog.accepts(COPY, &["t", "logs"], "below");
-    catalog.load("logs", logs().with(HOLE, 0));
-    catalog.frees(COPY, &["logs"], "t");
-    catalog.undo_edit("logs");
-    assert!(catalog.stops(COPY, &["t", "logs"], "below").contains("`rebundle refresh t`"));
+    for has_read_both_states in [false, true] {
+        let mut catalog = outdated();
+        catalog.accepts(COPY, &["t", "logs"], "below");
+        catalog.load("logs", logs().with(HOLE, 0));
+        if has_read_both_states {
+            catalog.frees(COPY, &["t", "logs"], "below");
+        }
+        catalog.frees(COPY, &["logs"], "t");
+        catalog.undo_edit("logs");
+        assert!(catalog.stops(COPY, &["t", "logs"], "below").contains("`rebundle refresh t`"));
+    }
 }
 
 #[test]
