@@ -56,6 +56,13 @@ claim the state, and the rest for the write. To skip the lease's polls when its 
 would let two live nodes with one address depose each other. The opening was not looked into. So the takeover is as it was, and the
 same kills are spread over three tests in place of two.
 
+## A union without a record of its arms
+
+The new folders showed a loss. A union of two chains that 0.5.0 or an earlier release made has no `bases`, and that was read as one
+arm. So when one chain's reorg shortened it to block 700, a refresh exited 0 and deleted the other's rows from there on: 130 of 200.
+Now any import of such a run may be an arm, as behind Python. A migration could not do better, since it has no plan to read. The
+table grows only with its shortest source until its function is run again.
+
 ## Tests
 
 `known_issue_an_upload_in_a_full_bucket_has_a_spare` became `the_state_stays_in_format_1_until_every_spare_is_made_or_the_addresses_have_expired`.

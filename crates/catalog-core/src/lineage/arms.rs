@@ -184,13 +184,15 @@ pub(crate) fn abandoned(run: &Provenance, now: &Imports, bundle: BundleId) -> Bl
 }
 
 /// Where a function does not show whose rows it returns, or moves them between bundles, any import may
-/// be an arm by itself.
+/// be an arm by itself. So it may where its run recorded no arms.
 fn arms(run: &Provenance, bundle: BundleId) -> Vec<BTreeSet<TableId>> {
     let known = run.bases.iter().filter(|it| it.1.contains(bundle)).map(|it| it.0.clone());
     let blends = run.blends.iter().filter(|it| it.1.contains(bundle));
     let blended = blends.flat_map(|it| it.0.sides.iter().flatten().copied());
-    let moved = run.imports().map(|it| it.0).filter(|id| run.spanned.iter().any(|it| it.0 == *id));
-    known.chain(blended.chain(moved).map(|it| [it].into())).unique().collect()
+    let is_unknown =
+        |id: &TableId| run.bases.is_empty() || run.spanned.iter().any(|it| it.0 == *id);
+    let unknown = run.imports().map(|it| it.0).filter(is_unknown);
+    known.chain(blended.chain(unknown).map(|it| [it].into())).unique().collect()
 }
 
 fn from(start: u64) -> BlockSet {

@@ -63,7 +63,7 @@ pub struct Provenance {
     #[serde(default, skip_serializing_if = "Survey::is_empty")]
     pub survey: Survey,
     /// Whose rows its own are. Each group is an arm of a union, whose rows are those of at least one of
-    /// its imports. Without any, all the imports are one group.
+    /// its imports. Without any, there is one import, or its arms are not known.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub bases: Vec<(BTreeSet<TableId>, BundleSet)>,
     /// Its own, and those behind the tables whose rows it has.

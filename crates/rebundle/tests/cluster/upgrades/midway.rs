@@ -7,6 +7,8 @@ use serde_json::Value;
 
 use super::unpack;
 
+/// The first in which a run recorded that it is a union. An older one ends with its shortest source.
+const ARMS_SINCE: u32 = 6;
 /// The first in which an import could declare a reorg.
 const REORGS_SINCE: u32 = 6;
 /// The first in which an import recorded that a column's digits are decimal.
@@ -29,7 +31,7 @@ fn upgrade_from(format: u32) {
     for table in ["both", "tenfold"] {
         assert_eq!(cluster.json::<Value>(&format!("table {table}"))["stale"], Value::Array(vec![]));
     }
-    a_union_keeps_its_other_arm(&cluster);
+    a_union_keeps_its_other_arm(&cluster, format);
     a_join_waits_for_both_sources_to_take_a_reorg(&cluster, format);
     a_fix_that_drops_rows_goes_on_once_its_imports_are_declared_complete(&cluster);
     digits_that_were_decimal_stay_so(&cluster, format);
@@ -45,16 +47,21 @@ fn rows(parts: &[(Range<i64>, i64)], factor: i64) -> Vec<(i64, i64)> {
     all
 }
 
-fn a_union_keeps_its_other_arm(cluster: &Cluster) {
+fn a_union_keeps_its_other_arm(cluster: &Cluster, format: u32) {
     let has = |arms: &[(Range<i64>, i64)]| {
         assert_eq!(cluster.numbers("both"), rows(arms, 1));
         assert_eq!(cluster.numbers("tenfold"), rows(arms, 10));
     };
     has(&[(0..2000, 1), (0..2000, 5)]);
-    cluster.ok("import eth files/eth-forked --from-block 500");
+    cluster.ok("import eth files/eth-forked --from-block 500 --replace");
     cluster.ok("refresh tenfold");
     has(&[(0..500, 1), (500..700, 2), (0..2000, 5)]);
     cluster.ok("import base files/base-later --append");
+    if format < ARMS_SINCE {
+        cluster.ok("refresh tenfold");
+        has(&[(0..500, 1), (500..700, 2), (0..2000, 5)]);
+        cluster.ok("run both.sql --into both");
+    }
     cluster.ok("refresh tenfold");
     has(&[(0..500, 1), (500..700, 2), (0..3000, 5)]);
 }
@@ -90,7 +97,7 @@ fn digits_that_were_decimal_stay_so(cluster: &Cluster, format: u32) {
     let query =
         "query --csv 'select block_number from fees where to_uint256(fee) = to_uint256(12)'";
     if format < DECIMALS_SINCE {
-        cluster.run(query).exits(1).says("--decimal");
+        cluster.run(query).exits(2).says("--decimal");
         cluster.ok("declare fees --decimal fee");
     }
     assert_eq!(cluster.ok(query).stdout, "block_number\n2\n");
