@@ -286,17 +286,13 @@ pub fn copied(file: &str, columns: &[Column]) -> Cluster {
     cluster
 }
 
-fn one_is_refused(cluster: &Cluster, commands: &[&str]) -> bool {
-    commands.iter().any(|it| cluster.run(it).code != 0)
-}
-
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_the_first_block_of_a_fork_may_be_empty() {
+fn the_first_block_of_a_fork_may_be_empty() {
     let cluster = copied("data", &[HASH, N]);
     write_logs(&cluster, "new/data", &[logs(0..490, 1), logs(491..500, 1)].concat(), &[REORGED, N]);
     cluster.ok("import logs new --replace");
-    assert!(!one_is_refused(&cluster, &["run copy.sql --into t"]), "known issue");
+    cluster.ok("run copy.sql --into t");
+    assert_eq!((cluster.numbers("t").len(), cluster.numbers("t")), (499, cluster.numbers("logs")));
 }
 
 #[test]
@@ -307,6 +303,8 @@ fn a_table_is_made_again_after_the_join_above_it_was_rolled_back() {
     let join = "select block_number, n + 1 as n from logs join txs using (block_number)";
     cluster.write("join.sql", join);
     cluster.write("below.sql", "select * from t");
+    cluster.run("run join.sql --into t").exits(1).says("`rebundle declare logs --complete`");
+    cluster.ok("declare logs --complete");
     cluster.ok("run join.sql --into t --id joined");
     cluster.ok("run below.sql --into below");
     cluster.ok("rollback joined");

@@ -161,8 +161,7 @@ fn a_source_may_join_itself_after_a_reorg_that_shortens_it() {
 }
 
 #[test]
-#[should_panic(expected = "it has fewer rows")]
-fn known_issue_a_total_follows_a_table_that_no_longer_reads_an_import_in_one_bundle() {
+fn a_total_follows_a_table_that_no_longer_reads_an_import_in_one_bundle() {
     let cluster = two_levels("logs/logs__0_to_3199.parquet", false);
     cluster.ok("import other logs");
     make(
@@ -195,8 +194,7 @@ fn some_blocks_of_a_join_to_their_sources_totals_follow_a_reorg() {
 }
 
 #[test]
-#[should_panic(expected = "it has fewer rows")]
-fn known_issue_old_blocks_may_be_made_again_from_a_copy_of_a_running_total() {
+fn old_blocks_may_be_made_again_from_a_copy_of_a_running_total() {
     let cluster = two_levels("logs/logs__0_to_3199.parquet", false);
     make(
         &cluster,
@@ -209,6 +207,7 @@ fn known_issue_old_blocks_may_be_made_again_from_a_copy_of_a_running_total() {
     cluster.ok("refresh copied");
     make(&cluster, &["t"], "select * from copied");
     cluster.ok("run f.sql --into t --blocks 0:1k");
+    assert_eq!(cluster.numbers("t"), cluster.numbers("sums"));
 }
 
 #[test]
@@ -227,8 +226,7 @@ fn a_table_below_a_move_is_not_on_the_new_fork_of_the_import_that_it_has_left() 
 }
 
 #[test]
-#[should_panic(expected = "different forks")]
-fn known_issue_a_filter_below_a_move_follows_a_reorg_of_both_exports() {
+fn known_issue_a_filter_below_a_move_is_blocked_by_a_reorg_of_both_exports() {
     let cluster = two_levels("logs/logs__0_to_3199.parquet", true);
     let filter = |from| format!("select block_number, n from {from} where block_number % 100 = 0");
     cluster.ok("import other logs");
@@ -247,12 +245,11 @@ fn known_issue_a_filter_below_a_move_follows_a_reorg_of_both_exports() {
     let refresh = cluster.run("refresh u");
     make(&cluster, &["t"], "select * from s");
     assert_eq!(cluster.run("refresh u").code, 0);
-    refresh.exits(0);
+    refresh.exits(1).says("different forks");
 }
 
 #[test]
-#[should_panic(expected = "1 row before, 1 row after")]
-fn known_issue_the_reorg_of_a_patchs_source_excuses_no_short_table() {
+fn the_reorg_of_a_patchs_source_excuses_no_short_table() {
     let cluster = two_levels("logs/logs__0_to_3199.parquet", true);
     write(&cluster, "short/logs__0_to_2999.parquet", &rows(0..3000, 1, 0), true);
     std::fs::create_dir(cluster.path("fork")).unwrap();
@@ -264,5 +261,6 @@ fn known_issue_the_reorg_of_a_patchs_source_excuses_no_short_table() {
     cluster.write("f.sql", "select * from other");
     cluster.ok("run f.sql --into t --blocks 0:1k");
     cluster.write("f.sql", "select count(*) as n from t");
-    cluster.run("run f.sql --into total").exits(2).says("3000:4000");
+    cluster.run("run f.sql --into total").exits(1).says("`short` may be a second export of `logs`");
+    assert_eq!(cluster.ok("query --csv 'select n from total'").stdout, "n\n3200\n");
 }

@@ -79,6 +79,7 @@ fn unchanged_rows_do_not_show_that_they_were_extracted_after_a_reorg() {
 }
 
 /// In the first history, the fork's first block is empty. In the second, block 490 stands, and the export lacks it.
+/// So only the user's word lets it go.
 #[test]
 fn an_empty_block_before_a_fork_may_be_a_hole() {
     let (cluster, columns) = (Cluster::start(""), "sha256(b || '/' || fork) as block_hash");
@@ -91,8 +92,8 @@ fn an_empty_block_before_a_fork_may_be_a_hole() {
     );
     cluster.ok("import logs old");
     runs(&cluster, "select * from logs", "t");
+    cluster.run("import logs new").exits(2).says("--replace");
+    cluster.ok("run f.sql --into t").says("500 rows after");
     cluster.ok("import logs new --replace");
-    cluster.run("run f.sql --into t").exits(2).says("490:491");
-    cluster.ok("import logs new --replace --blocks 0:500");
-    cluster.ok("run f.sql --into t");
+    cluster.ok("run f.sql --into t").says("499 rows after");
 }
