@@ -99,7 +99,9 @@ impl Story {
             Change::Import { letters, mode } => {
                 let (mut old, new) = (now.unwrap_or_default(), rows_of(letters));
                 let rows = match mode {
-                    Mode::Plain if old.keys().any(|it| !new.contains_key(it)) => return None,
+                    Mode::Plain if old.iter().any(|(at, rows)| new.get(at) != Some(rows)) => {
+                        return None;
+                    }
                     Mode::Plain | Mode::Replace => new,
                     Mode::Append => {
                         old.extend(new);

@@ -41,6 +41,13 @@ impl Clients<'_> {
         }
     }
 
+    /// Tables are rerun from either in turn. It comes before the faults, so it has a sure answer.
+    pub(super) fn declare_equal_sources(&self) {
+        for (new, old) in [(SPARSE, SOURCE), (SOURCE, SPARSE)] {
+            self.recorder.cluster.ok(&format!("declare {new} --replaces {old}"));
+        }
+    }
+
     pub fn import_steady(&self) {
         let label = self.recorder.fresh_name("import-");
         self.source.write(&self.recorder.cluster.path(&label), |_| &label);

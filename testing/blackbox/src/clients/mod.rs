@@ -108,6 +108,7 @@ impl<'a> Clients<'a> {
         let (accepted, namesake) = Default::default();
         let clients = Self { recorder, source, oracle, accepted, namesake };
         clients.import_everything();
+        clients.declare_equal_sources();
         clients
     }
 

@@ -25,7 +25,7 @@ impl Clients<'_> {
         use Change::{Drop, Restore};
         let name = self.recorder.fresh_name("grows");
         let import = |letters: &str, mode| Change::Import { letters: letters.into(), mode };
-        let losses = [Drop, import("_e_", Mode::Replace), import("fgh", Mode::Plain)];
+        let losses = [Drop, import("_e_", Mode::Replace), import("fgh", Mode::Replace)];
         let changes = [
             import("a__", Mode::Plain),
             import(["_b_", "ab_", "__b"].choose(rng).unwrap(), Mode::Append),

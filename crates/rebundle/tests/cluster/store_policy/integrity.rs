@@ -87,6 +87,7 @@ fn late_copies_of_uploads_spoil_no_file_under_kms() {
     cluster.ok("verify t");
     cluster.ok("run copy.sql --into copy");
     cluster.ok("run more.sql --into again");
+    cluster.ok("declare numbers --replaces more");
     cluster.ok("run double.sql --into t --id doubled");
     cluster.ok("rollback doubled");
     assert_eq!(cluster.numbers("t"), numbers(0..3, |n| n));

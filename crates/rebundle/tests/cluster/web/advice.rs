@@ -95,6 +95,7 @@ fn a_browser_gives_a_python_run_its_sources_and_keeps_to_its_blocks() {
 fn a_browser_mends_a_run_with_the_options_that_it_had() {
     let cluster = with_numbers("", 2);
     cluster.ok("import base.rows numbers");
+    cluster.ok("declare base.rows --replaces numbers");
     cluster.ok("run double.sql --into base.t");
     let function = |n| format!("select block_number, {n} as n from rows where n = $only");
     cluster.write("bug.sql", function("n + 0 / (n - 15)"));
