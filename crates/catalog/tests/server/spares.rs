@@ -9,7 +9,7 @@ use rebundle_model::api::users::{NewUser, NewUserFlags};
 use rebundle_model::connection::StoreAccess;
 use rebundle_model::layout;
 use rebundle_model::state::Change;
-use rebundle_node::{Halt, Node};
+use rebundle_node::{Halt, Node, Settings};
 use rebundle_testkit::{Condition, Proxy};
 use serde_json::json;
 
@@ -91,9 +91,13 @@ async fn the_state_stays_in_format_1_until_every_spare_is_made_or_the_addresses_
     let (full, forbidden) =
         (("400 Bad Request", "XMinioAdminBucketQuotaExceeded"), ("403 Forbidden", "AccessDenied"));
     for (refusal, cause, is_mended) in [(full, "is full", true), (forbidden, "403", false)] {
-        let (access, _running) = crate::stand_in().await;
+        let (access, (server, _dir)) = crate::stand_in().await;
         let proxy = Proxy::start(access.endpoint["http://".len()..].parse().unwrap()).await;
-        let cluster = Cluster::start(StoreAccess { endpoint: proxy.url(), ..access }).await;
+        let for_analysts =
+            |it: &mut Settings| it.read_only_store = Some(server.read_only_access().into());
+        let cluster =
+            Cluster::start_with(StoreAccess { endpoint: proxy.url(), ..access }, for_analysts)
+                .await;
         let (store, digest) = (cluster.bucket.clone(), xxhash_rust::xxh3::xxh3_128(b"sound"));
         let keys = [1, 2].map(|it| format!("uploads/default/logs/{digest:032x}.{it}.parquet"));
         for key in &keys {
