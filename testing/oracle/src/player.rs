@@ -2,11 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use itertools::Itertools;
-
 use crate::drivers::{Driver, End, Outcome};
 use crate::judge::{Judge, Verdict};
-use crate::script::declarations::{Declaration, Heeds};
+use crate::script::declarations::{Heeds, hints_in};
 use crate::script::{RunNo, Step};
 
 /// Each try follows a new declaration, and no bundle has so many imports behind it.
@@ -40,22 +38,29 @@ impl<'a, 'chain> Player<'a, 'chain> {
                 self.judge.note_lifted(step, number);
                 return Ok(());
             }
-            let hinted = Declaration::all_in(&outcome.said).into_iter().dedup().collect_vec();
-            hinted.iter().try_for_each(|it| self.judge.hint(it))?;
-            let is_typed = |it: &Declaration| match heeds {
-                Heeds::Never => false,
-                Heeds::IfTrue => self.judge.is_true(it),
-                Heeds::Always => true,
-            };
-            if hinted.is_empty() || !hinted.iter().all(is_typed) {
+            if !self.follow(&hints_in(&outcome.said), heeds)? {
                 return Ok(());
-            }
-            for declaration in hinted {
-                let outcome = self.perform(&Step::Declare(declaration))?;
-                Judge::typed_hint(&outcome)?;
             }
         }
         panic!("the hints do not end")
+    }
+
+    /// Gives whether there was something to declare, and the user has typed it all.
+    fn follow(&mut self, hints: &[Step], heeds: Heeds) -> Result<bool, crate::Violation> {
+        if heeds == Heeds::Never || !hints.iter().any(|it| matches!(it, Step::Declare(_))) {
+            return Ok(false);
+        }
+        let mut has_changed = false;
+        for hint in hints {
+            if let Step::Declare(declaration) = hint {
+                if !self.judge.is_typed(declaration, heeds)? {
+                    return Ok(false);
+                }
+                has_changed |= self.judge.is_news(declaration);
+            }
+            Judge::typed_hint(&self.perform(hint)?)?;
+        }
+        Judge::followed_hints(has_changed).map(|()| true)
     }
 
     fn perform(&mut self, step: &Step) -> Result<Outcome, crate::Violation> {

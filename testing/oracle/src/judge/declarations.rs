@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 
 use super::names::Change;
-use super::{Judge, Verdict, ensure, refuse};
+use super::{Judge, Verdict, Violation, ensure, refuse};
 use crate::Scene;
 use crate::drivers::{End, Outcome};
 use crate::script::Step;
 use crate::script::chain::in_blocks;
-use crate::script::declarations::{Declaration, Word};
+use crate::script::declarations::{Declaration, Heeds, Word};
 
 #[derive(Clone, Default, PartialEq, Eq)]
 pub struct Declared {
@@ -54,7 +54,7 @@ impl Judge<'_> {
     }
 
     /// Of the import's present files.
-    pub fn is_true(&self, Declaration { import, word }: &Declaration) -> bool {
+    fn is_true(&self, Declaration { import, word }: &Declaration) -> bool {
         let version = self.tables[self.names[import]].version.as_ref().expect("it is an import");
         let is_whole = version.rows == in_blocks(self.chain.rows(version.dataset), 0..version.tip);
         match word {
@@ -65,10 +65,19 @@ impl Judge<'_> {
         }
     }
 
-    /// A refusal has printed this.
-    pub fn hint(&self, hinted: &Declaration) -> Verdict {
-        let is_new = |(table, after): (usize, _)| self.tables[table].declared != after;
-        ensure!(self.effect(hinted).is_some_and(is_new), UselessHint, "`{hinted}` changes nothing");
+    /// Whether a user types what a refusal has printed. Nobody calls the values themselves stamps.
+    pub fn is_typed(&self, hinted: &Declaration, heeds: Heeds) -> Result<bool, Violation> {
+        ensure!(self.effect(hinted).is_some(), UselessHint, "`{hinted}` names no import");
+        Ok(self.is_true(hinted)
+            || heeds == Heeds::Always && !matches!(hinted.word, Word::Stamps(_)))
+    }
+
+    pub fn is_news(&self, declaration: &Declaration) -> bool {
+        self.effect(declaration).is_some_and(|(table, after)| self.tables[table].declared != after)
+    }
+
+    pub fn followed_hints(has_changed: bool) -> Verdict {
+        ensure!(has_changed, UselessHint, "all that it asks for was declared already");
         Ok(())
     }
 
@@ -86,4 +95,11 @@ impl Judge<'_> {
         };
         self.scenes.count_if(refusals > 0, scene);
     }
+}
+
+/// Whether a refusal says what to declare, or which table between to make again.
+pub fn has_way_on(said: &str) -> bool {
+    ["`rebundle declare ", "`rebundle refresh ", "` again from all of `", "make the sources again"]
+        .iter()
+        .any(|it| said.contains(it))
 }

@@ -92,10 +92,12 @@ impl Swap<'_> {
             true => self.still_had(version),
             false => {
                 let is_declared = self.judge.tables[version.table].declared.is_complete;
+                let replacers = self.replacers(version).collect_vec();
                 let is_denied = |row: &Row| {
                     let has_word = |it: &Version| it.block(row.block).has_users_word();
-                    (is_declared || has_word(version) || has_word(present))
-                        && present.rows.binary_search(row).is_err()
+                    let lacks_it = |it: &Version| it.rows.binary_search(row).is_err();
+                    (is_declared || has_word(version) || has_word(present)) && lacks_it(present)
+                        || replacers.iter().any(|it| lacks_it(it))
                 };
                 self.true_rows(version).iter().filter(|it| !is_denied(it)).copied().collect()
             }

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use itertools::Itertools;
 
 use super::content::Content;
-use super::declarations::Declared;
+use super::declarations::{Declared, has_way_on};
 use super::losses::Loss;
 use super::version::Version;
 use super::{Broken, Judge, Verdict, ensure, refuse, shrinks};
@@ -13,7 +13,6 @@ use crate::Scene;
 use crate::drivers::{End, Outcome};
 use crate::script::Name;
 use crate::script::chain::BUNDLES;
-use crate::script::declarations::Declaration;
 
 /// What `restore NAME` undoes.
 pub enum Change {
@@ -58,10 +57,13 @@ impl Judge<'_> {
         }
         if outcome.end != End::Done {
             ensure!(!is_plain, PlainPublishRefused, "{}", outcome.said);
-            let has_way_on = !Declaration::all_in(&outcome.said).is_empty()
-                || outcome.said.contains("`rebundle refresh ");
             let is_damaged = replaced.is_some_and(|it| self.tables[it].is_damaged.contains(&true));
-            ensure!(!is_ready || has_way_on || is_damaged, UselessHint, "{}", outcome.said);
+            ensure!(
+                !is_ready || has_way_on(&outcome.said) || is_damaged,
+                UselessHint,
+                "{}",
+                outcome.said
+            );
             return Ok(());
         }
         self.scenes.count_if(is_plain && replaced.is_some(), Scene::PlainPublish);

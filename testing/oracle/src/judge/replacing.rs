@@ -3,6 +3,7 @@
 //! Where that leaves room, there are two answers: what the product *may* do, and what it *must*.
 
 use std::collections::BTreeSet;
+use std::rc::Rc;
 
 use itertools::Itertools;
 
@@ -35,14 +36,21 @@ impl Swap<'_> {
 
     /// Why the rule lets them in by every reading, if it does.
     pub fn must_pass(&self) -> Option<Scene> {
-        if self.may_have_an_outdated_source() {
+        // Behind a table, an import may count as the one that is declared to replace it.
+        let is_replaced = |it: &Rc<Version>| self.replacers(it).next().is_some();
+        let tables = self.new.making.iter().flat_map(|it| &it.inputs).map(|it| &*it.1);
+        let mut tables =
+            tables.filter(|it| it.making.is_some()).chain(self.is_publish.then_some(self.new));
+        if self.may_have_an_outdated_source() || tables.any(|it| it.reads.iter().any(is_replaced)) {
             return None;
         }
         let can_be_compared = !self.judge.tables[self.table].is_damaged[self.bundle];
         let keeps_rows =
             self.new.rows == self.old.rows || can_be_compared && self.keeps_rows_before(u32::MAX);
         let ground = |old: &Imports| {
-            let is_compared = self.is_publish || self.is_unchanged() || !self.may_be_on(old);
+            let is_compared = self.is_publish
+                || self.is_unchanged()
+                || !self.may_be_on(old) && !self.may_be_on(&self.old.imports());
             self.sure_freedom(old).or((is_compared && keeps_rows).then_some(Scene::ComparedAndKept))
         };
         self.old_imports().iter().map(ground).reduce(Option::and)?
@@ -183,8 +191,27 @@ impl Swap<'_> {
             && has_all(self.rows(version), self.rows(present))
     }
 
+    /// The present versions of the imports that are declared to replace this one's.
+    pub fn replacers(&self, version: &Version) -> impl Iterator<Item = &Version> {
+        let same = self.as_declared(&[version.table].into());
+        let others = self.judge.tables.iter().filter(|it| !it.declared.replaces.is_empty());
+        let others = others.filter_map(|it| it.version.as_deref());
+        others.filter(move |it| {
+            it.table != version.table && self.as_declared(&[it.table].into()) == same
+        })
+    }
+
     fn may_be_complete(&self, version: &Version) -> bool {
-        let (own, present) = (self.rows(version), self.present(version));
+        let mut presents = self.replacers(version).chain([self.present(version)]);
+        // An update does not answer for what its own table lacked already.
+        let others = self.new.making.iter().flat_map(|it| it.other_inputs());
+        let is_only_held = !self.is_publish
+            && others.flat_map(|(_, it)| &it.reads).all(|it| !std::ptr::eq(&**it, version));
+        presents.any(|it| self.may_be_complete_by(version, it, is_only_held))
+    }
+
+    fn may_be_complete_by(&self, version: &Version, present: &Version, may_lag: bool) -> bool {
+        let own = self.rows(version);
         let is_vouched = |it: &Version| own.iter().all(|row| it.block(row.block).has_users_word());
         // Rows after its last may be those of later blocks.
         let reached = own.last().map_or(0, |it| it.block);
@@ -193,10 +220,13 @@ impl Swap<'_> {
             .iter()
             .filter(|it| it.block < reached)
             .dedup_by(|a, b| a.block == b.block);
-        (self.judge.tables[version.table].declared.is_complete
+        (self.judge.tables[present.table].declared.is_complete
             || is_vouched(version)
             || is_vouched(present))
-            && gained.map(|it| it.block).all(|it| present.block(it).rows <= version.block(it).rows)
+            && (may_lag
+                || gained
+                    .map(|it| it.block)
+                    .all(|it| present.block(it).rows <= version.block(it).rows))
     }
 
     /// Whether a table between lacks rows of an import that the bundle had, and the import still has.

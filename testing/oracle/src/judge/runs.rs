@@ -6,12 +6,12 @@ use std::rc::Rc;
 use itertools::Itertools;
 
 use super::content::{Content, Input, Making};
+use super::declarations::has_way_on;
 use super::losses::Loss;
 use super::{Broken, Bundles, Judge, Verdict, ensure, refuse, rows_of, shrinks};
 use crate::Scene;
 use crate::drivers::{End, Outcome};
-use crate::script::chain::{BUNDLES, blocks_of};
-use crate::script::declarations::Declaration;
+use crate::script::chain::{BUNDLES, Row, blocks_of};
 use crate::script::function::{Function, Shape};
 use crate::script::{Name, RunNo, RunOptions};
 
@@ -160,7 +160,6 @@ impl Judge<'_> {
         let made = |it: &usize| Some((*it, &**plan.outputs[*it].as_ref()?));
         let grounds = wanted.iter().filter_map(made).map(|it| self.must_pass(table, it.0, it.1));
         let grounds: Option<Vec<_>> = grounds.collect();
-        let has_hint = !Declaration::all_in(&outcome.said).is_empty();
         let was_cancelled = options.cancel_after.is_some() && outcome.end != End::Refused;
         for &bundle in wanted.iter().filter(|_| !was_cancelled) {
             if outcome.committed.contains(&bundle) {
@@ -185,8 +184,7 @@ impl Judge<'_> {
         }
         if is_ready && !was_cancelled && outcome.end != End::Done {
             let is_damaged = self.tables[table].is_damaged.contains(&true);
-            let has_way_on = has_hint || outcome.said.contains("`rebundle refresh ");
-            ensure!(has_way_on || is_damaged, UselessHint, "{}", outcome.said);
+            ensure!(has_way_on(&outcome.said) || is_damaged, UselessHint, "{}", outcome.said);
         }
         grounds.into_iter().flatten().filter(|_| is_ready).for_each(|it| self.scenes.count(it));
         if outcome.end == End::Refused {
@@ -242,6 +240,7 @@ impl Judge<'_> {
             && !plan.sources.iter().any(has_gap)
             && plan.sources.iter().all(is_sound)
             && (options.allow_shrink || !shrinks(&within(held), &within(&plan.outputs)))
+            && !wanted.is_empty()
             && wanted.iter().all(has_input)
     }
 
@@ -259,7 +258,12 @@ impl Judge<'_> {
         let seen = self.seen.get(self.tables[table].names.last().expect("it has had a name"));
         let is_seen =
             |it: &Content| seen.is_none_or(|all| all[bundle].as_deref() == Some(&it.rows));
-        let ends = whole.reads.iter().map(|it| it.tip).sorted().dedup();
+        // An export that names no blocks may be taken to end anywhere after its last row.
+        let after = |rows: &[Row]| rows.last().map_or(0, |it| it.block + 1);
+        let lowest = whole.reads.iter().map(|it| after(&it.rows)).min().unwrap_or(0);
+        let shown = seen.and_then(|all| all[bundle].as_deref()).map(|it| after(it).max(lowest));
+        let ends = whole.reads.iter().flat_map(|it| [it.tip, after(&it.rows)]);
+        let ends = ends.sorted().rev().dedup().chain(shown);
         let ends = ends.filter(|it| blocks_of(bundle..bundle + 1).contains(it) && !is_seen(whole));
         let making = whole.making.as_ref().expect("a run makes it");
         let mut cut = ends.map(|end| Content::made(Making { end, ..making.clone() }));

@@ -2,7 +2,9 @@
 
 use std::fmt;
 
-use super::Name;
+use itertools::Itertools;
+
+use super::{Name, Step};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Declaration {
@@ -28,14 +30,22 @@ pub enum Heeds {
     Always,
 }
 
-impl Declaration {
-    /// Those that a message has in backticks. One that could not be typed as it stands is a panic.
-    pub fn all_in(message: &str) -> Vec<Self> {
-        let commands = message.split("`rebundle declare ").skip(1);
-        let parse = |it: &str| Self::parse(it.split_once('`')?.0);
-        commands.map(|it| parse(it).unwrap_or_else(|| panic!("nobody can type {it}"))).collect()
-    }
+/// The declarations that a message has in backticks, with the restores that come before them. One that could not
+/// be typed as it stands is a panic.
+pub fn hints_in(message: &str) -> Vec<Step> {
+    let commands =
+        message.split("`rebundle ").filter_map(|it| it.split_once('`')?.0.split_once(' '));
+    let step = |(command, arguments): (&str, &str)| match command {
+        "declare" => Some(Step::Declare(
+            Declaration::parse(arguments).unwrap_or_else(|| panic!("nobody can type {arguments}")),
+        )),
+        "restore" => arguments.parse().ok().map(Step::Restore),
+        _ => None,
+    };
+    commands.unique().filter_map(step).collect()
+}
 
+impl Declaration {
     fn parse(arguments: &str) -> Option<Self> {
         let name = |it: &str| it.rsplit('.').next()?.parse().ok();
         let arguments = Vec::from_iter(arguments.split(' '));

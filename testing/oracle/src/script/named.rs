@@ -56,6 +56,13 @@ impl Script {
         };
         vec![
             (
+                "an_update_follows_a_new_import_under_a_dropped_name",
+                (logs().import(Txs, SHARDS, None).run(Join, &[Logs, Txs], T))
+                    .then(Step::Drop(Logs))
+                    .import(Logs, SHARDS, None)
+                    .run(Filter(2), &[T], T),
+            ),
+            (
                 "a_total_of_a_short_export_is_joined_to_the_whole_one",
                 (totals(None).import(Logs2, Layout::BundleParts, Some(Hole(2527..2535))))
                     .run(BundleTotal, &[Logs2], T)

@@ -79,11 +79,13 @@ impl KnownImports {
             }
         };
         let declared = load::declarations(records, id)?;
+        // Nothing can be declared of one without a name, and an update still has its rows to read.
+        let is_replaced = standing != Standing::Named && imports::replacer(records, id)?.is_some();
         let import = Rc::new(Import {
             name: name.clone(),
             standing,
             columns,
-            is_declared_complete: declared.complete,
+            is_declared_complete: declared.complete || is_replaced,
             replaces: match declared.replaces.is_empty() {
                 true => BTreeSet::new(),
                 false => imports::replaced_by(records, id)?,

@@ -5,8 +5,9 @@
 use std::collections::HashMap;
 use std::io::{BufRead, BufReader, Lines, PipeReader, PipeWriter, Write, pipe};
 use std::net::TcpListener;
+use std::path::PathBuf;
 use std::sync::{LazyLock, Mutex};
-use std::thread;
+use std::{fs, thread};
 
 use itertools::Itertools;
 use rebundle_engine::{CHECKPOINT_INTERVAL, serve};
@@ -15,8 +16,8 @@ use rebundle_model::flow::Flow;
 use rebundle_model::plan::{Function, Language};
 use rebundle_model::slot_link::{Check, FromSlot, SAMPLE_TIME, SlotSetup, ToSlot};
 use rebundle_model::table::{TablePin, WholeInput};
-use rebundle_testkit::Shell;
 use serde_json::json;
+use uuid::Uuid;
 
 use super::bucket::DATA_BUCKET;
 use super::parsed;
@@ -31,6 +32,7 @@ struct Planner {
     output: Lines<BufReader<PipeReader>>,
     /// A slot must be given a store, though this one reads nothing.
     _store: TcpListener,
+    scratch: PathBuf,
     /// By the SQL and its tables' columns.
     flows: HashMap<String, Flow>,
 }
@@ -72,25 +74,26 @@ impl Planner {
             "access_key": "unused",
             "secret_key": "unused",
         });
-        let scratch = Shell::with_binary("");
+        let scratch = std::env::temp_dir().join(format!("rebundle-oracle-{}", Uuid::new_v4()));
         let setup = SlotSetup {
             store: serde_json::from_value(store).unwrap(),
             authority: None,
             memory: MEMORY_BYTES,
-            scratch: scratch.path("scratch"),
+            scratch: scratch.clone(),
             python: Default::default(),
         };
         writeln!(input, "{}", json!(setup)).unwrap();
         let (output, flows) = (BufReader::new(output).lines(), HashMap::new());
-        let mut planner = Self { input, output, _store: listener, flows };
-        // Once it has answered, it has made its folder. Nothing would remove that at the exit, and plans spill nothing.
-        planner.ask(&ToSlot::Sources(Function::new(Language::Sql, "select * from logs")));
-        planner
+        Self { input, output, _store: listener, scratch, flows }
     }
 
+    /// Nothing would remove the slot's folder at the exit, so it lasts only for a question.
     fn ask(&mut self, question: &ToSlot) -> FromSlot {
+        fs::create_dir_all(&self.scratch).unwrap();
         writeln!(self.input, "{}", serde_json::to_string(question).unwrap()).unwrap();
-        serde_json::from_str(&self.output.next().unwrap().unwrap()).unwrap()
+        let answer = self.output.next().unwrap().unwrap();
+        let _it_may_still_be_tidying = fs::remove_dir_all(&self.scratch);
+        serde_json::from_str(&answer).unwrap()
     }
 
     fn check(&mut self, sql: &str, sources: Vec<TablePin>, whole: Vec<TablePin>) -> Flow {
