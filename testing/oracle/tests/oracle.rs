@@ -78,8 +78,7 @@ fn an_edit_may_move_to_a_longer_export_beside_one_that_was_longer_already() {
 }
 
 #[test]
-#[should_panic(expected = "plain_import_refused")]
-fn known_issue_a_whole_export_may_replace_small_shards_that_were_appended() {
+fn a_whole_export_may_replace_small_shards_that_were_appended() {
     assert_holds(97_000_533);
 }
 
@@ -119,9 +118,11 @@ fn a_seed_has_one_history() {
 #[track_caller]
 fn assert_caught(bug: Sabotage, broken: Broken) {
     let product = &Product::InProcess(Sabotaged(Some(bug)));
-    let verdict = |seed| play(product, Script::new(seed)).violation;
-    let is_caught = LATER_SEEDS.par_bridge().filter_map(verdict).any(|it| it.broken == broken);
-    assert!(is_caught, "no seed notices {bug}");
+    let named = Script::named().into_iter().map(|it| it.1);
+    let verdicts =
+        named.chain(LATER_SEEDS.map(Script::new)).par_bridge().map(|it| play(product, it));
+    let is_caught = verdicts.filter_map(|it| it.violation).any(|it| it.broken == broken);
+    assert!(is_caught, "no history notices {bug}");
 }
 
 #[test]

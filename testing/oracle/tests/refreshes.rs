@@ -55,7 +55,6 @@ fn an_import_of_part_of_a_bundle_can_vouch() {
 }
 
 #[test]
-#[should_panic(expected = "it has gained rows")]
-fn known_issue_a_refresh_goes_on_once_a_table_between_has_caught_up_with_the_same_rows() {
+fn a_refresh_goes_on_once_a_table_between_has_caught_up_with_the_same_rows() {
     assert_eq!(play(9762, Sabotaged(None)).violation, None);
 }

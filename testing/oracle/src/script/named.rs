@@ -56,6 +56,17 @@ impl Script {
         };
         vec![
             (
+                "a_run_from_an_outdated_table_is_resumed_after_one_from_its_import",
+                (Self::empty().import(Logs, SHARDS, Some(LostFile(0))).run(Copy, &[Logs], S))
+                    .import(Logs, SHARDS, None)
+                    .run(Copy, &[Logs], T)
+                    .stopped()
+                    .run(Copy, &[S], T)
+                    .stopped()
+                    .then(Step::Resume(RunNo(3)))
+                    .then(Step::Resume(RunNo(4))),
+            ),
+            (
                 "an_update_follows_a_new_import_under_a_dropped_name",
                 (logs().import(Txs, SHARDS, None).run(Join, &[Logs, Txs], T))
                     .then(Step::Drop(Logs))
@@ -406,6 +417,13 @@ impl Script {
             panic!("it is no run")
         };
         function.plus = plus;
+        self
+    }
+
+    /// Cancels the last step, which is a run, before it has written.
+    fn stopped(mut self) -> Self {
+        let Some(Step::Run { options, .. }) = self.steps.last_mut() else { panic!("it is no run") };
+        options.cancel_after = Some(0);
         self
     }
 
