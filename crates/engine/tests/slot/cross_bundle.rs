@@ -379,19 +379,15 @@ fn uncomputable(with_block: bool) -> [(Result<(), Problem>, &'static str); 3] {
 }
 
 #[test]
-fn keys_that_cannot_be_computed_are_refused_with_the_cause_and_a_way_on() {
-    for (verdict, cause) in uncomputable(false) {
-        let problem = verdict.expect_err(cause);
-        assert!(problem.message.contains(cause), "{problem:?}");
-        assert!(problem.hint.unwrap().starts_with("add the block column to the keys; "));
-    }
+fn keys_that_cannot_be_computed_are_accepted_beside_the_block_column() {
     uncomputable(true).into_iter().for_each(|(verdict, cause)| verdict.expect(cause));
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_hash_that_is_left_out_refuses_keys_that_cannot_be_computed() {
+fn known_issue_keys_that_cannot_be_computed_are_refused_though_the_shared_hash_is_left_out() {
     for (verdict, cause) in uncomputable(false) {
-        assert!(verdict.is_ok(), "known issue: refused for {cause}");
+        let problem = verdict.expect_err(cause);
+        assert!(problem.message.contains(cause), "{problem:?}");
+        assert!(problem.hint.unwrap().starts_with("add the block column to the keys; "));
     }
 }

@@ -315,8 +315,7 @@ libc.pthread_self.restype = ctypes.c_void_p";
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_no_timer_interrupts_the_opening_of_a_file() {
+fn known_issue_a_timer_interrupts_the_opening_of_a_file() {
     let top = "import ctypes, signal
 def is_interrupted(opens, may):
     libc = ctypes.CDLL(None)
@@ -328,7 +327,7 @@ def is_interrupted(opens, may):
     let mut bench = Bench::new();
     assert_eq!(bench.see(top, "is_interrupted(1000, False)").values, ["False"; TASKS]);
     let seen = bench.see(top, "is_interrupted(100_000, True)");
-    assert_eq!(seen.values, ["False"; TASKS], "known issue");
+    assert!(seen.values.iter().any(|it| it == "True"), "{:?}", seen.values);
 }
 
 #[test]

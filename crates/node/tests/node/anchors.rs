@@ -110,10 +110,10 @@ async fn a_state_that_was_moved_takes_over_a_full_data_bucket() {
     assert!(takes_over_a_full_bucket(false).await);
 }
 
+/// It cannot knock.
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_a_copy_does_not_start_beside_its_original_on_a_full_data_bucket() {
-    assert!(!takes_over_a_full_bucket(true).await, "known issue: it cannot knock");
+async fn known_issue_a_copy_starts_beside_its_original_on_a_full_data_bucket() {
+    assert!(takes_over_a_full_bucket(true).await);
 }
 
 #[tokio::test]

@@ -232,32 +232,30 @@ async fn a_change_that_was_acknowledged_on_older_buckets_halts_the_latest_ones()
     assert!(refusal(latest).starts_with("check `state_store`"));
 }
 
+/// They lack only a term in which nothing happened.
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_an_idle_takeover_of_older_buckets_does_not_halt_the_latest_ones() {
+async fn known_issue_an_idle_takeover_of_older_buckets_halts_the_latest_ones() {
     let latest = return_to_the_latest_buckets(&[]).await;
-    assert!(latest.is_ok(), "known issue: they lack a term in which nothing happened");
+    assert!(refusal(latest).starts_with("check `state_store`"));
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_a_takeover_of_older_buckets_that_is_stopped_halts_nobody() {
+async fn known_issue_a_takeover_of_older_buckets_that_is_stopped_halts_the_latest_ones() {
     let fixture = Fixture::new().await;
     let (older, _store) = restored(&fixture, &back_up(&fixture.store.access()).await).await;
     fixture.active(Role::Catalog).await.0.stop();
     active(with_notes(&fixture, older)).await.0.stop();
     let latest = take_over(&with_notes(&fixture, fixture.settings(Role::Catalog)), 0).await;
-    assert!(latest.is_ok(), "known issue: they lack a term in which nothing happened");
+    assert!(refusal(latest).starts_with("check `state_store`"));
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_a_takeover_that_halts_on_older_tokens_does_not_halt_the_latest_buckets() {
+async fn known_issue_a_takeover_that_halts_on_older_tokens_halts_the_latest_buckets_too() {
     let fixture = Fixture::new().await;
     let (older, _store) = without_the_newest_tokens(&fixture).await;
     refusal(take_over(&with_notes(&fixture, older), 0).await);
     let latest = take_over(&with_notes(&fixture, fixture.settings(Role::Catalog)), 0).await;
-    assert!(latest.is_ok(), "known issue: they lack a term in which nothing happened");
+    assert!(refusal(latest).starts_with("check `state_store`"));
 }
 
 #[tokio::test]

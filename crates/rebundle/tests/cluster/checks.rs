@@ -400,9 +400,10 @@ fn with_exchanged_hashes() -> Cluster {
 }
 
 #[test]
-#[should_panic(expected = "in another bundle")]
-fn known_issue_two_runs_bundles_may_exchange_hashes() {
-    with_exchanged_hashes().ok("refresh t");
+fn known_issue_the_refresh_fails_if_two_runs_bundles_exchange_hashes() {
+    let cluster = with_exchanged_hashes();
+    cluster.run("refresh t").exits(1).says("in another bundle");
+    assert_unique(&cluster, 2000);
 }
 
 #[test]
@@ -438,13 +439,14 @@ fn the_input_of_a_lost_file_shows_which_hashes_it_had() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_publish_hands_no_unique_hash_to_python() {
+fn known_issue_a_publish_hands_a_unique_hash_to_python_and_blocks_the_refresh() {
     let cluster = with_hashes(&[("a", "value", 1000)]);
     cluster.ok("run a.sql --into t --unique tx_hash");
     cluster.write("f.py", "def transform(batch):\n    return batch\n");
     cluster.ok("run f.py --from a --into next");
-    cluster.run("publish next --as t");
+    cluster.ok("publish next --as t");
     import_hashes(&cluster, ("a", "value", 2000), "--replace");
-    assert_eq!(cluster.run("refresh t").code, 0, "known issue");
+    let refresh = cluster.run("refresh t").exits(1);
+    assert_unique(&cluster, 1000);
+    refresh.says("the key `tx_hash` cannot be checked across bundles");
 }

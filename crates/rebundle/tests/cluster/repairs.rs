@@ -390,8 +390,7 @@ fn rows_that_were_lost_without_a_digest_are_left_alone() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_copy_is_repaired_after_its_original_has_expired() {
+fn known_issue_a_copy_cannot_be_repaired_after_its_original_has_expired() {
     let cluster = with_numbers("--retention 0s", 2);
     cluster.ok("run double.sql --into t");
     run(&cluster, "copy", "select block_number, n * 10 as n from t", "next");
@@ -399,8 +398,7 @@ fn known_issue_a_copy_is_repaired_after_its_original_has_expired() {
     cluster.ok("publish next --as t");
     cluster.ok("gc");
     lose(&cluster, "t", 1);
-    let said = cluster.run(&printed(&cluster, "t")).stderr;
-    assert!(!said.contains("no longer retained"), "known issue: the repair has no source left");
+    cluster.run(&printed(&cluster, "t")).exits(2).says("no longer retained");
 }
 
 /// Imports the bundle that follows the first of `numbers`, and refreshes all that is made from it.

@@ -215,9 +215,12 @@ fn a_distinct_count_beside_a_first_value_spills() {
 }
 
 #[test]
-#[should_panic(expected = "more memory than a slot has")]
-fn known_issue_a_distinct_count_beside_a_last_value_spills() {
-    let rows = 100_000;
+fn known_issue_a_distinct_count_beside_a_last_value_outgrows_a_small_slot() {
+    let cluster = with_rows(100_000, 1024);
     let sql = "select block_number, count(distinct data) + last_value(n order by n desc) as x from t group by 1";
-    assert_total(&with_rows(rows, 1024), sql, rows);
+    cluster.write(
+        "f.sql",
+        format!("select block_number, sum(x)::bigint as n from ({sql}) group by 1"),
+    );
+    cluster.run("run f.sql --into total --per-bundle").exits(1).says("more memory than a slot has");
 }

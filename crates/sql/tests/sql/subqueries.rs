@@ -219,13 +219,16 @@ async fn a_condition_that_can_fail_is_not_tried_on_rows_that_a_join_leaves_out()
     assert!(answer(&kept).await.contains("by zero"));
 }
 
+/// DuckDB answers 300.
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_an_except_may_be_correlated() {
+async fn known_issue_a_correlated_except_is_refused() {
     let own = |table| format!("SELECT tx FROM {table} t WHERE t.block_number = b.block_number");
     let sql =
         format!("SELECT gas FROM blocks b WHERE EXISTS ({} EXCEPT {})", own("txs"), own("events"));
-    assert_eq!(answer(&sql).await, "300", "known issue");
+    assert_eq!(
+        answer(&sql).await,
+        "error: not supported: `IN (SELECT ...)` or `EXISTS` in this place"
+    );
 }
 
 #[tokio::test]

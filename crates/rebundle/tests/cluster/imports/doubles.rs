@@ -292,8 +292,7 @@ fn small_shards_of_a_table_with_several_rows_for_a_transaction_are_no_copies() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_shards_whose_rows_are_mostly_equal_by_chance_are_no_copies() {
+fn known_issue_shards_whose_rows_are_mostly_equal_by_chance_are_refused_as_copies() {
     let cluster = Cluster::start("--workers 1 --slots 1");
     let token: Column = ("token", |block, index| if block % 4 == 0 { index } else { 0 });
     for part in 0..2 {
@@ -304,7 +303,7 @@ fn known_issue_shards_whose_rows_are_mostly_equal_by_chance_are_no_copies() {
             &[token],
         );
     }
-    assert_eq!(cluster.run("import logs in").code, 0, "known issue: they are taken for copies");
+    refused(&cluster, "in", "two copies");
 }
 
 /// Every tenth block has two equal rows first.
@@ -322,13 +321,12 @@ fn one_row_that_is_on_both_sides_of_a_seam_is_refused() {
 
 /// It is the same bytes as an export that began again with the last row that it had written.
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_sorted_export_may_be_cut_between_two_equal_rows() {
+fn known_issue_a_sorted_export_that_is_cut_between_two_equal_rows_is_refused() {
     let cluster = Cluster::start("--workers 1 --slots 1");
     let all = logs(0..1000, 2);
     write_logs(&cluster, "in/part-0", &all[..607], &[REPEATING]);
     write_logs(&cluster, "in/part-1", &all[607..], &[REPEATING]);
-    assert_eq!(cluster.run("import logs in").code, 0, "known issue: they seem to overlap");
+    refused(&cluster, "in", "two copies");
 }
 
 #[test]

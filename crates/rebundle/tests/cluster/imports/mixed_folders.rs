@@ -82,12 +82,11 @@ fn write_loads(cluster: &Cluster, loads: &[(u32, Range<i64>)], lead: i64, column
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_loads_of_two_chains_may_skip_a_number() {
+fn known_issue_loads_of_two_chains_that_skip_a_number_are_refused() {
     let cluster = Cluster::start("--workers 1 --slots 1");
     let loads = [(0, 0..1000), (1, 1000..2000), (3, 2000..3000), (4, 3000..4000)];
     write_loads(&cluster, &loads, 100_000, &[N]);
-    assert_eq!(cluster.run("import logs in").code, 0, "known issue: a load seems to be missing");
+    cluster.run("import logs in").exits(2).says("batch=2").says("--allow-missing-shards");
 }
 
 #[test]
@@ -116,8 +115,7 @@ fn a_lost_load_among_uneven_ones_of_two_chains_erases_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_partition_that_only_leaves_out_is_not_missing() {
+fn known_issue_a_partition_that_only_leaves_out_is_refused_as_missing() {
     let cluster = Cluster::start("--workers 1 --slots 1");
     for (contract, name) in (0..).zip(["dai", "link", "uni", "usdc", "weth"]) {
         let mut rows = logs(0..1000, 41);
@@ -128,13 +126,12 @@ fn known_issue_a_partition_that_only_leaves_out_is_not_missing() {
         }
     }
     let import = cluster.run("import logs in --only '*[ikc]/*'");
-    assert_eq!(import.code, 0, "known issue: its logs seem to be missing");
+    import.exits(2).says("incomplete").says("--allow-missing-shards");
 }
 
 /// They are the same bytes as the first four of five shards.
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_raw_logs_whose_filter_leaves_out_just_a_shards_share_are_whole() {
+fn known_issue_raw_logs_whose_filter_leaves_out_just_a_shards_share_are_refused() {
     let cluster = Cluster::start("--workers 1 --slots 1");
     let mut rows = logs(0..1000, 20);
     rows.retain(|(_, index)| index % 5 != 4);
@@ -142,7 +139,7 @@ fn known_issue_raw_logs_whose_filter_leaves_out_just_a_shards_share_are_whole() 
         let columns = [INDEX, ("topic0", N.1), ("data", N.1)];
         write_logs(&cluster, &format!("in/part-{part}"), &shard(&rows, part, 4), &columns);
     }
-    assert_eq!(cluster.run("import logs in").code, 0, "known issue: they seem to lack a shard");
+    cluster.run("import logs in").exits(2).says("incomplete").says("--allow-missing-shards");
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use rebundle_model::api::tables::{TableDetail, TableSummary};
-use rebundle_testkit::Cluster;
+use rebundle_testkit::{Cluster, Output};
 
 use super::chains::runs;
 use super::source_versions::{
@@ -211,29 +211,35 @@ fn a_row_that_a_reorg_took_from_a_sparse_source_does_not_come_back() {
 }
 
 /// The source ends with block 499, and the append is of another history from there on.
-fn assert_does_not_follow(columns: [&[Column]; 2]) {
+/// Returns its outcome, and how many rows the source then has.
+fn append_another_history(columns: [&[Column]; 2]) -> (Output, u64) {
     let cluster = copied("x__0_to_499", columns[0]);
     write(&cluster, "later", 500..1000, columns[1]);
-    cluster.run("import logs later --append");
+    let append = cluster.run("import logs later --append");
     let source: TableSummary = cluster.json::<TableDetail>("table logs").summary;
-    assert_eq!(source.rows, 500, "known issue: the source has rows of both histories");
+    (append, source.rows)
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_an_append_without_parent_hash_does_not_follow_orphaned_blocks() {
-    assert_does_not_follow([&OLD, &NEW]);
+fn an_append_without_parent_hash_is_assumed_to_follow_the_source() {
+    let (append, rows) = append_another_history([&OLD, &NEW]);
+    append.exits(0);
+    assert_eq!(rows, 1000);
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_an_append_that_names_no_chain_is_of_the_sources() {
-    assert_does_not_follow([&[HASH], &[("block_hash", |it, _| 3_000_000 + it)]]);
+fn an_append_that_names_no_chain_is_assumed_to_be_of_the_sources() {
+    let (append, rows) =
+        append_another_history([&[HASH], &[("block_hash", |it, _| 3_000_000 + it)]]);
+    append.exits(0);
+    assert_eq!(rows, 1000);
 }
 
 #[test]
 fn with_parent_hash_that_append_is_refused() {
-    assert_does_not_follow([&[HASH, PARENT], &[REORGED, NEW_PARENT]]);
+    let (append, rows) = append_another_history([&[HASH, PARENT], &[REORGED, NEW_PARENT]]);
+    append.exits(2);
+    assert_eq!(rows, 500);
 }
 
 #[test]

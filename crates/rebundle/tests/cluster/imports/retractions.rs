@@ -178,14 +178,14 @@ fn blocks_that_a_restore_has_taken_stay_in_targets_until_they_are_retracted() {
 }
 
 #[test]
-#[should_panic(expected = "--allow-shrink")]
-fn known_issue_an_edit_may_follow_a_reorg_that_took_most_of_a_bundles_rows() {
+fn known_issue_the_shrink_guard_stops_an_edit_after_a_reorg_that_took_most_of_a_bundles_rows() {
     let cluster = with_a_fix();
     cluster.write("t.sql", "select block_number, n from logs where block_number >= 3095");
     cluster.ok("run t.sql --into t");
     cluster.ok("import logs none --from-block 3100");
     cluster.write("t.sql", "select block_number, -n as n from logs where block_number >= 3095");
-    cluster.ok("run t.sql --into t");
+    cluster.run("run t.sql --into t").exits(1).says("--allow-shrink");
+    assert_eq!(cluster.numbers("t"), rows(3095..3200, 1, 0));
 }
 
 #[test]

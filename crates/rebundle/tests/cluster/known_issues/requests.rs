@@ -12,10 +12,11 @@ fn send(cluster: &Cluster, method: Method, path: &str) -> (u16, String) {
     (status.as_u16(), body)
 }
 
-fn submit(cluster: &Cluster, run: &str, seq: &str) -> u16 {
+fn submit(cluster: &Cluster, run: &str, seq: &str) -> (u16, String) {
     let function = json!({"language": "sql", "text": "select block_number, n from numbers"});
     let body = json!({"function": {"function": function, "into": run}});
-    ask(cluster, Method::PUT, &format!("/api/v1/runs/{run}?seq={seq}"), &body).0.as_u16()
+    let (status, body) = ask(cluster, Method::PUT, &format!("/api/v1/runs/{run}?seq={seq}"), &body);
+    (status.as_u16(), body)
 }
 
 fn with_one_place() -> Cluster {
@@ -28,24 +29,26 @@ fn stop(cluster: &Cluster, run: &str) {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn a_refused_submit_stays_refused_when_there_is_room() {
+fn known_issue_the_copy_of_a_refused_submit_is_accepted_when_there_is_room() {
     let cluster = with_one_place();
     cluster.ok("run double.sql --into t --id busy --detach");
     let (_, seq) = send(&cluster, Method::POST, "reservations/new");
-    assert_eq!(submit(&cluster, "new", &seq), 429);
+    assert_eq!(submit(&cluster, "new", &seq).0, 429);
     stop(&cluster, "busy");
-    assert_ne!(submit(&cluster, "new", &seq), 200, "known issue: its copy is accepted");
+    assert_eq!(submit(&cluster, "new", &seq).0, 200);
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn the_copy_of_a_withdrawal_spares_a_later_submit() {
+fn known_issue_the_copy_of_a_withdrawal_takes_a_later_submit() {
     let cluster = with_numbers("--workers 0", 1);
     let cancel = || send(&cluster, Method::POST, "runs/r/cancel?revision=0").0;
     send(&cluster, Method::POST, "reservations/r");
     assert_eq!(cancel(), 200);
     let (_, later) = send(&cluster, Method::POST, "reservations/r");
-    cancel();
-    assert_eq!(submit(&cluster, "r", &later), 200, "known issue: the later submit is withdrawn");
+    assert_eq!(cancel(), 200);
+    let (status, body) = submit(&cluster, "r", &later);
+    assert!(
+        status == 409 && body.contains("was cancelled before it was accepted"),
+        "{status} {body}"
+    );
 }

@@ -258,20 +258,14 @@ fn an_undo_leaves_no_rows_that_fail_the_checks_which_a_table_has_inherited() {
     assert_eq!(cluster.numbers("t"), numbers(0..1, |n| n * 3));
 }
 
-/// The exit code of the daily job, once a third table has the name of the source of `t`.
-fn refresh_after_a_passer() -> i32 {
+/// It takes no draft, though it never read the fix that was published. The table that passed
+/// through the name may be unrelated, however.
+#[test]
+fn known_issue_a_reader_is_blocked_though_its_source_is_remade_if_another_table_had_the_name() {
     let cluster = with_a_passer();
+    let before = cluster.numbers("t");
     run(&cluster, "select block_number, n * 5 as n from numbers", "staging");
-    cluster.run(DAILY).code
-}
-
-#[test]
-fn a_reader_takes_no_draft_though_it_never_read_the_fix_that_was_published() {
-    assert_eq!(refresh_after_a_passer(), 1);
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_reader_takes_its_remade_source_though_another_table_had_the_name() {
-    assert_eq!(refresh_after_a_passer(), 0, "known issue");
+    let refresh = cluster.run(DAILY).exits(1);
+    assert_eq!(cluster.numbers("t"), before);
+    refresh.says("is `fees` now, and another table has its name");
 }

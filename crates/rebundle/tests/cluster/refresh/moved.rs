@@ -131,15 +131,16 @@ fn a_copy_of_half_written_rows_is_not_published_once_its_source_is_mended() {
 }
 
 #[test]
-#[should_panic(expected = "has not written blocks")]
-fn known_issue_a_run_of_only_the_new_closing_rows_may_be_published() {
+fn known_issue_a_publish_is_refused_after_a_run_of_only_the_new_closing_rows() {
     let cluster = with_numbers("", 2);
     cluster.write("tips.sql", "select max(block_number) as last from numbers group by n / 5");
     cluster.write("f.sql", JOIN);
     cluster.ok("run tips.sql --into tips");
     cluster.ok("run f.sql --into t");
     cluster.import_numbers("numbers", [2]);
-    for command in ["refresh tips", "run f.sql --into t --blocks 2k:", "publish t --as closes"] {
-        cluster.ok(command);
-    }
+    cluster.ok("refresh tips");
+    cluster.ok("run f.sql --into t --blocks 2k:");
+    cluster.run("publish t --as closes").exits(2).says("has not written blocks");
+    let closes: Vec<_> = numbers(0..3, |n| n).into_iter().filter(|(_, n)| n % 5 == 4).collect();
+    assert_eq!(cluster.numbers("t"), closes);
 }

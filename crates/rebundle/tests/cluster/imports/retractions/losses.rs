@@ -104,11 +104,10 @@ fn a_retraction_is_advised_only_from_the_sources_end() {
 }
 
 #[test]
-#[should_panic(expected = "has a gap")]
-fn known_issue_a_run_that_skips_a_gap_in_a_held_bundle_unblocks_the_refresh() {
+fn known_issue_the_refresh_stays_blocked_after_a_run_that_skips_a_gap_in_a_held_bundle() {
     let cluster = with_a_missed_hour();
     cluster.ok("run a.sql --into a --skip-gaps");
-    cluster.ok(DAILY);
+    cluster.run(DAILY).exits(1).says("has a gap");
     assert_eq!(cluster.numbers("b"), rows(0..3200, 1, 0));
 }
 
@@ -352,24 +351,15 @@ fn blocks_that_keep_their_hashes_keep_their_values() {
     assert_eq!(cluster.ok("query --csv 'select count(n) n from logs'").stdout, "n\n388\n");
 }
 
-/// The last command may be for a second reorg, or be the first one's job again.
-fn retract_twice() -> i32 {
+/// The last command may be the first one's job again, which must not take the later blocks.
+#[test]
+fn known_issue_a_second_reorg_at_one_block_without_files_is_refused_as_a_repeat() {
     let cluster = with_a_fix();
     write(&cluster, "later/logs__3100_to_3299.parquet", &rows(3100..3300, 1, 1), true);
     cluster.ok("import logs none --from-block 3100");
     cluster.ok("import logs later --append");
-    cluster.run("import logs none --from-block 3100").code
-}
-
-#[test]
-fn a_repeated_reorg_without_files_keeps_later_blocks() {
-    assert_eq!(retract_twice(), 2);
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_second_reorg_may_begin_at_the_same_block_without_files() {
-    assert_eq!(retract_twice(), 0, "known issue");
+    cluster.run("import logs none --from-block 3100").exits(2).says("--replace");
+    assert_eq!(cluster.numbers("logs"), [rows(0..3100, 1, 0), rows(3100..3300, 1, 1)].concat());
 }
 
 #[test]
