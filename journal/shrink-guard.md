@@ -100,3 +100,6 @@ Rows that were made from retracted blocks do not count. But no record says which
 A run records its *ingredients*: a hash of each function, lookup version and import behind it, through all tables. An import keeps its hash through appends and
 retractions. Where a retraction has reached a bundle and the ingredients are the same, only the chain can have taken rows away, so that loss is excused.
 Otherwise only the censuses can excuse rows: all of a bundle with no input left, or one for each retracted row where there was one for each.
+
+One window remains. If the older run starts while the first release is on its way, or goes on after a release that left nothing to hold back, the
+sealed jobs are still judged one by one. Those that fail keep the older run's rows.

@@ -12,3 +12,6 @@
 such a state.
 
 **Cost:** None.
+
+**A race in that fix:** The black box attached to a run whose every bundle the catalog had settled, and whose table had just been published over, before
+the scheduler had heard. The command advised a `cancel`. It now waits for that run's end, and answers as for any ended run. Only the black box tests this.

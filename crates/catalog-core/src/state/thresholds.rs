@@ -2,22 +2,17 @@
 //!
 //! A test can lower them all, so that a table of three bundles reaches the code for large ones.
 
-#[cfg(feature = "sabotage")]
 thread_local! {
     static ARE_LOW: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
 }
 
 /// For good, on this thread. Records that were written before must not be read afterwards.
-#[cfg(feature = "sabotage")]
 pub fn lower() {
     ARE_LOW.set(true);
 }
 
 pub fn are_low() -> bool {
-    #[cfg(feature = "sabotage")]
-    return ARE_LOW.get();
-    #[cfg(not(feature = "sabotage"))]
-    false
+    ARE_LOW.get()
 }
 
 /// One, if they are low.

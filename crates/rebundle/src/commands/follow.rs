@@ -74,7 +74,7 @@ pub async fn to_the_end(
 }
 
 /// Shows progress until the run has ended, and if it is done, until its table's location has its rows.
-async fn follow(
+pub(super) async fn follow(
     global: &Global,
     mut client: Client,
     mut status: RunStatus,

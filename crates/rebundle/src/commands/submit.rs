@@ -311,18 +311,27 @@ async fn start(
     if let Some(why) = status.unproven.as_deref().filter(|_| !status.state.has_ended()) {
         note(describe_comparison(why));
     }
-    if status.state.has_ended() {
-        if let Some(undone) = client.undone(&id).await? {
-            let message = format!("run {id} has ended already, and since then {}", undone.reason);
-            let hint = "an ID is never run again; choose another `--id`, or leave it out";
-            return Err(Exit::new(Code::Failed, message, hint).into());
+    let has_worked = status.state.has_ended() || status.counts.committed > 0;
+    if has_worked && let Some(undone) = client.undone(&id).await? {
+        if !status.state.has_ended() && (undone.lost || undone.unfinished_undo.is_some()) {
+            let hint = format!("`rebundle cancel {id}`, and submit it again under another `--id`");
+            return Err(
+                Exit::new(Code::Failed, format!("run {id}: {}", undone.reason), &hint).into()
+            );
         }
+        // The catalog lets go of a table once it has settled every bundle, which the run has yet to hear.
+        if !status.state.has_ended() {
+            tokio::select! {
+                end = follow::follow(global, client, status, &args.follow) => end.map_err(failed)?,
+                _ = ctrl_c.recv() => return Err(Exit::new(Code::Interrupted, "Interrupted.", &ask).into()),
+            };
+        }
+        let message = format!("run {id} has ended already, and since then {}", undone.reason);
+        let hint = "an ID is never run again; choose another `--id`, or leave it out";
+        return Err(Exit::new(Code::Failed, message, hint).into());
+    }
+    if status.state.has_ended() {
         note("It has ended already, and is not run again. For a new run, choose another `--id`");
-    } else if status.counts.committed > 0
-        && let Some(undone) = client.undone(&id).await?
-    {
-        let hint = format!("`rebundle cancel {id}`, and submit it again under another `--id`");
-        return Err(Exit::new(Code::Failed, format!("run {id}: {}", undone.reason), &hint).into());
     }
     if args.detach {
         return global.show(&json!({ "run": id }), |_| id.to_string());

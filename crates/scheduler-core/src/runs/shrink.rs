@@ -173,6 +173,8 @@ impl Scheduler {
     pub(super) fn guard_newer_runs(&mut self, id: &RunId) -> bool {
         let older = &self.runs[id];
         let above = self.runs.values().filter(|it| it.header.was_released && older.is_beneath(it));
+        // A parked run sends no commit.
+        let above = above.filter(|it| !self.panics.is_parked(it.id()));
         let mut may_start = true;
         for id in above.map(|it| it.id().clone()).collect_vec() {
             let run = self.runs.get_mut(&id).expect("it was just there");
