@@ -108,6 +108,11 @@ fn no_partition_makes_up_for_anothers_small_file() {
 }
 
 #[test]
+fn an_overlap_is_taken_once_though_both_exports_have_a_file_in_common() {
+    [101_001_753, 101_002_655, 101_002_781, 101_003_461].into_iter().for_each(assert_holds);
+}
+
+#[test]
 fn a_seed_has_one_history() {
     for seed in 0..10 {
         let [first, second] = [(); 2].map(|()| play(SOUND, Script::new(seed)).to_string());

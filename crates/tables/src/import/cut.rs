@@ -159,7 +159,21 @@ impl Cut {
         let is_decided =
             |it: &Problem| it.kind == ProblemKind::Unavailable || it.message == refused.message;
         // Where the rows cannot be compared, nothing is dropped.
-        source.refuse_other_rows((&files, go_on), &blocks, refused).await.map_err(|error| {
+        let mut compared = source.refuse_other_rows((&files, go_on), &blocks, refused).await;
+        if compared.is_err() {
+            // Two exports of few rows can have a file in common, whose rows none of the others has.
+            let near = listed.iter().filter(|it| blocks.overlaps(it.blocks));
+            let marks = near.flat_map(|it| it.marks()).collect();
+            let (_, again) = without(found.clone(), marks, &version.block_column).await?;
+            let again = found.iter().filter(|it| again.iter().any(|(name, _)| *name == it.name));
+            let mut all = concurrently(again.cloned().collect_vec(), || (), inspect).await?;
+            if !all.is_empty() {
+                all.extend(files.iter().cloned());
+                let second = source.refuse_other_rows((&all, go_on), &blocks, refused).await;
+                compared = compared.or_else(|first| second.map_err(|_| first));
+            }
+        }
+        compared.map_err(|error| {
             if error.downcast_ref().is_some_and(is_decided) {
                 error
             } else {

@@ -33,7 +33,7 @@ impl Judge<'_> {
         let lacks_a_counted_part = has_rows
             && export.tally() != Tally::Uncounted
             && !import.allow_missing_shards
-            && lost.is_some_and(|file| !file.rows.is_empty());
+            && lost.is_some_and(|file| !has_all(&version.rows, &file.rows));
         let has_fewer_rows = *mode == Mode::Plain && !has_all(&brought, &held);
         if outcome.end != End::Done {
             let names_its_blocks = import.declares_blocks || export.layout == Layout::Ranges;
@@ -44,7 +44,7 @@ impl Judge<'_> {
                     [&held, &brought].map(|it| it.iter().filter(|it| blocks.contains(&it.0.block)));
                 held.eq(brought)
             };
-            let fits = previous.is_none_or(|previous| match mode {
+            let fits = previous.map_or(from.is_none(), |previous| match mode {
                 Mode::Append => {
                     let (start, end) = (export.blocks.start, previous.tip);
                     (end <= start || repeats_exactly(start..end)) && end <= export.blocks.end

@@ -77,6 +77,13 @@ impl Swap<'_> {
         whole.iter().find(|row| has(row) < had(row).min(due(row))).copied()
     }
 
+    /// Whether each import that gave the bundle this row has taken it back with `--from-block`.
+    fn is_retracted(&self, row: &Row) -> bool {
+        let has_it = |it: &Version| it.rows.binary_search(row).is_ok();
+        row.block >= self.first_retracted()
+            && self.old.reads.iter().all(|it| !has_it(self.present(it)))
+    }
+
     fn true_rows(&self, version: &Version) -> &[Row] {
         in_bundle(self.judge.chain.rows(version.dataset), self.bundle)
     }
@@ -99,7 +106,11 @@ impl Swap<'_> {
                     (is_declared || has_word(version) || has_word(present)) && lacks_it(present)
                         || replacers.iter().any(|it| lacks_it(it))
                 };
-                self.true_rows(version).iter().filter(|it| !is_denied(it)).copied().collect()
+                self.true_rows(version)
+                    .iter()
+                    .filter(|it| !is_denied(it) && !self.is_retracted(it))
+                    .copied()
+                    .collect()
             }
         };
         self.rows(version).iter().copied().merge(missing).dedup().collect()

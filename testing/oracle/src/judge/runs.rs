@@ -173,7 +173,17 @@ impl Judge<'_> {
             let is_beyond_an_end = plan.outputs[bundle].iter().any(|it| {
                 self.tables[table].bundles[bundle].is_none() && !self.has_no_gap(table, bundle, it)
             });
-            let is_left_out = is_left_out && !is_beyond_an_end;
+            // Only a refresh removes the bundles of which a retraction has left nothing.
+            let is_emptied =
+                self.tables[table].bundles[bundle].iter().flat_map(|it| &it.reads).any(|it| {
+                    self.tables[it.table].retractions.len() > it.retractions
+                        && it
+                            .present(&self.tables)
+                            .rows
+                            .last()
+                            .is_none_or(|it| it.block < blocks_of(0..bundle).end)
+                });
+            let is_left_out = is_left_out && !is_beyond_an_end && !is_emptied;
             ensure!(!is_left_out, BundleLeftOut, "{id} is done without bundle {bundle}");
             let swap = made(&bundle).and_then(|(_, new)| self.swap(table, bundle, new));
             let objection = swap.filter(|it| it.must_pass().is_none()).map(|it| it.objection());
@@ -263,7 +273,8 @@ impl Judge<'_> {
         let lowest = whole.reads.iter().map(|it| after(&it.rows)).min().unwrap_or(0);
         let shown = seen.and_then(|all| all[bundle].as_deref()).map(|it| after(it).max(lowest));
         let ends = whole.reads.iter().flat_map(|it| [it.tip, after(&it.rows)]);
-        let ends = ends.sorted().rev().dedup().chain(shown);
+        let first = blocks_of(bundle..bundle + 1).start;
+        let ends = ends.sorted().rev().chain(shown).map(|it| it.max(first)).dedup();
         let ends = ends.filter(|it| blocks_of(bundle..bundle + 1).contains(it) && !is_seen(whole));
         let making = whole.making.as_ref().expect("a run makes it");
         let mut cut = ends.map(|end| Content::made(Making { end, ..making.clone() }));

@@ -1,6 +1,9 @@
 //! What users do in one history. A script follows from its seed alone, and never from an answer, so
 //! every driver plays the same one, and any of its steps can be left out.
 
+mod builder;
+#[cfg(test)]
+mod cases;
 pub mod chain;
 pub mod declarations;
 pub mod export;
