@@ -1,5 +1,7 @@
 # The oracle
 
+Its judge and excuses are replaced by [one of the stated rules](oracle-of-the-rules.md).
+
 ## The problem
 
 Each fix to 0.5.0's rules on gaps and repairs brought a new bug. Their tests chose histories by hand,
