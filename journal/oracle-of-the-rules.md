@@ -33,7 +33,7 @@ No history has `--chain` or `--keep-from`. `script/cases.rs` has 39 cases of rul
 | 61, 382, 100000047 | For an update, the hint `declare X --replaces X` lifted nothing | Fixed |
 | 101002655, 101002781, 101003461 | An overlapping append was refused if both exports had a file with the same bytes | Fixed |
 | 102000107, 102000689 | **A loss.** A count of parts makes an export complete, though its extractor left a hole of 8 blocks, which is too short to be unsure. It is no second export either, as the first stays behind the table | Open |
-| 102003697 | **A loss.** One source has taken a `--from-block`, and the run moves another to a short export. Retracted blocks are not compared | Open |
+| 102003697, 102004250 | **A loss.** One source has taken a `--from-block`, and the run moves another to a short export. Retracted blocks are not compared | Open |
 | 101001520 | A retraction's rows are missed two tables on. By reading, the user's word covers it, and the judge is wrong | Open |
 | 101001753, 102000063 | Other overlapping appends are refused | Open, not traced |
 | 101003023, 101003968, 102002684, 102003999 | Refusals that the rule does not seem to name, each with a hint. The first two ask `--complete` of files with ranges in their names | Open |
