@@ -12,7 +12,7 @@ The old judge excused whatever the old guards could not see, with a dozen specia
 | `judge/losses.rs` | Whether a free replacement cost a row of the true chain. It mends each export as far as no assumption covers it, and traces the function again |
 | `player.rs` | Types each `declare` and `restore` that a refusal prints, and tries again. A hint that changes nothing is a violation |
 
-A judge of the rules alone would pass an unsafe rule, and one of the truth alone could demand no run. Both losses below keep the rule, and only the second part sees them.
+A judge of the rules alone would pass an unsafe rule, and one of the truth alone could demand no run. The losses below keep the rule, and only the second part sees them.
 
 Seeds under 100,000,000 keep their steps, since tests name some. Later ones add declarations, placeholders, overlapping appends, `--from-block`, and datasets with columns of their own.
 No history has `--chain` or `--keep-from`. `script/cases.rs` has 39 cases of rules 1 and 2.
@@ -32,12 +32,15 @@ No history has `--chain` or `--keep-from`. `script/cases.rs` has 39 cases of rul
 |---|---|---|
 | 61, 382, 100000047 | For an update, the hint `declare X --replaces X` lifted nothing | Fixed |
 | 101002655, 101002781, 101003461 | An overlapping append was refused if both exports had a file with the same bytes | Fixed |
-| 102000107, 102000689 | **A loss.** A count of parts makes an export complete, though its extractor left a hole of 8 blocks, which is too short to be unsure. It is no second export either, as the first stays behind the table | Open |
-| 102003697, 102004250 | **A loss.** One source has taken a `--from-block`, and the run moves another to a short export. Retracted blocks are not compared | Open |
+| 102000107, 102000689, 102005373 | **A loss.** A count of parts makes an export complete, though its extractor left a hole of 8 blocks, which is too short to be unsure. It is no second export either, as the first stays behind the table | Open |
+| 102003697, 102004250, 102007140 | **A loss.** One source has taken a `--from-block`, and the run moves another to a short export. Retracted blocks are not compared | Open |
+| 102008170 | **A loss.** A table is filtered, and then becomes a copy of a spoilt export that has every filtered row. A table below, last made before the filter, reruns freely | Open, no test |
+| 102008179 | An edit filters the very rows that it read before. By reading, the judge wrongly blames an older version behind them | Open |
+| 102006376, 102006551, 102006849, 102006877, 102007550, 102007649 | A useless hint, a failed repair, a bundle left out and three refusals | Not examined |
 | 101001520 | A retraction's rows are missed two tables on. By reading, the user's word covers it, and the judge is wrong | Open |
 | 101001753, 102000063 | Other overlapping appends are refused | Open, not traced |
 | 101003023, 101003968, 102002684, 102003999 | Refusals that the rule does not seem to name, each with a hint. The first two ask `--complete` of files with ranges in their names | Open |
 | 102001568 | A run leaves a retracted bundle as it was, where another source was cut by `--replace` | Open |
 
 The second loss would end if retracted blocks were excused only while no import comes. There was no time to run the tests that this reaches.
-30,000 histories have not held on these rules. A history costs about 0.12 s of CPU.
+30,000 histories have not held on these rules. The last batch was stopped after about 8,200 seeds from 102,000,000, with 18 violations, of which 8 are lost rows. A history costs about 0.12 s of CPU.
