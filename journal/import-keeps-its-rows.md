@@ -57,3 +57,9 @@ its bundle is from before 0.6.0, so those files in place are marked, and compare
 - Removed or given hashes, since `--from-block` now excuses a block whose hash is unknown: `nulls_count_beside_constant_columns_...`, and the halves without
   hashes of three tests of nulls. 0.7.0 refused those by a guess, which also refused true forks.
 - Known issues that are ordinary tests now: the nulls of orphaned blocks, a fork that differs only by nulls, and damage that an upgrade recorded as sound.
+
+## A reorg's files that lack a block before the fork
+
+An independent test gave `--from-block 1900` files that forked at 1950 and lacked block 1910. They were taken, and that block's rows were lost, though
+block 1911 had kept its hash: any orphan had ended the check of emptied blocks. It now holds up to the last block that keeps its hash before the first
+orphan. Test: `a_reorg_may_empty_only_blocks_after_the_last_that_keeps_its_hash`.

@@ -201,7 +201,7 @@ pub fn unforked(
     changed: &[NewCensus],
 ) -> Result<BlockSet> {
     let (id, former) = (previous.id, Stamps::load(records, previous.id, previous.version)?);
-    let (mut confirmed, mut emptied, mut is_forked) = (Vec::new(), Vec::new(), false);
+    let (mut confirmed, mut emptied, mut fork) = (Vec::new(), Vec::new(), u64::MAX);
     for NewCensus { id: next, bundle, census: new } in changed {
         let Some((stamp, old)) = former.at(*bundle).zip(recorded.censuses.get(bundle)) else {
             continue;
@@ -209,8 +209,9 @@ pub fn unforked(
         let hashes = records
             .find_many([stamp.census, *next].map(|it| keys::block_hashes(id, it, *bundle)))?;
         let [was, now] = [0, 1].map(|at| hashes[at].clone().unwrap_or_default());
-        // A block's hash covers all before it, even those that have no rows left to show theirs.
-        is_forked |= was.0.len() > 1 || !was.orphaned_by(&now).is_empty();
+        let orphan = was.orphaned_by(&now).first().map(|at| bundle.first_block() + *at as u64);
+        // One chain's hashes say nothing of another's blocks.
+        fork = if was.0.len() > 1 { 0 } else { fork.min(orphan.unwrap_or(u64::MAX)) };
         confirmed
             .extend(was.confirmed_by(&now).into_iter().map(|at| bundle.first_block() + at as u64));
         let vouched = new.vouching.whole.union(&new.vouching.named);
@@ -219,7 +220,9 @@ pub fn unforked(
             counts.filter(|it| it.1 > 0 && it.2 == 0 && !vouched.contains(it.0)).map(|it| it.0),
         );
     }
-    let end = confirmed.last().copied().filter(|_| !is_forked).unwrap_or(0);
+    // A block's hash covers all before it, even those that have no rows left to show theirs. But a source that
+    // agrees again after an orphan has mixed forks, and may have other orphans there.
+    let end = confirmed.iter().copied().filter(|it| *it < fork).max().unwrap_or(0);
     Ok(BlockSet::of_blocks(confirmed.into_iter().chain(emptied.into_iter().filter(|it| *it < end))))
 }
 

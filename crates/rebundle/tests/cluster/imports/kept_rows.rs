@@ -189,6 +189,31 @@ fn a_reorg_excuses_only_later_blocks_that_do_not_keep_their_hashes() {
 }
 
 #[test]
+fn a_reorg_may_empty_only_blocks_after_the_last_that_keeps_its_hash() {
+    let cluster = Cluster::start("--workers 1");
+    let names = ["upload", "in_place"];
+    write_query(&cluster, "first/x", &chain("900", "block_hash", 9000, "false"));
+    let tip = export(&cluster, "tip", &chain("900, 1300", "block_hash", 9000, "false"));
+    for (name, tip) in names.iter().zip(&tip) {
+        cluster.ok(&format!("import {name} first"));
+        cluster.ok(&format!("import {name} {tip} --append"));
+    }
+    for (emptied, is_refused) in [(955, true), (1255, true), (1285, false)] {
+        let fork = chain("900, 1400", "block_hash", 1280, "false");
+        export(&cluster, "tip", &format!("{fork} where b <> {emptied}"));
+        for (name, tip) in names.iter().zip(&tip) {
+            let import = cluster.run(&format!("import {name} {tip} --from-block 900"));
+            if is_refused {
+                import.exits(2).says(&format!("{emptied}:{}", emptied + 1)).says("no reorg");
+            } else {
+                import.exits(0);
+                assert_eq!(one(&cluster, &format!("select count(*) from {name}")), "2798");
+            }
+        }
+    }
+}
+
+#[test]
 fn sums_follow_appends_and_reorgs_and_end_two_thousand_blocks_back() {
     let cluster = Cluster::start("--workers 1");
     let import = |file: &str, blocks: &str, fork: u32, option: &str| {
