@@ -1,20 +1,29 @@
-# A decimal was stored as DuckDB's `.df()` had rounded it
+# pandas computed with a decimal that DuckDB's `.df()` had rounded
 
 **Found by:** A lead from an independent test, reproduced here.
 
-**How it showed:** 1.123456789012345678 went through a double into a decimal column of `SCHEMA`, and the run was done.
+**How it showed:** 0.999999999999999999 went through `.df()`, was doubled, and was stored as 2. The run was done.
 
-**Cause:** DuckDB gives pandas and numpy doubles for decimals.
+**Cause:** DuckDB gives pandas and numpy doubles for decimals, and for `HUGEINT`, which is the type of any sum of integers.
 
-**Fix:** The same query also selects the doubles that are not their decimals, and a decimal column of `SCHEMA` refuses those. The
-first fix guessed by a double's length. It missed 1.000000000000000001 and lists, and at first refused exact values of 16 digits.
-Refusing the conversion itself would stop ordinary work with floats. What a function computes from the doubles is its own result.
+**What failed:** Four guards looked for the rounded value in the function's *output*, so as not to stop ordinary work with floats.
 
-**Test:** `a_decimal_that_duckdb_rounded_to_a_float_is_not_stored_as_a_decimal`,
-`a_rounded_decimal_is_refused_though_its_float_is_short_or_in_a_list`.
+| Guard | Missed, or refused wrongly |
+|---|---|
+| A long double in a decimal column | Missed 1.000000000000000001 and lists; refused exact values of 16 digits |
+| Remember the rounded doubles, and refuse those | One 0.999999999999999999 refused every 1.0; missed a cast back to decimals |
+| The same at the declared scale, by column name, and after a cast | Refused exact decimals that equalled an overflowed cast; missed short doubles |
+| Short doubles too | Missed any arithmetic, which no search of the output can find |
 
-**Cost:** Only where `SCHEMA` has a decimal: one more cast of each wide decimal, and a connection's rows pass through Arrow. It
-was not timed. `.fetch_df_chunk()` shows no decimals, so all its doubles are refused there.
+**Fix:** The conversion itself fails, at the first value that a double would change. The check is a part of the query, so it covers
+relations, connections, chunks and `map` alike. A whole number must be the double exactly, and a fraction must be what the double prints.
+A cast to `DOUBLE` in the SQL is the user's word. The search of the output is gone.
 
-**Regression:** An independent test found that one 0.999999999999999999 refused every 1.0. The two are now compared at the declared
-scale, and a short double counts only under its own column's name: `a_rounded_decimal_passes_where_the_stored_number_is_right`.
+**A wrong guess:** That DuckDB's double is the nearest. For 20,000 random `DECIMAL(38, 18)` of up to 15 digits, 5,249 were not, so checking
+its doubles would have refused 123.456. The query makes them by way of text instead.
+
+**Test:** `pandas_cannot_compute_with_a_decimal_that_duckdb_would_round`, `every_way_from_duckdb_to_doubles_keeps_the_digits_or_fails`.
+The second one's cases also passed by hand on DuckDB 1.3.2 and 1.5.6.
+
+**Cost:** Two casts to text of each such value. A connection has already run its query, so its rows pass through Arrow, all at once even
+for chunks. A wide column that the function drops after `.df()` is refused too: leave it out of the query.

@@ -27,7 +27,16 @@ AS_TEXT = "cast it to text"
 # DuckDB gives Arrow these in a form of its own, or without a part of them.
 DUCKDB_TYPES = ("bignum", "bit", "time with time zone", "uhugeint", "variant", "varint")
 # Each release has some of these, on relations, on connections and in the module.
-DUCKDB_FRAMES = ("df", "fetch_df", "fetch_df_chunk", "fetchdf", "fetchnumpy", "to_df")
+DUCKDB_FRAMES = (
+    "df",
+    "fetch_df",
+    "fetch_df_chunk",
+    "fetchdf",
+    "fetchnumpy",
+    "tf",
+    "to_df",
+    "torch",
+)
 DUCKDB_CONVERSIONS = (
     "__arrow_c_stream__",
     "arrow",
@@ -142,13 +151,30 @@ def adapt_duckdb(duckdb: Any) -> None:
 
     for name in DUCKDB_FRAMES:
         wrap(duckdb, [name], functools.partial(to_frame, name))
-        for owner in (duckdb.DuckDBPyRelation, duckdb.DuckDBPyConnection):
-            wrap(owner, [name], functools.partial(rebundle_decimals.to_frame, name))
+    whole = [name for name in (*DUCKDB_FRAMES, "map") if name != "fetch_df_chunk"]
+    for owner, names, checked in (
+        (duckdb.DuckDBPyRelation, whole, rebundle_decimals.checked_relation),
+        (duckdb.DuckDBPyRelation, ["fetch_df_chunk"], rebundle_decimals.checked_chunks),
+        (duckdb.DuckDBPyConnection, DUCKDB_FRAMES, rebundle_decimals.checked_connection),
+    ):
+        wrap(owner, names, functools.partial(without_rounding, checked))
+    wrap(duckdb.DuckDBPyRelation, ["close", "execute"], rebundle_decimals.rewind)
     wrap(duckdb.DuckDBPyRelation, ["pl"], to_polars)
     wrap(duckdb.DuckDBPyConnection, ["pl"], to_polars)
     wrap(duckdb.DuckDBPyRelation, DUCKDB_CONVERSIONS, of_relation)
     wrap(duckdb.DuckDBPyConnection, DUCKDB_CONVERSIONS, of_connection)
     wrap(duckdb, DUCKDB_CONVERSIONS, of_module)
+
+
+def without_rounding(
+    checked: Conversion, convert: Conversion, result: Any, *args: Any, **options: Any
+) -> Any:
+    try:
+        return convert(checked(result), *args, **options)
+    except Exception as error:
+        if refusal := rebundle_decimals.REFUSAL.search(str(error)):
+            raise Misuse(refusal[0], rebundle_decimals.HINT) from None
+        raise
 
 
 def is_inward(args: Sequence[Any]) -> bool:
@@ -184,17 +210,6 @@ def from_duckdb(columns: Sequence[Sequence[Any]] | None, convert: Callable[[], A
         return rows
 
     return checked(convert()) if unsigned else convert()
-
-
-def check_declared_decimals(batch: pa.RecordBatch, schema: pa.Schema | None) -> None:
-    for field in schema or batch.schema:
-        place = batch.schema.get_field_index(field.name)
-        if place >= 0 and rebundle_decimals.has_rounded(batch[place], field):
-            raise Misuse(
-                f"column `{field.name}` holds a decimal that DuckDB has made a float, which "
-                "may be rounded",
-                "take DuckDB's rows with `.arrow()`, or round them in its SQL",
-            )
 
 
 def check_duckdb_type(name: str, kind: Any) -> None:

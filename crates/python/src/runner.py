@@ -257,7 +257,6 @@ class Function:
         self.module, self.sources = module, ["rows"] if self.query else sources
         self.entry = entry_of(module, self.sources, by_name=not self.query)
         self.schema = schema_of(module)
-        rebundle_decimals.declare(self.schema)
         self.facts = {
             "entry": self.entry,
             "columns": columns_of(module),
@@ -270,12 +269,6 @@ class Function:
         if self.query:
             return getattr(self.module, self.entry)(*batch, *sources.values())
         return getattr(self.module, self.entry)(*batch, **sources)
-
-    def batches(self, result: object) -> Iterator[pa.RecordBatch]:
-        for batch in batches_of(result):
-            rebundle_conversions.check_declared_decimals(batch, self.schema)
-            yield batch
-            del batch
 
 
 def query_of(module: types.ModuleType, text: str) -> str | None:
@@ -421,14 +414,14 @@ def shortened(text: str, most: int) -> str:
 def transform_each(link: Link, function: Function, batches: pa.RecordBatchReader) -> None:
     output = Output(link)
     for batch in batches:
-        output.add(function.batches(function.call(batch)))
+        output.add(batches_of(function.call(batch)))
         output.pulse()
     output.flush()
 
 
 def transform_bundle(link: Link, function: Function) -> None:
     with readers(link, function.sources) as sources:
-        for batch in function.batches(function.call(**sources)):
+        for batch in batches_of(function.call(**sources)):
             for piece in slices_of(batch):
                 link.send_batch(piece)
             del batch, piece

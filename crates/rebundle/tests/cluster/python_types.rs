@@ -207,151 +207,35 @@ def transform_bundle(numbers):
     }
 }
 
-/// `frame` is an expression of `query`, which selects `value` as the decimal `x`.
-fn through_duckdbs_floats(value: &str, frame: &str, stored: &str) -> String {
-    format!(
-        r#"import duckdb, pyarrow as pa
-SCHEMA = pa.schema(dict(block_number=pa.int64(), x=pa.{stored}))
+#[test]
+fn pandas_cannot_compute_with_a_decimal_that_duckdb_would_round() {
+    let cluster = with_python("", 1);
+    let function = |amount: &str| {
+        format!(
+            r#"import duckdb, pyarrow as pa
+SCHEMA = pa.schema(dict(block_number=pa.int64(), x=pa.decimal128(38, 18)))
 def transform_bundle(numbers):
-    query = "SELECT 100 AS block_number, '{value}'::DECIMAL(38, 18) AS x"
-    return {frame}"#
-    )
-}
-
-#[test]
-fn a_decimal_that_duckdb_rounded_to_a_float_is_not_stored_as_a_decimal() {
-    let cluster = with_python("", 1);
-    let (long, decimal) = ("1.123456789012345678", "decimal128(38, 18)");
-    let plain = "duckdb.sql(query).df()";
-    let frames = [
-        plain,
-        "duckdb.connect().execute(query).fetchdf()",
-        "pa.table(duckdb.sql(query).fetchnumpy())",
-        "duckdb.sql(query + 'y').df().rename(columns=dict(xy='x'))",
-    ];
-    for (at, frame) in frames.into_iter().enumerate() {
-        let code = through_duckdbs_floats(long, frame, decimal);
-        run(&cluster, &format!("t{at}"), &code, "")
-            .exits(1)
-            .says("DuckDB has made a float")
-            .says("`.arrow()`");
-    }
-    for (table, value, frame, stored, found) in [
-        ("exact", long, "duckdb.sql(query).arrow()", decimal, long),
-        ("short", "1.5", plain, decimal, "1.500000000000000000"),
-        ("meant", long, "duckdb.sql(query).df().round(2)", decimal, "1.120000000000000000"),
-        ("floats", long, plain, "float64()", "1.1234567890123457"),
+    rows = duckdb.sql("SELECT 100 AS block_number, {amount} AS x").df()
+    return rows.assign(x=rows.x * 2)"#
+        )
+    };
+    let almost = "0.999999999999999999::DECIMAL(38, 18)";
+    run(&cluster, "rounded", &function(almost), "")
+        .exits(1)
+        .says("`x` holds 0.999999999999999999, which DuckDB would round")
+        .says("`.arrow()`, or cast the column to `DOUBLE`");
+    for (table, amount, found) in [
+        ("exact", "1.5::DECIMAL(38, 18)", "3.000000000000000000"),
+        ("meant", &format!("{almost}::DOUBLE"), "2.000000000000000000"),
     ] {
-        run(&cluster, table, &through_duckdbs_floats(value, frame, stored), "").exits(0);
+        run(&cluster, table, &function(amount), "").exits(0);
         assert_eq!(cluster.rows(table, &["x"]), [[found]]);
     }
-    for (table, value, ty) in
-        [("wei", "1234567890123456", "38, 0"), ("usd", "1234567890.123456", "18, 6")]
-    {
-        let code = through_duckdbs_floats(value, plain, decimal).replace("38, 18", ty);
-        run(&cluster, table, &code, "").exits(0);
-        assert_eq!(cluster.rows(table, &["x"]), [[value]]);
-    }
 }
 
 #[test]
-fn a_rounded_decimal_is_refused_though_its_float_is_short_or_in_a_list() {
+fn every_way_from_duckdb_to_doubles_keeps_the_digits_or_fails() {
     let cluster = with_python("", 1);
-    let frames = [
-        "duckdb.sql(query).df()",
-        "duckdb.execute(query).df()",
-        "duckdb.execute(query) and duckdb.fetchdf()",
-    ];
-    for (depth, frame) in frames.into_iter().enumerate() {
-        let nested =
-            |open: &str, it: &str, close: &str| open.repeat(depth) + it + &close.repeat(depth);
-        let code = |value: &str| {
-            let typed = format!("'{value}'::DECIMAL(38, 18)");
-            through_duckdbs_floats(value, frame, &nested("list_(pa.", "decimal128(38, 18)", ")"))
-                .replace(&typed, &nested("[", &typed, "]"))
-        };
-        let (table, exact) = (format!("t{depth}"), "1.500000000000000000");
-        run(&cluster, &format!("u{depth}"), &code("1.000000000000000001"), "")
-            .exits(1)
-            .says("has made a float");
-        run(&cluster, &table, &code(exact), "").exits(0);
-        assert_eq!(cluster.rows(&table, &["x"]), [[nested("[", exact, "]")]]);
-    }
-}
-
-#[test]
-fn a_rounded_decimal_is_refused_under_another_name() {
-    let frame = "duckdb.sql(query + 'y').df().rename(columns=dict(xy='x'))";
-    let function = through_duckdbs_floats("0.999999999999999999", frame, "decimal128(38, 18)");
-    run(&with_python("", 1), "t", &function, "").says("DuckDB has made a float");
-}
-
-#[test]
-fn a_short_double_is_a_rounded_decimals_unless_another_column_had_it() {
-    let cluster = with_python("", 1);
-    let function =
-        |frame| through_duckdbs_floats("0.999999999999999999", frame, "decimal128(38, 18)");
-    let assigned = "duckdb.sql(query + 'y, 5 x').df().assign(x=lambda it: it.pop('xy'))";
-    run(&cluster, "a", &function(assigned), "").exits(1).says("DuckDB has made a float");
-    let renamed =
-        "duckdb.sql(query + 'y, 1.00 z').df().drop(columns='xy').rename(columns=dict(z='x'))";
-    run(&cluster, "b", &function(renamed), "").exits(0);
-    assert_eq!(cluster.rows("b", &["x"]), [["1.000000000000000000"]]);
-}
-
-#[test]
-fn a_rounded_decimal_is_refused_though_the_function_casts_it_back() {
-    let (cluster, wide) = (with_python("", 1), "decimal128(38, 18)");
-    let (long, almost) = ("1.123456789012345678", "0.999999999999999999");
-    let cast = "pa.Table.from_pandas(duckdb.sql(query).df()).cast(SCHEMA)";
-    for (at, value) in [long, almost, "2.000000000000000001"].into_iter().enumerate() {
-        let function = through_duckdbs_floats(value, cast, wide);
-        for (name, function) in [("t", function.clone()), ("u", function.replace("SCHEMA", "own"))]
-        {
-            let refusal = run(&cluster, &format!("{name}{at}"), &function, "");
-            assert_ne!(refusal.code, 0);
-            refusal.says("DuckDB has made a float");
-        }
-    }
-    let own =
-        "duckdb.sql(query).df()[['block_number']].assign(x=__import__('decimal').Decimal('1.00'))";
-    let hinted = "pa.table(duckdb.sql(query + ' UNION ALL SELECT 101, 1').arrow())";
-    for (table, value, frame, stored, found) in [
-        ("exact", "1.5", cast, wide, "1.500000000000000000"),
-        ("fewer_places", long, cast, "decimal128(38, 2)", "1.12"),
-        ("hinted", almost, hinted, wide, almost),
-        ("near", "1.001234567890123456", own, wide, "1.000000000000000000"),
-        (
-            "huge",
-            "12345678901234567890.1",
-            &own.replace("1.00", "0.00"),
-            wide,
-            "0.000000000000000000",
-        ),
-        (
-            "list",
-            long,
-            &own.replace("(query)", "(query + ', [1, null] l')"),
-            wide,
-            "1.000000000000000000",
-        ),
-    ] {
-        run(&cluster, table, &through_duckdbs_floats(value, frame, stored), "").exits(0);
-        assert_eq!(cluster.rows(table, &["x"])[0], [found]);
-    }
-}
-
-#[test]
-fn a_rounded_decimal_passes_where_the_stored_number_is_right() {
-    let (cluster, almost, plain) =
-        (with_python("", 1), "0.999999999999999999", "duckdb.sql(query).df()");
-    let (wide, one) = ("decimal128(38, 18)", "1.000000000000000000");
-    for (table, frame, stored, found) in [
-        ("fewer_places", plain, "decimal128(38, 2)", "1.00"),
-        ("hinted", "duckdb.sql(query).project('block_number, round(x, 2) x').df()", wide, one),
-        ("other", "duckdb.sql(query + 'y, 1.0 x').df()[['block_number', 'x']]", wide, one),
-    ] {
-        run(&cluster, table, &through_duckdbs_floats(almost, frame, stored), "").exits(0);
-        assert_eq!(cluster.rows(table, &["x"]), [[found]]);
-    }
+    run(&cluster, "t", include_str!("python_doubles.py"), "").exits(0);
+    assert_eq!(cluster.rows("t", &["wrong"]), [["[]"]]);
 }
