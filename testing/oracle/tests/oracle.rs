@@ -162,6 +162,16 @@ fn known_issue_a_count_of_parts_vouches_for_an_export_with_a_short_hole() {
 }
 
 #[test]
-fn known_issue_a_move_to_a_short_export_is_not_compared_in_retracted_blocks() {
-    assert_loses(102_003_697, "a short export has cost row 11153 in block 1394");
+fn a_move_to_a_short_export_is_compared_in_retracted_blocks_too() {
+    [102_003_697, 102_004_250, 102_007_140].into_iter().for_each(assert_holds);
+}
+
+#[test]
+fn a_filter_of_the_very_rows_that_were_read_before_loses_none_to_an_export() {
+    assert_holds(102_008_179);
+}
+
+#[test]
+fn a_move_after_a_filter_does_not_answer_for_a_table_that_was_made_before_it() {
+    assert_holds(102_008_170);
 }

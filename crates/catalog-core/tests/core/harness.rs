@@ -196,7 +196,7 @@ impl Harness {
             RowCounts::of(side.files.iter().flat_map(blocks))
         });
         let fewer_rows = new.fewer_than(&held);
-        let lost = sides.kept.as_ref().and_then(|kept| {
+        let lost = sides.kept.as_ref().and_then(|_| {
             let has_values =
                 sides.new.files.iter().all(|it| self.with_held_values.contains(&it.key));
             let lost = if has_values {
@@ -204,7 +204,7 @@ impl Harness {
             } else {
                 RowCounts::default().fewer_than(&held)
             };
-            Some(lost.difference(&kept.except).hull()?.start)
+            Some(lost.hull()?.start)
         });
         Difference::Found { fewer_rows, lost }
     }

@@ -80,11 +80,7 @@ impl Comparer {
         kept: &KeptRows,
         fewer_rows: &BlockSet,
     ) -> Result<Option<u64>, Failure> {
-        let sure = match sides.held.block_column {
-            Some(_) => fewer_rows.difference(&kept.except),
-            None => fewer_rows.clone(),
-        };
-        if let Some(blocks) = sure.hull() {
+        if let Some(blocks) = fewer_rows.hull() {
             return Ok(Some(blocks.start));
         }
         let wanted = lost_rows::bytes_wanted(sides, kept).min(self.memory.into());

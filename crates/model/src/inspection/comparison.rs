@@ -74,8 +74,6 @@ pub struct KeptRows {
     pub held: Vec<Column>,
     /// The same, as the new files have them.
     pub new: Vec<Column>,
-    /// The held rows of these blocks may go.
-    pub except: BlockSet,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

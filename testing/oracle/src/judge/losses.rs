@@ -7,6 +7,8 @@
 //! - The user's word is true: a declaration, a range in a name, a manifest, or an option of `import`.
 //! - An export is whole when a bundle first reads it.
 
+use std::rc::Rc;
+
 use itertools::Itertools;
 
 use super::replacing::Swap;
@@ -44,7 +46,7 @@ impl Swap<'_> {
             return Loss::Evident(format!("the table is cut short of block {block}"));
         }
         let whole = |it: &Version| self.true_rows(it).to_vec();
-        if self.lost_row(&whole).is_none() {
+        if self.has_the_same_sole_input() || self.lost_row(&whole).is_none() {
             return Loss::None;
         }
         if let Some(Row { block, value, .. }) = self.lost_row(&|it| self.due_rows(it)) {
@@ -58,6 +60,12 @@ impl Swap<'_> {
             Some(_) => Scene::LossByAnExportThatWasReadBefore,
             None => Scene::LossByTheUsersWord,
         })
+    }
+
+    /// Then only the edit can have taken a row, whatever the exports behind that input lack.
+    fn has_the_same_sole_input(&self) -> bool {
+        let inputs = [self.old, self.new].map(|it| it.making.as_ref().map(|it| &it.inputs[..]));
+        matches!(inputs, [Some([old]), Some([new])] if Rc::ptr_eq(&old.1, &new.1))
     }
 
     /// One that the new rows lack because their sources were read to their lowest end.

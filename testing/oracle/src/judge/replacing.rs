@@ -31,7 +31,7 @@ impl Swap<'_> {
     /// Whether the rule lets the new rows in, by any reading.
     pub fn may_pass(&self) -> bool {
         let mut readings = self.old_imports().into_iter().chain([self.old.imports()]);
-        self.keeps_rows_before(self.first_retracted()) || readings.any(|it| self.may_be_free(&it))
+        self.keeps_rows_before(u32::MAX) || readings.any(|it| self.may_be_free(&it))
     }
 
     /// Why the rule lets them in by every reading, if it does.
@@ -138,8 +138,23 @@ impl Swap<'_> {
         let is_in_doubt = undos().next().is_some()
             || judge.runs_of(*source).any(|(id, it)| id > run && it.plan().is_none())
             || judge.tables[*source].names.len() > 1
-            || judge.tables[now].names.len() > 2;
+            || judge.tables[now].names.len() > 2
+            || !self.new.imports().is_subset(&self.old.imports())
+                && self.edits_since(run, [*source, now], [read, held]) > 1;
         (recorded.filter(|_| is_in_doubt), Some(held.imports()))
+    }
+
+    /// How many later runs have changed the function of these `tables`, or of those behind their `rows`.
+    fn edits_since(&self, run: RunNo, tables: [usize; 2], rows: [&Content; 2]) -> usize {
+        let behind = rows.into_iter().flat_map(|it| &it.ancestors).map(|it| it.0);
+        let edits = |table| {
+            let runs = self.judge.runs_of(table).filter_map(|(id, it)| Some((id, it.plan()?)));
+            let all = runs.map(|(id, it)| (id, &it.function)).dedup_by(|a, b| a.1 == b.1);
+            // A new table's first run may be an edit of the one that it is published over.
+            let is_new = self.judge.tables[table].names.len() == 1;
+            all.skip(is_new.into()).filter(|it| it.0 > run).count()
+        };
+        behind.chain(tables).unique().map(edits).sum()
     }
 
     fn replaces(&self, new: usize, old: usize) -> bool {

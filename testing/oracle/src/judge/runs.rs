@@ -34,7 +34,7 @@ pub enum Work {
 
 /// What a run is to write, from its sources as they were at the submit.
 pub struct Plan {
-    function: Function,
+    pub function: Function,
     /// The run that it redoes, through any redos, or itself.
     original: RunNo,
     pub sources: Vec<usize>,

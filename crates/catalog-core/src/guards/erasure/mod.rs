@@ -21,18 +21,17 @@ use rebundle_model::catalog_link::Open;
 use rebundle_model::census::{ForecastQuestion, Functions, Reads};
 use rebundle_model::chains::ChainChanges;
 use rebundle_model::inspection::Unproven;
-use rebundle_model::{BlockSet, BundleId, BundleSet, TableId};
+use rebundle_model::{BundleId, BundleSet, TableId};
 
 use self::complete::Censuses;
 use self::import::KnownImports;
 pub use self::output::Comparison;
-use self::output::MustKeep;
 use self::reasons::Reasons;
 use self::rule::{NewRows, Replacement, Verdict};
 pub(crate) use self::swaps::{Objection, Swaps};
 use crate::lineage::making::{self, Made, Making, Source};
 use crate::lineage::survey::{self, BUNDLES_PER_READ};
-use crate::lineage::{arms, coverage, provenance, retracted, whole};
+use crate::lineage::{coverage, provenance, whole};
 use crate::state::provenance::{Holes, Provenance};
 use crate::state::records::{Content, Table};
 use crate::state::store::Typed;
@@ -125,19 +124,19 @@ pub fn of_publish(
             let rows = Rc::new(NewRows { making, behind: behind.into(), holes, bundles });
             examine(records, old, &rows, |it| {
                 reasons.absorb(it.reasons);
-                let except = excused(records, old, it.recorded, it.held.made_by().bundle)?;
-                unproven.push((it.held, except));
+                reasons.note_reorg(records, old, it.recorded, it.held.made_by().bundle)?;
+                unproven.push(it.held);
                 Ok(())
             })?;
         }
     }
     let why = reasons.unproven();
     for some in unproven.chunks(lowered(BUNDLES_PER_READ)) {
-        let made = contents(records, new.id, some.iter().map(|it| it.0.made_by().bundle))?;
-        for (held, except) in some {
+        let made = contents(records, new.id, some.iter().map(|it| it.made_by().bundle))?;
+        for held in some {
             let rows = (&made[&held.made_by().bundle], output::columns_of(new), &*new.block_column);
-            let keep = MustKeep { why: why.clone(), except: except.clone() };
-            found.comparisons.extend(Comparison::new(records, old, held, rows, Some(keep), None)?);
+            let keep = Some(why.clone());
+            found.comparisons.extend(Comparison::new(records, old, held, rows, keep, None)?);
         }
     }
     Ok(found)
@@ -184,8 +183,13 @@ fn take_survey(
     let (makers, mut is_repeat) = (making::makers(records, target, bundles)?, true);
     for (run, own) in &makers {
         for old in Made::by(records, run)?.iter().filter(|it| it.bundles.intersects(own)) {
+            let sides = [&Provenance::of_run(records, run)?, &*behind];
             is_repeat = is_repeat
-                && NewRows::repeat(making, old, old.sources_now(records, target.id)?.as_ref());
+                && NewRows::repeat(
+                    making,
+                    old,
+                    old.answering_sources(records, target.id, sides)?.as_ref(),
+                );
         }
     }
     if !(makers.is_empty() || is_repeat && is_refresh) {
@@ -255,18 +259,6 @@ fn examine(
         }
     }
     Ok(())
-}
-
-/// The blocks of a bundle whose rows need not be kept, since all were made from retracted blocks. The output does
-/// not say which arm of a union a row is of, so one arm's reorg excuses none.
-fn excused(
-    records: &dyn Records,
-    target: &Table,
-    recorded: &Provenance,
-    bundle: BundleId,
-) -> Result<BlockSet> {
-    let retracted = retracted::behind(records, recorded, &BundleSet::from_iter([bundle]))?;
-    arms::gone(records, target.id, &retracted)
 }
 
 fn contents(

@@ -13,13 +13,6 @@ use crate::state::load;
 use crate::state::records::{Content, Table, TableKind};
 use crate::{Records, Result};
 
-/// A bundle must keep every row that it has, `except` in these blocks.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(super) struct MustKeep {
-    pub why: Unproven,
-    pub except: BlockSet,
-}
-
 /// It has to be made before the new files may replace the held ones.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Comparison {
@@ -42,13 +35,13 @@ pub(super) fn columns_of(table: &Table) -> &[Column] {
 }
 
 impl Comparison {
-    /// None if the records show that nothing is lost.
+    /// None if the records show that nothing is lost. With a reason to `keep` them, no held row may go.
     pub(super) fn new(
         records: &dyn Records,
         target: &Table,
         held: &Content,
         (new, new_columns, new_block_column): Rows,
-        keep: Option<MustKeep>,
+        keep: Option<Unproven>,
         overhang: Option<Overhang>,
     ) -> Result<Option<Self>> {
         let is_same = held.digest().zip(new.digest()).is_some_and(|(a, b)| a.has_same_rows(b));
@@ -56,8 +49,8 @@ impl Comparison {
             return Ok(None);
         }
         let named = |all: &[Column], name: &str| all.iter().find(|it| it.name == name).cloned();
-        let (mut kept, mut why, mut dropped) = (None, None, None);
-        if let Some(keep) = keep {
+        let (mut kept, mut dropped) = (None, None);
+        if keep.is_some() {
             let mut pairs = Vec::new();
             let maker = |it: &Content| load::run(records, &it.made_by().run);
             let (then, now) = (maker(held)?, maker(new)?);
@@ -70,8 +63,7 @@ impl Comparison {
                 }
             }
             let (held, new) = pairs.into_iter().unzip();
-            (kept, why) =
-                (Some(KeptRows { held, new, except: keep.except }), Some(keep.why.into()));
+            kept = Some(KeptRows { held, new });
         }
         let side = |rows: &Content, columns, block_column| Side {
             files: rows.files.clone(),
@@ -82,7 +74,7 @@ impl Comparison {
         let keys = [&held, &new].map(|it| it.files.iter().map(|it| &it.key).collect_vec());
         let key = format!("{:x}", xxh3_128(format!("{keys:?}{kept:?}").as_bytes()));
         let sides = Sides { key, held, new, kept }.into();
-        let target = target.name.clone();
+        let (target, why) = (target.name.clone(), keep.map(Box::new));
         Ok(Some(Self { target, sides, why, dropped, overhang: overhang.map(Box::new) }))
     }
 

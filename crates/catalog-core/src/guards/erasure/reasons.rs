@@ -4,10 +4,14 @@ use std::collections::BTreeSet;
 
 use itertools::Itertools;
 use rebundle_model::inspection::Unproven;
-use rebundle_model::{Problem, TableName, list_ranges};
+use rebundle_model::{BundleId, BundleSet, Problem, TableName, list_ranges};
 
 use super::fewer::Fewer;
 use super::import::{Import, Standing};
+use crate::lineage::retracted;
+use crate::state::provenance::Provenance;
+use crate::state::records::Table;
+use crate::{Records, Result};
 
 /// Those of any number of bundles.
 #[derive(Default)]
@@ -17,6 +21,8 @@ pub struct Reasons {
     /// Each with the import that goes.
     second_exports: BTreeSet<[TableName; 2]>,
     pub changes_chains: bool,
+    /// The target, if it has yet to take a reorg.
+    forked: Option<TableName>,
 }
 
 /// For a derived `source` that is older than an `import`.
@@ -61,6 +67,21 @@ impl Reasons {
                 self.unvouched.insert((Standing::Gone, new.name.clone()));
             }
         }
+    }
+
+    /// Rows that were made from retracted blocks must be kept like any, since nothing else shows that the new input
+    /// is whole there. So the hint offers to take the reorg first.
+    pub fn note_reorg(
+        &mut self,
+        records: &dyn Records,
+        target: &Table,
+        recorded: &Provenance,
+        bundle: BundleId,
+    ) -> Result<()> {
+        if !retracted::behind(records, recorded, &BundleSet::from_iter([bundle]))?.is_empty() {
+            self.forked = Some(target.name.clone());
+        }
+        Ok(())
     }
 
     pub fn absorb(&mut self, mut other: Self) {
@@ -114,6 +135,10 @@ impl Reasons {
         for it @ Remedy { source, import, .. } in &self.outdated {
             causes.push(format!("`{import}` has gained rows since `{source}` was made"));
             steps.push(it.step());
+        }
+        if let Some(target) = &self.forked {
+            steps
+                .push(format!("if a reorg took those rows, first run `rebundle refresh {target}`"));
         }
         if !commands.is_empty() {
             let commands = listed(commands.into_iter().unique().collect());

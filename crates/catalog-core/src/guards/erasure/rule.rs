@@ -1,7 +1,7 @@
 //! The rule for one bundle.
 //!
 //! The imports *behind* rows are those that they were made from, through any tables. A bundle's *old imports*
-//! are those behind its sources [now](crate::lineage::making::Made::sources_now). New rows replace the old
+//! are those behind its sources [now](crate::lineage::making::Made::answering_sources). New rows replace the old
 //! freely in three cases:
 //!
 //! 1. The function is unchanged, and exactly the old imports are behind the new rows.
@@ -39,7 +39,7 @@ pub struct Replacement {
     pub new: Rc<NewRows>,
     /// Behind the old rows when they were made.
     pub recorded: Rc<Provenance>,
-    /// Those of the old rows, unless one is gone or has had a run undone.
+    /// Those of the old rows, unless they cannot answer for their imports.
     pub sources: Option<BTreeSet<Source>>,
     /// The versions of them that the old rows were made from.
     pub read_before: BTreeMap<Source, TableVersion>,
@@ -86,7 +86,7 @@ impl Replacement {
         new: &Rc<NewRows>,
         (old, recorded): (&Made, &Rc<Provenance>),
     ) -> Result<Option<Self>> {
-        let sources = old.sources_now(records, target)?;
+        let sources = old.answering_sources(records, target, [recorded, &new.behind])?;
         if NewRows::repeat(&new.making, old, sources.as_ref()) && new.behind.survey.lags.is_empty()
         {
             return Ok(None);

@@ -8,7 +8,7 @@ use rebundle_model::{BundleId, BundleSet, JobId, RunId, list_ranges};
 
 use super::complete::{self, Censuses};
 use super::import::KnownImports;
-use super::output::{Comparison, MustKeep};
+use super::output::Comparison;
 use super::overhang::Overhang;
 use super::rule::{NewRows, Replacement, Verdict};
 use crate::lineage::making::{Made, Making};
@@ -99,9 +99,11 @@ impl Swaps {
                     return Ok(Some(Objection::Refused(reason)));
                 }
                 // An edit that has lost its declaration since the submit may still prove itself.
-                Verdict::Unproven { reasons, .. } if !sabotaged.by(Sabotage::NoOutputRule) => {
-                    let except = super::excused(records, target, &old.provenance, job.bundle)?;
-                    keep = Some(MustKeep { why: reasons.unproven(), except });
+                Verdict::Unproven { mut reasons, .. } if !sabotaged.by(Sabotage::NoOutputRule) => {
+                    if run.remakes.is_none() {
+                        reasons.note_reorg(records, target, &old.provenance, job.bundle)?;
+                    }
+                    keep = Some(reasons.unproven());
                 }
                 Verdict::Free | Verdict::Fewer(_) | Verdict::Unproven { .. } => {}
             }

@@ -98,7 +98,7 @@ impl Bucket {
                 |it: &&Row| (it.block, has("k").then_some(it.index), has("v").then_some(it.value));
             let [held, new] = both.each_ref().map(|it| it.iter().map(value).counts());
             let lost = held.iter().filter(|(it, times)| new.get(*it) < Some(*times));
-            lost.map(|(it, _)| u64::from(it.0)).filter(|it| !kept.except.contains(*it)).min()
+            lost.map(|(it, _)| u64::from(it.0)).min()
         });
         Difference::Found { fewer_rows: new.fewer_than(&held), lost }
     }
