@@ -14,7 +14,7 @@ compared at all, so two exports without `chain_id` joined two forks freely.
 
 ## The rule
 
-A `--from-block N` that changes rows, or cannot compare them, puts each other import's rows from N on in doubt. So does a version whose hashes
+A `--from-block N` that changes rows, or cannot compare them, puts each other import's blocks from N on in doubt. So does a version whose hashes
 change, from the first that does. Pairs that both have hashes, or that have different chain IDs, are left out. A `--from-block` or `--blocks` ends
 a doubt in the blocks that it covers. An import that ends a doubt from the same N raises none on those that have taken that reorg.
 
@@ -45,11 +45,32 @@ the doubt back. Repeating unchanged files proves nothing, so only `--blocks` end
 - An import beside the reorg's own may add rows after they were looked for. The commit then doubts all its blocks from N on.
 - Shared columns were compared in the 500 blocks after the first change. A doubt now begins at N, which may be well before the fork, so they are compared in 2,000.
 
+## Imports that end before the reorg
+
+At first a doubt covered only the rows that an import had. So `txs`, which ended at 1980 when `logs` took a reorg from 1990, had none. An append of
+its old files for 1980:2000 then joined two forks, with exit 0. It also went wrong the other way round: `txs --from-block 1990`, with no block from
+there on, changed no row and so doubted nobody. Both were reproduced on the real programs.
+
+Now a doubt is *awaited* from N to the end of the raiser's longer fork. While any of that is unnamed, whatever the import gains from N on joins the doubt.
+A `--from-block` at or beyond the import's end compares nothing, and counts as a reorg.
+
+| Option | Finding |
+|---|---|
+| Doubt every block from N on, for ever | `--blocks` could never end it, and each later append would need an option |
+| Await only block N | `--blocks 1980:1995`, and then a plain append of the old 1995:2000, mixes forks |
+| Cut the doubt to the import's end when a join asks | A table that was made from the appended rows would be forgotten once the import is restored or retracted |
+| Let an unchanged overlap that stops short of N end it | It is an append by another name, and says nothing of the next files |
+| Spare an import that has those blocks, but no rows in them | That was a guess: the new fork may have a row there. Its next append would be doubted anyway |
+| Let an unchanged overlap doubt the blocks that it gains and another already has | It knows no more than a plain append does, and would stop every daily job whose imports differ in length |
+
+The price is one `--from-block` or `--blocks` for each import without hashes after each reorg, also for one that stays behind the tip. A job that always
+passes `--blocks` to such an import never waits, and one that meets no reorg needs no option.
+
 ## What is still not seen
 
 - Two imports that take the same N at the same moment do not compare their shared columns, since neither has a doubt when it is checked.
-- An import with no rows from N on is not in doubt, though the new fork may have some.
-- A first import, and an append, are taken to be on the others' fork.
+- Of two imports with hashes, one with no rows from N on is not in doubt, though the new fork may have some.
+- A first import is taken to be on the others' fork. So are new blocks, until some import takes a reorg.
 
 ## Stored records
 

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use rebundle_model::TableId;
 use rebundle_model::table::TableVersion;
-use rebundle_model::{BlockRange, BlockSet, TableId};
 
 use crate::Result;
 use crate::lineage::coverage;
@@ -16,17 +16,16 @@ use crate::state::txn::Txn;
 pub(crate) fn renew(txn: &mut Txn, import: &Table, renewal: &Renewal) -> Result<()> {
     let mut renewal = renewal.clone();
     for it in &mut renewal.neighbours {
-        // An import beside this one may have brought rows since they were looked for.
+        // An import beside this one may have brought blocks since they were looked for.
         if let Some(now) =
             load::whole_table(txn, it.import)?.filter(|now| now.version != it.version)
         {
             it.end = coverage::of(txn, &now)?.known.end();
-            let start = renewal.from.filter(|from| *from < it.end);
-            it.blocks = BlockSet::from_iter(start.map(|start| BlockRange { start, end: it.end }));
         }
     }
     let imports = renewal.neighbours.iter().map(|it| it.import).chain([import.id]);
-    Ledger::edit(txn, imports, |it| it.renew((import.id, import.version), &renewal))
+    let end = coverage::of(txn, import)?.known.end();
+    Ledger::edit(txn, imports, |it| it.renew((import.id, import.version), end, &renewal))
 }
 
 /// For an `import` that has been given the files of an `earlier` version again.

@@ -1,8 +1,9 @@
-//! The rows of an import that another's reorg has put in doubt.
+//! The blocks of an import that another's reorg has put in doubt.
 //!
 //! Where hashes cannot show a fork, the block number names the reorg. An import that changes its rows from
-//! block N on puts the others' rows from there in doubt. Each ends that by importing those blocks again. If it
-//! does so from N too, it has taken the same reorg, and raises no doubt on those that have.
+//! block N on puts the others' blocks from there in doubt. That includes those that they gain later, whose
+//! files may be older than the reorg. Each ends it by naming those blocks in an import. If it does so from N
+//! too, it has taken the same reorg, and raises no doubt on those that have.
 
 use std::collections::BTreeMap;
 
@@ -33,8 +34,11 @@ pub struct Doubt {
     /// The block that names the reorg. Format 7 did not record it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     from: Option<u64>,
-    /// From there to the last row that the import had, if it had any.
+    /// The import's blocks from there on: those that it had, and those that it has gained while it was awaited.
     pub blocks: BlockSet,
+    /// Up to here the reorg is known to reach, so these blocks are in doubt whenever they come.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    until: Option<u64>,
     /// Where its blocks ended.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     had_until: Option<u64>,
@@ -52,6 +56,8 @@ pub struct Renewal {
     pub blocks: BlockSet,
     /// The first that it retracts.
     pub from: Option<u64>,
+    /// Where its blocks end, on the longer of the two forks.
+    pub until: u64,
     /// It changes rows from there on, or cannot compare them.
     pub is_reorg: bool,
     pub neighbours: Vec<Neighbour>,
@@ -62,8 +68,6 @@ pub struct Renewal {
 pub struct Neighbour {
     pub import: TableId,
     pub version: TableVersion,
-    /// From the first retracted block to its last row.
-    pub blocks: BlockSet,
     /// Where its blocks end.
     pub end: u64,
     /// See [`Doubt::is_disputed`].
@@ -80,9 +84,17 @@ impl Doubt {
         self.unrenewed(self.blocks.clone())
     }
 
-    /// With the first, so that an import without rows there can take the reorg too, once.
+    /// With those that the import has yet to gain. The doubt has ended once there are none.
     fn awaited(&self) -> BlockSet {
-        self.unrenewed(self.blocks.union(&BlockSet::of_blocks([self.from()])))
+        let until = self.until.unwrap_or(0).max(self.from().saturating_add(1));
+        self.unrenewed(self.blocks.union(&between(self.from(), until)))
+    }
+
+    /// For an import whose blocks now have that `end`.
+    fn grow(&mut self, end: u64) {
+        if let Some(had_until) = self.had_until.filter(|_| !self.awaited().is_empty()) {
+            self.blocks = self.blocks.union(&between(had_until.max(self.from()), end));
+        }
     }
 
     fn unrenewed(&self, blocks: BlockSet) -> BlockSet {
@@ -95,10 +107,13 @@ impl Doubt {
 
     /// It doubts no less than the two, whatever is restored.
     fn merge(&mut self, later: Self) {
-        let (open, version) =
-            (self.open().union(&later.open()), self.last_cleared().max(later.last_cleared()));
-        let named = [&*self, &later].map(|it| (it.open().is_empty(), it.from()));
+        let version = self.last_cleared().max(later.last_cleared());
+        let awaited = [&*self, &later].into_iter().filter(|it| !it.awaited().is_empty());
+        let open = awaited
+            .fold(BlockSet::default(), |all, it| all.union(&it.unrenewed(onwards(it.from()))));
+        let named = [&*self, &later].map(|it| (it.awaited().is_empty(), it.from()));
         self.from = named.into_iter().min().map(|it| it.1);
+        self.until = self.until.max(later.until).max(Some(later.from().saturating_add(1)));
         self.blocks = self.blocks.union(&later.blocks);
         self.cleared = vec![(version, onwards(0).difference(&open))];
     }
@@ -147,7 +162,7 @@ impl Doubts {
         let heard = self.iter().filter(|it| reorgs.contains(&it.taken_by)).collect_vec();
         let own = reorgs.iter().filter(|it| it.0 == import).map(|it| it.1);
         let last = own.chain(heard.iter().map(|it| it.last_cleared())).max();
-        last.filter(|_| heard.iter().all(|it| it.open().is_empty()))
+        last.filter(|_| heard.iter().all(|it| it.awaited().is_empty()))
     }
 }
 
@@ -175,29 +190,35 @@ impl Ledger {
         self.0.get_mut(&import).expect("it was loaded")
     }
 
-    /// For an import that has this version by the `renewal`.
+    /// For an import that has this version by the `renewal`, with blocks up to that `end`.
     pub fn renew(
         &mut self,
         taken_by @ (import, version): (TableId, TableVersion),
+        end: u64,
         renewal: &Renewal,
     ) {
-        let mut same = Vec::new();
-        for doubt in &mut self.of(import).0 {
-            let awaited = doubt.awaited();
-            if renewal.from == Some(doubt.from()) && !awaited.is_empty() {
-                same.push(doubt.taken_by);
+        let own = &mut self.of(import).0;
+        let is_same = |it: &&Doubt| renewal.from == Some(it.from()) && !it.awaited().is_empty();
+        let same = own.iter().filter(is_same).map(|it| it.taken_by).collect_vec();
+        for doubt in own {
+            let mut renewed = doubt.awaited().intersection(&renewal.blocks);
+            // Unless it takes a reorg, it says nothing of the files that come after it.
+            if same.is_empty() && !renewal.is_reorg {
+                renewed = renewed.difference(&onwards(end.max(doubt.blocks.end())));
             }
-            let renewed = awaited.intersection(&renewal.blocks);
             doubt.cleared.extend((!renewed.is_empty()).then_some((version, renewed)));
+            doubt.grow(end);
         }
+        let Some(from) = renewal.from else { return };
         for other in renewal.neighbours.iter().filter(|it| renewal.is_reorg || it.is_disputed) {
             let doubts = self.of(other.import);
             // It is recorded as ended, so that undoing that version opens it.
             let taken = doubts.has_taken(other.import, &same).filter(|_| !other.is_disputed);
             doubts.push(Doubt {
                 taken_by,
-                from: renewal.from,
-                blocks: other.blocks.clone(),
+                from: Some(from),
+                blocks: between(from, other.end),
+                until: Some(renewal.until),
                 had_until: Some(other.end),
                 is_disputed: other.is_disputed,
                 cleared: Vec::from_iter(taken.map(|it| (it, onwards(0)))),
@@ -212,19 +233,22 @@ impl Ledger {
         (import, earlier): (TableId, TableVersion),
         now: &BTreeMap<TableId, (TableVersion, u64)>,
     ) {
-        self.of(import).0.iter_mut().for_each(|it| it.cleared.retain(|it| it.0 <= earlier));
         let (is_undone, own_end) =
             (|it: &mut Doubt| it.taken_by.0 == import && it.taken_by.1 > earlier, now[&import].1);
+        for doubt in &mut self.of(import).0 {
+            doubt.cleared.retain(|it| it.0 <= earlier);
+            doubt.grow(own_end);
+        }
         for (&other, &(version, end)) in now {
             for undone in self.of(other).0.extract_if(.., is_undone).collect_vec() {
                 // The blocks that the other has gained meanwhile are of the fork that is undone.
                 let from = undone.from();
-                let gained = undone.had_until.map(|it| onwards(it.max(from)));
-                let blocks = gained.unwrap_or_default().difference(&onwards(end.min(own_end)));
-                if !blocks.is_empty() {
+                if let Some(start) = undone.had_until.map(|it| it.max(from)).filter(|it| *it < end)
+                {
                     self.of(import).push(Doubt {
                         taken_by: (other, version),
-                        blocks,
+                        blocks: between(start, end.min(own_end)),
+                        until: Some(end),
                         had_until: Some(own_end),
                         cleared: Vec::new(),
                         ..undone
@@ -236,7 +260,11 @@ impl Ledger {
 }
 
 fn onwards(start: u64) -> BlockSet {
-    BlockRange { start, end: u64::MAX }.into()
+    between(start, u64::MAX)
+}
+
+fn between(start: u64, end: u64) -> BlockSet {
+    BlockSet::from_iter((start < end).then_some(BlockRange { start, end }))
 }
 
 #[cfg(test)]

@@ -64,22 +64,26 @@ impl Versions<'_> {
         let (neighbours, ahead, declared) = stored::read(&shared.state, find).await?;
         let is_stamp = |it: &SourceColumn| declared.contains(&it.name);
         let (mut renewed, mut is_reorg) = (retraction.taken(), true);
+        let known = self.old.listing.coverage().known;
         if is_declared {
             renewed = BlockRange { start: from, end: u64::MAX }.into();
-            let known = self.old.listing.coverage().known;
             let found =
                 self.compare(shared, caller, &renewed.intersection(&known), is_stamp).await?;
             retraction.same_until = found.same_until(&renewed, &known);
-            is_reorg = found.first_change.is_some() || !found.unread.is_empty();
+            // An import that ended before the reorg has nothing to compare.
+            is_reorg =
+                found.first_change.is_some() || !found.unread.is_empty() || known.end() <= from;
         }
         let mut renewal = Renewal {
             blocks: renewed.union(&named),
             from: Some(from),
+            until: known.end().max(self.new.listing.coverage().known.end()),
             is_reorg,
             neighbours: Vec::new(),
         };
         for (table, mut other) in neighbours {
-            if let Some(blocks) = other.blocks.hull().filter(|_| ahead.contains(&table.id)) {
+            if from < other.end && ahead.contains(&table.id) {
+                let blocks = BlockRange { start: from, end: other.end };
                 other.is_disputed = self.is_disputed(shared, caller, &table, blocks).await?;
             }
             renewal.neighbours.push(other);

@@ -1,21 +1,18 @@
-//! Finds the other imports whose rows a reorg [puts in doubt](crate::state::doubts).
-
-use std::iter::zip;
+//! Finds the other imports whose blocks a reorg [puts in doubt](crate::state::doubts).
 
 use itertools::{Itertools, iproduct, izip};
 use rebundle_model::chains::Divergence;
-use rebundle_model::{BlockRange, BlockSet, BundleSet};
+use rebundle_model::{BlockSet, BundleSet};
 
 use super::input::Input;
 use crate::lineage::coverage;
 use crate::lineage::recipes::onwards;
 use crate::state::censuses::Stamps;
 use crate::state::doubts::Neighbour;
+use crate::state::load;
 use crate::state::provenance::Imports;
 use crate::state::records::{Table, TableKind};
-use crate::state::store::Typed;
 use crate::state::thresholds::lowered;
-use crate::state::{keys, load};
 use crate::{Records, Result};
 
 /// About 2 MB of censuses, for a busy chain.
@@ -36,18 +33,15 @@ pub fn neighbours(
         if !is_import || other.id == import.id || other.pin().is_lookup() {
             continue;
         }
-        let stamps = present(&other)?;
-        let its = chains_in(records, &other, stamps.clone())?;
+        let its = chains_in(records, &other, present(&other)?)?;
         if are_of_other_chains(&own, &its)
             || [&own, &its].iter().all(|it| have_hashes(it, &onwards(from)))
         {
             continue;
         }
-        let end = end_of_rows(records, &other, &stamps.within(&onwards(from)))?;
         let neighbour = Neighbour {
             import: other.id,
             version: other.version,
-            blocks: BlockSet::from_iter((from < end).then_some(BlockRange { start: from, end })),
             end: coverage::of(records, &other)?.known.end(),
             is_disputed: false,
         };
@@ -67,22 +61,6 @@ pub(super) fn are_of_other_chains(own: &[Input], its: &[Input]) -> bool {
 fn have_hashes(chains: &[Input], bundles: &BundleSet) -> bool {
     chains.iter().any(|it| !it.with_hashes.is_empty())
         && chains.iter().all(|it| !it.with_rows.difference(&it.with_hashes).intersects(bundles))
-}
-
-/// In the bundles with these `stamps`. One that was never counted may be full.
-fn end_of_rows(records: &dyn Records, import: &Table, stamps: &Stamps) -> Result<u64> {
-    let all =
-        stamps.iter().flat_map(|(blocks, it)| blocks.bundles().map(move |at| (it.census, at)));
-    for page in all.collect_vec().rchunks(lowered(BUNDLES_AT_ONCE)) {
-        let found = records.find_many(page.iter().map(|it| keys::census(import.id, it.0, it.1)))?;
-        for ((_, bundle), census) in zip(page, found).rev() {
-            let Some(census) = census else { return Ok(bundle.blocks().end) };
-            if let Some(last) = census.rows.unpack().iter().rposition(|it| *it > 0) {
-                return Ok(bundle.first_block() + last as u64 + 1);
-            }
-        }
-    }
-    Ok(0)
 }
 
 /// By the hashes that the `previous` version and the one with the `new` stamps give these `blocks`. None

@@ -8,10 +8,11 @@ use super::*;
 
 const TIP: u64 = 100;
 
-/// Imports of one chain, which all reach its tip.
+/// Imports of one chain, which reach its tip unless they are given other `ends`.
 struct World {
     ledger: Ledger,
     versions: Vec<u64>,
+    ends: Vec<u64>,
     /// Hashes compare two that both have them.
     has_hashes: Vec<bool>,
 }
@@ -23,7 +24,8 @@ fn id(at: usize) -> TableId {
 impl World {
     fn new(has_hashes: Vec<bool>) -> Self {
         let ledger = Ledger((0..has_hashes.len()).map(|it| (id(it), Doubts::default())).collect());
-        Self { ledger, versions: vec![1; has_hashes.len()], has_hashes }
+        let (versions, ends) = (vec![1; has_hashes.len()], vec![TIP; has_hashes.len()]);
+        Self { ledger, versions, ends, has_hashes }
     }
 
     fn import(&mut self, at: usize, from: u64, is_reorg: bool) {
@@ -32,20 +34,33 @@ impl World {
         let neighbours = Vec::from_iter(others.map(|(other, (version, _))| Neighbour {
             import: id(other),
             version: TableVersion(*version),
-            blocks: BlockRange { start: from, end: TIP }.into(),
-            end: TIP,
+            end: self.ends[other],
             is_disputed: false,
         }));
+        let (blocks, until) = (onwards(from), self.ends[at]);
+        self.renew(at, &Renewal { blocks, from: Some(from), until, is_reorg, neighbours });
+    }
+
+    fn append(&mut self, at: usize, end: u64, is_named: bool) {
+        let start = std::mem::replace(&mut self.ends[at], end);
+        let blocks = between(if is_named { start } else { end }, end);
+        self.renew(at, &Renewal { blocks, ..Renewal::default() });
+    }
+
+    fn renew(&mut self, at: usize, renewal: &Renewal) {
         self.versions[at] += 1;
-        let renewal = Renewal { blocks: onwards(from), from: Some(from), is_reorg, neighbours };
-        self.ledger.renew((id(at), TableVersion(self.versions[at])), &renewal);
+        self.ledger.renew((id(at), TableVersion(self.versions[at])), self.ends[at], renewal);
+    }
+
+    fn open(&mut self, at: usize) -> BlockSet {
+        self.ledger.of(id(at)).iter().fold(BlockSet::default(), |all, it| all.union(&it.open()))
     }
 
     fn restore(&mut self, at: usize) {
         let earlier = TableVersion(self.versions[at] - 1);
         self.versions[at] += 1;
         let now = self.versions.iter().enumerate();
-        let now = now.map(|(at, it)| (id(at), (TableVersion(*it), TIP)));
+        let now = now.map(|(at, it)| (id(at), (TableVersion(*it), self.ends[at])));
         self.ledger.restore((id(at), earlier), &now.collect());
     }
 
@@ -80,6 +95,60 @@ fn the_block_number_names_the_reorg() {
         imports.iter().for_each(|it| world.import(it.0, it.1, it.2));
         assert_eq!(world.hints(), hints, "{imports:?}");
     }
+}
+
+#[test]
+fn blocks_that_come_after_a_reorg_are_in_doubt_unless_they_are_named() {
+    let (named, plain) = (true, false);
+    for (had, appends, (start, end)) in [
+        (80, &[(90, plain)][..], (0, 0)),
+        (80, &[(91, plain)], (90, 91)),
+        (90, &[(100, plain), (120, plain)], (90, 120)),
+        (95, &[(120, plain)], (90, 120)),
+        (80, &[(85, named), (100, plain)], (90, 100)),
+        (80, &[(95, named), (120, plain)], (95, 120)),
+        (80, &[(95, named), (100, named), (120, plain)], (0, 0)),
+    ] {
+        for reorgs in [1, 2 * MAX_DOUBTS] {
+            let mut world = World::new(vec![false; 2]);
+            world.ends[1] = had;
+            (0..reorgs).for_each(|_| world.import(0, 90, true));
+            appends.iter().for_each(|it| world.append(1, it.0, it.1));
+            assert_eq!(world.open(1), between(start, end), "{had} {appends:?}");
+        }
+    }
+}
+
+#[test]
+fn a_short_import_takes_a_reorg_only_by_its_block() {
+    for (from, open) in [(90, between(0, 0)), (70, between(90, TIP))] {
+        let mut world = World::new(vec![false; 3]);
+        world.ends[2] = 80;
+        (0..2).for_each(|it| world.import(it, 90, true));
+        world.import(2, from, false);
+        world.append(2, TIP, false);
+        assert!(world.ledger.of(id(2)).iter().map(Doubt::open).eq([open.clone(), open]));
+    }
+}
+
+#[test]
+fn a_restore_that_brings_blocks_back_or_leaves_room_for_them_keeps_the_doubt() {
+    let mut world = World::new(vec![false; 2]);
+    world.ends[1] = 80;
+    world.import(1, 80, false);
+    world.import(0, 90, true);
+    world.ends[1] = TIP;
+    world.restore(1);
+    assert_eq!(world.open(1), between(90, TIP));
+
+    let mut world = World::new(vec![false; 2]);
+    world.ends[1] = 80;
+    world.import(0, 90, true);
+    world.append(1, TIP, true);
+    world.ends[0] = 90;
+    world.restore(0);
+    world.append(0, TIP, false);
+    assert_eq!(world.hints(), [(0, 90)]);
 }
 
 #[test]

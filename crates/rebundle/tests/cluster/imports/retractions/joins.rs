@@ -85,7 +85,7 @@ fn a_source_that_was_on_the_new_fork_says_so_and_an_undone_reorg_blocks_nothing(
 }
 
 #[test]
-fn a_reorg_doubts_no_import_without_rows_there_or_of_another_chain() {
+fn a_reorg_doubts_an_import_without_rows_there_but_none_of_another_chain() {
     let cluster = with_a_join();
     export(&cluster, "pools", (0, 300), 0);
     write(&cluster, "prices/x__0_to_1999.parquet", &rows(0..2000, 1, 0), false);
@@ -98,6 +98,9 @@ fn a_reorg_doubts_no_import_without_rows_there_or_of_another_chain() {
     for name in ["txs", "logs"] {
         cluster.ok(&format!("import {name} fork --from-block 1990"));
     }
+    // The new fork may have a pool where the old had none.
+    cluster.run("refresh with_pools").exits(1).says("import pools PATH --from-block 1990");
+    cluster.ok("import pools pools --blocks 0:2000");
     cluster.ok("refresh with_pools");
     cluster.run("refresh with_prices").exits(1).says("import prices PATH --from-block 1990");
     cluster.ok("declare prices --chain 10");
@@ -157,6 +160,41 @@ fn a_restore_leaves_an_import_behind_the_blocks_that_another_has_gained_on_the_u
     load(&cluster, "logs", (1990, 2000), 1990, "--from-block 1990");
     cluster.ok("refresh t");
     assert!(cluster.numbers("t") == reorged());
+}
+
+#[test]
+fn an_import_that_ended_before_a_reorg_says_which_fork_its_next_files_are_of() {
+    let cluster = Cluster::start("");
+    for name in ["logs", "txs"] {
+        load(&cluster, name, (0, 1970), 9000, "");
+    }
+    runs(&cluster, &join("txs"), "t");
+    load(&cluster, "logs", (1970, 2000), 9000, "--append");
+    load(&cluster, "logs", (1990, 2000), 1990, "--from-block 1990");
+    load(&cluster, "txs", (1970, 1980), 9000, "--append");
+    cluster.ok("refresh t");
+    load(&cluster, "txs", (1980, 2000), 9000, "--append");
+    waits_for(&cluster, "txs", 1990);
+    load(&cluster, "txs", (1990, 2000), 1990, "--from-block 1990");
+    cluster.ok("refresh t");
+    assert!(cluster.numbers("t") == reorged());
+
+    // The shorter takes the next one first, and has no row to compare.
+    load(&cluster, "logs", (2000, 2010), 1990, "--append");
+    load(&cluster, "txs", (2000, 2010), 9000, "--from-block 2000");
+    waits_for(&cluster, "logs", 2000);
+    load(&cluster, "logs", (2000, 2010), 9000, "--from-block 2000");
+
+    // Files that are named as they come never wait, and nor do those after them.
+    load(&cluster, "logs", (2010, 2020), 9000, "--append");
+    load(&cluster, "logs", (2015, 2020), 2015, "--from-block 2015");
+    load(&cluster, "txs", (2010, 2020), 2015, "--append --blocks 2010:2020");
+    for name in ["txs", "logs"] {
+        load(&cluster, name, (2020, 2030), 2015, "--append");
+        cluster.ok("refresh t");
+    }
+    let later = [rows(2000..2015, 1, 0), rows(2015..2030, 1, 1)].concat();
+    assert!(cluster.numbers("t") == [reorged(), later].concat());
 }
 
 #[test]
