@@ -61,7 +61,12 @@ class Cluster:
             list(analysts.map(run, range(len(jobs))))
 
     def time(
-        self, jobs: list[Job], out: Path, submit_over_s: float = 0, rerun: bool = False
+        self,
+        jobs: list[Job],
+        out: Path,
+        submit_over_s: float = 0,
+        rerun: bool = False,
+        exports: bool = True,
     ) -> Timing:
         """From the first submit until every run is settled. Then exports each to `out`/NAME.
 
@@ -77,7 +82,8 @@ class Cluster:
         self.run_all(jobs, tables, submit_over_s)
         wall = time.monotonic() - began
         timing = Timing(wall, cpu_seconds(nodes) - cpu, self.bytes_read() - read)
-        self.at_once([["export", t, out / job.name] for job, t in zip(jobs, tables, strict=True)])
+        if exports:
+            self.at_once([["export", t, out / it.name] for it, t in zip(jobs, tables, strict=True)])
         self.discard(*tables)
         return timing
 

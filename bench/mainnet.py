@@ -185,7 +185,10 @@ class Bundle:
         weights = self.random.gamma(4, size=1000)
         weights *= self.random.choice([0, 1, 10], 1000, p=[0.01, 0.985, 0.005])
         block = np.searchsorted(np.cumsum(weights) / weights.sum(), tx / (1000 << 40), "right")
-        rows = pl.DataFrame({"tx": tx, "block_number": (block + self.first_block).astype("u4")})
+        return self.in_blocks(tx, block + self.first_block)
+
+    def in_blocks(self, tx: Integers, block: Integers) -> pl.DataFrame:
+        rows = pl.DataFrame({"tx": tx, "block_number": block.astype("u4")})
         return rows.with_columns(
             transaction_index=pl.int_range(pl.len(), dtype=pl.UInt32).over("block_number"),
             transaction_hash=pl.Series(binary(self.hashes(self.first_block, tx), len(tx))),
