@@ -16,8 +16,13 @@ damaged one gets none.
 **Cost:** Such files are read once more. On a store whose ETags of 32 digits are no hashes, though it reports no encryption, they
 have to be imported again.
 
-**Left:** Under KMS an ETag is no hash, so the damaged file is the same bytes and records as one that was written with that value.
-That of an upload in parts depends on their sizes. S3 could be asked for those, but `object_store` has no such request, and a guessed size that
-does not fit proves no damage. If 0.3.0 to 0.6.0 made the upgrade, the file has checksums of its damaged bytes, and no record says that it is of 0.2.0.
-Every older file in place would have to be read again. Neither is done, and the second has the test
-`known_issue_damage_that_an_earlier_upgrade_recorded_as_sound_is_found`.
+**What that left:** files whose ETag is no plain hash. We also listed lookups, which have no census to show their age. That was wrong: they came with 0.6.0, which
+records checksums, and no release lets a source become one.
+
+- An upload in parts is hashed in each usual size of parts that fits its count. A match is a proof, though the size was a guess. A mismatch proves nothing.
+- A run refuses a file without a proof until `declare --intact`. Queries and exports still read it. Refusing at the submit was weighed, but only a GET shows that an ETag is
+  KMS's, and an unfinished run never passes a submit again. So the catalog marks the files in a run's listing, and the reader decides.
+- Importing a marked file again, before it had checksums, took away its mark. It now keeps it.
+- A target's file of 0.2.0 has CRCs for its pages and none for its footer. Each process now compares it once with its committed checksum.
+
+The test is `a_run_reads_an_old_file_only_on_a_proof_or_the_users_word`. The cost is one declaration for each such import on a store under KMS, though most were never at risk.

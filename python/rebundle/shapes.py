@@ -60,6 +60,7 @@ class DeclareOptions(TypedDict, total=False):
     chain: int | str
     keep_from: int
     decimal: str | Sequence[str]
+    intact: bool
 
 
 class RefreshOptions(TypedDict, total=False):

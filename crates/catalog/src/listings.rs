@@ -95,7 +95,9 @@ pub async fn pinned(
     let (key, bucket) = (format!("listing {id} {version:?}"), shared.bucket.name.clone());
     let build = |credit: Credit| {
         crate::stored::read(&shared.state, move |records| {
-            Ok(credit.encode(read::listing(records, id, version, &bucket)?))
+            let mut listing = read::listing(records, id, version, &bucket)?;
+            rebundle_catalog_core::checksums::demand_proofs(records, id, &mut listing.files)?;
+            Ok(credit.encode(listing))
         })
     };
     Ok(shared

@@ -16,6 +16,12 @@ pub enum Error {
     Denied { key: String },
     #[error("{key} is not a readable Parquet file: {reason}")]
     Corrupt { key: String, reason: String },
+    #[error(
+        "an earlier release imported {key}, perhaps without checksums, and its ETag does not prove \
+         it undamaged. Write it anew and import it again, or vouch for it with \
+         `rebundle declare {import} --intact`"
+    )]
+    Unverified { key: String, import: rebundle_model::TableName },
     #[error("{key} is too large to stream: {reason}")]
     TooLarge { key: String, reason: String },
     /// This machine's disk is at fault, and not the file.

@@ -104,6 +104,7 @@ impl From<rebundle_columnar::Error> for Fault {
             Error::Changed { .. } => "a source file has changed or gone",
             Error::Denied { .. } => "the store cannot read a source file",
             Error::Corrupt { .. } => "a source file is damaged",
+            Error::Unverified { .. } => "a source file is unverified",
             Error::TooLarge { .. } => "a page of a source file does not fit in the slot's memory",
         };
         Self::with_cause(cause, &error.to_string())

@@ -29,6 +29,9 @@ pub struct Declarations {
     /// The columns of text whose digits are decimal.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub decimal: BTreeSet<String>,
+    /// Its unverified files have the bytes that they were imported with.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub intact: bool,
 }
 
 impl Declarations {
@@ -53,4 +56,6 @@ pub struct Declare {
     pub keep_from: Option<u64>,
     /// The columns of text whose digits are decimal.
     pub decimal: Vec<String>,
+    /// Its unverified files have the bytes that they were imported with, so runs may read them.
+    pub intact: bool,
 }

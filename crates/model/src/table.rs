@@ -186,6 +186,11 @@ pub struct Origin {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(ignore)]
     pub read_until: Option<u64>,
+    /// Only in a run's input: the name of its import, if it is [unverified](Self::is_unverified) and
+    /// nobody has declared that intact. It is then read only if its ETag proves it sound.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(ignore)]
+    pub needs_proof: Option<Box<crate::TableName>>,
 }
 
 impl Origin {

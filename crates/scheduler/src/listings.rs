@@ -75,7 +75,12 @@ impl Listings {
         version: TableVersion,
     ) -> Result<Arc<Listing>, Arc<Problem>> {
         let ask = async { self.catalogs.listing(table, version, &self.token).await.map(Arc::new) };
-        self.cache.try_get_with((table, version), ask).await
+        let listing = self.cache.try_get_with((table, version), ask).await?;
+        // A proof or a declaration changes what is said of these files.
+        if listing.files.iter().any(|it| it.origin.is_unverified) {
+            self.cache.invalidate(&(table, version)).await;
+        }
+        Ok(listing)
     }
 }
 

@@ -12,13 +12,13 @@ use rebundle_model::{Problem, ProblemKind};
 use crate::identity::have_same_checksums;
 use crate::stores::{Content, as_problem, footer, read_problem, unless_unreadable};
 
-/// The files of the previous version that have checksums.
+/// The files of the previous version that have checksums, or are unverified.
 pub struct Recorded<'a>(HashMap<(&'a str, &'a str, &'a str), &'a SourceFile>);
 
 impl<'a> Recorded<'a> {
     pub fn of(previous: Option<&'a Import>) -> Self {
         let files = previous.iter().flat_map(|previous| &previous.listing.files);
-        let files = files.filter(|file| !file.origin.chunk_crcs.is_empty());
+        let files = files.filter(|it| !it.origin.chunk_crcs.is_empty() || it.origin.is_unverified);
         Self(files.map(|file| ((&*file.bucket, &*file.key, &*file.etag), file)).collect())
     }
 
@@ -36,7 +36,7 @@ pub fn inherit(file: &mut SourceFile, recorded: Option<&SourceFile>) {
     if let Some(recorded) = recorded.filter(agrees) {
         file.origin.is_unverified |=
             recorded.origin.is_unverified && file.origin.chunk_crcs.is_empty();
-        file.footer_crc = recorded.footer_crc;
+        file.footer_crc = recorded.footer_crc.or(file.footer_crc);
         file.origin.chunk_crcs.clone_from(&recorded.origin.chunk_crcs);
     }
 }

@@ -10,11 +10,11 @@ use rebundle_model::{BUNDLE_BLOCKS, BlockSet, BundleSet, TableId};
 use crate::commands::uploads;
 use crate::lineage::coverage;
 use crate::state::censuses::Stamps;
-use crate::state::keys;
 use crate::state::listings::Tree;
 use crate::state::records::{Table, TableKind};
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
+use crate::state::{keys, load};
 use crate::{Command, Records, Result};
 
 const FILES_NAMED: usize = 100;
@@ -59,13 +59,23 @@ pub fn doubt(records: &dyn Records, id: TableId, version: TableVersion) -> Resul
 pub(crate) fn unverified(records: &dyn Records, table: &Table) -> Result<Vec<String>> {
     let (id, version) = (table.id, table.version);
     if !matches!(table.kind, TableKind::Imported(_))
-        || !table.pin().is_lookup() && from_before_censuses(records, id, version)?.is_empty()
+        || from_before_censuses(records, id, version)?.is_empty()
     {
         return Ok(Vec::new());
     }
     let files = coverage::import_listing(records, id, version)?.files.into_iter();
     let files = files.filter(|it| it.origin.is_unverified).take(FILES_NAMED);
     Ok(files.map(|it| format!("s3://{}/{}", it.bucket, it.key)).collect())
+}
+
+/// Has a run's readers refuse the unverified files that they cannot prove, unless the user vouches for those.
+pub fn demand_proofs(records: &dyn Records, id: TableId, files: &mut [SourceFile]) -> Result<()> {
+    let mut unverified = files.iter_mut().filter(|it| it.origin.is_unverified).peekable();
+    if unverified.peek().is_some() && !load::declarations(records, id)?.intact {
+        let name = Box::new(records.require(&keys::table(id))?.name);
+        unverified.for_each(|it| it.origin.needs_proof = Some(name.clone()));
+    }
+    Ok(())
 }
 
 /// Gives a version's files the checksums of these, which have the same keys, and what is known of them.

@@ -39,6 +39,7 @@ pub(crate) fn declare(
     let before = load::declarations(txn, table.id)?;
     let mut after = before.clone();
     after.complete |= request.complete || request.replaces.is_some();
+    after.intact |= request.intact;
     if let Some(old) = &request.replaces {
         after.replaces.extend(replaces::declare(txn, old, table.id)?);
     }

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use object_store::path::Path;
 use parking_lot::Mutex;
 use rebundle_model::BlockRange;
+use rebundle_model::job::split_version;
 use rebundle_model::table::SourceFile;
 use rebundle_s3::ErrorKind;
 use tokio::sync::OnceCell;
@@ -72,11 +73,36 @@ pub async fn matches_etag(Input { store, file }: &Input) -> Result<Option<bool>,
     let path = Path::parse(&file.key).map_err(|error| Error::corrupt(&file.key, error))?;
     rebundle_s3::matches_etag(&**store, &path, &file.etag).await.or_else(
         |error| match ErrorKind::of(&error) {
+            ErrorKind::Changed | ErrorKind::Missing(_) if file.origin.needs_proof.is_some() => {
+                Err(Error::Changed {
+                    key: file.key.clone(),
+                    reason: "it differs or is gone".into(),
+                })
+            }
             // The read that follows says so.
             ErrorKind::Changed | ErrorKind::Missing(_) => Ok(None),
             _ => Err(Error::store(&file.key, error)),
         },
     )
+}
+
+/// Refuses a file that its ETag shows to be damaged, or that needs a proof and has none.
+async fn prove(input: &Input) -> Result<(), Error> {
+    let SourceFile { key, etag, origin, .. } = &input.file;
+    let can_show_damage = matches!(rebundle_s3::hash_in_etag(etag), Some((_, None)));
+    if !can_show_damage && origin.needs_proof.is_none() {
+        return Ok(());
+    }
+    match (matches_etag(input).await?, &origin.needs_proof) {
+        (Some(true), _) | (None, None) => Ok(()),
+        (Some(false), _) => Err(Error::corrupt(
+            key,
+            "its bytes are not those that its ETag is a hash of; write it anew, and import it again",
+        )),
+        (None, Some(import)) => {
+            Err(Error::Unverified { key: key.clone(), import: (**import).clone() })
+        }
+    }
 }
 
 impl OpenFile {
@@ -87,13 +113,15 @@ impl OpenFile {
         options: &ScanOptions,
         counts: Arc<Counts>,
     ) -> Result<Self, Error> {
-        if matches_etag(&input).await? == Some(false) {
-            let reason = "its bytes are not those that its ETag is a hash of; write it anew, and import it again";
-            return Err(Error::corrupt(&input.file.key, reason));
-        }
+        prove(&input).await?;
         let Input { store, file } = input;
         let place = options.footers.place(&file, tail_bytes);
-        let etag = if file.is_unchecked_upload() { BY_DIGEST.into() } else { file.etag };
+        let etag = match split_version(&file.etag) {
+            // Only the checksum of the whole file covers this footer.
+            (etag, Some(_)) if file.footer_crc.is_none() => file.etag.replacen(etag, BY_DIGEST, 1),
+            _ if file.is_unchecked_upload() => BY_DIGEST.into(),
+            _ => file.etag,
+        };
         let SourceFile { key, bytes, rows, footer_crc, blocks, origin, .. } = file;
         let object = Arc::new(Object { store, key, bytes, etag, counts });
         let fetch = || {

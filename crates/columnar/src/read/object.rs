@@ -38,6 +38,10 @@ impl Object {
             ErrorKind::Changed if self.etag == BY_DIGEST => {
                 Error::corrupt(&self.key, "it does not have the digest in its key")
             }
+            ErrorKind::Changed if self.etag.starts_with(BY_DIGEST) => Error::corrupt(
+                &self.key,
+                "it does not have the checksum that it was committed with",
+            ),
             ErrorKind::Changed => changed("its content differs"),
             ErrorKind::Missing(_) => changed("it is gone"),
             ErrorKind::Denied => Error::Denied { key: self.key.clone() },

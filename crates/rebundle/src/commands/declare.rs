@@ -38,11 +38,14 @@ pub struct Args {
     /// The digits in these columns of text are decimal
     #[arg(long, value_name = "COLUMNS", value_delimiter = ',')]
     decimal: Vec<String>,
+    /// The files that `table` lists as unverified are undamaged, so runs may read them
+    #[arg(long)]
+    intact: bool,
 }
 
 pub async fn run(global: &Global, args: Args) -> anyhow::Result<()> {
-    let Args { import, complete, replaces, stamps, chain, keep_from, decimal } = args;
-    let request = Declare { complete, replaces, stamps, chain, keep_from, decimal };
+    let Args { import, complete, replaces, stamps, chain, keep_from, decimal, intact } = args;
+    let request = Declare { complete, replaces, stamps, chain, keep_from, decimal, intact };
     let client = global.client()?;
     let declared = (on_workers(&client, client.declare(&import, &request)).await)
         .map_err(|error| Exit::asking(error, &format!("rebundle table {import}")))?;
@@ -53,8 +56,9 @@ pub async fn run(global: &Global, args: Args) -> anyhow::Result<()> {
 
 /// Each as the option that declares it.
 pub fn facts(declared: &Declarations) -> Vec<(&'static str, String)> {
-    let Declarations { complete, replaces, stamps, chain, keep_from, decimal } = declared;
+    let Declarations { complete, replaces, stamps, chain, keep_from, decimal, intact } = declared;
     let mut options = Vec::from_iter(complete.then(|| "--complete".to_owned()));
+    options.extend(intact.then(|| "--intact".to_owned()));
     options.extend(replaces.values().unique().map(|it| format!("--replaces {it}")));
     options.extend(chain.iter().map(|it| format!("--chain {}", it.0)));
     options.extend(keep_from.map(|it| format!("--keep-from {it}")));

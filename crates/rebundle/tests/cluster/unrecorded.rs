@@ -54,3 +54,35 @@ fn damage_that_an_earlier_upgrade_recorded_as_sound_is_found() {
     assert_eq!(cluster.numbers("t"), [(1, 0x0102_0304_0506_0708)]);
     assert!(!cluster.ok("table amounts").stdout.contains("unverified"));
 }
+
+#[test]
+fn a_run_reads_an_old_file_only_on_a_proof_or_the_users_word() {
+    let cluster = upgraded_twice();
+    let run = |sql: &str, into: &str| {
+        cluster.write("f.sql", sql);
+        cluster.run(&format!("run f.sql --into {into}"))
+    };
+    let refused = |ran: rebundle_testkit::Output, words: &str| {
+        assert_ne!(ran.code, 0);
+        ran.says(words);
+    };
+    // A proof of damage outweighs the user's word.
+    cluster.ok("declare amounts --intact");
+    refused(run("select block_number, n from amounts", "t"), "its ETag is a hash of");
+
+    // These were uploaded in parts.
+    let greatest = |name: &str| format!("select block_number, max(n) as n from {name} group by 1");
+    run(&greatest("usual"), "a").exits(0);
+    assert_eq!(cluster.numbers("a"), [(1, 2)]);
+    refused(run(&greatest("rotten"), "b"), "`rebundle declare rotten --intact`");
+    let whole = "select block_number, (select max(n) from rotten) as n from shards";
+    refused(run(whole, "whole"), "`rebundle declare rotten --intact`");
+    cluster.ok("import odd s3://rebundle/odd");
+    refused(run(&greatest("odd"), "c"), "`rebundle declare odd --intact`");
+    assert_eq!(cluster.ok("query --csv 'select max(n) as n from odd'").stdout, "n\n4\n");
+    cluster.ok("declare odd --intact");
+    run(&greatest("odd"), "d").exits(0);
+    assert_eq!(cluster.numbers("d"), [(1, 4)]);
+    cluster.ok("restore odd");
+    refused(run(&greatest("odd"), "e"), "`rebundle declare odd --intact`");
+}

@@ -445,6 +445,6 @@ fn a_damaged_file_that_format_2_imported_in_place_gets_no_checksums() {
     let verified = cluster.block_on(rebundle_sources::checksums::make_up(&access, input));
     assert!(!verified.unwrap().unwrap().origin.is_unverified);
     assert!(rebundle_sources::checksums::is_due(&doubted));
-    doubted.etag = format!("\"{:032x}-2\"", 7);
+    doubted.etag = "\"0x8DC5A1B2C3D4E5F\"".into();
     assert!(!rebundle_sources::checksums::is_due(&doubted));
 }

@@ -48,6 +48,32 @@ words.write_bytes(words.read_bytes().replace(b"parquet-cp", b"ClickHouse"))
 
 amounts, amount = Path("amounts.parquet"), 0x0102030405060708
 pq.write_table(pa.table({"block_number": [1], "n": [amount]}), amounts, compression="none")
+
+
+def large(n):
+    """Two parts' worth of one value, which the archive compresses."""
+    rows = pa.table({"block_number": [1] * 400_000, "n": [n] * 400_000})
+    pq.write_table(rows, "large.parquet", compression="none", use_dictionary=False)
+    return Path("large.parquet").read_bytes()
+
+
+def put_in_parts(client, bucket, key, body, size):
+    place = {"Bucket": bucket, "Key": key}
+    place["UploadId"] = client.create_multipart_upload(**place)["UploadId"]
+    parts = [
+        {"PartNumber": n, "ETag": client.upload_part(**place, PartNumber=n, Body=part)["ETag"]}
+        for n, part in enumerate([body[:size], body[size:]], 1)
+    ]
+    client.complete_multipart_upload(**place, MultipartUpload={"Parts": parts})
+
+
+def flip(sound, value):
+    flipped = sound.replace(value.to_bytes(8, "little"), (value ^ 1).to_bytes(8, "little"), 1)
+    for path in Path("cluster/store").rglob("*"):
+        if path.is_file() and sound in path.read_bytes():
+            path.write_bytes(path.read_bytes().replace(sound, flipped))
+
+
 Path("copy.sql").write_text("select block_number, n from amounts\n")
 
 with cluster(first) as rebundle:
@@ -63,12 +89,12 @@ with cluster(first) as rebundle:
     )
     client.put_object(Bucket=store["bucket"], Key="raw/a.parquet", Body=amounts.read_bytes())
     rebundle(f"import amounts s3://{store['bucket']}/raw")
+    for name, n, size in [("usual", 2, 5 << 20), ("odd", 4, 5_300_000), ("rotten", amount, 5 << 20)]:
+        put_in_parts(client, store["bucket"], f"{name}/a.parquet", large(n), size)
+        rebundle(f"import {name} s3://{store['bucket']}/{name}")
 
-sound = amounts.read_bytes()
-flipped = sound.replace(amount.to_bytes(8, "little"), (amount ^ 1).to_bytes(8, "little"), 1)
-for path in Path("cluster/store").rglob("*"):
-    if path.is_file() and sound in path.read_bytes():
-        path.write_bytes(path.read_bytes().replace(sound, flipped))
+flip(amounts.read_bytes(), amount)
+flip(large(amount), amount)
 
 with cluster(second) as rebundle:
     # It records the checksums in the background, and shows no end of that.
