@@ -401,7 +401,9 @@ impl Catalog {
                 Command::Withdraw { run, owner, up_to } => {
                     reservations::withdraw(txn, &run, owner.as_ref(), up_to).map(Answer::Withdrawal)
                 }
-                Command::Resume(run) => reservations::fence_undos(txn, &run).map(|()| Answer::Done),
+                Command::Resume(run, request) => {
+                    reservations::fence_undos(txn, &run, request).map(|()| Answer::Done)
+                }
                 Command::Amend(it) => amendments::amend(txn, &it).map(|()| Answer::Done),
                 Command::Expire(table) => expire::expire(txn, table, config.retention),
                 Command::WithdrawOffers(offers) => {

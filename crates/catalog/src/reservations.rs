@@ -4,6 +4,7 @@ use axum::extract::State;
 use axum::http::HeaderMap;
 use rebundle_catalog_core::{Answer, Command, newest_seq};
 use rebundle_model::api::reservations::{ReserveQuery, WithdrawQuery, Withdrawal};
+use rebundle_model::catalog_link::RequestId;
 use rebundle_model::{Problem, RunId, RunSeq};
 use rebundle_node::http::{Json, Path, Query, receipts};
 use rebundle_node::{ApiResult, Caller};
@@ -71,7 +72,8 @@ pub async fn before_resume(
     State(shared): State<Shared>,
     caller: Caller,
     Path(run): Path<RunId>,
+    Query(request): Query<RequestId>,
 ) -> ApiResult<()> {
     caller.require_scheduler()?;
-    Ok(Json(shared.command_of(&caller, Command::Resume(run)).await.map(drop)?))
+    Ok(Json(shared.command_of(&caller, Command::Resume(run, request)).await.map(drop)?))
 }

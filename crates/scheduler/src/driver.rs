@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use rebundle_model::api::runs::{FunctionRun, RunStatus};
-use rebundle_model::catalog_link::Request;
+use rebundle_model::catalog_link::{Request, RequestId};
 use rebundle_model::inspection_link::InspectReply;
 use rebundle_model::state::Record;
 use rebundle_model::time::Now;
@@ -137,7 +137,11 @@ impl Core {
     }
 
     /// See [`Scheduler::expect_resume`].
-    pub async fn expect_resume(&self, run: RunId, revision: u64) -> Result<bool, Problem> {
+    pub async fn expect_resume(
+        &self,
+        run: RunId,
+        revision: u64,
+    ) -> Result<Option<RequestId>, Problem> {
         self.between_steps(move |scheduler, _| scheduler.expect_resume(&run, revision)).await?
     }
 

@@ -37,7 +37,7 @@ pub enum Command {
         up_to: Option<RunSeq>,
     },
     /// The run is about to be resumed, so an undo of it that was sent earlier must be refused.
-    Resume(RunId),
+    Resume(RunId, rebundle_model::catalog_link::RequestId),
     /// Refused if its subject has changed since this [`crate::views::read::revision`].
     Edit(Edit, u64),
     /// Part of a refresh.

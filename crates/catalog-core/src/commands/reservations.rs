@@ -8,7 +8,7 @@
 //! therefore kept off every other run's bundles, and undoes no command that may have come after it.
 
 use rebundle_model::api::reservations::Withdrawal;
-use rebundle_model::catalog_link::{Open, OpenKind, Undoing};
+use rebundle_model::catalog_link::{Open, OpenKind, RequestId, Undoing};
 use rebundle_model::{Problem, ProblemKind, RunId, RunSeq, TableId, TableName, UserName};
 
 use crate::commands::remake;
@@ -135,7 +135,10 @@ pub fn fence(txn: &mut Txn, name: &TableName) -> Result<()> {
 }
 
 /// Keeps every undo that is already on its way off a run, which is about to be resumed.
-pub fn fence_undos(txn: &mut Txn, run: &RunId) -> Result<()> {
+///
+/// A `request` that is no newer than one before was made before that one's fence, which therefore
+/// covers it. Fencing again would stop the undos that were sent since.
+pub fn fence_undos(txn: &mut Txn, run: &RunId, request: RequestId) -> Result<()> {
     // Only a scheduler whose state has gone back takes such a run for resumable.
     if let Some((opened, progress)) = load::runs(txn, [run].into_iter())?.remove(run)
         && progress.closed
@@ -150,6 +153,10 @@ pub fn fence_undos(txn: &mut Txn, run: &RunId) -> Result<()> {
     {
         remake::refuse_if_outgrown(txn, run, &undo)?;
     }
+    if txn.find(&keys::resume_request(run))? >= Some(request) {
+        return Ok(());
+    }
+    txn.put(keys::resume_request(run), &request);
     note_last_seq(txn, keys::resume_seq(run))
 }
 

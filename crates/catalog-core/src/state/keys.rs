@@ -466,6 +466,11 @@ pub fn resume_seq(run: &RunId) -> Key<RunSeq> {
     key(format!("resume-seq/{run}"))
 }
 
+/// The scheduler's newest request that has set [`resume_seq`].
+pub fn resume_request(run: &RunId) -> Key<rebundle_model::catalog_link::RequestId> {
+    key(format!("resume-request/{run}"))
+}
+
 pub fn run_holes(run: &RunId) -> Key<Holes> {
     key(format!("holes/{run}"))
 }

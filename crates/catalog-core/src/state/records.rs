@@ -9,6 +9,7 @@ mod reservations;
 mod runs;
 mod tables;
 
+use rebundle_model::catalog_link::RequestId;
 use rebundle_model::census::Census;
 use rebundle_model::chains::BundleChains;
 use rebundle_model::declarations::Declarations;
@@ -77,6 +78,7 @@ stored_records![
     Refusal,
     Remake,
     Replacers,
+    RequestId,
     Reserved,
     Retractions,
     Doubts,

@@ -121,7 +121,7 @@ fn a_rollback_is_never_older_than_the_run_that_it_undoes() {
 #[test]
 fn an_undo_without_a_number_undoes_no_command_that_may_have_come_after_it() {
     let commands: [fn(&mut Harness); 3] = [
-        |catalog| drop(catalog.command(Command::Resume(id("fix"))).unwrap()),
+        |catalog| drop(catalog.command(resume("fix", 1)).unwrap()),
         |catalog| drop([catalog.roll_back("fix"), catalog.roll_back("undo-fix")]),
         |catalog| {
             catalog.write("trial", "swaps", 0..1, 3);
@@ -148,7 +148,7 @@ fn rollbacks_of_different_runs_need_no_number() {
     for run in ["base", "first", "second"] {
         catalog.write(run, "swaps", 0..1, 1);
     }
-    catalog.command(Command::Resume(id("second"))).unwrap();
+    catalog.command(resume("second", 1)).unwrap();
     catalog.roll_back("second");
     let next = catalog.unordered(OpenKind::Rollback(id("first")));
     catalog.try_open(&next).unwrap();
@@ -202,4 +202,22 @@ fn the_upgrade_lists_the_runs_that_are_open_as_this_release_does() {
     catalog.make_anew("open-runs", "open/");
     assert_eq!(before.len(), 1);
     assert_eq!(listed(&catalog), before);
+}
+
+fn resume(run: &str, serial: u64) -> Command {
+    let epoch = rebundle_model::Epoch(1);
+    Command::Resume(id(run), rebundle_model::catalog_link::RequestId { epoch, serial })
+}
+
+#[test]
+fn only_a_new_resume_stops_an_undo_that_is_on_its_way() {
+    for (serial, is_new) in [(4, false), (5, false), (6, true)] {
+        let mut catalog = Harness::new();
+        catalog.write("fix", "swaps", 0..1, 1);
+        catalog.command(resume("fix", 5)).unwrap();
+        let undo = Open { target: id("swaps"), ..catalog.reserve("undo", 0..0, false) };
+        catalog.command(resume("fix", serial)).unwrap();
+        let opened = catalog.try_open(&Open { kind: OpenKind::Rollback(id("fix")), ..undo });
+        assert_eq!(opened.is_err(), is_new, "{serial}");
+    }
 }

@@ -17,6 +17,7 @@ use rebundle_model::api::repair::Repair;
 use rebundle_model::api::reservations::Withdrawal;
 use rebundle_model::api::tables::Written;
 use rebundle_model::api::undo::{Fate, fates_path};
+use rebundle_model::catalog_link::RequestId;
 use rebundle_model::census::{Forecast, ForecastQuestion};
 use rebundle_model::chains::{ChainCheck, ChainQuestion};
 use rebundle_model::connection::Secret;
@@ -226,8 +227,14 @@ impl Catalogs {
     }
 
     /// Once this has returned, no undo of the run that was sent before it can open.
-    pub async fn before_resume(&self, run: &RunId, token: &Secret) -> Result<(), Problem> {
-        let (caller, path) = (bearer(token), format!("{RESUMES_PATH}/{run}"));
+    pub async fn before_resume(
+        &self,
+        run: &RunId,
+        RequestId { epoch, serial }: RequestId,
+        token: &Secret,
+    ) -> Result<(), Problem> {
+        let path = format!("{RESUMES_PATH}/{run}?epoch={}&serial={serial}", epoch.0);
+        let caller = bearer(token);
         send(self.active(&caller).await?.request(Method::POST, &path, &caller), CALL_DEADLINE).await
     }
 

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 
 use itertools::Itertools;
 use rebundle_model::api::runs::Counts;
+use rebundle_model::catalog_link::RequestId;
 use rebundle_model::state::Change;
 use rebundle_model::worker_link::ToWorker;
 use rebundle_model::{BundleId, BundleSet, Problem, RunId, UnixMillis};
@@ -185,17 +186,22 @@ impl Scheduler {
     }
 
     /// Whether a resume that names `revision` would take effect now, or else why it would be refused.
-    /// If so, no other run takes its place in the queue meanwhile.
-    pub fn expect_resume(&mut self, id: &RunId, revision: u64) -> Result<bool, Problem> {
+    /// If so, no other run takes its place in the queue meanwhile, and this numbers the request that
+    /// tells the catalog.
+    pub fn expect_resume(
+        &mut self,
+        id: &RunId,
+        revision: u64,
+    ) -> Result<Option<RequestId>, Problem> {
         let Some(header) = self.header(id).filter(|it| it.revision == revision && !it.closing)
         else {
-            return Ok(false);
+            return Ok(None);
         };
         if self.ended.contains_key(id) {
             self.may_reopen(header)?;
             self.keep_place_for(id);
         }
-        Ok(true)
+        Ok(Some(RequestId { epoch: self.epoch, serial: self.next_serial() }))
     }
 
     fn may_reopen(&self, header: &Header) -> Result<(), Problem> {

@@ -37,7 +37,7 @@ fn a_resume_that_has_begun_keeps_the_queues_last_place_but_not_for_good() {
     for is_ordered in [true, false] {
         let revision = world.cancel("b").unwrap().revision;
         world.wait("b");
-        assert_eq!(world.scheduler.expect_resume(&id("b"), revision), Ok(true));
+        assert!(world.scheduler.expect_resume(&id("b"), revision).unwrap().is_some());
         assert_eq!(world.try_submit(&Ask::new("c")).unwrap_err().kind, ProblemKind::Overloaded);
         if is_ordered {
             assert_eq!(world.resume("b").unwrap().state, RunState::Queued);

@@ -337,8 +337,8 @@ async fn give(
     let revision = revision.require(&format!("GET /api/v1/runs/{run}"))?;
     if order == Order::Resume {
         // One that is refused, or a late copy, must not get in the way of an undo.
-        if app.core.expect_resume(run.clone(), revision).await? {
-            let fenced = app.catalogs.before_resume(&run, &app.token).await;
+        if let Some(request) = app.core.expect_resume(run.clone(), revision).await? {
+            let fenced = app.catalogs.before_resume(&run, request, &app.token).await;
             fenced.inspect_err(|problem| tracing::info!(%run, %problem, "cannot resume a run"))?;
         }
     }

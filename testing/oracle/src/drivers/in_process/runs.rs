@@ -201,8 +201,10 @@ impl Cluster {
 
     pub fn order(&mut self, run: &RunId, order: Order) -> Result<(), Problem> {
         let revision = self.status(run)?.revision;
-        if order == Order::Resume && self.scheduler.expect_resume(run, revision)? {
-            self.command(catalog::Command::Resume(run.clone()))?;
+        if order == Order::Resume
+            && let Some(request) = self.scheduler.expect_resume(run, revision)?
+        {
+            self.command(catalog::Command::Resume(run.clone(), request))?;
         }
         self.call(Command::Order { run: run.clone(), order, revision }).map(drop)
     }
