@@ -89,7 +89,11 @@ with cluster(first) as rebundle:
     )
     client.put_object(Bucket=store["bucket"], Key="raw/a.parquet", Body=amounts.read_bytes())
     rebundle(f"import amounts s3://{store['bucket']}/raw")
-    for name, n, size in [("usual", 2, 5 << 20), ("odd", 4, 5_300_000), ("rotten", amount, 5 << 20)]:
+    for name, n, size in [
+        ("usual", 2, 5 << 20),
+        ("odd", 4, 5_300_000),
+        ("rotten", amount, 5 << 20),
+    ]:
         put_in_parts(client, store["bucket"], f"{name}/a.parquet", large(n), size)
         rebundle(f"import {name} s3://{store['bucket']}/{name}")
 
