@@ -19,7 +19,7 @@ No history has `--chain` or `--keep-from`. `script/cases.rs` has 39 cases of rul
 
 ## Excuses that remain
 
-- The user's word is true: a declaration, a range in a name, `--blocks`, a count or manifest for blocks that have rows, `--allow-missing-shards`, and what `--replace`, `--from-block` or `restore` took from an import.
+- The user's word is true: a declaration, a range in a name, `--blocks`, `--allow-missing-shards`, and what `--replace`, `--from-block` or `restore` took from an import.
 - An export is whole when a bundle first reads it.
 - An update does not answer for what its own table lacked, nor for that table's lag.
 - An import behind a table may count as the one that is declared to replace it. No success is demanded then, nor after a retraction in that bundle or an earlier one, nor where sources end apart.
@@ -32,7 +32,7 @@ No history has `--chain` or `--keep-from`. `script/cases.rs` has 39 cases of rul
 |---|---|---|
 | 61, 382, 100000047 | For an update, the hint `declare X --replaces X` lifted nothing | Fixed |
 | 101002655, 101002781, 101003461 | An overlapping append was refused if both exports had a file with the same bytes | Fixed |
-| 102000107, 102000689, 102005373 | **A loss.** A count of parts makes an export complete, though its extractor left a hole of 8 blocks, which is too short to be unsure. It is no second export either, as the first stays behind the table | Open |
+| 102000107, 102000689, 102005373 | **A loss.** A count of parts makes an export complete, though its extractor left a hole of 8 blocks, which is too short to be unsure. It is no second export either, as the first stays behind the table | [Fixed](bugs/count-of-parts-vouches-for-a-hole.md) |
 | 102003697, 102004250, 102007140 | **A loss.** One source has taken a `--from-block`, and the run moves another to a short export. Retracted blocks are not compared | Open |
 | 102008170 | **A loss.** A table is filtered, and then becomes a copy of a spoilt export that has every filtered row. A table below, last made before the filter, reruns freely | Open, no test |
 | 102008179 | An edit filters the very rows that it read before. By reading, the judge wrongly blames an older version behind them | Open |

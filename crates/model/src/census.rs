@@ -8,6 +8,7 @@ use std::str::FromStr;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use integer_encoding::{VarIntReader, VarIntWriter};
 use itertools::Itertools;
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use serde_with::{DeserializeFromStr, SerializeDisplay};
 use utoipa::ToSchema;
@@ -115,42 +116,48 @@ impl RowCounts {
     }
 }
 
-/// The blocks of which an import is known to have every row.
+/// The blocks of which an import is said to have every row, even where that is none.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(default, deny_unknown_fields)]
+#[serde(default, from = "AnyVouching")]
 pub struct Vouching {
-    /// Even where that is none.
+    /// By `--blocks`.
     #[serde(skip_serializing_if = "BlockSet::is_empty")]
     pub whole: BlockSet,
-    /// Only those of these in which it has rows.
-    #[serde(skip_serializing_if = "BlockSet::is_empty")]
-    pub where_rows: BlockSet,
-    /// As `whole`, but only files' names say so, which are the same for one partition of an export.
+    /// Only by files' names, which are the same for one partition of an export.
     #[serde(skip_serializing_if = "BlockSet::is_empty")]
     pub named: BlockSet,
 }
 
-impl Vouching {
-    pub fn covers(&self, block: u64, rows: u64) -> bool {
-        self.named.contains(block) || self.covers_without_names(block, rows)
-    }
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct AnyVouching {
+    whole: BlockSet,
+    named: BlockSet,
+    /// Older censuses have the blocks of files that were counted, which no longer shows anything.
+    #[serde(rename = "where_rows")]
+    _counted: IgnoredAny,
+}
 
-    pub fn covers_without_names(&self, block: u64, rows: u64) -> bool {
-        self.whole.contains(block) || rows > 0 && self.where_rows.contains(block)
+impl From<AnyVouching> for Vouching {
+    fn from(AnyVouching { whole, named, .. }: AnyVouching) -> Self {
+        Self { whole, named }
+    }
+}
+
+impl Vouching {
+    pub fn blocks(&self) -> BlockSet {
+        self.whole.union(&self.named)
     }
 
     #[must_use]
     pub fn within(&self, blocks: &BlockSet) -> Self {
-        let [whole, where_rows, named] =
-            [&self.whole, &self.where_rows, &self.named].map(|it| blocks.intersection(it));
-        Self { whole, where_rows, named }
+        Self { whole: blocks.intersection(&self.whole), named: blocks.intersection(&self.named) }
     }
 
     #[must_use]
     pub fn union(&self, other: &Self) -> Self {
         let whole = self.whole.union(&other.whole);
-        let where_rows = self.where_rows.union(&other.where_rows).difference(&whole);
-        Self { where_rows, named: self.named.union(&other.named).difference(&whole), whole }
+        Self { named: self.named.union(&other.named).difference(&whole), whole }
     }
 }
 
@@ -174,20 +181,21 @@ pub struct Census {
 }
 
 impl Census {
-    /// Whether names, a manifest or `--blocks` vouch for all its blocks with rows, and none lacks a column or is
+    /// Whether names or `--blocks` vouch for all its blocks with rows, and none lacks a column or is
     /// unsure. The blocks that its reader is `lacking` anyway may lie before or after all that is vouched for.
     pub fn is_complete(&self, bundle: BundleId, lacking: &BlockSet) -> bool {
         let Self { rows, vouching, unsure, narrow, .. } = self;
+        let vouched = vouching.blocks();
         let ends_early = || {
             let sure = BlockSet::from(bundle.blocks()).difference(unsure);
             sure.ranges().len() == 1
-                && sure.difference(&vouching.whole).difference(&vouching.named).is_empty()
+                && sure.difference(&vouched).is_empty()
                 && unsure.difference(lacking).is_empty()
         };
         let mut blocks = zip(bundle.first_block().., rows.unpack());
         narrow.is_empty()
             && (unsure.is_empty() || ends_early())
-            && blocks.all(|(block, rows)| rows == 0 || vouching.covers(block, rows))
+            && blocks.all(|(block, rows)| rows == 0 || vouched.contains(block))
     }
 
     /// The blocks of its `bundle` in which the `other` has more rows.

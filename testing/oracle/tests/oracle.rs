@@ -150,15 +150,9 @@ fn a_repair_that_makes_other_rows_is_caught() {
     assert_caught(Sabotage::RepairWithAnyRows, Broken::RepairChangedRows);
 }
 
-#[track_caller]
-fn assert_loses(seed: u64, evidence: &str) {
-    let violation = play(SOUND, Script::new(seed)).violation.expect("it no longer loses a row");
-    assert_eq!((violation.broken, &*violation.evidence), (Broken::RunLostRows, evidence));
-}
-
 #[test]
-fn known_issue_a_count_of_parts_vouches_for_an_export_with_a_short_hole() {
-    assert_loses(102_000_107, "a short export has cost row 8025 in block 1003");
+fn a_count_of_parts_does_not_vouch_for_an_export_with_a_short_hole() {
+    [102_000_107, 102_000_689, 102_005_373].into_iter().for_each(assert_holds);
 }
 
 #[test]

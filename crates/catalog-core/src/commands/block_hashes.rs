@@ -214,7 +214,7 @@ pub fn unforked(
         fork = if was.0.len() > 1 { 0 } else { fork.min(orphan.unwrap_or(u64::MAX)) };
         confirmed
             .extend(was.confirmed_by(&now).into_iter().map(|at| bundle.first_block() + at as u64));
-        let vouched = new.vouching.whole.union(&new.vouching.named);
+        let vouched = new.vouching.blocks();
         let counts = izip!(bundle.first_block().., old.rows.unpack(), new.rows.unpack());
         emptied.extend(
             counts.filter(|it| it.1 > 0 && it.2 == 0 && !vouched.contains(it.0)).map(|it| it.0),

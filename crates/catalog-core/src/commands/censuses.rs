@@ -58,7 +58,7 @@ pub fn plan(
         stamps = Stamps::load(records, table.id, table.version)?.within(&covered);
         was_known = coverage::of(records, table)?.known;
     }
-    let claimed = vouching.whole.union(&vouching.where_rows).union(&vouching.named).bundles();
+    let claimed = vouching.blocks().bundles();
     let touched = [
         rows.0.keys().copied().collect(),
         afresh.union(&rehashed).union(&cut),
@@ -92,8 +92,8 @@ pub fn plan(
             let kept = old.iter().filter(|_| !is_afresh).map(|it| &it.rows);
             let rows: BlockCounts = kept.chain(&added).sum();
             let carried = match &old {
-                Some(old) => carried(bundle, old, &rows, replaces),
-                None => Vouching::default(),
+                Some(old) if !replaces => carried(bundle, old, &rows),
+                _ => Vouching::default(),
             };
             let carried = carried.within(&BlockSet::from(bundle.blocks()).difference(&withdrawn));
             let vouching = vouching.within(&bundle.blocks().into()).union(&carried);
@@ -117,17 +117,11 @@ pub fn plan(
 }
 
 /// What vouched for a bundle says nothing of the export that has given it other `rows` since.
-///
-/// One that `replaces` it keeps no word that a block is empty.
-fn carried(bundle: BundleId, old: &Census, rows: &BlockCounts, replaces: bool) -> Vouching {
+fn carried(bundle: BundleId, old: &Census, rows: &BlockCounts) -> Vouching {
     let counts = (bundle.first_block()..).zip(zip(old.rows.unpack(), rows.unpack()));
     let changed = BlockSet::of_blocks(counts.filter(|(_, (a, b))| a != b).map(|it| it.0));
     let changed = BlockSet::from_iter(changed.hull());
-    let kept = old.vouching.within(&BlockSet::from(bundle.blocks()).difference(&changed));
-    if !replaces {
-        return kept;
-    }
-    Vouching { where_rows: kept.whole.union(&kept.where_rows), ..Vouching::default() }
+    old.vouching.within(&BlockSet::from(bundle.blocks()).difference(&changed))
 }
 
 pub(super) fn census(

@@ -186,7 +186,6 @@ fn gains(
 fn is_vouched(records: &dyn Records, import: TableId, imports: &Imports) -> Result<bool> {
     let all = imports.bundles_of(import);
     for (.., stamps) in imports.iter().filter(|it| it.0 == import) {
-        // Stamps from before format 8 took no file's name for a proof.
         let open = stamps.within(&stamps.bundles().difference(&stamps.with_trust(Trust::Vouched)));
         let ends = coverage::ends(&all);
         let are_complete = move |records: &dyn Records, bundles: &[BundleId], open: &Stamps| {

@@ -36,9 +36,11 @@ pub enum Trust {
     /// There was no census when this was recorded. There may never be one.
     Uncounted,
     Unsure,
-    /// Before format 8, also where files' names vouched for it.
+    /// Only its census can tell. Earlier formats took a count of files for a proof, and no file's name.
+    #[serde(alias = "vouched")]
     Sure,
     /// It is [complete](Census::is_complete).
+    #[serde(rename = "complete")]
     Vouched,
 }
 

@@ -5,6 +5,9 @@
 //!
 //! Files that share blocks are shards or partitions, whatever they are called. Any of those may be
 //! missing, or end early, so none of their export's names vouches.
+//!
+//! Nor does a manifest or a count of parts. It shows that no file was lost, and not which blocks the
+//! extractor put in them.
 
 use itertools::Itertools;
 use rebundle_model::census::Vouching;
@@ -22,8 +25,6 @@ pub struct Witness<'a> {
     pub name: &'a str,
     /// From its lowest row to its highest.
     pub rows: Option<BlockRange>,
-    /// A manifest or a count of parts shows that its export lacks no file.
-    pub is_counted: bool,
     /// A file that is kept from the version before has had its say.
     pub is_new: bool,
 }
@@ -31,13 +32,7 @@ pub struct Witness<'a> {
 impl<'a> Witness<'a> {
     pub fn of(file: &'a File) -> Self {
         let (listed, is_new) = (&file.input.file, file.schema.is_some());
-        let is_counted = listed.origin.is_counted;
-        Self {
-            name: &file.name,
-            rows: (listed.rows > 0).then_some(listed.blocks),
-            is_counted,
-            is_new,
-        }
+        Self { name: &file.name, rows: (listed.rows > 0).then_some(listed.blocks), is_new }
     }
 
     fn claim(&self) -> Option<Claim<'a>> {
@@ -56,13 +51,11 @@ impl<'a> Witness<'a> {
 pub fn of<'a>(files: impl IntoIterator<Item = Witness<'a>>) -> Vouching {
     let files = files.into_iter().map(|it| (it, it.claim())).collect_vec();
     let is_shared = shares_a_claim(files.iter());
-    let (mut named, mut counted, mut open, mut added) =
-        (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+    let (mut named, mut open, mut added) = (Vec::new(), Vec::new(), Vec::new());
     for (file, claim) in files {
         added.extend(claim.map(|it| it.1).or(file.rows).filter(|_| file.is_new));
         match claim.filter(|_| !is_shared) {
             Some(claim) => named.push(claim),
-            None if file.is_counted => counted.extend(file.rows),
             None => open.extend(file.rows),
         }
     }
@@ -71,8 +64,7 @@ pub fn of<'a>(files: impl IntoIterator<Item = Witness<'a>>) -> Vouching {
     for series in named.into_iter().into_group_map().into_values() {
         open.extend(BlockSet::from(series).gaps().ranges());
     }
-    let where_rows = BlockSet::from(counted).difference(&claimed);
-    Vouching { named: claimed, where_rows, ..Vouching::default() }
+    Vouching { named: claimed, ..Vouching::default() }
         .within(&BlockSet::from(added).difference(&open.into()))
 }
 
@@ -108,47 +100,42 @@ mod tests {
 
     use super::*;
 
-    /// Files that are called `counted` are.
-    fn vouched(files: &[(&str, u64, u64)], is_meant: bool) -> [String; 2] {
+    fn vouched(files: &[(&str, u64, u64)]) -> String {
         let files = files.iter().map(|&(name, start, end)| Witness {
             name,
             rows: (start < end).then_some(BlockRange { start, end }),
-            is_counted: name == "counted" || is_meant,
             is_new: true,
         });
-        let found = of(files);
-        [found.named, found.where_rows].map(|it| list_ranges(it.ranges()))
+        list_ranges(of(files).blocks().ranges())
     }
 
     #[test]
     fn a_name_vouches_unless_it_is_untrue_or_of_a_part() {
         let files =
             [("0_to_999.pq", 5, 6), ("1000_to_1999.pq", 0, 0), ("2000_to_3000.pq", 2000, 3001)];
-        assert_eq!(vouched(&files, false), ["0:3001", "none"]);
-        assert_eq!(vouched(&[("0_to_999.pq", 0, 2000)], false), ["none"; 2]);
-        assert_eq!(vouched(&[("0_to_999_part1.pq", 0, 1000)], false), ["none"; 2]);
+        assert_eq!(vouched(&files), "0:3001");
+        assert_eq!(vouched(&[("0_to_999.pq", 0, 2000)]), "none");
+        assert_eq!(vouched(&[("0_to_999_part1.pq", 0, 1000)]), "none");
     }
 
     #[test]
     fn no_file_vouches_for_the_blocks_that_another_leaves_open() {
-        let files = [("0_to_2999.pq", 0, 3000), ("counted", 3000, 5000), ("shard", 3000, 4000)];
-        assert_eq!(vouched(&files, false), ["0:3000", "4000:5000"]);
-        assert_eq!(vouched(&files, true), ["0:3000", "3000:5000"]);
+        let files = [("0_to_2999.pq", 0, 3000), ("day", 3000, 5000), ("shard", 3000, 4000)];
+        assert_eq!(vouched(&files), "0:3000");
         let files =
             [("a/1000_to_1999.pq", 0, 0), ("b/0_to_999.pq", 0, 1), ("b/2000_to_2999.pq", 0, 0)];
-        assert_eq!(vouched(&files, false), ["0:1000, 2000:3000", "none"]);
+        assert_eq!(vouched(&files), "0:1000, 2000:3000");
     }
 
     #[test]
     fn no_name_vouches_in_an_export_whose_files_share_blocks() {
-        let files = [("0_to_2999.pq", 0, 3000), ("counted", 3000, 5000), ("shard", 2000, 4000)];
-        assert_eq!(vouched(&files, false), ["none", "4000:5000"]);
-        assert_eq!(vouched(&files, true), ["none", "0:5000"]);
+        let files = [("0_to_2999.pq", 0, 3000), ("day", 3000, 5000), ("shard", 2000, 4000)];
+        assert_eq!(vouched(&files), "none");
         let files =
             [("a/0_to_2999.pq", 0, 1), ("b/0_to_999.pq", 0, 1), ("b/2000_to_2999.pq", 0, 0)];
-        assert_eq!(vouched(&files, false), ["none"; 2]);
-        assert_eq!(vouched(&[("a/5_to_5.pq", 5, 6), ("b/5_to_5.pq", 5, 6)], false), ["none"; 2]);
+        assert_eq!(vouched(&files), "none");
+        assert_eq!(vouched(&[("a/5_to_5.pq", 5, 6), ("b/5_to_5.pq", 5, 6)]), "none");
         let seam = [("0_to_500.pq", 0, 500), ("500_to_999.pq", 500, 1000)];
-        assert_eq!(vouched(&seam, false), ["0:1000", "none"]);
+        assert_eq!(vouched(&seam), "0:1000");
     }
 }

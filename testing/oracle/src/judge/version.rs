@@ -6,7 +6,7 @@ use itertools::Itertools;
 
 use super::Table;
 use crate::script::chain::{BLOCKS, BUNDLE_BLOCKS, Chain, Dataset, Row, blocks_of};
-use crate::script::export::{File, Flaw, Tally};
+use crate::script::export::{File, Flaw};
 use crate::script::{Import, Mode};
 
 /// A stretch without rows is nothing odd up to so many mean steps between blocks with rows.
@@ -38,8 +38,6 @@ pub struct Block {
     was_vouched: bool,
     /// A range in a name or `--blocks` has said so, and no other file casts doubt on that.
     is_in_range: bool,
-    /// Or a manifest or a count has, of a block with rows.
-    is_counted: bool,
     /// The names of numbered parts include it, so rows can be missing only with a whole part.
     pub is_named: bool,
     /// It is in a stretch without rows that may look like a hole to someone who has only the files.
@@ -82,7 +80,6 @@ impl Version {
                 *block = Block { rows: 0, is_silent: false, ..*before };
             }
             block.is_in_range &= !adds_among_old_blocks;
-            block.is_counted &= !adds_among_old_blocks;
             block.is_named = before.is_named && import.mode != Mode::Replace;
             block.was_vouched = before.has_users_word() && import.mode != Mode::Replace;
         }
@@ -105,11 +102,8 @@ impl Version {
             blocks[block as usize].is_vouched = true;
             blocks[block as usize].is_in_range |= is_tidy && block >= reach;
         }
-        let is_counted = import.export.tally() != Tally::Uncounted;
-        let counted = new.iter().filter(|_| is_counted || import.allow_missing_shards);
-        for row in counted.flat_map(|file| &file.rows) {
+        for row in new.iter().filter(|_| import.allow_missing_shards).flat_map(|it| &it.rows) {
             blocks[row.block as usize].is_vouched = true;
-            blocks[row.block as usize].is_counted = is_counted && import.export.flaw.is_none();
         }
 
         files.append(&mut new);
@@ -181,7 +175,7 @@ impl Version {
     pub fn is_surely_complete(&self, bundle: usize) -> bool {
         let Range { start, end } = blocks_of(bundle..bundle + 1);
         let end = if self.block(self.tip - 1).is_in_range { end.min(self.tip) } else { end };
-        let is_sure = |it: &Block| it.is_in_range || it.is_counted || it.rows == 0 && !it.is_silent;
+        let is_sure = |it: &Block| it.is_in_range || it.rows == 0 && !it.is_silent;
         self.blocks(start..end).iter().all(is_sure)
     }
 

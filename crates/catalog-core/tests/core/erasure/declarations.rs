@@ -24,8 +24,8 @@ const FIXES: [&[&str]; 4] = [
 
 #[test]
 fn a_fix_that_adds_drops_or_swaps_joins_of_vouched_imports_reads_no_old_file() {
-    let proofs: [fn(Export) -> Export; 4] =
-        [Export::named, Export::vouched, Export::with_manifest, |it| it.until(1500).named()];
+    let proofs: [fn(Export) -> Export; 3] =
+        [Export::named, Export::vouched, |it| it.until(1500).named()];
     for proof in proofs {
         let mut catalog = three(proof);
         for (function, sources) in itertools::iproduct!([JOIN, RUNNING_TOTAL], FIXES) {
@@ -108,6 +108,26 @@ fn a_dropped_import_behind_a_source_is_restored_or_replaced() {
         }
         let told = catalog.stops(JOIN, FIXES[0], "t");
         catalog.follow(&told);
+        catalog.frees(JOIN, FIXES[0], "t");
+    }
+}
+
+#[test]
+fn what_a_count_of_parts_vouched_for_in_an_earlier_format_needs_a_declaration() {
+    for (field, is_complete) in [("\"whole\":", true), ("\"where_rows\":", false)] {
+        let mut catalog = three(Export::vouched);
+        for (key, record) in &mut catalog.state.records {
+            let mut text = String::from_utf8_lossy(record).into_owned();
+            if key.starts_with("census/") {
+                text = text.replace("\"whole\":", field);
+            }
+            *record = text.replace(r#""trust":"complete""#, r#""trust":"vouched""#).into();
+        }
+        catalog.restart();
+        if !is_complete {
+            let told = catalog.stops(JOIN, FIXES[0], "t");
+            catalog.follow(&told);
+        }
         catalog.frees(JOIN, FIXES[0], "t");
     }
 }

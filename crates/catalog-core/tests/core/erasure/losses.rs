@@ -20,8 +20,8 @@ const TABLES: [(Function, &str); 3] = [(COPY, "t"), (TOTAL, "totals"), (RUNNING_
 #[test]
 fn a_short_export_replaces_neither_rows_nor_totals_whatever_vouches_for_it() {
     let shorts = [logs().unsure_of(HOLE), logs().with(1200..1208, 0), logs().with(1000..2000, 6)];
-    let proofs: [fn(Export) -> Export; 5] =
-        [|it| it, |it| it.of("renamed"), Export::with_manifest, Export::named, Export::vouched];
+    let proofs: [fn(Export) -> Export; 4] =
+        [|it| it, |it| it.of("renamed"), Export::named, Export::vouched];
     for (short, proof, is_declared) in iproduct!(shorts, proofs, [false, true]) {
         let (mut catalog, short) = (decoded(logs().vouched()), proof(short));
         let is_another_dataset = short.column == "renamed";
@@ -108,7 +108,7 @@ fn an_outer_join_that_becomes_an_inner_one_keeps_the_rows_in_its_old_hole() {
 #[test]
 fn a_new_source_that_is_not_complete_takes_no_rows_away() {
     let shards = export(9).with(1000..2000, 6).of("gas");
-    for source in [shards, logs().unsure_of(HOLE).of("gas").with_manifest()] {
+    for source in [shards, logs().unsure_of(HOLE).of("gas").vouched()] {
         let mut catalog = decoded(logs().named());
         catalog.load("shards", source);
         catalog.load("txs", export(9).of("gas"));

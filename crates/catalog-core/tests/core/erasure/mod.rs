@@ -83,11 +83,6 @@ impl Export {
     fn of(self, column: &'static str) -> Self {
         Self { column, ..self }
     }
-
-    fn with_manifest(mut self) -> Self {
-        self.vouching.where_rows = ALL.into();
-        self
-    }
 }
 
 fn logs() -> Export {

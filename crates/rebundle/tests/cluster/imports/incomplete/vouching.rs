@@ -16,12 +16,12 @@ fn names_do_not_vouch_for_a_short_export_whose_columns_are_renamed() {
 }
 
 #[test]
-fn only_names_a_count_of_parts_or_blocks_vouch_for_a_new_import() {
+fn only_names_or_blocks_vouch_for_a_new_import() {
     let cluster = decoded();
     cluster.ok("declare logs --complete");
     let cases = [
         ("x__0_to_2999", "", true),
-        ("part-00000-of-00001", "", true),
+        ("part-00000-of-00001", "", false),
         ("data", "--blocks 0:3000", true),
         ("data", "--allow-missing-shards", false),
         ("data", "--replace", false),
