@@ -31,3 +31,8 @@ A broken connection, a timeout, a gateway's 5xx or [a failure inside the store](
 leaves a part's fate unknown. The upload is then aborted, never
 completed, and the task is leased again without using a try. So such a fault costs the work since the task's last
 result, and a stalled part is waited for 30 s and more, not 2 s.
+
+**Amazon S3 says to send a part again**, and the rule above cost it a whole file for one 500: with every fifth part failing, a file of
+over five parts was never stored. So a store whose latest success names it in `Server` as Amazon S3 or the stand-in gets a part again after
+any fault. Both replace a part in one step. Any other name, or none, keeps MinIO's rule, since a gateway may hide a MinIO. An error's own
+`Server` is not used, for the same reason. No part is ever hedged.

@@ -43,6 +43,8 @@ spec:
           # The worker counts its slots from these limits: here 8.
           resources:
             limits: { cpu: 8, memory: 8Gi }
+            # For spills. Without a request, a node that runs short of disk evicts this pod first.
+            requests: { ephemeral-storage: 64Gi }
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true

@@ -44,7 +44,6 @@ struct App {
     warehouse: Warehouse,
     answers: Arc<Answers>,
     store: StoreAccess,
-    url: String,
 }
 
 pub fn routes(warehouse: Warehouse, node: &Node) -> Router {
@@ -58,7 +57,7 @@ pub fn routes(warehouse: Warehouse, node: &Node) -> Router {
         .route("/v1/namespaces/{namespace}/tables/{table}/credentials", get(load_credentials))
         .method_not_allowed_fallback(unsupported)
         .fallback(unsupported)
-        .with_state(Arc::new(App { warehouse, answers, store, url: node.url().to_owned() }));
+        .with_state(Arc::new(App { warehouse, answers, store }));
     Router::new().nest("/iceberg", api)
 }
 
@@ -148,8 +147,8 @@ async fn load_table(
 ) -> Answer<Response> {
     let (Path((namespace, name)), mut config) = (path?, store_config(&app.store, access?));
     if config.contains_key("s3.session-token") {
-        let base = app.url.trim_end_matches('/');
-        let renewal = format!("{base}/iceberg/v1/namespaces/{namespace}/tables/{name}/credentials");
+        // Relative, so that it does not depend on the node that answers now.
+        let renewal = format!("v1/namespaces/{namespace}/tables/{name}/credentials");
         config.insert("client.refresh-credentials-endpoint", renewal);
     }
     let history = app.history((namespace, name)).await?;

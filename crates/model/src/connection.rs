@@ -77,6 +77,9 @@ pub struct SourceBucket {
     pub addressing: Option<Addressing>,
     /// Assumed with the keys of whoever reads.
     pub role_arn: Option<String>,
+    /// What that role's trust policy demands as `sts:ExternalId`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub external_id: Option<String>,
     /// Requests are not signed.
     pub anonymous: bool,
     pub requester_pays: bool,
@@ -103,6 +106,9 @@ pub struct StoreAccess {
     /// A role to assume with those keys.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub role_arn: Option<String>,
+    /// What that role's trust policy demands as `sts:ExternalId`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub external_id: Option<String>,
     pub region: String,
     pub bucket: String,
     #[serde(default, skip_serializing_if = "is_default")]
@@ -135,13 +141,16 @@ pub struct KeyPair {
     pub credentials: Option<Credentials>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub role_arn: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub external_id: Option<String>,
 }
 
 impl KeyPair {
     /// That bucket, with these keys and no others. A role alone is assumed with the bucket's own.
     pub fn to(&self, bucket: &StoreAccess) -> StoreAccess {
-        let Self { access_key, secret_key, session_token, credentials, role_arn } = self.clone();
-        let bucket = StoreAccess { role_arn, ..bucket.clone() };
+        let Self { access_key, secret_key, session_token, credentials, role_arn, external_id } =
+            self.clone();
+        let bucket = StoreAccess { role_arn, external_id, ..bucket.clone() };
         if bucket.role_arn.is_some() && access_key.is_empty() && credentials.is_none() {
             return bucket;
         }
@@ -166,9 +175,16 @@ pub struct KeysLent {
 
 impl From<StoreAccess> for KeyPair {
     fn from(access: StoreAccess) -> Self {
-        let StoreAccess { access_key, secret_key, session_token, credentials, role_arn, .. } =
-            access;
-        Self { access_key, secret_key, session_token, credentials, role_arn }
+        let StoreAccess {
+            access_key,
+            secret_key,
+            session_token,
+            credentials,
+            role_arn,
+            external_id,
+            ..
+        } = access;
+        Self { access_key, secret_key, session_token, credentials, role_arn, external_id }
     }
 }
 

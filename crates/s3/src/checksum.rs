@@ -79,11 +79,11 @@ pub fn create_headers(access: &StoreAccess, checksum: Option<&str>) -> Result<He
 
 /// Adds `Content-MD5` to each PUT, which `object_store` cannot. A signature need not cover it.
 #[derive(Debug)]
-pub(crate) struct Md5Connector;
+pub(crate) struct Md5Connector(pub transport::Connector);
 
 impl HttpConnector for Md5Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(WithMd5(transport::Connector.connect(options)?)))
+        Ok(HttpClient::new(WithMd5(self.0.connect(options)?)))
     }
 }
 

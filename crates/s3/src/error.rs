@@ -144,6 +144,14 @@ pub(crate) fn says_it_failed(error: &Error) -> bool {
     })
 }
 
+/// Whether the body of an error says that a signed address has ended, or the keys that signed it.
+pub fn says_expired(body: &str) -> bool {
+    match error_code(body) {
+        Some("AccessDenied") => body.contains("Request has expired"),
+        code => matches!(code, Some("ExpiredToken" | "TokenRefreshRequired")),
+    }
+}
+
 pub fn says_full(error: &Error) -> bool {
     find_answer(error).is_some_and(|answer| {
         answer.status().is_some_and(|status| status.as_u16() == 507)

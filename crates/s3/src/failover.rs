@@ -32,6 +32,7 @@ pub struct Connector {
     /// The client addresses and signs its requests for the first.
     endpoints: Vec<(Url, ClientOptions)>,
     signer: Arc<Signer>,
+    transport: transport::Connector,
 }
 
 #[derive(Debug)]
@@ -41,14 +42,22 @@ struct Signer {
 }
 
 impl Connector {
-    pub fn new(access: &StoreAccess, credentials: &AwsCredentialProvider) -> Result<Self, Problem> {
+    pub fn new(
+        access: &StoreAccess,
+        credentials: &AwsCredentialProvider,
+        transport: transport::Connector,
+    ) -> Result<Self, Problem> {
         let endpoints =
             once(&access.endpoint).chain(access.other_catalogs.iter().flatten()).map(|text| {
                 let url = parse_endpoint(text)?;
                 client_options(&url).map(|options| (url, options))
             });
         let signer = Signer { credentials: credentials.clone(), region: access.region.clone() };
-        Ok(Self { endpoints: endpoints.collect::<Result<_, _>>()?, signer: signer.into() })
+        Ok(Self {
+            endpoints: endpoints.collect::<Result<_, _>>()?,
+            signer: signer.into(),
+            transport,
+        })
     }
 }
 
@@ -56,7 +65,7 @@ impl HttpConnector for Connector {
     fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
         let endpoints = self.endpoints.iter().map(|(url, options)| {
             let base = url.as_str().trim_end_matches('/').to_owned();
-            Ok(Endpoint { base, http: transport::Connector.connect(options)? })
+            Ok(Endpoint { base, http: self.transport.connect(options)? })
         });
         Ok(HttpClient::new(Failover {
             endpoints: endpoints.collect::<object_store::Result<_>>()?,

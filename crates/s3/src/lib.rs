@@ -37,7 +37,9 @@ pub use self::create::{Creation, create, create_anew, create_marked};
 pub use self::credentials::{
     BRIEF_KEYS_LAST, Lender, borrow_keys, brief_keys, current_keys, for_borrower, lend_keys,
 };
-pub use self::error::{ErrorKind, Missing, Refusal, cause, cause_of_answer, says_full};
+pub use self::error::{
+    ErrorKind, Missing, Refusal, cause, cause_of_answer, says_expired, says_full,
+};
 pub use self::etags::{hash_in_etag, matches_etag};
 pub use self::missing::{WITNESS, get, is_listed};
 pub use self::place::Place;
@@ -103,17 +105,23 @@ pub async fn is_full(access: &StoreAccess, probe: &Path) -> bool {
 fn client(access: &StoreAccess, bucket: &str, retry: RetryConfig) -> Result<AmazonS3, Problem> {
     let place = Place::of(access, bucket)?;
     let builder = encryption::apply(access, AmazonS3Builder::new())?;
+    let transport = transport::Connector::for_bucket(&place.base);
     let builder = match access.upload_checksum {
         // The store verifies this CRC, which costs a small part of the SHA-256 of a signed payload.
-        UploadChecksum::Crc64Nvme => (builder.with_checksum_algorithm(Checksum::CRC64NVME))
-            .with_http_connector(transport::Connector),
-        UploadChecksum::Md5 => builder.with_http_connector(checksum::Md5Connector),
+        UploadChecksum::Crc64Nvme => {
+            (builder.with_checksum_algorithm(Checksum::CRC64NVME)).with_http_connector(transport)
+        }
+        UploadChecksum::Md5 => builder.with_http_connector(checksum::Md5Connector(transport)),
     };
     // Such keys only read.
     let builder = if access.other_catalogs.is_none() {
         builder
     } else {
-        builder.with_http_connector(failover::Connector::new(access, &place.credentials)?)
+        builder.with_http_connector(failover::Connector::new(
+            access,
+            &place.credentials,
+            transport,
+        )?)
     };
     builder
         .with_client_options(client_options(&place.endpoint)?)

@@ -57,7 +57,7 @@ impl SignedUrls {
         let known = self.stores.lock().get(&url.origin()).cloned();
         let http = match known {
             Some(http) => http,
-            None => transport::Connector.connect(&client_options(url)?)?,
+            None => transport::Connector::default().connect(&client_options(url)?)?,
         };
         self.stores.lock().insert(url.origin(), http.clone());
         let mut request = original.clone();

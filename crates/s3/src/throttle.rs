@@ -23,8 +23,8 @@ const NARROWING: f64 = 0.95;
 /// Timers are coarser than the shortest gaps, so this much lost time may be made up.
 const BURST: Duration = Duration::from_millis(2);
 const WARN_EVERY: Duration = Duration::from_secs(10);
-/// As in `/bucket/tables/ID/`.
-const PREFIX_SLASHES: usize = 4;
+/// As in `/tables/ID/`.
+const PREFIX_SLASHES: usize = 3;
 /// With this many refused, all requests are spaced.
 const MAX_PREFIXES: usize = 256;
 
@@ -58,6 +58,7 @@ pub struct Prefix {
 }
 
 impl Prefix {
+    /// `path` is what follows the bucket's own address.
     pub fn of(is_read: bool, path: &str) -> Self {
         let end = path.match_indices('/').take(PREFIX_SLASHES).last().map_or(0, |it| it.0);
         Self { is_read, folder: path[..end].into() }
@@ -121,12 +122,12 @@ mod tests {
     async fn a_prefix_that_is_over_its_rate_slows_no_other() {
         let throttle = Throttle::default();
         while throttle.rate.lock().gap < LONGEST_GAP {
-            throttle.note_refused(Prefix::of(true, "/b/tables/hot/0/x"), Instant::now());
+            throttle.note_refused(Prefix::of(true, "/tables/hot/0/x"), Instant::now());
         }
         for (is_read, path, is_spaced) in [
-            (true, "/b/tables/other/0/x", false),
-            (false, "/b/tables/hot/0/x", false),
-            (true, "/b/tables/hot/1/y", true),
+            (true, "/tables/other/0/x", false),
+            (false, "/tables/hot/0/x", false),
+            (true, "/tables/hot/1/y", true),
         ] {
             let (prefix, began) = (Prefix::of(is_read, path), Instant::now());
             for _ in 0..200 {

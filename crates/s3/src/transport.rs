@@ -5,9 +5,12 @@
 //! as it is, since a reply can be lost; `journal/late-requests.md` says why each is safe.
 //!
 //! A part or a completion is never copied, and is sent again only after a definite refusal. MinIO
-//! deletes a part before it stores its second copy, even under an upload that is being completed.
+//! deletes a part before it stores its second copy, even under an upload that is being completed. Only
+//! a store that has named itself as one that replaces a part in one step gets it again after any fault.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -20,7 +23,7 @@ use object_store::client::{
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep_until, timeout};
 
-use crate::error::{is_definite, is_spoiled_in_transit};
+use crate::error::{ErrorKind, is_definite, is_spoiled_in_transit};
 use crate::hedge::Hedging;
 use crate::read::Resumed;
 use crate::stall::{Latency, WatchedBody, listen_for};
@@ -40,24 +43,46 @@ const SMALL_HEDGES: u32 = 3;
 /// of their own, or each of the hundreds that small reads open would swell in its turn.
 const SMALL_READ_BYTES: u64 = 32 << 10;
 
+const FATE_UNKNOWN: &str = "a part of an upload may or may not be stored; giving up its file";
+
 /// An extension that has a request's body replaced after its checksum was taken, to test a store.
 #[derive(Clone, Copy)]
 pub(crate) struct DamageBody;
 
-#[derive(Debug)]
-pub struct Connector;
+/// The `Server` of Amazon S3 and of the stand-in.
+const REPLACING_PARTS_WHOLE: [&str; 2] = ["AmazonS3", "rebundle"];
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Connector {
+    /// How much of a request's path comes before its key.
+    bucket_path_len: usize,
+}
+
+impl Connector {
+    /// `base` is the bucket's address, which names it in its host or in its path.
+    pub fn for_bucket(base: &str) -> Self {
+        let path_len = |url: url::Url| url.path().trim_end_matches('/').len();
+        Self { bucket_path_len: base.parse().map_or(0, path_len) }
+    }
+
+    fn prefix_of(self, request: &HttpRequest) -> Prefix {
+        let key = request.uri().path().get(self.bucket_path_len..).unwrap_or_default();
+        Prefix::of(request.method().is_safe(), key)
+    }
+}
 
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
         let connect =
             |wait| ReqwestConnector::default().connect(&options.clone().with_read_timeout(wait));
         let clients = [connect(SILENCE)?, connect(SILENCE)?, connect(LONGEST_UPLOAD)?];
-        Ok(HttpClient::new(Transport::new(clients)))
+        Ok(HttpClient::new(Transport::new(*self, clients)))
     }
 }
 
 #[derive(Debug)]
 struct Transport {
+    connector: Connector,
     small_reads: HttpClient,
     large_reads: HttpClient,
     uploads: HttpClient,
@@ -66,6 +91,8 @@ struct Transport {
     /// Copies of large uploads would clog a slow line, so there is one at a time.
     upload_hedges: Semaphore,
     throttle: Throttle,
+    /// By its latest success. An error may come from a gateway, which has a name of its own.
+    replaces_parts_whole: AtomicBool,
 }
 
 #[async_trait::async_trait]
@@ -75,25 +102,29 @@ impl HttpService for Transport {
         if is_damaged {
             *request.body_mut() = vec![0; request.body().content_length()].into();
         }
-        let prefix = Prefix::of(request.method().is_safe(), request.uri().path());
+        let prefix = self.connector.prefix_of(&request);
         let sent_at = self.throttle.wait_for_turn(&prefix).await;
         let mut reply = self.send_hedged(&request).await.map_err(|error| match error.kind() {
             HttpErrorKind::Connect => error,
             // This is the kind of error that the client never retries.
-            _ if is_sent_once(&request) => HttpError::new(HttpErrorKind::Unknown, error),
+            _ if self.sends_once(&request) => {
+                tracing::warn!(%error, "{FATE_UNKNOWN}");
+                HttpError::new(HttpErrorKind::Unknown, error)
+            }
             // Otherwise the client would not repeat a conditional PUT whose connection broke.
             HttpErrorKind::Interrupted | HttpErrorKind::Unknown if request.method() == "PUT" => {
                 HttpError::new(HttpErrorKind::Request, error)
             }
             _ => error,
         })?;
-        match reply.status().as_u16() {
-            429 | 503 => self.throttle.note_refused(prefix, sent_at),
-            _ => self.throttle.note_accepted(&prefix),
-        }
         if !reply.status().is_success() && !is_damaged {
-            decide_on_retry(&request, reply).await
-        } else if request.method() == "GET" && reply.headers().contains_key("etag") {
+            return self.decide_on_retry(&request, reply, (prefix, sent_at)).await;
+        }
+        self.throttle.note_accepted(&prefix);
+        let server = reply.headers().get("server");
+        let is_known = server.is_some_and(|it| REPLACING_PARTS_WHOLE.iter().any(|name| it == name));
+        self.replaces_parts_whole.store(is_known, Relaxed);
+        if request.method() == "GET" && reply.headers().contains_key("etag") {
             crate::etags::mark(&mut reply);
             let is_resumed = request.extensions().get::<Resumed>().is_some();
             let watched =
@@ -106,8 +137,9 @@ impl HttpService for Transport {
 }
 
 impl Transport {
-    fn new([small_reads, large_reads, uploads]: [HttpClient; 3]) -> Self {
+    fn new(connector: Connector, [small_reads, large_reads, uploads]: [HttpClient; 3]) -> Self {
         Self {
+            connector,
             small_reads,
             large_reads,
             uploads,
@@ -115,6 +147,7 @@ impl Transport {
             hedging: Arc::default(),
             upload_hedges: Semaphore::new(1),
             throttle: Throttle::default(),
+            replaces_parts_whole: false.into(),
         }
     }
 
@@ -125,8 +158,7 @@ impl Transport {
         let mut deadline = Instant::now() + SILENCE + sending;
         let mut copies = FuturesUnordered::from_iter([self.send(request.clone(), upload)]);
         let (mut hedges, mut _permit) = (0, None);
-        let most_hedges =
-            if is_sent_once(request) { 0 } else { upload.map_or(SMALL_HEDGES, |_| 1) };
+        let most_hedges = if is_of_parts(request) { 0 } else { upload.map_or(SMALL_HEDGES, |_| 1) };
         let late_after = self.hedging.late_after().filter(|_| request.method().is_safe());
         let mut late_after = late_after.filter(|it| *it < self.latency.patience(upload));
         loop {
@@ -187,33 +219,51 @@ impl Transport {
         }
         Ok(reply)
     }
+
+    /// Whether it may be sent again only after a definite refusal.
+    fn sends_once(&self, request: &HttpRequest) -> bool {
+        is_of_parts(request) && !self.replaces_parts_whole.load(Relaxed)
+    }
+
+    /// Overrules the client, which retries every 5xx and hardly any 4xx, by the kind of error returned.
+    async fn decide_on_retry(
+        &self,
+        request: &HttpRequest,
+        reply: HttpResponse,
+        (prefix, sent_at): (Prefix, Instant),
+    ) -> Result<HttpResponse, HttpError> {
+        let (mut head, body) = reply.into_parts();
+        let body = body.bytes().await?;
+        let (status, text) = (head.status.as_u16(), String::from_utf8_lossy(&body));
+        let cause = || crate::cause_of_answer(status, &text);
+        let is_throttled = ErrorKind::of_answer(status, &text) == ErrorKind::Throttled;
+        if is_throttled {
+            self.throttle.note_refused(prefix, sent_at);
+        } else {
+            self.throttle.note_accepted(&prefix);
+        }
+        if self.sends_once(request) && !is_definite(status, &text) {
+            tracing::warn!(cause = cause(), "{FATE_UNKNOWN}");
+            return Err(HttpError::new_boxed(HttpErrorKind::Unknown, cause().into()));
+        }
+        // A MinIO that is stopping answers 499.
+        if status == 499 || (status == 400 && is_spoiled_in_transit(&text)) {
+            tracing::warn!(cause = cause(), "a request did not get through; sending it again");
+            return Err(HttpError::new_boxed(HttpErrorKind::Request, cause().into()));
+        }
+        // Amazon S3 passes on the throttling of KMS as a 400, which the client would not repeat.
+        if is_throttled && status == 400 {
+            head.status = 429.try_into().expect("it is a status");
+        }
+        Ok(HttpResponse::from_parts(head, body.into()))
+    }
 }
 
 /// Whether this is a part of an upload, or its completion.
-fn is_sent_once(request: &HttpRequest) -> bool {
+fn is_of_parts(request: &HttpRequest) -> bool {
     let mut query = request.uri().query().unwrap_or_default().split('&');
     matches!(request.method().as_str(), "PUT" | "POST")
         && query.any(|pair| pair.starts_with("uploadId="))
-}
-
-/// Overrules the client, which retries every 5xx and hardly any 4xx, by the kind of error returned.
-async fn decide_on_retry(
-    request: &HttpRequest,
-    reply: HttpResponse,
-) -> Result<HttpResponse, HttpError> {
-    let (head, body) = reply.into_parts();
-    let body = body.bytes().await?;
-    let (status, text) = (head.status.as_u16(), String::from_utf8_lossy(&body));
-    let cause = || crate::cause_of_answer(status, &text);
-    if is_sent_once(request) && !is_definite(status, &text) {
-        return Err(HttpError::new_boxed(HttpErrorKind::Unknown, cause().into()));
-    }
-    // A MinIO that is stopping answers 499.
-    if status == 499 || (status == 400 && is_spoiled_in_transit(&text)) {
-        tracing::warn!(cause = cause(), "a request did not get through; sending it again");
-        return Err(HttpError::new_boxed(HttpErrorKind::Request, cause().into()));
-    }
-    Ok(HttpResponse::from_parts(head, body.into()))
 }
 
 fn range_bytes(request: &HttpRequest) -> Option<u64> {

@@ -209,9 +209,8 @@ fn exact_size<S: serde::Serializer>(size: &ByteSize, serializer: S) -> Result<S:
     serializer.serialize_u64(size.as_u64())
 }
 
-/// A third is left for the worker itself and its inspections, two for every four slots.
 fn default_slots(slot_memory: ByteSize) -> u32 {
-    memory::slots_within(memory::memory_limit().as_u64() * 2 / 3, slot_memory)
+    memory::worker_slots(memory::memory_limit(), slot_memory)
 }
 
 impl Default for Worker {

@@ -20,6 +20,27 @@ pub fn slots_within(memory: u64, slot_memory: ByteSize) -> u32 {
     (memory / slot_memory.as_u64().max(1)).clamp(1, cores) as u32
 }
 
+/// For the worker's own process.
+const WORKER_MEMORY: ByteSize = ByteSize::mib(256);
+
+/// How many processes with a slot's memory fit beside a worker.
+fn processes_within(memory: ByteSize, slot_memory: ByteSize) -> u64 {
+    memory.as_u64().saturating_sub(WORKER_MEMORY.as_u64()) / slot_memory.as_u64().max(1)
+}
+
+/// Leaves room for two inspections to every four slots, and two at least. Kubernetes kills a whole
+/// container that outgrows its limit.
+pub fn worker_slots(memory: ByteSize, slot_memory: ByteSize) -> u32 {
+    let processes = processes_within(memory, slot_memory);
+    let slots = (processes * 2 / 3).min(processes.saturating_sub(2));
+    slots_within(slots * slot_memory.as_u64(), slot_memory)
+}
+
+/// How many inspections fit beside the slots: so many for runs, and as many again for others.
+pub fn inspections_of_a_kind(memory: ByteSize, slots: u32, slot_memory: ByteSize) -> usize {
+    (processes_within(memory, slot_memory).saturating_sub(slots.into()) / 2).max(1) as usize
+}
+
 /// A container may see only its own cgroup, at the root, while `memberships` has the host's path.
 fn cgroup_limit(root: &Path, memberships: &str) -> Option<u64> {
     let lowest = |line: &str| {
@@ -48,6 +69,17 @@ mod tests {
             fs::write(path, format!("{text}\n")).unwrap();
         }
         cgroup_limit(root.path(), memberships)
+    }
+
+    #[test]
+    fn a_workers_slots_and_inspections_fit_its_memory_together() {
+        let slot = ByteSize::mib(512);
+        for memory in (4..=64).map(|halves| ByteSize::mib(512 * halves)) {
+            let slots = worker_slots(memory, slot);
+            let processes =
+                u64::from(slots) + 2 * inspections_of_a_kind(memory, slots, slot) as u64;
+            assert!(WORKER_MEMORY + slot * processes <= memory, "{processes} in {memory}");
+        }
     }
 
     #[test]

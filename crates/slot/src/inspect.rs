@@ -11,6 +11,7 @@ use futures::FutureExt;
 use rebundle_model::inspection_link::{Encoded, InspectJob, Inspected};
 use rebundle_model::slot_link::{FromSlot, INSPECTION_PULSE, ToSlot, describe_signal};
 use rebundle_model::{Problem, ProblemKind};
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Exit, ExitCause, Launcher, Slot};
@@ -29,16 +30,21 @@ pub struct Inspectors {
     launcher: Launcher,
     /// Each since when. There are never more than have been busy at once.
     idle: Arc<Mutex<Vec<(Instant, Slot)>>>,
+    /// For other askers, and for runs. The scheduler may lease more than fit in memory.
+    places: Arc<[Semaphore; 2]>,
 }
 
 impl Inspectors {
-    pub fn new(mut launcher: Launcher) -> Self {
+    pub fn new(mut launcher: Launcher, places_of_a_kind: usize) -> Self {
         launcher.has_huge_pages = false;
-        Self { launcher, idle: Arc::default() }
+        let places = Arc::new([(); 2].map(|()| Semaphore::new(places_of_a_kind)));
+        Self { launcher, idle: Arc::default(), places }
     }
 
     /// Dropping the future kills the process.
     pub async fn inspect(self, InspectJob { asker, keys, question, .. }: InspectJob) -> Inspected {
+        let places = Arc::clone(&self.places);
+        let _place = places[usize::from(asker.is_a_run())].acquire().await;
         let is_kept = asker.is_a_run() && keys.is_none() && question.bytes() <= KEPT_QUESTION_BYTES;
         let mut launcher = self.launcher.clone();
         let question_bytes = if is_kept { KEPT_QUESTION_BYTES } else { question.bytes() };

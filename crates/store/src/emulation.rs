@@ -35,6 +35,12 @@ pub struct Emulation {
     /// The most MB a second that the whole store carries, in and out together
     #[arg(long = "store-total", value_name = "MB", default_value_t = 0)]
     pub total_megabytes_per_second: u32,
+    /// Divide that total evenly among this many backends, which each hold some of the keys
+    #[arg(long = "store-backends", value_name = "N", default_value_t = 0)]
+    pub backends: u16,
+    /// Make one of those backends this many times slower
+    #[arg(long = "store-slow-backend", value_name = "N", default_value_t = 0)]
+    pub slow_backend_factor: u16,
     /// The share of requests that are 1 to 3 s late. A tenth as many are 10 to 15 s late
     #[arg(long = "store-late", value_name = "SHARE", default_value_t = 0.0, value_parser = share)]
     pub late_share: f64,
@@ -58,15 +64,34 @@ pub struct Emulator {
     first_byte: Duration,
     /// Token buckets, for each prefix and for whether it is read.
     tokens: Mutex<HashMap<(String, bool), (f64, Instant)>>,
-    /// When the whole store will have carried what it has been given.
-    free_at: Arc<Mutex<Instant>>,
+    backends: Vec<Arc<Backend>>,
     pub throttled: Counter,
+}
+
+/// A line that carries each piece of a body in its turn.
+struct Backend {
+    bytes_per_second: f64,
+    /// When it will have carried what it has been given.
+    free_at: Mutex<Instant>,
 }
 
 impl Emulator {
     pub fn new(settings: Emulation, first_byte: Duration) -> Self {
         let (tokens, throttled) = Default::default();
-        Self { settings, first_byte, tokens, free_at: Arc::new(Instant::now().into()), throttled }
+        let count = settings.backends.max(1);
+        let each = f64::from(settings.total_megabytes_per_second) * 1e6 / f64::from(count);
+        let backend = |place| {
+            let factor = if place == 0 { settings.slow_backend_factor.max(1) } else { 1 };
+            let bytes_per_second = each / f64::from(factor);
+            Arc::new(Backend { bytes_per_second, free_at: Instant::now().into() })
+        };
+        let backends = (0..count).map(backend).collect();
+        Self { settings, first_byte, tokens, backends, throttled }
+    }
+
+    fn backend_of(&self, request: &Request) -> &Arc<Backend> {
+        let hash = xxhash_rust::xxh3::xxh3_64(request.uri().path().as_bytes());
+        &self.backends[hash as usize % self.backends.len()]
     }
 
     pub async fn serve<F: Future<Output = Response>>(
@@ -86,11 +111,12 @@ impl Emulator {
         let mut waits = [self.lateness(), Duration::ZERO];
         waits.rotate_left(usize::from(rand::random::<bool>()));
         pause(waits[0]).await;
+        let backend = self.backend_of(&request);
         let (head, body) = request.into_parts();
-        let body = self.paced(&head.headers, body);
+        let body = self.paced(backend, &head.headers, body);
         let (head, body) = answer(Request::from_parts(head, body)).await.into_parts();
         pause(waits[1]).await;
-        let body = self.paced(&head.headers, body);
+        let body = self.paced(backend, &head.headers, body);
         Response::from_parts(head, body)
     }
 
@@ -121,17 +147,17 @@ impl Emulator {
         }
     }
 
-    fn paced(&self, headers: &HeaderMap, body: Body) -> Body {
+    fn paced(&self, backend: &Arc<Backend>, headers: &HeaderMap, body: Body) -> Body {
         let length = headers.get("content-length").and_then(|it| it.to_str().ok()?.parse().ok());
         let length: usize = length.unwrap_or(0);
         let mut until_stall =
             (rand::random::<f64>() < self.settings.stall_share).then_some(length / 2);
         let rate = f64::from(self.settings.megabytes_per_second) * 1e6;
-        let total = f64::from(self.settings.total_megabytes_per_second) * 1e6;
+        let total = backend.bytes_per_second;
         if length == 0 || (rate == 0.0 && total == 0.0 && until_stall.is_none()) {
             return body;
         }
-        let (mut due, free_at) = (Instant::now(), Arc::clone(&self.free_at));
+        let (mut due, backend) = (Instant::now(), Arc::clone(backend));
         let pieces = body.into_data_stream().flat_map(move |chunk| {
             let Ok(mut chunk) = chunk else { return stream::iter(vec![(due, chunk)]) };
             if rate > 0.0 {
@@ -140,7 +166,7 @@ impl Emulator {
             }
             if total > 0.0 {
                 let on_the_wire = Duration::from_secs_f64(chunk.len() as f64 / total);
-                let mut free_at = free_at.lock();
+                let mut free_at = backend.free_at.lock();
                 *free_at = (*free_at).max(Instant::now() - SLACK) + on_the_wire;
                 due = due.max(*free_at);
             }

@@ -12,6 +12,7 @@ use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::serve::ListenerExt;
 use axum::{Json, Router};
+use http::header::SERVER;
 use http::{Method, StatusCode};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
@@ -202,7 +203,8 @@ fn routes(config: &Config, backend: Backend, readers: Box<dyn S3Auth>) -> Router
         writes.inc_by((is_write && request.uri().path().starts_with(&first_bucket)).into());
         let answer = |request: Request| async move {
             match s3.call(request.map(s3s::Body::http_body_unsync)).await {
-                Ok(response) => response.into_response(),
+                // By this name a client knows that it may send a part again.
+                Ok(response) => ([(SERVER, "rebundle")], response).into_response(),
                 Err(_) => StatusCode::INTERNAL_SERVER_ERROR.into_response(),
             }
         };

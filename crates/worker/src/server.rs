@@ -9,6 +9,7 @@ use rebundle_model::inspection_link::{InspectJob, Inspected};
 use rebundle_model::worker_link::{Ending, Report, ToScheduler, ToWorker};
 use rebundle_model::{TaskId, WorkerId};
 use rebundle_node::link::{Dialer, Link, Sender};
+use rebundle_node::settings::memory::{inspections_of_a_kind, memory_limit};
 use rebundle_node::{Halt, NodeArgs, Settings, StatePlace, checks, host_name, logs, now};
 use rebundle_slot::{Inspectors, Launcher, SlotControl};
 use tokio::signal::unix::{SignalKind, signal};
@@ -66,10 +67,12 @@ pub async fn run(mut args: Args) -> anyhow::Result<()> {
     tracing::info!(worker = %identity.worker, slots = identity.slots, "started");
     let (post, mut inbox) = mpsc::channel(INBOX);
     let launcher = Launcher::from_settings(&settings)?;
+    let inspections =
+        inspections_of_a_kind(memory_limit(), identity.slots, settings.worker.slot_memory);
     let mut worker = Worker {
         slots: vec![None; identity.slots as usize],
         state: WorkerState::new(identity),
-        inspectors: Inspectors::new(launcher.clone()),
+        inspectors: Inspectors::new(launcher.clone(), inspections),
         launcher,
         inspections: HashMap::new(),
         scheduler: None,

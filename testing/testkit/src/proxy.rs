@@ -58,6 +58,8 @@ pub enum Condition {
     /// The store gives this answer, such as `("403 Forbidden", "AccessDenied")`, to requests whose
     /// first line starts with the first text and has the second.
     Refuses((&'static str, &'static str), (&'static str, &'static str)),
+    /// Likewise, but only to the first of them.
+    RefusesOnce((&'static str, &'static str), (&'static str, &'static str)),
 }
 
 pub struct Proxy {
@@ -274,9 +276,12 @@ impl Connection<'_> {
                     let _first_wins = self.hang_up.set(NO_SPACE);
                     return tokio::io::copy(&mut client, &mut tokio::io::sink()).await.map(drop);
                 }
-                Condition::Refuses((start, text), (status, code))
+                now @ (Condition::Refuses((start, text), (status, code))
+                | Condition::RefusesOnce((start, text), (status, code)))
                     if request.starts_with(start.as_bytes())
-                        && first_line(request).contains(text) =>
+                        && first_line(request).contains(text)
+                        && (matches!(now, Condition::Refuses(..))
+                            || self.link.strikes(u64::MAX)) =>
                 {
                     let head = format!("HTTP/1.1 {status}\r\nconnection: close\r\n\r\n");
                     let answer = format!("{head}<Error><Code>{code}</Code></Error>");

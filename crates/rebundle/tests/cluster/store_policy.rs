@@ -45,6 +45,18 @@ fn a_permanent_refusal_fails_its_bundles_with_the_cause_and_the_run_can_be_resum
 }
 
 #[test]
+fn an_import_asks_for_new_addresses_when_its_own_expire() {
+    let cluster = start();
+    let expired =
+        Condition::RefusesOnce(("PUT", "X-Amz-Date"), ("400 Bad Request", "ExpiredToken"));
+    let link = cluster.links.iter().find(|it| it.from == "catalog-1" && it.to == "store").unwrap();
+    link.proxy.strike_next(expired);
+    cluster.import_numbers("more", 0..3);
+    assert_eq!(link.proxy.spoiled(), 1);
+    assert_eq!(cluster.numbers("more"), numbers(0..3, |n| n));
+}
+
+#[test]
 fn gc_names_a_right_that_it_lacks() {
     let cluster = start();
     let refusal = Condition::Refuses(("GET", "uploads="), ("403 Forbidden", "AccessDenied"));

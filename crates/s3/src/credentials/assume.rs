@@ -53,17 +53,29 @@ pub fn unpooled(options: ClientOptions) -> ClientOptions {
 pub struct Role {
     caller: AwsCredentialProvider,
     arn: String,
+    external_id: Option<String>,
     region: String,
     sts: Sts,
 }
 
 impl Role {
-    pub fn new(caller: AwsCredentialProvider, arn: &str, region: &str) -> Result<Self, Problem> {
+    pub fn new(
+        caller: AwsCredentialProvider,
+        arn: &str,
+        external_id: Option<String>,
+        region: &str,
+    ) -> Result<Self, Problem> {
         if !arn.starts_with("arn:") {
             return Err(Problem::invalid(format!("`role_arn` is not an ARN: {arn:?}"))
                 .hint("write it like `arn:aws:iam::111122223333:role/analysts`"));
         }
-        Ok(Self { caller, arn: arn.into(), region: region.into(), sts: Sts::new(region)? })
+        Ok(Self {
+            caller,
+            arn: arn.into(),
+            external_id,
+            region: region.into(),
+            sts: Sts::new(region)?,
+        })
     }
 
     async fn ask(
@@ -76,6 +88,7 @@ impl Role {
             .append_pair("Version", "2011-06-15")
             .append_pair("RoleArn", &self.arn)
             .append_pair("RoleSessionName", "rebundle")
+            .extend_pairs(self.external_id.iter().map(|id| ("ExternalId", id)))
             .append_pair("DurationSeconds", &life.as_secs().to_string())
             .finish();
         let mut request = HttpRequest::new(form.into());

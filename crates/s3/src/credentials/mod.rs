@@ -27,8 +27,10 @@ static RENEWING: Mutex<BTreeMap<Vec<String>, AwsCredentialProvider>> = Mutex::ne
 
 /// The keys with which `access` reaches `bucket`.
 pub fn provider(access: &StoreAccess, bucket: &str) -> Result<AwsCredentialProvider, Problem> {
-    let sources_role = access.source_buckets.get(bucket).and_then(|it| it.role_arn.as_ref());
-    let roles: Vec<_> = access.role_arn.iter().chain(sources_role).collect();
+    let source = access.source_buckets.get(bucket);
+    let sources_role = source.and_then(|it| Some((it.role_arn.as_ref()?, &it.external_id)));
+    let own_role = access.role_arn.as_ref().map(|role| (role, &access.external_id));
+    let roles: Vec<_> = own_role.into_iter().chain(sources_role).collect();
     let keys = [&*access.access_key, access.secret_key.expose()];
     let token = access.session_token.as_ref().map_or("", Secret::expose);
     let mut whose = [&*access.region, keys[0], keys[1], token].map(String::from).to_vec();
@@ -51,9 +53,10 @@ pub fn provider(access: &StoreAccess, bucket: &str) -> Result<AwsCredentialProvi
         }
         Some(Credentials::Aws) => shared(&whose, || machine::Machine::new(access)),
     }?;
-    for role in roles {
-        whose.push(role.clone());
-        provider = shared(&whose, || assume::Role::new(provider, role, &access.region))?;
+    for (role, external_id) in roles {
+        whose.extend([role.clone(), external_id.clone().unwrap_or_default()]);
+        let source = || assume::Role::new(provider, role, external_id.clone(), &access.region);
+        provider = shared(&whose, source)?;
     }
     Ok(provider)
 }
@@ -68,7 +71,10 @@ pub async fn brief_keys(access: &StoreAccess) -> Result<Option<KeyPair>, Problem
     let Some(role) = &access.role_arn else { return Ok(None) };
     let caller = provider(&StoreAccess { role_arn: None, ..access.clone() }, &access.bucket)?;
     let whose = ["brief", &access.access_key, role].map(String::from);
-    let source = || assume::Role::new(caller, role, &access.region).map(assume::Brief);
+    let source = || {
+        assume::Role::new(caller, role, access.external_id.clone(), &access.region)
+            .map(assume::Brief)
+    };
     keys_of(shared(&whose, source)?).await.map(Some)
 }
 

@@ -38,7 +38,7 @@ impl<F: Fn() -> Option<HttpResponse> + Send + Sync + 'static> HttpService for St
 
 fn transport(answer: impl Fn() -> Option<HttpResponse> + Send + Sync + 'static) -> Transport {
     let client = HttpClient::new(Store(answer));
-    Transport::new([client.clone(), client.clone(), client])
+    Transport::new(Connector::default(), [client.clone(), client.clone(), client])
 }
 
 fn request(method: &str) -> HttpRequest {
@@ -122,4 +122,13 @@ async fn the_stores_rate_is_found_with_fewer_refusals_than_requests() {
     stream::iter(0..REQUESTS).for_each_concurrent(128, look_up).await;
     let (refused, took) = (refused.into_inner(), began.elapsed());
     assert!(refused < REQUESTS && took < Duration::from_secs(6), "{refused} in {took:?}");
+}
+
+#[test]
+fn a_prefix_is_a_table_wherever_the_bucket_is_named() {
+    for base in ["https://s3.test/lake", "https://lake.s3.test", "https://s3.test/behind/lake"] {
+        let mut request = request("GET");
+        *request.uri_mut() = format!("{base}/tables/7/0/file").parse().unwrap();
+        assert_eq!(Connector::for_bucket(base).prefix_of(&request), Prefix::of(true, "/tables/7/"));
+    }
 }

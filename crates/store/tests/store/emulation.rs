@@ -7,6 +7,7 @@ use object_store::aws::AmazonS3;
 use object_store::signer::Signer;
 use rebundle_store::{Config, Emulation, Server};
 use tempfile::TempDir;
+use xxhash_rust::xxh3::xxh3_64;
 
 async fn start(delay: Duration, emulation: Emulation) -> (AmazonS3, Server, TempDir) {
     let dir = tempfile::tempdir().unwrap();
@@ -29,6 +30,26 @@ async fn connections_share_the_stores_total_rate() {
     let began = Instant::now();
     tokio::join!(put("a"), put("b"), put("c"));
     assert!(began.elapsed() >= Duration::from_millis(590));
+}
+
+#[tokio::test]
+async fn a_slow_backend_holds_up_only_its_own_keys() {
+    let emulation = Emulation {
+        total_megabytes_per_second: 400,
+        backends: 4,
+        slow_backend_factor: u16::MAX,
+        ..Emulation::default()
+    };
+    let (store, _server, _dir) = start(Duration::ZERO, emulation).await;
+    let keys = Vec::from_iter((0..16).map(|it| it.to_string()));
+    let is_slow = |key: &&String| xxh3_64(format!("/rebundle/{key}").as_bytes()).is_multiple_of(4);
+    let (slow, others): (Vec<_>, Vec<_>) = keys.iter().partition(is_slow);
+    let put = async |key: &str| store.put(&key.into(), vec![7; 1_000_000].into()).await.unwrap();
+    tokio::select! {
+        biased;
+        _ = put(slow[0]) => panic!("that takes ten minutes"),
+        _ = futures::future::join_all(others.into_iter().map(|key| put(key))) => {}
+    }
 }
 
 #[tokio::test]

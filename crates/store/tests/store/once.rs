@@ -90,6 +90,25 @@ async fn a_part_or_a_completion_is_sent_again_only_after_a_definite_refusal() {
 }
 
 #[tokio::test]
+async fn only_a_store_that_replaces_parts_whole_gets_one_again_after_any_fault() {
+    for (server, is_resent) in [("AmazonS3", true), ("MinIO", false), ("nginx", false)] {
+        for breaks in [false, true] {
+            let calls = Arc::new(AtomicU64::new(0));
+            let answer = async move |_body: Bytes| match calls.fetch_add(1, Relaxed) {
+                1 if breaks => std::panic::resume_unwind(Box::new(())),
+                1 => (StatusCode::INTERNAL_SERVER_ERROR, error("InternalError")).into_response(),
+                _ => (FOUND, [("server", server)]).into_response(),
+            };
+            let (store, path, id) =
+                (mock(Router::new().fallback(answer)).await, "key".into(), "1".into());
+            store.put_part(&path, &id, 0, "first".into()).await.unwrap();
+            let second = store.put_part(&path, &id, 1, "second".into()).await;
+            assert_eq!(second.is_ok(), is_resent, "{server}, {breaks}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn an_error_under_a_200_is_sorted_by_its_code() {
     for (code, kind) in [
         ("AccessDenied", ErrorKind::Refused(Refusal::Keys)),

@@ -10,6 +10,7 @@ use axum::body::Body;
 use axum::http::{HeaderMap, StatusCode};
 use futures::{StreamExt, stream};
 use object_store::aws::AmazonS3;
+use object_store::multipart::MultipartStore;
 use object_store::{ObjectStoreExt, PutPayload};
 use parking_lot::Mutex;
 use rebundle_model::connection::StoreAccess;
@@ -46,7 +47,6 @@ async fn answers_are_sorted_by_remedy() {
         (301, "PermanentRedirect", ErrorKind::Refused(Refusal::Region)),
         (400, "InvalidArgument", ErrorKind::Refused(Refusal::Request)),
         (501, "NotImplemented", ErrorKind::Refused(Refusal::Request)),
-        (400, "KMS.ThrottlingException", ErrorKind::Throttled),
         (400, "InvalidPart", ErrorKind::Transient),
     ] {
         let answer = async move || (StatusCode::from_u16(status).unwrap(), error(code));
@@ -55,6 +55,22 @@ async fn answers_are_sorted_by_remedy() {
         let failure = store.get(&"ExpiredToken/NoSuchBucket".into()).await.unwrap_err();
         assert_eq!(ErrorKind::of(&failure), kind, "{failure}");
     }
+}
+
+#[tokio::test]
+async fn a_request_that_kms_throttles_is_sent_again_and_slows_the_client() {
+    const CODE: &str = "KMS.ThrottlingException";
+    assert_eq!(ErrorKind::of_answer(400, &error(CODE)), ErrorKind::Throttled);
+    let calls = Arc::new(AtomicU64::new(0));
+    let answer = async move |_: axum::body::Bytes| match calls.fetch_add(1, Relaxed) % 2 {
+        0 => (StatusCode::BAD_REQUEST, FOUND, error(CODE)),
+        _ => (StatusCode::OK, FOUND, String::new()),
+    };
+    let (store, path) = (mock(Router::new().fallback(answer)).await, "key".into());
+    let before = rebundle_s3::throttled_requests();
+    store.get(&path).await.unwrap();
+    store.put_part(&path, &"1".into(), 0, "part".into()).await.unwrap();
+    assert!(rebundle_s3::throttled_requests() >= before + 2);
 }
 
 #[tokio::test]

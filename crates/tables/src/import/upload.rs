@@ -6,6 +6,8 @@
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
 use backon::{ExponentialBuilder, Retryable};
@@ -106,6 +108,8 @@ pub async fn place_in_store(
         store: Box::new(rebundle_s3::connect(access)?),
         bucket: access.bucket.clone(),
         registered: registered.into_iter().map(|file| file.key).collect(),
+        has_expired: false.into(),
+        unshown: 0.into(),
     });
     progress.begin("uploading", local.len());
     let groups = local.into_iter().map(|file| file.input).chunks(FILES_PER_REQUEST);
@@ -113,15 +117,21 @@ pub async fn place_in_store(
     for group in groups {
         let mut unplaced = concurrently(group, || (), |file| Hashed::read(file, kind)).await?;
         unplaced.iter_mut().for_each(|file| file.start(&mut copies, &known));
-        for tries in 0.. {
-            let Some(first) = unplaced.first() else { break };
-            if tries == TRIES {
-                let message =
-                    format!("the store acknowledged no upload of /{}", first.local.file.key);
-                return Err(Problem::unavailable(message)
-                    .hint("try again once it is sound")
-                    .into());
+        let mut fruitless_rounds = 0;
+        while let Some(first) = unplaced.first() {
+            if fruitless_rounds == TRIES {
+                let key = &first.local.file.key;
+                return Err(match uploader.has_expired.load(Relaxed) {
+                    true => Problem::invalid(format!("the address for /{key} expires at once"))
+                        .hint("check the catalog's keys to the store, and its machine's clock"),
+                    false => {
+                        Problem::unavailable(format!("the store acknowledged no upload of /{key}"))
+                            .hint("try again once it is sound")
+                    }
+                }
+                .into());
             }
+            uploader.has_expired.store(false, Relaxed);
             let request = UploadRequest {
                 table: table.clone(),
                 digests: unplaced.iter().map(|it| it.digest_at(it.place).to_string()).collect(),
@@ -130,12 +140,16 @@ pub async fn place_in_store(
             };
             let pairs = unplaced.drain(..).zip_eq(client.uploads(&request).await?).collect();
             let upload = |(file, to)| uploader.clone().upload(file, to);
-            for outcome in concurrently(pairs, || progress.file_done(), upload).await? {
+            let placed_before = placed.len();
+            let show = || (0..uploader.unshown.swap(0, Relaxed)).for_each(|_| progress.file_done());
+            for outcome in concurrently(pairs, show, upload).await? {
                 match outcome {
                     Placing::Placed(file) => placed.push(file),
-                    Placing::Taken(file) => unplaced.push(file),
+                    Placing::Taken(file) | Placing::Expired(file) => unplaced.push(file),
                 }
             }
+            let has_got_on = placed.len() > placed_before && uploader.has_expired.load(Relaxed);
+            fruitless_rounds += usize::from(!has_got_on);
         }
     }
     Ok(placed)
@@ -145,6 +159,15 @@ enum Placing {
     Placed(SourceFile),
     /// The key is spent, so the file has moved on to another place.
     Taken(Hashed),
+    /// Nothing was stored, and the file needs a new address.
+    Expired(Hashed),
+}
+
+#[derive(Debug)]
+enum Put {
+    Stored { etag: String },
+    Taken,
+    Expired,
 }
 
 struct Uploader {
@@ -153,12 +176,20 @@ struct Uploader {
     bucket: String,
     /// The keys of the source's current version.
     registered: HashSet<String>,
+    /// One address of those that were signed together has ended, and so have the others.
+    has_expired: AtomicBool,
+    /// Files that are placed, and that the progress does not show yet.
+    unshown: AtomicUsize,
 }
 
 impl Uploader {
     async fn upload(self: Arc<Self>, file: Hashed, to: Upload) -> anyhow::Result<Placing> {
+        if self.has_expired.load(Relaxed) {
+            return Ok(Placing::Expired(file));
+        }
         let path = Path::from(&*to.key);
         let placed = |etag| {
+            self.unshown.fetch_add(1, Relaxed);
             let (bucket, key) = (self.bucket.clone(), to.key.clone());
             Placing::Placed(SourceFile { bucket, key, etag, ..file.local.file.clone() })
         };
@@ -169,7 +200,14 @@ impl Uploader {
                 let put = (|| self.put(&file.local, &to))
                     .retry(ExponentialBuilder::new().with_jitter().with_max_times(5))
                     .when(|problem| problem.kind == ProblemKind::Unavailable);
-                put.await?
+                match put.await? {
+                    Put::Stored { etag } => Some(etag),
+                    Put::Taken => None,
+                    Put::Expired => {
+                        self.has_expired.store(true, Relaxed);
+                        return Ok(Placing::Expired(file));
+                    }
+                }
             }
             found => {
                 let found = found.map_err(store_problem)?;
@@ -206,8 +244,7 @@ impl Uploader {
         }
     }
 
-    /// Returns the stored object's ETag, or None if there was an object already.
-    async fn put(&self, local: &Input, to: &Upload) -> Result<Option<String>, Problem> {
+    async fn put(&self, local: &Input, to: &Upload) -> Result<Put, Problem> {
         let path = Path::parse(&local.file.key).expect("the key came from a path");
         let unchanged = || GetOptions::new().with_if_match(Some(&local.file.etag));
         let body = local.store.get_opts(&path, unchanged()).await.map_err(store_problem)?;
@@ -229,14 +266,15 @@ impl Uploader {
             let cause = rebundle_s3::cause_of_answer(status, &body);
             let message = format!("cannot upload /{path}: the store answered {cause}");
             return match ErrorKind::of_answer(status, &body) {
-                ErrorKind::Changed => Ok(None),
+                ErrorKind::Changed => Ok(Put::Taken),
+                _ if rebundle_s3::says_expired(&body) => Ok(Put::Expired),
                 ErrorKind::Refused(refusal) => Err(Problem::invalid(message).hint(refusal.hint())),
                 _ => Err(Problem::unavailable(message)),
             };
         }
         let etag = reply.headers().get(ETAG).and_then(|etag| etag.to_str().ok());
         let no_etag = || Problem::unavailable(format!("the store gave no ETag for /{path}"));
-        etag.map(|etag| Some(etag.to_owned())).ok_or_else(no_etag)
+        etag.map(|etag| Put::Stored { etag: etag.to_owned() }).ok_or_else(no_etag)
     }
 }
 
@@ -257,8 +295,14 @@ mod tests {
         let (store, key) = (Box::new(LocalFileSystem::new()), "k".repeat(300));
         let (url, blocks) = ("http://127.0.0.1".to_owned(), BundleId(0).blocks());
         let http = rebundle_client::http_client(&url, None).unwrap();
-        let uploader =
-            Arc::new(Uploader { http, store, bucket: String::new(), registered: HashSet::new() });
+        let uploader = Arc::new(Uploader {
+            http,
+            store,
+            bucket: String::new(),
+            registered: HashSet::new(),
+            has_expired: false.into(),
+            unshown: 0.into(),
+        });
         let (bucket, etag) = Default::default();
         let file = SourceFile {
             bucket,
@@ -302,6 +346,8 @@ mod tests {
             store: Box::new(InMemory::new()),
             bucket: String::new(),
             registered: HashSet::new(),
+            has_expired: false.into(),
+            unshown: 0.into(),
         };
         let local = Input { store: disk, file };
         let to = Upload { url, key: "a".into(), headers: Default::default() };

@@ -99,6 +99,7 @@ fn analysts_read_with_a_role_on_minio_and_import_from_public_paid_and_foreign_bu
     let brief_key = brief.access_key.clone();
     let sts = async move |head: Parts, form: String| {
         assert!(header(&head, "authorization").contains("/us-east-1/sts/"));
+        assert_eq!(form.contains("&ExternalId=agreed&"), !form.contains("analysts"));
         let keys = if form.contains("analysts") { &analysts } else { &lake };
         sts_answer("AssumeRole", if form.ends_with("DurationSeconds=900") { &brief } else { keys })
     };
@@ -132,7 +133,14 @@ fn analysts_read_with_a_role_on_minio_and_import_from_public_paid_and_foreign_bu
     let sources = [
         ("public", SourceBucket { anonymous: true, ..there.clone() }),
         ("paid", SourceBucket { requester_pays: true, ..there.clone() }),
-        ("foreign", SourceBucket { role_arn: Some(LAKE.into()), ..there }),
+        (
+            "foreign",
+            SourceBucket {
+                role_arn: Some(LAKE.into()),
+                external_id: Some("agreed".into()),
+                ..there
+            },
+        ),
     ];
     let source_buckets =
         sources.iter().map(|(name, it)| ((*name).to_owned(), it.clone())).collect();
@@ -179,7 +187,9 @@ fn analysts_read_with_a_role_on_minio_and_import_from_public_paid_and_foreign_bu
     let config = ask(&url, "remote-signing, vended-credentials")["config"].take();
     assert_eq!(config["s3.access-key-id"], brief_key);
     assert_eq!(config["s3.endpoint"], table["config"]["s3.endpoint"]);
-    let renew = || ask(config["client.refresh-credentials-endpoint"].as_str().unwrap(), "");
+    // A reader resolves it against the catalog that it was given, which may be a balancer.
+    let renewal = config["client.refresh-credentials-endpoint"].as_str().unwrap();
+    let renew = || ask(&format!("{}/{renewal}", bob.iceberg_uri), "");
     assert_eq!(renew()["storage-credentials"][0]["config"]["s3.access-key-id"], brief_key);
     cluster.ok("user revoke bob");
     eventually("he gets no more", || (renew()["error"]["code"] == 401).then_some(()).ok_or(()));
