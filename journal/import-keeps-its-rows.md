@@ -63,3 +63,12 @@ its bundle is from before 0.6.0, so those files in place are marked, and compare
 An independent test gave `--from-block 1900` files that forked at 1950 and lacked block 1910. They were taken, and that block's rows were lost, though
 block 1911 had kept its hash: any orphan had ended the check of emptied blocks. It now holds up to the last block that keeps its hash before the first
 orphan. Test: `a_reorg_may_empty_only_blocks_after_the_last_that_keeps_its_hash`.
+
+That still trusted a range in a name to say that a block was empty, saw no bundle that was gone altogether, and gave up on sources of several chains.
+A name is a claim about one export, and a hash is a proof about the chain, so the rule now asks only hashes (`commands/unforked.rs`): each chain is unforked
+up to the last hash that it keeps before its first orphan. Files that stay count, and so does a block that the next one names as its parent.
+
+Between that block and the first orphan, nothing shows where the fork is. Refusing there was weighed and dropped: in a contract's logs, a reorg
+that moves the only transaction to the next block is the usual kind, and a daily `--from-block` of the last 64 blocks would stop at each. The user's
+`N` covers those blocks. The price of the rule is one `--replace` to remove an orphan that left no trace in any hash.
+Test: `a_block_before_the_fork_keeps_its_rows_whatever_a_name_says`.

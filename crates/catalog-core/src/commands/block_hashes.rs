@@ -6,11 +6,10 @@
 use std::collections::BTreeSet;
 use std::iter::zip;
 
-use itertools::{Itertools, izip};
+use itertools::Itertools;
 use rebundle_model::api::tables::Import;
 use rebundle_model::chains::{BundleChains, ChainName, ChainsByBundle};
 use rebundle_model::inspection::ReadChains;
-use rebundle_model::row_sums::Recorded;
 use rebundle_model::table::SourceFile;
 use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BlockSet, BundleId, BundleSet, TableId};
 
@@ -30,7 +29,7 @@ use crate::{Command, Records, Result};
 /// About 22 MB, if each block has a hash.
 const BUNDLES_PER_PAGE: usize = 4096;
 /// About 1 MB.
-const BUNDLES_PER_CHANGE: usize = 200;
+pub(super) const BUNDLES_PER_CHANGE: usize = 200;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct NewHashes {
@@ -191,39 +190,6 @@ pub fn find_reorg(
     let blocks = BlockRange { start, end: BlockSet::from(&former.bundles()).end() };
     let former = former.within(&rehashed.bundles());
     Ok(Some(Retraction { rehashed: Some(rehashed), former, ..Retraction::of(blocks) }))
-}
-
-/// The blocks that the hashes of the `changed` bundles show to be on the fork of the `previous` version.
-pub fn unforked(
-    records: &dyn Records,
-    previous: &Table,
-    recorded: &Recorded,
-    changed: &[NewCensus],
-) -> Result<BlockSet> {
-    let (id, former) = (previous.id, Stamps::load(records, previous.id, previous.version)?);
-    let (mut confirmed, mut emptied, mut fork) = (Vec::new(), Vec::new(), u64::MAX);
-    for NewCensus { id: next, bundle, census: new } in changed {
-        let Some((stamp, old)) = former.at(*bundle).zip(recorded.censuses.get(bundle)) else {
-            continue;
-        };
-        let hashes = records
-            .find_many([stamp.census, *next].map(|it| keys::block_hashes(id, it, *bundle)))?;
-        let [was, now] = [0, 1].map(|at| hashes[at].clone().unwrap_or_default());
-        let orphan = was.orphaned_by(&now).first().map(|at| bundle.first_block() + *at as u64);
-        // One chain's hashes say nothing of another's blocks.
-        fork = if was.0.len() > 1 { 0 } else { fork.min(orphan.unwrap_or(u64::MAX)) };
-        confirmed
-            .extend(was.confirmed_by(&now).into_iter().map(|at| bundle.first_block() + at as u64));
-        let vouched = new.vouching.blocks();
-        let counts = izip!(bundle.first_block().., old.rows.unpack(), new.rows.unpack());
-        emptied.extend(
-            counts.filter(|it| it.1 > 0 && it.2 == 0 && !vouched.contains(it.0)).map(|it| it.0),
-        );
-    }
-    // A block's hash covers all before it, even those that have no rows left to show theirs. But a source that
-    // agrees again after an orphan has mixed forks, and may have other orphans there.
-    let end = confirmed.iter().copied().filter(|it| *it < fork).max().unwrap_or(0);
-    Ok(BlockSet::of_blocks(confirmed.into_iter().chain(emptied.into_iter().filter(|it| *it < end))))
 }
 
 /// Each stretch ends before the next block that has kept its hash.

@@ -28,4 +28,5 @@ pub mod runs;
 pub mod tables;
 pub mod unchanged;
 pub mod undo;
+pub mod unforked;
 pub mod uploads;

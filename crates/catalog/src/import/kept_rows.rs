@@ -6,8 +6,9 @@ use std::mem::take;
 use futures::{StreamExt, TryStreamExt, stream};
 use rebundle_catalog_core::censuses::{self, NewCensus};
 use rebundle_catalog_core::records::Table;
-use rebundle_catalog_core::{Records, Result, block_hashes};
+use rebundle_catalog_core::{Records, Result, block_hashes, unforked};
 use rebundle_model::api::tables::Import;
+use rebundle_model::chains::ChainsByBundle;
 use rebundle_model::connection::KeyPair;
 use rebundle_model::inspection::{Excerpt, Question};
 use rebundle_model::inspection_link::Asker;
@@ -29,7 +30,7 @@ pub struct Workers<'a>(pub &'a Shared, pub &'a (Option<KeyPair>, Asker));
 /// The `changed` censuses are those of the new version, whose hashes have been recorded.
 pub async fn refuse_losses(
     workers: Workers<'_>,
-    &Versions { table, old, new, .. }: &Versions<'_>,
+    versions @ &Versions { table, old, new, .. }: &Versions<'_>,
     changed: &[NewCensus],
     from_block: Option<u64>,
 ) -> Result<()> {
@@ -38,20 +39,39 @@ pub async fn refuse_losses(
     }
     let bundles = tokio::task::block_in_place(|| kept_rows::at_issue(old, new));
     let changed = Vec::from_iter(changed.iter().filter(|it| bundles.contains(it.bundle)).cloned());
+    let reorg = match from_block {
+        Some(from) => Some(reorg(workers, versions, from, &bundles).await?),
+        None => None,
+    };
     let (source, covered) = (table.clone(), new.listing.covered.clone());
     let find = move |records: &dyn Records| {
         let recorded = censuses::recorded(records, &source, &bundles)?;
-        let reorg = from_block.map(|from| {
-            Ok::<_, Problem>(Reorg {
-                from,
-                unforked: block_hashes::unforked(records, &source, &recorded, &changed)?,
-            })
-        });
-        Ok((censuses::next_counts(&recorded, &changed, &covered), reorg.transpose()?, recorded))
+        Ok((censuses::next_counts(&recorded, &changed, &covered), recorded))
     };
-    let (counts, reorg, recorded) = &stored::read(&workers.0.state, find).await?;
+    let (counts, recorded) = &stored::read(&workers.0.state, find).await?;
     let (name, reorg) = (&table.name, reorg.as_ref());
     Change { name, old, new, recorded, counts, reorg }.refuse_losses(&workers).await
+}
+
+/// What the hashes show of a reorg `from` that block, if files go in the bundles `at_issue`.
+async fn reorg(
+    workers: Workers<'_>,
+    &Versions { table, new, stamps, .. }: &Versions<'_>,
+    from: u64,
+    at_issue: &BundleSet,
+) -> Result<Reorg> {
+    let later = BlockSet::from(BlockRange { start: from, end: u64::MAX });
+    let mut parents = ChainsByBundle::new();
+    if rebundle_sources::chains::link_in(&new.columns).is_some() {
+        let blocks = later.intersection(&at_issue.into());
+        let merge = |all: &mut ChainsByBundle, found| all.extend(found);
+        parents = workers.ask_all(block_hashes::parent_questions(new, &blocks), merge).await?;
+    }
+    // A file that stays may have the hash that covers the blocks of one that goes.
+    let bundles = later.intersection(&(&new.listing.covered).into()).bundles().union(at_issue);
+    let (source, stamps) = (table.clone(), stamps.clone());
+    let find = move |it: &dyn Records| unforked::blocks(it, &source, (&stamps, &parents), &bundles);
+    Ok(Reorg { from, unforked: stored::read(&workers.0.state, find).await? })
 }
 
 /// Gives the `changed` censuses the sums of their files. Also gives those of the last blocks, if they change.

@@ -214,6 +214,54 @@ fn a_reorg_may_empty_only_blocks_after_the_last_that_keeps_its_hash() {
 }
 
 #[test]
+fn a_block_before_the_fork_keeps_its_rows_whatever_a_name_says() {
+    let cluster = Cluster::start("--workers 1");
+    let hash = |b: &str, fork: u32| format!("sha256((({b}) * 10 + ({b} >= {fork})::int)::text)");
+    let write = |folder: &str, (start, end): (u32, u32), columns: &str, filter: &str| {
+        let query = logs(&format!("{start}, {end}"), columns) + " where " + filter;
+        write_query(&cluster, &format!("{folder}/logs__{start}_to_{}", end - 1), &query);
+    };
+    // The new file's blocks, those of them that it lacks, `--from-block`, and the blocks that must stay.
+    let cases = [
+        ("inside", (0, 2400), "b = 955", 900, Some("955:956")),
+        ("first", (0, 2400), "b = 2200", 2200, Some("2200:2201")),
+        ("bundle", (0, 2400), "b between 1000 and 1999", 900, Some("1000:2000")),
+        ("last_before_a_file_that_stays", (0, 1000), "b = 999", 900, Some("999:1000")),
+        ("parent", (0, 2400), "b = 2279", 2200, Some("2279:2280")),
+        ("parent_at_the_fork", (0, 2400), "b = 2280", 2200, None),
+        ("at_the_fork", (0, 2400), "b = 2280", 2280, None),
+        ("after_the_fork", (0, 2400), "b between 2285 and 2350", 900, None),
+    ];
+    for (case, blocks, lacking, from, lost) in cases {
+        let columns = |fork| match case.starts_with("parent") {
+            true => format!(
+                "{} as block_hash, {} as parent_block_hash",
+                hash("b", fork),
+                hash("b - 1", fork)
+            ),
+            false => format!("{} as block_hash", hash("b", fork)),
+        };
+        let (old, new) = (format!("{case}_old"), format!("{case}_new"));
+        write(&old, (0, 1000), &columns(9000), "true");
+        write(&old, (1000, 2300), &columns(9000), "true");
+        write(&new, blocks, &columns(2280), &format!("not ({lacking})"));
+        if blocks.1 == 1000 {
+            write(&new, (1000, 2300), &columns(9000), "true");
+        }
+        cluster.ok(&format!("import {case} {old}"));
+        let import = format!("import {case} {new} --from-block {from}");
+        let count = format!("select count(*) from {case} where {lacking}")
+            .replace("where b ", "where block_number ");
+        if let Some(blocks) = lost {
+            cluster.run(&import).exits(2).says(blocks).says("no reorg");
+            assert_ne!(one(&cluster, &count), "0", "{case}");
+        }
+        cluster.ok(&format!("{import}{}", if lost.is_some() { " --replace" } else { "" }));
+        assert_eq!(one(&cluster, &count), "0", "{case}");
+    }
+}
+
+#[test]
 fn sums_follow_appends_and_reorgs_and_end_two_thousand_blocks_back() {
     let cluster = Cluster::start("--workers 1");
     let import = |file: &str, blocks: &str, fork: u32, option: &str| {

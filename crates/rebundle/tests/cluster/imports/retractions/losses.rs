@@ -2,7 +2,7 @@
 
 use rebundle_testkit::Cluster;
 
-use super::{DAILY, blocks, fork, rows, with_a_fix, write};
+use super::{DAILY, blocks, fork, rows, two_levels, with_a_fix, write};
 use crate::imports::{upload_folder, write_query};
 
 #[test]
@@ -362,20 +362,26 @@ fn known_issue_a_second_reorg_at_one_block_without_files_is_refused_as_a_repeat(
     assert_eq!(cluster.numbers("logs"), [rows(0..3100, 1, 0), rows(3100..3300, 1, 1)].concat());
 }
 
+/// With hashes it is no reorg either, since the later blocks keep theirs.
 #[test]
 fn a_deeper_reorg_that_only_empties_blocks_is_no_repeat() {
-    let cluster = with_a_fix();
-    fork(&cluster, 3100);
-    for from in [3110, 3100] {
-        write(
-            &cluster,
-            &format!("next{from}/logs__{from}_to_3199.parquet"),
-            &rows(3110..3200, 1, 2),
-            true,
-        );
-        cluster.ok(&format!("import logs next{from} --from-block {from}"));
+    for has_hashes in [false, true] {
+        let cluster = two_levels("logs/logs__0_to_3199.parquet", has_hashes);
+        let import = |folder: &str, from: i64, rows: &[(i64, i64)]| {
+            write(&cluster, &format!("{folder}/logs__{from}_to_3199.parquet"), rows, has_hashes);
+            cluster.run(&format!("import logs {folder} --from-block {from}"))
+        };
+        import("fork", 3100, &rows(3100..3200, 1, 1)).exits(0);
+        import("next", 3110, &rows(3110..3200, 1, 2)).exits(0);
+        let deeper = import("deeper", 3100, &rows(3110..3200, 1, 2));
+        if has_hashes {
+            deeper.exits(2).says("3100:3110").says("no reorg");
+            cluster.ok("import logs deeper --from-block 3100 --replace");
+        } else {
+            deeper.exits(0);
+        }
+        assert_eq!(cluster.numbers("logs"), [rows(0..3100, 1, 0), rows(3110..3200, 1, 2)].concat());
     }
-    assert_eq!(cluster.numbers("logs"), [rows(0..3100, 1, 0), rows(3110..3200, 1, 2)].concat());
 }
 
 #[test]
