@@ -48,6 +48,7 @@ const BYTES_PER_UPLOAD: u64 = 2 << 10;
     table_coverage,
     refresh::stale,
     refresh::lineage,
+    chains::refuse_forks,
     mend_metadata,
     crate::verify::verify,
     job,
@@ -86,6 +87,7 @@ pub fn routes(shared: Shared, collector: Arc<Collector>) -> Router {
         .route("/api/v1/versions/{id}/{version}", get(listings::files_in))
         .route("/api/v1/tables/{table}/coverage", get(table_coverage))
         .route("/api/v1/lineage", get(refresh::lineage))
+        .route("/api/v1/forks", post(chains::refuse_forks))
         .route("/api/v1/tables/{table}/stale", get(refresh::stale))
         .route("/api/v1/tables/{table}/mend-metadata", post(mend_metadata))
         .route("/api/v1/tables/{table}/verify", post(crate::verify::verify))

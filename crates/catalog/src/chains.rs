@@ -8,10 +8,10 @@ use rebundle_catalog_core::chains::{Check, Memo, refuse_broken_links};
 use rebundle_catalog_core::records::{Table, TableKind};
 use rebundle_catalog_core::{Records, Result, block_hashes, read, refresh};
 use rebundle_model::api::tables::{Import, ImportFlags};
-use rebundle_model::chains::{ChainChanges, ChainCheck, ChainQuestion};
+use rebundle_model::chains::{ChainChanges, ChainCheck, ChainQuestion, Meeting};
 use rebundle_model::connection::KeyPair;
 use rebundle_model::inspection_link::Asker;
-use rebundle_model::{BlockSet, TableId, TableName};
+use rebundle_model::{BlockSet, Problem, TableId, TableName};
 use rebundle_node::http::{Json, Path};
 use rebundle_node::{ApiResult, Caller};
 
@@ -87,6 +87,23 @@ pub async fn of_submit(
     upgrade::wait_for_name(&shared, &name).await?;
     let checked = with_check(&shared, move |records, check| {
         check.submit(&question, target(records, &name)?.as_ref())
+    });
+    Ok(Json(checked.await?))
+}
+
+/// Refuse if the two tables of any pair are on different forks
+#[utoipa::path(post, path = "/api/v1/forks", request_body = [Meeting],
+    responses((status = OK), (status = "default", body = Problem)))]
+pub async fn refuse_forks(
+    State(shared): State<Shared>,
+    caller: Caller,
+    Json(meetings): Json<Vec<Meeting>>,
+) -> ApiResult<()> {
+    caller.require_user()?;
+    let read = meetings.iter().flat_map(|it| it.tables).map(|it| it.id);
+    upgrade::wait_for(&shared, read.collect()).await?;
+    let checked = with_check(&shared, move |_, check| {
+        meetings.iter().try_for_each(|it| check.refuse_forks_of(it))
     });
     Ok(Json(checked.await?))
 }

@@ -29,6 +29,7 @@ use rebundle_model::api::tables::{
 };
 use rebundle_model::api::undo::{Fate, Restored, Undone, fates_path};
 use rebundle_model::api::users::{NewUser, NewUserFlags, User, WebSession};
+use rebundle_model::chains::Meeting;
 use rebundle_model::connection::Connection;
 use rebundle_model::declarations::{Declarations, Declare};
 use rebundle_model::hash_keys::HashCheck;
@@ -269,6 +270,11 @@ impl Client {
         let (version, BlockRange { start, end }) = (pin.version.0, blocks);
         let path = format!("versions/{}/{version}?start={start}&end={end}", pin.id);
         self.catalog(Request::get(path)).await
+    }
+
+    pub async fn refuse_forks(&self, meetings: &[Meeting]) -> Result<()> {
+        let request = Request::new(Method::POST, "forks", Effect::Reads);
+        self.catalog(request.json(&meetings).taking(SLOW)).await
     }
 
     pub async fn coverage(&self, table: &TableName) -> Result<rebundle_model::Coverage> {

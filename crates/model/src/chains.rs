@@ -186,6 +186,20 @@ pub struct ChainQuestion {
     pub apart: Option<Vec<[TableId; 2]>>,
 }
 
+/// Two tables whose rows come together in a query.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Meeting {
+    pub tables: [MetTable; 2],
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct MetTable {
+    pub id: TableId,
+    pub version: TableVersion,
+    /// The query reads none of its rows from this block on.
+    pub end: u64,
+}
+
 /// The answer, unless it is that the run would replace another chain's rows.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChainCheck {
@@ -313,6 +327,18 @@ impl Fork {
     }
 
     pub fn refusal(&self) -> Problem {
+        Problem::invalid(format!("the input has a gap: {}", self.describe()))
+            .hint(format!("pass `--skip-gaps` to leave those bundles alone, or {}", self.way_on()))
+    }
+
+    pub fn refusal_of_query(&self) -> Problem {
+        Problem::invalid(format!("the query would mix forks: {}", self.describe())).hint(format!(
+            "{}. Until then, read only earlier blocks, or pass `--allow-other-chain` to see the mix",
+            self.way_on()
+        ))
+    }
+
+    fn describe(&self) -> String {
         let (inputs, blocks) =
             (self.inputs.iter().join(" and "), list_ranges(self.blocks.ranges()));
         let cause = match self.evidence {
@@ -322,10 +348,7 @@ impl Fork {
                 "their block hashes differ in"
             }
         };
-        Problem::invalid(format!(
-            "the input has a gap: {inputs} are on different forks, as {cause} blocks {blocks}"
-        ))
-        .hint(format!("pass `--skip-gaps` to leave those bundles alone, or {}", self.way_on()))
+        format!("{inputs} are on different forks, as {cause} blocks {blocks}")
     }
 }
 

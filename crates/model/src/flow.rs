@@ -22,7 +22,8 @@ pub struct Flow {
     /// The sources whose rows its own are, for each arm of a union. An inner join's are of both sides,
     /// and a `LEFT JOIN`'s of one. It is empty if that is not known.
     pub bases: BTreeSet<BTreeSet<usize>>,
-    /// The pairs of sources whose rows come together in a join, a window or a limit. A source may meet itself.
+    /// The pairs of sources whose rows come together in a join, a group, a window or a limit. A source may
+    /// meet itself.
     #[serde(default)]
     pub meetings: Box<[(usize, usize)]>,
     /// It is known that further input takes none of its rows away, though it may change their totals.
@@ -116,9 +117,9 @@ impl Flow {
         self.meetings.iter().copied().filter(|it| it.0 != it.1 && is_blend(it)).collect()
     }
 
-    /// The pairs of these `sources` whose rows are known never to meet.
+    /// The pairs of these `sources` whose rows are known never to meet. A source may be both of a pair.
     pub fn apart(flow: Option<&Self>, sources: &[TablePin]) -> Vec<[TableId; 2]> {
-        let pairs = (0..sources.len()).flat_map(|b| (0..b).map(move |a| (a, b)));
+        let pairs = (0..sources.len()).flat_map(|b| (0..=b).map(move |a| (a, b)));
         let is_apart = |&(a, b): &(usize, usize)| {
             flow.is_some_and(|it| !it.meetings.contains(&(a, b)) && !it.meetings.contains(&(b, a)))
         };

@@ -8,6 +8,7 @@ mod bind;
 mod borrowed;
 mod errors;
 mod exact;
+mod meetings;
 mod params;
 mod patch;
 mod select;
@@ -23,6 +24,7 @@ pub use exact::{
     LISTING, Length, PICKING, always_has_one_order, canonical, canonical_keys, holds_all,
     keep_places, key_at, settle, try_calls, with_as_of_ties, with_plain_keys,
 };
+pub use meetings::meetings;
 pub use params::bind_checks;
 pub use patch::{Patch, skips_first_try};
 pub use rebundle_abi::OutputKinds;

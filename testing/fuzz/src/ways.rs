@@ -133,7 +133,7 @@ impl Driver {
     fn query(&self, text: &str) -> Answer {
         let answer = async {
             let answer =
-                rebundle_tables::query(&self.client, text, &Default::default(), NOW).await?;
+                rebundle_tables::query(&self.client, text, &Default::default(), NOW, false).await?;
             anyhow::Ok(answer.preview(usize::MAX - 1).await?.rows)
         };
         let answer = catch_unwind(AssertUnwindSafe(|| self.runtime.block_on(answer)));

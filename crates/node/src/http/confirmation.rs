@@ -26,9 +26,11 @@ fn confirms_a_change(request: &Request) -> bool {
     let path = request.uri().path().trim_start_matches("/api/v1/");
     match (request.method().as_str(), Vec::from_iter(path.split('/')).as_slice()) {
         ("GET" | "HEAD", _)
-        | (_, ["dry-run" | "dry-refresh"] | ["tables", _, "draft" | "mend-metadata" | "verify"]) => {
-            false
-        }
+        | (
+            _,
+            ["dry-run" | "dry-refresh" | "forks"]
+            | ["tables", _, "draft" | "mend-metadata" | "verify"],
+        ) => false,
         // These free a full bucket, or let go of a table that is to be dropped.
         (_, ["gc"] | ["runs" | "refreshes", _, "cancel" | "close"])
         | ("DELETE", ["tables" | "reservations", _]) => false,

@@ -32,6 +32,9 @@ pub struct QueryArgs {
     /// Write every row to this Parquet file, replacing it
     #[arg(long, value_name = "FILE.parquet", conflicts_with = "csv")]
     out: Option<PathBuf>,
+    /// Join or group the rows of tables although they are on different forks
+    #[arg(long)]
+    allow_other_chain: bool,
 }
 
 pub async fn query(global: &Global, mut args: QueryArgs) -> anyhow::Result<()> {
@@ -50,7 +53,8 @@ pub async fn query(global: &Global, mut args: QueryArgs) -> anyhow::Result<()> {
     let now = rebundle_node::now().wall;
     let abis = read_abis(&args.abi)?;
     let client = global.client()?.with_live_store().await?;
-    let answer = rebundle_tables::query(&client, &args.sql, &abis, now).await?;
+    let answer =
+        rebundle_tables::query(&client, &args.sql, &abis, now, args.allow_other_chain).await?;
     if let Some(path) = &args.out {
         let rows = answer.write_parquet(path).await?;
         if global.json {

@@ -40,9 +40,10 @@ use crate::web::sessions::{self, SessionEnd, Sessions};
 use crate::web::sign_outs::{KeptSignOuts, SignOuts};
 
 /// The catalog's part of the users' API, which is passed on so that users need one address.
-const CATALOG_COLLECTIONS: [&str; 14] = [
+const CATALOG_COLLECTIONS: [&str; 15] = [
     "tables",
     "lineage",
+    "forks",
     "versions",
     "hash-checks",
     "uploads",

@@ -1,5 +1,6 @@
 //! One `SELECT` over whole tables, run on the client, for a quick look at results.
 
+mod forks;
 mod parquet;
 mod render;
 mod table;
@@ -10,7 +11,8 @@ use std::time::Duration;
 
 use datafusion::execution::SendableRecordBatchStream;
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
-use datafusion::prelude::{DataFrame, SessionConfig};
+use datafusion::physical_plan::execute_stream;
+use datafusion::prelude::SessionConfig;
 use rebundle_client::Client;
 use rebundle_model::{Problem, UnixMillis};
 use rebundle_sql::{Select, Table, problem};
@@ -27,11 +29,14 @@ const PLANNING_DEADLINE: Duration = Duration::from_mins(2);
 pub struct Answer(SendableRecordBatchStream);
 
 /// Reads one version of each table that `sql` names. `abis` has the text of each ABI file, by name.
+///
+/// As a run does, it brings together no rows of two forks, unless `may_mix_forks`.
 pub async fn query(
     client: &Client,
     sql: &str,
     abis: &BTreeMap<String, String>,
     now: UnixMillis,
+    may_mix_forks: bool,
 ) -> anyhow::Result<Answer> {
     let select = Select::parse(sql)?;
     let mut tables = BTreeMap::new();
@@ -49,11 +54,17 @@ pub async fn query(
     // A task of its own, since planning never yields to a timer.
     let planning = tokio::spawn(async move {
         let (plan, _) = select.plan(&state, &tables).await?;
-        DataFrame::new(state, plan).execute_stream().await.map_err(problem)
+        let plan = state.optimize(&plan).map_err(problem)?;
+        let steps = state.query_planner().create_physical_plan(&plan, &state).await;
+        Ok::<_, Problem>((steps.map_err(problem)?, state.task_ctx(), forks::meetings(&plan)))
     });
-    let rows = tokio::time::timeout(PLANNING_DEADLINE, planning).await.map_err(|_| {
+    let planned = tokio::time::timeout(PLANNING_DEADLINE, planning).await.map_err(|_| {
         Problem::invalid("the query was not planned in 2 minutes")
             .hint("write a part of it into a table, with a run")
     })?;
-    Ok(Answer(rows??))
+    let (steps, context, meetings) = planned??;
+    if !meetings.is_empty() && !may_mix_forks {
+        client.refuse_forks(&meetings).await?;
+    }
+    Ok(Answer(execute_stream(steps, context).map_err(problem)?))
 }

@@ -28,7 +28,7 @@ const ROWS_WORTH_A_CUT: u64 = 100_000;
 pub struct WholeTable {
     schema: SchemaRef,
     little_endian: Vec<String>,
-    pin: TablePin,
+    pub pin: TablePin,
     client: Client,
 }
 
@@ -72,9 +72,14 @@ impl WholeTable {
         }
     }
 
-    async fn inputs(&self, filters: &[Expr]) -> Result<Vec<Input>, Problem> {
+    /// The blocks that a scan with these `filters` may read.
+    pub fn wanted(&self, filters: &[Expr]) -> BlockSet {
         let matches = filters.iter().map(|filter| self.may_match(filter));
-        let wanted = matches.fold(between(0, u64::MAX), |all, its| all.intersection(&its));
+        matches.fold(between(0, u64::MAX), |all, its| all.intersection(&its))
+    }
+
+    async fn inputs(&self, filters: &[Expr]) -> Result<Vec<Input>, Problem> {
+        let wanted = self.wanted(filters);
         let Some(hull) = wanted.hull() else { return Ok(Vec::new()) };
         let mut files = self.client.files_in(&self.pin, hull).await.map_err(|it| match it {
             Error::Refused(problem) => problem,

@@ -1,9 +1,10 @@
 //! Sources whose rows meet are on one fork, also where hashes do not prove that they are not.
 //!
-//! A union's arms may lag behind each other, but a join drops or mismatches the rows of two forks.
+//! A union's arms may lag behind each other, but a join drops or mismatches the rows of two forks, and a
+//! group adds them up.
 
 use itertools::{Itertools, iproduct};
-use rebundle_model::chains::{ChainQuestion, Evidence, Fork, InputName};
+use rebundle_model::chains::{ChainQuestion, Evidence, Fork, InputName, Meeting};
 use rebundle_model::flow::{ColumnFlow, Flow};
 use rebundle_model::table::TableVersion;
 use rebundle_model::{BlockRange, BlockSet, BundleSet, TableId};
@@ -38,9 +39,11 @@ impl Check<'_> {
         let pins = reads.sources.iter().chain(whole).unique().filter(|_| !allow_other_chain);
         let sources: Vec<_> = pins.map(|it| self.source(*it)).try_collect()?;
         let mut all = Vec::new();
-        for pair @ [a, b] in sources.iter().array_combinations() {
+        // A union that was written to a table has kept its arms' forks.
+        let unions = sources.iter().filter(|it| it.inputs.len() > 1).map(|it| [it, it]);
+        for pair @ [a, b] in sources.iter().array_combinations().chain(unions) {
             let ids = pair.map(|it| it.table.id);
-            if apart.iter().flatten().any(|it| ids.iter().all(|id| it.contains(id))) {
+            if apart.iter().flatten().any(|&[a, b]| ids == [a, b] || ids == [b, a]) {
                 continue;
             }
             let is_whole = whole.iter().any(|it| ids.contains(&it.0));
@@ -50,6 +53,8 @@ impl Check<'_> {
             for pair in [[a, b], [b, a]] {
                 let id = pair[1].table.id;
                 let part = match upsert.filter(|it| it.0 == id).map(|it| it.1) {
+                    Some(_) if ids[0] == ids[1] => continue,
+                    None if ids[0] == ids[1] => Part::Source,
                     Some(Upsert::OfRows) => continue,
                     Some(Upsert::OfValues) => Part::Upserted,
                     None if target.is_some_and(|it| it.id == id) => Part::Target,
@@ -63,6 +68,20 @@ impl Check<'_> {
             all.extend(found);
         }
         Ok(all)
+    }
+
+    /// For a query, which has no bundles to skip.
+    pub fn refuse_forks_of(&mut self, Meeting { tables }: &Meeting) -> Result<()> {
+        let [a, b] = tables.map(|it| self.source((it.id, it.version)));
+        let (pair @ [a, b], all) = ([&a?, &b?], &every_bundle());
+        let mut found = self.all_forks(pair, all)?;
+        for pair in [[a, b], [b, a]] {
+            found.extend(self.unfollowed(pair, all, Part::Source)?);
+        }
+        // All rows from before a fork are on both of its sides.
+        let end = tables[0].end.min(tables[1].end);
+        let is_read = |it: &Fork| it.blocks.hull().is_some_and(|it| it.start < end);
+        found.into_iter().find(is_read).map_or(Ok(()), |it| Err(it.refusal_of_query()))
     }
 
     /// The reorgs that the `first` source's rows have followed, and the `second`'s have not.

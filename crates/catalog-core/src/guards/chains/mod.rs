@@ -38,7 +38,7 @@ use crate::lineage::making::makers;
 use crate::lineage::{self, coverage, provenance};
 use crate::state::keys;
 use crate::state::provenance::{Imports, Provenance};
-use crate::state::records::Table;
+use crate::state::records::{Table, TableKind};
 use crate::state::store::Typed;
 use crate::state::summaries::every_bundle;
 use crate::{Records, Result};
@@ -100,7 +100,7 @@ impl<'a> Check<'a> {
         whole.iter().try_for_each(|it| self.refuse_mixed_forks(*it))?;
         let mut clearance = Clearance::default();
         clearance.changes.is_allowed = *allow_other_chain;
-        if sources.len() + whole.len() < 2 && target.is_none() {
+        if sources.len() + whole.len() < 2 && target.is_none() && self.are_imports(question)? {
             return Ok(ChainCheck { clearance, ..ChainCheck::default() });
         }
         let sources: Vec<_> = sources.iter().map(|it| self.source(*it)).try_collect()?;
@@ -134,6 +134,12 @@ impl<'a> Check<'a> {
             }
         }
         Ok(ChainCheck { forks, clearance, may_join_forks })
+    }
+
+    fn are_imports(&self, question: &ChainQuestion) -> Result<bool> {
+        let read = question.reads.sources.iter().chain(&question.whole);
+        let tables = read.map(|it| coverage::retained(self.records, it.0, it.1));
+        tables.process_results(|mut all| all.all(|it| matches!(it.kind, TableKind::Imported(_))))
     }
 
     /// Those that are gaps to a union too.

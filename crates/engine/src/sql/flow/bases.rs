@@ -4,7 +4,6 @@
 use std::collections::BTreeSet;
 
 use datafusion::common::JoinType::*;
-use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::LogicalPlan;
 use itertools::Itertools;
 use rebundle_sql::any_node;
@@ -34,30 +33,17 @@ pub fn of(plan: &LogicalPlan) -> Arms {
 
 /// [`Flow::meetings`](rebundle_model::flow::Flow::meetings).
 pub fn meetings(plan: &LogicalPlan) -> Box<[(usize, usize)]> {
-    let mut all = BTreeSet::new();
+    let mut all = rebundle_sql::meetings(plan, |scan| SourceTable::of(scan).map(|it| it.index));
     let whole = WholeTable::all_in(plan).into_iter().map(|it| it.version.pin.name.to_string());
     let whole = whole.collect_vec();
     any_node(plan, |node| {
-        let _cannot_fail = node.apply_subqueries(|subquery| {
-            let [own, its] = [node, subquery].map(super::sources_of);
-            let pairs = own.iter().cartesian_product(&its).map(|(a, b)| (a.source, b.source));
-            all.extend(pairs.filter(|(a, b)| a != b).map(|(a, b)| (a.min(b), a.max(b))));
-            Ok(TreeNodeRecursion::Continue)
-        });
-        let inputs = node.inputs();
-        let sides = match (node, &inputs[..]) {
-            (LogicalPlan::Union(_), _) => return false,
-            (_, &[left, right]) => [left, right],
-            (LogicalPlan::Window(_) | LogicalPlan::Limit(_), &[input]) => [input; 2],
-            (LogicalPlan::Sort(it), &[input]) if it.fetch.is_some() => [input; 2],
-            // The side that reads it whole is no source, and may be joined to any.
-            (LogicalPlan::TableScan(it), _) if whole.contains(&it.table_name.to_string()) => {
-                [node, plan]
-            }
-            _ => return false,
-        };
-        let [left, right] = sides.map(|it| BTreeSet::from_iter(of(it).into_iter().flatten()));
-        all.extend(left.iter().cartesian_product(&right).map(|(a, b)| (*a.min(b), *a.max(b))));
+        // The side that reads it whole is no source, and may be joined to any.
+        if matches!(node, LogicalPlan::TableScan(it) if whole.contains(&it.table_name.to_string()))
+        {
+            let [own, any] =
+                [node, plan].map(|it| BTreeSet::from_iter(of(it).into_iter().flatten()));
+            all.extend(own.iter().cartesian_product(&any).map(|(a, b)| (*a.min(b), *a.max(b))));
+        }
         false
     });
     all.into_iter().collect()

@@ -26,8 +26,11 @@ fn a_union_keeps_the_last_blocks_of_the_arm_that_was_not_retracted() {
     make(&cluster, "below", "select * from t");
     let between = "select * from b union all select block_number, n from other";
     make(&cluster, "above", between);
-    let total = format!("select max(block_number) as block_number, n from ({between}) group by n");
-    make(&cluster, "total", &total);
+    let total =
+        |from: &str| format!("select max(block_number) as block_number, n from {from} group by n");
+    make(&cluster, "total", &[total("b"), total("other")].join(" union all "));
+    make(&cluster, "grouped", &total(&format!("({between})")));
+    let mut tables = vec!["t", "below", "above", "total", "updated", "grouped"];
     make(&cluster, "updated", between);
     cluster.write("update.sql", "select block_number, n + 0 as n from updated");
     let declare = "declare other --complete";
@@ -46,8 +49,13 @@ fn a_union_keeps_the_last_blocks_of_the_arm_that_was_not_retracted() {
         ("import logs none --from-block 2700", "0:2700"),
     ] {
         cluster.ok(command);
+        // Nothing says that the arms are of two chains, so a group might add up two forks.
+        if command.contains("fork") {
+            cluster.run(ALL).exits(1).says("1 blocked table").says("different forks");
+            cluster.ok(&format!("drop {}", tables.pop().unwrap()));
+        }
         cluster.ok(ALL);
-        for table in ["t", "below", "above", "total", "updated"] {
+        for table in &tables {
             has_both_arms(&cluster, table, covered);
         }
     }
