@@ -33,4 +33,24 @@ Of the 19 joins that a fix reached under lag in 0.7.0, 4 are proven, and of 9 fi
 command. Rolling windows, a bound by the lagging source's own `max`, and a join to latest rows under `--blocks :2k` now wait. Three known issues about refusals under lag
 are the rule now, and their tests went.
 
-Only counts are compared. A fix that adds a row to a block can hide one that leaves it in the same run.
+## Counts were a guess too
+
+At first workers compared only each block's count. A second reader tried to lose keys on the real programs, and found four ways. Each has a test at the end of `stages/lag.rs`.
+
+| How keys were lost | The rule now |
+|---|---|
+| A fix added a row to each block that another left | Rows are compared, as for rule 1 |
+| An edit made a table one of latest rows, while a source lagged already. It was "meant to choose other rows", or no import had changed | Any later blocks of an import that moves rows count, old or new. The search for a fix between went |
+| A fix between came with an append to another total's import, and so was not taken for a fix | The same |
+| In a union of chains, the longer chain's blocks passed for the table's end: the total's chain was unknown, or another arm had all of the lagging table's import | Each source says how far it reaches, and in a stored union each import does (`ends/reach.rs`) |
+
+Which columns make a row?
+
+| Compared | Why not, or why |
+|---|---|
+| Those that later blocks cannot change | A table of `max(block_number), max(serial)` has none, and neither has Python's. It would be counts again |
+| All | The last day's price changes at every refresh. Python that is given prices would never be refreshed while their import is ahead |
+| All, but only when something was fixed | The newest bundle's input changes at every refresh, and an edit of a table between leaves no trace in the imports' stamps |
+| **All but the fractions that later blocks may change** | No row is known by a price. The promises list that as an assumption, since no import declares a key |
+
+The price: under lag, a fix that only changes values of such a table needs `--allow-shrink` too, and a filter by a total waits if it also returns a count that has changed.

@@ -126,8 +126,8 @@ impl Suspects {
         sightings: &mut impl Iterator<Item = Sighting>,
     ) -> Verdict {
         match sightings.next() {
-            Some(Sighting::Compared(Difference::Found { fewer_rows, lost })) => {
-                comparison.reason(&fewer_rows, lost).map_or(Verdict::Sound, Verdict::Short)
+            Some(Sighting::Compared(Difference::Found { lost })) => {
+                comparison.reason(lost).map_or(Verdict::Sound, Verdict::Short)
             }
             Some(Sighting::Compared(Difference::Unreadable(key))) => {
                 if !self.has_missed(now, &key, Miss::Uncompared, MISSING_FOR) {

@@ -7,7 +7,7 @@ use itertools::chain;
 use rebundle_model::flow::proof::{Claim, Given, Proof, Stays};
 use rebundle_model::flow::{Drift, Flow};
 use rebundle_model::table::{NO_BLOCK_COLUMN, TablePin, TableVersion};
-use rebundle_model::{BundleSet, TableId};
+use rebundle_model::{BlockSet, BundleSet, TableId};
 
 use crate::lineage::{coverage, provenance};
 use crate::state::provenance::{Drifts, Provenance};
@@ -126,7 +126,11 @@ impl Input<'_> {
             let has =
                 coverage::at(records, &coverage::retained(records, id, version)?, version, &all)?;
             let end = has.blocks.hull().map_or(0, |it| it.end);
-            ends.extend(behind.kept.iter().map(|it| (it.0, end)));
+            // In a union of chains, the table ends with the longest.
+            ends.extend(behind.kept.iter().map(|(import, ..)| {
+                let read = BlockSet::from(&behind.kept.bundles_of(import));
+                (import, end.min(read.difference(&behind.unread.of([&import])).end()))
+            }));
         }
         Ok(ends)
     }

@@ -4,6 +4,7 @@
 //! holds for [each arm](unions) by itself. Submits and refresh plans ask here, so they agree.
 
 pub(crate) mod pruned;
+mod reach;
 mod spans;
 mod unions;
 pub(crate) mod unread;
@@ -13,6 +14,7 @@ use rebundle_model::ends::{Ends, EndsAnswer, EndsQuestion};
 use rebundle_model::table::TableVersion;
 use rebundle_model::{BlockRange, BlockSet, Coverage, TableId, TableName};
 
+pub(crate) use self::reach::Reach;
 pub(crate) use self::spans::Target;
 pub(crate) use self::unions::Union;
 use crate::lineage::arms::{self, Shortening};

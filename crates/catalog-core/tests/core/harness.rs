@@ -195,18 +195,9 @@ impl Harness {
             let blocks = |it: &DataFile| (it.blocks.start..).zip(self.counts[&it.key].unpack());
             RowCounts::of(side.files.iter().flat_map(blocks))
         });
-        let fewer_rows = new.fewer_than(&held);
-        let lost = sides.kept.as_ref().and_then(|_| {
-            let has_values =
-                sides.new.files.iter().all(|it| self.with_held_values.contains(&it.key));
-            let lost = if has_values {
-                fewer_rows.clone()
-            } else {
-                RowCounts::default().fewer_than(&held)
-            };
-            Some(lost.hull()?.start)
-        });
-        Difference::Found { fewer_rows, lost }
+        let has_values = sides.new.files.iter().all(|it| self.with_held_values.contains(&it.key));
+        let lost = if has_values { new } else { RowCounts::default() }.fewer_than(&held);
+        Difference::Found { lost: lost.difference(&sides.kept.except).hull().map(|it| it.start) }
     }
 
     fn finish_write(&mut self) -> Option<Event> {

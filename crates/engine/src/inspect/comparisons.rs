@@ -57,11 +57,7 @@ impl Comparer {
     async fn difference(&self, sides: &Sides) -> Result<Difference, Failure> {
         let held = self.count(&sides.held).await?;
         let fewer_rows = self.count(&sides.new).await?.fewer_than(&held);
-        let lost = match &sides.kept {
-            Some(kept) => self.lost(sides, kept, &fewer_rows).await?,
-            None => None,
-        };
-        Ok(Difference::Found { fewer_rows, lost })
+        Ok(Difference::Found { lost: self.lost(sides, &sides.kept, &fewer_rows).await? })
     }
 
     async fn count(&self, side: &Side) -> Result<RowCounts, Failure> {
@@ -80,7 +76,11 @@ impl Comparer {
         kept: &KeptRows,
         fewer_rows: &BlockSet,
     ) -> Result<Option<u64>, Failure> {
-        if let Some(blocks) = fewer_rows.hull() {
+        let sure = match sides.held.block_column {
+            Some(_) => fewer_rows.difference(&kept.except),
+            None => fewer_rows.clone(),
+        };
+        if let Some(blocks) = sure.hull() {
             return Ok(Some(blocks.start));
         }
         let wanted = lost_rows::bytes_wanted(sides, kept).min(self.memory.into());

@@ -13,6 +13,7 @@ use arrow::compute::cast;
 use arrow::datatypes::{DataType, Float64Type, SchemaRef, UInt64Type};
 use itertools::{Itertools, chain};
 use rebundle_columnar::scan_schema;
+use rebundle_model::BlockSet;
 use rebundle_model::diff::changes_of_sign;
 use rebundle_model::inspection::{KeptRows, Side, Sides};
 use rebundle_model::schema::{Column, ColumnType, Columns};
@@ -139,7 +140,7 @@ impl Search<'_> {
     }
 
     fn view(&self, is_float: impl Fn(&Column) -> bool) -> Result<View, Fault> {
-        let KeptRows { held, new } = self.kept;
+        let KeptRows { held, new, .. } = self.kept;
         let (floats, hashed): (Vec<_>, Vec<_>) = (0..new.len()).partition(|at| is_float(&new[*at]));
         // Whether a float is null is hashed too.
         let nulls = floats.iter().map(|at| Column::new(&new[*at].name, ColumnType::Boolean));
@@ -149,7 +150,7 @@ impl Search<'_> {
         Ok(View { hashed, floats, compared: Compared { hasher, schema, signs } })
     }
 
-    /// Shows `visit` the rows of a `side` in that `share`, until it names a block.
+    /// Shows `visit` those rows of a `side` that count, until it names a block.
     async fn each_row(
         &self,
         view: &View,
@@ -157,9 +158,10 @@ impl Search<'_> {
         share: Share,
         mut visit: impl FnMut(Row) -> ControlFlow<u64>,
     ) -> Result<Option<u64>, Fault> {
-        let (Side { files, block_column }, columns) = match side {
-            HELD => (&self.sides.held, &self.kept.held),
-            _ => (&self.sides.new, &self.kept.new),
+        let none = BlockSet::default();
+        let (Side { files, block_column }, columns, except) = match side {
+            HELD => (&self.sides.held, &self.kept.held, &self.kept.except),
+            _ => (&self.sides.new, &self.kept.new, &none),
         };
         let bucket = self.reader.stores.data_bucket();
         let files: Vec<SourceFile> = files.iter().map(|it| it.as_source(bucket)).collect();
@@ -184,7 +186,7 @@ impl Search<'_> {
             let mut own = Vec::new();
             for (at, (hash, block)) in zip(hashes, blocks.as_primitive::<UInt64Type>()).enumerate()
             {
-                if !share.has(hash) {
+                if block.is_some_and(|it| except.contains(it)) || !share.has(hash) {
                     continue;
                 }
                 let block = block.unwrap_or(0);

@@ -40,8 +40,7 @@ pub struct Sides {
     pub key: String,
     pub held: Side,
     pub new: Side,
-    /// Without it, the rows are only counted.
-    pub kept: Option<KeptRows>,
+    pub kept: KeptRows,
 }
 
 impl Sides {
@@ -74,12 +73,13 @@ pub struct KeptRows {
     pub held: Vec<Column>,
     /// The same, as the new files have them.
     pub new: Vec<Column>,
+    /// The held rows of these blocks may go.
+    pub except: BlockSet,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Difference {
     Found {
-        fewer_rows: BlockSet,
         /// The block of a row that had to be [kept](Sides::kept), and is not.
         lost: Option<u64>,
     },

@@ -45,25 +45,27 @@ impl Comparison {
         overhang: Option<Overhang>,
     ) -> Result<Option<Self>> {
         let is_same = held.digest().zip(new.digest()).is_some_and(|(a, b)| a.has_same_rows(b));
-        if is_same || held.files.is_empty() || keep.is_none() && overhang.is_none() {
+        let excused = overhang.as_ref().map(|it| it.excused.clone());
+        let except = keep.as_ref().map(|_| BlockSet::default()).or(excused);
+        let Some(except) = except.filter(|_| !is_same && !held.files.is_empty()) else {
             return Ok(None);
-        }
+        };
         let named = |all: &[Column], name: &str| all.iter().find(|it| it.name == name).cloned();
-        let (mut kept, mut dropped) = (None, None);
-        if keep.is_some() {
-            let mut pairs = Vec::new();
-            let maker = |it: &Content| load::run(records, &it.made_by().run);
-            let (then, now) = (maker(held)?, maker(new)?);
-            // No input shows in the time of a run.
-            let is_stamp = |name| then.stamps.contains(name) || now.stamps.contains(name);
-            for old in then.opened.columns.iter().filter(|it| !is_stamp(&it.name)).cloned() {
-                match named(new_columns, &old.name) {
-                    Some(new) => pairs.push((old, new)),
-                    None => dropped = dropped.or(Some(old.name)),
+        let maker = |it: &Content| load::run(records, &it.made_by().run);
+        let (then, now) = (maker(held)?, maker(new)?);
+        // No input shows in the time of a run.
+        let is_stamp = |name| then.stamps.contains(name) || now.stamps.contains(name);
+        let counts = |old| keep.is_some() || overhang.iter().any(|it| it.tells_rows_apart(old));
+        let (mut kept, mut dropped) =
+            (KeptRows { held: Vec::new(), new: Vec::new(), except }, None);
+        for old in then.opened.columns.iter().filter(|it| !is_stamp(&it.name) && counts(it)) {
+            match named(new_columns, &old.name) {
+                Some(new) => {
+                    kept.held.push(old.clone());
+                    kept.new.push(new);
                 }
+                None => dropped = dropped.or(Some(old.name.clone())),
             }
-            let (held, new) = pairs.into_iter().unzip();
-            kept = Some(KeptRows { held, new });
         }
         let side = |rows: &Content, columns, block_column| Side {
             files: rows.files.clone(),
@@ -74,15 +76,16 @@ impl Comparison {
         let keys = [&held, &new].map(|it| it.files.iter().map(|it| &it.key).collect_vec());
         let key = format!("{:x}", xxh3_128(format!("{keys:?}{kept:?}").as_bytes()));
         let sides = Sides { key, held, new, kept }.into();
-        let (target, why) = (target.name.clone(), keep.map(Box::new));
-        Ok(Some(Self { target, sides, why, dropped, overhang: overhang.map(Box::new) }))
+        let target = target.name.clone();
+        let (why, overhang) = (keep.map(Box::new), overhang.map(Box::new));
+        Ok(Some(Self { target, sides, why, dropped, overhang }))
     }
 
     /// Why the table `new` may not be published over these rows, if that is so by what was `found`.
     pub fn publish_refusal(&self, new: &TableName, found: &Difference) -> Option<Problem> {
         let (Unproven { cause, way_on }, old) = (self.why.as_deref()?, &self.target);
         let message = match found {
-            Difference::Found { lost, .. } => {
+            Difference::Found { lost } => {
                 format!("`{new}` lacks {} that `{old}` has, and {cause}", self.loss(*lost)?)
             }
             Difference::Unreadable(key) if self.sides.held.has(key) => {
@@ -131,13 +134,13 @@ impl Comparison {
     }
 
     /// Why the bundle stays as it is, if it does.
-    pub(crate) fn reason(&self, fewer_rows: &BlockSet, lost: Option<u64>) -> Option<String> {
-        if let Some((Unproven { cause, way_on }, loss)) = self.why.as_deref().zip(self.loss(lost)) {
+    pub(crate) fn reason(&self, lost: Option<u64>) -> Option<String> {
+        let (target, loss) = (&self.target, self.loss(lost)?);
+        if let Some(Unproven { cause, way_on }) = self.why.as_deref() {
             return Some(format!(
-                "`{}` would lose {loss}, and {cause}; {way_on}, and repeat this run",
-                self.target
+                "`{target}` would lose {loss}, and {cause}; {way_on}, and repeat this run"
             ));
         }
-        self.overhang.as_ref().and_then(|it| it.reason(&self.target, fewer_rows))
+        self.overhang.as_ref().map(|it| it.reason(target, &loss))
     }
 }

@@ -1,30 +1,33 @@
 //! A table that is read whole is never cut, but a run writes only its target's blocks. Where an import
 //! behind such a table has changed outside those, a row that leaves a block may have nowhere to go.
 //!
-//! So no block may then lose rows, unless the [plans prove](crate::lineage::drift) that none has left for that reason.
+//! So every row must then stay, unless the [plans prove](crate::lineage::drift) that none has left for that reason.
+//! Counts would not show it, since the same run may add others.
 
 use std::collections::BTreeSet;
 
-use itertools::{Itertools, chain, iproduct};
+use itertools::chain;
 use rebundle_model::census::ForecastQuestion;
 use rebundle_model::flow::Drift;
+use rebundle_model::schema::{Column, ColumnType};
 use rebundle_model::table::{TablePin, TableVersion};
 use rebundle_model::{
     BlockRange, BlockSet, BundleSet, RunId, RunSeq, TableId, TableName, list_ranges,
 };
 
+use crate::lineage::ends::Reach;
 use crate::lineage::half_rewritten::moved::can_move_rows;
 use crate::lineage::history::History;
 use crate::lineage::recipes::{self, onwards};
 use crate::lineage::whole::add_spanned;
-use crate::lineage::{applied, chains, coverage, drift, provenance, retracted};
+use crate::lineage::{applied, coverage, drift, provenance, retracted};
 use crate::state::censuses::Stamps;
-use crate::state::provenance::{Drifts, Holes, Imports, Provenance};
+use crate::state::keys;
+use crate::state::provenance::{Drifts, Holes, Provenance};
 use crate::state::records::{Run, Table};
 use crate::state::store::Typed;
 use crate::state::summaries::{self, every_bundle};
 use crate::state::writers::Recipe;
-use crate::state::{keys, load};
 use crate::{Records, Result};
 
 /// The `blocks` of an `import` that rows may have moved to, and that the table will not have.
@@ -33,7 +36,9 @@ pub struct Overhang {
     import: TableName,
     blocks: BlockSet,
     /// The table may lose its rows of these all the same.
-    excused: BlockSet,
+    pub excused: BlockSet,
+    /// The columns that later blocks cannot change.
+    settled: BTreeSet<String>,
     /// It does the same work, and may lose rows.
     pub command: String,
 }
@@ -42,8 +47,10 @@ pub struct Overhang {
 struct NewRows<'a> {
     provenance: &'a Provenance,
     drifts: &'a Drifts,
-    /// All that it reads, but for its target.
-    tables: Vec<(TableId, TableVersion)>,
+    /// What it reads by the bundle.
+    sources: Vec<(TableId, TableVersion)>,
+    /// Whether it reads any table but its target.
+    reads_others: bool,
     /// The blocks that it writes.
     written: BlockSet,
     /// The target's others, and those that it was never meant to have.
@@ -67,7 +74,8 @@ impl Overhang {
             return Ok(None);
         };
         let recipes = recipes_of(records, run)?;
-        let tables = recipes.iter().flat_map(Recipe::tables).map(|it| (it.id, it.version));
+        // A later step's own table is the output of the one before.
+        let later = recipes[1..].iter().flat_map(|it| &it.inputs).filter(|it| it.id != target.id);
         let asked = recipes[0].asked.as_ref().and_then(|it| it.blocks.ranges().first());
         let mut elsewhere = other_blocks(records, target, &run.bundles)?
             .union(&BlockRange { start: 0, end: asked.map_or(0, |it| it.start) }.into());
@@ -78,7 +86,8 @@ impl Overhang {
         let new = NewRows {
             provenance: &provenance,
             drifts: &drifts,
-            tables: tables.filter(|it| it.0 != target.id).collect(),
+            sources: chain(&recipes[0].inputs, later).map(|it| (it.id, it.version)).collect(),
+            reads_others: recipes.iter().flat_map(Recipe::tables).any(|it| it.id != target.id),
             written: BlockSet::from(&run.bundles).difference(&Holes::of_run(records, &id)?.missing),
             elsewhere,
         };
@@ -94,61 +103,65 @@ impl Overhang {
             Some(_) => format!("rebundle refresh {} --allow-shrink", target.name),
             None => format!("rebundle redo {id} --allow-shrink"),
         };
-        Ok(Some(Self { import, blocks, excused, command }))
+        let settled = drifts.columns.into_keys().collect();
+        Ok(Some(Self { import, blocks, excused, settled, command }))
     }
 
-    /// Why the `target` may not have `fewer_rows` of those blocks.
-    pub fn reason(&self, target: &TableName, fewer_rows: &BlockSet) -> Option<String> {
-        let blocks = fewer_rows.difference(&self.excused).hull()?;
+    /// Whether a row with another value there is another row. Later blocks may change a price or an average
+    /// at every refresh, and no row is known by one.
+    pub fn tells_rows_apart(&self, column: &Column) -> bool {
+        use ColumnType::{Decimal, Double, Float};
+        let is_fraction = matches!(column.ty, Float | Double | Decimal { scale: 1.., .. });
+        !is_fraction || self.settled.contains(&column.name)
+    }
+
+    /// Why the `target` may not have that `loss`.
+    pub fn reason(&self, target: &TableName, loss: &str) -> String {
         let Self { import, command, .. } = self;
         let beyond = list_ranges(self.blocks.ranges());
-        Some(format!(
-            "`{target}` would lose rows of blocks {blocks}, which may have moved to blocks {beyond}: \
+        format!(
+            "`{target}` would lose {loss}, and rows may have moved to blocks {beyond}: \
              `{import}` has those, but another source or the table's `--blocks` leaves them out; import \
              them for every source and refresh, or total a table that ends where `{target}` does, or run \
              the function without `--blocks`, or with a `WHERE` that leaves them out. A fix that is meant \
-             to drop rows needs `--allow-shrink`: `{command}`"
-        ))
+             to drop or change rows needs `--allow-shrink`: `{command}`"
+        )
     }
 }
 
 impl NewRows<'_> {
-    /// The first import that has changed since that `maker` read it, in blocks that the target will not have.
+    /// The first import with blocks that the target will not have, and that the rows of that `maker` may move to.
     fn overhang(
         &self,
         records: &dyn Records,
         maker: &RunId,
     ) -> Result<Option<(TableName, BlockSet)>> {
-        let (old, new) = (Provenance::of_run(records, maker)?.spanned, &self.provenance.spanned);
-        // An edit that brings in such a table is meant to choose other rows. An update of only its own
-        // table reads nothing that has changed.
-        if old.is_empty() || self.tables.is_empty() {
+        // An update of only its own table reads nothing that has changed.
+        if !self.reads_others {
             return Ok(None);
         }
-        let changed = |id, stamps: &Stamps| {
-            let then = old.iter().filter(|it| it.0 == id);
-            then.fold(stamps.bundles(), |all, it| all.difference(&stamps.shared_with(it.3)))
-        };
-        // Nothing says in which blocks a fix of a table between has changed it.
-        let is_fix = new.iter().all(|it| changed(it.0, it.3).is_empty())
-            && self.has_changed_between(records, maker)?;
-        for (id, name, _, stamps) in new.iter() {
-            let changed = if is_fix { stamps.bundles() } else { changed(id, stamps) };
-            if changed.is_empty() {
+        let (old, reach) =
+            (Provenance::of_run(records, maker)?.spanned, Reach::of(records, &self.sources)?);
+        let has = self.written.union(&self.elsewhere);
+        for (id, name, _, stamps) in self.provenance.spanned.iter() {
+            let then = || old.iter().filter(|it| it.0 == id);
+            let shared = |all: BundleSet, its: &Stamps| all.difference(&stamps.shared_with(its));
+            let changed =
+                then().next().map(|_| then().map(|it| it.3).fold(stamps.bundles(), shared));
+            let changed = BlockSet::from(&changed.unwrap_or_default());
+            if changed.is_empty() && !self.drifts.is_moved_by(id) {
                 continue;
             }
-            let Some(written) = self.written_in_chain_of(records, id, stamps)? else { continue };
-            let has = written.union(&self.elsewhere);
+            let Some(has) = reach.in_chain_of(id, stamps, &has)? else { continue };
             let read = BlockRange { start: 0, end: self.drifts.end_of(id) };
-            let outside = BlockSet::from(&changed).intersection(&read.into()).difference(&has);
+            let outside =
+                BlockSet::from(&stamps.bundles()).intersection(&read.into()).difference(&has);
             let later = BlockSet::from(&onwards(0)).difference(&up_to_the_end(&has));
-            let mut blocks = BlockSet::default();
-            if self.drifts.is_moved_by(id) {
-                blocks = outside.intersection(&later);
-            }
             // Sources often begin at different blocks, so only new files count before the end.
-            if !is_fix && old.iter().any(|it| it.0 == id) {
-                blocks = blocks.union(&outside.difference(&later));
+            let mut blocks = outside.intersection(&changed).difference(&later);
+            // Even old blocks may draw rows, after an edit or a fix of any table between.
+            if self.drifts.is_moved_by(id) {
+                blocks = blocks.union(&outside.intersection(&later));
             }
             if !blocks.is_empty() {
                 let lacking = blocks.bundles().difference(&has.bundles());
@@ -156,56 +169,6 @@ impl NewRows<'_> {
             }
         }
         Ok(None)
-    }
-
-    /// Whether it reads another version than that `maker` of a target that may move its rows.
-    fn has_changed_between(&self, records: &dyn Records, maker: &RunId) -> Result<bool> {
-        let old = recipes_of(records, &load::run(records, maker)?)?;
-        let is_import = |id| self.provenance.spanned.iter().any(|it| it.0 == id);
-        Ok(iproduct!(old.iter().flat_map(Recipe::tables), &self.tables).any(|(then, now)| {
-            then.id == now.0
-                && then.version != now.1
-                && self.drifts.is_moved_by(then.id)
-                && !is_import(then.id)
-        }))
-    }
-
-    /// The blocks that it writes of an `import`'s chain. None if all its rows are of other chains, whose
-    /// heights say nothing of that one's.
-    fn written_in_chain_of(
-        &self,
-        records: &dyn Records,
-        import: TableId,
-        stamps: &Stamps,
-    ) -> Result<Option<BlockSet>> {
-        let its = chains::of(records, import, stamps)?;
-        let mut own = Imports::default();
-        for (id, name, dataset, stamps) in self.provenance.imports() {
-            own.add(id, name, dataset, stamps.clone());
-        }
-        let all = BTreeSet::from_iter(own.iter().map(|it| it.0));
-        let mut same = all.clone();
-        let known = chains::behind(records, &own)?.into_iter().filter(|_| !its.is_empty());
-        for (id, chains) in known.into_group_map_by(|it| it.import) {
-            let differ = iproduct!(&chains, &its).map(|(a, b)| chains::differ(records, a, b));
-            if differ.process_results(|mut it| it.all(|it| it))? {
-                same.remove(&id);
-            }
-        }
-        if same == all {
-            return Ok(Some(self.written.clone()));
-        }
-        // An arm of a union ends with its own sources.
-        let mut written = (!same.is_empty()).then(|| self.written.clone());
-        for id in same {
-            let mut has = BlockSet::from(&own.bundles_of(id));
-            if let Some(table) = load::table_with_id(records, id)?.filter(|it| it.retired.is_none())
-            {
-                has = has.intersection(&coverage::of(records, &table)?.blocks);
-            }
-            written = written.map(|it| it.intersection(&has));
-        }
-        Ok(written)
     }
 }
 
@@ -227,11 +190,11 @@ pub(super) fn watched(
     let mut provenance = provenance::of_run(records, &reads.sources, target.id, &reads.bundles)?;
     add_spanned(records, whole.iter().map(|it| (it.id, it.version)), &mut provenance)?;
     let missing = coverage::of_run(records, &reads.sources, &reads.bundles, ends)?.missing;
-    let tables = chain(&sources, whole).map(|it| (it.id, it.version));
     let new = NewRows {
         provenance: &provenance,
         drifts: &drifts,
-        tables: tables.filter(|it| it.0 != target.id).collect(),
+        sources: reads.sources.clone(),
+        reads_others: chain(&sources, whole).any(|it| it.id != target.id),
         written: BlockSet::from(&reads.bundles).difference(&missing),
         elsewhere: other_blocks(records, target, &reads.bundles)?,
     };

@@ -68,7 +68,10 @@ impl<'a> Union<'a> {
 
 /// Numbers the chains that are known to differ, and gives those that each source may have. One has none
 /// if it may have any.
-fn known_chains(records: &dyn Records, sources: &[Vec<Chain>]) -> Result<Vec<BTreeSet<usize>>> {
+pub(super) fn known_chains(
+    records: &dyn Records,
+    sources: &[Vec<Chain>],
+) -> Result<Vec<BTreeSet<usize>>> {
     let key = |it: &Chain| (it.import, it.label.0.clone());
     let all = sources.iter().flatten().unique_by(|it| key(it));
     // Most can be told from those that show most.

@@ -538,3 +538,147 @@ fn a_rolling_window_waits_for_a_lagging_source_only_if_it_would_lose_rows() {
     cluster.ok("refresh t1");
     assert_eq!(cluster.numbers("t1"), numbers(0..3, |n| n));
 }
+
+/// Each of these `tables` refuses a refresh, and stays as it is.
+fn keep_their_rows(cluster: &Cluster, tables: &[impl AsRef<str>], beyond: &str) {
+    for table in tables.iter().map(AsRef::as_ref) {
+        let before = cluster.numbers(table);
+        cluster.run(&format!("refresh {table}")).exits(1).says(&format!("to blocks {beyond}"));
+        assert_eq!(cluster.numbers(table), before, "{table}");
+    }
+}
+
+#[test]
+fn rows_that_a_fix_adds_hide_none_that_move_out_of_their_block() {
+    let cluster = with_python_of("late x join m on x.n = serial or x.n < 0 and x.k = m.k");
+    let join = "late x join m on x.n = serial or x.n < 0 and x.k = m.k";
+    let mut tables = join_each(&cluster, &[join]);
+    // Only a total tells its rows apart.
+    let totals = format!("select block_number, serial as n from {join}");
+    run(&cluster, &totals, "--into totals").exits(0);
+    tables.extend(["t", "totals"].map(String::from));
+    cluster.import_numbers("numbers", 0..4);
+    let more = "select block_number, unnest([n, -1 - n]) as n, n % 25 as k, '' as hash from slow";
+    run(&cluster, more, "--into late").exits(0);
+    keep_their_rows(&cluster, &tables, "3000:4000");
+    cluster.ok("refresh totals --allow-shrink");
+    cluster.import_numbers("slow", 0..4);
+    cluster.ok("refresh t t0");
+    for table in ["t", "t0"] {
+        let latest = cluster.numbers(table).into_iter().filter(|it| it.1 >= 0).collect_vec();
+        assert_eq!(latest, numbers(0..4, |n| n)[15..]);
+    }
+}
+
+#[test]
+fn a_price_that_later_blocks_change_holds_up_no_function() {
+    let prices = "select block_number / 9000 as day, avg(n) as price from a group by 1";
+    let python = format!("--python {}", rebundle_testkit::python());
+    let cluster = with_totals(&python, &[("prices", prices)]);
+    let priced = "select block_number, n, price from late join prices on block_number / 9000 = day";
+    cluster.write("f.py", format!("SOURCE = '{priced}'\ndef transform(batch):\n    return batch"));
+    cluster.ok("run f.py --into python");
+    run(&cluster, &format!("{priced} where price > 1"), "--into filtered").exits(0);
+    cluster.import_numbers("numbers", 0..4);
+    cluster.ok("refresh python filtered");
+    for table in ["python", "filtered"] {
+        let sql = format!("select count(*), min(price) from {table}");
+        assert_eq!(sorted(&cluster, &sql), ["30,19.5"]);
+    }
+}
+
+#[test]
+fn an_edit_to_latest_rows_waits_for_a_source_that_lags_already() {
+    let cluster = with_totals("", &[]);
+    cluster.import_numbers("numbers", 0..4);
+    cluster.ok("refresh m");
+    // It reads no table whole so far, or the same version of that one.
+    let tables = join_each(&cluster, &["late x", "late x join m on x.k = m.k"]);
+    let latest = "select block_number, n from late join m on n = serial";
+    for table in &tables {
+        run(&cluster, latest, &format!("--into {table}")).exits(1).says("to blocks 3000:4000");
+        assert_eq!(cluster.numbers(table), numbers(0..3, |n| n));
+    }
+    let firsts = "select block_number, n from late join m on block_number = first";
+    run(&cluster, firsts, "--into t0").exits(0);
+    run(&cluster, latest, "--into t1 --allow-shrink").exits(0);
+    assert_eq!(cluster.numbers("t1"), numbers(0..3, |n| n)[15..]);
+}
+
+#[test]
+fn a_fix_between_is_seen_beside_an_append_to_another_total() {
+    let cluster = with_totals("", &[]);
+    cluster.import_numbers("numbers", 0..4);
+    cluster.import_numbers("quotes", 0..4);
+    decode(&cluster, "numbers where n < 30", "a");
+    cluster.ok("refresh m");
+    run(&cluster, "select distinct n % 25 as k from quotes", "--into pools").exits(0);
+    let tables = join_each(&cluster, &["late x join m on n = serial join pools on x.k = pools.k"]);
+    decode(&cluster, "numbers", "a");
+    cluster.import_numbers("quotes", 0..5);
+    keep_their_rows(&cluster, &tables, "3000:4000");
+}
+
+/// Beside `late` of chain 1, `far` has six bundles of another chain.
+fn with_another_chain(known: &[&str]) -> Cluster {
+    let cluster = with_totals("", &[]);
+    cluster.import_numbers("other", 0..6);
+    cluster.ok("declare other --chain 8453");
+    known.iter().for_each(|it| _ = cluster.ok(&format!("declare {it} --chain 1")));
+    let far = "select block_number, -1 - n as n, -1 as k, '' as hash from other";
+    run(&cluster, far, "--into far").exits(0);
+    cluster
+}
+
+fn lag_in_an_arm(cluster: &Cluster, unions: &[&str]) {
+    let tables = (0..unions.len()).map(|at| format!("t{at}")).collect_vec();
+    for (table, union) in tables.iter().zip(unions) {
+        let sql =
+            union.replace("LATEST", "select x.block_number, x.n from late x join m on n = serial");
+        let sql = sql.replace("FAR", "select block_number, n from far");
+        run(cluster, &sql, &format!("--into {table}")).exits(0);
+    }
+    cluster.import_numbers("numbers", 0..4);
+    keep_their_rows(cluster, &tables, "3000:4000");
+    cluster.import_numbers("slow", 0..4);
+    for table in &tables {
+        cluster.ok(&format!("refresh {table}"));
+        let latest = cluster.numbers(table).into_iter().filter(|it| it.1 >= 0).collect_vec();
+        assert_eq!(latest, numbers(0..4, |n| n)[15..], "{table}");
+    }
+}
+
+#[test]
+fn a_longer_chain_hides_no_lag_inside_another_arm() {
+    let cluster = with_another_chain(&["numbers", "slow"]);
+    run(&cluster, "select * from late union all select * from far", "--into stored").exits(0);
+    let unions = [
+        "LATEST union all FAR",
+        "select x.block_number, x.n from a x join late using (block_number) join m on x.n = serial union all FAR",
+        "LATEST union all FAR union all select block_number, -1 from a",
+        "LATEST union all FAR union all select block_number, -1 from late",
+        "LATEST union all FAR where n not in (select serial from m)",
+        "select block_number, n from stored left join m on n = serial where n < 0 or serial = n",
+        "select block_number, n from stored join m on n = serial union all select block_number, -1 from stored",
+    ];
+    lag_in_an_arm(&cluster, &unions);
+}
+
+#[test]
+fn a_total_of_an_unknown_chain_may_be_of_the_arm_that_lags() {
+    lag_in_an_arm(&with_another_chain(&["slow"]), &["LATEST union all FAR"]);
+}
+
+#[test]
+fn a_table_lags_in_its_arm_though_another_arm_has_all_of_its_import() {
+    let cluster = with_another_chain(&["numbers"]);
+    decode(&cluster, "numbers", "behind");
+    cluster.import_numbers("numbers", 0..4);
+    cluster.ok("refresh m");
+    let arms = "union all select block_number, -1 from a union all select block_number, n from far";
+    let sql = |join| format!("select block_number, n from behind x join m on {join} {arms}");
+    run(&cluster, &sql("x.k = m.k"), "--into t").exits(0);
+    run(&cluster, &sql("n = serial"), "--into t").exits(1).says("to blocks 3000:4000");
+    cluster.ok("refresh behind");
+    run(&cluster, &sql("n = serial"), "--into t").exits(0);
+}

@@ -261,9 +261,12 @@ fn an_edited_total_moves_no_rows_beyond_its_end() {
         .says("`rebundle redo fix --allow-shrink`");
     cluster.ok("redo fix --allow-shrink");
     assert_eq!(cluster.numbers("t"), numbers(0..3, |n| n)[..20]);
-    run(&cluster, &edited("n < 15"), "--into t --blocks :3k").exits(0);
+    // Those blocks are no longer new, but no less able to draw rows.
+    run(&cluster, &edited("n < 15"), "--into t --blocks :3k").exits(1).says("`--allow-shrink`");
+    run(&cluster, &edited("n < 15"), "--into t --blocks :3k --allow-shrink").exits(0);
     assert_eq!(cluster.numbers("t"), numbers(0..3, |n| n)[..15]);
-    run(&cluster, LATEST, "--into copy --blocks :3k").exits(0);
+    run(&cluster, LATEST, "--into copy --blocks :3k").exits(1).says("`--allow-shrink`");
+    run(&cluster, LATEST, "--into copy --blocks :3k --allow-shrink").exits(0);
 }
 
 #[test]

@@ -9,7 +9,6 @@ use itertools::Itertools;
 use object_store::memory::InMemory;
 use object_store::{ObjectStore, ObjectStoreExt};
 use rebundle_catalog_core::{Lookup, Sighting};
-use rebundle_model::census::RowCounts;
 use rebundle_model::inspection::{Difference, Side, Sides};
 use rebundle_model::job::DataFile;
 use rebundle_model::table::SourceFile;
@@ -90,17 +89,13 @@ impl Bucket {
         let rows =
             |side: &Side| side.files.iter().flat_map(|it| &*self.rows[&it.key]).collect_vec();
         let both = [&sides.held, &sides.new].map(rows);
-        let [held, new] =
-            both.each_ref().map(|it| RowCounts::of(it.iter().map(|it| (it.block.into(), 1))));
-        let lost = sides.kept.as_ref().and_then(|kept| {
-            let has = |name| kept.held.iter().any(|it| it.name == name);
-            let value =
-                |it: &&Row| (it.block, has("k").then_some(it.index), has("v").then_some(it.value));
-            let [held, new] = both.each_ref().map(|it| it.iter().map(value).counts());
-            let lost = held.iter().filter(|(it, times)| new.get(*it) < Some(*times));
-            lost.map(|(it, _)| u64::from(it.0)).min()
-        });
-        Difference::Found { fewer_rows: new.fewer_than(&held), lost }
+        let has = |name| sides.kept.held.iter().any(|it| it.name == name);
+        let value =
+            |it: &&Row| (it.block, has("k").then_some(it.index), has("v").then_some(it.value));
+        let [held, new] = both.each_ref().map(|it| it.iter().map(value).counts());
+        let lost = held.iter().filter(|(it, times)| new.get(*it) < Some(*times));
+        let lost = lost.map(|(it, _)| u64::from(it.0));
+        Difference::Found { lost: lost.filter(|it| !sides.kept.except.contains(*it)).min() }
     }
 
     pub fn sight(&self, Lookup { file, sides, .. }: Lookup) -> Sighting {
