@@ -35,6 +35,27 @@ submit for a piece of what is known to be hex.
 | Refuse the cast of any piece of text | It refuses `CAST(substr(day, 1, 4) AS INT)` |
 | Mark old imports in the background | That is the pass which had to go. They get their mark with their next files |
 
+## Pieces of text that nothing marked
+
+The first rule let `CAST(right(data, 2) AS BIGINT)` give twelve wherever `data` had no mark: in Python's output, in old imports, and in hex
+without `0x`. It permitted on the absence of a mark. Now a piece is cast only once its digits are shown not to come out of hex.
+
+Typing remembers each cut, through columns, groups and subqueries. A cut whose digits reach a cast is made twice as the function runs: in the
+text, and in a twin whose hex has other digits. If a number differs between the two, it came out of hex, and the bundle fails with the hints of
+`to_uint256`. A mark now only moves that refusal to the submit. Pieces of declared columns, of numbers and of times need no check, nor does a
+split at punctuation. A piece that a table stores cannot be checked later, so it is marked `cut_text`, and a cast reads it as `to_uint256` does.
+
+| Option | Why not |
+|---|---|
+| Fail if the whole text looks like hex | It misses `tx 0x0012`. Failing on any hex inside it stops the log index of `0xab12cd-12` |
+| Look for the piece's digits inside the hex | A hash holds any given two digits about one time in five |
+| Know where each function cuts | A rule for each of twenty functions, and none for regular expressions |
+| Check each call of `replace(replace(...))` alone | Every check triples its operand. So calls in a row count as one cut |
+
+**What no program can tell.** A whole `12` is decimal because the user cast it: it may be a byte that Python, an extractor or an earlier release
+cut and stored. Under eight digits between separators are taken alike, since `10:12` is a time and also two bytes. The price on the other side
+is that `left('20241001', 4)` needs `'+' ||` or a declaration, because `right('00000012', 2)` is the same shape.
+
 ## Tests
 
 `imports::digits` types the hinted command, and `spellings` has the tables of pieces and forms. Gone are the tests of the inference: six in

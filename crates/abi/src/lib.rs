@@ -23,6 +23,7 @@ mod mixed;
 mod near_ties;
 mod numbers;
 mod planner;
+mod provenance;
 mod ratio;
 mod reading;
 mod rewrite;

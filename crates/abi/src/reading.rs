@@ -193,7 +193,7 @@ impl Form {
         exec_err!("the text '{text:.100}' is not a number\nhint: write `'0x' || x` for hex")
     }
 
-    fn two_bases<T>(&self, text: &str) -> Result<T> {
+    pub fn two_bases<T>(&self, text: &str) -> Result<T> {
         let declaration = match self {
             Self::Undeclared(commands) => {
                 format!("; for a column of only such numbers, `{commands}`")

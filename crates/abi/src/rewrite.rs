@@ -20,6 +20,7 @@ use crate::arithmetic::Arithmetic;
 use crate::decode::{Bound, Decode, Output, holder};
 use crate::near_ties::UnlessClose;
 use crate::numbers::Convert;
+use crate::provenance::UnlessHex;
 use crate::types::Type;
 
 #[derive(Debug)]
@@ -182,6 +183,7 @@ pub fn can_overflow(expr: &Expr) -> bool {
     let calculates = |expr: &Expr| {
         Ok(call_of::<Arithmetic>(expr).is_some_and(|it| it.0.may_fail())
             || call_of::<UnlessClose>(expr).is_some()
+            || call_of::<UnlessHex>(expr).is_some()
             || call_of::<Convert>(expr).is_some_and(|it| it.0.may_fail()))
     };
     expr.exists(calculates).expect("the search cannot fail")

@@ -28,7 +28,7 @@ use crate::types::{ADDRESS, WORD};
 pub const CANONICAL_HEX: &str = "canonical_hex";
 
 /// Fewer digits without `0x` are more likely a word than a selector or part of an address.
-const MIN_BARE_DIGITS: usize = 8;
+pub const MIN_BARE_DIGITS: usize = 8;
 /// Before an address in a word.
 const PADDING: &str = "000000000000000000000000";
 

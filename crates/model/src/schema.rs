@@ -86,6 +86,8 @@ pub enum ColumnKind {
     HexText,
     /// Text among which are hex digits without `0x`, such as the pieces of hex text.
     BareHex,
+    /// Pieces of text that may have been hex.
+    CutText,
 }
 
 impl ColumnKind {

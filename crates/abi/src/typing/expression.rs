@@ -244,14 +244,9 @@ fn cast(value: &mut Expr, to: &DataType, scope: &Scope) -> Result<()> {
         let hint = format!("{HEX_HINT}; `unhex(encode(x, 'hex'))` gives the bytes of UTF-8");
         return if is_plain_text { Ok(()) } else { refusal(cause, hint) };
     }
-    if has_leaf(&from, is_text) && has_leaf(to, DataType::is_numeric) {
-        text::check_cast(value, &scope.kind(value))?;
-    }
+    let reads_digits = has_leaf(&from, is_text) && has_leaf(to, DataType::is_numeric);
+    let form = if reads_digits { text::before_cast(value, scope)? } else { Form::Cast };
     if is_text(&from) && to.is_numeric() {
-        let form = match scope.kind(value).form() {
-            Form::Unknown | Form::Undeclared(_) => Form::Cast,
-            known => known,
-        };
         as_digits(value, form);
         return Ok(());
     }
@@ -270,9 +265,11 @@ fn cast(value: &mut Expr, to: &DataType, scope: &Scope) -> Result<()> {
         }
     }
     let applies = |from: &DataType, to: &DataType| is_text(from) && to.is_numeric();
-    let convert: fn(&_) -> _ = match from.is_nested() && scope.kind(value) == Kind::DecimalText {
-        true => |it| Form::Decimal.decimal_digits(it),
-        false => |it| Form::Cast.decimal_digits(it),
+    let convert: fn(&_) -> _ = match form {
+        Form::Decimal => |it| Form::Decimal.decimal_digits(it),
+        Form::Cast => |it| Form::Cast.decimal_digits(it),
+        Form::Width(_) => |it| Form::Width(WORD).decimal_digits(it),
+        Form::Unknown | Form::Undeclared(_) => |it| Form::Unknown.decimal_digits(it),
     };
     let digits = Leaves { name: "digits", applies, convert };
     digits.before_cast(value, &from, to).map(drop)

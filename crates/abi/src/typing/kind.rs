@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use super::cuts::Cuts;
 use crate::bytes::is_bytes;
 use crate::reading::Form;
 use crate::types::{ADDRESS, Scalar, Type, WORD};
@@ -51,6 +52,10 @@ pub enum Kind {
     Prefixed,
     /// Text among which is hex without `0x`.
     BareHex,
+    /// Text with digits that were cut out of other text, which may have been hex.
+    Piece(Cuts),
+    /// Text that need not be a number, but has no hex: a printed time, or a piece of a number.
+    NoHex,
     /// Text of imports, which these commands would make decimal text.
     Undeclared(BTreeSet<String>),
     /// A double that the query has computed, which may lack digits of the number that was meant.
@@ -153,6 +158,17 @@ impl Kind {
         )
     }
 
+    /// Those of its text, at any depth.
+    pub fn cuts(&self) -> Cuts {
+        match self {
+            Self::Piece(cuts) => cuts.clone(),
+            Self::Struct(fields) => {
+                fields.iter().map(|it| it.1.cuts()).fold(Cuts::default(), Cuts::and)
+            }
+            _ => Cuts::default(),
+        }
+    }
+
     /// How it is read as a number.
     pub fn form(&self) -> Form {
         match self {
@@ -192,6 +208,13 @@ impl Kind {
             (Rounded, _) | (_, Rounded) => Rounded,
             (BareHex, _) | (_, BareHex) => BareHex,
             (CutText { .. }, CutText { .. }) => CutText { of_hex: true },
+            (Piece(a), Piece(b)) => Piece(a.and(b)),
+            (Piece(cuts), CutText { .. }) | (CutText { .. }, Piece(cuts)) => {
+                Piece(cuts.and(Cuts::lost()))
+            }
+            (kind @ Piece(_), _) | (_, kind @ Piece(_)) => kind,
+            (CutText { of_hex: false }, _) | (_, CutText { of_hex: false }) => Piece(Cuts::lost()),
+            (NoHex, DecimalText) | (DecimalText, NoHex) => NoHex,
             (a, b) if a.is_hex() || b.is_hex() => Prefixed,
             (Undeclared(a), Undeclared(b)) => Undeclared(&a | &b),
             (kind @ Undeclared(_), DecimalText) | (DecimalText, kind @ Undeclared(_)) => kind,

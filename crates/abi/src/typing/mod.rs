@@ -4,6 +4,7 @@
 //! Where a type cannot be told, such an expression is refused. No node's names or types change.
 
 mod comparison;
+mod cuts;
 mod doubles;
 mod expression;
 mod hex_text;
@@ -16,6 +17,7 @@ mod text;
 mod ties;
 
 use std::collections::HashMap;
+use std::mem::take;
 use std::ops::RangeFrom;
 use std::sync::Arc;
 
@@ -34,6 +36,7 @@ use rebundle_model::TableName;
 use rebundle_model::schema::Columns;
 
 use self::comparison::{Test, compare};
+use self::cuts::Cuts;
 use self::kind::Kind;
 use self::operand::{Operand, shown};
 pub use self::order_guard::ORDER_GUARD;
@@ -48,8 +51,10 @@ pub type TableColumns<'a> = HashMap<&'a TableReference, (&'a TableName, &'a Colu
 
 /// Takes a plan that has not been analysed.
 pub fn resolve(plan: LogicalPlan, tables: TableColumns) -> Result<(LogicalPlan, OutputKinds)> {
-    let (materialized, recursive) = Default::default();
-    let (plan, kinds) = Resolver { tables, materialized, recursive, ties: 0.. }.plan(plan, &[])?;
+    let (materialized, recursive, cast_cuts) = Default::default();
+    let mut resolver = Resolver { tables, materialized, recursive, ties: 0.., cast_cuts };
+    let (plan, kinds) = resolver.plan(plan, &[])?;
+    let plan = resolver.cast_cuts.check(plan)?;
     let names = plan.schema().fields().iter().map(|field| field.name().clone());
     let output = OutputKinds(Kind::Struct(names.zip(kinds).collect()));
     Ok((plan, output))
@@ -61,6 +66,8 @@ struct Resolver<'a> {
     /// The recursive queries that are being resolved, and the kinds of their first terms.
     recursive: Vec<(String, Vec<Kind>)>,
     ties: RangeFrom<usize>,
+    /// Those whose digits a later node casts.
+    cast_cuts: Cuts,
 }
 
 impl Resolver<'_> {
@@ -68,11 +75,13 @@ impl Resolver<'_> {
     fn plan(&mut self, plan: LogicalPlan, outer: &[Relation]) -> Result<(LogicalPlan, Vec<Kind>)> {
         let (plan, inputs) = self.inputs(plan, outer)?;
         let schema = merge_schema(&plan.inputs());
-        let mut scope = Scope { schema, inputs: &inputs, outer, subqueries: Vec::new() };
+        let (subqueries, cast_cuts) = Default::default();
+        let mut scope = Scope { schema, inputs: &inputs, outer, subqueries, cast_cuts };
         let names = NamePreserver::new(&plan);
         let mut plan = plan.map_expressions(|expr| self.named(expr, &names, &mut scope))?.data;
         resolve_keys(&mut plan, &scope)?;
         let mut kinds = self.kinds(&mut plan, &scope)?;
+        self.cast_cuts = take(&mut self.cast_cuts).and(scope.cast_cuts.take());
         if kinds.contains(&Kind::SortKey) {
             plan = Arc::unwrap_or_clone(project(Arc::new(plan), &kinds, |mut column| {
                 if column.kind == Kind::SortKey {
@@ -158,7 +167,11 @@ impl Resolver<'_> {
             }
             LogicalPlan::Values(values) => constants(values, scope)?,
             LogicalPlan::Union(union) => unite(union, scope.inputs)?,
-            LogicalPlan::RecursiveQuery(query) => recur(&query.name, scope.inputs)?,
+            LogicalPlan::RecursiveQuery(query) => {
+                let kinds = recur(&query.name, scope.inputs)?;
+                text::check_recursion(&query.recursive_term, &kinds, scope)?;
+                kinds
+            }
             LogicalPlan::TableScan(scan) => {
                 match self.recursive.iter().rfind(|(name, _)| name == scan.table_name.table()) {
                     Some((_, kinds)) => kinds.iter().map(lasting).collect(),
@@ -251,6 +264,7 @@ fn resolve_keys(plan: &mut LogicalPlan, scope: &Scope) -> Result<()> {
                 inputs,
                 outer,
                 subqueries: Vec::new(),
+                cast_cuts: Default::default(),
             }
         });
         let mut operands: Vec<_> =
@@ -341,7 +355,7 @@ fn unite(union: &mut Union, inputs: &[Relation]) -> Result<Vec<Kind>> {
 fn lasting(first: &Kind) -> Kind {
     match first {
         Kind::Number { .. } | Kind::Mixed | Kind::Struct(_) | Kind::Untyped { .. } => first.clone(),
-        Kind::BareHex | Kind::Rounded => first.clone(),
+        Kind::BareHex | Kind::Piece(_) | Kind::Rounded => first.clone(),
         _ if first.is_hex() => Kind::Prefixed,
         _ => Kind::Unknown,
     }

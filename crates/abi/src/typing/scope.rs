@@ -1,18 +1,22 @@
 //! Infers the kind of an expression from those of the columns that it may name.
 
+use std::cell::RefCell;
+
 use arrow::datatypes::DataType;
 use datafusion::common::utils::base_type;
 use datafusion::common::{Column, DFSchema, DFSchemaRef, ScalarValue};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{Expr, ExprSchemable, Operator, Subquery};
 
+use super::cuts::Cuts;
 use super::kind::{Convention, Kind};
 use super::order_guard::OrderGuard;
 use super::{doubles, text};
 use crate::arithmetic::{Arithmetic, Operation};
-use crate::bytes::{is_bytes, is_text};
+use crate::bytes::{has_leaf, is_bytes, is_text};
 use crate::decode::Decode;
 use crate::numbers::{Convert, Target};
+use crate::provenance::UnlessHex;
 use crate::reading::is_decimal_constant;
 use crate::rewrite::call_of;
 use crate::slices::{Slice, Slicer};
@@ -75,6 +79,8 @@ pub struct Scope<'a> {
     pub outer: &'a [Relation],
     /// The subqueries that have been resolved so far, and their columns' kinds.
     pub subqueries: Vec<(Subquery, Vec<Kind>)>,
+    /// The cuts in other nodes whose digits this one casts.
+    pub cast_cuts: RefCell<Cuts>,
 }
 
 impl Scope<'_> {
@@ -135,9 +141,16 @@ impl Scope<'_> {
         if base_type(&from).is_numeric() && is_text(&base_type(to)) {
             return Kind::DecimalText;
         }
+        if from.is_temporal() && is_text(to) {
+            return Kind::NoHex;
+        }
         let same = |test: fn(&DataType) -> bool| test(&from) && test(to);
         let keeps = from.is_null() || same(is_bytes) || same(is_text) || same(DataType::is_nested);
-        if keeps { self.kind(value) } else { Kind::Unknown }
+        match keeps {
+            true => self.kind(value),
+            false if has_leaf(to, is_text) => text::of_parts([self.kind(value)]),
+            false => Kind::Unknown,
+        }
     }
 
     fn call(&self, expr: &Expr, call: &ScalarFunction) -> Kind {
@@ -153,6 +166,10 @@ impl Scope<'_> {
         }
         if call_of::<Convert>(expr).is_some_and(|it| it.0.target == Target::Text) {
             return Kind::DecimalText;
+        }
+        // Its cut has been checked.
+        if call_of::<UnlessHex>(expr).is_some() {
+            return Kind::Unknown;
         }
         if let Some((_, [value])) = call_of::<OrderGuard>(expr) {
             return self.kind(value);
@@ -234,7 +251,10 @@ impl Scope<'_> {
                 kinds(&mut arguments.iter().take(1))
             }
             _ if name.starts_with("array_remove") => kinds(&mut arguments.iter().take(1)),
-            "array_length" | "array_ndims" | "array_dims" | "array_to_string" => Kind::Unknown,
+            "array_length" | "array_ndims" | "array_dims" => Kind::Unknown,
+            "array_to_string" | "string_agg" => {
+                text::of_parts(arguments.iter().map(|it| self.kind(it)))
+            }
             _ if name.starts_with("array_has") || name.starts_with("array_position") => {
                 Kind::Unknown
             }

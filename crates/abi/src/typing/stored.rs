@@ -10,6 +10,7 @@ use datafusion::common::utils::base_type;
 use rebundle_model::TableName;
 use rebundle_model::schema::{Column, ColumnKind, ColumnType, Columns, LITTLE_ENDIAN};
 
+use super::cuts::Cuts;
 use super::kind::{Convention, Kind};
 use crate::bytes::{is_bytes, is_text};
 use crate::types::{ADDRESS, WORD};
@@ -78,6 +79,7 @@ fn mark(kind: &Kind, column: &mut Column) {
             column.kind = match kind {
                 Kind::DecimalText => Some(ColumnKind::DecimalText),
                 Kind::BareHex => Some(ColumnKind::BareHex),
+                Kind::Piece(_) | Kind::CutText { of_hex: false } => Some(ColumnKind::CutText),
                 _ => kind.is_hex().then_some(ColumnKind::HexText),
             };
         }
@@ -94,6 +96,7 @@ impl From<ColumnKind> for Kind {
             ColumnKind::DecimalText => Self::DecimalText,
             ColumnKind::HexText => Self::Prefixed,
             ColumnKind::BareHex => Self::BareHex,
+            ColumnKind::CutText => Self::Piece(Cuts::lost()),
         }
     }
 }

@@ -3,50 +3,125 @@
 //! Text stays known to be decimal only while it is whole. A piece of hex has lost its `0x`, so its
 //! digits would pass for decimal ones.
 
-use datafusion::error::Result;
-use datafusion::logical_expr::Expr;
+use std::mem::take;
 
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::error::Result;
+use datafusion::logical_expr::{Expr, LogicalPlan, Operator};
+
+use super::cuts::{Cut, Cuts};
 use super::kind::Kind;
 use super::operand::shown;
 use super::scope::{Scope, constant_text};
+use crate::arithmetic::{Arithmetic, Operation};
 use crate::bytes::{after_prefix, has_leaf, is_hex, is_text};
+use crate::provenance::is_in_token;
+use crate::reading::Form;
 use crate::refusal;
+use crate::rewrite::call_of;
 use crate::types::WORD;
+
+pub const BASE_HINT: &str =
+    "write `'0x' || x` to read it as hex, or `'+' || x` if its digits are decimal";
 
 /// Of a call of a function that makes new text, or lists of it. `None` for any other.
 pub fn of_call(call: &Expr, name: &str, arguments: &[Expr], scope: &Scope) -> Option<Kind> {
+    match (name, arguments) {
+        ("hex", _) => return Some(Kind::HexText),
+        ("to_hex" | "md5", _) => return Some(Kind::BareHex),
+        ("encode", [_, format]) if constant_text(format) == Some("hex") => {
+            return Some(Kind::BareHex);
+        }
+        ("encode", _) => return Some(Kind::Unknown),
+        ("to_char", _) => return Some(Kind::NoHex),
+        ("concat", parts) => return Some(joined(&Vec::from_iter(parts), scope)),
+        ("concat_ws", parts) => return Some(of_parts(parts.iter().map(|it| scope.kind(it)))),
+        _ => {}
+    }
+    let [text, rest @ ..] = arguments else { return None };
+    if !has_leaf(&scope.data_type(call), is_text) || !is_text(&scope.data_type(text)) {
+        return None;
+    }
     let is = |expr: &Expr, number: usize| expr.as_literal() == Some(&(number as i64).into());
+    let whole = scope.kind(text);
     // Nothing else is as long as a word.
-    let is_hex = |text: &Expr| matches!(scope.kind(text), it if it.is_hex() || is_word(&it));
-    let start_of = |text: &Expr| match scope.kind(text) {
+    let is_hex = whole.is_hex() || is_word(&whole);
+    let start = match whole {
         Kind::HexText | Kind::Prefixed => Kind::Prefixed,
-        _ if is_hex(text) => Kind::BareHex,
-        _ => Kind::Unknown,
+        _ => Kind::BareHex,
     };
-    Some(match (name, arguments) {
-        ("hex", _) => Kind::HexText,
-        ("to_hex" | "md5", _) => Kind::BareHex,
-        ("encode", [_, format]) if constant_text(format) == Some("hex") => Kind::BareHex,
-        ("encode", _) => Kind::Unknown,
-        ("lower" | "btrim" | "ltrim" | "rtrim", [text]) => scope.kind(text),
-        ("substr", [text, _, len]) | ("left" | "right", [text, len]) if is(len, 2 * WORD) => {
-            Kind::CutText { of_hex: is_hex(text) }
+    let separates =
+        |it: &Expr| constant_text(it).is_some_and(|it| !it.is_empty() && !it.contains(is_in_token));
+    Some(match (name, rest) {
+        ("lower" | "btrim" | "ltrim" | "rtrim", []) => whole,
+        ("substr", [_, len]) | ("left" | "right", [len]) if is(len, 2 * WORD) => {
+            Kind::CutText { of_hex: is_hex }
         }
-        ("substr", [text, start, ..]) if is(start, 1) => start_of(text),
-        ("upper" | "left" | "rpad" | "rtrim", [text, ..]) => start_of(text),
-        ("concat", parts) => joined(&Vec::from_iter(parts), scope),
-        ("replace", [text, _, with]) if constant_text(with).and_then(after_prefix).is_some() => {
-            if is_hex(text) {
-                Kind::Prefixed
-            } else {
-                Kind::Unknown
-            }
+        ("substr", [place, ..]) if is_hex && is(place, 1) => start,
+        ("upper" | "left" | "rpad" | "rtrim", _) if is_hex => start,
+        ("replace", [_, with])
+            if is_hex && constant_text(with).and_then(after_prefix).is_some() =>
+        {
+            Kind::Prefixed
         }
-        (_, [text, ..]) if is_text(&scope.data_type(text)) && is_hex(text) => {
-            return has_leaf(&scope.data_type(call), is_text).then_some(Kind::BareHex);
+        ("split_part" | "string_to_array", [separator, ..]) if is_hex && separates(separator) => {
+            start
         }
-        _ => return None,
+        _ if is_hex => Kind::BareHex,
+        // These leave each run of digits and letters whole.
+        ("upper" | "initcap", _) => uncut(whole),
+        ("split_part" | "string_to_array" | "substr_index", [separator, ..])
+            if separates(separator) =>
+        {
+            uncut(whole)
+        }
+        ("btrim" | "ltrim" | "rtrim", [characters]) if separates(characters) => uncut(whole),
+        _ => {
+            let others = rest.iter().filter(|it| constant_text(it).is_none());
+            Kind::any_of([cut(call, text, whole)].into_iter().chain(others.map(|it| {
+                Some(of_parts([scope.kind(it)]))
+                    .filter(|it| *it != Kind::Unknown)
+                    .unwrap_or(Kind::Null)
+            })))
+        }
     })
+}
+
+fn uncut(whole: Kind) -> Kind {
+    match whole {
+        Kind::DecimalText | Kind::NoHex => Kind::NoHex,
+        Kind::Piece(_) => whole,
+        _ => Kind::Unknown,
+    }
+}
+
+/// Of a `call` that may cut digits out of `text`, which is not known to be hex.
+fn cut(call: &Expr, text: &Expr, whole: Kind) -> Kind {
+    if matches!(whole, Kind::DecimalText | Kind::NoHex | Kind::Null) {
+        return uncut(whole);
+    }
+    let mut cuts = whole.cuts();
+    // A cut of a cut is checked as one, against the first text.
+    let earlier = cuts.known.iter().position(|it| it.calls == *text);
+    let (depth, form) = match earlier.map(|at| cuts.known.remove(at)) {
+        Some(earlier) => (earlier.depth + 1, earlier.form),
+        None => (1, whole.form()),
+    };
+    cuts.known.push(Cut { calls: call.clone(), depth, is_part: false, form });
+    Kind::Piece(cuts)
+}
+
+/// Of text that holds values of these `kinds`, and more.
+pub fn of_parts(kinds: impl IntoIterator<Item = Kind>) -> Kind {
+    let cuts =
+        kinds.into_iter().map(|kind| match kind.has(|it| *it == Kind::BareHex || is_word(it)) {
+            true => Cuts::lost().and(kind.cuts()),
+            false => kind.cuts(),
+        });
+    match cuts.fold(Cuts::default(), Cuts::and) {
+        cuts if cuts == Cuts::default() => Kind::Unknown,
+        cuts => Kind::Piece(cuts.into_parts()),
+    }
 }
 
 fn is_word(kind: &Kind) -> bool {
@@ -66,23 +141,61 @@ pub fn joined(parts: &[&Expr], scope: &Scope) -> Kind {
         (Some("0x"), [_, Kind::CutText { .. }]) => Kind::CutText { of_hex: true },
         (Some(text), _) if after_prefix(text).is_some() => Kind::Prefixed,
         (Some("+"), _) => Kind::Unknown,
+        _ if says_its_base(first) && !kinds[0].is_hex() => Kind::Unknown,
         (_, [Kind::HexText | Kind::Prefixed, ..]) if are_digits => Kind::Prefixed,
         (Some("-"), [_, Kind::BareHex]) => Kind::BareHex,
         _ if kinds.iter().any(Kind::is_hex) && are_digits && is_digits((first, &kinds[0])) => {
             Kind::BareHex
         }
-        _ => Kind::Unknown,
+        (_, [Kind::HexText | Kind::Prefixed, ..]) => Kind::Unknown,
+        _ if kinds.iter().all(|it| matches!(it, Kind::DecimalText | Kind::NoHex)) => Kind::NoHex,
+        _ => of_parts(kinds),
     }
 }
 
-/// Takes what is cast to a number. Any other text is read as decimal there, as in all SQL.
-pub fn check_cast(value: &Expr, kind: &Kind) -> Result<()> {
-    if !kind.has(|it| *it == Kind::BareHex) {
-        return Ok(());
+/// Whether it is a concatenation that starts with `+` or `0x`.
+fn says_its_base(text: &Expr) -> bool {
+    match text {
+        Expr::BinaryExpr(it) if it.op == Operator::StringConcat => says_its_base(&it.left),
+        _ => constant_text(text).is_some_and(|it| it == "+" || after_prefix(it).is_some()),
     }
-    let value = shown(value);
-    refusal(
-        format!("`{value}` is hex without `0x`, whose digits a cast would read as decimal"),
-        "write `'0x' || x` to read it as hex, or `'+' || x` if its digits are decimal",
-    )
+}
+
+/// Takes what is cast to a number, and gives the form to read it in. A whole text is read as decimal
+/// there, as in all SQL. A piece is, only once it is known not to have come out of hex.
+pub fn before_cast(value: &mut Expr, scope: &Scope) -> Result<Form> {
+    let kind = scope.kind(value);
+    if kind.has(|it| *it == Kind::BareHex) {
+        let value = shown(value);
+        let cause =
+            format!("`{value}` is hex without `0x`, whose digits a cast would read as decimal");
+        return refusal(cause, BASE_HINT);
+    }
+    let elsewhere = kind.cuts().check_in(value)?;
+    let form = match kind.form() {
+        _ if elsewhere.are_lost => Form::Unknown,
+        Form::Unknown | Form::Undeclared(_) => Form::Cast,
+        known => known,
+    };
+    scope.cast_cuts.replace_with(|it| take(it).and(elsewhere));
+    Ok(form)
+}
+
+/// A recursive `term` was resolved without knowing which cuts its own earlier rounds make.
+pub fn check_recursion(term: &LogicalPlan, kinds: &[Kind], scope: &Scope) -> Result<()> {
+    let casts_text = |it: &Expr| {
+        Ok(call_of::<Arithmetic>(it).is_some_and(|(read, text)| {
+            read.operation == Operation::Digits && !says_its_base(&text[0])
+        }))
+    };
+    let search = term.apply_with_subqueries(|node| {
+        node.apply_expressions(|it| match it.exists(casts_text)? {
+            true => Ok(TreeNodeRecursion::Stop),
+            false => Ok(TreeNodeRecursion::Continue),
+        })
+    });
+    if search? == TreeNodeRecursion::Stop {
+        scope.cast_cuts.replace_with(|it| kinds.iter().map(Kind::cuts).fold(take(it), Cuts::and));
+    }
+    Ok(())
 }

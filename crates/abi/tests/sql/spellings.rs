@@ -482,6 +482,78 @@ async fn a_piece_of_hex_is_not_cast_as_decimal() {
     .await;
 }
 
+/// As a table's text, of which nothing is known.
+fn unmarked(text: &str) -> String {
+    format!("(CASE WHEN n > 0 THEN '{text}' ELSE label END)")
+}
+
+#[tokio::test]
+async fn a_cast_fails_on_digits_that_were_cut_out_of_unmarked_hex() {
+    let doubt = "a decimal or a hex";
+    for whole in ["0x0012", "0012", "ab12", r"\x0012", "tx 0x0012", "0x7-0x12", "5-00000012"] {
+        let whole = unmarked(whole);
+        for piece in [
+            "right(#, 2)",
+            "substr(upper(#), length(#) - 1)",
+            "right(right(#, 3), 2)",
+            "reverse(left(reverse(#), 2))",
+            "regexp_replace(#, '^.*(..)$', '\\1')",
+            "regexp_match(#, '(..)$')[1]",
+            "left(right(#, 2), 1) || right(#, 1)",
+            "concat_ws('', left(right(#, 2), 1), right(#, 1))",
+            "array_to_string([left(right(#, 2), 1), right(#, 1)], '')",
+            "coalesce(right(#, 2), '0')",
+            "CASE WHEN n < 0 THEN hex(short) ELSE right(#, 2) END",
+            "(SELECT max(right(#, 2)) FROM t)",
+            "(WITH a AS (SELECT right(#, 2) AS p FROM t GROUP BY 1) SELECT max(p) FROM a)",
+            "(SELECT max(p) FROM (SELECT unnest([right(#, 2)]) AS p FROM t UNION SELECT '0'))",
+        ] {
+            let piece = format!("({})", piece.replace('#', &whole));
+            expect(&[
+                (&format!("{piece}::BIGINT"), doubt),
+                (&format!("TRY_CAST({piece} AS DOUBLE)"), doubt),
+                (&format!("[{piece}]::INT[]"), doubt),
+                (&format!("('0x' || {piece})::BIGINT"), "18"),
+                (&format!("('+' || {piece})::BIGINT"), "12"),
+            ])
+            .await;
+        }
+    }
+    let rounds = "WITH RECURSIVE r AS (SELECT label AS p, 0 AS i, 0 AS v FROM t UNION ALL \
+                  SELECT right(CASE WHEN i >= 0 THEN '0x0012' ELSE p END, 2), i + 1, TRY_CAST(p AS INT) FROM r \
+                  WHERE i < 2) SELECT max(v) FROM r";
+    assert!(answer(&table().await, rounds).await.contains(doubt));
+    expect(&[("coalesce(substr('0012' || substr(label, 9), 3, 64), '0')::INT", doubt)]).await;
+}
+
+#[tokio::test]
+async fn a_cast_takes_the_pieces_that_owe_nothing_to_hex() {
+    for (whole, piece, expected) in [
+        ("2024-10-01", "substr(#, 1, 4)", "2024"),
+        ("2024-10-01", "substr(#, 3, 2)", "24"),
+        ("2020-10-20T12:30:00Z", "substr(#, 12, 2)", "12"),
+        ("2024-10-01", "replace(#, '-', '')", "20241001"),
+        ("12_0_3", "split_part(#, '_', 1)", "12"),
+        ("12", "split_part(#, '_', 1)", "12"),
+        ("0xab12cd-12", "split_part(#, '-', 2)", "12"),
+        ("0xab12cd-12", "substr(#, 10)", "12"),
+        ("0xab12cd-12", "regexp_match(#, '-(.*)')[1]", "12"),
+        ("0xab12cd-34", "replace(#, '0xab12cd-', '')", "34"),
+        ("1,234,567", "replace(#, ',', '')", "1234567"),
+        ("1234", "replace(#, ',', '')", "1234"),
+        ("12", "lpad(#, 4, '0')", "12"),
+        ("[123456789]", "substr(#, 2, 9)", "123456789"),
+        ("0x0001", "right(#, 2)", "1"),
+        ("12", "split_part('0xab-' || #, '-', 2)", "12"),
+        ("", "left(left(n::TEXT, 3), 2) || #", "10"),
+        ("", "left(to_char(DATE '2024-10-01', '%Y%m%d'), 4) || #", "2024"),
+    ] {
+        let piece = piece.replace('#', &unmarked(whole));
+        let later = format!("(SELECT max(p::BIGINT) FROM (SELECT {piece} AS p FROM t))");
+        expect(&[(&format!("({piece})::BIGINT"), expected), (&later, expected)]).await;
+    }
+}
+
 #[tokio::test]
 async fn an_address_may_have_spaces_around_it_or_the_prefix_of_postgresql() {
     for spelt in ["' ' || low", "mixed || chr(9)", "bare || chr(160)", r"'\x' || bare"] {

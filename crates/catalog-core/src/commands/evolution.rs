@@ -203,7 +203,7 @@ pub(crate) fn settle(txn: &mut Txn, table: &mut Table, run: &Run) -> Result<()> 
 
 /// The kind of a column with rows of both. Without a kind, a cast would read hex digits as decimal.
 fn mixed(a: Option<ColumnKind>, b: Option<ColumnKind>) -> Option<ColumnKind> {
-    let mut hex = [ColumnKind::BareHex, ColumnKind::HexText].into_iter();
+    let mut hex = [ColumnKind::BareHex, ColumnKind::CutText, ColumnKind::HexText].into_iter();
     hex.find(|it| [a, b].contains(&Some(*it))).or(a.filter(|_| a == b))
 }
 

@@ -165,11 +165,13 @@ fn text(kind: Option<ColumnKind>) -> [Column; 1] {
 
 #[test]
 fn a_column_is_hex_while_any_of_its_rows_are() {
-    use ColumnKind::{BareHex, DecimalText, HexText};
+    use ColumnKind::{BareHex, CutText, DecimalText, HexText};
     for (hex, other) in [
         (BareHex, None),
         (BareHex, Some(DecimalText)),
         (BareHex, Some(HexText)),
+        (CutText, None),
+        (CutText, Some(HexText)),
         (HexText, None),
         (HexText, Some(DecimalText)),
     ] {
