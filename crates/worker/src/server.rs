@@ -11,7 +11,7 @@ use rebundle_model::{TaskId, WorkerId};
 use rebundle_node::link::{Dialer, Link, Sender};
 use rebundle_node::settings::memory::{inspections_of_a_kind, memory_limit};
 use rebundle_node::{Halt, NodeArgs, Settings, StatePlace, checks, host_name, logs, now};
-use rebundle_slot::{Inspectors, Launcher, SlotControl};
+use rebundle_slot::{ExitCause, Inspectors, Launcher, SlotControl};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
@@ -185,9 +185,12 @@ impl Worker {
                 }
             };
             tracing::info!(slot = index, cause = ?exit.cause, stderr = exit.stderr, "a slot ended");
-            let event = match exit.unfitness() {
-                Some(failure) => Event::SlotUnfit(index, failure),
-                None => Event::SlotDied(index, exit.failure()),
+            let event = match (exit.unfitness(), exit.failure()) {
+                (Some(failure), _) => Event::SlotUnfit(index, failure),
+                (None, Some(failure)) if matches!(exit.cause, ExitCause::OutOfMemory { .. }) => {
+                    Event::SlotOutgrown(index, failure)
+                }
+                (None, failure) => Event::SlotDied(index, failure),
             };
             post.send(Input::Event(event)).await?;
             sleep_until(restart_at).await;

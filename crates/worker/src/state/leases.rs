@@ -94,6 +94,7 @@ impl WorkerState {
                 continue;
             }
             self.plans.remove(&run);
+            self.suspects.retain(|job| job.run != run);
             for (slot, state) in self.slots.iter_mut().enumerate() {
                 if state.plans.remove(&run) {
                     self.actions.push(Action::ToSlot(slot, ToSlot::Forget(run.clone())));

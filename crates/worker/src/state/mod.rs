@@ -5,13 +5,14 @@
 //!
 //! - an attempt starts in at most one slot, and ends exactly once;
 //! - a result is repeated on every new connection until it is acknowledged;
-//! - no task waits while a slot is idle;
+//! - no task waits while a slot is idle, unless one of the [`suspects`] waits for a new slot;
 //! - a slot's death is blamed only on a function that was alone in it.
 
 mod inspections;
 mod leases;
 mod placement;
 mod slots;
+mod suspects;
 #[cfg(test)]
 mod tests;
 
@@ -57,6 +58,8 @@ pub enum Event {
     FromSlot(usize, FromSlot),
     /// Comes after the slot's last message, with a failure if its function may be to blame.
     SlotDied(usize, Option<Failure>),
+    /// It was killed for its memory.
+    SlotOutgrown(usize, Failure),
     /// It died of something that is wrong with this machine.
     SlotUnfit(usize, Failure),
     Inspected(TaskId, Inspected),
@@ -112,6 +115,7 @@ pub struct WorkerState {
     held: BTreeMap<TaskId, Held>,
     queue: VecDeque<TaskId>,
     slots: Vec<SlotState>,
+    suspects: BTreeSet<JobId>,
     inspecting: BTreeSet<TaskId>,
     /// How often a task has been handed to a slot.
     handed: u64,
@@ -135,6 +139,7 @@ impl WorkerState {
             forgotten: BTreeSet::new(),
             held: BTreeMap::new(),
             queue: VecDeque::new(),
+            suspects: BTreeSet::new(),
             inspecting: BTreeSet::new(),
             handed: 0,
             unacknowledged: Vec::new(),
@@ -157,6 +162,7 @@ impl WorkerState {
             Event::SlotStarted(slot) => self.slot_started(slot),
             Event::FromSlot(slot, message) => self.hear_slot(slot, message),
             Event::SlotDied(slot, failure) => self.slot_died(slot, failure.map(Ending::Failed)),
+            Event::SlotOutgrown(slot, failure) => self.slot_outgrown(slot, failure),
             Event::SlotUnfit(slot, failure) => self.slot_died(slot, Some(Ending::Unfit(failure))),
             Event::Inspected(task, inspected) => self.inspected(task, inspected),
             Event::Tick => self.tick(now),

@@ -26,7 +26,7 @@ impl WorkerState {
             return;
         }
         while let Some(&task) = self.queue.front()
-            && let Some(slot) = self.idle_slot_for(task).or_else(|| self.slot_to_wait_in(task))
+            && let Some(slot) = self.slot_for(task)
         {
             self.queue.pop_front();
             self.hand(slot, task);
@@ -39,7 +39,14 @@ impl WorkerState {
         }
     }
 
-    fn slots_holding(&self, tasks: usize) -> impl Iterator<Item = usize> {
+    fn slot_for(&mut self, task: TaskId) -> Option<usize> {
+        match self.is_suspect(task) {
+            true => self.slot_for_suspect(task),
+            false => self.idle_slot_for(task).or_else(|| self.slot_to_wait_in(task)),
+        }
+    }
+
+    pub(super) fn slots_holding(&self, tasks: usize) -> impl Iterator<Item = usize> {
         let fits = move |&slot: &usize| {
             let state = &self.slots[slot];
             let uploading = state.tasks.iter().filter(|handed| handed.is_uploading).count();
@@ -69,12 +76,14 @@ impl WorkerState {
     }
 
     fn hand(&mut self, slot: usize, task: TaskId) {
+        let is_suspect = self.is_suspect(task);
         let held = self.held.get_mut(&task).expect("a queued task is held");
         held.slot = Some(slot);
         held.task.jobs.retain(|job| held.unreported.contains_key(job));
         let jobs = &held.task.jobs;
         let state = &mut self.slots[slot];
         for job in jobs {
+            state.tenants.add(&job.run);
             if state.plans.insert(job.run.clone()) {
                 self.actions.push(Action::ToSlot(slot, ToSlot::Plan(self.plans[&job.run].clone())));
             }
@@ -82,12 +91,10 @@ impl WorkerState {
         let timeout = jobs.iter().map(|job| self.plans[&job.run].task_timeout).min();
         state.last_run = Some(jobs[0].run.clone());
         self.handed += 1;
-        state.tasks.push(Handed::new(
-            task,
-            self.handed,
-            jobs,
-            timeout.expect("a held task has a job"),
-        ));
+        let mut handed =
+            Handed::new(task, self.handed, jobs, timeout.expect("a held task has a job"));
+        handed.is_long = is_suspect;
+        state.tasks.push(handed);
         self.actions.push(Action::ToSlot(slot, ToSlot::Run(held.task.clone())));
     }
 

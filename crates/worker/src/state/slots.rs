@@ -7,6 +7,7 @@ use rebundle_model::slot_link::{FromSlot, ToSlot};
 use rebundle_model::worker_link::{Ending, Failure, Progress, Report};
 use rebundle_model::{AttemptId, JobId, RunId, TaskId};
 
+use super::suspects::Tenants;
 use super::{Action, WorkerState};
 
 /// How long a slot may take to stop a task that nobody wants any more.
@@ -23,6 +24,7 @@ pub(super) struct SlotState {
     pub tasks: Vec<Handed>,
     pub plans: BTreeSet<RunId>,
     pub last_run: Option<RunId>,
+    pub tenants: Tenants,
     /// A slot ends a revoked attempt at once, but cannot interrupt the call that it is in.
     may_be_in_abandoned_call: bool,
 }
@@ -43,7 +45,7 @@ pub(super) struct Handed {
     /// Its place among all that were handed to any slot.
     pub turn: u64,
     pub stage: Stage,
-    /// It has kept another waiting for long, so no more are put behind it.
+    /// It has kept another waiting for long, or is a suspect, so no more are put behind it.
     pub is_long: bool,
     /// It has been computed, and leaves the slot to the next.
     pub is_uploading: bool,
@@ -116,7 +118,7 @@ impl SlotState {
 
     /// The place of the task whose function has the slot. One before it is only finishing its
     /// upload. The first may have started without its word having come yet.
-    fn running(&self) -> usize {
+    pub fn running(&self) -> usize {
         self.tasks.iter().rposition(|handed| handed.stage == Stage::Started).unwrap_or(0)
     }
 

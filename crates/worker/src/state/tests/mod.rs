@@ -429,3 +429,26 @@ fn a_task_behind_a_long_one_is_not_left_for_last() {
     let lines = rig.end(1, attempt(8, "a"), Ending::Finished);
     assert_eq!(lines, ["a8 Finished", "slot 1 runs 3 0..100"]);
 }
+
+#[test]
+fn a_function_is_blamed_for_memory_only_in_a_slot_that_no_other_run_has_used() {
+    let mut rig = Rig::new(1);
+    let outgrown = || Event::SlotOutgrown(0, crash().unwrap());
+    let run_b = |rig: &mut Rig, serial| {
+        rig.lease(serial, &["b"]);
+        let ended = Report::Ended { attempt: attempt(serial, "b"), ending: Ending::Finished };
+        rig.step(Event::FromSlot(0, FromSlot::Report(ended)));
+    };
+    run_b(&mut rig, 1);
+    rig.lease(2, &["a"]);
+    assert_eq!(rig.step(outgrown()), ["a2 Released"]);
+
+    rig.step(Event::SlotStarted(0));
+    run_b(&mut rig, 3);
+    let again = Task { id: task(4), ..leased(2, &["a"]) };
+    assert_eq!(rig.hear(ToWorker::Lease(again)), ["kill 0"]);
+    rig.step(Event::SlotDied(0, None));
+    assert_eq!(rig.step(Event::SlotStarted(0)), ["slot 0 runs 4 0..100"]);
+    assert!(rig.lease(5, &["b"]).is_empty());
+    assert_eq!(rig.step(outgrown()), ["a4 failed: crash"]);
+}
