@@ -8,12 +8,24 @@ cluster.query("select count(*) from swaps")
 """
 
 from .cluster import Cluster, connect
-from .errors import Error, OutcomeUnknown, Overloaded, RefreshFailed, Refused, RunFailed
+from .errors import (
+    ApplyFailed,
+    Error,
+    OutcomeUnknown,
+    Overloaded,
+    RefreshFailed,
+    Refused,
+    RunFailed,
+)
 from .shapes import (
+    Apply,
+    ApplyOptions,
     Counts,
     DeclareOptions,
     Diff,
+    DryModel,
     ImportOptions,
+    Model,
     Refresh,
     RefreshOptions,
     Run,
@@ -24,12 +36,17 @@ from .shapes import (
 )
 
 __all__ = [
+    "Apply",
+    "ApplyFailed",
+    "ApplyOptions",
     "Cluster",
     "Counts",
     "DeclareOptions",
     "Diff",
+    "DryModel",
     "Error",
     "ImportOptions",
+    "Model",
     "OutcomeUnknown",
     "Overloaded",
     "Refresh",

@@ -8,8 +8,11 @@ from typing import TYPE_CHECKING, Any, Unpack, cast
 from .command import call, find_binary, flags, log
 from .errors import OutcomeUnknown, Overloaded, Refused
 from .shapes import (
+    Apply,
+    ApplyOptions,
     DeclareOptions,
     Diff,
+    DryModel,
     Duration,
     ImportOptions,
     Refresh,
@@ -90,6 +93,17 @@ class Cluster:
         A known `id` attaches to its refresh, which is how to wait for one that was detached.
         """
         return cast(Refresh, self._call("refresh", *tables, **options))
+
+    def apply(self, project: StrPath, **options: Unpack[ApplyOptions]) -> Apply:
+        """Runs a project's new and changed models, refreshes the others, and returns once done.
+
+        A known `id` attaches to its apply.
+        """
+        return cast(Apply, self._call("apply", project, **options))
+
+    def dry_apply(self, project: StrPath, **options: Unpack[ApplyOptions]) -> list[DryModel]:
+        """Checks a project and says what `apply` might compute, changing nothing."""
+        return cast(list[DryModel], self._call("apply", project, dry_run=True, **options)["tables"])
 
     def stale(self, table: str) -> list[StaleRange]:
         """The blocks that a refresh may have to make."""

@@ -11,7 +11,15 @@ from datetime import timedelta
 from importlib import metadata
 from typing import IO, Any
 
-from .errors import Error, OutcomeUnknown, Overloaded, RefreshFailed, Refused, RunFailed
+from .errors import (
+    ApplyFailed,
+    Error,
+    OutcomeUnknown,
+    Overloaded,
+    RefreshFailed,
+    Refused,
+    RunFailed,
+)
 
 log = logging.getLogger("rebundle")
 
@@ -113,5 +121,7 @@ def call(arguments: Sequence[str], given: str) -> Any:
     message = "".join(failure).removeprefix("error: ").rstrip()
     if code in (1, None) and printed:
         ended = json.loads(printed)
+        if "others" in ended:
+            raise ApplyFailed(message, ended)
         raise (RefreshFailed if "tables" in ended else RunFailed)(message, ended)
     raise ERRORS.get(code, Error)(message)

@@ -1,6 +1,6 @@
 """One exception for each thing that a caller can do about a failure."""
 
-from .shapes import Refresh, Run
+from .shapes import Apply, Refresh, Run
 
 
 class Error(Exception):
@@ -25,6 +25,14 @@ class RefreshFailed(Error):
     def __init__(self, message: str, refresh: Refresh) -> None:
         super().__init__(message, refresh)
         self.refresh = refresh
+
+
+class ApplyFailed(Error):
+    """A model has failed, or the apply was cancelled. What it committed stays."""
+
+    def __init__(self, message: str, apply: Apply) -> None:
+        super().__init__(message, apply)
+        self.apply = apply
 
 
 class Refused(Error):

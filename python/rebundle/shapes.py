@@ -75,6 +75,18 @@ class RefreshOptions(TypedDict, total=False):
     give_up_after: Duration
 
 
+class ApplyOptions(TypedDict, total=False):
+    """The flags of `rebundle apply`."""
+
+    id: str | None
+    select: str | Sequence[str]
+    param: Mapping[str, str | int]
+    namespace: str
+    allow_shrink: bool
+    detach: bool
+    give_up_after: Duration
+
+
 class Counts(TypedDict):
     """A run's bundles, by state."""
 
@@ -137,6 +149,33 @@ class TableRefresh(TypedDict):
     runs: list[str]
     later: list[dict[str, int]]
     blocked_by: dict[str, str] | None
+
+
+class Model(TypedDict):
+    table: str
+    file: str
+    change: Literal["new", "changed", "unchanged"]
+    state: Literal["waiting", "running", "done", "failed", "blocked", "superseded"]
+    bundles: int
+    error: dict[str, str] | None
+    inputs: list[str]
+    runs: list[str]
+
+
+class Apply(TypedDict):
+    run: str
+    state: Literal["running", "done", "failed", "cancelled"]
+    tables: list[Model]
+    others: list[TableRefresh]
+
+
+class DryModel(TypedDict):
+    table: str
+    file: str
+    change: Literal["new", "changed", "unchanged"]
+    bundles: int
+    bytes_to_read: int | None
+    slot_ms: int | None
 
 
 class Refresh(TypedDict):

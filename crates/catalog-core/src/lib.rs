@@ -26,8 +26,8 @@ pub use commands::reservations::newest as newest_seq;
 pub use commands::tables::{PagedImport, left_by, refuse_if_written};
 pub use commands::undo::{Unchecked, unchecked as unchecked_by_undo};
 pub use commands::{
-    backup_eras, block_hashes, censuses, checksums, collect, faults, hash_keys, late_counts,
-    restore, unforked,
+    applies, backup_eras, block_hashes, censuses, checksums, collect, faults, hash_keys,
+    late_counts, restore, unforked,
 };
 pub use guards::staged::{Lookup, Sighting};
 pub use guards::{chains, checks, columns, erasure, redo};

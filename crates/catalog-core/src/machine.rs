@@ -21,8 +21,9 @@ use crate::commands::commit::trials::{Counting, Trials};
 use crate::commands::config::Config;
 use crate::commands::faults::{Fate, FaultPlayer};
 use crate::commands::{
-    amendments, block_hashes, censuses, checksums, collect, declare, expire, faults, hash_keys,
-    late_counts, pending_censuses, repair, reservations, restore, runs, tables, unchanged, uploads,
+    amendments, applies, block_hashes, censuses, checksums, collect, declare, expire, faults,
+    hash_keys, late_counts, pending_censuses, repair, reservations, restore, runs, tables,
+    unchanged, uploads,
 };
 use crate::guards::staged::{Suspects, ToCheck};
 use crate::panics::{self, Panics};
@@ -398,6 +399,11 @@ impl Catalog {
                 Command::Reserve { run, user, on_arrival, key } => {
                     reservations::reserve(txn, &run, user, on_arrival, key).map(Answer::Reserved)
                 }
+                Command::ReserveApply { apply, user, models, key } => {
+                    applies::reserve(txn, (&apply, user), models, key).map(Answer::Reserved)
+                }
+                Command::Place(it) => applies::place(txn, &it).map(Answer::Moved),
+                Command::Seat(it) => applies::seat(txn, &it).map(Answer::Seated),
                 Command::Withdraw { run, owner, up_to } => {
                     reservations::withdraw(txn, &run, owner.as_ref(), up_to).map(Answer::Withdrawal)
                 }

@@ -1,5 +1,6 @@
 //! The users' API, as `rebundle_model::api::tables` lists it, and the faults.
 
+pub mod applies;
 pub mod refresh;
 
 use std::sync::Arc;

@@ -46,6 +46,7 @@ pub fn routes(shared: Shared) -> Router {
         .route(link::AMENDMENTS_PATH, post(crate::api::refresh::amend))
         .route(link::UNDOS_PATH, post(crate::publish::checks::before_undo))
         .route(link::REPAIRS_PATH, post(crate::verify::plan_repair))
+        .merge(crate::api::applies::routes())
         .with_state(shared)
 }
 

@@ -3,6 +3,7 @@
 use axum::extract::State;
 use axum::http::HeaderMap;
 use rebundle_catalog_core::{Answer, Command, newest_seq};
+use rebundle_model::api::apply::MAX_MODELS;
 use rebundle_model::api::reservations::{ReserveQuery, WithdrawQuery, Withdrawal};
 use rebundle_model::catalog_link::RequestId;
 use rebundle_model::{Problem, RunId, RunSeq};
@@ -24,11 +25,16 @@ pub async fn reserve(
     caller: Caller,
     headers: HeaderMap,
     Path(run): Path<RunId>,
-    Query(ReserveQuery { on_arrival }): Query<ReserveQuery>,
+    Query(ReserveQuery { on_arrival, models }): Query<ReserveQuery>,
 ) -> ApiResult<RunSeq> {
     caller.require_user()?;
     let (user, key) = (caller.name(), receipts::key(&headers));
-    match shared.command_of(&caller, Command::Reserve { run, user, on_arrival, key }).await? {
+    let command = match models {
+        0 => Command::Reserve { run, user, on_arrival, key },
+        _ if models <= MAX_MODELS as u64 => Command::ReserveApply { apply: run, user, models, key },
+        _ => Err(Problem::invalid(format!("a project has at most {MAX_MODELS} models")))?,
+    };
+    match shared.command_of(&caller, command).await? {
         Answer::Reserved(seq) => Ok(Json(seq)),
         other => unreachable!("a reservation was answered with {other:?}"),
     }

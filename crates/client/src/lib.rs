@@ -4,6 +4,7 @@
 //! nodes. A request is sent again only if that is harmless, and an [`Error`] says whether it may
 //! have taken effect.
 
+mod apply;
 mod error;
 mod http;
 mod refresh;

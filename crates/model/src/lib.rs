@@ -24,6 +24,7 @@ pub mod inspection_link;
 pub mod job;
 pub mod layout;
 pub mod plan;
+pub mod project;
 pub mod refresh;
 pub mod release;
 pub mod replay;

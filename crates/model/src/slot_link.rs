@@ -17,6 +17,7 @@ use crate::flow::Flow;
 use crate::hash_keys::{HashUse, KeyedFunction};
 use crate::inspection_link::Encoded;
 use crate::plan::{Function, Language, RunPlan, Splitting};
+use crate::project::{Outline, OutlineQuestion};
 use crate::schema::Column;
 use crate::stages::Stage;
 use crate::table::{SourceFile, TablePin, WholeInput};
@@ -55,6 +56,8 @@ pub enum ToSlot {
     Query(QueryQuestion),
     /// Which tables does this SQL read? The answer is [`FromSlot::Sources`].
     Sources(Function),
+    /// The answer is [`FromSlot::Outlines`], with one for each.
+    Outlines(Vec<OutlineQuestion>),
     /// The answer is [`FromSlot::Footprints`].
     Footprints(Box<FootprintQuestion>),
     /// The answer is [`FromSlot::Checked`].
@@ -81,6 +84,7 @@ pub enum ToSlot {
 pub enum FromSlot {
     Query(Result<Option<String>, Problem>),
     Sources(Result<Vec<TableName>, Problem>),
+    Outlines(Vec<Result<Outline, Problem>>),
     Footprints(Result<Footprints, Problem>),
     Checked(Result<Checked, Problem>),
     Hashes(Result<HashUse, Problem>),

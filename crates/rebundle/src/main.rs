@@ -7,6 +7,7 @@ mod exit;
 mod first_process;
 mod global;
 mod output;
+mod project;
 mod runtime;
 mod text_file;
 mod up;
@@ -17,7 +18,7 @@ use clap::{CommandFactory, Parser, Subcommand};
 use rebundle_model::{JobId, RunId, TableName};
 
 use commands::{
-    cluster, declare, files, query, refresh, runs, setup, submit, tables, tokens, users,
+    apply, cluster, declare, files, query, refresh, runs, setup, submit, tables, tokens, users,
 };
 use global::Global;
 
@@ -61,6 +62,8 @@ enum Command {
 
     /// Apply a function to a range of bundles, and overwrite them in a table
     Run(submit::RunArgs),
+    /// Run the new and changed models of a project's folder, and refresh the others
+    Apply(apply::ApplyArgs),
     /// Show a run's state, counts and errors
     Status(runs::StatusArgs),
     /// Follow a run to its end, and exit as `run` would
@@ -202,6 +205,7 @@ async fn dispatch(command: Command, global: &Global) -> anyhow::Result<()> {
         Command::Up(args) => up::run(global, args).await,
 
         Command::Run(args) => submit::run(global, args).await,
+        Command::Apply(args) => apply::apply(global, args).await,
         Command::Status(args) => runs::status(global, args).await,
         Command::Wait(args) => runs::wait(global, args).await,
         Command::Cancel { run } => runs::cancel(global, &run).await,

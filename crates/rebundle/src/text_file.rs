@@ -33,16 +33,19 @@ pub fn read_text(path: &Path, max_bytes: usize) -> Result<String, Problem> {
     Ok(text.replace("\r\n", "\n").replace('\r', "\n"))
 }
 
+pub fn language_of(path: &Path) -> Option<Language> {
+    match path.extension()?.to_ascii_lowercase().to_str()? {
+        "sql" => Some(Language::Sql),
+        "py" => Some(Language::Python),
+        _ => None,
+    }
+}
+
 pub fn read_function(path: &Path, abi_files: &[PathBuf]) -> Result<Function, Problem> {
-    let extension = path.extension().unwrap_or_default().to_ascii_lowercase();
-    let language = match extension.to_str() {
-        Some("sql") => Language::Sql,
-        Some("py") => Language::Python,
-        _ => {
-            return Err(Problem::invalid(format!("{} is neither SQL nor Python", path.display()))
-                .hint("a function's file name ends in `.sql` or `.py`"));
-        }
-    };
+    let language = language_of(path).ok_or_else(|| {
+        Problem::invalid(format!("{} is neither SQL nor Python", path.display()))
+            .hint("a function's file name ends in `.sql` or `.py`")
+    })?;
     let text = read_text(path, MAX_FUNCTION_BYTES)?;
     let abis = read_abis(abi_files)?;
     if text.len() + abis.values().map(String::len).sum::<usize>() > MAX_FUNCTION_BYTES {

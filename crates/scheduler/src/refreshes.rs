@@ -3,6 +3,7 @@
 //! A task of this term does that, so neither a client nor an earlier term is needed. Every change to a
 //! machine is durable before anything acts on it or shows it.
 
+mod applies;
 mod verdicts;
 
 use std::cmp::Reverse;
@@ -57,6 +58,8 @@ struct Machine {
     changing: Mutex<()>,
     /// How often each run's check has found its input gone.
     misses: parking_lot::Mutex<BTreeMap<RunId, u32>>,
+    /// The last one of each model's run.
+    refusals: parking_lot::Mutex<BTreeMap<RunId, Problem>>,
     listener: Listener,
 }
 
@@ -126,27 +129,12 @@ impl Refreshes {
     ) -> Result<RefreshStatus, Problem> {
         let submitter = self.submitter.clone();
         let _turn = submitter.turns().take(&id).await;
-        let taken = || {
-            Problem::conflict(format!(
-                "`{id}` exists, as a run, as another user's or with other arguments"
-            ))
-            .hint("choose another `--id`, or leave it out")
-        };
-        if let Some(known) = self.find(&id).await? {
-            let is_same = known.question().request == question.request
+        let is_same = |known: &Refresh| {
+            known.question().request == question.request
                 && known.question().writable == question.writable
-                && known.status().user == user;
-            return is_same.then(|| known.status().clone()).ok_or_else(taken);
-        } else if unless_unknown(self.runs.status(&id).await)?.is_some() {
-            return Err(taken());
-        }
-        let is_own = |it: &&Arc<Machine>| it.durable.borrow().status().user == user;
-        if self.unfinished.lock().values().filter(is_own).count() >= MAX_UNFINISHED_PER_USER {
-            let message = format!(
-                "`{user}` has {MAX_UNFINISHED_PER_USER} unfinished refreshes, the most that one user may"
-            );
-            return Err(Problem::new(ProblemKind::Overloaded, message)
-                .hint("nothing was started; try again when one has ended"));
+        };
+        if let Some(known) = self.known(&id, &user, is_same).await? {
+            return Ok(known);
         }
         let _accepting = self.accepting.take(&id).await;
         question.accept(self.submitter.plan_refresh(&question).await?);
@@ -156,6 +144,36 @@ impl Refreshes {
         tracing::info!(run = %status.run, user = %status.user, "accepted a refresh");
         self.drive(refresh);
         Ok(status)
+    }
+
+    /// The `user`'s earlier one with this ID, if it `is_same`. None if a new one may have the ID.
+    async fn known(
+        &self,
+        id: &RunId,
+        user: &UserName,
+        is_same: impl FnOnce(&Refresh) -> bool,
+    ) -> Result<Option<RefreshStatus>, Problem> {
+        let taken = || {
+            Problem::conflict(format!(
+                "`{id}` exists, as a run, as another user's or with other arguments"
+            ))
+            .hint("choose another `--id`, or leave it out")
+        };
+        if let Some(known) = self.find(id).await? {
+            let is_same = known.status().user == *user && is_same(&known);
+            return is_same.then(|| Some(known.status().clone())).ok_or_else(taken);
+        } else if unless_unknown(self.runs.status(id).await)?.is_some() {
+            return Err(taken());
+        }
+        let is_own = |it: &&Arc<Machine>| it.durable.borrow().status().user == *user;
+        if self.unfinished.lock().values().filter(is_own).count() >= MAX_UNFINISHED_PER_USER {
+            let message = format!(
+                "`{user}` has {MAX_UNFINISHED_PER_USER} unfinished refreshes, the most that one user may"
+            );
+            return Err(Problem::new(ProblemKind::Overloaded, message)
+                .hint("nothing was started; try again when one has ended"));
+        }
+        Ok(None)
     }
 
     /// Returns once a refresh that has found its reservation in force is recorded.
@@ -188,11 +206,16 @@ impl Refreshes {
 
     /// Once it has ended, or after `patience`.
     pub async fn status(&self, id: &RunId, patience: Duration) -> Result<RefreshStatus, Problem> {
+        let unknown = || Problem::not_found(format!("there is no refresh `{id}`"));
+        Ok(self.after(id, patience).await?.ok_or_else(unknown)?.status().clone())
+    }
+
+    /// Likewise.
+    pub async fn after(&self, id: &RunId, patience: Duration) -> Result<Option<Refresh>, Problem> {
         if let Some(mut changes) = self.machine(id).map(|it| it.durable.subscribe()) {
             let _ = timeout(patience, changes.wait_for(|it| it.status().state.has_ended())).await;
         }
-        let unknown = || Problem::not_found(format!("there is no refresh `{id}`"));
-        Ok(self.find(id).await?.ok_or_else(unknown)?.status().clone())
+        self.find(id).await
     }
 
     /// Not to be dropped half way.
@@ -213,6 +236,7 @@ impl Refreshes {
             durable: watch::Sender::new(refresh),
             changing: Mutex::new(()),
             misses: Default::default(),
+            refusals: Default::default(),
             listener: self.verdicts.listen(),
         };
         let machine = Arc::new(machine);
@@ -247,6 +271,7 @@ impl Refreshes {
     }
 
     async fn see_through(&self, machine: &Machine) -> Result<(), Problem> {
+        self.place(machine).await?;
         let (mut endings, mut changes) = (self.core.endings(), machine.durable.subscribe());
         // The runs that the last plan waits for. While all are at work, another would say the same.
         let mut waits_for = BTreeSet::new();
@@ -260,7 +285,7 @@ impl Refreshes {
                 drop(planning);
                 self.change(machine, |it| it.wind_up(now().wall)).await?;
             } else if waits_for.is_empty() || waits_for.iter().any(|it| !writers.contains_key(it)) {
-                let plan = self.submitter.plan_refresh(refresh.question()).await;
+                let plan = self.submitter.plan_refresh(&refresh.next_question()).await;
                 writers.extend(self.core.query(|core, _| core.writers_by_run()).await?);
                 planning.announce(&machine.listener, plan.as_ref().map_or(&[], |it| &it.tables));
                 let covered = plan.iter().flat_map(|it| &it.tables).map(|it| &it.name);
@@ -268,11 +293,12 @@ impl Refreshes {
                 writers.retain(|_, table| covered.contains(table));
                 let busy =
                     writers.values().cloned().chain(self.submitter.awaited_tables()).collect();
-                let Steps { runs: starts, amendments } =
+                let Steps { runs: starts, amendments, models } =
                     self.change(machine, |it| it.advance(now().wall, plan, &busy)).await?;
-                waits_for =
-                    writers.into_keys().chain(starts.iter().map(|it| it.0.clone())).collect();
-                self.start(machine, starts).await?;
+                waits_for = writers.into_keys().chain(machine.durable.borrow().awaited()).collect();
+                let (passes, models) =
+                    tokio::join!(self.start(machine, starts), self.start_models(machine, models));
+                passes.and(models)?;
                 for amendment in &amendments {
                     self.submitter.amend(amendment).await?;
                 }

@@ -9,6 +9,7 @@ mod borrowed;
 mod errors;
 mod exact;
 mod meetings;
+mod outline;
 mod params;
 mod patch;
 mod select;
@@ -25,6 +26,7 @@ pub use exact::{
     keep_places, key_at, settle, try_calls, with_as_of_ties, with_plain_keys,
 };
 pub use meetings::meetings;
+pub use outline::outline;
 pub use params::bind_checks;
 pub use patch::{Patch, skips_first_try};
 pub use rebundle_abi::OutputKinds;

@@ -1,6 +1,7 @@
 //! The changes to the state. Each is checked in full before it writes.
 
 pub mod amendments;
+pub mod applies;
 pub mod backup_eras;
 pub mod block_hashes;
 pub mod censuses;

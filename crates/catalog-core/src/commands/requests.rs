@@ -7,6 +7,7 @@ use rebundle_model::api::undo::Restored;
 use rebundle_model::declarations::{Declarations, Declare};
 use rebundle_model::digest::{DigestKey, RowDigest};
 use rebundle_model::layout::{Digest, UploadKey};
+use rebundle_model::project::{Placing, Seat, Seating};
 use rebundle_model::refresh::Amendment;
 use rebundle_model::table::{SourceFile, TableVersion};
 use rebundle_model::{JobId, RunId, RunSeq, TableId, TableName, UserName};
@@ -30,6 +31,15 @@ pub enum Command {
         on_arrival: bool,
         key: Option<String>,
     },
+    /// Likewise for an apply, and one more for each of its models.
+    ReserveApply {
+        apply: RunId,
+        user: UserName,
+        models: u64,
+        key: Option<String>,
+    },
+    Place(Placing),
+    Seat(Seating),
     /// Voids this owner's reservations under the ID, or with none everybody's.
     Withdraw {
         run: RunId,
@@ -111,6 +121,9 @@ pub enum Answer {
     /// One for each digest, in order.
     Uploads(Vec<UploadKey>),
     Reserved(RunSeq),
+    /// As [`Placing`] says.
+    Moved(Vec<TableName>),
+    Seated(Seat),
     DigestKey(Option<DigestKey>),
     Withdrawal(Withdrawal),
     Expired {

@@ -58,9 +58,21 @@ pub fn reserve(
     if let Some(oldest) = own.rev().nth(MAX_RESERVATIONS - 1).map(|it| it.seq) {
         reserved.retain(|it| it.seq != oldest);
     }
-    reserved.push(Reservation { seq, user, on_arrival, withdrawn: false, key });
+    reserved.push(Reservation { seq, user, on_arrival, withdrawn: false, key, models: 0 });
     txn.put(keys::reservations(run), &reserved);
     Ok(seq)
+}
+
+/// Gives a run one of the numbers that its apply has reserved. A repeat changes nothing.
+pub(crate) fn give(txn: &mut Txn, run: &RunId, user: &UserName, seq: RunSeq) -> Result<()> {
+    let mut reserved = txn.find(&keys::reservations(run))?.unwrap_or_default();
+    if txn.find(&keys::run(run))?.is_none() && reserved.iter().all(|it| it.seq != seq) {
+        let (on_arrival, withdrawn, key, models) = Default::default();
+        reserved.push(Reservation { seq, user: user.clone(), on_arrival, withdrawn, key, models });
+        txn.put(keys::reservations(run), &reserved);
+        lapse_oldest(txn, user, &Reserved { run: run.clone(), seq })?;
+    }
+    Ok(())
 }
 
 /// Puts `new` in the user's ring, in the place of the oldest.
@@ -203,7 +215,7 @@ pub fn check(
     let (name, fence) = (&request.target, txn.find(&keys::name_seq(&request.target))?);
     if fence.is_some_and(|fenced| seq <= fenced) {
         let message =
-            format!("`{name}` was dropped, published or restored after this run was sent");
+            format!("`{name}` was dropped, published, restored or applied after this run was sent");
         return Err(Problem::conflict(message)
             .hint("nothing was started; submit it again if you still want it"));
     }

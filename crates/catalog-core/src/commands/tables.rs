@@ -310,6 +310,12 @@ pub fn refuse_if_written(txn: &dyn Records, table: &Table) -> Result<()> {
     refuse_if_any(&writers, ["has", "have"], &format!("not finished writing `{}`", table.name))
 }
 
+/// Whether a user's run may yet change its rows.
+pub(crate) fn is_written_by_users(txn: &dyn Records, table: &Table) -> Result<bool> {
+    let writes = |run: &Run| run.opened.table == table.id && run.remakes.is_none();
+    Ok(!unfinished_users(txn, table.id, writes)?.is_empty())
+}
+
 pub fn refuse_if_needed(txn: &Txn, table: &Table) -> Result<()> {
     let users = unfinished_users(txn, table.id, |_| true)?;
     refuse_if_any(&users, ["still needs", "still need"], &format!("`{}`", table.name))

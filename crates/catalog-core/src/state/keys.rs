@@ -117,7 +117,8 @@ pub fn name_revision(name: &TableName) -> Key<u64> {
     key(format!("name-revision/{name}"))
 }
 
-/// The last number that had been given out when a name was last dropped, published or restored.
+/// The last number that had been given out when a name was last dropped, published or restored, or
+/// that of its last apply.
 pub fn name_seq(name: &TableName) -> Key<RunSeq> {
     key(format!("name-seq/{name}"))
 }

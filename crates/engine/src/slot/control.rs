@@ -64,6 +64,7 @@ impl Board {
         self.has_had_python.fetch_or(may_be_python, Relaxed);
         Some(match message {
             ToSlot::Sources(function) => Request::Sources(function),
+            ToSlot::Outlines(questions) => Request::Outlines(questions),
             ToSlot::Query(question) => Request::Query(question),
             ToSlot::Footprints(question) => Request::Footprints(question),
             ToSlot::Check(check) => Request::Check(check),

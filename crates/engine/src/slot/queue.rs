@@ -11,6 +11,7 @@ use rebundle_columnar::Io;
 use rebundle_model::hash_keys::KeyedFunction;
 use rebundle_model::inspection_link::Encoded;
 use rebundle_model::plan::{self, RunPlan};
+use rebundle_model::project::OutlineQuestion;
 use rebundle_model::slot_link::{Check, FootprintQuestion, FromSlot, QueryQuestion, SlotSetup};
 use rebundle_model::worker_link::Ending;
 use rebundle_model::{Problem, RunId};
@@ -25,6 +26,7 @@ use crate::{Fault, Room};
 pub enum Request {
     Query(QueryQuestion),
     Sources(plan::Function),
+    Outlines(Vec<OutlineQuestion>),
     Footprints(Box<FootprintQuestion>),
     Check(Box<Check>),
     Hashes(Box<KeyedFunction>),
@@ -67,6 +69,12 @@ pub async fn work(
                 Request::Sources(function) => {
                     let sources = planning(async { languages.sources(&function) }).await;
                     outbox.send(&FromSlot::Sources(sources));
+                }
+                Request::Outlines(questions) => {
+                    let each = questions
+                        .into_iter()
+                        .map(|it| planning(async { rebundle_sql::outline(it) }));
+                    outbox.send(&FromSlot::Outlines(futures::future::join_all(each).await));
                 }
                 Request::Footprints(question) => {
                     let found = planning(languages.footprints(&question, runner.stores())).await;

@@ -58,6 +58,9 @@ pub struct RefreshStatus {
     pub ended_at: Option<UnixMillis>,
     /// Why it could not go on at all, as when one of its tables was dropped.
     pub error: Option<Problem>,
+    /// It is an [apply](super::apply), whose own status says more.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_apply: bool,
     #[serde(flatten)]
     pub progress: Refreshed,
 }
@@ -85,6 +88,22 @@ pub struct TableRefresh {
     /// Blocks that only some of its inputs have yet. They are not due.
     pub later: BlockSet,
     pub blocked_by: Option<Problem>,
+}
+
+impl TableRefresh {
+    pub fn waiting(table: TableName) -> Self {
+        let (bundles, unchanged, spared, runs, later, blocked_by) = Default::default();
+        Self {
+            table,
+            state: TableState::Waiting,
+            bundles,
+            unchanged,
+            spared,
+            runs,
+            later,
+            blocked_by,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Display, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

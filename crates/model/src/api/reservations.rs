@@ -23,6 +23,8 @@ pub struct SubmitQuery {
 pub struct ReserveQuery {
     /// The submit has arrived already, so nobody knows how long ago it was sent.
     pub on_arrival: bool,
+    /// For an apply, the number of its models. Each gets a place too.
+    pub models: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, Deserialize, IntoParams)]

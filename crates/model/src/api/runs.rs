@@ -143,6 +143,31 @@ impl Redo {
 }
 
 impl FunctionRun {
+    /// With no options.
+    pub fn new(function: Function, into: TableName) -> Self {
+        Self {
+            function,
+            into,
+            from: Vec::new(),
+            blocks: Vec::new(),
+            skip_gaps: false,
+            allow_shrink: false,
+            allow_other_chain: false,
+            rewrite: false,
+            per_bundle: false,
+            evolve_schema: false,
+            null_if_missing: Vec::new(),
+            block_column: None,
+            priority: 0,
+            task_timeout: None,
+            redo: None,
+            unique: Vec::new(),
+            check: Vec::new(),
+            drop_checks: false,
+            diff: false,
+        }
+    }
+
     /// The columns of `target` that `output` lacks, and may.
     pub fn left_null(&self, mut target: Vec<Column>, output: &[Column]) -> Vec<Column> {
         target.retain(|Column { name, .. }| {

@@ -28,7 +28,7 @@ fn confirms_a_change(request: &Request) -> bool {
         ("GET" | "HEAD", _)
         | (
             _,
-            ["dry-run" | "dry-refresh" | "forks"]
+            ["dry-run" | "dry-refresh" | "dry-apply" | "forks"]
             | ["tables", _, "draft" | "mend-metadata" | "verify"],
         ) => false,
         // These free a full bucket, or let go of a table that is to be dropped.

@@ -39,10 +39,10 @@ fn options(method: &str, path: &str) -> Vec<String> {
     match (method, segments.as_slice()) {
         ("GET" | "HEAD", ["runs"]) => names::<ListQuery>(),
         ("GET" | "HEAD", ["runs", _]) => names::<StatusQuery>(),
-        ("GET" | "HEAD", ["refreshes", _]) => names::<WaitQuery>(),
+        ("GET" | "HEAD", ["refreshes" | "applies", _]) => names::<WaitQuery>(),
         ("GET" | "HEAD", ["fates"]) => names::<FatesQuery>(),
         ("GET" | "HEAD", ["versions", _, _]) => names::<BlocksQuery>(),
-        ("PUT", ["runs" | "refreshes", _]) => names::<SubmitQuery>(),
+        ("PUT", ["runs" | "refreshes" | "applies", _]) => names::<SubmitQuery>(),
         ("POST", ["reservations", _]) => names::<ReserveQuery>(),
         ("DELETE", ["reservations", _]) => names::<WithdrawQuery>(),
         ("POST", ["runs", _, "cancel"]) => {

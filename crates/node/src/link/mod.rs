@@ -41,6 +41,10 @@ pub const MAKERS_PATH: &str = "/link/v1/makers";
 pub const REPAIRS_PATH: &str = "/link/v1/repairs";
 /// Where the scheduler has the rows checked that an undo would bring back.
 pub const UNDOS_PATH: &str = "/link/v1/undos";
+pub const STANDINGS_PATH: &str = "/link/v1/standings";
+pub const PLACES_PATH: &str = "/link/v1/places";
+pub const PLACINGS_PATH: &str = "/link/v1/placings";
+pub const SEATS_PATH: &str = "/link/v1/seats";
 pub const REFRESHES_PATH: &str = "/link/v1/refreshes";
 pub const AMENDMENTS_PATH: &str = "/link/v1/amendments";
 /// Where the scheduler accepts workers.

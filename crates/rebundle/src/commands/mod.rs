@@ -1,5 +1,6 @@
 //! The users' commands. All but [`setup`] and [`tokens`] talk to a running cluster.
 
+pub mod apply;
 pub mod cluster;
 pub mod declare;
 mod diff;

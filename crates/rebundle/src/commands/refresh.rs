@@ -10,6 +10,7 @@ use rebundle_model::api::runs::RunState;
 use rebundle_model::{ProblemKind, RunId, TableName, list_ranges};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
+use super::apply;
 use super::follow::{FollowArgs, PATIENCE, Progress, RECONNECT_PAUSE};
 use super::submit::new_id;
 use crate::exit::{Code, Exit};
@@ -107,7 +108,10 @@ pub async fn instead<T>(
     }
 }
 
-pub fn show(global: &Global, status: &RefreshStatus) -> anyhow::Result<()> {
+pub async fn show(global: &Global, client: &Client, status: &RefreshStatus) -> anyhow::Result<()> {
+    if status.is_apply {
+        return apply::show(global, &client.apply_status(&status.run, 0).await?);
+    }
     global.show(status, |status| {
         let facts = [
             ("refresh", status.run.to_string()),
@@ -125,31 +129,47 @@ pub fn show(global: &Global, status: &RefreshStatus) -> anyhow::Result<()> {
 pub async fn cancel(global: &Global, client: &Client, id: &RunId) -> anyhow::Result<()> {
     let status = (client.cancel_refresh(id).await)
         .map_err(|error| Exit::asking(error, &format!("rebundle cancel {id}")))?;
-    global.show(&status, |status| match status.state.has_ended() {
-        true => format!("Refresh {id} is {}", status.state),
-        false => format!("Refresh {id} starts no more work, and ends once its commits are settled"),
-    })
+    let [subject, _] = nouns(&status);
+    let text = match status.state.has_ended() {
+        true => format!("{subject} {id} is {}", status.state),
+        false => {
+            format!("{subject} {id} starts no more work, and ends once its commits are settled")
+        }
+    };
+    match status.is_apply {
+        true => global.show(&client.apply_status(id, 0).await?, |_| text),
+        false => global.show(&status, |_| text),
+    }
+}
+
+/// At the start of a sentence, and within one.
+fn nouns(status: &RefreshStatus) -> [&'static str; 2] {
+    if status.is_apply { ["Apply", "apply"] } else { ["Refresh", "refresh"] }
 }
 
 /// Reports the refresh's end. Anything but `done` is an error.
 pub async fn to_the_end(
     global: &Global,
-    client: Client,
+    mut client: Client,
     status: RefreshStatus,
     args: &FollowArgs,
     mut ctrl_c: Signal,
 ) -> anyhow::Result<()> {
-    let id = status.run.clone();
+    let (id, [subject, noun]) = (status.run.clone(), nouns(&status));
     let hint = format!("`rebundle wait {id}` follows it, and `rebundle cancel {id}` stops it");
     let status = tokio::select! {
-        status = follow(global, client, status, args) => status.map_err(|error| {
-            Exit::new(Code::Unknown, format!("cannot follow refresh {id}, which goes on: {error}"), hint)
+        status = follow(global, &mut client, status, args) => status.map_err(|error| {
+            Exit::new(Code::Unknown, format!("cannot follow {noun} {id}, which goes on: {error}"), hint)
         })?,
         _ = ctrl_c.recv() => {
-            let message = format!("Detached. Refresh {id} goes on.");
+            let message = format!("Detached. {subject} {id} goes on.");
             return Err(Exit::new(Code::Interrupted, message, hint).into());
         }
     };
+    if status.is_apply {
+        let failed = |error| Exit::asking(error, &format!("rebundle status {id}"));
+        return apply::report(global, &client.apply_status(&id, 0).await.map_err(failed)?);
+    }
     global.show(&status, |status| describe(&status.progress))?;
     if let Some(failure) = conclusion(&status) {
         return Err(failure.into());
@@ -162,7 +182,7 @@ pub async fn to_the_end(
 
 async fn follow(
     global: &Global,
-    mut client: Client,
+    client: &mut Client,
     mut status: RefreshStatus,
     args: &FollowArgs,
 ) -> Result<RefreshStatus, Error> {
@@ -174,7 +194,7 @@ async fn follow(
                 (status, heard) = (latest, Instant::now());
                 None
             }
-            Err(error) => super::follow::ride_out(global, &mut client, error, heard, args)?,
+            Err(error) => super::follow::ride_out(global, client, error, heard, args)?,
         };
         let tables = &status.progress.tables;
         let running = tables.iter().filter(|it| it.state == TableState::Running);

@@ -82,7 +82,7 @@ pub async fn status(global: &Global, args: StatusArgs) -> anyhow::Result<()> {
     let failed = |error| Exit::asking(error, &format!("rebundle status {}", args.run));
     let status = client.status(&args.run, query).await;
     if let Some(it) = refresh::instead(&client, &args.run, &status).await.map_err(failed)? {
-        return refresh::show(global, &it);
+        return refresh::show(global, &client, &it).await;
     }
     let status = status.map_err(failed)?;
     global.show(&with_fates(client, vec![status]).await[0], describe)

@@ -2,7 +2,8 @@
 //!
 //! The run's ID exists before anything is sent, so every way out can name it.
 
-use std::path::PathBuf;
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -40,21 +41,11 @@ pub struct RunArgs {
     /// The table whose bundles are overwritten. It is created if need be
     #[arg(long, value_name = "TABLE")]
     into: String,
-    /// A source table; repeat for several. SQL names its own
-    #[arg(long, value_name = "NAME")]
-    from: Vec<String>,
     /// The namespace of every table that is named without one: in the SQL, `--into` and `--from`
     #[arg(long, value_name = "NAMESPACE", value_parser = TableName::checked_namespace)]
     namespace: Option<Arc<str>>,
-    /// The value of `$NAME` in SQL: a plain number, 0x hex, or else text; repeat for several
-    #[arg(long, value_name = "NAME=VALUE", value_parser = parse_param)]
-    param: Vec<(String, String)>,
-    /// Blocks from A up to but not including B; repeat for several [default: all of the source]
-    #[arg(long, value_name = "A:B", value_parser = parse_bounds)]
-    blocks: Vec<BlockBounds>,
-    /// Leave out bundles that a source has no file for, and keep their old rows
-    #[arg(long)]
-    skip_gaps: bool,
+    #[command(flatten)]
+    table: TableOptions,
     /// Let the run lose nine tenths of the rows in its blocks, or more
     #[arg(long)]
     allow_shrink: bool,
@@ -64,30 +55,12 @@ pub struct RunArgs {
     /// Write new files even for bundles whose rows are unchanged
     #[arg(long)]
     rewrite: bool,
-    /// Accept SQL that joins, groups or limits across blocks, and apply it to each bundle by itself
-    #[arg(long)]
-    per_bundle: bool,
     /// Add the function's new columns to the table
     #[arg(long)]
     evolve_schema: bool,
-    /// An ABI JSON file, which SQL refers to by its name without the extension; repeat for several
-    #[arg(long, value_name = "FILE")]
-    abi: Vec<PathBuf>,
-    /// The output's block column [default: the table's, or block_number]
-    #[arg(long, value_name = "COLUMN")]
-    block_column: Option<String>,
     /// The order among your own runs: higher goes first
     #[arg(long, value_name = "N", default_value_t = 0, allow_negative_numbers = true)]
     priority: i8,
-    /// How long the function may go without taking input or giving output, such as 10m
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
-    task_timeout: Option<Duration>,
-    /// Fail a bundle in which two rows agree in these columns, such as a,b; repeat for several keys
-    #[arg(long, value_name = "COLUMNS")]
-    unique: Vec<String>,
-    /// Fail a bundle with a row for which this SQL is false or null; repeat for several
-    #[arg(long, value_name = "CONDITION", allow_hyphen_values = true)]
-    check: Vec<String>,
     /// End the `--unique` and `--check` of earlier runs, which the table otherwise keeps
     #[arg(long)]
     drop_checks: bool,
@@ -99,6 +72,73 @@ pub struct RunArgs {
     dry_run: bool,
     #[command(flatten)]
     start: StartArgs,
+}
+
+// Those of a run that its table keeps. A model has them in its file.
+#[derive(clap::Args)]
+pub struct TableOptions {
+    /// A source table; repeat for several. SQL names its own
+    #[arg(long, value_name = "NAME")]
+    from: Vec<String>,
+    /// The value of `$NAME` in SQL: a plain number, 0x hex, or else text; repeat for several
+    #[arg(long, value_name = "NAME=VALUE", value_parser = parse_param)]
+    param: Vec<(String, String)>,
+    /// Blocks from A up to but not including B; repeat for several [default: all of the source]
+    #[arg(long, value_name = "A:B", value_parser = parse_bounds)]
+    blocks: Vec<BlockBounds>,
+    /// Leave out bundles that a source has no file for, and keep their old rows
+    #[arg(long)]
+    skip_gaps: bool,
+    /// Accept SQL that joins, groups or limits across blocks, and apply it to each bundle by itself
+    #[arg(long)]
+    per_bundle: bool,
+    /// An ABI JSON file, which SQL refers to by its name without the extension; repeat for several
+    #[arg(long, value_name = "FILE")]
+    pub abi: Vec<PathBuf>,
+    /// The output's block column [default: the table's, or block_number]
+    #[arg(long, value_name = "COLUMN")]
+    block_column: Option<String>,
+    /// How long the function may go without taking input or giving output, such as 10m
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    task_timeout: Option<Duration>,
+    /// Fail a bundle in which two rows agree in these columns, such as a,b; repeat for several keys
+    #[arg(long, value_name = "COLUMNS")]
+    unique: Vec<String>,
+    /// Fail a bundle with a row for which this SQL is false or null; repeat for several
+    #[arg(long, value_name = "CONDITION", allow_hyphen_values = true)]
+    check: Vec<String>,
+}
+
+impl TableOptions {
+    /// `namespace` holds each table that is named without one.
+    pub fn into_run(
+        self,
+        file: &Path,
+        into: TableName,
+        namespace: Option<&str>,
+    ) -> Result<FunctionRun, Problem> {
+        let namespace = namespace.unwrap_or(TableName::DEFAULT_NAMESPACE);
+        let mut function = read_function(file, &self.abi)?;
+        function.namespace =
+            (namespace != TableName::DEFAULT_NAMESPACE).then(|| namespace.to_owned());
+        function.params = distinct_params(self.param)?;
+        let key = |columns: &String| columns.split(',').map(|it| it.trim().to_owned()).collect();
+        Ok(FunctionRun {
+            from: self
+                .from
+                .iter()
+                .map(|it| TableName::within(namespace, it))
+                .collect::<Result<_, _>>()?,
+            blocks: self.blocks,
+            skip_gaps: self.skip_gaps,
+            per_bundle: self.per_bundle,
+            block_column: self.block_column,
+            task_timeout: self.task_timeout,
+            unique: self.unique.iter().map(key).collect(),
+            check: self.check,
+            ..FunctionRun::new(function, into)
+        })
+    }
 }
 
 #[derive(clap::Args)]
@@ -180,43 +220,33 @@ struct StartArgs {
     follow: FollowArgs,
 }
 
-fn parse_param(text: &str) -> Result<(String, String), Problem> {
+pub fn parse_param(text: &str) -> Result<(String, String), Problem> {
     let (name, value) = text.split_once('=').ok_or_else(|| Problem::invalid("it has no `=`"))?;
     Ok((name.strip_prefix('$').unwrap_or(name).to_owned(), value.to_owned()))
 }
 
-pub async fn run(global: &Global, args: RunArgs) -> anyhow::Result<()> {
-    let namespace = args.namespace.as_deref().unwrap_or(TableName::DEFAULT_NAMESPACE);
-    let table = |name: &String| TableName::within(namespace, name);
-    let (into, from) = (table(&args.into)?, args.from.iter().map(table).collect::<Result<_, _>>()?);
-    let mut function = read_function(&args.file, &args.abi)?;
-    function.namespace = (namespace != TableName::DEFAULT_NAMESPACE).then(|| namespace.to_owned());
-    for (name, value) in args.param {
-        if function.params.insert(name.clone(), value).is_some() {
-            return Err(Problem::invalid(format!("`--param` gives `{name}` twice")).into());
+pub fn distinct_params(given: Vec<(String, String)>) -> Result<BTreeMap<String, String>, Problem> {
+    let mut params = BTreeMap::new();
+    for (name, value) in given {
+        if params.insert(name.clone(), value).is_some() {
+            return Err(Problem::invalid(format!("`--param` gives `{name}` twice")));
         }
     }
-    let key = |columns: &String| columns.split(',').map(|it| it.trim().to_owned()).collect();
+    Ok(params)
+}
+
+pub async fn run(global: &Global, args: RunArgs) -> anyhow::Result<()> {
+    let namespace = args.namespace.as_deref();
+    let into = TableName::within(namespace.unwrap_or(TableName::DEFAULT_NAMESPACE), &args.into)?;
     let run = FunctionRun {
-        function,
-        into,
-        from,
-        blocks: args.blocks,
-        skip_gaps: args.skip_gaps,
-        per_bundle: args.per_bundle,
         evolve_schema: args.evolve_schema,
         allow_shrink: args.allow_shrink,
         allow_other_chain: args.allow_other_chain,
         rewrite: args.rewrite,
-        null_if_missing: Vec::new(),
-        block_column: args.block_column,
         priority: args.priority,
-        task_timeout: args.task_timeout,
-        redo: None,
-        unique: args.unique.iter().map(key).collect(),
-        check: args.check,
         drop_checks: args.drop_checks,
         diff: args.diff,
+        ..args.table.into_run(&args.file, into, namespace)?
     };
     if args.dry_run {
         let client = global.client()?;

@@ -1,6 +1,7 @@
 //! Tests on real processes, through the binary, as users meet them.
 
 mod admission;
+mod apply;
 mod black_box;
 mod catalog_reads;
 mod chance;

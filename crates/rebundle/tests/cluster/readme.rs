@@ -8,6 +8,7 @@ use serde_json::Value;
 
 const README: &str = include_str!("../../../../README.md");
 const GUIDE: &str = include_str!("../../../../docs/guide.md");
+const PROJECTS: &str = include_str!("../../../../docs/projects.md");
 
 /// The info string and text of each code block.
 fn code_blocks(page: &str) -> impl Iterator<Item = (&str, &str)> {
@@ -69,6 +70,25 @@ fn the_guides_recipes_work_as_printed() {
 }
 
 #[test]
+fn the_example_project_works_as_printed() {
+    let (shell, mut up) = (shell_for(PROJECTS), None);
+    copy_folder(concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples").as_ref(), &shell.path(""));
+    let mut follow = |text| {
+        carry_out(&shell, text, |words| up.insert(shell.spawn(words)).until_it_says("Ready in"))
+    };
+    let count =
+        |sql: &str| shell.json::<Value>(&format!("query \"{sql}\""))[0]["n"].as_u64().unwrap();
+    let counted = || count("select sum(transfers) as n from tokens.activity");
+    let (first, fix) = PROJECTS.split_once("## Change a model").unwrap();
+    follow(first);
+    assert_eq!(counted(), 76_065);
+    let empty = count("select count(*) as n from tokens.transfers where amount = 0");
+    follow(fix);
+    assert!(empty > 0 && counted() == 76_065 - empty);
+    up.expect("the page starts a cluster").stop(Signal::TERM).exits(0);
+}
+
+#[test]
 fn the_walk_through_works_on_seaweedfs() {
     let seaweed = Seaweed::start();
     let store = Some(seaweed.access());
@@ -117,8 +137,8 @@ fn carry_out(shell: &Shell, page: &str, mut up: impl FnMut(&str)) -> String {
                     }
                 }
             }
-            // A third party's program.
-            "console" => {}
+            // A third party's program, or a listing.
+            "console" | "text" => {}
             _ if let Some(name) = language.strip_prefix("csv ") => shell.write(name, text),
             _ => panic!("this test cannot run {language}"),
         }

@@ -12,13 +12,16 @@ mod captured_names;
 mod flow;
 mod origins;
 mod pass;
+pub mod project;
 mod rebinding;
+mod recipe;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use rebundle_model::api::refresh::{RefreshStatus, Refreshed, TableRefresh, TableState};
 use rebundle_model::api::runs::{RunState, RunStatus};
+use rebundle_model::project::Seating;
 use rebundle_model::refresh::{Amendment, Pass, PlanQuestion, RefreshPlan, TablePlan, Work};
 use rebundle_model::state::{Change, Record};
 use rebundle_model::table::TableVersion;
@@ -31,6 +34,8 @@ use utoipa::ToSchema;
 
 pub use self::origins::column_origins;
 pub use self::pass::PreparedPass;
+use self::project::Project;
+pub use self::recipe::Recipe;
 use crate::Order;
 use crate::stored::{self, Corrupt};
 
@@ -52,6 +57,9 @@ pub struct Refresh {
     is_cancelled: bool,
     has_pinned_again: bool,
     runs: Vec<Begun>,
+    /// For an apply.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    project: Option<Project>,
 }
 
 /// What to do next.
@@ -60,6 +68,7 @@ pub struct Steps {
     pub runs: Vec<(RunId, Pass)>,
     /// These need no record, since the catalog carries each out at once or not at all.
     pub amendments: Vec<Amendment>,
+    pub models: Vec<Seating>,
 }
 
 /// A run that has been submitted, or is about to be.
@@ -79,6 +88,9 @@ struct Begun {
     /// It is being cancelled for a user's submit.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     gives_way: bool,
+    /// It is a model's own, and so its user's: it has a place in the order, and gives way to no plan.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_model: bool,
 }
 
 /// The passes that one plan has for a table. Once they are all done, it has been fresh.
@@ -99,14 +111,20 @@ enum PassEnd {
     Subject(Problem),
     /// Its plan was outdated, which blocks nothing.
     GaveWay,
+    /// A model's run has written all of its table.
+    Made,
+    /// A model was not run, since a later command had decided on its table.
+    Passed { has_table: bool },
 }
 
 impl Refresh {
     pub fn new(run: RunId, user: UserName, question: PlanQuestion) -> Self {
-        let (ended_at, error, progress) = Default::default();
+        let (ended_at, error, is_apply, progress) = Default::default();
         let (state, submitted_at) = (RunState::Running, question.at);
-        let status = RefreshStatus { run, state, user, submitted_at, ended_at, error, progress };
-        Self { question, status, is_cancelled: false, has_pinned_again: false, runs: Vec::new() }
+        let status =
+            RefreshStatus { run, state, user, submitted_at, ended_at, error, is_apply, progress };
+        let (is_cancelled, has_pinned_again, runs, project) = Default::default();
+        Self { question, status, is_cancelled, has_pinned_again, runs, project }
     }
 
     pub fn decode((key, value): &Record) -> Result<Self, Corrupt> {
@@ -117,7 +135,10 @@ impl Refresh {
     pub fn save(&self) -> Vec<Change> {
         let [unfinished, ended] = keys(&self.status.run);
         match self.status.state.has_ended() {
-            true => vec![Change::delete(unfinished), stored::put(ended, self)],
+            true => self
+                .forget_functions()
+                .chain([Change::delete(unfinished), stored::put(ended, self)])
+                .collect(),
             false => vec![stored::put(unfinished, self)],
         }
     }
@@ -162,11 +183,16 @@ impl Refresh {
         begun.spared = status.work.spared.min(begun.unchanged).min(begun.committed);
         let is_over = status.state == RunState::Done || (status.state.has_ended() && !is_kept);
         let gave_way = begun.gives_way && status.state == RunState::Cancelled;
-        begun.end = is_over.then(|| if gave_way { PassEnd::GaveWay } else { PassEnd::of(status) });
+        let judge = if begun.is_model { PassEnd::of_model } else { PassEnd::of };
+        begun.end = is_over.then(|| if gave_way { PassEnd::GaveWay } else { judge(status) });
         if is_over && (status.state != RunState::Done || status.counts.superseded > 0) {
             begun.round = None;
         }
-        let gives_way = begun.gives_way;
+        let (gives_way, is_model) = (begun.gives_way, begun.is_model);
+        if is_over && is_model {
+            // It may have read later imports, which every table is to catch up with.
+            self.runs.iter_mut().for_each(|it| it.round = None);
+        }
         self.status.progress.tables.iter_mut().for_each(|it| count(it, &self.runs));
         if is_over {
             self.question.served = self.served();
@@ -176,13 +202,14 @@ impl Refresh {
             return Some(Order::Close);
         }
         // Once one commit has found the plan outdated, most others will.
-        let is_pointless = self.is_stopping() || status.counts.superseded > 0 || gives_way;
+        let is_pointless =
+            self.is_stopping() || status.counts.superseded > 0 && !is_model || gives_way;
         (is_pointless && !status.stopping).then_some(Order::Cancel)
     }
 
     /// Stops its runs on these tables, whose commits keep a user's submit from being accepted.
     pub fn give_way(&mut self, tables: &BTreeSet<TableName>) {
-        for begun in self.runs.iter_mut().filter(|it| it.end.is_none()) {
+        for begun in self.runs.iter_mut().filter(|it| it.end.is_none() && !it.is_model) {
             begun.gives_way |= tables.contains(&begun.table);
         }
     }
@@ -234,7 +261,8 @@ impl Refresh {
                 return Steps::default();
             }
         };
-        let mut starts = Steps::default();
+        let (mut starts, mut busy) = (Steps::default(), busy.clone());
+        let tables = self.with_models(tables, &mut busy);
         let mut tables = judge(tables, |table, passes| {
             if self.runs.iter().any(|it| it.table == *table && it.end.is_none()) {
                 return Ok(TableState::Running);
@@ -243,6 +271,7 @@ impl Refresh {
             }
             self.start(passes?, &mut starts)
         });
+        starts.models = self.start_models(&mut tables);
         tables.iter_mut().for_each(|it| count(it, &self.runs));
         let any = |state| tables.iter().any(|it| it.state == state);
         if !any(TableState::Waiting) && self.awaited().is_empty() {
@@ -284,7 +313,7 @@ impl Refresh {
             let earlier = self.runs.iter().find_map(|it| match it.end.as_ref()? {
                 PassEnd::Pass(problem) => (it.run == run).then_some(problem),
                 PassEnd::Subject(problem) => (it.subject == subject).then_some(problem),
-                PassEnd::GaveWay => None,
+                PassEnd::GaveWay | PassEnd::Made | PassEnd::Passed { .. } => None,
             });
             if let Some(problem) = earlier {
                 stuck.get_or_insert(problem.clone());
@@ -302,6 +331,7 @@ impl Refresh {
                 end,
                 round: Some(Round { table: pass.target.id, version: premise.version, passes }),
                 gives_way: false,
+                is_model: false,
             });
             starts.runs.push((run, pass));
         }
@@ -344,17 +374,7 @@ fn judge(
         };
         let state = *verdict.as_ref().unwrap_or(&TableState::Blocked);
         states.insert(table.clone(), state);
-        let (bundles, unchanged, spared, runs) = Default::default();
-        TableRefresh {
-            table,
-            state,
-            bundles,
-            unchanged,
-            spared,
-            runs,
-            later,
-            blocked_by: verdict.err(),
-        }
+        TableRefresh { state, later, blocked_by: verdict.err(), ..TableRefresh::waiting(table) }
     });
     each.collect()
 }
@@ -364,12 +384,14 @@ fn count(table: &mut TableRefresh, runs: &[Begun]) {
     table.bundles = own.clone().map(|it| it.committed - it.spared).sum();
     table.unchanged = own.clone().map(|it| it.unchanged - it.spared).sum();
     table.spared = own.clone().map(|it| it.spared).sum();
-    let exists = |it: &&Begun| it.committed > 0 || !matches!(it.end, Some(PassEnd::Pass(_)));
+    let exists = |it: &&Begun| {
+        it.committed > 0 || !matches!(it.end, Some(PassEnd::Pass(_) | PassEnd::Passed { .. }))
+    };
     table.runs = own.filter(exists).map(|it| it.run.clone()).collect();
 }
 
 /// Whether asking again would get the same answer.
-fn lasts(problem: &Problem) -> bool {
+pub fn lasts(problem: &Problem) -> bool {
     use ProblemKind::{Outdated, Overloaded, Unavailable};
     !matches!(problem.kind, Outdated | Overloaded | Unavailable)
 }

@@ -61,7 +61,17 @@ pub struct Corrupt {
     reason: String,
 }
 
-stored_records![Header, Spec, JobRecord, LogRecord, HotBundlesRecord, Refresh, WorkerId, u64];
+stored_records![
+    Header,
+    Spec,
+    JobRecord,
+    LogRecord,
+    HotBundlesRecord,
+    Refresh,
+    FunctionRun,
+    WorkerId,
+    u64
+];
 
 /// The bundles of a source that cost far more than their size says.
 #[derive(Serialize, Deserialize, ToSchema)]

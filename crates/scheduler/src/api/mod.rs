@@ -5,6 +5,7 @@
 //! scheduler and that all it wrote before is durable, so a deposed one acknowledges nothing.
 //! Only [`health`] is spared the second.
 
+mod applies;
 mod fates;
 mod health;
 mod nodes;
@@ -142,6 +143,7 @@ fn described_routes() -> OpenApiRouter<Arc<App>> {
     OpenApiRouter::with_openapi(Description::openapi().merge_from(passed_on))
         .merge(runs::routes())
         .merge(refreshes::routes())
+        .merge(applies::routes())
         .merge(fates::routes())
         .merge(nodes::routes())
         .routes(utoipa_axum::routes!(begin_session, end_session))

@@ -108,10 +108,14 @@ fn question(caller: Caller, request: RefreshRequest) -> Result<PlanQuestion, Pro
         return Err(Problem::invalid(format!("a refresh names 1 to {MAX_NAMED_TABLES} tables"))
             .hint("name a source, and set `downstream`"));
     }
+    Ok(PlanQuestion { request, ..question_of(caller) })
+}
+
+pub(super) fn question_of(caller: Caller) -> PlanQuestion {
     let writable = match caller {
         Caller::Operator => None,
         Caller::Analyst { writable, .. } => Some(writable),
         Caller::Worker | Caller::Scheduler => Some(Vec::new()),
     };
-    Ok(PlanQuestion { request, writable, at: now().wall, ..PlanQuestion::default() })
+    PlanQuestion { writable, at: now().wall, ..PlanQuestion::default() }
 }

@@ -14,7 +14,7 @@ use rebundle_model::api::runs::{
     MAX_FUNCTION_BYTES, RunLogs, RunStatus, StatusQuery, Stretch, Submit,
 };
 use rebundle_model::schema::Column;
-use rebundle_model::{BUNDLE_BLOCKS, BundleId, Problem, ProblemKind, RunId, TableName, UserName};
+use rebundle_model::{BUNDLE_BLOCKS, BundleId, Problem, ProblemKind, RunId, UserName};
 use rebundle_node::http::{
     ApiResult, BodyCredit, Credit, EncodedResult, Json, Path, Query, Revision, body_limit,
 };
@@ -26,6 +26,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::{App, Shared};
+use crate::submit::respell;
 
 /// Leaves room for JSON's escapes around the largest function.
 const MAX_SUBMIT_BYTES: usize = 4 * MAX_FUNCTION_BYTES;
@@ -73,7 +74,7 @@ async fn submit(
 ) -> ApiResult<RunStatus> {
     let table = match &mut submit {
         Submit::Function(request) => {
-            respell(&app, request)?;
+            respell(request, app.bind_checks)?;
             request.into.clone()
         }
         Submit::Rollback(earlier) => named(&app, earlier).await?.table,
@@ -90,17 +91,6 @@ async fn submit(
     Ok(Json(app.submitter.clone().submit(run, seq, caller.name(), bearer, submit, credit).await?))
 }
 
-/// Guards know a function by its digest, so it must have one spelling.
-fn respell(app: &super::App, request: &mut FunctionRun) -> Result<(), Problem> {
-    request.checks(&Default::default()).refuse_too_many()?;
-    let function = &mut request.function;
-    (app.bind_checks)(&mut request.check, function)?;
-    let namespace = function.namespace.as_deref().map(TableName::checked_namespace).transpose()?;
-    function.namespace =
-        namespace.as_deref().filter(|it| *it != TableName::DEFAULT_NAMESPACE).map(Into::into);
-    Ok(())
-}
-
 /// Check a function and preview its output, writing nothing
 #[utoipa::path(post, path = "/api/v1/dry-run", tag = "runs", request_body = FunctionRun,
     responses((status = OK, body = DryRun), (status = "default", body = Problem)))]
@@ -110,7 +100,7 @@ async fn dry_run(
     bearer: Bearer,
     Json(mut request): Json<FunctionRun>,
 ) -> ApiResult<DryRun> {
-    respell(&app, &mut request)?;
+    respell(&mut request, app.bind_checks)?;
     caller.require_write(&request.into)?;
     let dry_run = app.submitter.dry_run(&caller.name(), &request).await;
     // Even a refusal may quote rows.

@@ -6,6 +6,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use rebundle_model::hash_keys::{HashUse, KeyedFunction};
 use rebundle_model::plan::{Function, Language};
+use rebundle_model::project::{Outline, OutlineQuestion};
 use rebundle_model::slot_link::{
     Check, Checked, FootprintQuestion, Footprints, FromSlot, QueryQuestion, ToSlot,
 };
@@ -80,6 +81,17 @@ impl Checker {
     ) -> Result<Vec<TableName>, Problem> {
         match self.ask(user, function.language, ToSlot::Sources(function.clone())).await? {
             FromSlot::Sources(sources) => sources,
+            other => Err(unexpected(&other)),
+        }
+    }
+
+    pub async fn outlines(
+        &self,
+        user: &UserName,
+        questions: Vec<OutlineQuestion>,
+    ) -> Result<Vec<Result<Outline, Problem>>, Problem> {
+        match self.ask(user, Language::Sql, ToSlot::Outlines(questions)).await? {
+            FromSlot::Outlines(outlines) => Ok(outlines),
             other => Err(unexpected(&other)),
         }
     }

@@ -19,6 +19,17 @@ const FIXED_BYTES_PER_FILE: usize = 200;
 /// A slot shows that it is alive only a few times a second.
 const SHORTEST_TASK_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// Guards know a function by its digest, so it must have one spelling.
+pub fn respell(request: &mut FunctionRun, bind_checks: crate::BindChecks) -> Result<(), Problem> {
+    request.checks(&Default::default()).refuse_too_many()?;
+    let function = &mut request.function;
+    bind_checks(&mut request.check, function)?;
+    let namespace = function.namespace.as_deref().map(TableName::checked_namespace).transpose()?;
+    function.namespace =
+        namespace.as_deref().filter(|it| *it != TableName::DEFAULT_NAMESPACE).map(Into::into);
+    Ok(())
+}
+
 pub fn check_request(request: &FunctionRun) -> Result<(), Problem> {
     let function = &request.function;
     let bytes = function.bytes();

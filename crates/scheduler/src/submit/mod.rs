@@ -11,6 +11,7 @@ mod checks;
 mod examine;
 mod limits;
 mod passes;
+mod project;
 mod row_order;
 mod sample;
 mod stages;
@@ -41,6 +42,8 @@ use rebundle_scheduler_core::{CheckedRepair, Command, Submission, Submitted};
 
 pub use self::checker::Checker;
 use self::examine::Examined;
+pub use self::limits::respell;
+pub use self::project::Started;
 pub use self::target::Targets;
 use crate::driver::{Core, stopping};
 use crate::listings::Listings;
@@ -112,12 +115,7 @@ impl Submitter {
             };
             let outcome = until_current(|| async {
                 let outcome = self.attach_or_start(&run, seq, &user, &bearer, submit.clone()).await;
-                if outcome.as_ref().is_err_and(|it| it.kind == ProblemKind::Outdated) {
-                    let mut all = self.overtaken.lock();
-                    all.retain(|it| it.strong_count() > 0);
-                    all.extend(target.as_ref().map(Arc::downgrade));
-                }
-                outcome
+                self.note_if_overtaken(outcome, target.as_ref())
             })
             .await;
             match &outcome {
@@ -132,6 +130,20 @@ impl Submitter {
             outcome
         });
         task.await.map_err(stopping)?
+    }
+
+    /// The note lasts as long as the `target` is kept.
+    fn note_if_overtaken<T>(
+        &self,
+        outcome: Result<T, Problem>,
+        target: Option<&Arc<TableName>>,
+    ) -> Result<T, Problem> {
+        if outcome.as_ref().is_err_and(|it| it.kind == ProblemKind::Outdated) {
+            let mut all = self.overtaken.lock();
+            all.retain(|it| it.strong_count() > 0);
+            all.extend(target.map(Arc::downgrade));
+        }
+        outcome
     }
 
     /// The tables that refreshes are to leave alone until a user's submit has been checked.

@@ -171,6 +171,7 @@ impl WorkerState {
             // Answers to questions that only a scheduler asks.
             FromSlot::Query(_)
             | FromSlot::Sources(_)
+            | FromSlot::Outlines(_)
             | FromSlot::Footprints(_)
             | FromSlot::Checked(_)
             | FromSlot::Hashes(_) => {}

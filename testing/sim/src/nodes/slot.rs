@@ -126,6 +126,7 @@ impl Slot {
             }
             ToSlot::Query(_)
             | ToSlot::Sources(_)
+            | ToSlot::Outlines(_)
             | ToSlot::Footprints(_)
             | ToSlot::Check(_)
             | ToSlot::Hashes(_)

@@ -13,6 +13,9 @@ pub struct Reservation {
     /// Of the request that made it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) key: Option<String>,
+    /// For an apply, how many of the numbers that follow are its own too.
+    #[serde(default)]
+    pub(crate) models: u64,
 }
 
 /// Where to find a reservation when it lapses, if it is still there.

@@ -3,10 +3,12 @@
 //! - `graph`: the tables that a refresh covers, with their recipes and sources.
 //! - `assess`: the stale bundles of each, inputs first.
 //! - `passes`: the runs that would make them.
+//! - `standing`: the recipes that an apply compares its models with.
 
 mod assess;
 mod graph;
 mod passes;
+mod standing;
 
 use std::collections::BTreeMap;
 
@@ -20,6 +22,7 @@ use rebundle_model::{BlockRange, BundleSet, RunSeq, TableId, TableName, UnixMill
 
 use self::assess::Assessor;
 use self::graph::Graph;
+pub use self::standing::standings;
 use crate::commands::reservations;
 use crate::lineage::history::History;
 use crate::lineage::{half_rewritten, stale};

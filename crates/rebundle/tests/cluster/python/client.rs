@@ -254,3 +254,19 @@ assert declared == {'complete': True, 'stamps': ['n'], 'chain': '8453'}, declare
 raises(rebundle.Refused, 'no column `m`', cluster.declare, 'numbers', stamps='m')",
     );
 }
+
+#[test]
+fn a_project_is_applied_and_its_failure_names_the_models() {
+    let cluster = Cluster::start("");
+    cluster.import_numbers("numbers", 0..2);
+    std::fs::create_dir(cluster.path("p")).unwrap();
+    cluster.write("p/a.sql", "select block_number, n * $by as n from numbers");
+    let script = "
+assert [it['change'] for it in cluster.dry_apply('p', param={'by': 1})] == ['new']
+assert cluster.apply('p', select=['a'], param={'by': 1})['tables'][0]['bundles'] == 2
+raises(rebundle.Refused, 'a.sql', cluster.apply, 'p')
+open('p/b.sql', 'w').write('-- rebundle: --check \"n < 0\"\\nselect * from a')
+failure = raises(rebundle.ApplyFailed, 'b.sql', cluster.apply, 'p', param={'by': 1})
+assert [it['state'] for it in failure.apply['tables']] == ['done', 'failed']";
+    passes(&cluster, script);
+}

@@ -45,7 +45,8 @@ impl InProcess<'_> {
             refresh.wind_up(cluster.now.wall);
         }
         let plan = planner::plan(&cluster.records, refresh.question());
-        let Steps { runs: mut starts, amendments } = refresh.advance(cluster.now.wall, plan, &busy);
+        let Steps { runs: mut starts, amendments, models } =
+            refresh.advance(cluster.now.wall, plan, &busy);
         for amendment in &amendments {
             cluster.command(rebundle_catalog_core::Command::Amend(amendment.clone())).unwrap();
         }
@@ -55,7 +56,7 @@ impl InProcess<'_> {
         });
         self.cluster.pause();
         self.cluster.worker.tasks_left = tasks.map(|_| 0);
-        Steps { runs: starts, amendments }
+        Steps { runs: starts, amendments, models }
     }
 
     pub fn pause_worker(&mut self, is_paused: bool) {

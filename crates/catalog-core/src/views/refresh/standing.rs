@@ -1,0 +1,66 @@
+//! The recipes that an apply compares its models with.
+
+use itertools::Itertools;
+use rebundle_model::api::refresh::RefreshRequest;
+use rebundle_model::project::{Making, Standing};
+use rebundle_model::refresh::PlanQuestion;
+use rebundle_model::{BundleSet, RunId, TableName};
+
+use super::graph::{Graph, Node};
+use crate::commands::{applies, tables};
+use crate::guards::checks;
+use crate::lineage::coverage;
+use crate::state::load;
+use crate::state::records::Table;
+use crate::{Records, Result};
+
+/// Of the tables that have these `names`, and of all that those are made from.
+pub fn standings(records: &dyn Records, names: &[TableName]) -> Result<Vec<Standing>> {
+    let named = names.iter().map(|it| load::find_table(records, it));
+    let named: Vec<_> = named.flatten_ok().try_collect()?;
+    let tables = named.iter().map(|it| it.name.clone()).collect();
+    let request = RefreshRequest { tables, ..RefreshRequest::default() };
+    let graph = Graph::load(records, &PlanQuestion { request, ..PlanQuestion::default() })?;
+    let standing = |table: &Table, making| {
+        let bundles = coverage::of(records, table)?.blocks.bundles();
+        let (rows, bytes) = (table.totals.rows, table.totals.bytes);
+        Ok(Standing { pin: table.pin(), rows, bytes, bundles, making })
+    };
+    let imports = named.iter().chain(graph.nodes.iter().flat_map(Node::imports));
+    let imports = imports.filter(|it| applies::turn(it).is_none()).unique_by(|it| it.id);
+    let targets = graph.nodes.iter().map(|it| standing(&it.table, Some(making(records, it)?)));
+    imports.map(|it| standing(it, None)).chain(targets).collect()
+}
+
+fn making(records: &dyn Records, node: &Node) -> Result<Making> {
+    let recipes = &node.recipes;
+    let claimed = recipes.bundles.values().chain(recipes.unknown.iter().map(|it| &it.bundles));
+    Ok(Making {
+        turn: applies::turn(&node.table).expect("a node is a target"),
+        runs: plain_runs(node).filter(|_| !recipes.bundles.is_empty()).map_or(
+            Ok(None),
+            |runs| {
+                Result::Ok((!tables::is_written_by_users(records, &node.table)?).then_some(runs))
+            },
+        )?,
+        claimed: BundleSet::covering(claimed.flat_map(BundleSet::ranges).copied()),
+        inputs: node.inputs().chain(node.imports()).map(|it| it.name.clone()).unique().collect(),
+        checks: checks::kept(records, &node.table)?,
+    })
+}
+
+fn plain_runs(node: &Node) -> Option<Vec<RunId>> {
+    let Node { history, recipes, obstacle, .. } = node;
+    if obstacle.is_some() || !recipes.unknown.is_empty() {
+        return None;
+    }
+    let each = recipes.bundles.keys().map(|recipe| {
+        let &[run] = &recipe[..] else { return None };
+        let mut inputs = history.recipe(run).tables();
+        let reads_as_written =
+            inputs.all(|it| node.source(it).is_some_and(|now| now.name == it.name));
+        (reads_as_written && !recipes.unfinished.contains(&run))
+            .then(|| history.get(run).run.clone())
+    });
+    each.collect()
+}

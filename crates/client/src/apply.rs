@@ -1,0 +1,33 @@
+//! The requests that `rebundle_model::api::apply` lists.
+
+use std::time::Duration;
+
+use rebundle_model::api::apply::{ApplyRequest, ApplyStatus, DryApply};
+use rebundle_model::{RunId, RunSeq};
+use reqwest::Method;
+
+use crate::service::{Effect, Request};
+use crate::{Client, READING, Result};
+
+impl Client {
+    /// Starts an apply, or attaches to it if it has this ID and body already.
+    ///
+    /// Its place in the order is reserved first, as a run's is.
+    pub async fn apply(&self, id: &RunId, request: &ApplyRequest) -> Result<ApplyStatus> {
+        let path = format!("reservations/{id}?models={}", request.models.len());
+        let RunSeq(seq) = self.catalog(Request::new(Method::POST, path, Effect::Reads)).await?;
+        let put = Request::new(Method::PUT, format!("applies/{id}?seq={seq}"), Effect::Idempotent);
+        self.scheduler(put.json(request).taking(READING)).await
+    }
+
+    pub async fn dry_apply(&self, request: &ApplyRequest) -> Result<DryApply> {
+        let post = Request::new(Method::POST, "dry-apply", Effect::Reads);
+        self.scheduler(post.json(request).taking(READING)).await
+    }
+
+    /// Once it has ended, or after `wait_ms`.
+    pub async fn apply_status(&self, id: &RunId, wait_ms: u64) -> Result<ApplyStatus> {
+        let get = Request::get(format!("applies/{id}?wait_ms={wait_ms}"));
+        self.scheduler(get.taking(Duration::from_millis(wait_ms))).await
+    }
+}

@@ -1,0 +1,172 @@
+//! `apply`, and how an apply is shown. It is followed and cancelled as a refresh is.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rebundle_model::api::apply::{
+    ApplyRequest, ApplyStatus, DryApply, DryModel, ModelState, ModelStatus,
+};
+use rebundle_model::api::runs::RunState;
+use rebundle_model::{Problem, RunId, TableName};
+use tokio::signal::unix::{SignalKind, signal};
+
+use super::follow::FollowArgs;
+use super::submit::{distinct_params, new_id, parse_param};
+use super::{refresh, waiting};
+use crate::exit::{Code, Exit};
+use crate::global::Global;
+use crate::output::{self, counted, note, number};
+use crate::project;
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  rebundle apply models --dry-run
+  rebundle apply models --select dex.trades
+  rebundle apply models --namespace base --param factory=0x33128a8f")]
+pub struct ApplyArgs {
+    /// A folder in which `dex/trades.sql` or `dex/trades.py` makes `dex.trades`
+    path: PathBuf,
+    /// Only this model, all below it, and the inputs of all those; repeat for several
+    #[arg(long, value_name = "TABLE")]
+    select: Vec<String>,
+    /// The value of `$NAME` in every model that uses it; repeat for several
+    #[arg(long, value_name = "NAME=VALUE", value_parser = parse_param)]
+    param: Vec<(String, String)>,
+    /// The namespace of the files at the top, and of every table that is named without one
+    #[arg(long, value_name = "NAMESPACE", value_parser = TableName::checked_namespace)]
+    namespace: Option<Arc<str>>,
+    /// Let a table lose nine tenths of its rows, or more
+    #[arg(long)]
+    allow_shrink: bool,
+    /// Check the project, and show what has changed and what might be computed. Nothing is written
+    #[arg(long, conflicts_with_all = ["id", "detach"])]
+    dry_run: bool,
+    /// The apply's ID. With the same files and arguments, a known ID attaches to that apply
+    #[arg(long)]
+    id: Option<RunId>,
+    /// Print the ID once the apply is accepted, and don't wait for its end
+    #[arg(long)]
+    detach: bool,
+    #[command(flatten)]
+    follow: FollowArgs,
+}
+
+pub async fn apply(global: &Global, args: ApplyArgs) -> anyhow::Result<()> {
+    let namespace = args.namespace.as_deref();
+    let table =
+        |name: &String| TableName::within(namespace.unwrap_or(TableName::DEFAULT_NAMESPACE), name);
+    let request = ApplyRequest {
+        select: args.select.iter().map(table).collect::<Result<_, _>>()?,
+        params: distinct_params(args.param)?,
+        allow_shrink: args.allow_shrink,
+        ..project::read(&args.path, namespace)?
+    };
+    let client = global.client()?;
+    if args.dry_run {
+        let found = waiting::on_submit(&client, client.dry_apply(&request)).await?;
+        return global.show(&found, describe_dry_run);
+    }
+    let id = args.id.unwrap_or_else(|| new_id("apply"));
+    let mut ctrl_c = signal(SignalKind::interrupt())?;
+    let settle = format!(
+        "repeat this command with `--id {id}` to go on, or stop it with `rebundle cancel {id}`"
+    );
+    let failed = |error| match error {
+        rebundle_client::Error::Unknown { .. } => {
+            Exit::new(Code::Unknown, error.to_string(), &settle)
+        }
+        _ => Exit::asking(error, &format!("rebundle status {id}")),
+    };
+    let status = tokio::select! {
+        status = waiting::on_submit(&client, client.apply(&id, &request)) => status.map_err(failed)?,
+        _ = ctrl_c.recv() => {
+            let message = format!("Interrupted. Apply {id} may or may not have been accepted.");
+            return Err(Exit::new(Code::Interrupted, message, &settle).into());
+        }
+    };
+    note(format_args!("Apply {id}: {}", counted(status.tables.len() as u64, "model")));
+    if args.detach {
+        return global.show(&status, |_| id.to_string());
+    }
+    let status = client.refresh_status(&id, 0).await.map_err(failed)?;
+    refresh::to_the_end(global, client, status, &args.follow, ctrl_c).await
+}
+
+pub fn show(global: &Global, status: &ApplyStatus) -> anyhow::Result<()> {
+    global.show(status, |status| {
+        let facts = [
+            ("apply", status.run.to_string()),
+            ("state", status.state.to_string()),
+            ("user", status.user.to_string()),
+            ("submitted", output::local_time(status.submitted_at)),
+        ];
+        let failure = conclusion(status).filter(|_| status.state == RunState::Failed);
+        let failure = failure.map(|it| output::printable(&it.message));
+        let sections = [output::fields(facts), describe(status)];
+        Vec::from_iter(sections.into_iter().chain(failure)).join("\n\n")
+    })
+}
+
+/// For one that has ended. Anything but `done` is an error.
+pub fn report(global: &Global, status: &ApplyStatus) -> anyhow::Result<()> {
+    global.show(status, describe)?;
+    if let Some(failure) = conclusion(status) {
+        return Err(failure.into());
+    }
+    let bundles =
+        status.tables.iter().map(|it| it.bundles).chain(status.others.iter().map(|it| it.bundles));
+    let took =
+        output::duration(status.ended_at.unwrap_or(status.submitted_at) - status.submitted_at);
+    note(format_args!("Done in {took}: {} computed", counted(bundles.sum(), "bundle")));
+    Ok(())
+}
+
+fn describe(ApplyStatus { tables, others, .. }: &ApplyStatus) -> String {
+    let models = tables.iter().map(|ModelStatus { table, change, state, bundles, .. }| {
+        [table.to_string(), change.to_string(), state.to_string(), number(*bundles)]
+    });
+    let others = others.iter().map(|it| {
+        [it.table.to_string(), "no file".into(), it.state.to_string(), number(it.bundles)]
+    });
+    output::table(["TABLE", "CHANGE", "STATE", "BUNDLES"], others.chain(models))
+}
+
+fn describe_dry_run(DryApply { tables }: &DryApply) -> String {
+    let row = |it: &DryModel| {
+        [
+            it.table.to_string(),
+            it.change.to_string(),
+            number(it.bundles),
+            output::or_dash(it.bytes_to_read.map(output::size)),
+            output::or_dash(it.slot_ms.map(|it| output::duration(Duration::from_millis(it)))),
+        ]
+    };
+    output::table(["TABLE", "CHANGE", "BUNDLES", "READS", "SLOT TIME"], tables.iter().map(row))
+}
+
+/// None if it is done. Each cause has its own way on, so those are part of the message.
+fn conclusion(ApplyStatus { run, state, error, tables, others, .. }: &ApplyStatus) -> Option<Exit> {
+    let line = |name: String, cause: &Problem| {
+        let way_on = cause.hint.as_ref().map(|it| format!("\n    {it}")).unwrap_or_default();
+        format!("\n  {name}: {cause}{way_on}")
+    };
+    let others =
+        others.iter().filter_map(|it| Some(line(it.table.to_string(), it.blocked_by.as_ref()?)));
+    let failed = tables.iter().filter(|it| it.state == ModelState::Failed);
+    let failed = failed.filter_map(|it| Some(line(it.file.clone(), it.error.as_ref()?)));
+    let message = match (state, error) {
+        (RunState::Cancelled, _) => format!("apply {run} was cancelled"),
+        (RunState::Failed, Some(error)) => format!("apply {run} failed: {error}"),
+        (RunState::Failed, None) => {
+            format!("apply {run} failed:{}", String::from_iter(others.chain(failed)))
+        }
+        (RunState::Queued | RunState::Running | RunState::Done, _) => return None,
+    };
+    Some(Exit::new(
+        Code::Failed,
+        message,
+        "what it committed stays, and applying again does what is left",
+    ))
+}

@@ -1,0 +1,50 @@
+//! Reads a project: a folder in which `dex/trades.sql` makes `dex.trades`.
+
+mod header;
+
+use std::path::Path;
+
+use rebundle_model::api::apply::{ApplyRequest, Fault, Model};
+use rebundle_model::{Problem, TableName};
+use walkdir::{DirEntry, WalkDir};
+
+use crate::text_file::language_of;
+
+/// `namespace` holds the files at the top, and bare names. A file that gives no model is among the faults.
+pub fn read(folder: &Path, namespace: Option<&str>) -> Result<ApplyRequest, Problem> {
+    if !folder.is_dir() {
+        return Err(Problem::invalid(format!("{} is not a folder", folder.display()))
+            .hint("name the project's folder; `--select TABLE` takes a part of it"));
+    }
+    let is_shown =
+        |it: &DirEntry| it.depth() == 0 || !it.file_name().as_encoded_bytes().starts_with(b".");
+    let walk = WalkDir::new(folder).follow_links(true).sort_by_file_name();
+    let mut request = ApplyRequest::default();
+    for entry in walk.into_iter().filter_entry(is_shown) {
+        let entry =
+            entry.map_err(|it| Problem::invalid(format!("cannot read the project: {it}")))?;
+        if entry.file_type().is_dir() || language_of(entry.path()).is_none() {
+            continue;
+        }
+        let relative = entry.path().strip_prefix(folder).expect("it was found there");
+        let (file, table) = (relative.display().to_string(), table_of(relative, namespace));
+        match table.clone().and_then(|into| header::read(entry.path(), into, namespace)) {
+            Ok(run) => request.models.push(Model { file, run }),
+            Err(problem) => request.faults.push(Fault { file, table: table.ok(), problem }),
+        }
+    }
+    Ok(request)
+}
+
+fn table_of(file: &Path, namespace: Option<&str>) -> Result<TableName, Problem> {
+    let name = file.file_stem().unwrap_or_default().to_string_lossy();
+    let folder = file.parent().and_then(|it| it.iter().next()).map(|it| it.to_string_lossy());
+    match (folder, namespace) {
+        (Some(_), Some(_)) => Err(Problem::invalid(
+            "it is in a subfolder, so every `--namespace` would share its table",
+        )
+        .hint("move it to the top, or to another project")),
+        (Some(folder), None) => TableName::new(&folder, &name),
+        (None, _) => TableName::new(namespace.unwrap_or(TableName::DEFAULT_NAMESPACE), &name),
+    }
+}

@@ -1,0 +1,307 @@
+//! What makes a refresh an apply: models that are to be run before their tables can count as fresh.
+//!
+//! Until its run has ended, a model stands in the catalog's plan with the inputs that its file names.
+//! So it starts once those are fresh, all below it wait, and one that fails blocks them. From then on it
+//! is a table like any other, and the apply ends as a refresh does, on one plan that finds nothing stale.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rebundle_model::api::apply::{ApplyStatus, ModelChange, ModelState, ModelStatus};
+use rebundle_model::api::refresh::{RefreshStatus, TableRefresh, TableState};
+use rebundle_model::api::runs::{FunctionRun, RunState, RunStatus};
+use rebundle_model::project::{Placing, Seating, Turn};
+use rebundle_model::refresh::{PlanQuestion, TablePlan};
+use rebundle_model::state::Change;
+use rebundle_model::{Problem, RunId, RunSeq, TableId, TableName, UserName, list_ranges};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::{Begun, PassEnd, Refresh, hash};
+use crate::stored;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Project {
+    /// Of its request.
+    pub fingerprint: String,
+    /// Its place in the order of runs. Its models have the numbers that follow.
+    pub seq: RunSeq,
+    /// Inputs first.
+    pub models: Vec<Model>,
+    /// The catalog keeps all earlier submits off its tables.
+    pub is_placed: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Model {
+    pub table: TableName,
+    pub file: String,
+    pub change: ModelChange,
+    pub inputs: Vec<TableName>,
+    /// As its table was when `change` was judged.
+    pub turn: Option<Turn>,
+}
+
+/// How far a model's own run has come.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Step<'a> {
+    Due,
+    Running,
+    Failed(&'a Problem),
+    /// It has been run, or needs no run.
+    Made,
+    Superseded {
+        has_table: bool,
+    },
+}
+
+/// Holds a model's [`FunctionRun`] until its apply has ended.
+pub fn function_key(apply: &RunId, table: &TableName) -> String {
+    format!("applying/{apply}/{table}")
+}
+
+/// For the commit that first saves an apply.
+pub fn save_function(apply: &RunId, run: &FunctionRun) -> Change {
+    stored::put(function_key(apply, &run.into), run)
+}
+
+impl Refresh {
+    pub fn of_project(
+        run: RunId,
+        user: UserName,
+        question: PlanQuestion,
+        project: Project,
+    ) -> Self {
+        let mut refresh = Self { project: Some(project), ..Self::new(run, user, question) };
+        refresh.status.is_apply = true;
+        refresh
+    }
+
+    pub fn project(&self) -> Option<&Project> {
+        self.project.as_ref()
+    }
+
+    fn models(&self) -> impl Iterator<Item = (&Model, Step<'_>)> {
+        let begun = self.runs.iter().filter(|it| it.is_model);
+        let begun = BTreeMap::from_iter(begun.map(|it| (&it.table, &it.end)));
+        self.project.iter().flat_map(|it| &it.models).map(move |model| {
+            let step = match begun.get(&model.table) {
+                None if model.change == ModelChange::Unchanged => Step::Made,
+                None => Step::Due,
+                Some(None) => Step::Running,
+                Some(Some(PassEnd::Pass(why) | PassEnd::Subject(why))) => Step::Failed(why),
+                Some(Some(PassEnd::Made)) => Step::Made,
+                Some(Some(PassEnd::GaveWay)) => Step::Superseded { has_table: true },
+                Some(Some(PassEnd::Passed { has_table })) => {
+                    Step::Superseded { has_table: *has_table }
+                }
+            };
+            (model, step)
+        })
+    }
+
+    /// What the catalog must be told before anything is run.
+    pub fn placing(&self) -> Option<Placing> {
+        let Project { seq, models, .. } = self.project.as_ref().filter(|it| !it.is_placed)?;
+        let own = models.iter().filter(|it| self.question.may_write(&it.table));
+        Some(Placing { seq: *seq, tables: own.map(|it| (it.table.clone(), it.turn)).collect() })
+    }
+
+    /// Takes the answer. A model whose table has `moved` is no longer known to match it.
+    pub fn place(&mut self, moved: &[TableName]) {
+        let project = self.project.as_mut().expect("only an apply is placed");
+        for model in project.models.iter_mut().filter(|it| moved.contains(&it.table)) {
+            if model.change == ModelChange::Unchanged {
+                model.change = ModelChange::Changed;
+            }
+        }
+        project.is_placed = true;
+    }
+
+    /// For its next plan. An apply names the models that are made, and what the others will read.
+    pub fn next_question(&self) -> PlanQuestion {
+        let steps = BTreeMap::from_iter(self.models().map(|(it, step)| (&it.table, step)));
+        let is_there = |name: &&TableName| {
+            matches!(
+                steps.get(name),
+                None | Some(Step::Made | Step::Superseded { has_table: true })
+            )
+        };
+        let named = self.models().flat_map(|(model, step)| match step {
+            Step::Made => std::slice::from_ref(&model.table),
+            Step::Due | Step::Running => &model.inputs,
+            Step::Failed(_) | Step::Superseded { .. } => &[],
+        });
+        let mut question = self.question.clone();
+        question
+            .request
+            .tables
+            .extend(BTreeSet::from_iter(named.filter(is_there)).into_iter().cloned());
+        question
+    }
+
+    /// Puts the models that are not made in the place of their tables' recipes. Those that are due are `busy`.
+    pub(super) fn with_models(
+        &self,
+        planned: Vec<TablePlan>,
+        busy: &mut BTreeSet<TableName>,
+    ) -> Vec<TablePlan> {
+        if self.project.is_none() {
+            return planned;
+        }
+        let mut left = BTreeMap::from_iter(planned.into_iter().map(|it| (it.name.clone(), it)));
+        for (Model { table, inputs, .. }, step) in self.models() {
+            let (inputs, work) = match step {
+                Step::Made | Step::Superseded { .. } => continue,
+                Step::Due | Step::Running => (inputs.clone(), Ok(Vec::new())),
+                Step::Failed(why) => (Vec::new(), Err(why.clone())),
+            };
+            if step == Step::Due {
+                busy.insert(table.clone());
+            } else if step != Step::Running {
+                busy.remove(table);
+            }
+            let (id, name, later) =
+                (TableId(Default::default()), table.clone(), Default::default());
+            left.insert(table.clone(), TablePlan { id, name, inputs, stale: 1, later, work });
+        }
+        let wanted = self.models().filter(|it| !matches!(it.1, Step::Superseded { .. }));
+        inputs_first(left, wanted.map(|it| &it.0.table))
+    }
+
+    /// Begins the runs of the models whose inputs are all fresh in these `tables`.
+    pub(super) fn start_models(&mut self, tables: &mut [TableRefresh]) -> Vec<Seating> {
+        let Some(Project { seq, .. }) = &self.project else { return Vec::new() };
+        let states = BTreeMap::from_iter(tables.iter().map(|it| (&it.table, it.state)));
+        let is_fresh = |name| states.get(name).is_none_or(|it| *it == TableState::Fresh);
+        let (apply, user) = (&self.status.run, &self.status.user);
+        let ready = (seq.0 + 1..).zip(self.models());
+        let ready =
+            ready.filter(|(_, (it, step))| *step == Step::Due && it.inputs.iter().all(is_fresh));
+        let starts = Vec::from_iter(ready.map(|(seq, (Model { table, .. }, _))| {
+            let run = format!("{:.100}-{}", apply.as_str(), hash(&(apply, table)));
+            let (run, table) = (run.parse().expect("it is short"), table.clone());
+            Seating { run, user: user.clone(), seq: RunSeq(seq), table }
+        }));
+        for Seating { run, table, .. } in &starts {
+            tables
+                .iter_mut()
+                .filter(|it| it.table == *table)
+                .for_each(|it| it.state = TableState::Running);
+            let (subject, committed, unchanged, spared, end, round, gives_way) = Default::default();
+            self.runs.push(Begun {
+                run: run.clone(),
+                table: table.clone(),
+                subject,
+                committed,
+                unchanged,
+                spared,
+                end,
+                round,
+                gives_way,
+                is_model: true,
+            });
+        }
+        starts
+    }
+
+    /// A later command has decided on the table of this `run`, which was not accepted.
+    pub fn pass_over(&mut self, run: &RunId, has_table: bool) {
+        for begun in self.runs.iter_mut().filter(|it| it.run == *run) {
+            begun.end = Some(PassEnd::Passed { has_table });
+        }
+    }
+
+    /// None unless it is an apply. `status` is its own, or one that knows better how it has ended.
+    pub fn apply_status(&self, status: RefreshStatus) -> Option<ApplyStatus> {
+        self.project.as_ref()?;
+        let RefreshStatus { run, state, user, submitted_at, ended_at, error, progress, .. } =
+            status;
+        let mut seen = BTreeMap::from_iter(progress.tables.iter().map(|it| (&it.table, it)));
+        let blocked = seen.values().filter(|it| it.state == TableState::Blocked);
+        let blocked = BTreeSet::from_iter(blocked.map(|it| &it.table));
+        let tables = self.models().map(|(Model { table, file, change, inputs, .. }, step)| {
+            let own = seen.remove(table);
+            let state = match (step, own.map(|it| it.state)) {
+                (Step::Superseded { .. }, _) => ModelState::Superseded,
+                (Step::Failed(_), _) => ModelState::Failed,
+                (_, Some(TableState::Blocked)) if inputs.iter().any(|it| blocked.contains(it)) => {
+                    ModelState::Blocked
+                }
+                (_, Some(TableState::Blocked)) => ModelState::Failed,
+                (_, Some(TableState::Running)) => ModelState::Running,
+                (_, Some(TableState::Fresh)) => ModelState::Done,
+                (_, Some(TableState::Waiting) | None) => ModelState::Waiting,
+            };
+            let mut counted = TableRefresh::waiting(table.clone());
+            super::count(&mut counted, &self.runs);
+            ModelStatus {
+                table: table.clone(),
+                file: file.clone(),
+                change: *change,
+                state,
+                bundles: counted.bundles,
+                error: match step {
+                    Step::Failed(why) => Some(why.clone()),
+                    _ => own.and_then(|it| it.blocked_by.clone()),
+                },
+                inputs: inputs.clone(),
+                runs: counted.runs,
+            }
+        });
+        let tables = tables.collect();
+        let others =
+            progress.tables.iter().filter(|it| seen.contains_key(&it.table)).cloned().collect();
+        Some(ApplyStatus { run, state, user, submitted_at, ended_at, error, tables, others })
+    }
+
+    pub(super) fn forget_functions(&self) -> impl Iterator<Item = Change> {
+        self.models().map(|it| Change::delete(function_key(&self.status.run, &it.0.table)))
+    }
+}
+
+/// Those of the `left` that are `wanted`, and all that they read. None keeps an input that is not listed before it.
+fn inputs_first<'a>(
+    mut left: BTreeMap<TableName, TablePlan>,
+    wanted: impl Iterator<Item = &'a TableName>,
+) -> Vec<TablePlan> {
+    let (mut ordered, mut listed) = (Vec::new(), BTreeSet::new());
+    for name in wanted {
+        let mut path = Vec::from_iter(left.remove(name));
+        while let Some(mut table) = path.pop() {
+            if let Some(input) = table.inputs.iter().find_map(|it| left.remove(it)) {
+                path.extend([table, input]);
+            } else {
+                table.inputs.retain(|it| listed.contains(it));
+                listed.insert(table.name.clone());
+                ordered.push(table);
+            }
+        }
+    }
+    ordered
+}
+
+impl PassEnd {
+    pub(super) fn of_model(status: &RunStatus) -> Self {
+        let RunStatus { run, table, counts, .. } = status;
+        let failed = |what: String| {
+            let hint = format!("`rebundle status {run}` and `rebundle logs {run}` say more");
+            Self::Subject(Problem::conflict(format!("run `{run}` {what}")).hint(hint))
+        };
+        match (status.rows_before.zip(status.rows_refused), status.errors.first()) {
+            _ if status.state == RunState::Done && counts.superseded > 0 => Self::GaveWay,
+            _ if status.state == RunState::Done => Self::Made,
+            (Some((before, after)), _) => Self::Subject(
+                Problem::conflict(format!(
+                    "it would leave {after} of the {before} rows of `{table}`"
+                ))
+                .hint("if that is meant, pass `--allow-shrink`"),
+            ),
+            (None, Some(first)) => failed(format!(
+                "failed in blocks {}: {}",
+                list_ranges(first.bundles.ranges()),
+                first.failure.cause
+            )),
+            (None, None) => failed("was cancelled".into()),
+        }
+    }
+}

@@ -1,0 +1,278 @@
+//! Judges one model against the tables that its inputs will be, which may not exist yet.
+
+use std::collections::BTreeSet;
+
+use futures::future::try_join_all;
+use itertools::Itertools;
+use rebundle_catalog_core::columns;
+use rebundle_model::api::apply::ModelChange;
+use rebundle_model::api::runs::FunctionRun;
+use rebundle_model::checks::Checks;
+use rebundle_model::plan::Language;
+use rebundle_model::project::{Making, Standing};
+use rebundle_model::refresh::Ask;
+use rebundle_model::schema::{Column, Columns};
+use rebundle_model::slot_link::{Check, Checked, FootprintQuestion};
+use rebundle_model::table::{TablePin, WholeInput};
+use rebundle_model::{
+    BlockRange, BundleSet, DEFAULT_BLOCK_COLUMN, Problem, TableId, UserName, list_ranges,
+};
+use rebundle_node::now;
+use rebundle_scheduler_core::Described;
+use uuid::Uuid;
+
+use super::super::{Submitter, sample, stages, target_columns, until_current, whole};
+use super::drafts::Draft;
+
+/// A table as it will be once the apply is done.
+#[derive(Clone)]
+pub struct Future {
+    /// None if its columns are known only once a Python function has had rows.
+    pub pin: Option<TablePin>,
+    /// A guess, for a table that is yet to be made.
+    pub rows: u64,
+    /// It has those columns already, so its files can be sampled.
+    pub is_there: bool,
+}
+
+impl Future {
+    pub fn of(standing: &Standing) -> Self {
+        Self { pin: Some(standing.pin.clone()), rows: standing.rows, is_there: true }
+    }
+}
+
+impl Submitter {
+    /// `inputs` are in the order of the draft's.
+    pub(super) async fn judge(
+        &self,
+        user: &UserName,
+        draft: &Draft,
+        standing: Option<&Standing>,
+        inputs: &[Future],
+    ) -> Result<(ModelChange, Future), Problem> {
+        let (run, into) = (&draft.run, &draft.run.into);
+        let present =
+            standing.map(|it| target_columns(&it.pin).map_err(|it| it.hint("rename the file")));
+        let present = present.transpose()?;
+        let making = standing.and_then(|it| it.making.as_ref());
+        standing.zip(making).map_or(Ok(()), |(it, making)| refuse_fewer_blocks(run, it, making))?;
+        let change = if standing.is_some() { ModelChange::Changed } else { ModelChange::New };
+        let rows = standing
+            .map_or_else(|| inputs.iter().map(|it| it.rows).max().unwrap_or(0), |it| it.rows);
+        let unknown = Future { pin: None, rows, is_there: false };
+        let Some(pins) = inputs.iter().map(|it| it.pin.clone()).collect::<Option<Vec<_>>>() else {
+            return Ok((change, unknown));
+        };
+
+        let matching = standing.zip(making).filter(|(it, making)| matches(draft, it, making));
+        let reads_the_same = |then: &TablePin| {
+            pins.iter().any(|it| it.name == then.name && shape(it) == shape(then))
+        };
+        if let Some((standing, _)) = matching
+            && draft.recipes.iter().flat_map(|it| it.sources()).all(reads_the_same)
+        {
+            return Ok((ModelChange::Unchanged, Future::of(standing)));
+        }
+
+        let target = standing.map(|it| &it.pin);
+        let Some((checked, block_column)) =
+            self.foresee(user, draft, target, (&pins, inputs)).await?
+        else {
+            return Ok((change, unknown));
+        };
+        columns::check(&checked.columns, &block_column)?;
+        let Some((standing, present)) = standing.zip(present) else {
+            let (id, columns) =
+                (TableId(Uuid::new_v4()), Columns::Target(numbered(checked.columns)));
+            let pin = TablePin {
+                name: into.clone(),
+                id,
+                version: Default::default(),
+                columns,
+                block_column,
+            };
+            return Ok((change, Future { pin: Some(pin), ..unknown }));
+        };
+        let in_place = |problem: Problem| problem.hint(way_to_replace(run));
+        columns::same_block_column(into, &standing.pin.block_column, &block_column)
+            .map_err(in_place)?;
+        let added = columns::added(into, &present, &checked.columns, true).map_err(in_place)?;
+        if matching.is_some()
+            && added.is_empty()
+            && run.function.language == Language::Sql
+            && draft.recipes.iter().all(|it| it.has_read(&checked.columns_read, &pins))
+        {
+            return Ok((ModelChange::Unchanged, Future::of(standing)));
+        }
+        let place = |column: &Column| present.iter().position(|it| it.name == column.name);
+        let ordered =
+            checked.columns.into_iter().sorted_by_key(|it| place(it).unwrap_or(usize::MAX));
+        let pin = TablePin {
+            columns: Columns::Target(numbered(ordered.collect())),
+            ..standing.pin.clone()
+        };
+        let is_there = shape(&pin) == shape(&standing.pin);
+        Ok((
+            change,
+            Future { pin: Some(if is_there { standing.pin.clone() } else { pin }), rows, is_there },
+        ))
+    }
+
+    /// The guards, for a model that reads only imports. No other can meet them before its turn.
+    pub(super) async fn rehearse(&self, user: &UserName, run: &FunctionRun) -> Result<(), Problem> {
+        until_current(|| self.examine(user, run, None, now().wall, 0)).await.map(drop)
+    }
+
+    /// Its check, and its block column. None for a Python function whose columns only rows can show.
+    async fn foresee(
+        &self,
+        user: &UserName,
+        Draft { run, sql, .. }: &Draft,
+        target: Option<&TablePin>,
+        (pins, inputs): (&[TablePin], &[Future]),
+    ) -> Result<Option<(Checked, String)>, Problem> {
+        let (submitted_at, is_sql) = (now().wall, run.function.language == Language::Sql);
+        let named = run.block_column.as_deref().or(target.map(|it| &*it.block_column));
+        let (mut footprints, mut uncut) = (None, None);
+        if let Some(sql) = sql.as_ref().filter(|_| !run.per_bundle) {
+            let question = FootprintQuestion {
+                function: sql.clone(),
+                tables: pins.to_vec(),
+                rows: inputs.iter().map(|it| it.rows).collect(),
+                may_stage: is_sql,
+                per_bundle: false,
+                block_column: named.unwrap_or(DEFAULT_BLOCK_COLUMN).into(),
+                submitted_at,
+            };
+            match self.checker.footprints(user, question).await? {
+                Ok(found) => footprints = Some(found),
+                Err(problem) if is_sql => return Err(problem),
+                Err(problem) => uncut = Some(problem),
+            }
+        }
+        let stages = footprints.as_ref().map(|it| it.stages.clone()).unwrap_or_default();
+        let block_column = stages::block_column(run, named, &stages)?;
+        let mut described = Described {
+            sources: pins.to_vec(),
+            whole: Vec::new(),
+            staging: None,
+            target: None,
+            checks: Box::default(),
+            asked_at: now().tick,
+        };
+        whole::divide(
+            &mut described,
+            footprints,
+            sql.as_ref().map_or(Language::Python, |it| it.language),
+        )
+        .map_err(|own| uncut.unwrap_or(own))?;
+        let without_files = |pin: &TablePin| WholeInput { pin: pin.clone(), files: Vec::new() };
+        let check = Check {
+            function: run.function.clone(),
+            whole: described.whole.iter().map(without_files).collect(),
+            sources: described.sources,
+            stages,
+            // A new build would not be cast to the types of the old.
+            target: None,
+            block_column: block_column.clone(),
+            submitted_at,
+            per_bundle: run.per_bundle,
+            checks: run.own_checks(),
+            samples: Vec::new(),
+            earlier_lock: None,
+            preview_rows: 0,
+            sample_time: self.checker.sample_time,
+        };
+        if !is_sql && inputs.iter().all(|it| it.is_there) {
+            // Rows that the apply has yet to mend may be why it fails, so that alone refuses nothing.
+            if let Ok(checked) = self.try_on_rows(user, run, target, check.clone()).await {
+                return Ok(Some((checked, block_column)));
+            }
+        }
+        let is_declared = is_sql || run.function.text.contains("SCHEMA");
+        let lacks_rows =
+            |it: &Problem| it.hint.as_ref().is_some_and(|it| it.contains("`SCHEMA = "));
+        match self.checker.check(user, &check).await {
+            Ok(checked) => Ok(is_declared.then_some((checked, block_column))),
+            Err(problem) if !is_sql && lacks_rows(&problem) => Ok(None),
+            Err(problem) => Err(problem),
+        }
+    }
+
+    async fn try_on_rows(
+        &self,
+        user: &UserName,
+        run: &FunctionRun,
+        target: Option<&TablePin>,
+        mut check: Check,
+    ) -> Result<Checked, Problem> {
+        let listings = try_join_all(check.sources.iter().map(|it| self.listings.of(it))).await?;
+        let covered = listings.iter().map(|it| it.coverage().blocks.bundles());
+        let bundles = covered.fold(Ask::of(run).blocks, |all, it| all.intersection(&it));
+        if bundles.is_empty() {
+            return Err(Problem::invalid("its sources have none of its blocks"));
+        }
+        check.samples = sample::pick(&bundles, &listings);
+        for input in &mut check.whole {
+            input.files.clone_from(&self.listings.of(&input.pin).await?.files);
+        }
+        // A sample's types are partly chance, so Python's are fitted as in a run.
+        check.target = target.map(target_columns).transpose()?;
+        check.target.iter_mut().for_each(|it| columns::keep_shared_numbers(it, &[]));
+        self.checker.check(user, &check).await
+    }
+}
+
+/// Whether its table has its function, options and columns in every bundle, whatever its inputs have become.
+fn matches(draft: &Draft, standing: &Standing, making: &Making) -> bool {
+    let as_sets = |Checks { unique, check }: Checks| {
+        let keys = unique.into_iter().map(BTreeSet::from_iter);
+        (BTreeSet::from_iter(keys), BTreeSet::from_iter(check))
+    };
+    let names = |all: &[Column]| BTreeSet::from_iter(all.iter().map(|it| it.name.clone()));
+    let Columns::Target(present) = &standing.pin.columns else { return false };
+    draft.is_as_before
+        && as_sets(making.checks.clone()) == as_sets(draft.run.own_checks())
+        && (standing.pin.is_lookup()
+            || Ask::of(&draft.run).blocks.difference(&making.claimed).is_empty())
+        && draft.recipes.iter().all(|it| names(it.columns()) == names(present))
+}
+
+/// A run removes no bundle, and ends no other's claim to later ones.
+fn refuse_fewer_blocks(
+    run: &FunctionRun,
+    standing: &Standing,
+    making: &Making,
+) -> Result<(), Problem> {
+    let asked = Ask::of(run).blocks;
+    let start = asked.ranges().first().map_or(0, |it| it.start);
+    let onwards = BundleSet::covering([BlockRange { start, end: u64::MAX }]);
+    let beyond = standing.bundles.union(&making.claimed.intersection(&onwards)).difference(&asked);
+    if beyond.is_empty() || standing.pin.is_lookup() {
+        return Ok(());
+    }
+    let blocks = match standing.bundles.intersection(&beyond) {
+        held if held.is_empty() => "the later blocks that it is to get".into(),
+        held => format!("its blocks {}", list_ranges(held.ranges())),
+    };
+    Err(Problem::invalid(format!("`--blocks` leaves `{}` without {blocks}", run.into))
+        .hint(way_to_replace(run)))
+}
+
+fn way_to_replace(run: &FunctionRun) -> String {
+    format!("that takes a new table: `rebundle drop {}`, and apply again", run.into)
+}
+
+fn numbered(mut all: Vec<Column>) -> Vec<Column> {
+    columns::assign_ids(&mut all, &mut 0);
+    all
+}
+
+/// All that a function can tell of a table without its rows.
+fn shape(pin: &TablePin) -> (Columns, &str) {
+    let columns = match &pin.columns {
+        Columns::Target(all) => Columns::Target(numbered(all.clone())),
+        imported @ Columns::Imported(_) => imported.clone(),
+    };
+    (columns, &pin.block_column)
+}

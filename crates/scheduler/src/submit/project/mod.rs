@@ -1,0 +1,318 @@
+//! From a project to the models that an apply is to run, or to one refusal with all of its faults.
+//!
+//! - `drafts`: what each model reads, and whether its table has its function.
+//! - `graph`: the selection, and its order.
+//! - `foresight`: each model against the columns that its inputs will have.
+//! - `estimate`: the dry run.
+
+mod drafts;
+mod estimate;
+mod foresight;
+mod graph;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use futures::{StreamExt, stream};
+use itertools::Itertools;
+use rebundle_model::api::apply::{ApplyRequest, Fault, MAX_MODELS, ModelChange};
+use rebundle_model::api::runs::FunctionRun;
+use rebundle_model::project::{Later, Places, Placing, Seat, Seating, Standing};
+use rebundle_model::{Problem, ProblemKind, TableName, UserName};
+use rebundle_node::link::{PLACES_PATH, PLACINGS_PATH, SEATS_PATH, STANDINGS_PATH};
+use rebundle_node::now;
+use rebundle_scheduler_core::refresh::{lasts, project};
+use rebundle_scheduler_core::{Command, Submission, Submitted};
+
+use self::drafts::Draft;
+use self::foresight::Future;
+use self::graph::Graph;
+use super::{Submitter, until_current};
+use crate::BindChecks;
+
+/// A few more than the checker takes of one user.
+const CHECKS_AT_ONCE: usize = 16;
+
+pub struct Survey {
+    /// Those that are selected, inputs first.
+    models: Vec<Judged>,
+    standings: BTreeMap<TableName, Standing>,
+}
+
+struct Judged {
+    file: String,
+    draft: Draft,
+    change: ModelChange,
+}
+
+impl Survey {
+    pub fn into_models(self) -> (Vec<project::Model>, Vec<FunctionRun>) {
+        let each = self.models.into_iter().map(|Judged { file, draft, change }| {
+            let (table, inputs) = (draft.run.into.clone(), draft.inputs);
+            let turn = self.standings.get(&table).and_then(|it| Some(it.making.as_ref()?.turn));
+            (project::Model { table, file, change, inputs, turn }, draft.run)
+        });
+        each.unzip()
+    }
+}
+
+/// What has become of a model's submit.
+pub enum Started {
+    Accepted,
+    Superseded { has_table: bool },
+}
+
+impl Submitter {
+    /// A new or changed model is a fault unless one `may_write` its table.
+    pub async fn survey(
+        &self,
+        user: &UserName,
+        request: &ApplyRequest,
+        may_write: &(dyn Fn(&TableName) -> bool + Sync),
+        bind_checks: BindChecks,
+    ) -> Result<Survey, Problem> {
+        let mut faults = Faults::of(request)?;
+        let mut standings = BTreeMap::new();
+        self.add_standings(&mut standings, faults.files.keys().copied()).await?;
+        let (mut drafts, mut unread) = (BTreeMap::new(), Vec::new());
+        for (model, draft) in
+            request.models.iter().zip(self.drafts(user, request, &standings, bind_checks).await?)
+        {
+            match draft {
+                Ok(draft) => drop(drafts.insert(model.run.into.clone(), draft)),
+                Err(problem) => unread.push((&model.run.into, problem)),
+            }
+        }
+        let read = drafts.values().flat_map(|it| &it.inputs);
+        self.add_standings(&mut standings, read.filter(|it| !faults.files.contains_key(it)))
+            .await?;
+        if unread.is_empty() && request.faults.is_empty() {
+            refuse_unused_params(request, &drafts)?;
+        }
+
+        let present =
+            standings.iter().filter_map(|(name, it)| Some((name, &it.making.as_ref()?.inputs)));
+        let edges = present.chain(drafts.iter().map(|(name, it)| (name, &it.inputs)));
+        let graph = Graph(edges.map(|(name, inputs)| (name.clone(), inputs.clone())).collect());
+        let all = faults.files.keys().copied().cloned().collect_vec();
+        let chosen = if request.select.is_empty() { &all } else { &request.select };
+        let selected = graph.select(chosen, |it| faults.files.contains_key(it));
+        unread.into_iter().for_each(|(table, problem)| faults.add(table, problem));
+        faults.found.retain(|it| it.table.as_ref().is_none_or(|it| selected.contains(it)));
+        let (levels, left) = graph.levels(selected);
+        for table in left.iter().filter(|it| drafts.contains_key(it)) {
+            graph.way_round(table).into_iter().for_each(|it| faults.add(table, cycle(table, it)));
+        }
+
+        // A table that is not here has a fault, or is below one that has.
+        let mut futures = BTreeMap::new();
+        let known = standings.iter().filter(|it| !faults.files.contains_key(it.0));
+        futures.extend(known.map(|(name, it)| (name.clone(), Future::of(it))));
+        let mut models = Vec::new();
+        for level in levels {
+            let mut checks = Vec::new();
+            for draft in level.iter().filter_map(|it| drafts.remove(it)) {
+                let is_known =
+                    |it: &&TableName| standings.contains_key(it) || faults.files.contains_key(it);
+                if let Some(missing) = draft.inputs.iter().find(|it| !is_known(it)) {
+                    let names = all.iter().chain(standings.keys()).map(ToString::to_string);
+                    let problem = Problem::not_found(format!("there is no table `{missing}`"))
+                        .hint("import it, or give it a file");
+                    faults.add(&draft.run.into, problem.suggest(&missing.to_string(), names));
+                } else if let Some(inputs) =
+                    draft.inputs.iter().map(|it| futures.get(it).cloned()).collect()
+                {
+                    checks.push(self.check_model(user, (draft, inputs), &standings));
+                }
+            }
+            let checked: Vec<_> = stream::iter(checks).buffered(CHECKS_AT_ONCE).collect().await;
+            for (draft, verdict) in checked {
+                let table = draft.run.into.clone();
+                match unless_passing(verdict)? {
+                    Ok((change, future)) => {
+                        if change != ModelChange::Unchanged && !may_write(&table) {
+                            let message =
+                                format!("it is {change}, and `{user}` may not write `{table}`");
+                            let problem = Problem::new(ProblemKind::Forbidden, message);
+                            faults.add(&table, problem.hint("ask one of its writers to apply it"));
+                        }
+                        models.push(Judged { file: faults.files[&table].into(), draft, change });
+                        futures.insert(table, future);
+                    }
+                    Err(problem) => faults.add(&table, problem),
+                }
+            }
+        }
+        faults.refuse().map(|()| Survey { models, standings })
+    }
+
+    async fn check_model(
+        &self,
+        user: &UserName,
+        (draft, inputs): (Draft, Vec<Future>),
+        standings: &BTreeMap<TableName, Standing>,
+    ) -> (Draft, Result<(ModelChange, Future), Problem>) {
+        let verdict = async {
+            let (change, future) =
+                self.judge(user, &draft, standings.get(&draft.run.into), &inputs).await?;
+            let is_import = |name| standings.get(name).is_some_and(|it| it.making.is_none());
+            if change != ModelChange::Unchanged && draft.inputs.iter().all(is_import) {
+                self.rehearse(user, &draft.run).await?;
+            }
+            Ok((change, future))
+        };
+        let verdict = verdict.await;
+        (draft, verdict)
+    }
+
+    async fn add_standings(
+        &self,
+        all: &mut BTreeMap<TableName, Standing>,
+        names: impl Iterator<Item = &TableName>,
+    ) -> Result<(), Problem> {
+        let names = names.filter(|it| !all.contains_key(it)).unique().collect_vec();
+        if !names.is_empty() {
+            for standing in self.targets.ask::<Vec<Standing>>(STANDINGS_PATH, &names).await? {
+                all.entry(standing.pin.name.clone()).or_insert(standing);
+            }
+        }
+        Ok(())
+    }
+
+    pub async fn require_places(&self, places: &Places) -> Result<(), Problem> {
+        self.targets.ask(PLACES_PATH, places).await
+    }
+
+    pub async fn place(&self, placing: &Placing) -> Result<Vec<TableName>, Problem> {
+        self.targets.ask(PLACINGS_PATH, placing).await
+    }
+
+    /// Submits a model's run as its user would have, when the apply was sent.
+    pub async fn start_model(
+        &self,
+        seating: &Seating,
+        request: &FunctionRun,
+    ) -> Result<Started, Problem> {
+        let Seating { run, user, seq, table } = seating;
+        let seat = || self.targets.ask::<Seat>(SEATS_PATH, seating);
+        if let Seat { later: Some(Later::Decision), has_table } = seat().await? {
+            return Ok(Started::Superseded { has_table });
+        }
+        let target = Arc::new(table.clone());
+        let submit = || async {
+            let applicant = user.clone();
+            self.core.query(move |core, _| core.admits(&applicant)).await??;
+            let submitted_at = now().wall;
+            let mut examined = self.examine(user, request, None, submitted_at, 0).await?;
+            let _turn = self.keep_run_unique(user, request, None, &mut examined).await?;
+            let (run, user) = (run.clone(), user.clone());
+            let work = Submitted::Function(examined.into_run(request.clone()));
+            let submission = Submission { run, seq: Some(*seq), user, submitted_at, work };
+            self.core.call_on_run(Command::Submit(Box::new(submission))).await
+        };
+        match until_current(|| async { self.note_if_overtaken(submit().await, Some(&target)) })
+            .await
+        {
+            Ok(_) => Ok(Started::Accepted),
+            // What a later command has made of the table is no fault of the model.
+            Err(problem) if lasts(&problem) => match seat().await? {
+                Seat { later: Some(_), has_table } => Ok(Started::Superseded { has_table }),
+                Seat { later: None, .. } => Err(problem),
+            },
+            Err(problem) => Err(problem),
+        }
+    }
+}
+
+/// Tells a model's fault from trouble that another try may not have.
+fn unless_passing<T>(outcome: Result<T, Problem>) -> Result<Result<T, Problem>, Problem> {
+    match outcome {
+        Err(problem) if !lasts(&problem) => Err(problem),
+        outcome => Ok(outcome),
+    }
+}
+
+fn refuse_unused_params(
+    request: &ApplyRequest,
+    drafts: &BTreeMap<TableName, Draft>,
+) -> Result<(), Problem> {
+    let used = BTreeSet::from_iter(drafts.values().flat_map(|it| &it.params));
+    request.params.keys().find(|it| !used.contains(it)).map_or(Ok(()), |name| {
+        Err(Problem::invalid(format!("no model uses the parameter `{name:.40}`"))
+            .hint(format!("write `${name:.40}` in the place of a value, outside any quotes"))
+            .suggest(name, used))
+    })
+}
+
+fn cycle(table: &TableName, input: &TableName) -> Problem {
+    match table == input {
+        true => Problem::invalid(format!("it reads its own table, `{table}`"))
+            .hint("a model gives all of its table's rows; a refresh finds the blocks that are new"),
+        false => {
+            Problem::invalid(format!("`{table}` would be made from itself, by way of `{input}`"))
+                .hint("take one of the two out of the other's SQL")
+        }
+    }
+}
+
+struct Faults<'a> {
+    /// Of every table that has one, whether it could be read or not.
+    files: BTreeMap<&'a TableName, &'a str>,
+    found: Vec<Fault>,
+}
+
+impl<'a> Faults<'a> {
+    fn of(request: &'a ApplyRequest) -> Result<Self, Problem> {
+        let ApplyRequest { models, faults, select, .. } = request;
+        if !(1..=MAX_MODELS).contains(&(models.len() + faults.len())) {
+            let message = format!(
+                "a project has 1 to {MAX_MODELS} models, and this one has {}",
+                models.len()
+            );
+            return Err(Problem::invalid(message).hint("each is a `.sql` or `.py` file"));
+        }
+        let mut all = Self { files: BTreeMap::new(), found: faults.clone() };
+        let unread = faults.iter().filter_map(|it| Some((it.table.as_ref()?, &it.file)));
+        for (table, file) in models.iter().map(|it| (&it.run.into, &it.file)).chain(unread) {
+            if let Some(other) = all.files.insert(table, file) {
+                let problem = Problem::invalid(format!("{other} makes `{table}` too"));
+                all.add(table, problem.hint("rename one; deeper folders only sort the files"));
+            }
+        }
+        select.iter().find(|it| !all.files.contains_key(it)).map_or(Ok(()), |name| {
+            Err(Problem::not_found(format!("`--select` names `{name}`, which no file makes"))
+                .suggest(&name.to_string(), all.files.keys().map(ToString::to_string)))
+        })?;
+        Ok(all)
+    }
+
+    fn add(&mut self, table: &TableName, problem: Problem) {
+        self.found.push(Fault {
+            file: self.files[table].into(),
+            table: Some(table.clone()),
+            problem,
+        });
+    }
+
+    /// Each has its own way on, so those are part of the message.
+    fn refuse(self) -> Result<(), Problem> {
+        let count = match self.found.len() {
+            0 => return Ok(()),
+            1 => "a fault".into(),
+            count => format!("{count} faults"),
+        };
+        let is_forbidden = self.found.iter().all(|it| it.problem.kind == ProblemKind::Forbidden);
+        let lines = self.found.iter().sorted_by_key(|it| &it.file).map(
+            |Fault { file, problem, .. }| {
+                let text = [Some(&problem.message), problem.hint.as_ref()]
+                    .into_iter()
+                    .flatten()
+                    .join("\n");
+                format!("\n  {file}: {}", text.replace('\n', "\n    "))
+            },
+        );
+        let kind = if is_forbidden { ProblemKind::Forbidden } else { ProblemKind::Invalid };
+        Err(Problem::new(kind, format!("the project has {count}:{}", lines.format("")))
+            .hint("nothing was changed; mend those, and apply again"))
+    }
+}
