@@ -55,6 +55,7 @@ pub struct State {
     pub records: BTreeMap<String, Vec<u8>>,
     pub unreadable: bool,
     pub records_read: Cell<usize>,
+    pub bytes_written: usize,
     /// The keys that were deleted, which a real store's scans still have to step over.
     pub tombstones: BTreeSet<String>,
     pub tombstones_passed: Cell<usize>,
@@ -203,6 +204,7 @@ impl Harness {
     fn finish_write(&mut self) -> Option<Event> {
         let (ticket, changes) = self.writes.pop_front_if(|_| !self.hold_writes)?;
         for Change { key, value } in changes {
+            self.state.bytes_written += key.len() + value.as_ref().map_or(0, Vec::len);
             match value {
                 Some(value) => self.state.records.insert(key, value),
                 None => self
